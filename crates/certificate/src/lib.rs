@@ -1,0 +1,1 @@
+//! Proves a region, and turns a setpoint into device outputs.

@@ -1,0 +1,1 @@
+//! Durable, checksummed and versioned files, on a real or simulated disk.

@@ -1,0 +1,1 @@
+//! Starts a cluster, plays events and faults, and checks the history.

@@ -1,0 +1,65 @@
+//! One module for each subcommand.
+
+mod admin;
+mod area;
+mod audit;
+mod check;
+mod dispatch;
+mod drill;
+mod generate;
+mod registry;
+mod scheduler;
+mod status;
+mod summarize;
+mod up;
+mod validate;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Report every problem in an area folder, and show what was understood
+    Validate(validate::Args),
+    /// Compute and prove an area's summary
+    Summarize(summarize::Args),
+    /// Prove a saved summary again
+    Check(check::Args),
+    /// Turn setpoints into device outputs
+    Dispatch(dispatch::Args),
+    /// Write a synthetic fleet, with a drill
+    Generate(generate::Args),
+    /// Start a whole cluster, play a fleet's events and check the promises
+    Drill(drill::Args),
+    /// Start a whole cluster and leave it running
+    Up(up::Args),
+    /// Run one registry replica
+    Registry(registry::Args),
+    /// Run a scheduler
+    Scheduler(scheduler::Args),
+    /// Run one area
+    Area(area::Args),
+    /// Form a cluster, enrol, revoke and do upkeep
+    Admin(admin::Args),
+    /// Show the state of a running cluster
+    Status(status::Args),
+    /// Check an old schedule against the summaries that it names
+    Audit(audit::Args),
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Validate(args) => validate::run(args),
+            Self::Summarize(args) => summarize::run(args),
+            Self::Check(args) => check::run(args),
+            Self::Dispatch(args) => dispatch::run(args),
+            Self::Generate(args) => generate::run(args),
+            Self::Drill(args) => drill::run(args),
+            Self::Up(args) => up::run(args),
+            Self::Registry(args) => registry::run(args),
+            Self::Scheduler(args) => scheduler::run(args),
+            Self::Area(args) => area::run(args),
+            Self::Admin(args) => admin::run(args),
+            Self::Status(args) => status::run(args),
+            Self::Audit(args) => audit::run(args),
+        }
+    }
+}

@@ -1,0 +1,1 @@
+//! Networks, devices, their readers, and AC power flow.

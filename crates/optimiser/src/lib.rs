@@ -1,0 +1,1 @@
+//! Turns summaries and the transmission grid into a schedule.

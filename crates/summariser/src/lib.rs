@@ -1,0 +1,1 @@
+//! Chooses an area's witnesses for a whole day and has them certified.

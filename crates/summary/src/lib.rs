@@ -1,0 +1,1 @@
+//! The summary and schedule types, their encoding, and containment.

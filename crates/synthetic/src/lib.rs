@@ -1,0 +1,1 @@
+//! Generates synthetic fleets and their drills.

@@ -1,0 +1,1 @@
+//! Finds points on the boundary of an area's region, fast.
