@@ -1,1 +1,23 @@
 //! The summary and schedule types, their encoding, and containment.
+//!
+//! These are the only things that leave an area or a scheduler. Units are MW, Mvar and MVA, and an
+//! exchange (P, Q) is positive from the transmission grid into the area.
+
+mod containment;
+mod digest;
+mod encoding;
+mod facets;
+mod merkle;
+mod schedule;
+mod summary;
+
+pub use containment::{CONTAINMENT_TOLERANCE, Outside};
+pub use digest::Digest;
+pub use encoding::{DecodeError, MAX_SUMMARY_BYTES};
+pub use facets::Facets;
+pub use schedule::{
+    Basis, Congestion, Costs, Delivery, FallbackReason, Header, Part, Schedule, ScheduleId,
+};
+pub use summary::{
+    Invalid, JsonFormat, Link, MAX_COLUMNS, MAX_PERIODS, PERIOD, Period, Quality, Summary, Term,
+};

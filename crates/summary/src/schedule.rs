@@ -1,0 +1,235 @@
+//! What a scheduler publishes, and the piece of it that one area receives.
+//!
+//! A schedule's ID is a Merkle root over its header and parts. An area gets the header, its own
+//! part and a proof, because sending everyone the whole would grow with the square of the fleet.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use jiff::Timestamp;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::expect_format;
+use crate::{DecodeError, Digest, Quality, merkle};
+
+pub type ScheduleId = Digest;
+
+const SCHEDULE_MAGIC: [u8; 4] = *b"FGSC";
+const DELIVERY_MAGIC: [u8; 4] = *b"FGDL";
+const VERSION: u8 = 1;
+
+/// What every area is told. Keep it small: its size is multiplied by the fleet's.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Header {
+    pub cycle: u64,
+    /// When the first period starts.
+    pub start: Timestamp,
+    pub costs: Costs,
+    /// The most congested transmission lines.
+    pub congested: Vec<Congestion>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Costs {
+    /// The schedule's objective.
+    pub cost: f64,
+    /// The objective with every area as near its plan as its set allows.
+    pub cost_on_plan: f64,
+    /// No schedule over the same model and summaries costs less.
+    pub cost_lower_bound: f64,
+    /// The worst transmission overload that could not be avoided.
+    pub overload_mw: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Congestion {
+    /// The branch's row in the transmission case, from 1.
+    pub branch: u32,
+    pub from_bus: u64,
+    pub to_bus: u64,
+    pub rating_mva: f64,
+    pub peak_mva: f64,
+    /// How many periods it spends at its limit.
+    pub periods: u32,
+}
+
+/// One area's share of a schedule.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Part {
+    pub area: String,
+    pub basis: Basis,
+    /// The feeding area of each of this area's ties, as frozen at the gate.
+    pub ties: BTreeMap<String, String>,
+    /// For each period, a value for each of the summary's columns. On fallback, P and Q only.
+    pub setpoints: Vec<Vec<f64>>,
+}
+
+/// What an area's setpoints rest on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Basis {
+    Summary {
+        version: u64,
+        digest: Digest,
+        quality: Quality,
+    },
+    Fallback(FallbackReason),
+}
+
+impl Basis {
+    pub fn version(&self) -> Option<u64> {
+        match self {
+            Self::Summary { version, .. } => Some(*version),
+            Self::Fallback(_) => None,
+        }
+    }
+
+    pub fn reason(&self) -> Option<FallbackReason> {
+        match self {
+            Self::Summary { .. } => None,
+            Self::Fallback(reason) => Some(*reason),
+        }
+    }
+}
+
+/// Why an area had no usable summary. Add new reasons at the end: schedules store the position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FallbackReason {
+    Missing,
+    OtherCycle,
+    Withdrawn,
+    Uncertified,
+    Restarted,
+    TieSwitched,
+    Manual,
+    Revoked,
+    Unusable,
+}
+
+impl fmt::Display for FallbackReason {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Missing => "it has never saved a summary",
+            Self::OtherCycle => "its last summary was for an earlier cycle",
+            Self::Withdrawn => "it withdrew its summary and had not saved a new one",
+            Self::Uncertified => "it could not certify a summary for its input",
+            Self::Restarted => "it restarted and had not saved a new summary",
+            Self::TieSwitched => "a tie switched and it had not saved a new summary",
+            Self::Manual => "an administrator put it on fallback",
+            Self::Revoked => "its identity was revoked",
+            Self::Unusable => "the scheduler found no series inside its summary",
+        })
+    }
+}
+
+/// A whole schedule. It can't be changed, so its ID always matches its contents.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Schedule {
+    header: Header,
+    parts: Vec<Part>,
+    /// Its first leaf is the header, so it has a root even when there are no areas.
+    tree: merkle::Tree,
+}
+
+impl Schedule {
+    /// Sorts the parts by area, so that equal contents give equal bytes.
+    pub fn new(header: Header, mut parts: Vec<Part>) -> Self {
+        parts.sort_by(|a, b| a.area.cmp(&b.area));
+        let mut leaves = vec![leaf(&header)];
+        leaves.extend(parts.iter().map(leaf));
+        let tree = merkle::Tree::new(leaves);
+        Self {
+            header,
+            parts,
+            tree,
+        }
+    }
+
+    pub fn id(&self) -> ScheduleId {
+        identify(&self.header, self.tree.root())
+    }
+
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    /// In order of area ID.
+    pub fn parts(&self) -> &[Part] {
+        &self.parts
+    }
+
+    pub fn part(&self, area: &str) -> Option<&Part> {
+        self.position(area).map(|index| &self.parts[index])
+    }
+
+    pub fn delivery(&self, area: &str) -> Option<Delivery> {
+        let index = self.position(area)?;
+        Some(Delivery {
+            header: self.header.clone(),
+            part: self.parts[index].clone(),
+            proof: self.tree.proof(index + 1),
+        })
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        encode(SCHEDULE_MAGIC, &(&self.header, &self.parts))
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        decode(SCHEDULE_MAGIC, bytes).map(|(header, parts)| Self::new(header, parts))
+    }
+
+    fn position(&self, area: &str) -> Option<usize> {
+        let found = self.parts.binary_search_by(|p| p.area.as_str().cmp(area));
+        found.ok()
+    }
+}
+
+/// One area's part, with what ties it to the schedule's ID.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Delivery {
+    pub header: Header,
+    pub part: Part,
+    proof: Vec<(bool, Digest)>,
+}
+
+impl Delivery {
+    /// Computed from the contents, so comparing it with a published ID checks the proof.
+    pub fn id(&self) -> ScheduleId {
+        identify(&self.header, merkle::climb(leaf(&self.part), &self.proof))
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        encode(DELIVERY_MAGIC, self)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        decode(DELIVERY_MAGIC, bytes)
+    }
+}
+
+fn identify(header: &Header, root: Digest) -> ScheduleId {
+    merkle::node(leaf(header), root)
+}
+
+fn leaf(value: &impl Serialize) -> Digest {
+    merkle::leaf(&append(Vec::new(), value))
+}
+
+fn encode(magic: [u8; 4], value: &impl Serialize) -> Vec<u8> {
+    append([&magic[..], &[VERSION]].concat(), value)
+}
+
+fn append(bytes: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, bytes).expect("these types always encode")
+}
+
+fn decode<T: DeserializeOwned>(magic: [u8; 4], mut bytes: &[u8]) -> Result<T, DecodeError> {
+    expect_format(&mut bytes, magic, VERSION)?;
+    match postcard::take_from_bytes(bytes) {
+        Ok((value, [])) => Ok(value),
+        _ => Err(DecodeError::Malformed("they are not a whole schedule")),
+    }
+}

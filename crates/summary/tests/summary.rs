@@ -1,0 +1,107 @@
+//! A summary's encodings and containment.
+
+use flexgate_summary::*;
+use proptest::prelude::*;
+
+/// Two periods of `|p| ≤ 1 + use`, `|q| ≤ 0.1`, with one unit of use between them.
+fn sample() -> Summary {
+    let period = |start: &str| {
+        serde_json::json!({
+            "start": start, "plan": [0.0, 0.0], "columns": ["p_mw", "q_mvar", "use"],
+            "facets": [[1, 0, -1, 1], [-1, 0, -1, 1], [0, 1, 0, 0.1], [0, -1, 0, 0.1], [0, 0, -1, 0]],
+            "outer": [[1, 0, 2]], "error_mva": 0.25
+        })
+    };
+    serde_json::from_value(serde_json::json!({
+        "area": "a001", "quality": "full", "interface_voltage_pu": [1.02, 1.03],
+        "periods": [period("2027-06-01T10:00:00Z"), period("2027-06-01T12:15:00+02:00")],
+        "links": [{"terms": [[0, 2, 1.0], [1, 2, 1.0]], "max": 1.0}]
+    }))
+    .unwrap()
+}
+
+#[test]
+fn both_encodings_are_lossless() {
+    let mut summary = sample();
+    summary.periods[1].tolerance_mva = Some(0.003);
+    assert_eq!(Summary::decode(&summary.encode()).unwrap(), summary);
+    let json = serde_json::to_string(&summary).unwrap();
+    assert_eq!(json.matches("tolerance_mva").count(), 1);
+    assert_eq!(serde_json::from_str::<Summary>(&json).unwrap(), summary);
+}
+
+#[test]
+fn later_formats_are_refused() {
+    let mut bytes = sample().encode();
+    bytes[4] = 2;
+    assert_eq!(Summary::decode(&bytes), Err(DecodeError::Version(2)));
+    let json = serde_json::to_string(&sample()).unwrap();
+    let later = json.replace("\"format\":1", "\"format\":2");
+    assert!(serde_json::from_str::<Summary>(&later).is_err());
+}
+
+#[test]
+fn containment_checks_facets_links_and_shape() {
+    let contains = |a: [f64; 3], b: [f64; 3]| sample().contains(&[a.to_vec(), b.to_vec()]);
+    assert_eq!(contains([1.5, 0.0, 0.5], [-1.5, 0.1, 0.5]), Ok(()));
+    assert!(matches!(
+        contains([0.0; 3], [1.5, 0.0, 0.4]),
+        Err(Outside::Facet {
+            period: 1,
+            facet: 0,
+            ..
+        })
+    ));
+    assert!(matches!(
+        contains([1.6, 0.0, 0.6], [1.5, 0.0, 0.5]),
+        Err(Outside::Link { link: 0, .. })
+    ));
+    assert_eq!(
+        contains([f64::NAN, 0.0, 0.0], [0.0; 3]),
+        Err(Outside::Columns { period: 0 })
+    );
+    assert!(matches!(
+        sample().contains(&[]),
+        Err(Outside::Periods { .. })
+    ));
+}
+
+#[test]
+fn malformed_summaries_name_the_place() {
+    let mut dangling = sample();
+    dangling.links[0].terms.push((2, 0, 1.0));
+    assert!(matches!(dangling.validate(), Err(Invalid::Link(0, _))));
+    let mut gap = sample();
+    gap.periods[1].start += PERIOD;
+    assert!(matches!(gap.validate(), Err(Invalid::Period(1, _))));
+    let mut infinite = sample();
+    infinite.periods[0]
+        .facets
+        .push(&[1.0, 0.0, 0.0], f64::INFINITY);
+    assert!(matches!(infinite.validate(), Err(Invalid::Period(0, _))));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        cases: 20_000,
+        rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+        ..ProptestConfig::default()
+    })]
+
+    #[test]
+    fn damaged_bytes_are_refused_or_valid(
+        edits in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 1..4),
+        cut in prop::option::weighted(0.1, any::<prop::sample::Index>()),
+    ) {
+        let mut bytes = sample().encode();
+        for (place, byte) in edits {
+            *place.get_mut(&mut bytes) = byte;
+        }
+        if let Some(cut) = cut {
+            bytes.truncate(cut.index(bytes.len()));
+        }
+        if let Ok(summary) = Summary::decode(&bytes) {
+            prop_assert_eq!(Summary::decode(&summary.encode()), Ok(summary));
+        }
+    }
+}
