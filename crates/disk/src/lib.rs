@@ -1,1 +1,82 @@
 //! Durable, checksummed and versioned files, on a real or simulated disk.
+//!
+//! A process reaches its folder only through [`Disk`], so a simulation can cut its power between
+//! any two calls. [`Format`] keeps one value in a file that is replaced whole, and [`Log`] keeps a
+//! growing series of records.
+
+mod format;
+mod log;
+mod real;
+mod simulated;
+
+use std::io;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+
+pub use format::Format;
+pub use log::Log;
+pub use real::RealDisk;
+pub use simulated::SimulatedDisk;
+
+/// One process's folder. Paths are relative to it, with `/` between their parts.
+///
+/// Every call blocks, so async code wraps its calls in [`offload`]. What is written to a file is
+/// durable only after [`Disk::sync`], and a file's name only after [`Disk::rename`].
+pub trait Disk: Send + Sync + 'static {
+    /// The whole file, or `None` if there is no such file.
+    fn read(&self, path: &str) -> io::Result<Option<Vec<u8>>>;
+
+    /// Whether there is such a file.
+    fn exists(&self, path: &str) -> io::Result<bool>;
+
+    /// Writes at an offset, creating the file and its folders if need be.
+    fn write(&self, path: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    /// Makes everything written to the file so far durable.
+    fn sync(&self, path: &str) -> io::Result<()>;
+
+    /// Moves a file over any other of that name, atomically and durably.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+
+    /// Removes a file, if there is one.
+    fn remove(&self, path: &str) -> io::Result<()>;
+
+    /// The names of the files in a folder, sorted. A missing folder has none.
+    fn list(&self, folder: &str) -> io::Result<Vec<String>>;
+
+    /// How many more bytes fit.
+    fn free_bytes(&self) -> io::Result<u64>;
+
+    /// Runs blocking work where it holds up no other task.
+    fn spawn(&self, work: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()>;
+}
+
+/// Runs blocking disk calls from async code. The work may finish even if the future is dropped.
+pub async fn offload<T: Send + 'static>(
+    disk: &Arc<dyn Disk>,
+    work: impl FnOnce(&dyn Disk) -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    let (sender, receiver) = tokio::sync::oneshot::channel();
+    let own = disk.clone();
+    disk.spawn(Box::new(move || drop(sender.send(work(&*own)))))
+        .await;
+    receiver.await.map_err(io::Error::other)?
+}
+
+/// Replaces a file durably: after a crash it holds either all the old bytes or all the new.
+///
+/// Two calls for the same path must not overlap.
+pub fn replace(disk: &dyn Disk, path: &str, bytes: &[u8]) -> io::Result<()> {
+    let draft = format!("{path}.draft");
+    disk.remove(&draft)?;
+    let written = disk
+        .write(&draft, 0, bytes)
+        .and_then(|()| disk.sync(&draft));
+    if written.is_err() {
+        // On a full disk, the part that did fit would hold on to the last free space.
+        disk.remove(&draft)?;
+    }
+    written?;
+    disk.rename(&draft, path)
+}

@@ -1,0 +1,72 @@
+//! A file of records that only grows, until it is replaced whole.
+
+use std::io;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::format::{parse, push_frame, take_frame};
+use crate::{Disk, Format};
+
+/// The writing end of a log.
+///
+/// There is no way to reopen one. Its owner reads it and creates it afresh, which also drops
+/// whatever a crash left behind the last whole record.
+#[derive(Debug)]
+pub struct Log {
+    path: String,
+    end: u64,
+}
+
+impl Log {
+    /// The records up to the first one that is torn or damaged. A missing file has none.
+    pub fn read<T: DeserializeOwned>(
+        disk: &dyn Disk,
+        path: &str,
+        format: Format,
+    ) -> io::Result<Vec<T>> {
+        let Some(bytes) = disk.read(path)? else {
+            return Ok(Vec::new());
+        };
+        let mut rest = format.skip_header(path, &bytes)?;
+        std::iter::from_fn(|| take_frame(&mut rest))
+            .map(|frame| parse(path, frame))
+            .collect()
+    }
+
+    /// Replaces the file with these records, atomically and durably.
+    ///
+    /// `room` zero bytes follow them. Appends that fit there can't run out of space, and their
+    /// syncs don't wait for the file system's journal, which other files keep busy.
+    pub fn create<T: Serialize>(
+        disk: &dyn Disk,
+        path: &str,
+        format: Format,
+        records: &[T],
+        room: usize,
+    ) -> io::Result<Self> {
+        let mut bytes = frames(format.header()?, records)?;
+        let end = bytes.len();
+        bytes.resize(end + room, 0);
+        crate::replace(disk, path, &bytes)?;
+        Ok(Self {
+            path: path.to_owned(),
+            end: end as u64,
+        })
+    }
+
+    /// Adds records durably, with one sync for all. After an error, create the log afresh.
+    pub fn append<T: Serialize>(&mut self, disk: &dyn Disk, records: &[T]) -> io::Result<()> {
+        let bytes = frames(Vec::new(), records)?;
+        disk.write(&self.path, self.end, &bytes)?;
+        self.end += bytes.len() as u64;
+        disk.sync(&self.path)
+    }
+}
+
+fn frames<T: Serialize>(mut bytes: Vec<u8>, records: &[T]) -> io::Result<Vec<u8>> {
+    for record in records {
+        push_frame(&mut bytes, record)?;
+    }
+    Ok(bytes)
+}

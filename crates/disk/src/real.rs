@@ -1,0 +1,114 @@
+//! A folder on the machine's own file system.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+
+use crate::Disk;
+
+/// A real folder, with real syncs.
+#[derive(Debug)]
+pub struct RealDisk {
+    root: PathBuf,
+}
+
+impl RealDisk {
+    /// Opens a folder, creating it if need be.
+    pub fn open(root: impl AsRef<Path>) -> io::Result<Self> {
+        let root = std::path::absolute(root)?;
+        create_folder(&root).map_err(|error| naming(&root, error))?;
+        Ok(Self { root })
+    }
+
+    /// Runs `call` on a file's full path, and names that path in any error.
+    fn at<T>(&self, path: &str, call: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
+        let path = self.root.join(path);
+        call(&path).map_err(|error| naming(&path, error))
+    }
+}
+
+impl Disk for RealDisk {
+    fn read(&self, path: &str) -> io::Result<Option<Vec<u8>>> {
+        self.at(path, |path| if_found(fs::read(path)))
+    }
+
+    fn exists(&self, path: &str) -> io::Result<bool> {
+        self.at(path, Path::try_exists)
+    }
+
+    fn write(&self, path: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.at(path, |path| {
+            create_folder(folder_of(path))?;
+            let mut options = File::options();
+            let file = options.write(true).create(true).open(path)?;
+            file.write_all_at(bytes, offset)
+        })
+    }
+
+    fn sync(&self, path: &str) -> io::Result<()> {
+        self.at(path, |path| File::open(path)?.sync_data())
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.at(to, |to| {
+            fs::rename(self.root.join(from), to)?;
+            File::open(folder_of(to))?.sync_all()
+        })
+    }
+
+    fn remove(&self, path: &str) -> io::Result<()> {
+        self.at(path, |path| if_found(fs::remove_file(path)).map(drop))
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        self.at(folder, |folder| {
+            let mut names = Vec::new();
+            for entry in if_found(fs::read_dir(folder))?.into_iter().flatten() {
+                let entry = entry?;
+                if entry.file_type()?.is_file() {
+                    names.push(entry.file_name().to_string_lossy().into_owned());
+                }
+            }
+            names.sort();
+            Ok(names)
+        })
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        let space = self.at("", |root| Ok(rustix::fs::statvfs(root)?))?;
+        Ok(space.f_bavail.saturating_mul(space.f_frsize))
+    }
+
+    fn spawn(&self, work: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
+        tokio::task::spawn_blocking(work).map(drop).boxed()
+    }
+}
+
+/// Creates a folder and its parents so that they survive a power cut.
+fn create_folder(folder: &Path) -> io::Result<()> {
+    if folder.is_dir() {
+        return Ok(());
+    }
+    create_folder(folder_of(folder))?;
+    fs::create_dir_all(folder)?;
+    File::open(folder_of(folder))?.sync_all()
+}
+
+fn folder_of(path: &Path) -> &Path {
+    path.parent().unwrap_or(Path::new("/"))
+}
+
+fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+fn naming(path: &Path, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
