@@ -1,0 +1,117 @@
+//! What a caller asks of one lane, and what it gets back.
+//!
+//! Powers are per unit on the network's base. An exchange is positive into the area, and an
+//! output is positive when the device gives power.
+
+/// One optimisation, solved in one lane.
+#[derive(Clone, Copy, Debug)]
+pub struct Task<'a> {
+    /// The period of the day. Lanes of one call may differ.
+    pub period: usize,
+    /// What to optimise.
+    pub goal: Goal,
+    /// The least and most P of each of the day's stores, which narrow its own limits.
+    /// Empty leaves every store its full power.
+    pub store_power: &'a [[f64; 2]],
+    /// What one unit of each store's output costs, where one unit of exchange along the goal's
+    /// direction earns 1. Empty means no cost.
+    pub store_prices: &'a [f64],
+    /// How far inside the network's limits the witness must stay.
+    pub margin: Margin,
+}
+
+impl Task<'_> {
+    /// A task with free stores and the default margin.
+    pub fn new(period: usize, goal: Goal) -> Self {
+        Self {
+            period,
+            goal,
+            store_power: &[],
+            store_prices: &[],
+            margin: Margin::default(),
+        }
+    }
+}
+
+/// What a lane optimises.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Goal {
+    /// The exchange that reaches furthest along this unit direction in (P, Q).
+    Support([f64; 2]),
+    /// A dispatch well inside every limit. Where there is none, the one that breaks them least.
+    Centre,
+    /// The feasible exchange closest to this one.
+    Nearest([f64; 2]),
+}
+
+/// The room that a witness leaves at each network limit, for the proof to spend.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Margin {
+    /// In per unit of voltage.
+    pub voltage: f64,
+    /// As a share of a branch's rating.
+    pub current: f64,
+}
+
+impl Default for Margin {
+    fn default() -> Self {
+        Self {
+            voltage: 2e-4,
+            current: 2e-3,
+        }
+    }
+}
+
+/// How a lane ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Status {
+    /// Within the margin, and no longer improving.
+    Found,
+    /// Within the margin, but it may fall short of the optimum.
+    Unsettled,
+    /// The search found no dispatch within the margin. The one returned breaks the limits least.
+    Infeasible,
+}
+
+/// One of the network's limits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Limit {
+    /// The highest voltage of this bus.
+    HighVoltage(usize),
+    /// The lowest voltage of this bus.
+    LowVoltage(usize),
+    /// The rating of this branch.
+    Current(usize),
+}
+
+/// A lane's answer. It is not trusted: the checker proves it again from the outputs alone.
+#[derive(Clone, Debug)]
+pub struct Witness {
+    /// How the search ended.
+    pub status: Status,
+    /// The dispatch at each end of the band, lowest voltage first. Without a band there is one.
+    pub ends: Vec<End>,
+    /// The exchange that counts: that of the end which does worse by the goal.
+    pub exchange: [f64; 2],
+    /// The least slack `m` of any limit at any end, margins aside: squared voltages stay `0.12 m`
+    /// inside theirs, and squared currents a share `m`. Negative when a limit is broken.
+    pub slack: f64,
+}
+
+/// A dispatch at one end of the band.
+#[derive(Clone, Debug)]
+pub struct End {
+    /// The (P, Q) of each of the day's flexible devices, within its limits up to `f32` rounding.
+    pub outputs: Vec<[f32; 2]>,
+    /// The exchange that these outputs make.
+    pub exchange: [f64; 2],
+}
+
+/// The price of a limit that binds.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Multiplier {
+    /// The limit.
+    pub limit: Limit,
+    /// What the goal gains for one unit more of the limit's square: |v|² or |i|², per unit.
+    pub price: f64,
+}
