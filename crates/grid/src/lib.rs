@@ -1,1 +1,37 @@
 //! Networks, devices, their readers, and AC power flow.
+//!
+//! [`AreaFiles::read`] takes an area's folder as bytes, [`Area::parse`] validates them, and
+//! [`Area::day`] applies the [`Conditions`] of one cycle. The resulting [`Day`] is all that the
+//! numerics see.
+//!
+//! Files and [`Area`] are in MW, Mvar and MWh. [`Network`] and [`Day`] are per unit on the
+//! network's `base_mva`, with energy in per-unit hours. An injection or a device's output is
+//! positive into the network. The exchange is positive from the transmission grid into the area.
+
+mod area;
+mod day;
+mod device;
+mod error;
+mod flow;
+mod forecast;
+pub mod lanes;
+pub mod matpower;
+mod network;
+mod store;
+
+pub use area::{Area, AreaFiles, Conditions, ForecastError};
+pub use day::{Day, Flexible, Period};
+pub use device::{Device, Kind};
+pub use error::{Error, Problem, Result};
+pub use flow::{Entry, Factor, PowerFlow};
+pub use forecast::Forecast;
+pub use network::{Branch, Bus, Excess, Limit, Network, TwoPort};
+pub use store::Store;
+
+/// A voltage, current, admittance or power.
+pub type Complex = num_complex::Complex64;
+
+/// The length of a period.
+pub const PERIOD: jiff::SignedDuration = jiff::SignedDuration::from_mins(15);
+/// The length of a period in hours.
+pub const PERIOD_HOURS: f64 = 0.25;

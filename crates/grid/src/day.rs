@@ -1,0 +1,181 @@
+//! An area over the periods of one cycle, per unit: all that the numerics see.
+
+use std::collections::BTreeMap;
+
+use jiff::Timestamp;
+use serde::Serialize;
+
+use crate::{Complex, ForecastError, Kind, Network, PERIOD, PERIOD_HOURS, PowerFlow, Store};
+
+/// Loads and limits are kept as ratings and profiles, which are small, and [`Day::period`]
+/// multiplies them out.
+#[derive(Clone, Debug, Serialize)]
+pub struct Day {
+    pub area: String,
+    pub start: Timestamp,
+    pub periods: usize,
+    /// The lowest and highest interface voltage. They are equal where the area states no band.
+    pub band: [f64; 2],
+    pub network: Network,
+    #[serde(skip)]
+    pub flow: PowerFlow,
+    /// The devices that are on and can be controlled, in file order.
+    pub devices: Vec<Flexible>,
+    /// The batteries and chargers among them, in the same order.
+    pub stores: Vec<Store>,
+    /// Zero where the area states none.
+    pub forecast_error: ForecastError,
+    pub(crate) loads: Vec<Load>,
+    /// One row a period. Column 0 is all ones.
+    pub(crate) profiles: Vec<Vec<f64>>,
+}
+
+/// A device that can be controlled. Its plan and its range of active power are in [`Period`].
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Flexible {
+    pub id: String,
+    pub kind: Kind,
+    /// It may be 0, the interface.
+    pub bus: usize,
+    /// Both are finite, and may be equal.
+    pub q_min: f64,
+    pub q_max: f64,
+    /// Infinite where there is no such limit.
+    pub s_max: f64,
+    /// Its index among the day's stores.
+    pub store: Option<usize>,
+    pub(crate) power: Complex,
+    pub(crate) profile: usize,
+    pub(crate) limit_profile: usize,
+    pub(crate) p_min: f64,
+    pub(crate) p_max: f64,
+}
+
+/// A fixed injection.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub(crate) struct Load {
+    pub bus: usize,
+    pub power: Complex,
+    pub profile: usize,
+}
+
+/// One period's figures.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Period {
+    /// For each bus, what its loads inject: negative when they draw.
+    pub fixed: Vec<Complex>,
+    /// For each bus, the radius of the disc within which forecast error may move its injection.
+    /// Empty when the area states no error.
+    pub uncertainty: Vec<f64>,
+    /// For each flexible device. The plan is within all of the device's limits.
+    pub plan: Vec<Complex>,
+    /// For each flexible device. Both are finite and within `s_max`, and they may be equal.
+    pub p_min: Vec<f64>,
+    pub p_max: Vec<f64>,
+}
+
+impl Flexible {
+    /// Its least and greatest active power, given one row of the profiles.
+    pub(crate) fn range(&self, profiles: &[f64]) -> (f64, f64) {
+        match self.kind {
+            Kind::Solar | Kind::Wind => {
+                let most = self.p_max.min(self.power.re * profiles[self.profile]);
+                (self.p_min.min(most), most)
+            }
+            _ => (self.p_min * profiles[self.limit_profile], self.p_max),
+        }
+    }
+}
+
+impl Day {
+    pub fn middle_voltage(&self) -> f64 {
+        self.band[0].midpoint(self.band[1])
+    }
+
+    /// When a period starts.
+    pub fn time(&self, period: usize) -> Timestamp {
+        self.start + PERIOD * period as i32
+    }
+
+    /// Works out one period, in time proportional to the number of devices.
+    pub fn period(&self, period: usize) -> Period {
+        let profiles = &self.profiles[period];
+        let mut fixed = vec![Complex::ZERO; self.network.buses.len()];
+        for load in &self.loads {
+            fixed[load.bus] += load.power * profiles[load.profile];
+        }
+        let (p_min, p_max): (Vec<f64>, Vec<f64>) = self
+            .devices
+            .iter()
+            .map(|device| device.range(profiles))
+            .unzip();
+        let plan = self.devices.iter().zip(&p_max).map(|(device, &most)| {
+            let p = device
+                .store
+                .map_or(most, |store| self.stores[store].plan[period]);
+            Complex::new(p, device.power.im)
+        });
+        let plan = plan.collect();
+        let uncertainty = self.uncertainty(profiles, &p_max);
+        Period {
+            fixed,
+            uncertainty,
+            plan,
+            p_min,
+            p_max,
+        }
+    }
+
+    fn uncertainty(&self, profiles: &[f64], p_max: &[f64]) -> Vec<f64> {
+        let error = self.forecast_error;
+        if error == ForecastError::default() {
+            return Vec::new();
+        }
+        let mut radii = vec![0.0; self.network.buses.len()];
+        for load in &self.loads {
+            radii[load.bus] += error.load * (load.power * profiles[load.profile]).norm_sqr().sqrt();
+        }
+        for (device, available) in self.devices.iter().zip(p_max) {
+            if !device.kind.is_store() {
+                radii[device.bus] += error.solar * available.abs();
+            }
+        }
+        radii
+    }
+
+    /// The bus injections when the flexible devices give `outputs`.
+    pub fn injections(&self, period: &Period, outputs: &[Complex]) -> Vec<Complex> {
+        let mut injections = period.fixed.clone();
+        for (device, output) in self.devices.iter().zip(outputs) {
+            injections[device.bus] += output;
+        }
+        injections
+    }
+
+    /// The stores' states after they give `outputs` in the first period, in the form that
+    /// [`Conditions::stores`](crate::Conditions::stores) takes for the next cycle.
+    pub fn stores_after(&self, outputs: &[Complex]) -> BTreeMap<String, f64> {
+        let state = |store: &Store| {
+            let device = &self.devices[store.device];
+            let mut energy = store.energy - store.drain(outputs[store.device].re);
+            if device.kind == Kind::Charger {
+                let (least, _) = device.range(&self.profiles[0]);
+                let planned = device.power.re * self.profiles[0][device.profile];
+                energy += PERIOD_HOURS * planned.max(least);
+            }
+            (device.id.clone(), energy * self.network.base_mva)
+        };
+        self.stores.iter().map(state).collect()
+    }
+
+    /// A hash of everything here. Input that changes nothing in these periods leaves it the same.
+    pub fn digest(&self) -> [u8; 32] {
+        let hasher = std::io::BufWriter::with_capacity(1 << 16, blake3::Hasher::new());
+        let hasher = postcard::to_io(self, hasher).expect("a hasher accepts any bytes");
+        hasher
+            .into_inner()
+            .expect("a hasher accepts any bytes")
+            .finalize()
+            .into()
+    }
+}

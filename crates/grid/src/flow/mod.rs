@@ -1,0 +1,145 @@
+//! AC power flow with constant-power injections, by fixed-point iteration.
+//!
+//! Given the currents `conj(s / v)`, the network is linear, so each round is one solve with the
+//! matrix that was factored once. The start is the no-load state, which already carries every tap
+//! and phase shift, or an earlier solution. The round contracts by about the relative voltage
+//! drop, so a state within its limits gains a digit or more each time.
+
+mod factor;
+
+pub use factor::{Entry, Factor};
+
+use crate::lanes::{C64, C64s, F64, F64s, Simd, dispatch, prelude::*};
+use crate::{Complex, Network};
+
+/// A case that hasn't settled by now is at or beyond voltage collapse.
+const MOST_ROUNDS: usize = 200;
+
+/// Solves any number of cases on one network.
+#[derive(Clone, Debug)]
+pub struct PowerFlow {
+    pub factor: Factor,
+}
+
+impl PowerFlow {
+    /// The last step of a solve moves no voltage by more than this, unless the caller says otherwise.
+    pub const TOLERANCE: f64 = 1e-10;
+
+    /// Fails with the index of a bus at which the admittance matrix is singular.
+    pub fn new(network: &Network) -> Result<Self, usize> {
+        Ok(Self {
+            factor: Factor::new(network)?,
+        })
+    }
+
+    /// Voltages to start from when there is no earlier solution.
+    pub fn cold_start(&self) -> Vec<Complex> {
+        self.factor.no_load.clone()
+    }
+
+    /// [`PowerFlow::cold_start`] in every lane.
+    pub fn cold_start_lanes(&self) -> Vec<C64s> {
+        self.factor
+            .no_load
+            .iter()
+            .map(|&voltage| C64s::splat(voltage))
+            .collect()
+    }
+
+    /// Solves one case, starting from `voltages`, and returns its exchange. With no solution it
+    /// returns `None`, and leaves a cold start in `voltages`.
+    pub fn solve(
+        &self,
+        injections: &[Complex],
+        interface_voltage: f64,
+        voltages: &mut [Complex],
+    ) -> Option<Complex> {
+        let mut next = vec![Complex::ZERO; voltages.len()];
+        voltages[0] = interface_voltage.into();
+        for _ in 0..MOST_ROUNDS {
+            for ((current, power), voltage) in next.iter_mut().zip(injections).zip(&*voltages) {
+                *current = power.conj() * voltage * voltage.norm_sqr().recip();
+            }
+            let supplied = self.factor.solve(&mut next, interface_voltage.into());
+            let steps = next
+                .iter()
+                .zip(&*voltages)
+                .map(|(new, old)| (new - old).norm_sqr());
+            let step = steps.fold(0.0, f64::max);
+            voltages.copy_from_slice(&next);
+            if !supplied.is_finite() {
+                break;
+            }
+            if step <= Self::TOLERANCE * Self::TOLERANCE {
+                return Some(interface_voltage * supplied.conj());
+            }
+        }
+        voltages.copy_from_slice(&self.factor.no_load);
+        None
+    }
+
+    /// [`PowerFlow::solve`] for eight cases at once, until no step exceeds `tolerance`.
+    /// `scratch` is working space, for the caller to keep between calls.
+    pub fn solve_lanes(
+        &self,
+        injections: &[C64s],
+        interface_voltages: F64s,
+        voltages: &mut [C64s],
+        tolerance: f64,
+        scratch: &mut Vec<C64s>,
+    ) -> [Option<Complex>; C64s::LANES] {
+        scratch.resize(voltages.len(), C64s::ZERO);
+        voltages[0] = C64s {
+            re: interface_voltages,
+            im: F64s::ZERO,
+        };
+        let mut exchanges = [None; C64s::LANES];
+        for _ in 0..MOST_ROUNDS {
+            let (supplied, steps) =
+                dispatch!(simd => self.round(simd, injections, voltages, scratch));
+            let mut moving = false;
+            for (lane, exchange) in exchanges.iter_mut().enumerate() {
+                let made = interface_voltages.0[lane] * supplied.lane(lane).conj();
+                let settled = steps.0[lane] <= tolerance * tolerance;
+                *exchange = (settled && made.is_finite()).then_some(made);
+                moving |= !settled && made.is_finite();
+            }
+            if !moving {
+                break;
+            }
+        }
+        for lane in (0..C64s::LANES).filter(|&lane| exchanges[lane].is_none()) {
+            for (voltage, &cold) in voltages.iter_mut().zip(&self.factor.no_load) {
+                voltage.set_lane(lane, cold);
+            }
+        }
+        exchanges
+    }
+
+    /// One round. Returns the current that the grid supplies, and the largest squared step.
+    #[inline(always)]
+    fn round<S: Simd>(
+        &self,
+        simd: S,
+        injections: &[C64s],
+        voltages: &mut [C64s],
+        next: &mut [C64s],
+    ) -> (C64s, F64s) {
+        for ((current, power), voltage) in next.iter_mut().zip(injections).zip(&*voltages) {
+            current.store(drawn(power.load(simd), voltage.load(simd)));
+        }
+        let supplied = self.factor.solve_lanes(simd, next, voltages[0]);
+        let mut step = F64::splat(simd, 0.0);
+        for (voltage, new) in voltages.iter_mut().zip(&*next) {
+            step = step.max((new.load(simd) - voltage.load(simd)).norm_sqr());
+            *voltage = *new;
+        }
+        (supplied, step.into())
+    }
+}
+
+/// The current `conj(power / voltage)`.
+#[inline(always)]
+fn drawn<S: Simd>(power: C64<S>, voltage: C64<S>) -> C64<S> {
+    voltage.mul_conj(power) * voltage.norm_sqr().recip()
+}

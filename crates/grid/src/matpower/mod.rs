@@ -1,0 +1,102 @@
+//! MATPOWER version 2 cases, in the file's own units and order.
+
+use crate::{Complex, Error, Result, TwoPort};
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Case {
+    pub base_mva: f64,
+    pub buses: Vec<Bus>,
+    pub generators: Vec<Generator>,
+    pub branches: Vec<Branch>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum BusKind {
+    #[default]
+    Load = 1,
+    VoltageControlled = 2,
+    Reference = 3,
+    Isolated = 4,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Bus {
+    pub id: u64,
+    pub kind: BusKind,
+    /// `Pd` and `Qd`, in MW and Mvar.
+    pub load: Complex,
+    /// `Gs` and `Bs`, in MW and Mvar at 1 pu.
+    pub shunt: Complex,
+    pub vm: f64,
+    pub va_degrees: f64,
+    pub base_kv: f64,
+    pub v_max: f64,
+    pub v_min: f64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Generator {
+    /// An index into [`Case::buses`].
+    pub bus: usize,
+    /// `Pg` and `Qg`.
+    pub power: Complex,
+    pub q_max: f64,
+    pub q_min: f64,
+    pub vg: f64,
+    pub in_service: bool,
+    pub p_max: f64,
+    pub p_min: f64,
+    /// Its row of `gencost`, if the case has that table.
+    pub cost: Option<Cost>,
+}
+
+/// The cost of an hour at an output in MW.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Cost {
+    /// Coefficients from the constant upwards.
+    Polynomial(Vec<f64>),
+    /// Pairs of output and cost.
+    Piecewise(Vec<(f64, f64)>),
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Branch {
+    /// Indices into [`Case::buses`].
+    pub from: usize,
+    pub to: usize,
+    pub impedance: Complex,
+    pub charging: f64,
+    /// `rateA`. Zero means no limit.
+    pub rate_mva: f64,
+    /// Zero means 1.
+    pub ratio: f64,
+    pub shift_degrees: f64,
+    pub in_service: bool,
+}
+
+impl Branch {
+    pub fn tap(&self) -> Complex {
+        let ratio = if self.ratio == 0.0 { 1.0 } else { self.ratio };
+        Complex::from_polar(ratio, self.shift_degrees.to_radians())
+    }
+
+    pub fn shunts(&self) -> [Complex; 2] {
+        [Complex::new(0.0, self.charging / 2.0); 2]
+    }
+
+    pub fn two_port(&self) -> TwoPort {
+        TwoPort::new(self.impedance, self.tap(), self.shunts())
+    }
+}
+
+impl Case {
+    /// Runs a case file. `file` names it in messages.
+    pub fn parse(file: &str, _bytes: &[u8]) -> Result<Self> {
+        Err(Error::new(file, "", "not built yet"))
+    }
+
+    /// The text of a case file that defines the function `name`.
+    pub fn to_text(&self, name: &str) -> String {
+        name.to_owned()
+    }
+}
