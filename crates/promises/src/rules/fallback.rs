@@ -1,0 +1,68 @@
+//! Promise 3: an area whose summary is missing or stale at the gate gets its fallback.
+//!
+//! A registry that put everyone on fallback would keep that promise, so the converse is checked
+//! too: an area whose summary was surely current is not on fallback.
+
+use crate::timeline::{Submission, Timeline, Window};
+use crate::{Entry, Schedule};
+
+pub fn check(timeline: &Timeline) -> Vec<String> {
+    let faults = timeline.entries().filter_map(|(schedule, area, entry)| {
+        let fault = match entry.version {
+            Some(_) => stale(timeline, schedule, area, timeline.named(area, entry)?),
+            None => malformed(entry).or_else(|| needless(timeline, schedule, area)),
+        }?;
+        Some(format!("cycle {}: {area} {fault}", schedule.cycle))
+    });
+    faults.collect()
+}
+
+fn stale(
+    timeline: &Timeline,
+    schedule: &Schedule,
+    area: &str,
+    named: Submission,
+) -> Option<String> {
+    let gate = timeline.gate(schedule);
+    let intervened = |write: Window| named.window.precedes(write) && write.precedes(gate);
+    let cause = if named.cycle != schedule.cycle {
+        format!("is for cycle {}", named.cycle)
+    } else if timeline.withdrawals(area).iter().copied().any(intervened) {
+        "was withdrawn before the gate".into()
+    } else {
+        // A switch to the feeder that a tie already has changes nothing, so it doesn't count.
+        let (tie, _) = named.ties.iter().find(|(tie, assumed)| {
+            let mut switches = timeline.switches(tie).iter();
+            switches.any(|switch| switch.feeder != *assumed && intervened(switch.window))
+        })?;
+        format!("went stale when {tie} switched before the gate")
+    };
+    Some(format!("is under version {}, which {cause}", named.version))
+}
+
+fn malformed(entry: &Entry) -> Option<String> {
+    let holds = entry.setpoints.first().is_some_and(|first| {
+        first.len() == 2 && entry.setpoints.iter().all(|point| point == first)
+    });
+    if !holds {
+        return Some("is on a fallback that doesn't hold one exchange".into());
+    }
+    let unexplained = entry.reason.is_none();
+    unexplained.then(|| "is on fallback with no reason given".into())
+}
+
+fn needless<'a>(timeline: &Timeline<'a>, schedule: &'a Schedule, area: &'a str) -> Option<String> {
+    let saved = timeline.saved(area);
+    let last = saved.filter(|saved| saved.cycle == schedule.cycle).last()?;
+    let published = timeline.publication(schedule);
+    let switches = last.ties.keys().flat_map(|tie| timeline.switches(tie));
+    let excused = (switches.map(|switch| switch.window))
+        .chain(timeline.withdrawals(area).iter().copied())
+        .any(|write| write.may_fall_between(last.window, published));
+    (last.window.precedes(timeline.gate(schedule)) && !excused).then(|| {
+        format!(
+            "is on fallback although version {} was current",
+            last.version
+        )
+    })
+}

@@ -1,0 +1,172 @@
+//! Works out, from the calls alone, when each write can have taken effect.
+
+use std::collections::BTreeMap;
+
+use crate::{Call, Entry, Op, Outcome, Record, Schedule};
+
+/// The span in which a write took effect, if it did.
+#[derive(Clone, Copy, Debug)]
+pub struct Window {
+    earliest_ns: u64,
+    /// `u64::MAX` if it was never acknowledged.
+    latest_ns: u64,
+}
+
+impl Window {
+    /// For a write that no call accounts for. Another rule reports that, so it accuses nobody.
+    const ANY_TIME: Self = Self {
+        earliest_ns: 0,
+        latest_ns: u64::MAX,
+    };
+
+    /// None for a refused call, which had no effect.
+    fn of(call: &Call) -> Option<Self> {
+        let latest_ns = match call.outcome {
+            Outcome::Ok => call.answered_ns,
+            Outcome::Unknown => u64::MAX,
+            Outcome::Refused => return None,
+        };
+        Some(Self {
+            earliest_ns: call.sent_ns,
+            latest_ns,
+        })
+    }
+
+    /// A repeated write takes effect once: after its first attempt, and by its first acknowledgement.
+    fn repeat(&mut self, again: Self) {
+        self.earliest_ns = self.earliest_ns.min(again.earliest_ns);
+        self.latest_ns = self.latest_ns.min(again.latest_ns);
+    }
+
+    pub fn acknowledged(self) -> bool {
+        self.latest_ns != u64::MAX
+    }
+
+    /// Whether this write surely took effect, and before the other could.
+    pub fn precedes(self, other: Self) -> bool {
+        self.latest_ns < other.earliest_ns
+    }
+
+    /// Whether any order puts this write after `first` and before `last`.
+    pub fn may_fall_between(self, first: Self, last: Self) -> bool {
+        !self.precedes(first) && !last.precedes(self)
+    }
+}
+
+/// All the calls that submitted one version with the same bytes.
+#[derive(Clone, Copy)]
+pub struct Submission<'a> {
+    pub version: u64,
+    pub cycle: u64,
+    pub ties: &'a BTreeMap<String, String>,
+    pub window: Window,
+}
+
+pub struct Switch<'a> {
+    pub feeder: &'a str,
+    pub window: Window,
+}
+
+/// The writes that were not refused, grouped by what they write.
+pub struct Timeline<'a> {
+    pub record: &'a Record,
+    /// By area, version and digest.
+    pub submissions: BTreeMap<(&'a str, u64, &'a str), Submission<'a>>,
+    /// By cycle and schedule ID.
+    pub publications: BTreeMap<(u64, &'a str), Window>,
+    withdrawals: BTreeMap<&'a str, Vec<Window>>,
+    switches: BTreeMap<&'a str, Vec<Switch<'a>>>,
+    gates: BTreeMap<u64, Window>,
+}
+
+impl<'a> Timeline<'a> {
+    pub fn new(record: &'a Record) -> Self {
+        let mut timeline = Self {
+            record,
+            submissions: BTreeMap::new(),
+            publications: BTreeMap::new(),
+            withdrawals: BTreeMap::new(),
+            switches: BTreeMap::new(),
+            gates: BTreeMap::new(),
+        };
+        for call in &record.calls {
+            if let Some(window) = Window::of(call) {
+                timeline.add(&call.op, window);
+            }
+        }
+        timeline
+    }
+
+    fn add(&mut self, op: &'a Op, window: Window) {
+        match op {
+            Op::Submit {
+                area,
+                version,
+                cycle,
+                digest,
+                ties,
+            } => {
+                let first = Submission {
+                    version: *version,
+                    cycle: *cycle,
+                    ties,
+                    window,
+                };
+                let slot = self.submissions.entry((area, *version, digest));
+                slot.or_insert(first).window.repeat(window);
+            }
+            Op::Withdraw { area } => self.withdrawals.entry(area).or_default().push(window),
+            Op::Switch { tie, feeder } => {
+                let switches = self.switches.entry(tie).or_default();
+                switches.push(Switch { feeder, window });
+            }
+            Op::Close { cycle } => self.gates.entry(*cycle).or_insert(window).repeat(window),
+            Op::Publish { cycle, schedule_id } => {
+                let slot = self.publications.entry((*cycle, schedule_id));
+                slot.or_insert(window).repeat(window);
+            }
+            Op::Receive { .. } | Op::Report { .. } | Op::Event {} => {}
+        }
+    }
+
+    /// The area's versions that the registry still holds and a call accounts for.
+    pub fn saved(&self, area: &'a str) -> impl Iterator<Item = Submission<'a>> {
+        let versions = self.record.end.versions.get(area).into_iter().flatten();
+        versions.filter_map(move |(version, digest)| {
+            self.submissions.get(&(area, *version, digest)).copied()
+        })
+    }
+
+    /// The saved version that a schedule names for an area.
+    pub fn named(&self, area: &'a str, entry: &Entry) -> Option<Submission<'a>> {
+        let version = entry.version?;
+        self.saved(area).find(|saved| saved.version == version)
+    }
+
+    pub fn withdrawals(&self, area: &str) -> &[Window] {
+        self.withdrawals.get(area).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn switches(&self, tie: &str) -> &[Switch<'a>] {
+        self.switches.get(tie).map_or(&[], Vec::as_slice)
+    }
+
+    /// When the schedule's gate first closed.
+    pub fn gate(&self, schedule: &Schedule) -> Window {
+        let gate = self.gates.get(&schedule.cycle);
+        gate.copied().unwrap_or(Window::ANY_TIME)
+    }
+
+    pub fn publication(&self, schedule: &'a Schedule) -> Window {
+        let publication = self.publications.get(&(schedule.cycle, &schedule.id));
+        publication.copied().unwrap_or(Window::ANY_TIME)
+    }
+
+    /// Every area's part of every schedule.
+    pub fn entries(&self) -> impl Iterator<Item = (&'a Schedule, &'a str, &'a Entry)> + use<'a> {
+        self.record.end.schedules.iter().flat_map(|schedule| {
+            let areas = schedule.areas.iter();
+            areas.map(move |(area, entry)| (schedule, area.as_str(), entry))
+        })
+    }
+}

@@ -1,0 +1,63 @@
+use flexgate_promises::Promise::Fallback;
+
+use crate::story::{Story, submit, switch, withdraw};
+
+#[test]
+fn a_version_withdrawn_before_the_gate_is_not_named() {
+    let mut story = Story::reported();
+    story.ok(30, withdraw("a"));
+    story.breaks(Fallback, "was withdrawn before the gate");
+    story.fall_back("a").keeps_every_promise();
+}
+
+#[test]
+fn repeating_a_submit_does_not_undo_a_withdrawal() {
+    Story::reported()
+        .ok(20, withdraw("a"))
+        .ok(30, submit("a", 1, 1, "a"))
+        .breaks(Fallback, "was withdrawn before the gate");
+}
+
+#[test]
+fn a_withdrawal_of_uncertain_order_allows_either_answer() {
+    let (ok, unknown) = (Some("ok"), Some("unknown"));
+    for (at, outcome) in [(12, ok), (48, ok), (60, ok), (30, None), (0, unknown)] {
+        let mut story = Story::reported();
+        story.call(at, withdraw("a"), outcome).keeps_every_promise();
+        story.fall_back("a").keeps_every_promise();
+    }
+}
+
+#[test]
+fn a_tie_that_flaps_makes_both_neighbours_stale() {
+    let mut story = Story::reported();
+    story.ok(20, switch("b")).ok(30, switch("a")).fall_back("a");
+    story.breaks(Fallback, "b is under version 1, which went stale");
+    story.fall_back("b").keeps_every_promise();
+}
+
+#[test]
+fn a_version_for_another_cycle_is_not_named() {
+    let mut story = Story::reported();
+    story.save(20, "a", 2, 0, "a").entry("a").version = Some(2);
+    story.breaks(Fallback, "is for cycle 0");
+}
+
+#[test]
+fn fallback_does_not_spread_to_an_area_with_a_current_version() {
+    let mut story = Story::reported();
+    story.ok(30, withdraw("a")).fall_back("a").fall_back("b");
+    story.ok(0, withdraw("b")).ok(80, withdraw("b"));
+    story.call(30, withdraw("b"), Some("refused"));
+    story.breaks(Fallback, "b is on fallback although version 1 was current");
+}
+
+#[test]
+fn a_fallback_holds_one_exchange_and_has_a_reason() {
+    let mut story = Story::reported();
+    story.ok(30, withdraw("a")).fall_back("a");
+    story.entry("a").reason = None;
+    story.breaks(Fallback, "no reason");
+    story.fall_back("a").entry("a").setpoints[1][0] = 1.5;
+    story.breaks(Fallback, "doesn't hold one exchange");
+}
