@@ -1,1 +1,99 @@
 //! The registry's rules, as a pure state machine.
+//!
+//! [`Ledger::apply`] is the only way in. It has no I/O and no clock, so log order decides
+//! everything, the gate included. The state holds only what a later rule needs. What happened is
+//! handed out as [`Record`]s for the registry to archive, so a snapshot doesn't grow with history.
+
+mod area;
+mod command;
+mod enrolment;
+mod frozen;
+mod gate;
+mod outcome;
+mod owed;
+mod record;
+mod ties;
+mod view;
+
+use std::collections::BTreeMap;
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+
+pub use command::*;
+pub use enrolment::{MAX_TEXT_BYTES, check_name};
+pub use frozen::{Frozen, FrozenArea};
+pub use gate::{Cycle, Ended, MAX_REFREEZES, Published};
+pub use outcome::{Outcome, Refusal, Reply, Rule};
+pub use record::{Event, EventKind, Record, Shelf};
+pub use ties::Tie;
+pub use view::{AreaStatus, AreaView, Overview};
+
+use area::Area;
+use outcome::require;
+use record::Step;
+
+/// Everything that the replicas agree on.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Ledger {
+    settings: Settings,
+    /// `None` until [`Command::Begin`].
+    cycle: Option<Cycle>,
+    /// `Some` exactly while the gate is closed.
+    frozen: Option<Frozen>,
+    last_ended: Option<Ended>,
+    areas: BTreeMap<String, Area>,
+    ties: BTreeMap<String, Tie>,
+    /// Revoked certificates by serial number, each kept until it would have expired.
+    revoked: BTreeMap<String, Timestamp>,
+    /// Counts events. An entry that changes nothing records none, and so wakes no watcher.
+    revision: u64,
+    /// The revision at which the cycle last opened or closed, which concerns every area.
+    cycle_revision: u64,
+}
+
+impl Ledger {
+    /// Applies one log entry, and appends to `records` whatever should be archived.
+    pub fn apply(&mut self, entry: Entry, records: &mut Vec<Record>) -> Outcome {
+        if let Some(serial) = &entry.certificate {
+            require!(
+                !self.is_revoked(serial),
+                Revoked,
+                "certificate {serial} is revoked"
+            );
+        }
+        let mut step = Step {
+            at: entry.at,
+            cycle: self.cycle.as_ref().map_or(0, |cycle| cycle.number),
+            revision: self.revision,
+            records,
+        };
+        let outcome = self.dispatch(entry.command, &mut step);
+        self.revision = step.revision;
+        outcome
+    }
+
+    fn dispatch(&mut self, command: Command, step: &mut Step) -> Outcome {
+        match command {
+            Command::Begin(begin) => self.begin(begin, step),
+            Command::Enrol(enrol) => self.enrol(enrol, step),
+            Command::AddTie(tie) => self.add_tie(tie, step),
+            Command::SetStanding(change) => self.set_standing(change, step),
+            Command::Revoke(revoke) => self.revoke(revoke, step),
+            Command::Note(note) => {
+                step.announce(EventKind::Upkeep, note);
+                Ok(Reply::Done)
+            }
+            Command::Start(start) => self.start(start, step),
+            Command::Declare(declare) => self.declare(declare, step),
+            Command::Withdraw(withdraw) => self.withdraw(withdraw, step),
+            Command::Submit(submit) => self.submit(submit, step),
+            Command::Switch(switch) => self.switch(switch, step),
+            Command::Report(report) => self.report(report, step),
+            Command::Delay(delay) => self.delay(delay, step),
+            Command::Close(close) => self.close(close, step),
+            Command::Publish(publish) => self.publish(publish, step),
+            Command::Skip(skip) => self.skip(skip, step),
+        }
+    }
+}

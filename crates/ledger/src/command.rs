@@ -1,0 +1,303 @@
+//! What can be written to the log.
+
+use std::collections::BTreeMap;
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use summary::{Digest, Quality, ScheduleId};
+
+/// A command, and when the registry took it. Times explain history; no promise rests on them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    pub at: Timestamp,
+    /// The serial number of the caller's certificate, so that log order decides revocation too.
+    pub certificate: Option<String>,
+    pub command: Command,
+}
+
+impl Entry {
+    /// An entry of the registry's own.
+    pub fn new(at: Timestamp, command: Command) -> Self {
+        Self {
+            at,
+            certificate: None,
+            command,
+        }
+    }
+
+    /// The payload that a majority must hold before this entry is proposed.
+    pub fn payload(&self) -> Option<Digest> {
+        match &self.command {
+            Command::Submit(submit) => Some(submit.version.digest),
+            Command::Publish(publish) => Some(publish.payload),
+            _ => None,
+        }
+    }
+}
+
+/// Every command may be repeated safely. Add new ones at the end: the log stores the position.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Command {
+    Begin(Begin),
+    Enrol(Enrol),
+    AddTie(AddTie),
+    SetStanding(SetStanding),
+    Revoke(Revoke),
+    /// Puts an administrator's upkeep on the timeline.
+    Note(String),
+    Start(Start),
+    Declare(Declare),
+    Withdraw(Withdraw),
+    Submit(Submit),
+    Switch(Switch),
+    Report(Report),
+    Delay(Delay),
+    Close(Close),
+    Publish(Publish),
+    Skip(Skip),
+}
+
+/// Opens cycle 1.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Begin {
+    /// When the first cycle's first period starts.
+    pub start: Timestamp,
+    pub settings: Settings,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Settings {
+    /// How many periods each cycle covers.
+    pub periods: u32,
+    /// A live exchange takes only areas that state their voltage band and forecast error.
+    pub live: bool,
+    /// How long one gate may be delayed, in all.
+    pub max_delay_s: u32,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            periods: 96,
+            live: false,
+            max_delay_s: 120,
+        }
+    }
+}
+
+/// Adds an area. Enrolling it again changes only its operator and terms.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Enrol {
+    pub area: String,
+    pub operator: String,
+    pub terms: Terms,
+    pub fallback: Fallback,
+}
+
+/// What an area tells the scheduler besides its set.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Terms {
+    pub price_per_mwh: f64,
+    pub supply_voltage_pu: Option<[f64; 2]>,
+    /// `None` if the area's files don't state a band.
+    pub interface_voltage_pu: Option<[f64; 2]>,
+    pub forecast_error: Option<ForecastError>,
+}
+
+/// How far load and solar may be off their forecasts, as fractions.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ForecastError {
+    pub load: f64,
+    pub solar: f64,
+}
+
+/// An area's metered exchange, split so that a section that moves is counted once.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Fallback {
+    /// (P, Q) without any tie section.
+    pub base: [f64; 2],
+    /// What each tie's section adds to (P, Q) when this area feeds it.
+    pub sections: BTreeMap<String, [f64; 2]>,
+    pub metered_at: Timestamp,
+}
+
+/// Adds a section that either of two enrolled areas can feed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AddTie {
+    pub tie: String,
+    pub feeder: String,
+    pub neighbour: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SetStanding {
+    pub area: String,
+    pub standing: Standing,
+    pub note: String,
+}
+
+/// What an administrator has decided about an area.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    Active,
+    /// It works as usual, but every gate puts it on fallback.
+    Held,
+    /// It may not call. Its load is still there, so it stays in schedules, on fallback.
+    Revoked,
+    /// It may not call, and is left out of schedules.
+    Retired,
+}
+
+impl Standing {
+    pub fn may_call(self) -> bool {
+        matches!(self, Self::Active | Self::Held)
+    }
+}
+
+/// Revokes one certificate.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Revoke {
+    pub serial: String,
+    pub expires: Timestamp,
+    pub note: String,
+}
+
+/// Takes the incarnation after `previous`, which fences every earlier process of the area.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Start {
+    pub area: String,
+    pub previous: u64,
+    /// Random. It tells a repeat from a twin's start.
+    pub token: u64,
+}
+
+/// Orders an area's writes: one applies only if its incarnation is current and its counter higher.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub area: String,
+    pub incarnation: u64,
+    pub counter: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Declare {
+    pub stamp: Stamp,
+    pub fallback: Fallback,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Withdraw {
+    pub stamp: Stamp,
+    /// The area has tried its present input, and has no summary for it.
+    pub uncertified: bool,
+    /// For the timeline. Northmark can read it.
+    pub cause: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Submit {
+    pub stamp: Stamp,
+    pub version: Version,
+}
+
+/// One summary of an area.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Version {
+    pub number: u64,
+    pub cycle: u64,
+    /// The feeding area of each tie in the network that was proved.
+    pub ties: BTreeMap<String, String>,
+    pub terms: Terms,
+    // The registry reads the rest from the payload.
+    pub digest: Digest,
+    pub bytes: u64,
+    pub quality: Quality,
+    pub start: Timestamp,
+    pub periods: u32,
+    /// The largest `error_mva` of any period.
+    pub error_mva: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Switch {
+    pub tie: String,
+    pub feeder: String,
+    /// The tie's revision as the caller last saw it.
+    pub revision: u64,
+    /// Random. It tells a repeat from the neighbour's switch.
+    pub token: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub area: String,
+    pub incarnation: u64,
+    pub cycle: u64,
+    pub schedule_id: ScheduleId,
+    pub verification: Verification,
+}
+
+/// What an area found when it checked its part of a schedule.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Verification {
+    pub verdict: Verdict,
+    /// Unless it passed: the period and the limit, or why it could not be checked.
+    pub detail: String,
+    /// Given when a fallback can't be held.
+    pub nearest_safe: Option<[f64; 2]>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    Passed,
+    Failed,
+    Unverifiable,
+}
+
+impl std::fmt::Display for Verdict {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.pad(match self {
+            Self::Passed => "passed",
+            Self::Failed => "failed",
+            Self::Unverifiable => "unverifiable",
+        })
+    }
+}
+
+/// Logs that an open gate will close late.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Delay {
+    pub cycle: u64,
+    /// The whole delay of this gate, counted from when it was due.
+    pub seconds: u32,
+    pub cause: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Close {
+    pub cycle: u64,
+}
+
+/// A schedule whose setpoints have passed [`crate::Frozen::check`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Publish {
+    pub cycle: u64,
+    /// [`crate::Frozen::refreezes`] of the state that it was checked against.
+    pub refreezes: u32,
+    pub schedule_id: ScheduleId,
+    pub payload: Digest,
+    pub scheduler: String,
+    /// Each area's version, or `None` for its fallback.
+    pub versions: BTreeMap<String, Option<u64>>,
+}
+
+/// Ends a cycle with no schedule. Every area holds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Skip {
+    pub cycle: u64,
+    /// How many periods later the next cycle starts: 1, or more to catch up after an outage.
+    pub advance: u32,
+    pub cause: String,
+}

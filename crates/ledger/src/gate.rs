@@ -1,0 +1,283 @@
+//! The rules for a cycle's life: begin, delay, close, and publish or skip.
+
+use std::collections::BTreeMap;
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use summary::{Basis, Digest, FallbackReason, MAX_PERIODS, PERIOD, ScheduleId};
+
+use crate::enrolment::check_text;
+use crate::outcome::require;
+use crate::record::Step;
+use crate::{
+    Begin, Close, Delay, EventKind, Frozen, FrozenArea, Ledger, Outcome, Publish, Record, Refusal,
+    Reply, Rule, Skip, Standing,
+};
+
+/// Without a bound, a stream of withdrawals would starve publishing. Whatever changes after the
+/// last refreeze is caught when the area verifies its setpoints.
+pub const MAX_REFREEZES: u32 = 2;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cycle {
+    /// From 1.
+    pub number: u64,
+    /// When its first period starts.
+    pub start: Timestamp,
+    pub periods: u32,
+    pub opened_at: Timestamp,
+    /// `None` while the gate is open.
+    pub closed_at: Option<Timestamp>,
+    /// How long its gate has been delayed.
+    pub delay_s: u32,
+    /// The size of every summary acknowledged for it.
+    pub bytes_in: u64,
+}
+
+/// A cycle that is over.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ended {
+    pub cycle: Cycle,
+    pub at: Timestamp,
+    /// `None` if it was skipped.
+    pub schedule: Option<Published>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Published {
+    pub id: ScheduleId,
+    /// The digest of the encoded schedule.
+    pub payload: Digest,
+    pub scheduler: String,
+    pub areas: u32,
+    pub on_fallback: u32,
+}
+
+impl Ledger {
+    /// The present cycle, if it is the one named.
+    pub(crate) fn present(&self, number: u64) -> Result<&Cycle, Refusal> {
+        let Some(cycle) = &self.cycle else {
+            return Err(Rule::Cycle.refuse("the exchange has not begun"));
+        };
+        require!(
+            cycle.number == number,
+            Cycle,
+            "the present cycle is {}, not {number}",
+            cycle.number
+        );
+        Ok(cycle)
+    }
+
+    pub(crate) fn cycle_mut(&mut self, number: u64) -> Result<&mut Cycle, Refusal> {
+        self.present(number)?;
+        Ok(self.cycle.as_mut().expect("it is present"))
+    }
+
+    /// The frozen state of the present cycle, if it is the one named and its gate has closed.
+    pub fn frozen(&self, cycle: u64) -> Result<&Frozen, Refusal> {
+        self.present(cycle)?;
+        let open = || Rule::GateOpen.refuse(format_args!("the gate of cycle {cycle} is open"));
+        self.frozen.as_ref().ok_or_else(open)
+    }
+
+    pub(crate) fn begin(&mut self, begin: Begin, step: &mut Step) -> Outcome {
+        if let Some(cycle) = &self.cycle {
+            let same_start = cycle.number > 1 || cycle.start == begin.start;
+            require!(
+                same_start && self.settings == begin.settings,
+                Cycle,
+                "the exchange has already begun, with another start or other settings"
+            );
+            return Ok(Reply::Repeat);
+        }
+        require!(
+            (1..=MAX_PERIODS).contains(&(begin.settings.periods as usize)),
+            Malformed,
+            "a cycle needs 1 to {MAX_PERIODS} periods"
+        );
+        require!(
+            begin.start.subsec_nanosecond() == 0,
+            Malformed,
+            "a cycle must start on a whole second"
+        );
+        self.settings = begin.settings;
+        self.open(1, begin.start, step);
+        Ok(Reply::Done)
+    }
+
+    pub(crate) fn delay(&mut self, delay: Delay, step: &mut Step) -> Outcome {
+        check_text(&delay.cause)?;
+        let limit = self.settings.max_delay_s;
+        let cycle = self.cycle_mut(delay.cycle)?;
+        if (1..=cycle.delay_s).contains(&delay.seconds) {
+            return Ok(Reply::Repeat);
+        }
+        require!(cycle.closed_at.is_none(), GateClosed, "the gate has closed");
+        require!(
+            (1..=limit).contains(&delay.seconds),
+            Malformed,
+            "a gate may be delayed by {limit} s at most"
+        );
+        cycle.delay_s = delay.seconds;
+        let detail = format!("gate delayed by {} s: {}", delay.seconds, delay.cause);
+        step.announce(EventKind::Delayed, detail);
+        Ok(Reply::Done)
+    }
+
+    pub(crate) fn close(&mut self, close: Close, step: &mut Step) -> Outcome {
+        let cycle = self.cycle_mut(close.cycle)?;
+        if cycle.closed_at.is_some() {
+            return Ok(Reply::Repeat);
+        }
+        cycle.closed_at = Some(step.at);
+        let cycle = cycle.clone();
+        self.cycle_revision = step.announce(EventKind::Closed, "the gate closed".into());
+        let members = self.areas.iter();
+        let members = members.filter(|(_, area)| area.standing != Standing::Retired);
+        let areas = self.freeze(members.map(|(id, _)| id), step);
+        self.frozen = Some(Frozen {
+            cycle,
+            refreezes: 0,
+            areas,
+        });
+        Ok(Reply::Done)
+    }
+
+    fn freeze<'a>(
+        &self,
+        ids: impl Iterator<Item = &'a String>,
+        step: &mut Step,
+    ) -> BTreeMap<String, FrozenArea> {
+        ids.map(|id| {
+            let frozen = FrozenArea {
+                basis: self.areas[id].basis(),
+                fallback: self.fallback_exchange(id),
+                ties: self.feeders(id),
+                terms: self.areas[id].terms.clone(),
+            };
+            if let Basis::Fallback(reason) = frozen.basis {
+                let detail = format!("on fallback, because {reason}");
+                step.tell(id, EventKind::FellBack, detail);
+            }
+            (id.clone(), frozen)
+        })
+        .collect()
+    }
+
+    /// Freezes again the areas that have gone stale since the gate, and returns whether there were
+    /// any. Doing so only when a schedule arrives spends one refreeze on a whole solve's changes.
+    fn refreeze(&mut self, step: &mut Step) -> bool {
+        let Some(mut frozen) = self.frozen.take_if(|f| f.refreezes < MAX_REFREEZES) else {
+            return false;
+        };
+        let stale = frozen.areas.iter().filter(|&(id, area)| {
+            let lost = area.basis.version().is_some() && area.basis != self.areas[id].basis();
+            lost || area.ties != self.feeders(id)
+        });
+        let stale = self.freeze(stale.map(|(id, _)| id), step);
+        let count = stale.len();
+        if count > 0 {
+            frozen.areas.extend(stale);
+            frozen.refreezes += 1;
+            let detail = format!("frozen again: {count} areas went stale after the gate");
+            step.announce(EventKind::Refrozen, detail);
+        }
+        self.frozen = Some(frozen);
+        count > 0
+    }
+
+    pub(crate) fn publish(&mut self, publish: Publish, step: &mut Step) -> Outcome {
+        let last = self.last_ended.as_ref().and_then(|e| e.schedule.as_ref());
+        if last.is_some_and(|last| last.id == publish.schedule_id) {
+            return Ok(Reply::Repeat);
+        }
+        let frozen = self.frozen(publish.cycle)?;
+        frozen.check_refreezes(publish.refreezes)?;
+        frozen.check_versions(&publish.versions)?;
+        let next = next_start(&frozen.cycle, 1)?;
+        require!(
+            !self.refreeze(step),
+            Refrozen,
+            "summaries went stale after the gate, so the cycle has been frozen again"
+        );
+
+        let frozen = self.frozen.take().expect("the gate has closed");
+        for (id, version) in &publish.versions {
+            self.area_mut(id)?.owed.push(publish.cycle);
+            if version.is_none() && frozen.areas[id].basis.version().is_some() {
+                let detail = format!("on fallback, because {}", FallbackReason::Unusable);
+                step.tell(id, EventKind::FellBack, detail);
+            }
+        }
+        let schedule = Published {
+            id: publish.schedule_id,
+            payload: publish.payload,
+            scheduler: publish.scheduler,
+            areas: publish.versions.len() as u32,
+            on_fallback: publish.versions.values().filter(|v| v.is_none()).count() as u32,
+        };
+        let (id, cycle) = (schedule.id, frozen.cycle.clone());
+        let detail = format!("{} published schedule {id}", schedule.scheduler);
+        step.announce(EventKind::Published, detail);
+        step.records.push(Record::Frozen(frozen));
+        self.end(cycle, Some(schedule), next, step)
+    }
+
+    pub(crate) fn skip(&mut self, skip: Skip, step: &mut Step) -> Outcome {
+        check_text(&skip.cause)?;
+        let skipped = |last: &Ended| last.cycle.number == skip.cycle && last.schedule.is_none();
+        if self.last_ended.as_ref().is_some_and(skipped) {
+            return Ok(Reply::Repeat);
+        }
+        let cycle = self.frozen(skip.cycle)?.cycle.clone();
+        let next = next_start(&cycle, skip.advance)?;
+        let detail = format!("skipped, so every area holds: {}", skip.cause);
+        step.announce(EventKind::Skipped, detail);
+        self.frozen = None;
+        self.end(cycle, None, next, step)
+    }
+
+    fn end(
+        &mut self,
+        cycle: Cycle,
+        schedule: Option<Published>,
+        next: Timestamp,
+        step: &mut Step,
+    ) -> Outcome {
+        for area in self.areas.values_mut() {
+            // An area that gave a reason of its own keeps it, until it saves a summary.
+            area.stale.get_or_insert(FallbackReason::OtherCycle);
+        }
+        let number = cycle.number + 1;
+        let ended = Ended {
+            cycle,
+            at: step.at,
+            schedule,
+        };
+        step.records.push(Record::Ended(ended.clone()));
+        self.last_ended = Some(ended);
+        self.open(number, next, step);
+        Ok(Reply::Done)
+    }
+
+    fn open(&mut self, number: u64, start: Timestamp, step: &mut Step) {
+        self.cycle = Some(Cycle {
+            number,
+            start,
+            periods: self.settings.periods,
+            opened_at: step.at,
+            closed_at: None,
+            delay_s: 0,
+            bytes_in: 0,
+        });
+        step.cycle = number;
+        let detail = format!("cycle {number} opened, for the periods from {start}");
+        self.cycle_revision = step.announce(EventKind::Opened, detail);
+    }
+}
+
+fn next_start(cycle: &Cycle, advance: u32) -> Result<Timestamp, Refusal> {
+    let later = i32::try_from(advance).ok().filter(|&periods| periods > 0);
+    let start = later.and_then(|periods| cycle.start.checked_add(PERIOD * periods).ok());
+    start.ok_or_else(|| Rule::Malformed.refuse(format_args!("can't advance {advance} periods")))
+}

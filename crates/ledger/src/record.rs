@@ -1,0 +1,135 @@
+//! History, which the ledger hands out and never reads again.
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use summary::Digest;
+
+use crate::{Ended, Frozen, Report, Version};
+
+/// One row of the archive. Add new kinds at the end: the archive stores the position.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Record {
+    Version {
+        area: String,
+        version: Version,
+    },
+    Ended(Ended),
+    /// The state that a published schedule was judged against.
+    Frozen(Frozen),
+    Report(Report),
+    Event(Event),
+}
+
+/// Each kind of record is archived apart, so that a query reads only its own kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Shelf {
+    Versions,
+    Ended,
+    Frozen,
+    Reports,
+    Events,
+}
+
+impl Record {
+    pub fn shelf(&self) -> Shelf {
+        match self {
+            Self::Version { .. } => Shelf::Versions,
+            Self::Ended(_) => Shelf::Ended,
+            Self::Frozen(_) => Shelf::Frozen,
+            Self::Report(_) => Shelf::Reports,
+            Self::Event(_) => Shelf::Events,
+        }
+    }
+
+    /// The cycle that the record is about.
+    pub fn cycle(&self) -> u64 {
+        match self {
+            Self::Version { version, .. } => version.cycle,
+            Self::Ended(ended) => ended.cycle.number,
+            Self::Frozen(frozen) => frozen.cycle.number,
+            Self::Report(report) => report.cycle,
+            Self::Event(event) => event.cycle,
+        }
+    }
+
+    /// The payload that must be kept for as long as this record is.
+    pub fn payload(&self) -> Option<Digest> {
+        match self {
+            Self::Version { version, .. } => Some(version.digest),
+            Self::Ended(ended) => ended.schedule.as_ref().map(|schedule| schedule.payload),
+            _ => None,
+        }
+    }
+}
+
+/// One line of a timeline.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Event {
+    /// Orders all events, whatever the replicas' clocks say.
+    pub revision: u64,
+    pub at: Timestamp,
+    /// The cycle that was under way.
+    pub cycle: u64,
+    /// `None` for an event of the whole exchange.
+    pub area: Option<String>,
+    pub kind: EventKind,
+    pub detail: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EventKind {
+    Enrolled,
+    Standing,
+    Started,
+    Declared,
+    Withdrew,
+    Submitted,
+    /// A summary came too late, or for the wrong ties.
+    Refused,
+    Switched,
+    /// The gate put the area on fallback.
+    FellBack,
+    Reported,
+    Opened,
+    Delayed,
+    Closed,
+    Refrozen,
+    Published,
+    Skipped,
+    Revoked,
+    Upkeep,
+}
+
+/// Collects what one entry leaves behind.
+pub(crate) struct Step<'a> {
+    pub at: Timestamp,
+    pub cycle: u64,
+    pub revision: u64,
+    pub records: &'a mut Vec<Record>,
+}
+
+impl Step<'_> {
+    /// Adds to an area's timeline, and returns the new revision.
+    pub fn tell(&mut self, area: &str, kind: EventKind, detail: String) -> u64 {
+        self.event(Some(area.to_owned()), kind, detail)
+    }
+
+    /// Adds to the exchange's timeline, and returns the new revision.
+    pub fn announce(&mut self, kind: EventKind, detail: String) -> u64 {
+        self.event(None, kind, detail)
+    }
+
+    fn event(&mut self, area: Option<String>, kind: EventKind, detail: String) -> u64 {
+        self.revision += 1;
+        self.records.push(Record::Event(Event {
+            revision: self.revision,
+            at: self.at,
+            cycle: self.cycle,
+            area,
+            kind,
+            detail,
+        }));
+        self.revision
+    }
+}

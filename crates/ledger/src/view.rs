@@ -1,0 +1,132 @@
+//! Reading the ledger.
+
+use std::collections::BTreeMap;
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use summary::Basis;
+
+use crate::{Cycle, Ended, Ledger, Report, Settings, Standing, Terms, Tie, Version};
+
+/// How many owed cycles one view lists. The rest appear as those are reported.
+const OWED_LISTED: usize = 100;
+
+/// What one area needs to know.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AreaView {
+    /// Rises whenever this area's records change, and when a gate opens or closes.
+    pub revision: u64,
+    pub cycle: Cycle,
+    pub last_ended: Option<Ended>,
+    pub status: AreaStatus,
+    pub ties: BTreeMap<String, Tie>,
+    /// The cycles whose schedules it owes a result for, newest first.
+    pub owed: Vec<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AreaStatus {
+    pub area: String,
+    pub operator: String,
+    pub standing: Standing,
+    pub incarnation: u64,
+    pub terms: Terms,
+    /// What the gate would freeze now: its current version, or why it would be on fallback.
+    pub basis: Basis,
+    /// Its highest acknowledged version, current or not.
+    pub last_version: Option<Version>,
+    /// Its declared base, plus the tie sections that it feeds.
+    pub fallback: [f64; 2],
+    pub metered_at: Timestamp,
+    pub results_owed: u64,
+    /// Its result for the latest cycle that has one.
+    pub last_report: Option<Report>,
+    pub changed_at: Timestamp,
+}
+
+/// The whole exchange at one instant.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Overview {
+    /// Rises with every change.
+    pub revision: u64,
+    pub settings: Settings,
+    pub cycle: Cycle,
+    pub last_ended: Option<Ended>,
+    /// In order of ID.
+    pub areas: Vec<AreaStatus>,
+}
+
+impl Ledger {
+    pub fn revision(&self) -> u64 {
+        self.revision
+    }
+
+    /// The [`AreaView::revision`] of an area, without building the view.
+    pub fn area_revision(&self, id: &str) -> u64 {
+        let own = self.areas.get(id).map_or(0, |area| area.revision);
+        own.max(self.cycle_revision)
+    }
+
+    /// An enrolled area's operator and standing.
+    pub fn enrolment(&self, id: &str) -> Option<(&str, Standing)> {
+        let area = self.areas.get(id)?;
+        Some((&area.operator, area.standing))
+    }
+
+    /// Whether any area is enrolled under this operator.
+    pub fn has_operator(&self, operator: &str) -> bool {
+        self.areas.values().any(|area| area.operator == operator)
+    }
+
+    pub fn tie(&self, id: &str) -> Option<&Tie> {
+        self.ties.get(id)
+    }
+
+    pub fn is_revoked(&self, serial: &str) -> bool {
+        self.revoked.contains_key(serial)
+    }
+
+    /// `None` unless the area is enrolled.
+    pub fn view(&self, id: &str) -> Option<AreaView> {
+        let owed = self.areas.get(id)?.owed.newest_first();
+        let ties = self.ties_of(id).map(|(id, tie)| (id.clone(), tie.clone()));
+        Some(AreaView {
+            revision: self.area_revision(id),
+            cycle: self.cycle.clone()?,
+            last_ended: self.last_ended.clone(),
+            status: self.status(id),
+            ties: ties.collect(),
+            owed: owed.take(OWED_LISTED).collect(),
+        })
+    }
+
+    /// Lists the areas that `shown` accepts. `None` until the exchange has begun.
+    pub fn overview(&self, shown: impl Fn(&str) -> bool) -> Option<Overview> {
+        let ids = self.areas.keys().filter(|id| shown(id));
+        Some(Overview {
+            revision: self.revision,
+            settings: self.settings.clone(),
+            cycle: self.cycle.clone()?,
+            last_ended: self.last_ended.clone(),
+            areas: ids.map(|id| self.status(id)).collect(),
+        })
+    }
+
+    fn status(&self, id: &str) -> AreaStatus {
+        let area = &self.areas[id];
+        AreaStatus {
+            area: id.to_owned(),
+            operator: area.operator.clone(),
+            standing: area.standing,
+            incarnation: area.incarnation,
+            terms: area.terms.clone(),
+            basis: area.basis(),
+            last_version: area.last_version.clone(),
+            fallback: self.fallback_exchange(id),
+            metered_at: area.fallback.metered_at,
+            results_owed: area.owed.count(),
+            last_report: area.last_report.clone(),
+            changed_at: area.changed_at,
+        }
+    }
+}
