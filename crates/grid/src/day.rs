@@ -75,6 +75,18 @@ pub struct Period {
 }
 
 impl Flexible {
+    /// Its planned reactive power, less whatever its rating leaves no room for beside `p`.
+    fn planned_reactive(&self, p: f64) -> f64 {
+        if self.power.im == 0.0 {
+            return 0.0;
+        }
+        let room = (self.s_max * self.s_max - p * p).max(0.0).sqrt();
+        self.power
+            .im
+            .clamp(-room, room)
+            .clamp(self.q_min, self.q_max)
+    }
+
     /// Its least and greatest active power, given one row of the profiles.
     pub(crate) fn range(&self, profiles: &[f64]) -> (f64, f64) {
         match self.kind {
@@ -113,7 +125,7 @@ impl Day {
             let p = device
                 .store
                 .map_or(most, |store| self.stores[store].plan[period]);
-            Complex::new(p, device.power.im)
+            Complex::new(p, device.planned_reactive(p))
         });
         let plan = plan.collect();
         let uncertainty = self.uncertainty(profiles, &p_max);

@@ -46,6 +46,16 @@ impl fmt::Display for Kind {
     }
 }
 
+/// A column of the forecast.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Profile {
+    /// 1 in every period.
+    Constant,
+    /// The column `load`, or 1 where there is none.
+    Load,
+    Named(String),
+}
+
 /// One device, whether or not it is on. Power is positive when the device gives it.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Device {
@@ -55,10 +65,10 @@ pub struct Device {
     pub(crate) node: usize,
     /// Its plan where its profile is 1.
     pub power: Complex,
-    /// The forecast column that scales the plan.
-    pub profile: Option<usize>,
-    /// The forecast column that scales a charger's `p_min`.
-    pub limit_profile: Option<usize>,
+    /// The profile that scales the plan.
+    pub profile: Profile,
+    /// The profile that scales a charger's `p_min`.
+    pub limit_profile: Profile,
     /// A solar or wind plant also never gives more than its plan.
     pub p_min: f64,
     pub p_max: f64,
@@ -70,4 +80,27 @@ pub struct Device {
     pub energy_min: f64,
     pub energy_max: f64,
     pub efficiency: f64,
+}
+
+impl Device {
+    /// A device that gives `power` in every period and can do nothing else.
+    pub(crate) fn fixed(id: String, node: usize, power: Complex) -> Self {
+        Self {
+            id,
+            kind: Kind::Load,
+            node,
+            power,
+            profile: Profile::Constant,
+            limit_profile: Profile::Constant,
+            p_min: 0.0,
+            p_max: 0.0,
+            q_min: 0.0,
+            q_max: 0.0,
+            s_max: f64::INFINITY,
+            energy: 0.0,
+            energy_min: 0.0,
+            energy_max: 0.0,
+            efficiency: 1.0,
+        }
+    }
 }

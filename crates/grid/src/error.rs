@@ -60,3 +60,50 @@ impl fmt::Display for Error {
 }
 
 impl std::error::Error for Error {}
+
+/// Gathers problems, so that a reader can go on and report them all.
+#[derive(Debug, Default)]
+pub(crate) struct Problems(Vec<Problem>);
+
+impl Problems {
+    /// More than this would bury the first, and could fill memory.
+    const MOST: usize = 200;
+
+    pub fn add(&mut self, error: impl Into<Error>) {
+        for problem in error.into().problems {
+            match self.0.len() {
+                ..Self::MOST => self.0.push(problem),
+                Self::MOST => {
+                    self.0
+                        .push(Problem::new(&problem.file, "", "there are more problems"))
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// The value, or `None` once its error is noted.
+    pub fn keep<T>(&mut self, result: Result<T>) -> Option<T> {
+        result.map_err(|error| self.add(error)).ok()
+    }
+
+    pub fn into_error(self) -> Error {
+        Error { problems: self.0 }
+    }
+
+    /// `value`, unless there is a problem.
+    pub fn or<T>(self, value: T) -> Result<T> {
+        if self.0.is_empty() {
+            Ok(value)
+        } else {
+            Err(self.into_error())
+        }
+    }
+}
+
+/// Enough of a user's text to recognise it in a message, with control characters escaped.
+pub(crate) fn quoted(text: &str) -> String {
+    let start: String = text.chars().take(60).collect();
+    let more = if start.len() < text.len() { "..." } else { "" };
+    format!("{start:?}{more}")
+}

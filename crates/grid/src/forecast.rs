@@ -1,6 +1,14 @@
 //! The profiles that scale loads and plans, one row a period.
 
+use std::collections::HashMap;
+use std::ops::Range;
+
 use jiff::Timestamp;
+
+use crate::error::{Problems, quoted};
+use crate::table::{Row, Table};
+use crate::text::key;
+use crate::{Device, Error, PERIOD, Profile, Result};
 
 /// A table of consecutive periods.
 #[derive(Clone, Debug, PartialEq)]
@@ -9,24 +17,160 @@ pub struct Forecast {
     pub start: Timestamp,
     /// The number of rows.
     pub periods: usize,
-    pub names: Vec<String>,
-    /// One series for each name.
-    pub columns: Vec<Vec<f64>>,
+    file: String,
+    lines: Vec<u64>,
+    columns: Vec<Column>,
+    by_key: HashMap<String, Vec<usize>>,
+}
+
+/// A column's faults count only once it is used, so that notes and spare columns do no harm.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Column {
+    name: String,
+    pub values: Vec<f64>,
+    faults: Vec<crate::Problem>,
+}
+
+impl Column {
+    const MOST_FAULTS: usize = 5;
+
+    fn read(table: &Table, position: usize) -> Self {
+        let mut column = Self {
+            name: table.names()[position].clone(),
+            values: Vec::new(),
+            faults: Vec::new(),
+        };
+        for row in table.rows() {
+            match row.number(position) {
+                Ok(value) => column.values.push(value),
+                Err(error) => column.faults.extend(error.problems),
+            }
+            if column.faults.len() >= Self::MOST_FAULTS {
+                break;
+            }
+        }
+        column
+    }
 }
 
 impl Forecast {
     /// Reads a `profiles.csv`. `file` names it in messages.
-    pub fn parse(file: &str, _bytes: &[u8]) -> crate::Result<Self> {
-        Err(crate::Error::new(file, "", "not built yet"))
+    pub fn parse(file: &str, bytes: &[u8]) -> Result<Self> {
+        let table = Table::parse(file, bytes, &["time"])?;
+        let start = first_time(file, &table)?;
+        let profiles = (0..table.names().len()).filter(|&at| key(&table.names()[at]) != "time");
+        let columns: Vec<Column> = profiles.map(|at| Column::read(&table, at)).collect();
+        let mut by_key = HashMap::<String, Vec<usize>>::new();
+        for (index, column) in columns.iter().enumerate() {
+            by_key.entry(key(&column.name)).or_default().push(index);
+        }
+        let lines: Vec<u64> = table.rows().map(Row::line).collect();
+        Ok(Self {
+            start,
+            periods: lines.len(),
+            file: file.to_owned(),
+            lines,
+            columns,
+            by_key,
+        })
     }
 
     /// The profile `name` for `periods` periods from `start`, or `None` if there is no such profile.
-    pub fn series(
-        &self,
-        name: &str,
-        _start: Timestamp,
-        _periods: usize,
-    ) -> crate::Result<Option<&[f64]>> {
-        Err(crate::Error::new(name, "", "not built yet"))
+    pub fn series(&self, name: &str, start: Timestamp, periods: usize) -> Result<Option<&[f64]>> {
+        let rows = self.rows(start, periods)?;
+        Ok(self.column(name)?.map(|column| &column.values[rows]))
     }
+
+    /// The rows of `periods` periods from `start`.
+    pub fn rows(&self, start: Timestamp, periods: usize) -> Result<Range<usize>> {
+        let refuse = |cause: String| Err(Error::new(&self.file, "", cause));
+        let (offset, period) = (
+            start.duration_since(self.start).as_nanos(),
+            PERIOD.as_nanos(),
+        );
+        if offset < 0 || offset % period != 0 {
+            return refuse(format!(
+                "no row has the time {start}: the forecast starts at {}",
+                self.start
+            ));
+        }
+        let first = (offset / period) as usize;
+        let left = self.periods.saturating_sub(first);
+        if left < periods.max(1) {
+            return refuse(format!(
+                "the forecast is too short: it has {left} periods from {start}, and {periods} are needed"
+            ));
+        }
+        Ok(first..first + periods)
+    }
+
+    pub(crate) fn profile(&self, profile: &Profile) -> Result<Option<&Column>> {
+        match profile {
+            Profile::Constant => Ok(None),
+            Profile::Load => self.column("load"),
+            Profile::Named(name) => self.column(name),
+        }
+    }
+
+    /// The one column of that name, in any letter case unless that leaves a choice.
+    fn column(&self, name: &str) -> Result<Option<&Column>> {
+        let alike = self.by_key.get(&key(name)).into_iter().flatten();
+        let mut alike: Vec<&Column> = alike.map(|&index| &self.columns[index]).collect();
+        if alike.iter().any(|column| column.name == name) {
+            alike.retain(|column| column.name == name);
+        }
+        match alike[..] {
+            [] => Ok(None),
+            [column] if column.faults.is_empty() => Ok(Some(column)),
+            [column] => Err(Error {
+                problems: column.faults.clone(),
+            }),
+            _ => Err(Error::new(
+                &self.file,
+                "header",
+                format!("two columns are named {}", quoted(name)),
+            )),
+        }
+    }
+
+    pub(crate) fn check_not_negative(&self, column: &Column, user: &Device) -> Result<()> {
+        let Some(row) = column.values.iter().position(|&value| value < 0.0) else {
+            return Ok(());
+        };
+        let cause = format!(
+            "{} is negative, which the {} {} can't follow",
+            quoted(&column.name),
+            user.kind,
+            quoted(&user.id)
+        );
+        Err(Error::new(
+            &self.file,
+            format!("row {}", self.lines[row]),
+            cause,
+        ))
+    }
+}
+
+/// The first row's time, if every other row follows the one above by a period.
+fn first_time(file: &str, table: &Table) -> Result<Timestamp> {
+    let mut problems = Problems::default();
+    let (mut first, mut before) = (None, None::<Timestamp>);
+    for row in table.rows() {
+        let time = problems.keep(row.time("time"));
+        if let (Some(time), Some(before)) = (time, before) {
+            let step = time.duration_since(before);
+            if step.is_zero() {
+                problems.add(row.bad_cell("time", "a duplicate of the row above"));
+            } else if step != PERIOD {
+                let cause = format!(
+                    "{step:#} from the row above: rows must be 15 minutes apart, with no gap"
+                );
+                problems.add(row.bad_cell("time", cause));
+            }
+        }
+        (first, before) = (first.or(time), time);
+    }
+    problems
+        .or(first)?
+        .ok_or_else(|| Error::new(file, "", "the forecast has no rows"))
 }

@@ -9,24 +9,29 @@
 //! positive into the network. The exchange is positive from the transmission grid into the area.
 
 mod area;
+mod circuit;
 mod day;
 mod device;
 mod error;
 mod flow;
 mod forecast;
 pub mod lanes;
+pub mod limits;
 pub mod matpower;
 mod network;
 mod store;
+pub mod table;
+mod text;
 
 pub use area::{Area, AreaFiles, Conditions, ForecastError};
 pub use day::{Day, Flexible, Period};
-pub use device::{Device, Kind};
+pub use device::{Device, Kind, Profile};
 pub use error::{Error, Problem, Result};
 pub use flow::{Entry, Factor, PowerFlow};
 pub use forecast::Forecast;
 pub use network::{Branch, Bus, Excess, Limit, Network, TwoPort};
 pub use store::Store;
+pub use text::read_file;
 
 /// A voltage, current, admittance or power.
 pub type Complex = num_complex::Complex64;

@@ -44,4 +44,30 @@ impl Store {
             energy / self.efficiency
         }) / PERIOD_HOURS
     }
+
+    /// Makes the bounds and the plan agree with each period's least and greatest output.
+    ///
+    /// A lower bound that charging at full power can't reach is lowered until it can. One that
+    /// needs charging ahead is carried back to the earlier periods. Then the plan is clipped,
+    /// first period first.
+    pub(crate) fn fit(&mut self, ranges: &[(f64, f64)]) {
+        let mut fullest = self.energy;
+        for (period, &(least, _)) in ranges.iter().enumerate() {
+            fullest = (fullest - self.drain(least)).min(self.energy_max[period]);
+            self.energy_min[period] = self.energy_min[period].min(fullest);
+        }
+        for period in (1..ranges.len()).rev() {
+            let needed = self.energy_min[period] + self.drain(ranges[period].0);
+            self.energy_min[period - 1] = self.energy_min[period - 1].max(needed);
+        }
+        let mut energy = self.energy;
+        for (period, &(least, most)) in ranges.iter().enumerate() {
+            self.plan[period] = self.plan[period]
+                .max(self.output_for(energy - self.energy_max[period]))
+                .min(self.output_for(energy - self.energy_min[period]))
+                .max(least)
+                .min(most);
+            energy -= self.drain(self.plan[period]);
+        }
+    }
 }

@@ -1,6 +1,15 @@
 //! MATPOWER version 2 cases, in the file's own units and order.
 
-use crate::{Complex, Error, Result, TwoPort};
+mod circuit;
+mod constants;
+mod expression;
+mod matrix;
+mod program;
+mod scanner;
+mod tables;
+mod write;
+
+use crate::{Complex, Result, TwoPort, text};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Case {
@@ -91,12 +100,9 @@ impl Branch {
 
 impl Case {
     /// Runs a case file. `file` names it in messages.
-    pub fn parse(file: &str, _bytes: &[u8]) -> Result<Self> {
-        Err(Error::new(file, "", "not built yet"))
-    }
-
-    /// The text of a case file that defines the function `name`.
-    pub fn to_text(&self, name: &str) -> String {
-        name.to_owned()
+    pub fn parse(file: &str, bytes: &[u8]) -> Result<Self> {
+        // Published cases have headers in many encodings, and only ASCII carries meaning.
+        let fields = program::run(file, &text::decode_lossy(file, bytes)?)?;
+        tables::read(file, &fields)
     }
 }

@@ -1,0 +1,215 @@
+//! Applies a cycle's conditions to an area, which gives its day.
+
+use std::collections::{HashMap, HashSet};
+use std::ops::Range;
+
+use super::{Area, Conditions, DEVICES, PROFILES};
+use crate::day::Load;
+use crate::error::quoted;
+use crate::{
+    Complex, Day, Device, Error, Flexible, Forecast, Kind, PERIOD_HOURS, PowerFlow, Profile,
+    Result, Store, limits,
+};
+
+impl Area {
+    /// The area over one cycle's periods.
+    pub fn day(&self, conditions: &Conditions) -> Result<Day> {
+        self.check(conditions)?;
+        let rows = self.forecast.rows(conditions.start, conditions.periods)?;
+        let band = self.band.unwrap_or([self.circuit.setpoint; 2]);
+        let (network, buses) = self.circuit.energise(&conditions.branches, band)?;
+        let flow = PowerFlow::new(&network).map_err(|bus| {
+            let cause = "the admittances that meet here cancel, so there is no power flow";
+            Error::new(&self.circuit.file, &network.buses[bus].name, cause)
+        })?;
+
+        let mut profiles = Profiles::new(&self.forecast, rows);
+        let (mut loads, mut devices, mut stores) = (Vec::new(), Vec::new(), Vec::new());
+        let base = network.base_mva;
+        for device in self
+            .devices
+            .iter()
+            .filter(|it| !conditions.out_of_service.contains(&it.id))
+        {
+            let Some(bus) = buses[device.node] else {
+                continue;
+            };
+            if device.kind == Kind::Load {
+                let profile = profiles.column(&device.profile)?;
+                loads.push(Load {
+                    bus,
+                    power: device.power / base,
+                    profile,
+                });
+                continue;
+            }
+            let mut flexible = per_unit(device, bus, base, &mut profiles)?;
+            if device.kind.is_store() {
+                let state = conditions
+                    .stores
+                    .get(&device.id)
+                    .copied()
+                    .unwrap_or(device.energy);
+                let energies = [state, device.energy_min, device.energy_max].map(|mwh| mwh / base);
+                flexible.store = Some(stores.len());
+                let mut store = self.store(&flexible, energies, device.efficiency, &profiles.rows);
+                store.device = devices.len();
+                stores.push(store);
+            }
+            devices.push(flexible);
+        }
+        Ok(Day {
+            area: self.id.clone(),
+            start: conditions.start,
+            periods: conditions.periods,
+            band,
+            network,
+            flow,
+            devices,
+            stores,
+            forecast_error: self.forecast_error.unwrap_or_default(),
+            loads,
+            profiles: profiles.rows,
+        })
+    }
+
+    fn check(&self, conditions: &Conditions) -> Result<()> {
+        if !(1..=limits::PERIODS).contains(&conditions.periods) {
+            let cause = format!(
+                "a day has 1 to {} periods, not {}",
+                limits::PERIODS,
+                conditions.periods
+            );
+            return Err(Error::new(PROFILES, "", cause));
+        }
+        let refuse =
+            |id: &str, cause| Err(Error::new(DEVICES, format!("device {}", quoted(id)), cause));
+        if let Some((id, _)) = conditions
+            .stores
+            .iter()
+            .find(|(_, state)| !state.is_finite())
+        {
+            return refuse(id, "its state of charge isn't a number");
+        }
+        if conditions.out_of_service.is_empty() {
+            return Ok(());
+        }
+        let known: HashSet<&String> = self.devices.iter().map(|device| &device.id).collect();
+        match conditions
+            .out_of_service
+            .iter()
+            .find(|id| !known.contains(id))
+        {
+            Some(id) => refuse(
+                id,
+                "it is said to be out of service, but there is no such device",
+            ),
+            None => Ok(()),
+        }
+    }
+
+    fn store(
+        &self,
+        device: &Flexible,
+        [state, least, most]: [f64; 3],
+        efficiency: f64,
+        profiles: &[Vec<f64>],
+    ) -> Store {
+        let periods = profiles.len();
+        let ranges: Vec<(f64, f64)> = profiles.iter().map(|row| device.range(row)).collect();
+        let mut store = Store {
+            device: 0,
+            efficiency,
+            energy: state.clamp(least, most),
+            energy_min: vec![least; periods],
+            energy_max: vec![most; periods],
+            plan: profiles
+                .iter()
+                .map(|row| device.power.re * row[device.profile])
+                .collect(),
+        };
+        if device.kind == Kind::Charger {
+            let (mut planned, mut missed) = (0.0, 0.0);
+            for (period, (&plan, &(limit, _))) in store.plan.iter().zip(&ranges).enumerate() {
+                planned -= PERIOD_HOURS * plan.max(limit);
+                // The vehicles still want what the limit clips off, so it uses up their leeway.
+                missed = most.min(missed + PERIOD_HOURS * (limit - plan).max(0.0));
+                store.energy_min[period] += planned + missed;
+                store.energy_max[period] += planned;
+            }
+        } else {
+            // A battery that starts below its reserve gives nothing more, but needn't charge at once.
+            let floor = least.max((self.battery_reserve * most).min(store.energy));
+            store.energy_min.fill(floor);
+            store.energy_min[periods - 1] = floor.max(self.battery_end_charge * most);
+        }
+        store.fit(&ranges);
+        store
+    }
+}
+
+/// A flexible device with its ranges narrowed to what its apparent power allows.
+fn per_unit<'a>(
+    device: &'a Device,
+    bus: usize,
+    base: f64,
+    profiles: &mut Profiles<'a>,
+) -> Result<Flexible> {
+    let within = |value: f64, most: f64| value.clamp(-most, most) / base;
+    let least_reactive = device.q_min.max(-device.q_max).max(0.0);
+    let active = (device.s_max.powi(2) - least_reactive.powi(2))
+        .max(0.0)
+        .sqrt();
+    Ok(Flexible {
+        id: device.id.clone(),
+        kind: device.kind,
+        bus,
+        q_min: within(device.q_min, device.s_max),
+        q_max: within(device.q_max, device.s_max),
+        s_max: device.s_max / base,
+        store: None,
+        power: Complex::new(device.power.re / base, device.power.im / base),
+        profile: profiles.column(&device.profile)?,
+        limit_profile: profiles.column(&device.limit_profile)?,
+        p_min: within(device.p_min, active),
+        p_max: within(device.p_max, active),
+    })
+}
+
+/// The part of the forecast that a day uses. Leaving out the rest keeps it out of the day's digest.
+struct Profiles<'a> {
+    forecast: &'a Forecast,
+    window: Range<usize>,
+    columns: HashMap<&'a Profile, usize>,
+    rows: Vec<Vec<f64>>,
+}
+
+impl<'a> Profiles<'a> {
+    fn new(forecast: &'a Forecast, window: Range<usize>) -> Self {
+        Self {
+            forecast,
+            rows: vec![vec![1.0]; window.len()],
+            window,
+            columns: HashMap::new(),
+        }
+    }
+
+    fn column(&mut self, profile: &'a Profile) -> Result<usize> {
+        if let Some(&column) = self.columns.get(profile) {
+            return Ok(column);
+        }
+        let mut column = 0;
+        if let Some(series) = self.forecast.profile(profile)? {
+            column = self.rows[0].len();
+            for (row, &value) in self
+                .rows
+                .iter_mut()
+                .zip(&series.values[self.window.clone()])
+            {
+                row.push(value);
+            }
+        }
+        self.columns.insert(profile, column);
+        Ok(column)
+    }
+}

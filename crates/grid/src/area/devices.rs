@@ -1,0 +1,208 @@
+//! Reads `devices.csv`.
+
+use std::collections::{HashMap, HashSet};
+
+use super::DEVICES;
+use crate::circuit::Circuit;
+use crate::error::{Problems, quoted};
+use crate::table::{Row, Table};
+use crate::text::key;
+use crate::{Complex, Device, Error, Kind, Profile, Result, limits};
+
+const COLUMNS: [&str; 11] = [
+    "id",
+    "bus",
+    "kind",
+    "p_mw",
+    "q_mvar",
+    "s_mva",
+    "e_mwh",
+    "soc",
+    "efficiency",
+    "profile",
+    "limit_profile",
+];
+
+/// Adds the file's good rows to `devices`, and the rest to `problems`. Without a circuit, it can
+/// still find every problem but an unknown bus.
+pub(super) fn read(
+    bytes: &[u8],
+    circuit: Option<&Circuit>,
+    devices: &mut Vec<Device>,
+    problems: &mut Problems,
+) {
+    let Some(table) = problems.keep(Table::parse(DEVICES, bytes, &COLUMNS[..4])) else {
+        return;
+    };
+    if problems.keep(check_header(&table)).is_none() {
+        return;
+    }
+    let nodes = circuit.map(Circuit::nodes_by_number);
+    let mut ids: HashSet<&str> = HashSet::new();
+    let taken: HashSet<String> = devices.iter().map(|device| device.id.clone()).collect();
+    for row in table.rows().take(limits::DEVICES + 1) {
+        let id = row.text("id");
+        if id.is_empty() || id.contains(char::is_control) {
+            problems.add(row.bad_cell("id", "but a device needs an id of one line"));
+        } else if taken.contains(id) || !ids.insert(id) {
+            problems.add(row.bad_cell("id", "a duplicate of another device's"));
+        }
+        let node = problems.keep(node(row, nodes.as_ref())).unwrap_or(0);
+        if let Some(kind) = problems.keep(kind(row)) {
+            devices.push(Cells { row, problems }.device(kind, node));
+        }
+    }
+}
+
+/// Spare columns are harmless and unused ones may be left out, but both at once may be a misspelling.
+fn check_header(table: &Table) -> Result<()> {
+    table.check_distinct(&COLUMNS)?;
+    let missing: Vec<&str> = COLUMNS
+        .into_iter()
+        .filter(|name| table.column(name).is_none())
+        .collect();
+    match table
+        .names()
+        .iter()
+        .find(|name| !COLUMNS.contains(&key(name).as_str()))
+    {
+        Some(unknown) if !missing.is_empty() => {
+            let cause = format!(
+                "{} is unknown, and these columns are missing: {}",
+                quoted(unknown),
+                missing.join(", ")
+            );
+            Err(Error::new(DEVICES, "header", cause))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn node(row: Row, nodes: Option<&HashMap<u64, usize>>) -> Result<usize> {
+    let number = row.whole_number("bus")?;
+    let node = nodes.map_or(Some(0), |nodes| nodes.get(&number).copied());
+    node.ok_or_else(|| row.bad_cell("bus", "which the network doesn't have"))
+}
+
+fn kind(row: Row) -> Result<Kind> {
+    let known = Kind::ALL
+        .into_iter()
+        .find(|kind| kind.name().eq_ignore_ascii_case(row.text("kind")));
+    known.ok_or_else(|| row.bad_cell("kind", "but must be load, solar, wind, battery or charger"))
+}
+
+/// Reads a row's cells. A bad one is noted and reads as empty, so that the rest are checked too.
+struct Cells<'a> {
+    row: Row<'a>,
+    problems: &'a mut Problems,
+}
+
+impl Cells<'_> {
+    fn optional(&mut self, column: &str, fits: fn(f64) -> bool, wanted: &str) -> Option<f64> {
+        let number = self.problems.keep(self.row.optional_number(column))??;
+        if !fits(number) {
+            self.problems
+                .add(self.row.bad_cell(column, format!("but must be {wanted}")));
+        }
+        Some(number)
+    }
+
+    fn size(&mut self, column: &str) -> Option<f64> {
+        self.optional(column, |size| size >= 0.0, "0 or more")
+    }
+
+    fn require(&mut self, kind: Kind, columns: &[&str]) {
+        for column in columns
+            .iter()
+            .filter(|&&column| self.row.text(column).is_empty())
+        {
+            self.problems
+                .add(self.row.error(format!("a {kind} needs {column}")));
+        }
+    }
+
+    /// A figure that would be ignored is a sign of a wrong kind or a shifted cell. A zero is not.
+    fn forbid(&mut self, kind: Kind, columns: &[&str]) {
+        for &column in columns {
+            if self
+                .row
+                .optional_number(column)
+                .map_or(true, |number| number.unwrap_or(0.0) != 0.0)
+            {
+                self.problems.add(self.row.bad_cell(
+                    column,
+                    format!("but a {kind} doesn't use it: leave it empty"),
+                ));
+            }
+        }
+    }
+
+    fn profile(&self, column: &str) -> Profile {
+        match self.row.text(column) {
+            "" => Profile::Constant,
+            name => Profile::Named(name.to_owned()),
+        }
+    }
+
+    fn device(&mut self, kind: Kind, node: usize) -> Device {
+        let mut device = Device::fixed(self.row.text("id").to_owned(), node, Complex::ZERO);
+        device.kind = kind;
+        device.profile = self.profile("profile");
+        self.require(kind, &["p_mw"]);
+        match kind {
+            Kind::Load => {
+                self.forbid(
+                    kind,
+                    &["s_mva", "e_mwh", "soc", "efficiency", "limit_profile"],
+                );
+                let [p, q] = ["p_mw", "q_mvar"].map(|column| self.optional(column, |_| true, ""));
+                device.power = -Complex::new(p.unwrap_or(0.0), q.unwrap_or(0.0));
+            }
+            Kind::Solar | Kind::Wind => {
+                self.forbid(kind, &["e_mwh", "soc", "efficiency", "limit_profile"]);
+                device.power.re = self.inverter(&mut device);
+                device.p_max = f64::INFINITY;
+            }
+            Kind::Battery => self.battery(&mut device),
+            Kind::Charger => {
+                self.require(kind, &["e_mwh"]);
+                self.forbid(kind, &["q_mvar", "s_mva", "soc", "efficiency"]);
+                device.power.re = -self.size("p_mw").unwrap_or(0.0);
+                device.p_min = device.power.re;
+                device.limit_profile = self.profile("limit_profile");
+                device.energy_max = self.size("e_mwh").unwrap_or(0.0);
+                device.energy_min = -device.energy_max;
+            }
+        }
+        device
+    }
+
+    /// Sets the reactive and apparent limits, and returns the rated power.
+    fn inverter(&mut self, device: &mut Device) -> f64 {
+        device.q_max = self.size("q_mvar").unwrap_or(0.0);
+        device.q_min = -device.q_max;
+        device.s_max = self.size("s_mva").unwrap_or(f64::INFINITY);
+        self.size("p_mw").unwrap_or(0.0)
+    }
+
+    fn battery(&mut self, device: &mut Device) {
+        self.require(Kind::Battery, &["e_mwh", "soc"]);
+        self.forbid(Kind::Battery, &["limit_profile"]);
+        device.p_max = self.inverter(device);
+        device.p_min = -device.p_max;
+        if device.profile != Profile::Constant {
+            device.power.re = device.p_max;
+        }
+        device.energy_max = self.size("e_mwh").unwrap_or(0.0);
+        let soc = self.optional(
+            "soc",
+            |soc| (0.0..=1.0).contains(&soc),
+            "a share from 0 to 1",
+        );
+        device.energy = soc.unwrap_or(0.0) * device.energy_max;
+        let fits = |efficiency| (0.01..=1.0).contains(&efficiency);
+        device.efficiency = self
+            .optional("efficiency", fits, "a share from 0.01 to 1")
+            .unwrap_or(1.0);
+    }
+}

@@ -1,0 +1,238 @@
+//! An area's folder, read and validated, and the conditions of a cycle.
+
+mod cycle;
+mod devices;
+mod settings;
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::path::Path;
+use std::sync::Arc;
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use crate::circuit::Circuit;
+use crate::error::{Problems, quoted};
+use crate::{Device, Error, Forecast, Kind, Problem, Profile, Result, limits, matpower, read_file};
+use settings::Settings;
+
+const SETTINGS: &str = "area.toml";
+const DEVICES: &str = "devices.csv";
+const PROFILES: &str = "profiles.csv";
+
+/// The bytes of an area's folder.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AreaFiles {
+    /// `area.toml`.
+    pub settings: Vec<u8>,
+    /// The network file that the settings name.
+    pub network: Vec<u8>,
+    /// `devices.csv`, which an area may do without.
+    pub devices: Option<Vec<u8>>,
+    /// `profiles.csv`.
+    pub profiles: Vec<u8>,
+}
+
+impl AreaFiles {
+    pub fn read(folder: &Path) -> Result<Self> {
+        let settings = read_file(&folder.join(SETTINGS))?;
+        let network = read_file(&folder.join(settings::network_file(&settings)?))?;
+        let devices = folder.join(DEVICES);
+        // A link that leads nowhere is an error, not an area without devices.
+        let devices = devices
+            .symlink_metadata()
+            .is_ok()
+            .then(|| read_file(&devices))
+            .transpose()?;
+        Ok(Self {
+            settings,
+            network,
+            devices,
+            profiles: read_file(&folder.join(PROFILES))?,
+        })
+    }
+
+    /// Saves the files as an area's folder.
+    pub fn write(&self, folder: &Path) -> std::io::Result<()> {
+        let network = settings::network_file(&self.settings).map_err(std::io::Error::other)?;
+        let network = folder.join(network);
+        std::fs::create_dir_all(network.parent().unwrap_or(folder))?;
+        std::fs::write(network, &self.network)?;
+        if let Some(devices) = &self.devices {
+            std::fs::write(folder.join(DEVICES), devices)?;
+        }
+        std::fs::write(folder.join(PROFILES), &self.profiles)?;
+        std::fs::write(folder.join(SETTINGS), &self.settings)
+    }
+
+    pub fn digest(&self) -> [u8; 32] {
+        let mut hasher = blake3::Hasher::new();
+        let devices = self.devices.as_deref().unwrap_or_default();
+        for file in [&self.settings[..], &self.network, devices, &self.profiles] {
+            hasher
+                .update(&(file.len() as u64).to_le_bytes())
+                .update(file);
+        }
+        hasher.finalize().into()
+    }
+}
+
+/// How far each forecast may be off, as a share of its value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ForecastError {
+    pub load: f64,
+    /// Of solar and wind plants.
+    pub solar: f64,
+}
+
+/// A validated area, independent of time and switching.
+#[derive(Clone, Debug)]
+pub struct Area {
+    pub id: String,
+    pub operator: String,
+    /// The interface's voltage band, if the area states one.
+    pub band: Option<[f64; 2]>,
+    /// The transmission voltages at which the tap changer keeps the band.
+    pub supply_voltage: Option<[f64; 2]>,
+    pub price_per_mwh: f64,
+    pub forecast_error: Option<ForecastError>,
+    /// The share of its capacity that a battery always keeps.
+    pub battery_reserve: f64,
+    /// The share of its capacity that a battery holds after the last period.
+    pub battery_end_charge: f64,
+    /// The network file's own devices, then those of `devices.csv`.
+    pub devices: Vec<Device>,
+    pub forecast: Forecast,
+    /// What was accepted, but may not be what the operator meant.
+    pub warnings: Vec<Problem>,
+    circuit: Arc<Circuit>,
+}
+
+/// What is true of an area in one cycle, beyond its files.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Conditions {
+    pub start: Timestamp,
+    pub periods: usize,
+    /// Branches that are closed (true) or open whatever the file says, by row number from 1.
+    pub branches: BTreeMap<usize, bool>,
+    /// Ids of devices that are out of service.
+    pub out_of_service: BTreeSet<String>,
+    /// By device id, in MWh: what a battery holds at `start`, or how far a charger is ahead of its
+    /// plan. A store that isn't listed starts as its file says. Other ids are ignored, since the
+    /// stores of a tie come and go.
+    pub stores: BTreeMap<String, f64>,
+}
+
+impl Conditions {
+    /// Everything as the files say.
+    pub fn new(start: Timestamp, periods: usize) -> Self {
+        Self {
+            start,
+            periods,
+            branches: BTreeMap::new(),
+            out_of_service: BTreeSet::new(),
+            stores: BTreeMap::new(),
+        }
+    }
+}
+
+impl Area {
+    /// Reads and validates a folder.
+    pub fn read(folder: &Path) -> Result<Self> {
+        Self::parse(&AreaFiles::read(folder)?)
+    }
+
+    /// Validates the files, and reports every problem at once.
+    pub fn parse(files: &AreaFiles) -> Result<Self> {
+        let network_file = settings::network_file(&files.settings)?;
+        let mut problems = Problems::default();
+        let settings = problems.keep(Settings::parse(&files.settings));
+        let mut circuit = problems.keep(read_circuit(&network_file, &files.network));
+        let forecast = problems.keep(Forecast::parse(PROFILES, &files.profiles));
+        let mut devices = circuit
+            .as_mut()
+            .map(|it| std::mem::take(&mut it.devices))
+            .unwrap_or_default();
+        if let Some(bytes) = &files.devices {
+            devices::read(bytes, circuit.as_ref(), &mut devices, &mut problems);
+        }
+        if devices.len() > limits::DEVICES {
+            problems.add(limits::exceeded(DEVICES, limits::DEVICES, "devices"));
+        }
+        if let Some(forecast) = &forecast {
+            problems.keep(check_profiles(&devices, forecast));
+        }
+        let (Some(settings), Some(circuit), Some(forecast)) = (settings, circuit, forecast) else {
+            return Err(problems.into_error());
+        };
+        problems.or(Self {
+            id: settings.id,
+            operator: settings.operator,
+            band: settings.band,
+            supply_voltage: settings.supply_voltage,
+            price_per_mwh: settings.price_per_mwh,
+            forecast_error: settings.forecast_error,
+            battery_reserve: settings.battery_reserve,
+            battery_end_charge: settings.battery_end_charge,
+            devices,
+            forecast,
+            warnings: circuit.warnings.clone(),
+            circuit: Arc::new(circuit),
+        })
+    }
+
+    /// The same area with another `profiles.csv`, which saves parsing its network again.
+    pub fn with_profiles(&self, profiles: &[u8]) -> Result<Self> {
+        let forecast = Forecast::parse(PROFILES, profiles)?;
+        check_profiles(&self.devices, &forecast)?;
+        Ok(Self {
+            forecast,
+            ..self.clone()
+        })
+    }
+
+    /// The ids of the devices that only the branch in `row` can join to the interface: a tie's section.
+    pub fn devices_behind(&self, row: usize) -> Result<Vec<String>> {
+        let on = |closed| self.circuit.reached(&BTreeMap::from([(row, closed)]));
+        let (with, without) = (on(true)?, on(false)?);
+        let behind = self
+            .devices
+            .iter()
+            .filter(|it| with[it.node] && !without[it.node]);
+        Ok(behind.map(|device| device.id.clone()).collect())
+    }
+}
+
+fn read_circuit(file: &str, bytes: &[u8]) -> Result<Circuit> {
+    matpower::Case::parse(file, bytes)?.circuit(file)
+}
+
+/// Every profile in use must exist and hold numbers, which only a load or a battery may have below zero.
+fn check_profiles(devices: &[Device], forecast: &Forecast) -> Result<()> {
+    let mut problems = Problems::default();
+    let mut seen = HashSet::new();
+    for device in devices {
+        let signed = matches!(device.kind, Kind::Load | Kind::Battery);
+        for profile in [&device.profile, &device.limit_profile] {
+            if !seen.insert((profile, signed)) {
+                continue;
+            }
+            match (forecast.profile(profile), profile) {
+                (Err(error), _) => problems.add(error),
+                (Ok(None), Profile::Named(name)) => {
+                    let cause = format!("{PROFILES} has no profile {}", quoted(name));
+                    problems.add(Error::new(
+                        DEVICES,
+                        format!("device {}", quoted(&device.id)),
+                        cause,
+                    ));
+                }
+                (Ok(Some(column)), _) if !signed => {
+                    problems.keep(forecast.check_not_negative(column, device));
+                }
+                _ => {}
+            }
+        }
+    }
+    problems.or(())
+}

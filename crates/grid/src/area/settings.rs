@@ -1,0 +1,175 @@
+//! Reads `area.toml`.
+
+use std::path::{Component, Path};
+
+use toml::{Table, Value};
+
+use super::SETTINGS;
+use crate::error::{Problems, quoted};
+use crate::{Error, ForecastError, Result, limits, text};
+
+const DEFAULT_PRICE: f64 = 50.0;
+
+pub(super) struct Settings {
+    pub id: String,
+    pub operator: String,
+    pub band: Option<[f64; 2]>,
+    pub supply_voltage: Option<[f64; 2]>,
+    pub price_per_mwh: f64,
+    pub forecast_error: Option<ForecastError>,
+    pub battery_reserve: f64,
+    pub battery_end_charge: f64,
+}
+
+/// A value's meaning, or what it should have been.
+type Reading<T> = std::result::Result<T, &'static str>;
+
+/// A table whose keys are taken out as they are read, so that those left are unknown.
+struct Keys {
+    table: Table,
+    problems: Problems,
+}
+
+impl Keys {
+    fn parse(bytes: &[u8]) -> Result<Self> {
+        let text = text::decode(SETTINGS, bytes)?;
+        let table = text.parse().map_err(|error: toml::de::Error| {
+            let line = text::line_at(&text, error.span().map_or(0, |span| span.start));
+            Error::new(SETTINGS, line, error.message())
+        })?;
+        let mut keys = Self {
+            table: Table::new(),
+            problems: Problems::default(),
+        };
+        keys.flatten("", table);
+        Ok(keys)
+    }
+
+    fn flatten(&mut self, prefix: &str, table: Table) {
+        for (name, value) in table {
+            let key = format!("{prefix}{}", text::key(&name));
+            if let Value::Table(inner) = value {
+                self.flatten(&format!("{key}."), inner);
+            } else if self.table.insert(key.clone(), value).is_some() {
+                self.problems
+                    .add(Error::new(SETTINGS, quoted(&key), "it is given twice"));
+            }
+        }
+    }
+
+    fn optional<T>(&mut self, key: &str, read: fn(&Value) -> Reading<T>) -> Option<T> {
+        let reading = read(&self.table.remove(key)?);
+        self.problems.keep(
+            reading.map_err(|wanted| Error::new(SETTINGS, key, format!("it must be {wanted}"))),
+        )
+    }
+
+    fn required<T: Default>(&mut self, key: &str, read: fn(&Value) -> Reading<T>) -> T {
+        if !self.table.contains_key(key) {
+            self.problems
+                .add(Error::new(SETTINGS, key, "it is missing"));
+        }
+        self.optional(key, read).unwrap_or_default()
+    }
+}
+
+/// The network file's path within the folder. It is needed first, to read the rest.
+pub(super) fn network_file(bytes: &[u8]) -> Result<String> {
+    let mut keys = Keys::parse(bytes)?;
+    let file = keys.required("network", path);
+    // Reading everything gives the same problem, and the others with it.
+    if file.is_empty() {
+        Settings::parse(bytes).and(Ok(file))
+    } else {
+        Ok(file)
+    }
+}
+
+impl Settings {
+    pub fn parse(bytes: &[u8]) -> Result<Self> {
+        let mut keys = Keys::parse(bytes)?;
+        keys.required("network", path);
+        let states_error = keys
+            .table
+            .keys()
+            .any(|key| key.starts_with("forecast_error."));
+        let settings = Self {
+            id: keys.required("id", id),
+            operator: keys.required("operator", name),
+            band: keys.optional("interface_voltage_pu", voltages),
+            supply_voltage: keys.optional("supply_voltage_pu", voltages),
+            price_per_mwh: keys
+                .optional("price_per_mwh", price)
+                .unwrap_or(DEFAULT_PRICE),
+            forecast_error: states_error.then(|| ForecastError {
+                load: keys.required("forecast_error.load", share),
+                solar: keys.required("forecast_error.solar", share),
+            }),
+            battery_reserve: keys.optional("battery_reserve", share).unwrap_or(0.0),
+            battery_end_charge: keys.optional("battery_end_charge", share).unwrap_or(0.0),
+        };
+        for key in keys.table.keys() {
+            keys.problems
+                .add(Error::new(SETTINGS, quoted(key), "unknown key"));
+        }
+        keys.problems.or(settings)
+    }
+}
+
+fn name(value: &Value) -> Reading<String> {
+    let fits = |text: &&str| (1..=128).contains(&text.len()) && !text.contains(char::is_control);
+    let text = value.as_str().map(str::trim).filter(fits);
+    text.map(str::to_owned)
+        .ok_or("a name in quotes, of 1 to 128 bytes")
+}
+
+/// An id also names folders and files.
+fn id(value: &Value) -> Reading<String> {
+    let id = name(value)?;
+    let is_path = id.starts_with('.') || id.contains(['/', '\\']);
+    if is_path {
+        Err("a name with no slash, and no dot at its start")
+    } else {
+        Ok(id)
+    }
+}
+
+/// The folder holds the whole area, so that it can be copied and archived.
+fn path(value: &Value) -> Reading<String> {
+    let path = name(value)?;
+    let inside = Path::new(&path)
+        .components()
+        .all(|part| matches!(part, Component::Normal(_) | Component::CurDir));
+    if inside {
+        Ok(path)
+    } else {
+        Err("a file within the area's folder")
+    }
+}
+
+fn number_within(value: &Value, [least, most]: [f64; 2]) -> Option<f64> {
+    let number = value
+        .as_float()
+        .or(value.as_integer().map(|whole| whole as f64));
+    number.filter(|number| (least..=most).contains(number))
+}
+
+fn price(value: &Value) -> Reading<f64> {
+    number_within(value, [0.0, limits::MAGNITUDE]).ok_or("a number from 0 to 1e9")
+}
+
+fn share(value: &Value) -> Reading<f64> {
+    number_within(value, [0.0, 1.0]).ok_or("a share from 0 to 1, such as 0.05 for 5%")
+}
+
+fn voltages(value: &Value) -> Reading<[f64; 2]> {
+    let ends = value
+        .as_array()
+        .into_iter()
+        .flatten()
+        .map(|end| number_within(end, limits::VOLTAGE));
+    match ends.collect::<Vec<_>>()[..] {
+        [Some(low), Some(high)] if low <= high => Ok([low, high]),
+        _ => Err("two voltages within 0.5 and 1.5 pu, the lower first, such as [1.02, 1.03]"),
+    }
+}

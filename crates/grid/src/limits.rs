@@ -1,0 +1,26 @@
+//! The most input that the readers accept. All are far above real use.
+
+use crate::Error;
+
+pub const FILE_BYTES: usize = 64 << 20;
+pub const BUSES: usize = 200_000;
+pub const BRANCHES: usize = 400_000;
+pub const DEVICES: usize = 500_000;
+/// Columns of a CSV file.
+pub const COLUMNS: usize = 50_000;
+/// Periods of one day: a week.
+pub const PERIODS: usize = 672;
+/// Brackets within brackets, in a MATPOWER case.
+pub const NESTING: usize = 64;
+/// Numbers that a MATPOWER case's statements may compute or copy in all.
+pub const COMPUTED_NUMBERS: usize = 50_000_000;
+/// Multiplications in factoring the admittance matrix, which only loops need.
+pub const ELIMINATION_WORK: usize = 20_000_000;
+/// The size of a rating, a profile's value or any other figure of a device.
+pub const MAGNITUDE: f64 = 1e9;
+/// Wider voltage limits are narrowed to these.
+pub const VOLTAGE: [f64; 2] = [0.5, 1.5];
+
+pub(crate) fn exceeded(file: &str, limit: usize, what: &str) -> Error {
+    Error::new(file, "", format!("it is past the limit of {limit} {what}"))
+}
