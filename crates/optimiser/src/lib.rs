@@ -1,1 +1,23 @@
 //! Turns summaries and the transmission grid into a schedule.
+//!
+//! [`optimise`] solves one AC optimal power flow over every period and every area's certified set,
+//! by an interior-point method that follows the problem's shape: areas join periods, and periods
+//! join areas. `docs/scheduler.md` has the equations.
+
+mod area;
+mod barrier;
+mod coupling;
+mod day;
+mod joint;
+mod network;
+mod sparse;
+mod transmission;
+
+pub use area::{AreaSet, Unusable};
+pub use day::{Area, Ending, Offer, Outcome, optimise};
+pub use network::{GridState, Violations};
+pub use transmission::{Bus, Outlook, Transmission};
+
+pub(crate) fn knob(name: &str, default: f64) -> f64 {
+    std::env::var(name).map_or(default, |v| v.parse().unwrap())
+}

@@ -1,1 +1,4 @@
 //! Generates synthetic fleets and their drills.
+
+pub mod summaries;
+pub mod transmission;

@@ -1,0 +1,106 @@
+//! Times the optimiser on a fleet of stand-in summaries.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use clap::Parser;
+use flexgate_optimiser::{Area, AreaSet, Offer, Outlook, Transmission, optimise};
+use grid::Forecast;
+use grid::matpower::Case;
+use jiff::Timestamp;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+use synthetic::transmission::{self, Demand};
+
+#[derive(Parser)]
+struct Args {
+    #[arg(long, default_value_t = 380)]
+    areas: usize,
+    #[arg(long, default_value_t = 96)]
+    periods: usize,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// A MATPOWER case to use in place of the generated grid
+    #[arg(long)]
+    case: Option<PathBuf>,
+    /// Scales the grid's own load, to overload it
+    #[arg(long, default_value_t = 1.0)]
+    load: f64,
+}
+
+fn main() -> anyhow::Result<()> {
+    let args = Args::parse();
+    let mut random = ChaCha8Rng::seed_from_u64(args.seed);
+    let start: Timestamp = "2027-06-01T10:00:00Z".parse()?;
+    let times: Vec<_> = (0..args.periods)
+        .map(|t| start + summary::PERIOD * t as i32)
+        .collect();
+    let demand = |index| Demand {
+        area: format!("a{index}"),
+        peak_mva: random.random_range(5.0..35.0),
+    };
+    let demands: Vec<_> = (0..args.areas).map(demand).collect();
+    let files = match &args.case {
+        None => transmission::generate(&demands, &times, args.seed),
+        Some(path) => {
+            let text = std::fs::read_to_string(path)?;
+            let case = Case::parse("case", text.as_bytes())?;
+            transmission::attach(text, &case, &demands, &times, args.seed)
+        }
+    };
+    let grid = Transmission::new("case", Case::parse("case", files.case.as_bytes())?)?;
+    let forecast = Forecast::parse("profiles", files.profiles.as_bytes())?;
+    let outlooks: Vec<_> = forecast.series("load", start, args.periods)?.context("no load")?
+        .iter()
+        .map(|load| Outlook::intact(load * args.load))
+        .collect();
+
+    let started = Instant::now();
+    let sets = demands
+        .par_iter()
+        .enumerate()
+        .map(|(index, Demand { area, peak_mva })| {
+            let seed = args.seed << 32 | index as u64;
+            AreaSet::new(synthetic::summaries::stand_in(
+                area,
+                *peak_mva,
+                start,
+                args.periods,
+                seed,
+            ))
+        });
+    let sets: Vec<_> = sets.collect::<Result<_, _>>()?;
+    let prepare_s = started.elapsed().as_secs_f64();
+
+    let mut areas = Vec::new();
+    for (set, row) in sets.iter().zip(files.interfaces.lines().skip(1)) {
+        let (_, bus) = row.split_once(',').context("an interface has no bus")?;
+        areas.push(Area {
+            bus: grid
+                .bus(bus.parse()?)
+                .context("an interface's bus is off")?,
+            supply_pu: Some([0.92, 1.08]),
+            offer: Offer::Flexible {
+                set,
+                price_per_mwh: random.random_range(10.0..60.0),
+            },
+        });
+    }
+    let started = Instant::now();
+    let outcome = optimise(&grid, &outlooks, &areas, started + Duration::from_secs(600));
+    let optimise_s = started.elapsed().as_secs_f64();
+
+    for (set, setpoints) in sets.iter().zip(&outcome.setpoints) {
+        set.summary().contains(setpoints)?;
+    }
+    let costs = outcome.costs;
+    let kept = (costs.cost_on_plan - costs.cost) / (costs.cost_on_plan - costs.cost_lower_bound);
+    println!("{costs:?}\n{:?}", outcome.violations);
+    println!(
+        "{:?} after {} steps and {} rounds: savings kept {kept:.5}, prepare {prepare_s:.3} s, optimise {optimise_s:.3} s",
+        outcome.ending, outcome.steps, outcome.rounds
+    );
+    Ok(())
+}

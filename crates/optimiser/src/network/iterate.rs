@@ -1,0 +1,374 @@
+//! One period's interior-point iterate.
+//!
+//! Each bus balances `flows out + shunt + load + exchange − generation = 0`, at a price `λ`.
+//! Generators, areas and unserved load all answer to their own bus's price, with a total
+//! elasticity `E`. That leaves a system in angles, voltages and prices with the grid's own pattern:
+//!
+//! ```text
+//! [ H  Jᵀ ] [ Δv ]   [ −gradient ]
+//! [ J  −E ] [ Δλ ] = [ −mismatch ]
+//! ```
+
+use grid::Complex;
+use grid::lanes::dispatch;
+
+use super::Model;
+use super::block::{ANGLE, Block, PRICE, VOLTAGE, Vector};
+use super::flow::{Flow, along};
+use super::output::Output;
+use crate::Outlook;
+use crate::area::Elasticity;
+use crate::barrier::{Aim, Newton, Reach, Soft, Step};
+use crate::sparse::Matrix;
+
+/// The most that one step may change a voltage, in per unit, and the angle across a branch.
+const MOST_VOLTAGE_STEP: f64 = 0.15;
+const MOST_ANGLE_STEP: f64 = 0.6;
+/// Holds one angle in each island. Nothing pulls against it, so its size hardly matters.
+const ANCHOR_WEIGHT: f64 = 1e12;
+const LEAST_DAMPING: f64 = 1e-4;
+const MOST_DAMPING: f64 = 1e12;
+
+#[derive(Clone)]
+pub(super) struct Node {
+    pub angle: f64,
+    pub voltage: f64,
+    pub load: Complex,
+    /// What its shunt draws at 1 pu.
+    pub shunt: Complex,
+    pub is_anchor: bool,
+    /// The cost of any imbalance in P and in Q. Their multipliers are the bus's prices.
+    pub balance: [Soft; 2],
+    pub range: [f64; 2],
+    /// Below the range, and above it.
+    pub limits: [Soft; 2],
+}
+
+impl Node {
+    #[inline(always)]
+    pub fn price(&self) -> Complex {
+        Complex::new(self.balance[0].signed_dual(), self.balance[1].signed_dual())
+    }
+}
+
+#[derive(Clone)]
+pub struct GridIterate<'a> {
+    pub(super) model: &'a Model<'a>,
+    pub(super) nodes: Vec<Node>,
+    pub(super) flows: Vec<Flow<'a>>,
+    pub(super) outputs: Vec<Output>,
+    /// For each site.
+    exchanges: Vec<Complex>,
+    pub elasticities: Vec<Elasticity>,
+    matrix: Matrix<Block>,
+    pull: Vec<Vector>,
+    direction: Vec<Vector>,
+    /// The extra curvature that the last factorisation needed.
+    pub damping: f64,
+}
+
+impl<'a> GridIterate<'a> {
+    /// A flat start.
+    pub fn new(
+        model: &'a Model<'a>,
+        outlook: &Outlook,
+        exchanges: Vec<Complex>,
+        barrier: f64,
+    ) -> Self {
+        let (grid, penalties) = (model.grid, model.penalties);
+        let islands = grid.islands(outlook);
+        let mut ranges: Vec<_> = grid
+            .buses
+            .iter()
+            .map(|bus| [bus.v_min, bus.v_max])
+            .collect();
+        for site in &model.sites {
+            let [low, high] = ranges[site.bus];
+            ranges[site.bus] = [low.max(site.supply_pu[0]), high.min(site.supply_pu[1])];
+        }
+        let price = 0.3 * grid.dearest_mwh();
+        let balance = |price: f64| {
+            let most = penalties.unserved_per_mw;
+            Soft::with_dual(0.0, most + price, 2.0 * most, barrier)
+        };
+        let nodes = (grid.buses.iter().zip(ranges).enumerate()).map(|(index, (bus, range))| Node {
+            angle: 0.0,
+            voltage: 1.0,
+            load: bus.load * outlook.load,
+            shunt: islands[index].map_or(Complex::ZERO, |_| bus.shunt.conj()),
+            is_anchor: islands[index].is_none_or(|root| root == index),
+            balance: [balance(price), balance(0.0)],
+            range,
+            limits: [range[0] - 1.0, 1.0 - range[1]]
+                .map(|value| Soft::new(value, 0.05, penalties.voltage_per_pu, barrier)),
+        });
+        let nodes: Vec<Node> = nodes.collect();
+        let live = grid
+            .ends
+            .iter()
+            .filter(|end| islands[end.near].is_some() && !outlook.branches_out.contains(&end.row));
+        let flows = live.map(|end| {
+            let mut flow = Flow::new(end);
+            let limit = || Soft::new(flow.excess(), 0.0, penalties.overload_per_mva, barrier);
+            flow.limit = (end.rating > 0.0).then(limit);
+            flow
+        });
+        let running = || {
+            grid.generators
+                .iter()
+                .filter(|g| !outlook.generators_out.contains(&g.row))
+        };
+        let demand: f64 = nodes
+            .iter()
+            .map(|node| node.load)
+            .chain(exchanges.iter().copied())
+            .map(|s| s.re)
+            .sum();
+        let share = demand
+            / running()
+                .map(|g| g.limits[0][1].max(0.0))
+                .sum::<f64>()
+                .max(1.0);
+        let outputs = running().flat_map(|g| {
+            let starts = [(0, g.cost, share * g.limits[0][1]), (1, [0.0; 3], 0.0)];
+            starts.map(|(axis, cost, wanted)| {
+                Output::new(g.row, g.bus, axis, g.limits[axis], cost, wanted, barrier)
+            })
+        });
+        let mut iterate = Self {
+            model,
+            flows: flows.collect(),
+            outputs: outputs.collect(),
+            elasticities: vec![[0.0; 3]; exchanges.len()],
+            exchanges,
+            matrix: Matrix::zero(&grid.pattern),
+            pull: vec![[0.0; 4]; nodes.len()],
+            direction: vec![[0.0; 4]; nodes.len()],
+            nodes,
+            damping: 0.0,
+        };
+        iterate.measure();
+        iterate
+    }
+
+    pub fn set_exchanges(&mut self, exchanges: Vec<Complex>) {
+        for ((site, new), old) in self.model.sites.iter().zip(&exchanges).zip(&self.exchanges) {
+            add_to(&mut self.nodes[site.bus].balance, new - old);
+        }
+        self.exchanges = exchanges;
+    }
+
+    pub fn price(&self, site: usize) -> Complex {
+        self.nodes[self.model.sites[site].bus].price()
+    }
+
+    /// Sets up the right-hand side of a direction.
+    pub fn take_aim(&mut self, aim: Aim) {
+        let mut pull = std::mem::take(&mut self.pull);
+        self.gradient(|limit| limit.dual() + limit.shift(aim), &mut pull);
+        for (node, pull) in self.nodes.iter().zip(&mut pull) {
+            pull[PRICE] = -node.balance[0].strain(aim);
+            pull[PRICE + 1] = -node.balance[1].strain(aim);
+        }
+        for output in &self.outputs {
+            let price = self.nodes[output.bus].balance[output.axis].signed_dual();
+            pull[output.bus][PRICE + output.axis] += output.change_at(price, aim);
+        }
+        self.pull = pull;
+    }
+
+    /// Finds the direction if each site's exchange changes by this much, besides its elasticity.
+    pub fn steer(&mut self, changes: &[Complex]) {
+        self.direction.copy_from_slice(&self.pull);
+        self.solve_with(changes);
+    }
+
+    /// Finds the effect of those changes alone.
+    pub fn probe(&mut self, changes: &[Complex]) {
+        self.direction.fill([0.0; 4]);
+        self.solve_with(changes);
+    }
+
+    /// The change in a site's prices that the last `steer` or `probe` found.
+    pub fn rise(&self, site: usize) -> Complex {
+        let change = &self.direction[self.model.sites[site].bus];
+        Complex::new(change[PRICE], change[PRICE + 1])
+    }
+
+    /// Completes the direction after `steer`.
+    pub fn respond(&mut self, aim: Aim) -> Reach {
+        let mut reach = Reach::default();
+        for output in &mut self.outputs {
+            let price = self.nodes[output.bus].balance[output.axis].signed_dual();
+            output.respond(
+                price + self.direction[output.bus][PRICE + output.axis],
+                aim,
+                &mut reach,
+            );
+        }
+        for (node, change) in self.nodes.iter_mut().zip(&self.direction) {
+            node.balance[0].respond_to_dual(change[PRICE], aim, &mut reach);
+            node.balance[1].respond_to_dual(change[PRICE + 1], aim, &mut reach);
+            node.limits[0].respond(-change[VOLTAGE], aim, &mut reach);
+            node.limits[1].respond(change[VOLTAGE], aim, &mut reach);
+            reach.restrict(change[VOLTAGE], MOST_VOLTAGE_STEP * node.voltage);
+        }
+        for flow in &mut self.flows {
+            let change = flow.change(&self.direction);
+            if let Some(limit) = &mut flow.limit {
+                limit.respond(change, aim, &mut reach);
+            }
+            let [near, far] = [flow.end.near, flow.end.far].map(|bus| self.direction[bus][ANGLE]);
+            reach.restrict(near - far, MOST_ANGLE_STEP);
+        }
+        reach
+    }
+
+    /// Sets `pull` to minus the Lagrangian's gradient in angles and voltages.
+    #[inline(always)]
+    pub(super) fn gradient(&self, dual: impl Fn(&Soft) -> f64, pull: &mut [Vector]) {
+        for (node, pull) in self.nodes.iter().zip(&mut *pull) {
+            let shunt = 2.0 * node.voltage * along(node.price(), node.shunt);
+            *pull = [
+                0.0,
+                dual(&node.limits[0]) - dual(&node.limits[1]) - shunt,
+                0.0,
+                0.0,
+            ];
+        }
+        for flow in &self.flows {
+            flow.pull(
+                self.nodes[flow.end.near].price(),
+                flow.limit.as_ref().map_or(0.0, &dual),
+                pull,
+            );
+        }
+    }
+
+    /// Evaluates the exact AC equations, and every limit, at the present point.
+    fn measure(&mut self) {
+        let phasor = |node: &Node| {
+            (
+                Complex::from_polar(node.voltage, node.angle),
+                node.voltage.recip(),
+            )
+        };
+        let phasors: Vec<_> = self.nodes.iter().map(phasor).collect();
+        for node in &mut self.nodes {
+            let drawn = node.load + node.shunt * node.voltage.powi(2);
+            (node.balance[0].value, node.balance[1].value) = (drawn.re, drawn.im);
+            node.limits[0].value = node.range[0] - node.voltage;
+            node.limits[1].value = node.voltage - node.range[1];
+        }
+        for flow in &mut self.flows {
+            flow.measure(phasors[flow.end.near], phasors[flow.end.far]);
+            add_to(&mut self.nodes[flow.end.near].balance, flow.power);
+        }
+        for (site, exchange) in self.model.sites.iter().zip(&self.exchanges) {
+            add_to(&mut self.nodes[site.bus].balance, *exchange);
+        }
+        for output in &self.outputs {
+            self.nodes[output.bus].balance[output.axis].value -= output.value;
+        }
+    }
+
+    #[inline(always)]
+    fn assemble(&mut self) {
+        let blocks = &mut self.matrix.entries[..];
+        blocks[self.nodes.len()..].fill(Block::default());
+        let damping = self.damping * self.model.grid.case().base_mva;
+        for (node, block) in self.nodes.iter().zip(&mut *blocks) {
+            let limits = node.limits[0].compliance().recip() + node.limits[1].compliance().recip();
+            let bend = limits + 2.0 * along(node.price(), node.shunt) + damping;
+            let slope = node.shunt * (2.0 * node.voltage);
+            block.0 = [
+                [
+                    if node.is_anchor { ANCHOR_WEIGHT } else { 0.0 },
+                    0.0,
+                    0.0,
+                    0.0,
+                ],
+                [0.0, bend, slope.re, slope.im],
+                [0.0, slope.re, -node.balance[0].compliance(), 0.0],
+                [0.0, slope.im, 0.0, -node.balance[1].compliance()],
+            ];
+        }
+        for flow in &self.flows {
+            flow.assemble(self.nodes[flow.end.near].price(), self.damping, blocks);
+        }
+        for output in &self.outputs {
+            let at = PRICE + output.axis;
+            blocks[output.bus].0[at][at] -= output.elasticity();
+        }
+        for (site, &[pp, pq, qq]) in self.model.sites.iter().zip(&self.elasticities) {
+            let prices = [
+                [0.0; 4],
+                [0.0; 4],
+                [0.0, 0.0, -pp, -pq],
+                [0.0, 0.0, -pq, -qq],
+            ];
+            blocks[site.bus].add(&Block(prices));
+        }
+    }
+
+    fn solve_with(&mut self, changes: &[Complex]) {
+        for (site, change) in self.model.sites.iter().zip(changes) {
+            self.direction[site.bus][PRICE] -= change.re;
+            self.direction[site.bus][PRICE + 1] -= change.im;
+        }
+        dispatch!(_ => self.matrix.solve(&self.model.grid.pattern, &mut self.direction));
+    }
+}
+
+impl Newton for GridIterate<'_> {
+    /// The AC equations aren't convex. Where they curve the wrong way, the matrix has too many
+    /// negative eigenvalues and its direction climbs, so curvature is added until it descends.
+    fn factor(&mut self) {
+        self.damping = if self.damping > LEAST_DAMPING {
+            self.damping / 5.0
+        } else {
+            0.0
+        };
+        loop {
+            let negatives = dispatch!(_ => {
+                self.assemble();
+                self.matrix.factor(&self.model.grid.pattern)
+            });
+            if negatives <= 2 * self.nodes.len() || self.damping > MOST_DAMPING {
+                break;
+            }
+            self.damping = (8.0 * self.damping).max(100.0 * LEAST_DAMPING);
+        }
+    }
+
+    fn direction(&mut self, aim: Aim) -> Reach {
+        self.take_aim(aim);
+        self.steer(&[]);
+        self.respond(aim)
+    }
+
+    fn advance(&mut self, step: Step) {
+        for (node, change) in self.nodes.iter_mut().zip(&self.direction) {
+            node.angle += step.primal * change[ANGLE];
+            node.voltage += step.primal * change[VOLTAGE];
+            node.balance
+                .iter_mut()
+                .chain(&mut node.limits)
+                .for_each(|soft| soft.advance(step));
+        }
+        self.flows
+            .iter_mut()
+            .flat_map(|flow| &mut flow.limit)
+            .for_each(|limit| limit.advance(step));
+        self.outputs
+            .iter_mut()
+            .for_each(|output| output.advance(step));
+        self.measure();
+    }
+}
+
+#[inline(always)]
+fn add_to(balance: &mut [Soft; 2], power: Complex) {
+    balance[0].value += power.re;
+    balance[1].value += power.im;
+}
