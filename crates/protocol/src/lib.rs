@@ -1,1 +1,28 @@
 //! The gRPC definitions, identities and the retrying client.
+//!
+//! [`Client`] and the registry's [`Handler`] meet through the [`Transport`] trait, and use only
+//! tokio's clock, so a simulation can run both without sockets. [`Grpc`] and [`serve`] are the real
+//! ends, over mutual TLS.
+
+pub mod calls;
+mod client;
+pub mod clock;
+mod error;
+mod grpc;
+mod identity;
+pub mod metrics;
+pub mod pki;
+mod transport;
+mod wire;
+
+pub use calls::{Health, Member, Span, Submission};
+pub use client::{Client, Connection, History, Session, Survey};
+pub use error::Error;
+pub use grpc::{Grpc, serve};
+pub use identity::{Caller, Credentials, Identity, Role};
+pub use transport::{Admission, Handler, Transport};
+
+#[allow(clippy::large_enum_variant)]
+mod pb {
+    include!(concat!(env!("OUT_DIR"), "/flexgate.v1.rs"));
+}

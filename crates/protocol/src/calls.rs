@@ -1,0 +1,181 @@
+//! Every call of `proto/registry.proto`, which describes them. Most requests are ledger commands.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use jiff::Timestamp;
+use ledger::{
+    AddTie, AreaView, Begin, Close, Declare, Delay, Ended, Enrol, Event, Frozen, Overview, Report,
+    Revoke, SetStanding, Skip, Stamp, Start, Switch, Terms, Verification, Version, Withdraw,
+};
+use serde::Serialize;
+use summary::{Basis, Digest, ScheduleId};
+
+use crate::Error;
+
+/// The most digests in one [`Fetch`].
+pub const MAX_FETCH: usize = 12;
+/// The most items in one list.
+pub const MAX_LISTED: u32 = 10_000;
+/// The most bytes in any request or reply.
+pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
+
+/// A request or a reply.
+pub trait Message: Sized + Send + 'static {
+    fn encode(self) -> Bytes;
+    fn decode(bytes: Bytes) -> Result<Self, Error>;
+}
+
+/// A request.
+pub trait Call: Message {
+    type Reply: Message;
+    /// Its gRPC path.
+    const METHOD: &'static str;
+}
+
+macro_rules! calls {
+    ($($name:ident($request:ty) -> $reply:ty;)*) => {
+        $(impl Call for $request {
+            type Reply = $reply;
+            const METHOD: &'static str = concat!("/flexgate.v1.Registry/", stringify!($name));
+        })*
+
+        /// Names a call, so that a `match` can cover them all.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Method { $($name),* }
+
+        impl Method {
+            pub const ALL: &[Self] = &[$(Self::$name),*];
+
+            pub fn path(self) -> &'static str {
+                match self { $(Self::$name => <$request>::METHOD),* }
+            }
+        }
+    };
+}
+
+calls! {
+    Start(Start) -> Done;
+    Declare(Declare) -> Done;
+    Withdraw(Withdraw) -> Done;
+    Submit(Upload) -> Done;
+    Switch(Switch) -> Done;
+    Report(Report) -> Verification;
+    Delay(Delay) -> Done;
+    Close(Close) -> Frozen;
+    Publish(Offer) -> Done;
+    Skip(Skip) -> Done;
+    Ping(Ping) -> Health;
+    Watch(Watch) -> AreaView;
+    WatchFleet(WatchFleet) -> Overview;
+    ReadFrozen(ReadFrozen) -> Frozen;
+    Fetch(Fetch) -> Payloads;
+    Receive(Receive) -> Encoded;
+    ReadSchedule(ReadSchedule) -> Encoded;
+    ReadSetpoints(ReadSetpoints) -> Setpoints;
+    ListCycles(ListCycles) -> Cycles;
+    ListVersions(ListVersions) -> Versions;
+    ListReports(ListReports) -> Reports;
+    ListEvents(ListEvents) -> Events;
+    Form(Form) -> Done;
+    Begin(Begin) -> Done;
+    Enrol(Enrol) -> Done;
+    AddTie(AddTie) -> Done;
+    SetStanding(SetStanding) -> Done;
+    Revoke(Revoke) -> Done;
+    AddReplica(AddReplica) -> Done;
+    RemoveReplica(RemoveReplica) -> Done;
+    ForceJoin(ForceJoin) -> Done;
+}
+
+impl Method {
+    pub fn from_path(path: &str) -> Option<Self> {
+        Self::ALL.iter().copied().find(|m| m.path() == path)
+    }
+}
+
+/// Declares structs of public fields.
+macro_rules! plain {
+    ($($(#[$doc:meta])* $name:ident { $($field:ident: $type:ty),* })*) => {$(
+        $(#[$doc])*
+        #[derive(Clone, Debug, PartialEq)]
+        pub struct $name { $(pub $field: $type),* }
+    )*};
+}
+
+plain! {
+    Done {}
+    Upload { stamp: Stamp, submission: Submission }
+    /// A summary to save. `payload` is its binary form, and `ties` gives the feeding area of each
+    /// tie in the network that was proved. A withdrawn version stays stale, so take a new one.
+    Submission {
+        version: u64, cycle: u64, ties: BTreeMap<String, String>, terms: Terms, payload: Bytes
+    }
+    /// A schedule to publish.
+    Offer { refreezes: u32, payload: Bytes }
+    Ping {}
+    Watch { area: String, after: u64, wait_ms: u32 }
+    WatchFleet { after: u64, wait_ms: u32, gate_only: bool }
+    ReadFrozen { cycle: u64 }
+    Fetch { digests: Vec<Digest> }
+    Payloads { payloads: Vec<Bytes> }
+    Receive { area: String, cycle: u64 }
+    ReadSchedule { cycle: u64 }
+    Encoded { schedule_id: ScheduleId, payload: Bytes }
+    ReadSetpoints { area: String, cycle: u64 }
+    Setpoints { schedule_id: ScheduleId, start: Timestamp, basis: Basis, periods: Vec<[f64; 2]> }
+    /// A list holds the newest `limit` matches in these cycles, oldest first.
+    #[derive(Copy)]
+    Span { first_cycle: u64, last_cycle: Option<u64>, limit: u32 }
+    ListCycles { span: Span, schedule_id: Option<ScheduleId> }
+    ListVersions { span: Span, area: String }
+    ListReports { span: Span, area: Option<String> }
+    ListEvents { span: Span, area: Option<String> }
+    Cycles { items: Vec<Ended> }
+    Versions { items: Vec<Version> }
+    Reports { items: Vec<Report> }
+    Events { items: Vec<Event> }
+    #[derive(Serialize)]
+    Member { id: u64, address: String }
+    Form { members: Vec<Member> }
+    AddReplica { id: u64, address: String }
+    RemoveReplica { id: u64 }
+    ForceJoin { note: String }
+}
+
+/// One replica's own account of itself.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct Health {
+    pub id: u64,
+    /// It has caught up, may vote, and is in touch with a leader.
+    pub serving: bool,
+    pub leader: Option<u64>,
+    pub term: u64,
+    pub last_log_index: u64,
+    pub committed_index: u64,
+    pub payloads_missing: u64,
+    pub members: Vec<Member>,
+    /// The schedulers that have just pinged it, the longest alive first.
+    pub schedulers: Vec<String>,
+}
+
+impl Span {
+    /// As much as one list holds.
+    pub const ALL: Self = Self::newest(MAX_LISTED);
+
+    pub const fn newest(limit: u32) -> Self {
+        Self {
+            first_cycle: 0,
+            last_cycle: None,
+            limit,
+        }
+    }
+
+    pub const fn cycles(first: u64, last: u64) -> Self {
+        Self {
+            first_cycle: first,
+            last_cycle: Some(last),
+            limit: MAX_LISTED,
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! The client that every role uses.
+//!
+//! Each method repeats its call until a replica gives a final answer. Dropping the future is always
+//! safe, and leaves the call's fate unknown.
+
+mod history;
+mod reads;
+mod retry;
+mod session;
+mod survey;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::ensure;
+use ledger::{Close, Frozen, Rule, Switch};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use summary::Schedule;
+
+pub use history::History;
+pub use session::Session;
+pub use survey::Survey;
+
+use crate::calls::{Call, Message, Offer};
+use crate::{Credentials, Error, Grpc, Transport};
+use retry::Replicas;
+
+/// Generous, since pings already move calls away from a silent replica.
+const SILENCE: Duration = Duration::from_secs(6);
+
+/// How to reach the registry: the `[registry]` table of every role's config file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Connection {
+    /// `HOST:PORT` of each replica. No other address is ever dialled.
+    pub replicas: Vec<String>,
+    pub identity: Credentials,
+    /// A file to record calls in.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub history: Option<PathBuf>,
+}
+
+/// Cheap to clone. Clones share their connections.
+#[derive(Clone)]
+pub struct Client {
+    replicas: Arc<Replicas>,
+    history: Option<Arc<History>>,
+    limit: Duration,
+}
+
+impl Client {
+    /// Reads the credentials. Nothing is dialled until the first call.
+    pub fn connect(connection: &Connection) -> anyhow::Result<Self> {
+        ensure!(!connection.replicas.is_empty(), "`replicas` is empty");
+        for address in &connection.replicas {
+            let port = address
+                .rsplit_once(':')
+                .map(|(_, port)| port.parse::<u16>());
+            ensure!(
+                matches!(port, Some(Ok(_))),
+                "the replica address {address:?} is not HOST:PORT"
+            );
+        }
+        let transport = Arc::new(Grpc::new(&connection.identity, SILENCE)?);
+        let name = connection.identity.holder()?.identity.name;
+        let history = connection.history.as_ref();
+        let history = history.map(|path| History::file(path, &name)).transpose()?;
+        let addresses = connection.replicas.clone();
+        Ok(Self::new(transport, addresses, history, rand::random()))
+    }
+
+    /// A client over any transport. `seed` decides all its random choices, and must differ from
+    /// that of any other client, past or present.
+    pub fn new(
+        transport: Arc<dyn Transport>,
+        addresses: Vec<String>,
+        history: Option<History>,
+        seed: u64,
+    ) -> Self {
+        Self {
+            replicas: Arc::new(Replicas::new(transport, addresses, seed)),
+            history: history.map(Arc::new),
+            limit: Duration::MAX,
+        }
+    }
+
+    /// A clone whose calls fail after this long, with the last cause. By default they never do.
+    pub fn giving_up_after(&self, limit: Duration) -> Self {
+        Self {
+            limit,
+            ..self.clone()
+        }
+    }
+
+    /// Makes any call, without recording it: `client.call(ledger::Skip { .. })`.
+    pub async fn call<C: Call>(&self, call: C) -> Result<C::Reply, Error> {
+        let answer = self.replicas.call(C::METHOD, call.encode(), self.limit);
+        C::Reply::decode(answer.await.reply?)
+    }
+
+    /// Makes one attempt, at one replica.
+    pub async fn call_at<C: Call>(&self, address: &str, call: C) -> Result<C::Reply, Error> {
+        let reply = tokio::time::timeout(self.limit, self.replicas.call_at(address, call)).await;
+        reply.unwrap_or_else(|_| Err(Error::Unknown(format!("{address} did not answer in time"))))
+    }
+
+    /// Closes a cycle's gate, if it is still open, and returns what is frozen now.
+    pub async fn close(&self, cycle: u64) -> Result<Frozen, Error> {
+        let line = json!({"op": "close", "cycle": cycle});
+        self.write(line, Close { cycle }).await
+    }
+
+    /// Publishes a schedule made for `frozen`. After [`Rule::Refrozen`], read [`Self::frozen`] and
+    /// try again. [`Rule::Cycle`] means that the cycle has already ended.
+    pub async fn publish(&self, frozen: &Frozen, schedule: &Schedule) -> Result<(), Error> {
+        let cycle = schedule.header().cycle;
+        let line = json!({"op": "publish", "cycle": cycle, "schedule_id": schedule.id()});
+        let offer = Offer {
+            refreezes: frozen.refreezes,
+            payload: schedule.encode().into(),
+        };
+        self.write(line, offer).await.map(drop)
+    }
+
+    /// Records that `feeder` feeds a tie from now on. The caller is `area`, one of its neighbours.
+    pub async fn switch(&self, area: &str, tie: &str, feeder: &str) -> Result<(), Error> {
+        loop {
+            let ties = self.view(area).await?.ties;
+            let missing = || Error::NotFound(format!("area {area} has no tie {tie}"));
+            let switch = Switch {
+                tie: tie.to_owned(),
+                feeder: feeder.to_owned(),
+                revision: ties.get(tie).ok_or_else(missing)?.revision,
+                token: self.replicas.random(),
+            };
+            let line = json!({"op": "switch", "tie": tie, "feeder": feeder});
+            match self.write(line, switch).await {
+                Err(error) if error.rule() == Some(Rule::Ties) => {}
+                outcome => return outcome.map(drop),
+            }
+        }
+    }
+
+    async fn write<C: Call>(&self, line: Value, call: C) -> Result<C::Reply, Error> {
+        self.recorded(line, call, Ok, |_| json!({})).await
+    }
+
+    /// Makes a call between its two history lines. `open` checks the reply, and `describe` gives
+    /// the second line's fields.
+    async fn recorded<C: Call, T>(
+        &self,
+        line: Value,
+        call: C,
+        open: impl FnOnce(C::Reply) -> Result<T, Error>,
+        describe: impl FnOnce(&T) -> Value,
+    ) -> Result<T, Error> {
+        let Some(history) = &self.history else {
+            return open(self.call(call).await?);
+        };
+        let name = history
+            .begin(line)
+            .map_err(|error| Error::Unavailable(format!("can't record the call: {error}")))?;
+        let answer = self.replicas.call(C::METHOD, call.encode(), self.limit);
+        let answer = answer.await;
+        // A refusal speaks only for the last attempt.
+        let certain = answer.reply.is_err() && !answer.in_doubt;
+        let reply = answer.reply.and_then(C::Reply::decode).and_then(open);
+        match &reply {
+            Ok(value) => history.end(name, "ok", describe(value)),
+            Err(_) if certain => history.end(name, "refused", json!({})),
+            Err(_) => history.end(name, "unknown", json!({})),
+        }
+        reply
+    }
+}

@@ -1,0 +1,164 @@
+//! The client's reads. Each is linearizable, and checks any bytes against their digest or ID.
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use ledger::{AreaView, Ended, Event, Frozen, Overview, Report, Version};
+use serde_json::json;
+use summary::{Delivery, Digest, Schedule, ScheduleId};
+
+use crate::calls::{
+    Encoded, Fetch, ListCycles, ListEvents, ListReports, ListVersions, MAX_FETCH, ReadFrozen,
+    ReadSchedule, Receive, Watch, WatchFleet,
+};
+use crate::{Client, Error, Span};
+
+/// How long one poll waits at the replica before it is renewed.
+const WAIT_MS: u32 = 20_000;
+const FETCHES_AT_ONCE: usize = 4;
+
+impl Client {
+    pub async fn view(&self, area: &str) -> Result<AreaView, Error> {
+        self.watch(area, 0).await
+    }
+
+    /// Waits until the area's view has a revision above `after`.
+    pub async fn watch(&self, area: &str, after: u64) -> Result<AreaView, Error> {
+        loop {
+            let (area, wait_ms) = (area.to_owned(), WAIT_MS);
+            let watch = Watch {
+                area,
+                after,
+                wait_ms,
+            };
+            let view = self.call(watch).await?;
+            if view.revision > after {
+                return Ok(view);
+            }
+        }
+    }
+
+    /// The cycle, and every area that this identity may read.
+    pub async fn overview(&self) -> Result<Overview, Error> {
+        self.watch_fleet(0).await
+    }
+
+    /// Waits for any change after this [`Overview::revision`]. Pause between calls: in a storm
+    /// there are hundreds of changes a second.
+    pub async fn watch_fleet(&self, after: u64) -> Result<Overview, Error> {
+        self.watch_until(after, false, |now| now.revision > after)
+            .await
+    }
+
+    /// Waits until the gate has closed or the cycle has ended, since the overview `seen`.
+    pub async fn watch_gate(&self, seen: &Overview) -> Result<Overview, Error> {
+        let phase = |at: &Overview| (at.cycle.number, at.cycle.closed_at);
+        self.watch_until(seen.revision, true, |now| phase(now) != phase(seen))
+            .await
+    }
+
+    async fn watch_until(
+        &self,
+        mut after: u64,
+        gate_only: bool,
+        done: impl Fn(&Overview) -> bool,
+    ) -> Result<Overview, Error> {
+        loop {
+            let watch = WatchFleet {
+                after,
+                wait_ms: WAIT_MS,
+                gate_only,
+            };
+            let overview = self.call(watch).await?;
+            if done(&overview) {
+                return Ok(overview);
+            }
+            after = after.max(overview.revision);
+        }
+    }
+
+    /// What is frozen for a cycle whose gate has closed, or what its schedule was judged against.
+    pub async fn frozen(&self, cycle: u64) -> Result<Frozen, Error> {
+        self.call(ReadFrozen { cycle }).await
+    }
+
+    /// Summaries in their binary form, in the order asked for. It works before the gate too.
+    pub async fn fetch(&self, digests: &[Digest]) -> Result<Vec<Bytes>, Error> {
+        let batches = digests
+            .chunks(MAX_FETCH)
+            .map(|batch| self.fetch_batch(batch));
+        let batches = stream::iter(batches.collect::<Vec<_>>()).buffered(FETCHES_AT_ONCE);
+        batches.try_concat().await
+    }
+
+    async fn fetch_batch(&self, batch: &[Digest]) -> Result<Vec<Bytes>, Error> {
+        let digests = batch.to_vec();
+        let payloads = self.call(Fetch { digests }).await?.payloads;
+        let found: Vec<_> = payloads.iter().map(|bytes| Digest::of(bytes)).collect();
+        intact(found == batch, payloads)
+    }
+
+    /// An area's part of a cycle's schedule, with its proof checked.
+    pub async fn receive(&self, area: &str, cycle: u64) -> Result<Delivery, Error> {
+        let open = |reply: Encoded| {
+            let delivery = Delivery::decode(&reply.payload).map_err(Error::invalid)?;
+            let found = (delivery.id(), delivery.header.cycle, &*delivery.part.area);
+            intact(found == (reply.schedule_id, cycle, area), delivery)
+        };
+        let describe = |delivery: &Delivery| {
+            json!({
+                "cycle": cycle,
+                "schedule_id": delivery.id(),
+                "version": delivery.part.basis.version(),
+                "setpoints": delivery.part.setpoints,
+            })
+        };
+        let line = json!({"op": "receive", "area": area});
+        let area = area.to_owned();
+        self.recorded(line, Receive { area, cycle }, open, describe)
+            .await
+    }
+
+    /// A cycle's whole schedule.
+    pub async fn schedule(&self, cycle: u64) -> Result<Schedule, Error> {
+        let reply = self.call(ReadSchedule { cycle }).await?;
+        let schedule = Schedule::decode(&reply.payload).map_err(Error::invalid)?;
+        let found = (schedule.id(), schedule.header().cycle);
+        intact(found == (reply.schedule_id, cycle), schedule)
+    }
+
+    /// Cycles that were published or skipped.
+    pub async fn cycles(&self, span: Span) -> Result<Vec<Ended>, Error> {
+        let schedule_id = None;
+        Ok(self.call(ListCycles { span, schedule_id }).await?.items)
+    }
+
+    pub async fn find_schedule(&self, id: ScheduleId) -> Result<Ended, Error> {
+        let (span, schedule_id) = (Span::newest(1), Some(id));
+        let mut found = self.call(ListCycles { span, schedule_id }).await?.items;
+        let missing = || Error::NotFound(format!("no schedule has the ID {id}"));
+        found.pop().ok_or_else(missing)
+    }
+
+    /// An area's acknowledged versions.
+    pub async fn versions(&self, area: &str, span: Span) -> Result<Vec<Version>, Error> {
+        let area = area.to_owned();
+        Ok(self.call(ListVersions { span, area }).await?.items)
+    }
+
+    /// The results of one area, or of all that this identity may read.
+    pub async fn reports(&self, area: Option<&str>, span: Span) -> Result<Vec<Report>, Error> {
+        let area = area.map(str::to_owned);
+        Ok(self.call(ListReports { span, area }).await?.items)
+    }
+
+    /// The exchange's events, and with `area`, that area's among them.
+    pub async fn timeline(&self, area: Option<&str>, span: Span) -> Result<Vec<Event>, Error> {
+        let area = area.map(str::to_owned);
+        Ok(self.call(ListEvents { span, area }).await?.items)
+    }
+}
+
+fn intact<T>(matches: bool, value: T) -> Result<T, Error> {
+    let wrong = || Error::invalid("the registry's bytes are not the ones asked for");
+    matches.then_some(value).ok_or_else(wrong)
+}

@@ -1,0 +1,186 @@
+//! Gets a call answered while replicas die, pause or are cut off.
+//!
+//! Any replica takes any call, so a client keeps to one and never looks for the leader. A timeout
+//! can't tell a silent replica from a slow upload or a long poll, and resending on a guess is what
+//! melts a busy cluster. So while a call waits, the client pings its replica, and moves only when
+//! that one stays silent or stops serving *and* another answers that it is serving.
+
+use std::pin::pin;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::select_ok;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::calls::{Call, Message, Ping};
+use crate::{Error, Health, Transport};
+
+/// How long a call waits before its replica is pinged, and the time between pings.
+const PING_AFTER: Duration = Duration::from_millis(400);
+/// How long a ping waits before other replicas are asked. It doubles with each move of a call.
+const PATIENCE: Duration = Duration::from_millis(400);
+/// Other replicas are asked this far apart, so that usually only one is dialled.
+const STAGGER: Duration = Duration::from_millis(100);
+/// Repeats a call that a live replica never answers. It doubles too, so any upload gets through.
+const ATTEMPT_LIMIT: Duration = Duration::from_secs(30);
+const BACKOFF: Duration = Duration::from_millis(10);
+const MAX_BACKOFF: Duration = Duration::from_millis(250);
+const WARN_EVERY: Duration = Duration::from_secs(10);
+
+pub struct Replicas {
+    transport: Arc<dyn Transport>,
+    pub addresses: Vec<String>,
+    /// This client's own order of `addresses`, which spreads a fleet over the replicas.
+    order: Vec<usize>,
+    /// The position in `order` that calls go to.
+    home: AtomicUsize,
+    random: Mutex<StdRng>,
+}
+
+/// How a call ended.
+pub struct Answer {
+    pub reply: Result<Bytes, Error>,
+    /// An earlier attempt may have taken effect, or may yet.
+    pub in_doubt: bool,
+}
+
+impl Replicas {
+    pub fn new(transport: Arc<dyn Transport>, addresses: Vec<String>, seed: u64) -> Self {
+        assert!(!addresses.is_empty(), "a client needs a replica to call");
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut order: Vec<_> = (0..addresses.len()).collect();
+        order.shuffle(&mut random);
+        Self {
+            transport,
+            addresses,
+            order,
+            home: AtomicUsize::new(0),
+            random: Mutex::new(random),
+        }
+    }
+
+    pub fn random(&self) -> u64 {
+        self.random.lock().expect("no holder panics").random()
+    }
+
+    /// One attempt, at one replica.
+    pub async fn call_at<C: Call>(&self, address: &str, call: C) -> Result<C::Reply, Error> {
+        let reply = self.transport.call(address, C::METHOD, call.encode());
+        C::Reply::decode(reply.await?)
+    }
+
+    /// Repeats a call until a replica gives a final answer, or `limit` has passed.
+    pub async fn call(&self, method: &'static str, body: Bytes, limit: Duration) -> Answer {
+        let mut last = Error::Unknown("no replica answered in time".into());
+        let mut in_doubt = false;
+        let attempts = async {
+            let (mut failures, mut moves, mut warned) = (0, 0, Instant::now());
+            loop {
+                let home = self.home.load(Relaxed);
+                // The limit may cut this attempt short.
+                let before = std::mem::replace(&mut in_doubt, true);
+                let error = match self.attempt(home, method, body.clone(), moves).await {
+                    Ok(Err(error)) if error.is_transient() => error,
+                    Ok(reply) => {
+                        in_doubt = before;
+                        return reply;
+                    }
+                    Err(next) => {
+                        self.move_home(home, next);
+                        moves += 1;
+                        continue;
+                    }
+                };
+                in_doubt = before || matches!(error, Error::Unknown(_));
+                if warned.elapsed() > WARN_EVERY {
+                    tracing::warn!(method, "still trying: {error}");
+                    warned = Instant::now();
+                }
+                last = error;
+                self.move_home(home, home + 1);
+                sleep(self.backoff(failures)).await;
+                failures += 1;
+            }
+        };
+        let reply = timeout(limit, attempts).await.unwrap_or(Err(last));
+        let reply = reply.map_err(|error| match error {
+            Error::Unavailable(cause) if in_doubt => Error::Unknown(cause),
+            error => error,
+        });
+        Answer { reply, in_doubt }
+    }
+
+    /// The replica's answer, or else the position to move to.
+    async fn attempt(
+        &self,
+        home: usize,
+        method: &'static str,
+        body: Bytes,
+        moves: u32,
+    ) -> Result<Result<Bytes, Error>, usize> {
+        let stretch = 1 << moves.min(4);
+        tokio::select! {
+            biased;
+            reply = self.transport.call(self.address(home), method, body) => Ok(reply),
+            next = self.find_better(home, PATIENCE * stretch) => Err(next),
+            () = sleep(ATTEMPT_LIMIT * stretch) => Err(home + 1),
+        }
+    }
+
+    /// Waits until the home replica fails a ping while another passes one.
+    async fn find_better(&self, home: usize, patience: Duration) -> usize {
+        loop {
+            sleep(PING_AFTER).await;
+            let mut own = pin!(self.serves(home, Duration::ZERO));
+            let early = timeout(patience, &mut own).await;
+            if let Ok(Ok(_)) = early {
+                continue;
+            }
+            // Pings can be lost too, so the search starts afresh now and then.
+            let others = pin!(timeout(patience * 2, self.first_serving(home)));
+            tokio::select! {
+                biased;
+                Ok(_) = own, if early.is_err() => {}
+                found = others => if let Ok(Ok(next)) = found { return next },
+            }
+        }
+    }
+
+    async fn first_serving(&self, except: usize) -> Result<usize, ()> {
+        if self.order.len() == 1 {
+            return Err(());
+        }
+        let pings = (1..self.order.len())
+            .map(|step| Box::pin(self.serves(except + step, STAGGER * (step as u32 - 1))));
+        Ok(select_ok(pings).await?.0)
+    }
+
+    async fn serves(&self, position: usize, delay: Duration) -> Result<usize, ()> {
+        if !delay.is_zero() {
+            sleep_until(Instant::now() + delay).await;
+        }
+        match self.call_at(self.address(position), Ping {}).await {
+            Ok(Health { serving: true, .. }) => Ok(position),
+            _ => Err(()),
+        }
+    }
+
+    fn address(&self, position: usize) -> &str {
+        &self.addresses[self.order[position % self.order.len()]]
+    }
+
+    /// Concurrent calls that fail together move the client once.
+    fn move_home(&self, from: usize, to: usize) {
+        let to = to % self.order.len();
+        self.home.compare_exchange(from, to, Relaxed, Relaxed).ok();
+    }
+
+    fn backoff(&self, failures: u32) -> Duration {
+        let longest = (BACKOFF * (1 << failures.min(8))).min(MAX_BACKOFF);
+        longest.mul_f64((self.random() % 501 + 500) as f64 / 1000.0)
+    }
+}

@@ -1,0 +1,122 @@
+//! One incarnation of an area, and its writes.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use ledger::{
+    Declare, Fallback, MAX_TEXT_BYTES, Report, Rule, Stamp, Start, Verification, Withdraw,
+};
+use serde_json::json;
+use summary::{Digest, ScheduleId};
+
+use crate::calls::Upload;
+use crate::{Client, Error, Submission};
+
+/// Stamps an area's writes. Cheap to clone, and clones share one counter.
+///
+/// Of two overlapping withdrawals or submits, the one begun later wins. Declarations and reports
+/// may overlap anything. After [`Rule::Incarnation`], a twin has taken over the area.
+#[derive(Clone)]
+pub struct Session {
+    client: Client,
+    area: String,
+    incarnation: u64,
+    counter: Arc<AtomicU64>,
+}
+
+impl Client {
+    /// Fences every earlier process of the area, and withdraws its summary. A [`Self::view`] taken
+    /// afterwards gives its last version, its ties and the results that it owes.
+    pub async fn start(&self, area: &str) -> Result<Session, Error> {
+        loop {
+            let previous = self.view(area).await?.status.incarnation;
+            let start = Start {
+                area: area.to_owned(),
+                previous,
+                token: self.replicas.random(),
+            };
+            let line = json!({"op": "withdraw", "area": area});
+            match self.write(line, start).await {
+                Err(error) if error.rule() == Some(Rule::Incarnation) => continue,
+                outcome => outcome?,
+            };
+            return Ok(Session {
+                client: self.clone(),
+                area: area.to_owned(),
+                incarnation: previous + 1,
+                counter: Arc::new(AtomicU64::new(1)),
+            });
+        }
+    }
+}
+
+impl Session {
+    pub fn incarnation(&self) -> u64 {
+        self.incarnation
+    }
+
+    pub async fn declare(&self, fallback: Fallback) -> Result<(), Error> {
+        let stamp = self.stamp();
+        let done = self.client.call(Declare { stamp, fallback });
+        done.await.map(drop)
+    }
+
+    /// Makes the summary stale. `uncertified` says that no new one is coming for the present input.
+    pub async fn withdraw(&self, uncertified: bool, cause: &str) -> Result<(), Error> {
+        let withdraw = Withdraw {
+            stamp: self.stamp(),
+            uncertified,
+            cause: clip(cause),
+        };
+        let line = json!({"op": "withdraw", "area": self.area});
+        self.client.write(line, withdraw).await.map(drop)
+    }
+
+    /// Returns once a majority holds the summary. After a failure, take a higher version.
+    pub async fn submit(&self, submission: Submission) -> Result<(), Error> {
+        let line = json!({
+            "op": "submit",
+            "area": self.area,
+            "version": submission.version,
+            "cycle": submission.cycle,
+            "digest": Digest::of(&submission.payload),
+            "ties": submission.ties,
+        });
+        let stamp = self.stamp();
+        let done = self.client.write(line, Upload { stamp, submission });
+        done.await.map(drop)
+    }
+
+    /// Returns the result that stands, which is the first ever reported for this schedule.
+    pub async fn report(
+        &self,
+        cycle: u64,
+        schedule_id: ScheduleId,
+        mut verification: Verification,
+    ) -> Result<Verification, Error> {
+        verification.detail = clip(&verification.detail);
+        let report = Report {
+            area: self.area.clone(),
+            incarnation: self.incarnation,
+            cycle,
+            schedule_id,
+            verification,
+        };
+        let line = json!({"op": "report", "area": self.area, "schedule_id": schedule_id});
+        let describe = |stands: &Verification| json!({"result": stands.verdict});
+        self.client.recorded(line, report, Ok, describe).await
+    }
+
+    fn stamp(&self) -> Stamp {
+        Stamp {
+            area: self.area.clone(),
+            incarnation: self.incarnation,
+            counter: self.counter.fetch_add(1, Relaxed),
+        }
+    }
+}
+
+/// A long explanation must never get a withdrawal or a result refused.
+fn clip(text: &str) -> String {
+    text[..text.floor_char_boundary(MAX_TEXT_BYTES)].to_owned()
+}

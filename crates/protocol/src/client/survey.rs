@@ -1,0 +1,48 @@
+//! Asks every replica how it is.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+
+use crate::calls::Ping;
+use crate::{Client, Error, Health};
+
+/// Each configured replica's address, with its answer.
+#[derive(Clone, Debug)]
+pub struct Survey(pub Vec<(String, Result<Health, Error>)>);
+
+impl Client {
+    /// Pings every replica once, waiting at most `limit`.
+    ///
+    /// A replica counts a scheduler as alive for 1.5 s after its ping, so a scheduler's heartbeat
+    /// is a survey about twice a second.
+    pub async fn survey(&self, limit: Duration) -> Survey {
+        let client = &self.giving_up_after(limit);
+        let addresses = self.replicas.addresses.iter().cloned();
+        let pings = addresses.map(|address| async move {
+            let health = client.call_at(&address, Ping {}).await;
+            (address, health)
+        });
+        Survey(join_all(pings).await)
+    }
+}
+
+impl Survey {
+    /// The leader's replica ID.
+    pub fn leader(&self) -> Option<u64> {
+        self.best()?.leader
+    }
+
+    /// The live schedulers. The first has been alive longest, and is the active one.
+    pub fn schedulers(&self) -> &[String] {
+        self.best().map_or(&[], |health| &health.schedulers)
+    }
+
+    /// The serving replica that knows most: the newest term, and in it the leader itself.
+    pub fn best(&self) -> Option<&Health> {
+        let answers = self.0.iter().filter_map(|(_, health)| health.as_ref().ok());
+        answers
+            .filter(|health| health.serving)
+            .max_by_key(|health| (health.term, health.leader == Some(health.id)))
+    }
+}

@@ -1,0 +1,46 @@
+//! How a call can fail.
+
+use ledger::{Refusal, Rule};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error("the registry refused: {0}")]
+    Refused(Refusal),
+    #[error("access denied: {0}")]
+    Denied(String),
+    #[error("invalid: {0}")]
+    Invalid(String),
+    #[error("not found: {0}")]
+    NotFound(String),
+    /// The call had no effect, and may work later or at another replica.
+    #[error("the registry is unavailable: {0}")]
+    Unavailable(String),
+    /// The call may or may not have taken effect.
+    #[error("no answer from the registry: {0}")]
+    Unknown(String),
+}
+
+impl Error {
+    /// The ledger's rule that the call broke, if that is why it failed.
+    pub fn rule(&self) -> Option<Rule> {
+        match self {
+            Self::Refused(refusal) => Some(refusal.rule),
+            _ => None,
+        }
+    }
+
+    /// Whether the same call may work if it is repeated.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Unavailable(_) | Self::Unknown(_))
+    }
+
+    pub fn invalid(cause: impl ToString) -> Self {
+        Self::Invalid(cause.to_string())
+    }
+}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal)
+    }
+}

@@ -1,0 +1,100 @@
+//! TLS settings that follow an identity's files as they are replaced.
+
+use std::os::unix::fs::MetadataExt;
+use std::sync::{Arc, Mutex};
+
+use anyhow::{Context, Result};
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::WebPkiClientVerifier;
+use rustls::version::TLS13;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+
+use crate::{Credentials, pki};
+
+/// Builds the settings `T` again whenever the identity's file has changed.
+pub struct Reloading<T> {
+    credentials: Credentials,
+    build: fn(Keys) -> Result<T>,
+    loaded: Mutex<(Fingerprint, Arc<T>)>,
+}
+
+type Fingerprint = Option<[i64; 3]>;
+
+impl<T> Reloading<T> {
+    pub fn new(credentials: &Credentials, build: fn(Keys) -> Result<T>) -> Result<Self> {
+        let loaded = (fingerprint(credentials), load(credentials, build)?);
+        Ok(Self {
+            credentials: credentials.clone(),
+            build,
+            loaded: Mutex::new(loaded),
+        })
+    }
+
+    pub fn current(&self) -> Arc<T> {
+        let now = fingerprint(&self.credentials);
+        let mut loaded = self.loaded.lock().expect("loading doesn't panic");
+        if std::mem::replace(&mut loaded.0, now) != now {
+            match load(&self.credentials, self.build) {
+                Ok(settings) => loaded.1 = settings,
+                Err(error) => tracing::warn!("keeping the old certificate: {error:#}"),
+            }
+        }
+        loaded.1.clone()
+    }
+}
+
+fn fingerprint(credentials: &Credentials) -> Fingerprint {
+    let file = credentials.identity().metadata().ok()?;
+    Some([file.ino() as i64, file.ctime(), file.ctime_nsec()])
+}
+
+fn load<T>(credentials: &Credentials, build: fn(Keys) -> Result<T>) -> Result<Arc<T>> {
+    let settings = Keys::read(credentials).and_then(build).map(Arc::new);
+    settings.with_context(|| format!("the identity in {}", credentials.0.display()))
+}
+
+pub struct Keys {
+    roots: Arc<RootCertStore>,
+    chain: Vec<CertificateDer<'static>>,
+    key: PrivateKeyDer<'static>,
+}
+
+impl Keys {
+    fn read(credentials: &Credentials) -> Result<Self> {
+        let identity = pki::read_private(&credentials.identity())?;
+        let authority = pki::read(&credentials.authority())?;
+        let mut roots = RootCertStore::empty();
+        roots.add(CertificateDer::from_pem_slice(authority.as_bytes()).context("ca.pem")?)?;
+        let identity = identity.as_bytes();
+        Ok(Self {
+            roots: Arc::new(roots),
+            chain: vec![CertificateDer::from_pem_slice(identity).context("its certificate")?],
+            key: PrivateKeyDer::from_pem_slice(identity).context("its key")?,
+        })
+    }
+
+    pub fn client(self) -> Result<ClientConfig> {
+        let mut config = ClientConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&TLS13])?
+            .with_root_certificates(self.roots)
+            .with_client_auth_cert(self.chain, self.key)?;
+        config.alpn_protocols = vec![b"h2".to_vec()];
+        Ok(config)
+    }
+
+    pub fn server(self) -> Result<ServerConfig> {
+        let verifier = WebPkiClientVerifier::builder_with_provider(self.roots, provider());
+        let mut config = ServerConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&TLS13])?
+            .with_client_cert_verifier(verifier.build()?)
+            .with_single_cert(self.chain, self.key)?;
+        config.alpn_protocols = vec![b"h2".to_vec()];
+        Ok(config)
+    }
+}
+
+fn provider() -> Arc<CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}

@@ -1,0 +1,146 @@
+//! Who is calling, as a certificate says it, and where a process keeps its own.
+
+use std::fmt;
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use anyhow::{Context, bail};
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use x509_parser::prelude::{FromDer, X509Certificate};
+use x509_parser::x509::X509Name;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Admin,
+    Replica,
+    Scheduler,
+    Area,
+    /// Reads its own areas.
+    Operator,
+    /// Reads everything, and writes nothing.
+    Viewer,
+}
+
+impl Role {
+    pub const ALL: [Self; 6] = [
+        Self::Admin,
+        Self::Replica,
+        Self::Scheduler,
+        Self::Area,
+        Self::Operator,
+        Self::Viewer,
+    ];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Admin => "admin",
+            Self::Replica => "replica",
+            Self::Scheduler => "scheduler",
+            Self::Area => "area",
+            Self::Operator => "operator",
+            Self::Viewer => "viewer",
+        }
+    }
+}
+
+/// A certificate's subject: the role is its organisational unit, and the name its common name.
+/// In text it is `ROLE:NAME`. An area's name is its ID.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct Identity {
+    pub role: Role,
+    pub name: String,
+}
+
+impl Identity {
+    pub fn new(role: Role, name: impl Into<String>) -> Self {
+        let name = name.into();
+        Self { role, name }
+    }
+
+    pub(crate) fn from_subject(subject: &X509Name) -> anyhow::Result<Self> {
+        let role = subject.iter_organizational_unit().next();
+        let (role, name) = role
+            .zip(subject.iter_common_name().next())
+            .context("its subject needs a role (OU) and a name (CN)")?;
+        Self::parse(role.as_str()?, name.as_str()?)
+    }
+
+    fn parse(role: &str, name: &str) -> anyhow::Result<Self> {
+        let Some(role) = Role::ALL.into_iter().find(|known| known.name() == role) else {
+            let known = Role::ALL.map(Role::name).join(", ");
+            bail!("{role:?} is not a role; the roles are {known}");
+        };
+        ledger::check_name(name)?;
+        Ok(Self::new(role, name))
+    }
+}
+
+impl fmt::Display for Identity {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}", self.role.name(), self.name)
+    }
+}
+
+impl FromStr for Identity {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let parts = text.split_once(':');
+        let (role, name) = parts.context("an identity is ROLE:NAME, such as area:a001")?;
+        Self::parse(role, name)
+    }
+}
+
+/// The holder of one certificate.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Caller {
+    pub identity: Identity,
+    /// In lower-case hex.
+    pub serial: String,
+    pub expires: Timestamp,
+}
+
+impl Caller {
+    /// A caller with no real certificate, for a transport without TLS.
+    pub fn simulated(identity: Identity) -> Self {
+        Self {
+            serial: identity.to_string(),
+            identity,
+            expires: Timestamp::MAX,
+        }
+    }
+
+    /// Reads a certificate, without checking who signed it.
+    pub(crate) fn from_certificate(der: &[u8]) -> anyhow::Result<Self> {
+        let (_, certificate) = X509Certificate::from_der(der)?;
+        Ok(Self {
+            identity: Identity::from_subject(certificate.subject())?,
+            serial: certificate.serial.to_str_radix(16),
+            expires: Timestamp::from_second(certificate.validity().not_after.timestamp())?,
+        })
+    }
+}
+
+/// A folder that holds one identity. A running process picks up a new certificate by itself.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Credentials(pub PathBuf);
+
+impl Credentials {
+    /// The certificate of the authority that this identity trusts.
+    pub fn authority(&self) -> PathBuf {
+        self.0.join("ca.pem")
+    }
+
+    /// The private key and its certificate. They share a file so that they change together.
+    pub fn identity(&self) -> PathBuf {
+        self.0.join("identity.pem")
+    }
+
+    /// Whose they are.
+    pub fn holder(&self) -> anyhow::Result<Caller> {
+        crate::pki::read_certificate(&self.identity())
+    }
+}

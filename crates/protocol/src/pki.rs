@@ -1,0 +1,232 @@
+//! The certificate authority, and the steps by which a company gets an identity from it.
+//!
+//! A private key never leaves the folder that made it: [`request`] there, [`Authority::sign`] at
+//! the authority, then [`accept`] back there. Rotation is the same three steps.
+
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use rcgen::{
+    BasicConstraints, CertificateParams, CertificateSigningRequestParams, DistinguishedName,
+    DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose, PublicKeyData,
+    SerialNumber,
+};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, CertificateSigningRequestDer};
+use x509_parser::prelude::{FromDer, X509Certificate, X509CertificationRequest};
+
+use crate::{Caller, Credentials, Identity, Role};
+
+/// The name in every replica's certificate, so that a replica can move to any address.
+pub const SERVER_NAME: &str = "registry.flexgate";
+pub const DEFAULT_VALID_DAYS: u32 = 365;
+
+const AUTHORITY_VALID_DAYS: u32 = 30 * 365;
+const DAY: Duration = Duration::from_hours(24);
+const PRIVATE: u32 = 0o600;
+const PUBLIC: u32 = 0o644;
+
+/// A folder with the authority's key, and a copy of every certificate that it has signed.
+pub struct Authority {
+    folder: PathBuf,
+    certificate: String,
+    issuer: Issuer<'static, KeyPair>,
+}
+
+impl Authority {
+    /// Makes a new authority. It never overwrites one.
+    pub fn create(folder: &Path) -> Result<Self> {
+        let key_path = folder.join("ca.key");
+        ensure!(!key_path.exists(), "{} exists", key_path.display());
+        let mut params = parameters("flexgate authority", AUTHORITY_VALID_DAYS);
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        let key = KeyPair::generate()?;
+        let certificate = params.self_signed(&key)?.pem();
+        write(&folder.join("ca.pem"), &certificate, PUBLIC)?;
+        write(&key_path, &key.serialize_pem(), PRIVATE)?;
+        Self::open(folder)
+    }
+
+    pub fn open(folder: &Path) -> Result<Self> {
+        let certificate = read(&folder.join("ca.pem"))?;
+        let key = read_key(&folder.join("ca.key"))?;
+        Ok(Self {
+            folder: folder.to_owned(),
+            issuer: Issuer::from_ca_cert_pem(&certificate, key)
+                .with_context(|| format!("{} holds no valid authority", folder.display()))?,
+            certificate,
+        })
+    }
+
+    /// Signs a request that asks for exactly `identity`, taking only the public key from it.
+    /// Returns the certificate, followed by the authority's own.
+    pub fn sign(&self, request: &str, identity: &Identity, valid_days: u32) -> Result<String> {
+        let der = CertificateSigningRequestDer::from_pem_slice(request.as_bytes())
+            .context("it is not a certificate request")?;
+        let (_, parsed) = X509CertificationRequest::from_der(&der)?;
+        let asked = Identity::from_subject(&parsed.certification_request_info.subject)?;
+        ensure!(asked == *identity, "it asks for {asked}, not {identity}");
+        let key = CertificateSigningRequestParams::from_der(&der)?.public_key;
+        Ok(self.certify(&key, identity, valid_days)? + &self.certificate)
+    }
+
+    /// All three steps at once, for an identity on the authority's own machine.
+    pub fn issue(&self, identity: &Identity, folder: &Path) -> Result<Credentials> {
+        let key = KeyPair::generate()?;
+        let certificate = self.certify(&key, identity, DEFAULT_VALID_DAYS)?;
+        let credentials = Credentials(folder.to_owned());
+        install(&credentials, &key, &certificate, &self.certificate)?;
+        Ok(credentials)
+    }
+
+    /// Every certificate that it has signed.
+    pub fn issued(&self) -> Result<Vec<Caller>> {
+        let folder = self.folder.join("issued");
+        let files = fs::read_dir(&folder).with_context(|| folder.display().to_string())?;
+        let mut all = files
+            .map(|file| read_certificate(&file?.path()))
+            .collect::<Result<Vec<_>>>()?;
+        all.sort_by_key(|holder| (holder.identity.clone(), holder.expires));
+        Ok(all)
+    }
+
+    fn certify(&self, key: &impl PublicKeyData, identity: &Identity, days: u32) -> Result<String> {
+        ensure!(
+            (1..=AUTHORITY_VALID_DAYS).contains(&days),
+            "a certificate lasts 1 to {AUTHORITY_VALID_DAYS} days"
+        );
+        let mut params = subject(identity, days)?;
+        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+        if identity.role == Role::Replica {
+            let usages = &mut params.extended_key_usages;
+            usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+            params.subject_alt_names = vec![rcgen::SanType::DnsName(SERVER_NAME.try_into()?)];
+        }
+        let certificate = params.signed_by(key, &self.issuer)?;
+        let serial = Caller::from_certificate(certificate.der())?.serial;
+        let copy = self.folder.join(format!("issued/{serial}.pem"));
+        write(&copy, &certificate.pem(), PUBLIC)?;
+        Ok(certificate.pem())
+    }
+}
+
+/// Makes a new key beside any that is in use, and returns the request to send to the authority.
+pub fn request(credentials: &Credentials, identity: &Identity) -> Result<String> {
+    let key = KeyPair::generate()?;
+    let mut params = subject(identity, DEFAULT_VALID_DAYS)?;
+    params.serial_number = None;
+    let request = params.serialize_request(&key)?.pem()?;
+    write(&pending_key(credentials), &key.serialize_pem(), PRIVATE)?;
+    Ok(request)
+}
+
+/// Starts using the answer to the last [`request`].
+pub fn accept(credentials: &Credentials, answer: &str) -> Result<Caller> {
+    let blocks = answer.split_inclusive("-----END CERTIFICATE-----");
+    let [certificate, authority] = blocks.map(str::trim).take(2).collect::<Vec<_>>()[..] else {
+        anyhow::bail!("it should hold a certificate, followed by the authority's");
+    };
+    let ders = [decode(certificate)?, decode(authority)?];
+    let (_, own) = X509Certificate::from_der(&ders[0])?;
+    let (_, signer) = X509Certificate::from_der(&ders[1])?;
+    own.verify_signature(Some(signer.public_key()))
+        .context("its certificate was not signed by its authority")?;
+    if credentials.authority().exists() {
+        ensure!(
+            decode(&read(&credentials.authority())?)? == ders[1],
+            "it comes from another authority than {}",
+            credentials.authority().display()
+        );
+    }
+    let key = read_key(&pending_key(credentials))?;
+    ensure!(
+        own.public_key().raw == key.subject_public_key_info(),
+        "it doesn't answer the last request made in {}",
+        credentials.0.display()
+    );
+    let holder = Caller::from_certificate(&ders[0])?;
+    install(credentials, &key, certificate, authority)?;
+    fs::remove_file(pending_key(credentials))?;
+    Ok(holder)
+}
+
+/// Who the first certificate in a file names.
+pub fn read_certificate(path: &Path) -> Result<Caller> {
+    let text = read(path)?;
+    decode(&text)
+        .and_then(|der| Caller::from_certificate(&der))
+        .with_context(|| path.display().to_string())
+}
+
+fn decode(pem: &str) -> Result<CertificateDer<'static>> {
+    CertificateDer::from_pem_slice(pem.as_bytes()).context("it holds no certificate")
+}
+
+fn pending_key(credentials: &Credentials) -> PathBuf {
+    credentials.0.join("requested.key")
+}
+
+fn install(to: &Credentials, key: &KeyPair, certificate: &str, authority: &str) -> Result<()> {
+    write(&to.authority(), &format!("{}\n", authority.trim()), PUBLIC)?;
+    let identity = format!("{}{}\n", key.serialize_pem(), certificate.trim());
+    write(&to.identity(), &identity, PRIVATE)
+}
+
+fn subject(identity: &Identity, valid_days: u32) -> Result<CertificateParams> {
+    ledger::check_name(&identity.name)?;
+    let mut params = parameters(&identity.name, valid_days);
+    let names = &mut params.distinguished_name;
+    names.push(DnType::OrganizationalUnitName, identity.role.name());
+    Ok(params)
+}
+
+fn parameters(name: &str, valid_days: u32) -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.distinguished_name = DistinguishedName::new();
+    params.distinguished_name.push(DnType::CommonName, name);
+    params.serial_number = Some(SerialNumber::from_slice(&rand::random::<[u8; 16]>()));
+    // Backdated, for a machine whose clock is behind.
+    params.not_before = (SystemTime::now() - DAY).into();
+    params.not_after = (SystemTime::now() + DAY * valid_days).into();
+    params
+}
+
+pub(crate) fn read(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("can't read {}", path.display()))
+}
+
+/// Reads a file that holds a private key, and refuses one that others could read.
+pub(crate) fn read_private(path: &Path) -> Result<String> {
+    let text = read(path)?;
+    ensure!(
+        fs::metadata(path)?.permissions().mode() & 0o077 == 0,
+        "{} holds a private key, and others can use it; run chmod 600 on it",
+        path.display()
+    );
+    Ok(text)
+}
+
+fn read_key(path: &Path) -> Result<KeyPair> {
+    KeyPair::from_pem(&read_private(path)?).with_context(|| path.display().to_string())
+}
+
+/// Replaces a file whole. It is never readable by others before its mode is set.
+fn write(path: &Path, text: &str, mode: u32) -> Result<()> {
+    let save = || -> Result<()> {
+        let folder = path.parent().context("it has no folder")?;
+        let mut folders = fs::DirBuilder::new();
+        folders.recursive(true).mode(0o700).create(folder)?;
+        let mut draft = tempfile::NamedTempFile::new_in(folder)?;
+        draft.write_all(text.as_bytes())?;
+        fs::set_permissions(draft.path(), fs::Permissions::from_mode(mode))?;
+        draft.as_file().sync_all()?;
+        draft.persist(path)?;
+        Ok(fs::File::open(folder)?.sync_all()?)
+    };
+    save().with_context(|| format!("can't write {}", path.display()))
+}

@@ -1,0 +1,285 @@
+//! Converts between the ledger's types and their protobuf messages.
+//!
+//! Fields have the same names on both sides, so each type is one line that lists them, and the
+//! compiler rejects a list that misses a field of either side.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use jiff::Timestamp;
+use ledger::*;
+use summary::{Basis, Digest, FallbackReason, Quality};
+
+use crate::calls::{Message, *};
+use crate::{Error, pb};
+
+/// A type that travels as `W`.
+trait Wire<W>: Sized {
+    fn pack(self) -> W;
+    fn unpack(wire: W) -> Result<Self, String>;
+}
+
+macro_rules! as_is {
+    ($($type:ty),*) => {$(
+        impl Wire<$type> for $type {
+            fn pack(self) -> Self { self }
+            fn unpack(wire: Self) -> Result<Self, String> { Ok(wire) }
+        }
+    )*};
+}
+as_is!(bool, u32, u64, f64, String, Bytes);
+
+macro_rules! as_text {
+    ($($type:ty),*) => {$(
+        impl Wire<String> for $type {
+            fn pack(self) -> String { self.to_string() }
+            fn unpack(wire: String) -> Result<Self, String> {
+                wire.parse::<$type>().map_err(|error| error.to_string())
+            }
+        }
+    )*};
+}
+as_text!(Timestamp, Digest);
+
+impl<W, T: Wire<W>> Wire<Option<W>> for Option<T> {
+    fn pack(self) -> Option<W> {
+        self.map(T::pack)
+    }
+    fn unpack(wire: Option<W>) -> Result<Self, String> {
+        wire.map(T::unpack).transpose()
+    }
+}
+
+impl<W, T: Wire<W>> Wire<Vec<W>> for Vec<T> {
+    fn pack(self) -> Vec<W> {
+        self.into_iter().map(T::pack).collect()
+    }
+    fn unpack(wire: Vec<W>) -> Result<Self, String> {
+        wire.into_iter().map(T::unpack).collect()
+    }
+}
+
+impl<W, T: Wire<W>> Wire<BTreeMap<String, W>> for BTreeMap<String, T> {
+    fn pack(self) -> BTreeMap<String, W> {
+        self.into_iter().map(|(k, v)| (k, v.pack())).collect()
+    }
+    fn unpack(wire: BTreeMap<String, W>) -> Result<Self, String> {
+        let entries = wire.into_iter();
+        entries.map(|(k, v)| Ok((k, T::unpack(v)?))).collect()
+    }
+}
+
+/// Protobuf lets any message field be absent. This lets a type stand in one that must not be.
+macro_rules! required {
+    ($type:ty, $wire:ty) => {
+        impl Wire<Option<$wire>> for $type {
+            fn pack(self) -> Option<$wire> {
+                Some(self.pack())
+            }
+            fn unpack(wire: Option<$wire>) -> Result<Self, String> {
+                Self::unpack(wire.ok_or("it is missing")?)
+            }
+        }
+    };
+}
+
+macro_rules! pairs {
+    ($($wire:ident { $a:ident, $b:ident })*) => {$(
+        impl Wire<pb::$wire> for [f64; 2] {
+            fn pack(self) -> pb::$wire { pb::$wire { $a: self[0], $b: self[1] } }
+            fn unpack(wire: pb::$wire) -> Result<Self, String> { Ok([wire.$a, wire.$b]) }
+        }
+        required!([f64; 2], pb::$wire);
+    )*};
+}
+pairs! {
+    Exchange { p_mw, q_mvar }
+    Range { low, high }
+}
+
+macro_rules! enums {
+    ($($type:ident { $($variant:ident),* })*) => {$(
+        impl Wire<i32> for $type {
+            fn pack(self) -> i32 {
+                match self { $(Self::$variant => pb::$type::$variant.into()),* }
+            }
+            fn unpack(wire: i32) -> Result<Self, String> {
+                match pb::$type::try_from(wire).unwrap_or_default() {
+                    $(pb::$type::$variant => Ok(Self::$variant),)*
+                    pb::$type::Unspecified => Err(format!("{wire} is not one of its values")),
+                }
+            }
+        }
+    )*};
+}
+enums! {
+    Quality { Coarse, Full }
+    Verdict { Passed, Failed, Unverifiable }
+    Standing { Active, Held, Revoked, Retired }
+    FallbackReason {
+        Missing, OtherCycle, Withdrawn, Uncertified, Restarted, TieSwitched, Manual, Revoked,
+        Unusable
+    }
+    EventKind {
+        Enrolled, Standing, Started, Declared, Withdrew, Submitted, Refused, Switched, FellBack,
+        Reported, Opened, Delayed, Closed, Refrozen, Published, Skipped, Revoked, Upkeep
+    }
+    Rule {
+        Malformed, NotEnrolled, Revoked, Incarnation, Overtaken, Version, Cycle, GateClosed,
+        GateOpen, Ties, Refrozen, Schedule
+    }
+}
+
+/// Lets a type be a whole request or reply.
+macro_rules! message {
+    ($type:ty, $wire:ty) => {
+        impl Message for $type {
+            fn encode(self) -> Bytes {
+                prost::Message::encode_to_vec(&Wire::<$wire>::pack(self)).into()
+            }
+            fn decode(bytes: Bytes) -> Result<Self, Error> {
+                let wire: $wire = prost::Message::decode(bytes).map_err(Error::invalid)?;
+                Self::unpack(wire).map_err(Error::Invalid)
+            }
+        }
+    };
+}
+
+macro_rules! structs {
+    ($($type:ident = $wire:ident { $($field:ident),* })*) => {$(
+        impl Wire<pb::$wire> for $type {
+            fn pack(self) -> pb::$wire {
+                pb::$wire { $($field: self.$field.pack()),* }
+            }
+            fn unpack(pb::$wire { $($field),* }: pb::$wire) -> Result<Self, String> {
+                Ok(Self { $($field: Wire::unpack($field)
+                    .map_err(|cause| format!("{}: {cause}", stringify!($field)))?),* })
+            }
+        }
+        required!($type, pb::$wire);
+        message!($type, pb::$wire);
+    )*};
+}
+structs! {
+    Settings = Settings { periods, live, max_delay_s }
+    Terms = Terms { price_per_mwh, supply_voltage_pu, interface_voltage_pu, forecast_error }
+    ForecastError = ForecastError { load, solar }
+    Fallback = Fallback { base, sections, metered_at }
+    Tie = Tie { feeder, neighbour, revision, token }
+    Version = Version {
+        number, cycle, ties, terms, digest, bytes, quality, start, periods, error_mva
+    }
+    Report = AreaReport { area, incarnation, cycle, schedule_id, verification }
+    Verification = Verification { verdict, detail, nearest_safe }
+    Cycle = Cycle { number, start, periods, opened_at, closed_at, delay_s, bytes_in }
+    Ended = Ended { cycle, at, schedule }
+    Published = Published { id, payload, scheduler, areas, on_fallback }
+    Frozen = Frozen { cycle, refreezes, areas }
+    FrozenArea = FrozenArea { basis, fallback, ties, terms }
+    AreaView = AreaView { revision, cycle, last_ended, status, ties, owed }
+    AreaStatus = AreaStatus {
+        area, operator, standing, incarnation, terms, basis, last_version, fallback, metered_at,
+        results_owed, last_report, changed_at
+    }
+    Overview = Overview { revision, settings, cycle, last_ended, areas }
+    Event = Event { revision, at, cycle, area, kind, detail }
+    Refusal = Refusal { rule, detail }
+
+    Stamp = Stamp { area, incarnation, counter }
+    Start = StartRequest { area, previous, token }
+    Declare = DeclareRequest { stamp, fallback }
+    Withdraw = WithdrawRequest { stamp, uncertified, cause }
+    Upload = SubmitRequest { stamp, submission }
+    Submission = Submission { version, cycle, ties, terms, payload }
+    Switch = SwitchRequest { tie, feeder, revision, token }
+    Delay = DelayRequest { cycle, seconds, cause }
+    Close = CloseRequest { cycle }
+    Offer = PublishRequest { refreezes, payload }
+    Skip = SkipRequest { cycle, advance, cause }
+    Begin = BeginRequest { start, settings }
+    Enrol = EnrolRequest { area, operator, terms, fallback }
+    AddTie = AddTieRequest { tie, feeder, neighbour }
+    SetStanding = SetStandingRequest { area, standing, note }
+    Revoke = RevokeRequest { serial, expires, note }
+
+    Done = Done {}
+    Ping = PingRequest {}
+    Health = Health {
+        id, serving, leader, term, last_log_index, committed_index, payloads_missing, members,
+        schedulers
+    }
+    Watch = WatchRequest { area, after, wait_ms }
+    WatchFleet = WatchFleetRequest { after, wait_ms, gate_only }
+    ReadFrozen = ReadFrozenRequest { cycle }
+    Fetch = FetchRequest { digests }
+    Payloads = Payloads { payloads }
+    Receive = ReceiveRequest { area, cycle }
+    ReadSchedule = ReadScheduleRequest { cycle }
+    Encoded = Encoded { schedule_id, payload }
+    ReadSetpoints = ReadSetpointsRequest { area, cycle }
+    Setpoints = Setpoints { schedule_id, start, basis, periods }
+    Span = Span { first_cycle, last_cycle, limit }
+    ListCycles = ListCyclesRequest { span, schedule_id }
+    ListVersions = ListVersionsRequest { span, area }
+    ListReports = ListReportsRequest { span, area }
+    ListEvents = ListEventsRequest { span, area }
+    Cycles = Cycles { items }
+    Versions = Versions { items }
+    Reports = Reports { items }
+    Events = Events { items }
+    Member = Member { id, address }
+    Form = FormRequest { members }
+    AddReplica = AddReplicaRequest { id, address }
+    RemoveReplica = RemoveReplicaRequest { id }
+    ForceJoin = ForceJoinRequest { note }
+}
+
+impl Wire<pb::Basis> for Basis {
+    fn pack(self) -> pb::Basis {
+        let kind = match self {
+            Self::Summary {
+                version,
+                digest,
+                quality,
+            } => pb::basis::Kind::Summary(pb::NamedVersion {
+                version,
+                digest: digest.pack(),
+                quality: quality.pack(),
+            }),
+            Self::Fallback(reason) => pb::basis::Kind::Fallback(reason.pack()),
+        };
+        pb::Basis { kind: Some(kind) }
+    }
+
+    fn unpack(wire: pb::Basis) -> Result<Self, String> {
+        Ok(match wire.kind.ok_or("it is empty")? {
+            pb::basis::Kind::Summary(named) => Self::Summary {
+                version: named.version,
+                digest: Wire::unpack(named.digest)?,
+                quality: Wire::unpack(named.quality)?,
+            },
+            pb::basis::Kind::Fallback(reason) => Self::Fallback(Wire::unpack(reason)?),
+        })
+    }
+}
+required!(Basis, pb::Basis);
+
+macro_rules! failures {
+    ($($variant:ident),*) => {
+        impl Wire<pb::Failure> for Error {
+            fn pack(self) -> pb::Failure {
+                let kind = match self {
+                    $(Self::$variant(cause) => pb::failure::Kind::$variant(cause.pack())),*
+                };
+                pb::Failure { kind: Some(kind) }
+            }
+            fn unpack(wire: pb::Failure) -> Result<Self, String> {
+                match wire.kind.ok_or("it is empty")? {
+                    $(pb::failure::Kind::$variant(cause) => Wire::unpack(cause).map(Self::$variant)),*
+                }
+            }
+        }
+    };
+}
+failures!(Refused, Denied, Invalid, NotFound, Unavailable, Unknown);
+message!(Error, pb::Failure);
