@@ -1,0 +1,80 @@
+//! The local HTTP API: `PUT /inputs/NAME`, beside a role's own routes, all behind one token.
+
+use std::fs::OpenOptions;
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use axum::Router;
+use axum::body::Bytes;
+use axum::extract::{self, DefaultBodyLimit, Request, State};
+use axum::http::StatusCode;
+use axum::http::header::AUTHORIZATION;
+use axum::middleware::{self, Next};
+use axum::response::Response;
+use axum::routing::put;
+use tokio::net::TcpListener;
+
+use crate::{Inbox, Reader};
+
+/// The name of the token's file in a role's state folder.
+pub const TOKEN_FILE: &str = "api-token";
+
+/// Reads the token in `state`. The first call makes one that only its owner can read.
+pub fn token(state: &Path) -> io::Result<String> {
+    let path = state.join(TOKEN_FILE);
+    match std::fs::read_to_string(&path) {
+        Ok(token) if !token.trim().is_empty() => return Ok(token.trim().to_owned()),
+        Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+        _ => {}
+    }
+    let token = format!("{:032x}", rand::random::<u128>());
+    let mut options = OpenOptions::new();
+    let mut file = options.write(true).create(true).mode(0o600).open(&path)?;
+    writeln!(file, "{token}")?;
+    Ok(token)
+}
+
+/// Serves until the listener fails. Every request needs `Authorization: Bearer TOKEN`.
+pub async fn serve<R: Reader>(
+    listener: TcpListener,
+    token: &str,
+    inbox: Arc<Inbox<R>>,
+    routes: Router,
+) -> io::Result<()> {
+    // Comparing hashes takes the same time however much of a guess is right.
+    let expected = blake3::hash(format!("Bearer {token}").as_bytes());
+    let router = Router::new()
+        .route("/inputs/{name}", put(deliver))
+        .with_state(inbox)
+        .merge(routes)
+        .layer(DefaultBodyLimit::max(grid::limits::FILE_BYTES))
+        .layer(middleware::from_fn_with_state(expected, authorise));
+    axum::serve(listener, router).await
+}
+
+async fn authorise(
+    State(expected): State<blake3::Hash>,
+    request: Request,
+    next: Next,
+) -> Result<Response, (StatusCode, &'static str)> {
+    let given = request.headers().get(AUTHORIZATION);
+    if given.map(|header| blake3::hash(header.as_bytes())) != Some(expected) {
+        let advice = "send Authorization: Bearer, and the token in the state folder's api-token\n";
+        return Err((StatusCode::UNAUTHORIZED, advice));
+    }
+    Ok(next.run(request).await)
+}
+
+async fn deliver<R: Reader>(
+    State(inbox): State<Arc<Inbox<R>>>,
+    extract::Path(name): extract::Path<String>,
+    body: Bytes,
+) -> (StatusCode, String) {
+    match tokio::task::spawn_blocking(move || inbox.deliver(&name, &body)).await {
+        Ok(Ok(())) => (StatusCode::OK, "accepted\n".into()),
+        Ok(Err(cause)) => (StatusCode::UNPROCESSABLE_ENTITY, format!("{cause}\n")),
+        Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, format!("{error}\n")),
+    }
+}
