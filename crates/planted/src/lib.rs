@@ -1,0 +1,35 @@
+//! Bugs that a test build can switch on, to show that the checks catch them.
+//!
+//! Without the `enabled` feature, [`Bug::is_planted`] is the constant `false`, and the compiler
+//! removes each bug.
+
+/// A deliberate mistake, with the promise that it breaks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    /// 1: a replica acknowledges a payload that it hasn't synced.
+    AcknowledgeBeforeSync,
+    /// 7: a starting replica trusts its own disk.
+    VoteAfterWipe,
+}
+
+#[cfg(feature = "enabled")]
+thread_local! {
+    static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) };
+}
+
+/// Chooses the bug that code on this thread has from now on.
+#[cfg(feature = "enabled")]
+pub fn plant(bug: Option<Bug>) {
+    PLANTED.set(bug);
+}
+
+impl Bug {
+    /// Whether code on this thread should make this mistake.
+    #[inline]
+    pub fn is_planted(self) -> bool {
+        #[cfg(feature = "enabled")]
+        return PLANTED.get() == Some(self);
+        #[cfg(not(feature = "enabled"))]
+        false
+    }
+}

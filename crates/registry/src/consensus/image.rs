@@ -1,0 +1,131 @@
+//! All of a replica's Raft state as one value: what its log file holds, and what recovery copies.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+
+use bytes::Bytes;
+use disk::{Disk, Format, Log};
+use openraft::alias::{SnapshotMetaOf, SnapshotOf};
+use openraft::{BasicNode, EntryPayload};
+use serde::{Deserialize, Serialize};
+
+use super::{Entry, LOG_FILE, LogId, Membership, Types};
+use crate::recovery::rule::{Ballot, Position, ReplicaId};
+
+/// The version covers the layout of the ledger, its entries and its records too.
+pub const FORMAT: Format = Format {
+    name: "registry log",
+    version: 1,
+};
+
+/// The encoded state machine, and where in the log it stands.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub meta: SnapshotMetaOf<Types>,
+    pub state: Bytes,
+}
+
+impl From<Snapshot> for SnapshotOf<Types, Bytes> {
+    fn from(Snapshot { meta, state }: Snapshot) -> Self {
+        Self {
+            meta,
+            snapshot: state,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Image {
+    pub ballot: Ballot,
+    pub snapshot: Option<Snapshot>,
+    /// The entries that follow the snapshot, with no gaps.
+    pub entries: Vec<Entry>,
+}
+
+/// One record of the log file. The first is always an image.
+#[derive(Serialize, Deserialize)]
+pub enum Change {
+    Image(Box<Image>),
+    Ballot(Ballot),
+    Append(Vec<Entry>),
+    /// Drops the entries from this index on.
+    Truncate(u64),
+}
+
+impl Image {
+    /// The log of a newly formed cluster.
+    pub fn founding(replicas: BTreeMap<ReplicaId, String>) -> io::Result<Self> {
+        let voters = replicas.keys().copied().collect();
+        let nodes = replicas
+            .into_iter()
+            .map(|(id, at)| (id, BasicNode::new(at)));
+        let membership = Membership::new(vec![voters], nodes.collect::<BTreeMap<_, _>>());
+        let entry = Entry {
+            log_id: LogId::new(openraft::vote::RaftLeaderId::new(0, 0), 0),
+            payload: EntryPayload::Membership(membership.map_err(io::Error::other)?),
+        };
+        Ok(Self {
+            entries: vec![entry],
+            ..Self::default()
+        })
+    }
+
+    /// Reads the log file up to any damage. What follows is lost, as if the disk were an old one.
+    pub fn load(disk: &dyn Disk) -> io::Result<Self> {
+        let changes = match Log::read(disk, LOG_FILE, FORMAT) {
+            Err(error) if error.kind() == ErrorKind::InvalidData => {
+                tracing::warn!(%error, "starting as if the disk were empty");
+                Vec::new()
+            }
+            changes => changes?,
+        };
+        let mut image = Self::default();
+        for change in changes {
+            match change {
+                Change::Image(whole) => image = *whole,
+                Change::Ballot(ballot) => image.ballot = ballot,
+                Change::Append(entries) => image.entries.extend(entries),
+                Change::Truncate(from) => image.entries.retain(|entry| entry.log_id.index < from),
+            }
+        }
+        Ok(image)
+    }
+
+    /// Writes a log file that holds only this image.
+    pub fn save(self, disk: &dyn Disk) -> io::Result<()> {
+        Log::create(disk, LOG_FILE, FORMAT, &[Change::Image(Box::new(self))], 0).map(drop)
+    }
+
+    pub fn snapshot_end(&self) -> Option<LogId> {
+        self.snapshot.as_ref()?.meta.last_log_id
+    }
+
+    pub fn last_log_id(&self) -> Option<LogId> {
+        let last = self.entries.last().map(|entry| entry.log_id);
+        last.max(self.snapshot_end())
+    }
+
+    pub fn last(&self) -> Option<Position> {
+        self.last_log_id()
+            .map(|LogId { leader_id, index }| Position {
+                written_under: Ballot {
+                    term: leader_id.term,
+                    candidate: leader_id.node_id,
+                },
+                index,
+            })
+    }
+
+    /// The latest membership, committed or not.
+    pub fn membership(&self) -> Option<&Membership> {
+        let logged = self
+            .entries
+            .iter()
+            .rev()
+            .find_map(|entry| match &entry.payload {
+                EntryPayload::Membership(membership) => Some(membership),
+                _ => None,
+            });
+        logged.or_else(|| Some(self.snapshot.as_ref()?.meta.last_membership.membership()))
+    }
+}

@@ -1,0 +1,274 @@
+//! Raft's log, vote and snapshot: read from memory, and written to one file with group commit.
+//!
+//! One file means that a snapshot, the purge that goes with it, and a log copied in recovery each
+//! take effect in one atomic step. Snapshots keep it to a few thousand entries.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::io;
+use std::ops::RangeBounds;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use disk::{Disk, Log, offload};
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::{LogIdOptionExt, LogState, RaftLogReader};
+use tokio::sync::{mpsc, oneshot};
+
+use super::image::{Change, FORMAT};
+use super::{Entry, Image, LogId, Snapshot, Types, Vote, addresses_of, ballot_of};
+use crate::recovery::rule::{Answer, ReplicaId};
+
+/// The log's file, within a replica's state folder.
+pub const LOG_FILE: &str = "raft.log";
+
+const MAX_BATCH: usize = 1024;
+
+/// A change to the file, and whom to tell once it is durable.
+type Write = (Change, Box<dyn FnOnce() + Send>);
+
+#[derive(Clone)]
+pub struct LogStore {
+    memory: Arc<Mutex<Memory>>,
+    writes: mpsc::UnboundedSender<Write>,
+}
+
+struct Memory {
+    /// Its entries reach back to `purged`, so a follower that lags a little needs no snapshot.
+    image: Image,
+    purged: Option<LogId>,
+    /// The ballot in the image, and whether it is known to have won.
+    vote: Vote,
+}
+
+impl Memory {
+    fn new(image: Image) -> Self {
+        Self {
+            purged: image.snapshot_end(),
+            vote: Vote::new(image.ballot.term, image.ballot.candidate),
+            image,
+        }
+    }
+
+    /// The image without the entries that its snapshot covers or contradicts.
+    fn compact(&self) -> Image {
+        let Image {
+            ballot,
+            snapshot,
+            entries,
+        } = &self.image;
+        let end = self.image.snapshot_end();
+        let after = entries.iter().position(|entry| Some(entry.log_id) == end);
+        let first = match after {
+            Some(position) => position + 1,
+            None if end == self.purged => 0,
+            None => entries.len(),
+        };
+        Image {
+            ballot: *ballot,
+            snapshot: snapshot.clone(),
+            entries: entries[first..].to_vec(),
+        }
+    }
+}
+
+impl LogStore {
+    /// The store, and the future that writes its file. That future ends only if the disk fails.
+    pub async fn open(
+        disk: Arc<dyn Disk>,
+        room: usize,
+    ) -> io::Result<(Self, impl Future<Output = io::Error>)> {
+        let image = offload(&disk, Image::load).await?;
+        let (writes, queue) = mpsc::unbounded_channel();
+        let memory = Arc::new(Mutex::new(Memory::new(image)));
+        Ok((Self { memory, writes }, write_batches(disk, room, queue)))
+    }
+
+    pub fn image(&self) -> Image {
+        self.memory().compact()
+    }
+
+    pub fn snapshot(&self) -> Option<Snapshot> {
+        self.memory().image.snapshot.clone()
+    }
+
+    pub fn last_index(&self) -> Option<u64> {
+        self.memory().image.last_log_id().index()
+    }
+
+    pub fn addresses(&self) -> BTreeMap<ReplicaId, String> {
+        let memory = self.memory();
+        memory
+            .image
+            .membership()
+            .map(addresses_of)
+            .unwrap_or_default()
+    }
+
+    /// This replica's answer to one that is starting.
+    pub fn answer(&self, running: bool) -> Answer {
+        let image = self.image();
+        let voters = image.membership().map(|it| it.get_joint_config().clone());
+        Answer {
+            running,
+            ballot: image.ballot,
+            last: image.last(),
+            voters: voters.unwrap_or_default(),
+        }
+    }
+
+    /// Replaces everything. This comes before Raft starts, and makes the file ready for appends.
+    pub async fn adopt(&self, image: Image) -> io::Result<()> {
+        self.change_durably(|memory| {
+            *memory = Memory::new(image.clone());
+            Change::Image(Box::new(image))
+        })
+        .await
+    }
+
+    /// Keeps a snapshot, unless there is a later one, and drops from the file what it covers.
+    pub async fn save_snapshot(&self, snapshot: Snapshot) -> io::Result<()> {
+        self.change_durably(|memory| {
+            if snapshot.meta.last_log_id > memory.image.snapshot_end() {
+                memory.image.snapshot = Some(snapshot);
+            }
+            Change::Image(Box::new(memory.compact()))
+        })
+        .await
+    }
+
+    fn memory(&self) -> MutexGuard<'_, Memory> {
+        self.memory.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Edits memory and queues the write under one lock, so that the file sees the same order.
+    fn change(
+        &self,
+        edit: impl FnOnce(&mut Memory) -> Change,
+        durable: impl FnOnce() + Send + 'static,
+    ) -> io::Result<()> {
+        let mut memory = self.memory();
+        let write = (edit(&mut memory), Box::new(durable) as _);
+        self.writes.send(write).map_err(|_| stopped())
+    }
+
+    async fn change_durably(&self, edit: impl FnOnce(&mut Memory) -> Change) -> io::Result<()> {
+        let (done, durable) = oneshot::channel();
+        self.change(edit, move || _ = done.send(()))?;
+        durable.await.map_err(|_| stopped())
+    }
+}
+
+fn stopped() -> io::Error {
+    io::Error::other("the log can no longer be written")
+}
+
+/// Writes all that has queued up during the last sync with one more sync.
+async fn write_batches(
+    disk: Arc<dyn Disk>,
+    room: usize,
+    mut queue: mpsc::UnboundedReceiver<Write>,
+) -> io::Error {
+    let mut file: Option<Log> = None;
+    let mut batch = Vec::new();
+    while queue.recv_many(&mut batch, MAX_BATCH).await > 0 {
+        let (changes, waiting): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
+        let written = offload(&disk, move |disk| {
+            let is_image = |change: &Change| matches!(change, Change::Image(_));
+            if let Some(image) = changes.iter().rposition(is_image) {
+                return Log::create(disk, LOG_FILE, FORMAT, &changes[image..], room);
+            }
+            let mut file = file.ok_or_else(stopped)?;
+            file.append(disk, &changes)?;
+            Ok(file)
+        });
+        match written.await {
+            Ok(written) => file = Some(written),
+            Err(error) => return error,
+        }
+        waiting.into_iter().for_each(|durable| durable());
+    }
+    stopped()
+}
+
+impl RaftLogReader<Types> for LogStore {
+    async fn try_get_log_entries<R: RangeBounds<u64> + Clone + Debug + Send>(
+        &mut self,
+        range: R,
+    ) -> io::Result<Vec<Entry>> {
+        let entries = &self.memory().image.entries;
+        let before = (std::ops::Bound::Unbounded, range.end_bound());
+        let from = (range.start_bound(), std::ops::Bound::Unbounded);
+        let end = entries.partition_point(|entry| before.contains(&entry.log_id.index));
+        let start = entries[..end].partition_point(|entry| !from.contains(&entry.log_id.index));
+        Ok(entries[start..end].to_vec())
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(Some(self.memory().vote))
+    }
+}
+
+impl RaftLogStorage<Types> for LogStore {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let memory = self.memory();
+        Ok(LogState {
+            last_purged_log_id: memory.purged,
+            last_log_id: memory.image.last_log_id(),
+        })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    /// Only the ballot reaches the disk. That it won is learnt again from the leader.
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        let ballot = ballot_of(vote);
+        if ballot != self.memory().image.ballot {
+            self.change_durably(|memory| {
+                memory.image.ballot = ballot;
+                Change::Ballot(ballot)
+            })
+            .await?;
+        }
+        self.memory().vote = *vote;
+        Ok(())
+    }
+
+    async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+    {
+        let entries: Vec<_> = entries.into_iter().collect();
+        let edit = |memory: &mut Memory| {
+            memory.image.entries.extend_from_slice(&entries);
+            Change::Append(entries)
+        };
+        self.change(edit, move || flushed.io_completed(Ok(())))
+    }
+
+    async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        let from = last.next_index();
+        let edit = |memory: &mut Memory| {
+            memory
+                .image
+                .entries
+                .retain(|entry| entry.log_id.index < from);
+            Change::Truncate(from)
+        };
+        self.change(edit, || ())
+    }
+
+    /// The file lost these entries when the snapshot was saved.
+    async fn purge(&mut self, last: LogId) -> io::Result<()> {
+        let memory = &mut *self.memory();
+        memory
+            .image
+            .entries
+            .retain(|entry| entry.log_id.index > last.index);
+        memory.purged = memory.purged.max(Some(last));
+        Ok(())
+    }
+}

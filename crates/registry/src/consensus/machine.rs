@@ -1,0 +1,164 @@
+//! The replicated state: the ledger, and the archive of what it has recorded.
+
+use std::io;
+use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
+
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use ledger::Ledger;
+use openraft::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use super::{Entry, LogId, LogStore, Snapshot, Types};
+use crate::archive::Archive;
+use crate::payloads::Payloads;
+
+/// What a snapshot holds. Its size depends on the fleet, and hardly on the length of the history.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct State {
+    pub ledger: Ledger,
+    pub archive: Archive,
+}
+
+impl State {
+    pub fn decode(bytes: &[u8]) -> io::Result<Self> {
+        postcard::from_bytes(bytes).map_err(io::Error::other)
+    }
+}
+
+#[derive(Clone)]
+pub struct Machine {
+    applied: Arc<RwLock<Applied>>,
+    /// How many entries have been applied.
+    progress: watch::Sender<u64>,
+    log: LogStore,
+    payloads: Arc<Payloads>,
+    page_bytes: usize,
+}
+
+#[derive(Clone, Default)]
+pub struct Applied {
+    meta: SnapshotMetaOf<Types>,
+    pub state: State,
+}
+
+impl Machine {
+    /// An empty machine. Raft installs the log's snapshot in it when it starts.
+    pub fn new(log: LogStore, payloads: Arc<Payloads>, page_bytes: usize) -> Self {
+        Self {
+            applied: Arc::default(),
+            progress: watch::Sender::new(0),
+            log,
+            payloads,
+            page_bytes,
+        }
+    }
+
+    pub fn applied(&self) -> RwLockReadGuard<'_, Applied> {
+        self.applied.read().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn progress(&self) -> watch::Receiver<u64> {
+        self.progress.subscribe()
+    }
+
+    fn applied_mut(&self) -> RwLockWriteGuard<'_, Applied> {
+        self.applied.write().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn apply_entry(&self, entry: Entry) -> io::Result<Option<ledger::Outcome>> {
+        let Applied { meta, state } = &mut *self.applied_mut();
+        meta.last_log_id = Some(entry.log_id);
+        match entry.payload {
+            EntryPayload::Blank => Ok(None),
+            EntryPayload::Membership(membership) => {
+                meta.last_membership =
+                    StoredMembershipOf::<Types>::new(meta.last_log_id, membership);
+                Ok(None)
+            }
+            EntryPayload::Normal(proposal) => {
+                let mut records = Vec::new();
+                let outcome = state.ledger.apply(proposal.0, &mut records);
+                for record in records {
+                    for page in state.archive.push(record, self.page_bytes)? {
+                        self.payloads.local.keep_page(page);
+                    }
+                }
+                Ok(Some(outcome))
+            }
+        }
+    }
+
+    fn announce_progress(&self) {
+        let count = self.applied().meta.last_log_id.next_index();
+        self.progress.send_replace(count);
+    }
+}
+
+impl RaftStateMachine<Types> for Machine {
+    type SnapshotData = Bytes;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<Types>)> {
+        let meta = self.applied().meta.clone();
+        Ok((meta.last_log_id, meta.last_membership))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            let outcome = self.apply_entry(entry)?;
+            if let Some(responder) = responder {
+                responder.send(outcome);
+            }
+        }
+        self.announce_progress();
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(
+        &mut self,
+        meta: &SnapshotMetaOf<Types>,
+        bytes: Bytes,
+    ) -> io::Result<()> {
+        let (meta, state) = (meta.clone(), State::decode(&bytes)?);
+        if meta.last_log_id != self.log.snapshot().and_then(|own| own.meta.last_log_id) {
+            let meta = meta.clone();
+            self.log
+                .save_snapshot(Snapshot { meta, state: bytes })
+                .await?;
+        }
+        *self.applied_mut() = Applied { meta, state };
+        self.announce_progress();
+        Ok(())
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<Types, Bytes>>> {
+        Ok(self.log.snapshot().map(Into::into))
+    }
+}
+
+impl RaftSnapshotBuilder<Types> for Machine {
+    type SnapshotData = Bytes;
+
+    async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Bytes>> {
+        let Applied { meta, state } = self.applied().clone();
+        let state = postcard::to_stdvec(&state)
+            .map_err(io::Error::other)?
+            .into();
+        let snapshot = Snapshot { meta, state };
+        // Until now the log could have produced these pages again.
+        self.payloads.local.save_pages().await?;
+        self.log.save_snapshot(snapshot.clone()).await?;
+        Ok(snapshot.into())
+    }
+}

@@ -1,0 +1,102 @@
+//! Raft, from openraft: its types and timing, and our log, state machine and network beneath it.
+
+mod image;
+mod log_store;
+mod machine;
+mod network;
+mod supervisor;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fmt, io};
+
+use openraft::{BasicNode, SnapshotPolicy, TokioRuntime, alias};
+use openraft_rt::deterministic_rng::DeterministicRng;
+use serde::{Deserialize, Serialize};
+
+pub use image::{Image, Snapshot};
+pub use log_store::{LOG_FILE, LogStore};
+pub use machine::{Machine, State};
+pub use network::{Append, Appended};
+pub use supervisor::{is_led, supervise};
+
+use crate::Tuning;
+use crate::peers::Peers;
+use crate::recovery::rule::{Ballot, ReplicaId};
+
+/// A follower stands by its leader for this long after it last heard from it. It then waits from
+/// half as long to as long again before it campaigns, so a dead leader costs 1.05 to 1.4 s.
+pub const LEASE: Duration = Duration::from_millis(700);
+const HEARTBEAT: Duration = Duration::from_millis(70);
+
+openraft::declare_raft_types!(
+    pub Types:
+        D = Proposal,
+        R = Option<ledger::Outcome>,
+        AsyncRuntime = DeterministicRng<TokioRuntime>,
+);
+
+pub type Raft = openraft::Raft<Types, Machine>;
+pub type Entry = alias::EntryOf<Types>;
+pub type LogId = alias::LogIdOf<Types>;
+pub type Vote = alias::VoteOf<Types>;
+pub type Membership = openraft::Membership<ReplicaId, BasicNode>;
+
+/// A ledger entry on its way through the log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proposal(pub ledger::Entry);
+
+impl fmt::Display for Proposal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Debug::fmt(&self.0, f)
+    }
+}
+
+/// Starts Raft on a log that has been through recovery.
+pub async fn start(
+    id: ReplicaId,
+    seed: u64,
+    tuning: &Tuning,
+    peers: Arc<Peers>,
+    log: LogStore,
+    machine: Machine,
+) -> io::Result<Raft> {
+    let lease = LEASE.as_millis() as u64;
+    // Replicas take their snapshots at different times, so that a majority is never busy with one.
+    let snapshot_every = tuning.snapshot_every + seed % (tuning.snapshot_every / 2 + 1);
+    let config = openraft::Config {
+        heartbeat_interval: HEARTBEAT.as_millis() as u64,
+        election_timeout_min: lease / 2,
+        election_timeout_max: lease,
+        enable_pre_vote: Some(true),
+        enable_leader_restore: Some(false),
+        // A leader that sends but can't hear falls silent, so that the others can replace it.
+        quorum_loss_probe_interval: Some(3 * lease),
+        broadcast_submitted_on_append: Some(true),
+        backoff: Some("50ms".into()),
+        max_payload_entries: 1000,
+        install_snapshot_timeout: 60_000,
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(snapshot_every),
+        max_in_snapshot_log_to_keep: tuning.snapshot_every / 2,
+        replication_lag_threshold: 2 * tuning.snapshot_every,
+        ..Default::default()
+    };
+    let config = Arc::new(config.validate().map_err(io::Error::other)?);
+    let raft = Raft::new(id, config, network::Network(peers), log, machine);
+    DeterministicRng::<TokioRuntime>::scope(seed, raft)
+        .await
+        .map_err(io::Error::other)
+}
+
+pub fn ballot_of(vote: &Vote) -> Ballot {
+    Ballot {
+        term: vote.leader_id.term,
+        candidate: vote.leader_id.node_id,
+    }
+}
+
+pub fn addresses_of(membership: &Membership) -> BTreeMap<ReplicaId, String> {
+    let nodes = membership.nodes();
+    nodes.map(|(&id, node)| (id, node.addr.clone())).collect()
+}

@@ -1,0 +1,113 @@
+//! What a replica says of itself, from its own state alone: to a ping, and to Prometheus.
+
+use std::net::SocketAddr;
+
+use openraft::async_runtime::WatchReceiver;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+use protocol::{Health, Member};
+
+use crate::Replica;
+use crate::consensus::is_led;
+
+type Reading = fn(&Replica, &Health) -> u64;
+
+const GAUGES: [(&str, &str, Reading); 9] = [
+    (
+        "serving",
+        "1 once it has recovered, while a leader is in touch",
+        |_, it| it.serving.into(),
+    ),
+    ("leading", "1 if it is the leader", |_, it| {
+        (it.leader == Some(it.id)).into()
+    }),
+    ("term", "Its Raft term", |_, it| it.term),
+    ("last_log_index", "The end of its log", |_, it| {
+        it.last_log_index
+    }),
+    (
+        "committed_index",
+        "The last entry known to be committed",
+        |_, it| it.committed_index,
+    ),
+    (
+        "payloads_missing",
+        "Payloads that it has yet to fetch",
+        |_, it| it.payloads_missing,
+    ),
+    ("members", "Replicas in the cluster", |_, it| {
+        it.members.len() as u64
+    }),
+    (
+        "members_out_of_touch",
+        "Members that its latest call didn't reach",
+        |replica, it| {
+            let lost = |member: &&Member| !replica.peers.is_in_touch(member.id);
+            it.members.iter().filter(lost).count() as u64
+        },
+    ),
+    ("disk_free_bytes", "Free space on its disk", |replica, _| {
+        replica.payloads.local.disk.free_bytes().unwrap_or(0)
+    }),
+];
+
+impl Replica {
+    /// This replica's own account of itself. It knows nothing of schedulers.
+    pub fn health(&self) -> Health {
+        let members = self.log.addresses().into_iter();
+        let mut health = Health {
+            id: self.id,
+            // Until it has looked, a replica counts as lacking something.
+            payloads_missing: self.repair.missing().unwrap_or(1),
+            members: members
+                .map(|(id, address)| Member { id, address })
+                .collect(),
+            ..Health::default()
+        };
+        if let Some(raft) = self.raft.get() {
+            health.serving = is_led(raft);
+            let metrics = raft.metrics();
+            let metrics = metrics.borrow_watched();
+            health.leader = metrics.current_leader;
+            health.term = metrics.current_term;
+            health.committed_index = metrics.local_committed.map_or(0, |id| id.index);
+        }
+        health.last_log_index = self.log.last_index().unwrap_or(0);
+        health
+    }
+
+    /// Serves `/metrics`, and a `/health` that passes only if the cluster can count on this replica.
+    pub(crate) async fn serve_metrics(&self, address: SocketAddr) -> anyhow::Result<SocketAddr> {
+        let mut registry = Registry::with_prefix("flexgate_registry");
+        let gauges = GAUGES.map(|(name, help, reading)| {
+            let gauge = Gauge::<i64>::default();
+            registry.register(name, help, gauge.clone());
+            (gauge, reading)
+        });
+        let replica = self.clone();
+        let check = move || {
+            let health = replica.health();
+            for (gauge, reading) in &gauges {
+                gauge.set(reading(&replica, &health) as i64);
+            }
+            replica
+                .complaint(&health)
+                .map_or(Ok(()), |cause| Err(cause.into()))
+        };
+        protocol::metrics::serve(address, registry, check).await
+    }
+
+    fn complaint(&self, health: &Health) -> Option<&'static str> {
+        if self.raft.get().is_none() {
+            Some("recovering: waiting for other replicas, or for the cluster to be formed")
+        } else if !health.serving {
+            Some("no leader is in touch")
+        } else if health.payloads_missing > 0 {
+            Some("fetching payloads that it lacks")
+        } else if self.payloads.local.is_down_to_reserve() {
+            Some("the disk is nearly full, so summaries are refused")
+        } else {
+            None
+        }
+    }
+}

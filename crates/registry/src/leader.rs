@@ -1,0 +1,155 @@
+//! Work that only the leader can do, and getting it there from any replica.
+
+use std::time::Duration;
+
+use openraft::ReadPolicy;
+use openraft::async_runtime::WatchReceiver;
+use openraft::errors::{ClientWriteError, RaftError};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::Replica;
+use crate::consensus::{Proposal, Raft, Types};
+use crate::membership::Change;
+use crate::peers::{Request, Response};
+use crate::recovery::rule::ReplicaId;
+
+/// Long enough to see an election through. After it, the client had better try another replica.
+pub const PATIENCE: Duration = Duration::from_secs(2);
+const RETRY: Duration = Duration::from_millis(20);
+
+/// The cluster couldn't be reached through this replica just now.
+#[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
+#[error("{reason}")]
+pub struct Unavailable {
+    /// Whether the request may have taken effect, or may yet.
+    pub in_doubt: bool,
+    pub reason: String,
+}
+
+impl Unavailable {
+    /// Nothing was done.
+    pub(crate) fn because(reason: impl ToString) -> Self {
+        Self {
+            in_doubt: false,
+            reason: reason.to_string(),
+        }
+    }
+
+    pub(crate) fn in_doubt(reason: impl ToString) -> Self {
+        Self {
+            in_doubt: true,
+            reason: reason.to_string(),
+        }
+    }
+}
+
+impl From<RaftError<Types, ClientWriteError<Types>>> for Unavailable {
+    fn from(error: RaftError<Types, ClientWriteError<Types>>) -> Self {
+        match error {
+            RaftError::APIError(ClientWriteError::ForwardToLeader(_)) => Self::because(NO_LEADER),
+            other => Self::in_doubt(other),
+        }
+    }
+}
+
+const NO_LEADER: &str = "no leader is within reach";
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Task {
+    Write(Box<ledger::Entry>),
+    /// Confirm the leadership, and say how many entries a read must see.
+    Read,
+    ChangeMembers(Change),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Done {
+    Written(Box<ledger::Outcome>),
+    MustSee(u64),
+    Changed,
+}
+
+pub type TaskResult = Result<Done, Unavailable>;
+
+impl Replica {
+    pub(crate) fn running(&self) -> Result<&Raft, Unavailable> {
+        let recovering = || Unavailable::because(format!("replica {} is recovering", self.id));
+        self.raft.get().ok_or_else(recovering)
+    }
+
+    /// Has the leader do a task. It is sent again only if that can't make it happen twice.
+    pub(crate) async fn ask_leader(&self, task: Task) -> TaskResult {
+        let raft = self.running()?;
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            let leader = raft.server_metrics().borrow_watched().current_leader;
+            let mut result = match leader {
+                None => Err(Unavailable::because(NO_LEADER)),
+                Some(leader) => tokio::select! {
+                    biased;
+                    result = self.hand_to(leader, task.clone()) => result,
+                    _ = timeout_at(deadline, replaced(raft, leader)) => {
+                        Err(Unavailable::in_doubt(format!("replica {leader} stopped leading")))
+                    }
+                },
+            };
+            let Err(failure) = &mut result else {
+                return result;
+            };
+            failure.in_doubt &= !matches!(task, Task::Read);
+            if failure.in_doubt || Instant::now() + RETRY >= deadline {
+                return result;
+            }
+            sleep(RETRY).await;
+        }
+    }
+
+    async fn hand_to(&self, leader: ReplicaId, task: Task) -> TaskResult {
+        if leader == self.id {
+            return self.lead(task).await;
+        }
+        match self.peers.call(leader, Request::Lead(task)).await {
+            Ok(Response::Led(result)) => result,
+            Ok(other) => Err(Unavailable::because(other.unexpected())),
+            Err(error) if error.kind() == std::io::ErrorKind::NotConnected => {
+                Err(Unavailable::because(NO_LEADER))
+            }
+            Err(error) => Err(Unavailable::in_doubt(error)),
+        }
+    }
+
+    /// Does a task, if this replica is the leader.
+    pub(crate) async fn lead(&self, task: Task) -> TaskResult {
+        let raft = self.running()?;
+        match task {
+            Task::Write(entry) => {
+                let outcome = raft.client_write(Proposal(*entry)).await?.data;
+                let outcome = outcome.ok_or_else(|| Unavailable::in_doubt("no outcome"))?;
+                Ok(Done::Written(Box::new(outcome)))
+            }
+            Task::Read => match raft.get_read_linearizer(ReadPolicy::ReadIndex).await {
+                Ok(read) => Ok(Done::MustSee(read.read_log_id().index() + 1)),
+                Err(_) => Err(Unavailable::because(NO_LEADER)),
+            },
+            Task::ChangeMembers(change) => {
+                raft.change_membership(change.into_raft(), false).await?;
+                Ok(Done::Changed)
+            }
+        }
+    }
+}
+
+/// Waits for another replica to lead. A leader that only renews its ballot keeps its work.
+pub async fn replaced(raft: &Raft, leader: ReplicaId) {
+    let mut metrics = raft.server_metrics();
+    while metrics
+        .borrow_watched()
+        .current_leader
+        .is_none_or(|now| now == leader)
+    {
+        if metrics.changed().await.is_err() {
+            return;
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! The payloads on this replica's own disk: one file each, named by the hash that checks it.
+//!
+//! There is no index to load or to keep in step, so a start takes no longer as payloads pile up.
+
+use std::io::{self, ErrorKind};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use bytes::Bytes;
+use disk::{Disk, offload};
+use planted::Bug;
+use serde::{Deserialize, Serialize};
+use summary::Digest;
+
+/// The folder of payloads, within a replica's state folder.
+pub const PAYLOAD_FOLDER: &str = "payloads";
+const DRAFT_FOLDER: &str = "incoming";
+
+/// What a payload is for, which decides how full a disk may be and still take it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// Refused once free space is down to the reserve.
+    Summary,
+    /// May use the reserve, apart from a last quarter that is kept for the log.
+    Schedule,
+}
+
+pub struct LocalPayloads {
+    pub disk: Arc<dyn Disk>,
+    reserve_bytes: u64,
+    drafts: AtomicU64,
+    /// Archive pages that wait for the next snapshot, each before the page that links to it.
+    pages: Mutex<Vec<(Digest, Bytes)>>,
+}
+
+pub fn path_of(digest: Digest) -> String {
+    format!("{PAYLOAD_FOLDER}/{digest:.2}/{digest}")
+}
+
+/// A payload's bytes, or `None` if they are missing or damaged.
+pub fn read(disk: &dyn Disk, digest: Digest) -> io::Result<Option<Bytes>> {
+    let Some(bytes) = disk.read(&path_of(digest))? else {
+        return Ok(None);
+    };
+    if Digest::of(&bytes) != digest {
+        tracing::warn!(%digest, "a stored payload is damaged");
+        return Ok(None);
+    }
+    Ok(Some(bytes.into()))
+}
+
+impl LocalPayloads {
+    pub async fn open(disk: Arc<dyn Disk>, reserve_bytes: u64) -> io::Result<Self> {
+        offload(&disk, |disk| {
+            let mut drafts = disk.list(DRAFT_FOLDER)?.into_iter();
+            drafts.try_for_each(|name| disk.remove(&format!("{DRAFT_FOLDER}/{name}")))
+        })
+        .await?;
+        Ok(Self {
+            disk,
+            reserve_bytes,
+            drafts: AtomicU64::new(0),
+            pages: Mutex::default(),
+        })
+    }
+
+    pub fn is_down_to_reserve(&self) -> bool {
+        self.disk
+            .free_bytes()
+            .is_ok_and(|free| free < self.reserve_bytes)
+    }
+
+    /// Saves a payload durably under its own hash, and returns that.
+    pub async fn put(&self, bytes: Bytes, purpose: Purpose) -> io::Result<Digest> {
+        let keep_free = match purpose {
+            Purpose::Summary => self.reserve_bytes,
+            Purpose::Schedule => self.reserve_bytes / 4,
+        };
+        let draft = format!(
+            "{DRAFT_FOLDER}/{}",
+            self.drafts.fetch_add(1, Ordering::Relaxed)
+        );
+        offload(&self.disk, move |disk| {
+            if disk.free_bytes()? < keep_free + bytes.len() as u64 {
+                let message = "the disk's last free space is kept for the log and for schedules";
+                return Err(io::Error::new(ErrorKind::StorageFull, message));
+            }
+            let digest = Digest::of(&bytes);
+            let saved = disk.write(&draft, 0, &bytes).and_then(|()| {
+                if !Bug::AcknowledgeBeforeSync.is_planted() {
+                    disk.sync(&draft)?;
+                }
+                disk.rename(&draft, &path_of(digest))
+            });
+            if saved.is_err() {
+                disk.remove(&draft)?;
+            }
+            saved.map(|()| digest)
+        })
+        .await
+    }
+
+    pub async fn get(&self, digest: Digest) -> io::Result<Option<Bytes>> {
+        let page = self.pages().iter().find(|page| page.0 == digest).cloned();
+        match page {
+            Some((_, bytes)) => Ok(Some(bytes)),
+            None => offload(&self.disk, move |disk| read(disk, digest)).await,
+        }
+    }
+
+    /// Those of the payloads that have no file. Their contents are not checked.
+    pub async fn absent(&self, digests: Vec<Digest>) -> io::Result<Vec<Digest>> {
+        offload(&self.disk, move |disk| {
+            let mut absent = Vec::new();
+            for digest in digests {
+                if !disk.exists(&path_of(digest))? {
+                    absent.push(digest);
+                }
+            }
+            Ok(absent)
+        })
+        .await
+    }
+
+    /// Makes a newly filled archive page readable, without waiting for the disk.
+    pub fn keep_page(&self, page: Bytes) {
+        self.pages().push((Digest::of(&page), page));
+    }
+
+    /// Saves the pages kept so far.
+    pub async fn save_pages(&self) -> io::Result<()> {
+        let pages = self.pages().clone();
+        for (digest, bytes) in pages {
+            self.put(bytes, Purpose::Schedule).await?;
+            self.pages().retain(|page| page.0 != digest);
+        }
+        Ok(())
+    }
+
+    fn pages(&self) -> MutexGuard<'_, Vec<(Digest, Bytes)>> {
+        self.pages.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

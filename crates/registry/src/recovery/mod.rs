@@ -1,0 +1,149 @@
+//! Brings a starting replica up to date before it takes any part in Raft.
+
+pub mod rule;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use planted::Bug;
+use tokio::time::{Instant, sleep};
+
+use crate::Replica;
+use crate::consensus::{Image, State};
+use crate::peers::{Request, Response};
+use rule::{Choice, ReplicaId, Round};
+
+const RETRY: Duration = Duration::from_millis(100);
+const REPORT_EVERY: Duration = Duration::from_secs(10);
+
+/// An override skips this many terms, so that a replica that returns later with entries which the
+/// others never saw can't have the better log.
+const OVERRIDE_TERMS: u64 = 1 << 20;
+
+impl Replica {
+    /// Returns once this replica's log and ballot cover all that it may have forgotten.
+    pub(crate) async fn recover(&self) -> io::Result<()> {
+        let mut next_report = Instant::now() + REPORT_EVERY;
+        loop {
+            let turn = self.starting.lock().await;
+            let forced = self.forced.load(Ordering::Relaxed);
+            let round = self.ask_around().await;
+            let choice = match round.safe_choice() {
+                None if forced => round.best_so_far().map(overriding),
+                choice => choice,
+            };
+            if let Some(choice) = choice
+                && let Some(image) = self.copy(&round, choice, forced).await?
+            {
+                tracing::info!(
+                    source = choice.source,
+                    index = choice.last.index,
+                    "recovered"
+                );
+                return self.log.adopt(image).await;
+            }
+            drop(turn);
+            if Instant::now() >= next_report {
+                next_report += REPORT_EVERY;
+                self.report_wait(&round);
+            }
+            sleep(RETRY).await;
+        }
+    }
+
+    /// Asks the other replicas until the answers are enough, or all have answered or failed.
+    pub(crate) async fn ask_around(&self) -> Round {
+        loop {
+            let boots = self.peers.fingerprint();
+            let mut round = Round::new(self.id, boots, self.log.answer(false));
+            let mut asked = BTreeSet::new();
+            let mut calls = FuturesUnordered::new();
+            while round.safe_choice().is_none() && self.peers.fingerprint() == boots {
+                for id in self
+                    .peers
+                    .others()
+                    .into_iter()
+                    .filter(|&id| asked.insert(id))
+                {
+                    calls.push(async move {
+                        (id, self.peers.call_under(boots, id, Request::Recover).await)
+                    });
+                }
+                match calls.next().await {
+                    Some((id, Ok(Response::Answer(answer, addresses)))) => {
+                        self.peers.learn_addresses(addresses);
+                        round.record(id, boots, answer);
+                    }
+                    Some(_) => {}
+                    None => break,
+                }
+            }
+            if self.peers.fingerprint() == boots {
+                return round;
+            }
+        }
+    }
+
+    /// The chosen log under the chosen ballot, or `None` if it can't be had just now.
+    async fn copy(&self, round: &Round, choice: Choice, forced: bool) -> io::Result<Option<Image>> {
+        let own = self.log.image();
+        if Bug::VoteAfterWipe.is_planted() && own.last().is_some() {
+            return Ok(Some(own));
+        }
+        let mut image = if choice.source == self.id {
+            own
+        } else {
+            let call = self
+                .peers
+                .call_under(round.boots(), choice.source, Request::CopyLog);
+            match call.await {
+                // A follower's log shrinks for a moment when a new leader overwrites its end.
+                Ok(Response::Image(image)) if image.last() >= Some(choice.last) => *image,
+                _ => return Ok(None),
+            }
+        };
+        image.ballot = image.ballot.max(choice.ballot);
+        if let Some(snapshot) = &image.snapshot {
+            let archive = State::decode(&snapshot.state)?.archive;
+            if let Err(error) = self.payloads.fetch_archive(&archive).await {
+                tracing::warn!(%error, "part of the archive is out of reach");
+                return Ok(forced.then_some(image));
+            }
+        }
+        Ok(Some(image))
+    }
+
+    pub(crate) fn silent_in(&self, round: &Round) -> Vec<ReplicaId> {
+        let others = self.peers.others().into_iter();
+        others.filter(|&id| !round.has_heard(id)).collect()
+    }
+
+    fn report_wait(&self, round: &Round) {
+        let silent = self.silent_in(round);
+        if round.best_so_far().is_none() {
+            tracing::warn!(
+                ?silent,
+                "no replica that answers has a log: is the cluster formed?"
+            );
+        } else {
+            tracing::warn!(
+                ?silent,
+                "waiting for a running majority, or for all the others"
+            );
+        }
+    }
+}
+
+fn overriding(mut choice: Choice) -> Choice {
+    tracing::warn!(
+        source = choice.source,
+        index = choice.last.index,
+        "joining on an administrator's override: whatever only the silent replicas hold is lost"
+    );
+    choice.ballot.term += OVERRIDE_TERMS;
+    choice
+}
