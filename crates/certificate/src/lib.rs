@@ -1,5 +1,7 @@
 //! Proves a region, and turns a setpoint into device outputs.
 
+pub mod physics;
+
 use grid::{Complex, Day};
 use summary::{Digest, Summary};
 

@@ -1,0 +1,130 @@
+//! What a proof says about the exchange.
+
+use std::collections::BTreeMap;
+
+use grid::{Complex, Limit};
+
+use super::CENTRE;
+use super::disc::abs;
+use super::pull::Odds;
+use super::skeleton::Skeleton;
+use super::terms::{Arriving, Scene};
+
+/// The cells of the *pulled* witnesses are safe.
+///
+/// Take any weights l on the pulled witnesses of one cell, and any voltage in the band, and blend
+/// their dispatches and the band's ends accordingly. The power flow has a solution within every
+/// limit, which moves continuously with the weights. Its exchange is within
+/// `sum of l_k error_k + sum over j < k of l_j l_k error_jk` of
+/// `sum of l_k exchange_k + sum over j < k of l_j l_k bend_jk`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Proof {
+    vertices: BTreeMap<usize, VertexProof>,
+    edges: BTreeMap<(usize, usize), EdgeProof>,
+    /// The limits also hold under the day's forecast error, which moves the exchange by at most this.
+    pub drift_mva: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct VertexProof {
+    /// The pulled dispatch is `pull` times the centre's plus `1 - pull` times the witness's own.
+    pub pull: f64,
+    /// The limit that caused most of the pull.
+    pub limit: Option<Limit>,
+    /// In MVA, at each end of the band.
+    pub exchange: [Complex; 2],
+    pub error_mva: f64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct EdgeProof {
+    /// In MVA.
+    pub bend: Complex,
+    pub error_mva: f64,
+}
+
+impl Proof {
+    /// A witness of any cell, by its slot. Panics for another slot.
+    pub fn vertex(&self, slot: usize) -> VertexProof {
+        self.vertices[&slot]
+    }
+
+    /// Two different witnesses of one cell, in either order. Panics for another pair.
+    pub fn edge(&self, one: usize, other: usize) -> EdgeProof {
+        self.edges[&(one.min(other), one.max(other))]
+    }
+
+    /// Every witness of any cell, in order of slot.
+    pub fn vertices(&self) -> impl Iterator<Item = (usize, &VertexProof)> {
+        self.vertices.iter().map(|(&slot, vertex)| (slot, vertex))
+    }
+
+    /// The exchange and its error are quadratics in the weights, and so they are again in the
+    /// weights of the pulled witnesses.
+    pub(super) fn new(
+        scene: Scene,
+        skeleton: &Skeleton,
+        vertex_radii: &[f64],
+        arriving: &[Arriving],
+        odds: &[Odds],
+    ) -> Self {
+        let day = scene.model.day;
+        let [low, high] = day.band.map(|voltage| voltage * day.network.base_mva);
+        let (middle, half_width) = (low.midpoint(high), 0.5 * (high - low));
+        let plain_edge = |&(bend, radius): &Arriving| EdgeProof {
+            bend: -middle * bend.conj(),
+            error_mva: high * radius + half_width * abs(bend),
+        };
+        let plain_vertex = |k: usize| {
+            let supplied = scene.witnesses[k].supplied;
+            let radius = vertex_radii[k] + scene.model.idle_current.radius * day.band[1];
+            let error = high * radius + half_width * 0.5 * abs(supplied[1] - supplied[0]);
+            (super::exchange(day, supplied), error)
+        };
+        let mut spokes = vec![EdgeProof::default(); odds.len()];
+        for (edge, arriving) in skeleton.edges.iter().zip(arriving) {
+            if edge.ends[0] == CENTRE {
+                spokes[edge.ends[1]] = plain_edge(arriving);
+            }
+        }
+        let pull = |k: usize| odds[k].value / (1.0 + odds[k].value);
+
+        let (central, central_error) = plain_vertex(CENTRE);
+        let vertices = skeleton.vertices.iter().enumerate().map(|(k, &slot)| {
+            let (t, (own, error)) = (pull(k), plain_vertex(k));
+            let (rest, both) = (1.0 - t, t * (1.0 - t));
+            let vertex = VertexProof {
+                pull: t,
+                limit: odds[k].cause.map(|position| scene.model.limit(position)),
+                exchange: [0, 1]
+                    .map(|end| t * central[end] + rest * own[end] + both * spokes[k].bend),
+                error_mva: t * central_error + rest * error + both * spokes[k].error_mva,
+            };
+            (slot, vertex)
+        });
+        let edges = skeleton.edges.iter().zip(arriving).map(|(edge, arriving)| {
+            let [j, k] = edge.ends;
+            let (rest_j, rest_k) = (1.0 - pull(j), 1.0 - pull(k));
+            let parts = [
+                (rest_j * rest_k, plain_edge(arriving)),
+                (rest_j * (rest_j - rest_k), spokes[j]),
+                (rest_k * (rest_k - rest_j), spokes[k]),
+            ];
+            let error: f64 = parts
+                .iter()
+                .map(|(weight, part)| weight * part.error_mva)
+                .sum();
+            let pulled = EdgeProof {
+                bend: parts.iter().map(|(weight, part)| weight * part.bend).sum(),
+                error_mva: error.max(0.0),
+            };
+            let [one, other] = edge.ends.map(|end| skeleton.vertices[end]);
+            ((one.min(other), one.max(other)), pulled)
+        });
+        Self {
+            vertices: vertices.collect(),
+            edges: edges.collect(),
+            drift_mva: high * f64::from(scene.tube.drift),
+        }
+    }
+}

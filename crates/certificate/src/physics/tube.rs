@@ -1,0 +1,179 @@
+//! The contraction, which turns a trial state's mismatch into a tube that holds the true solution.
+//!
+//! Let the mismatch be a current of at most f. Where voltages stay above a floor, moving a bus's
+//! voltage by r changes its current by at most D r, with D = |s| / floor². So any radii with
+//! `M(f + D r) <= r` hold a solution. Given weights y with `M(D y) < y`, such radii are
+//! `M(f) + alpha M(D y)`, where alpha is the largest ratio of `M(f)` to `y - M(D y)`.
+
+use grid::lanes::{F32, F32s, Simd, prelude::*};
+
+use super::Unproven;
+use super::model::{FORMULA_ROUNDING, Model};
+use super::tile::{LANES, blocks, values};
+use super::witness::{Witness, larger, load_ends};
+
+/// How far the floor lies below the witnesses' voltages, unless a limit is higher.
+const HEADROOM: f32 = 0.05;
+const MOST_ROUNDS: usize = 30;
+/// The weights are good enough once `y - M(D y)`, which tends to 1, has reached this everywhere.
+const CLOSE: f32 = 0.9;
+/// The pulls to try, until the load that is left contracts.
+const PULLS: [f32; 8] = [0.0, 0.1, 0.2, 0.35, 0.5, 0.7, 0.9, 0.999];
+
+/// What one period's witnesses have in common.
+pub struct Tube {
+    /// The least pull for which the contraction holds.
+    pub least_pull: f64,
+    /// For each bus, what turns a mismatch of power into a current, rounded up.
+    pub per_power: Vec<F32s>,
+    /// For each bus, the largest injection.
+    pub peak: Vec<F32s>,
+    /// The limits that the trial states and their tubes must keep, after forecast error.
+    pub upper: Vec<F32s>,
+    pub lower: Vec<F32s>,
+    /// The most that forecast error can move the interface's current.
+    pub drift: f32,
+    gain: Gain,
+}
+
+struct Gain {
+    /// For each slot, `M(D y)`.
+    response: Vec<f32>,
+    /// For each bus, `1 / (y - M(D y))`.
+    per_gap: Vec<f32>,
+}
+
+impl Tube {
+    /// The first witness is the centre.
+    #[inline(always)]
+    pub fn new<S: Simd>(
+        simd: S,
+        model: &Model,
+        uncertainty: &[f64],
+        witnesses: &[&Witness],
+    ) -> Result<Self, Unproven> {
+        let mut least = vec![F32s::splat(f32::MAX); model.bus_blocks()];
+        let mut peak = vec![F32s::ZERO; model.bus_blocks()];
+        let mut central = Vec::new();
+        for witness in witnesses {
+            for (block, (least, peak)) in least.iter_mut().zip(&mut peak).enumerate() {
+                let v = load_ends(simd, &witness.quantities[block]);
+                let i = load_ends(simd, &witness.currents[block]);
+                let power = larger([v[0].mul_conj(i[0]), v[1].mul_conj(i[1])]);
+                least.store(least.load(simd).min(v[0].norm_sqr().min(v[1].norm_sqr())));
+                peak.store((power + witness.mismatch[block].load(simd)).max(peak.load(simd)));
+            }
+            if central.is_empty() {
+                central.clone_from(&peak);
+            }
+        }
+        let floor: Vec<f32> = (values(&least).zip(values(&model.lower)))
+            .map(|(square, limit)| (square.sqrt() - HEADROOM).max(limit))
+            .collect();
+        Self::contract(model, uncertainty, &floor, &central, peak)
+    }
+
+    fn contract(
+        model: &Model,
+        uncertainty: &[f64],
+        floor: &[f32],
+        central: &[F32s],
+        peak: Vec<F32s>,
+    ) -> Result<Self, Unproven> {
+        let round_up = 1.0 + 2.0 * model.rounding;
+        let per_power: Vec<f32> = floor.iter().map(|floor| round_up / floor).collect();
+        let mut doubt = vec![0.0; floor.len()];
+        for ((current, radius), per_power) in doubt.iter_mut().zip(uncertainty).zip(&per_power) {
+            *current = *radius as f32 * per_power;
+        }
+        let slopes = |pull: f32| -> Vec<f32> {
+            let slope = |bus: usize| {
+                let at = |blocks: &[F32s]| blocks[bus / LANES].0[bus % LANES];
+                let power = pull * at(central) + (1.0 - pull) * at(&peak);
+                (power * per_power[bus] + doubt[bus]) / floor[bus] + at(&model.leak) * round_up
+            };
+            (0..floor.len()).map(slope).collect()
+        };
+        let (pull, slopes, gain) = (PULLS.into_iter())
+            .find_map(|pull| {
+                let slopes = slopes(pull);
+                Gain::new(model, &slopes).map(|gain| (pull, slopes, gain))
+            })
+            .ok_or(Unproven::NearCollapse)?;
+
+        let mut spent = vec![0.0; model.sweep.slots];
+        if !uncertainty.is_empty() {
+            spent = gain.tight_radii(model, &slopes, &doubt);
+        }
+        let upper: Vec<f32> = (values(&model.upper).zip(&spent))
+            .map(|(limit, spent)| (limit * (1.0 - FORMULA_ROUNDING) - spent).max(0.0))
+            .collect();
+        let lower: Vec<f32> = (floor.iter().zip(&spent))
+            .map(|(floor, spent)| (floor + spent) * (1.0 + FORMULA_ROUNDING))
+            .collect();
+        Ok(Self {
+            least_pull: pull.into(),
+            per_power: blocks(&per_power, 0.0),
+            peak,
+            upper: blocks(&upper, 0.0),
+            lower: blocks(&lower, 0.0),
+            drift: spent[model.sweep.interface],
+            gain,
+        })
+    }
+
+    /// Replaces the mismatches in the buses' slots, as currents, by every slot's radius.
+    #[inline(always)]
+    pub fn widen<S: Simd>(&self, simd: S, model: &Model, slots: &mut [F32s]) {
+        model.sweep.bound(simd, slots);
+        let mut alpha = F32::splat(simd, 0.0);
+        for (slot, &per_gap) in slots.iter().zip(&self.gain.per_gap) {
+            alpha = alpha.max(slot.load(simd) * per_gap);
+        }
+        for (slot, &response) in slots[..=model.sweep.interface]
+            .iter_mut()
+            .zip(&self.gain.response)
+        {
+            slot.store(alpha.mul_add(response, slot.load(simd)));
+        }
+    }
+}
+
+impl Gain {
+    /// Sums the series `y = 1 + M(D y)`, which converges whenever any weights would do.
+    fn new(model: &Model, slopes: &[f32]) -> Option<Self> {
+        let mut weights = vec![1.0; slopes.len()];
+        for _ in 0..MOST_ROUNDS {
+            let response = (model.sweep).bound_one(slopes.iter().zip(&weights).map(|(d, y)| d * y));
+            let gaps = || {
+                weights
+                    .iter()
+                    .zip(&response)
+                    .map(|(y, response)| y - response)
+            };
+            if gaps().all(|gap| gap >= CLOSE) {
+                let per_gap = gaps().map(|gap| (1.0 + FORMULA_ROUNDING) / gap).collect();
+                return Some(Self { response, per_gap });
+            }
+            for (y, response) in weights.iter_mut().zip(&response) {
+                *y = 1.0 + response;
+            }
+        }
+        None
+    }
+
+    /// The radii for one large mismatch. Each round of `r = M(f + D r)` keeps them valid.
+    fn tight_radii(&self, model: &Model, slopes: &[f32], currents: &[f32]) -> Vec<f32> {
+        let mut radii = model.sweep.bound_one(currents.iter().copied());
+        let alpha =
+            (radii.iter().zip(&self.per_gap)).fold(0.0, |most, (r, per)| f32::max(most, r * per));
+        for (radius, response) in radii.iter_mut().zip(&self.response) {
+            *radius += alpha * response;
+        }
+        for _ in 0..4 {
+            let moved = currents.iter().zip(slopes).zip(&radii);
+            radii = model.sweep.bound_one(moved.map(|((f, d), r)| f + d * r));
+        }
+        radii
+    }
+}
