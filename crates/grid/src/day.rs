@@ -164,6 +164,24 @@ impl Day {
         injections
     }
 
+    /// The exchange in MW and Mvar with every device on its plan, at the middle of the band, or
+    /// `None` if the power flow has no solution.
+    pub fn plan_exchange(&self, period: usize) -> Option<[f64; 2]> {
+        let (exchange, _) = self.plan_flow(period)?;
+        Some([exchange.re, exchange.im].map(|part| part * self.network.base_mva))
+    }
+
+    /// The same exchange per unit, with the bus voltages.
+    pub fn plan_flow(&self, period: usize) -> Option<(Complex, Vec<Complex>)> {
+        let (period, mut voltages) = (self.period(period), self.flow.cold_start());
+        let injections = self.injections(&period, &period.plan);
+        Some((
+            self.flow
+                .solve(&injections, self.middle_voltage(), &mut voltages)?,
+            voltages,
+        ))
+    }
+
     /// The stores' states after they give `outputs` in the first period, in the form that
     /// [`Conditions::stores`](crate::Conditions::stores) takes for the next cycle.
     pub fn stores_after(&self, outputs: &[Complex]) -> BTreeMap<String, f64> {

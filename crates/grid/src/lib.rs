@@ -21,6 +21,8 @@ pub mod matpower;
 mod network;
 mod store;
 pub mod table;
+#[cfg(feature = "testing")]
+pub mod testing;
 mod text;
 
 pub use area::{Area, AreaFiles, Conditions, ForecastError};

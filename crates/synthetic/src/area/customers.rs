@@ -1,0 +1,182 @@
+//! What stands at a bus: a household, a business, or a plant.
+
+use grid::table::Cell;
+use grid::{Complex, Kind};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use crate::weather::{BATTERY_PLAN, BUSINESSES, CHARGER_PLAN, CHARGING, CYCLE, HOMES, SUNS, WINDS};
+use crate::{csv, rounded};
+
+/// A load's reactive power for each MW.
+const REACTIVE_SHARE: f64 = 0.3;
+
+#[derive(Clone, Debug)]
+pub struct Device {
+    pub id: String,
+    pub node: usize,
+    pub kind: Kind,
+    pub mw: f64,
+    profile: &'static str,
+    limit_profile: &'static str,
+    /// How long its store lasts at full power.
+    hours: f64,
+    soc: f64,
+}
+
+impl Device {
+    /// The most that it ever plans to draw.
+    pub fn peak_demand(&self) -> Complex {
+        self.mw
+            * match self.kind {
+                Kind::Load => Complex::new(1.0, REACTIVE_SHARE),
+                Kind::Battery => BATTERY_PLAN.into(),
+                Kind::Charger => CHARGER_PLAN.into(),
+                Kind::Solar | Kind::Wind => Complex::ZERO,
+            }
+    }
+
+    /// The cells from `p_mw` to `efficiency`.
+    fn figures(&self) -> [Option<f64>; 6] {
+        let (mw, energy) = (Some(self.mw), Some(self.mw * self.hours));
+        let times = |factor: f64| Some(self.mw * factor);
+        match self.kind {
+            Kind::Load => [mw, times(REACTIVE_SHARE), None, None, None, None],
+            Kind::Solar | Kind::Wind => [mw, times(0.33), times(1.0), None, None, None],
+            Kind::Battery => [
+                mw,
+                times(0.5),
+                times(1.05),
+                energy,
+                Some(self.soc),
+                Some(0.95),
+            ],
+            Kind::Charger => [mw, None, None, energy, None, None],
+        }
+    }
+}
+
+/// Adds devices with ids that start with a prefix.
+pub struct Customers<'a, R> {
+    pub random: &'a mut R,
+    pub devices: &'a mut Vec<Device>,
+    pub prefix: &'a str,
+    /// Ids are numbered from this many devices on.
+    pub first: usize,
+    /// How widely solar, batteries and chargers have been taken up. 1 is usual.
+    pub uptake: f64,
+}
+
+impl<R: Rng> Customers<'_, R> {
+    fn add(&mut self, node: usize, kind: Kind, mw: f64, profiles: &[&'static str]) -> &mut Device {
+        let hours = if kind == Kind::Battery {
+            1.5..4.0
+        } else {
+            0.8..2.0
+        };
+        self.devices.push(Device {
+            id: format!(
+                "{}{kind}{}",
+                self.prefix,
+                self.devices.len() + 1 - self.first
+            ),
+            node,
+            kind,
+            mw,
+            profile: profiles.choose(self.random).copied().unwrap_or_default(),
+            limit_profile: "",
+            hours: self.random.random_range(hours),
+            soc: self.random.random_range(0.3..0.7),
+        });
+        self.devices.last_mut().expect("one was just added")
+    }
+
+    /// With the usual `chance`, adds a device of about the size `mw`.
+    fn maybe(&mut self, chance: f64, node: usize, kind: Kind, mw: f64) {
+        if !self.random.random_bool((chance * self.uptake).min(0.95)) {
+            return;
+        }
+        let mw = mw * self.random.random_range(0.5..1.5);
+        let [charging, plugged] = CHARGING[usize::from(self.random.random_bool(0.3))];
+        let profiles: &[&str] = match kind {
+            Kind::Solar => &SUNS,
+            Kind::Wind => &WINDS,
+            Kind::Battery if self.random.random_bool(0.7) => &[CYCLE],
+            Kind::Charger => &[charging],
+            _ => &[],
+        };
+        let device = self.add(node, kind, mw, profiles);
+        if kind == Kind::Charger {
+            device.limit_profile = plugged;
+        }
+    }
+
+    /// A building on a low-voltage street.
+    pub fn household(&mut self, node: usize) {
+        let (mw, profiles): (f64, &[&str]) = if self.random.random_bool(0.08) {
+            (self.random.random_range(0.005..0.015), &BUSINESSES)
+        } else {
+            (self.random.random_range(0.0015..0.004), &HOMES)
+        };
+        self.add(node, Kind::Load, mw, profiles);
+        self.maybe(0.27, node, Kind::Solar, 0.011 + mw);
+        self.maybe(0.15, node, Kind::Battery, 0.012);
+        self.maybe(0.12, node, Kind::Charger, 0.011);
+    }
+
+    /// A business, or a village taken as a whole, on a medium-voltage feeder.
+    pub fn district(&mut self, node: usize) {
+        let mw = self.random.random_range(0.1..0.45);
+        let profiles: &[&str] = if self.random.random_bool(0.5) {
+            &BUSINESSES
+        } else {
+            &HOMES
+        };
+        self.add(node, Kind::Load, mw, profiles);
+        self.maybe(0.7, node, Kind::Solar, 1.7 * mw);
+        self.maybe(0.6, node, Kind::Battery, 2.0 * mw);
+        self.maybe(0.55, node, Kind::Charger, 0.9 * mw);
+    }
+
+    /// A wind turbine with a battery beside it.
+    pub fn plant(&mut self, node: usize) {
+        let mw = self.random.random_range(1.5..3.5);
+        self.add(node, Kind::Wind, mw, &WINDS);
+        self.add(node, Kind::Battery, 0.6 * mw, &[]);
+    }
+}
+
+/// The `devices.csv`, with each device's ratings multiplied by its `scale`.
+pub fn table(devices: &[Device], scale: impl Fn(&Device) -> f64) -> Vec<u8> {
+    let header = [
+        "id",
+        "bus",
+        "kind",
+        "p_mw",
+        "q_mvar",
+        "s_mva",
+        "e_mwh",
+        "soc",
+        "efficiency",
+        "profile",
+        "limit_profile",
+    ];
+    csv(&header, |writer| {
+        devices.iter().try_for_each(|device| {
+            let scaled = Device {
+                mw: device.mw * scale(device),
+                ..device.clone()
+            };
+            let figures = scaled
+                .figures()
+                .map(|figure| figure.map_or(Cell::Text(""), |it| Cell::Number(rounded(it))));
+            let start = [
+                Cell::Text(&device.id),
+                Cell::Number((device.node + 1) as f64),
+                Cell::Text(device.kind.name()),
+            ];
+            let profiles = [device.profile, device.limit_profile].map(Cell::Text);
+            writer.row(start.into_iter().chain(figures).chain(profiles))
+        })
+    })
+}

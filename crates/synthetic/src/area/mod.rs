@@ -1,0 +1,172 @@
+//! One synthetic area, which has a feasible day under every forecast and every state of its ties.
+//!
+//! The day in question turns solar and wind off, and leaves stores on their plans or idle. Every
+//! forecast lies between two extremes, and an AC power flow checks both before the area is used.
+
+mod customers;
+mod equipment;
+mod layout;
+
+use std::ops::RangeInclusive;
+
+use grid::{Area, AreaFiles, Conditions, Limit};
+use rand::Rng;
+
+use crate::{stream, weather};
+use layout::Layout;
+
+/// The sizes of area that can be made.
+pub const BUSES: RangeInclusive<usize> = 30..=30_000;
+const HALF_BAND: f64 = 0.005;
+/// What the extremes must leave: per unit of voltage, and as a share of a current limit.
+const VOLTAGE_MARGIN: f64 = 0.004;
+const CURRENT_MARGIN: f64 = 0.04;
+
+/// Everything that decides an area's files.
+#[derive(Clone, Debug)]
+pub struct AreaSpec {
+    pub id: String,
+    pub operator: String,
+    pub seed: u64,
+    /// With those of its ties' sections. It must lie in [`BUSES`].
+    pub buses: usize,
+    pub meshed: bool,
+    /// From 0 to 1. More means tighter equipment, and more solar, batteries and chargers.
+    pub congestion: f64,
+    pub(crate) ties: Vec<TieEnd>,
+}
+
+/// A tie, as one of its two areas has it.
+#[derive(Clone, Debug)]
+pub(crate) struct TieEnd {
+    pub id: String,
+    pub seed: u64,
+    pub closed: bool,
+}
+
+pub(crate) struct Built {
+    pub files: AreaFiles,
+    /// For each tie, the row of the branch that feeds its section.
+    pub tie_branches: Vec<usize>,
+    pub peak_mva: f64,
+}
+
+/// An area with no ties and a forecast of 112 periods. `buses` must lie in [`BUSES`].
+pub fn area(seed: u64, buses: usize) -> AreaFiles {
+    AreaSpec::new(seed, buses).files(112)
+}
+
+impl AreaSpec {
+    /// Draws the rest from the seed. A quarter are meshed, and one in seven is far more congested.
+    pub fn new(seed: u64, buses: usize) -> Self {
+        let random = &mut stream(seed, 0);
+        let congestion = if random.random_bool(0.15) {
+            0.85..1.0
+        } else {
+            0.0..0.5
+        };
+        Self {
+            id: "a001".to_owned(),
+            operator: "op01".to_owned(),
+            seed,
+            buses,
+            congestion: random.random_range(congestion),
+            meshed: random.random_bool(0.25),
+            ties: Vec::new(),
+        }
+    }
+
+    /// The area's folder, with a forecast of `periods` rows.
+    pub fn files(&self, periods: usize) -> AreaFiles {
+        self.build(periods).files
+    }
+
+    /// A `profiles.csv`. Update 0 is the one in the area's folder.
+    pub fn forecast(&self, update: u64, periods: usize) -> Vec<u8> {
+        weather::forecast(self.seed, update, periods)
+    }
+
+    pub(crate) fn build(&self, periods: usize) -> Built {
+        assert!(
+            BUSES.contains(&self.buses),
+            "an area can't have {} buses",
+            self.buses
+        );
+        let layout = Layout::new(self);
+        let case = equipment::case(self, &layout);
+        let mut files = AreaFiles {
+            settings: self.settings().into_bytes(),
+            network: case.to_text("network").into_bytes(),
+            devices: None,
+            profiles: weather::extremes(),
+        };
+        let own_nodes = layout
+            .sections
+            .first()
+            .copied()
+            .unwrap_or(layout.nodes.len());
+        // Sizing ignores losses and loops. Where they matter, the customers shrink to fit.
+        let fits = (0..40).map(|step| 0.96_f64.powi(step)).any(|scale| {
+            let scale =
+                |device: &customers::Device| if device.node < own_nodes { scale } else { 1.0 };
+            files.devices = Some(customers::table(&layout.devices, scale));
+            carries_extremes(&files, &layout.sections)
+        });
+        assert!(
+            fits,
+            "the area of seed {} can't carry its customers",
+            self.seed
+        );
+        files.profiles = self.forecast(0, periods);
+        Built {
+            files,
+            tie_branches: layout.sections,
+            peak_mva: case.branches[0].rate_mva,
+        }
+    }
+
+    fn settings(&self) -> String {
+        let Self { id, operator, .. } = self;
+        let (low, high) = (
+            equipment::SETPOINT - HALF_BAND,
+            equipment::SETPOINT + HALF_BAND,
+        );
+        let price = stream(self.seed, 3).random_range(5..60);
+        format!(
+            "id = \"{id}\"\noperator = \"{operator}\"\nnetwork = \"network.m\"\n\
+             interface_voltage_pu = [{low:.3}, {high:.3}]\nsupply_voltage_pu = [0.92, 1.08]\n\
+             price_per_mwh = {price}.0\n"
+        )
+    }
+}
+
+/// Whether the plan leaves a margin in both extremes, across the band, in every state of the ties.
+fn carries_extremes(files: &AreaFiles, tie_branches: &[usize]) -> bool {
+    let area = Area::parse(files).expect("generated files are valid");
+    (0..1 << tie_branches.len()).all(|state| {
+        let mut conditions = Conditions::new(area.forecast.start, area.forecast.periods);
+        conditions.branches = tie_branches
+            .iter()
+            .zip(0..)
+            .map(|(&row, bit)| (row, state >> bit & 1 == 1))
+            .collect();
+        let day = area.day(&conditions).expect("generated files are valid");
+        day.band.into_iter().enumerate().all(|(extreme, voltage)| {
+            let period = day.period(extreme);
+            let mut voltages = day.flow.cold_start();
+            let solved = day.flow.solve(
+                &day.injections(&period, &period.plan),
+                voltage,
+                &mut voltages,
+            );
+            solved.is_some()
+                && day
+                    .network
+                    .excesses(&voltages)
+                    .all(|excess| match excess.limit {
+                        Limit::Current(_) => excess.amount < -CURRENT_MARGIN,
+                        _ => excess.amount < -VOLTAGE_MARGIN,
+                    })
+        })
+    })
+}

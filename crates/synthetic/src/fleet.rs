@@ -1,0 +1,226 @@
+//! A whole fleet: its areas, their operators and ties, and the folder that holds them.
+
+use std::fs;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use grid::matpower::Case;
+use grid::table::Cell;
+use rand::Rng;
+use rand::seq::SliceRandom;
+use rayon::prelude::*;
+
+use crate::area::{AreaSpec, BUSES, TieEnd};
+use crate::events::{Script, weather_file};
+use crate::transmission::{self, Demand};
+use crate::{csv, stream, weather};
+
+const OPERATORS: usize = 40;
+const MOST_AREAS: usize = 20_000;
+const MOST_CYCLES: usize = 10_000;
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub areas: usize,
+    pub seed: u64,
+    pub buses: RangeInclusive<usize>,
+    /// The forecasts are long enough for this many cycles in a row.
+    pub cycles: usize,
+    /// A MATPOWER case to attach the areas to, in place of a generated transmission grid.
+    pub transmission: Option<PathBuf>,
+}
+
+impl Options {
+    /// Areas of the usual sizes, for two cycles.
+    pub fn new(areas: usize, seed: u64) -> Self {
+        Self {
+            areas,
+            seed,
+            buses: 500..=3000,
+            cycles: 2,
+            transmission: None,
+        }
+    }
+
+    fn check(&self) -> Result<()> {
+        ensure!(
+            (1..=MOST_AREAS).contains(&self.areas),
+            "a fleet has 1 to {MOST_AREAS} areas"
+        );
+        ensure!(
+            (1..=MOST_CYCLES).contains(&self.cycles),
+            "a drill has 1 to {MOST_CYCLES} cycles"
+        );
+        let fits = !self.buses.is_empty()
+            && BUSES.contains(self.buses.start())
+            && BUSES.contains(self.buses.end());
+        ensure!(
+            fits,
+            "an area has {} to {} buses, and the smaller figure comes first",
+            BUSES.start(),
+            BUSES.end()
+        );
+        Ok(())
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Tie {
+    pub id: String,
+    /// Indices of its two areas. The first feeds it at the start.
+    pub areas: [usize; 2],
+}
+
+/// A fleet before it is written.
+#[derive(Clone, Debug)]
+pub struct Fleet {
+    pub options: Options,
+    pub areas: Vec<AreaSpec>,
+    pub ties: Vec<Tie>,
+}
+
+impl Fleet {
+    /// Every fleet of two areas or more has a tie.
+    pub fn new(options: Options) -> Result<Self> {
+        options.check()?;
+        let random = &mut stream(options.seed, 1);
+        let mut areas: Vec<AreaSpec> = (operators(options.areas).into_iter().zip(1..))
+            .map(|(operator, number)| AreaSpec {
+                id: format!("a{number:03}"),
+                operator: format!("op{operator:02}"),
+                ..AreaSpec::new(random.random(), random.random_range(options.buses.clone()))
+            })
+            .collect();
+        let mut ties = Vec::new();
+        for second in 1..areas.len() {
+            if second > 1 && random.random_bool(0.5) {
+                continue;
+            }
+            let mut tie = Tie {
+                id: format!("t{:03}", ties.len() + 1),
+                areas: [second - 1, second],
+            };
+            tie.areas.shuffle(random);
+            let seed = random.random();
+            for (area, closed) in tie.areas.into_iter().zip([true, false]) {
+                areas[area].ties.push(TieEnd {
+                    id: tie.id.clone(),
+                    seed,
+                    closed,
+                });
+            }
+            ties.push(tie);
+        }
+        Ok(Self {
+            options,
+            areas,
+            ties,
+        })
+    }
+
+    /// The rows of every forecast: a day from the last cycle, and four hours to spare.
+    pub fn periods(&self) -> usize {
+        110 + self.options.cycles.max(2)
+    }
+
+    /// Writes the fleet into a new or empty folder. `progress` is called once for each area.
+    pub fn write(
+        &self,
+        script: &Script,
+        folder: &Path,
+        progress: &(dyn Fn() + Sync),
+    ) -> Result<()> {
+        let given = self
+            .options
+            .transmission
+            .as_deref()
+            .map(read_case)
+            .transpose()?;
+        let is_free = fs::read_dir(folder).map_or(true, |mut entries| entries.next().is_none());
+        ensure!(
+            is_free,
+            "{} isn't empty: name a new folder",
+            folder.display()
+        );
+        let failed = |path: &Path| format!("can't write {}", path.display());
+        let save = |name: &str, bytes: &[u8]| {
+            fs::write(folder.join(name), bytes).with_context(|| failed(&folder.join(name)))
+        };
+        fs::create_dir_all(folder.join("weather")).with_context(|| failed(folder))?;
+
+        let write_area = |area: &AreaSpec| {
+            let (built, path) = (
+                area.build(self.periods()),
+                folder.join("areas").join(&area.id),
+            );
+            built.files.write(&path).with_context(|| failed(&path))?;
+            progress();
+            Ok((
+                Demand {
+                    area: area.id.clone(),
+                    peak_mva: built.peak_mva,
+                },
+                built.tie_branches,
+            ))
+        };
+        let (demands, tie_branches): (Vec<_>, Vec<_>) = self
+            .areas
+            .par_iter()
+            .map(write_area)
+            .collect::<Result<_>>()?;
+        script.updates.par_iter().try_for_each(|&(area, update)| {
+            let area = &self.areas[area];
+            save(
+                &weather_file(&area.id, update),
+                &area.forecast(update, self.periods()),
+            )
+        })?;
+
+        let (times, seed) = (weather::times(self.periods()), self.options.seed);
+        let grid = match given {
+            Some((text, case)) => transmission::attach(text, &case, &demands, &times, seed),
+            None => transmission::generate(&demands, &times, seed),
+        };
+        save("transmission.m", grid.case.as_bytes())?;
+        save("profiles.csv", grid.profiles.as_bytes())?;
+        save("interfaces.csv", grid.interfaces.as_bytes())?;
+        save("ties.csv", &self.ties_table(&tie_branches))?;
+        save("events.csv", &script.table())
+    }
+
+    fn ties_table(&self, tie_branches: &[Vec<usize>]) -> Vec<u8> {
+        csv(&["tie", "area", "branch", "closed"], |writer| {
+            for (area, branches) in self.areas.iter().zip(tie_branches) {
+                for (tie, &branch) in area.ties.iter().zip(branches) {
+                    let figures = [branch as f64, tie.closed.into()].map(Cell::Number);
+                    writer.row(
+                        [Cell::Text(&tie.id), Cell::Text(&area.id)]
+                            .into_iter()
+                            .chain(figures),
+                    )?;
+                }
+            }
+            Ok(())
+        })
+    }
+}
+
+fn read_case(path: &Path) -> Result<(String, Case)> {
+    let bytes = grid::read_file(path)?;
+    let case = Case::parse(&path.display().to_string(), &bytes)?;
+    Ok((String::from_utf8_lossy(&bytes).into_owned(), case))
+}
+
+/// Each area's operator, from 1. Each has a stretch of neighbours, and the nth has about 1/n as many as the first.
+fn operators(areas: usize) -> Vec<usize> {
+    let count = OPERATORS.min(areas.div_ceil(2));
+    let total: f64 = (1..=count).map(|rank| 1.0 / rank as f64).sum();
+    let share = |rank: usize| 1 + ((areas - count) as f64 / rank as f64 / total) as usize;
+    let mut operators: Vec<usize> = (1..=count)
+        .flat_map(|rank| vec![rank; share(rank)])
+        .collect();
+    operators.resize(areas, 1);
+    operators.sort_unstable();
+    operators
+}
