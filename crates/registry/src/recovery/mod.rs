@@ -1,5 +1,7 @@
 //! Brings a starting replica up to date before it takes any part in Raft.
 
+#[cfg(test)]
+mod model;
 pub mod rule;
 
 use std::collections::BTreeSet;

@@ -1,0 +1,408 @@
+//! Model-checks the shipping recovery rule around a small abstract Raft.
+//!
+//! Each leader writes one entry. A request, once sent, may arrive at any time and any number of
+//! times, even after its sender has died. An answer is counted at once, but the decision that rests
+//! on it may come any time later, which covers answers that are slow.
+
+use std::collections::BTreeSet;
+
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+use super::rule::{
+    Answer, Ballot, Boots, Campaign, Fingerprint, Position, ReplicaId, Round, is_majority,
+};
+
+const SAFE: &str = "no committed entry is lost";
+const USEFUL: &str = "an entry commits after a recovery";
+
+#[derive(Clone, Copy, PartialEq)]
+enum Flaw {
+    None,
+    /// Replicas ask a running majority, but nobody can tell one start from another.
+    NoBoots,
+    /// A ballot outlives the boots that it was first sent under.
+    BallotSurvivesBoots,
+    /// Replicas that are still starting count towards the majority.
+    StartingReplicasVouch,
+}
+
+#[derive(Clone, Copy)]
+struct Cluster {
+    replicas: u64,
+    /// Who may stand for election, in turn.
+    candidates: &'static [ReplicaId],
+    /// Who may start again, in turn, with or without its disk.
+    restarts: &'static [ReplicaId],
+    flaw: Flaw,
+}
+
+/// The ballot and boot under which each entry was written. An empty log is a wiped disk.
+type Log = Vec<(Ballot, u128)>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Node {
+    boot: u128,
+    boots: Boots,
+    campaign: Campaign,
+    ballot: Ballot,
+    log: Log,
+    role: Role,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Role {
+    Starting(Round),
+    Follower,
+    Candidate(BTreeSet<ReplicaId>),
+    Leader(BTreeSet<ReplicaId>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Request {
+    ballot: Ballot,
+    boot: u128,
+    under: Fingerprint,
+    log: Log,
+    is_append: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct State {
+    nodes: Vec<Node>,
+    sent: Vec<Request>,
+    committed: Log,
+    elections: usize,
+    restarts: usize,
+    lost_an_entry: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Action {
+    Stand,
+    Restart {
+        wiped: bool,
+    },
+    Deliver {
+        request: usize,
+        to: ReplicaId,
+    },
+    /// Two replicas find that their boots differ. If the first is starting, the second answers it.
+    Meet(ReplicaId, ReplicaId),
+    /// Acts on the votes, acknowledgements or answers so far.
+    Decide(ReplicaId),
+}
+
+fn position(log: &Log) -> Option<Position> {
+    log.last().map(|&(written_under, _)| Position {
+        written_under,
+        index: log.len() as u64,
+    })
+}
+
+impl State {
+    fn node(&mut self, id: ReplicaId) -> &mut Node {
+        &mut self.nodes[id as usize - 1]
+    }
+}
+
+impl Cluster {
+    fn voters(&self) -> Vec<BTreeSet<ReplicaId>> {
+        vec![(1..=self.replicas).collect()]
+    }
+
+    fn answer(&self, node: &Node) -> Answer {
+        Answer {
+            running: !matches!(node.role, Role::Starting(_)),
+            ballot: node.ballot,
+            last: position(&node.log),
+            voters: self.voters(),
+        }
+    }
+
+    fn start_round(&self, id: ReplicaId, node: &mut Node) {
+        let own = Answer {
+            running: self.flaw == Flaw::StartingReplicasVouch,
+            ..self.answer(node)
+        };
+        node.role = Role::Starting(Round::new(id, node.boots.fingerprint(), own));
+    }
+
+    fn send(&self, state: &mut State, id: ReplicaId) -> Option<()> {
+        let node = state.node(id);
+        if self.flaw == Flaw::BallotSurvivesBoots {
+            node.campaign = Campaign::default();
+        }
+        let request = Request {
+            ballot: node.ballot,
+            boot: node.boot,
+            under: node.campaign.tag(node.ballot, node.boots.fingerprint())?,
+            log: node.log.clone(),
+            is_append: matches!(node.role, Role::Leader(_)),
+        };
+        if !state.sent.contains(&request) {
+            state.sent.push(request);
+        }
+        Some(())
+    }
+
+    fn stand(&self, state: &mut State) -> Option<()> {
+        let id = *self.candidates.get(state.elections)?;
+        state.elections += 1;
+        let node = state.node(id);
+        if matches!(node.role, Role::Starting(_)) {
+            return None;
+        }
+        node.ballot = Ballot {
+            term: node.ballot.term + 1,
+            candidate: id,
+        };
+        node.role = Role::Candidate([id].into());
+        self.send(state, id)
+    }
+
+    fn restart(&self, state: &mut State, wiped: bool) -> Option<()> {
+        let id = *self.restarts.get(state.restarts)?;
+        state.restarts += 1;
+        let boot = 1 << state.restarts;
+        let node = state.node(id);
+        (node.boot, node.campaign, node.boots) = (boot, Campaign::default(), Boots::new(1));
+        if self.flaw != Flaw::NoBoots {
+            node.boots.learn(&Boots::new(boot));
+        }
+        if wiped {
+            (node.ballot, node.log) = Default::default();
+        }
+        self.start_round(id, node);
+        let lost = state.nodes.iter().filter(|node| node.log.is_empty());
+        (2 * (lost.count() as u64) < self.replicas).then_some(())
+    }
+
+    fn deliver(&self, state: &mut State, request: usize, to: ReplicaId) -> Option<()> {
+        let request = state.sent[request].clone();
+        let node = state.node(to);
+        let (theirs, own) = (position(&request.log), position(&node.log));
+        let accepted = to != request.ballot.candidate
+            && !matches!(node.role, Role::Starting(_))
+            && request.under == node.boots.fingerprint()
+            && request.ballot >= node.ballot
+            && (request.is_append || theirs >= own);
+        if !accepted {
+            return None;
+        }
+        (node.ballot, node.role) = (request.ballot, Role::Follower);
+        // Like Raft, a follower takes an entry with a ballot that it already has to be the same.
+        if request.is_append && theirs != own {
+            node.log = request.log;
+        }
+        let sender = state.node(request.ballot.candidate);
+        if (sender.ballot, sender.boot) == (request.ballot, request.boot) {
+            match (&mut sender.role, request.is_append) {
+                (Role::Candidate(counted), false) | (Role::Leader(counted), true) => {
+                    counted.insert(to);
+                }
+                _ => {}
+            }
+        }
+        Some(())
+    }
+
+    fn meet(&self, state: &mut State, first: ReplicaId, second: ReplicaId) -> Option<()> {
+        for (id, other) in [(first, second), (second, first)] {
+            let theirs = state.node(other).boots.clone();
+            let node = state.node(id);
+            if node.boots.learn(&theirs) {
+                match node.role {
+                    Role::Starting(_) => self.start_round(id, node),
+                    Role::Candidate(_) | Role::Leader(_) => _ = self.send(state, id),
+                    Role::Follower => {}
+                }
+            }
+        }
+        let mut answer = self.answer(state.node(second));
+        answer.running |= self.flaw == Flaw::StartingReplicasVouch;
+        let boots = state.node(second).boots.fingerprint();
+        if let Role::Starting(round) = &mut state.node(first).role
+            && !round.has_heard(second)
+        {
+            round.record(second, boots, answer);
+        }
+        Some(())
+    }
+
+    fn decide(&self, state: &mut State, id: ReplicaId) -> Option<()> {
+        let node = state.node(id).clone();
+        let carried =
+            |counted: BTreeSet<_>| is_majority(&self.voters(), |id| counted.contains(&id));
+        match node.role {
+            Role::Starting(round) => {
+                let choice = round.safe_choice()?;
+                let source = state.node(choice.source).clone();
+                let unchanged = source.boots.fingerprint() == round.boots();
+                (unchanged && position(&source.log) >= Some(choice.last)).then_some(())?;
+                let node = state.node(id);
+                (node.log, node.role) = (source.log, Role::Follower);
+                node.ballot = choice.ballot.max(source.ballot);
+            }
+            Role::Candidate(votes) => {
+                carried(votes).then_some(())?;
+                let node = state.node(id);
+                node.log.push((node.ballot, node.boot));
+                node.role = Role::Leader([id].into());
+                self.send(state, id);
+            }
+            Role::Leader(acknowledged) => {
+                carried(acknowledged).then_some(())?;
+                if node.log.starts_with(&state.committed) {
+                    state.committed = node.log;
+                } else if !state.committed.starts_with(&node.log) {
+                    state.lost_an_entry = true;
+                }
+            }
+            Role::Follower => return None,
+        }
+        Some(())
+    }
+
+    /// Whether the replica before `id` is its twin in every way, so that trying one covers both.
+    fn mirrors_previous(&self, state: &State, id: ReplicaId) -> bool {
+        let plain = |id| id > 0 && !self.candidates.contains(&id) && !self.restarts.contains(&id);
+        let alike = |node: &Node| match &node.role {
+            Role::Candidate(set) | Role::Leader(set) => {
+                set.contains(&id) == set.contains(&(id - 1))
+            }
+            Role::Starting(round) => !round.has_heard(id) && !round.has_heard(id - 1),
+            Role::Follower => true,
+        };
+        plain(id)
+            && plain(id - 1)
+            && state.nodes[id as usize - 1] == state.nodes[id as usize - 2]
+            && state.nodes.iter().all(alike)
+    }
+
+    fn loses_data(self) -> bool {
+        let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+        let checker = self.checker().threads(threads);
+        let checked = checker
+            .finish_when(HasDiscoveries::AnyFailures)
+            .spawn_dfs()
+            .join();
+        println!("{} states", checked.unique_state_count());
+        let lost = checked
+            .discovery(SAFE)
+            .inspect(|path| println!("{path}"))
+            .is_some();
+        assert!(lost || checked.discovery(USEFUL).is_some());
+        lost
+    }
+}
+
+impl Model for Cluster {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let node = Node {
+            boot: 1,
+            boots: Boots::new(1),
+            campaign: Campaign::default(),
+            ballot: Ballot::default(),
+            log: vec![Default::default()],
+            role: Role::Follower,
+        };
+        vec![State {
+            committed: node.log.clone(),
+            nodes: vec![node; self.replicas as usize],
+            sent: Vec::new(),
+            elections: 0,
+            restarts: 0,
+            lost_an_entry: false,
+        }]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        actions.push(Action::Stand);
+        actions.extend([false, true].map(|wiped| Action::Restart { wiped }));
+        let active = |id| self.candidates.contains(&id) || self.restarts.contains(&id);
+        for to in (1..=self.replicas).filter(|&id| !self.mirrors_previous(state, id)) {
+            actions.push(Action::Decide(to));
+            actions.extend((0..state.sent.len()).map(|request| Action::Deliver { request, to }));
+            let callers = (1..=self.replicas).filter(|&from| from != to && active(from));
+            actions.extend(callers.map(|from| Action::Meet(from, to)));
+        }
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let mut next = state.clone();
+        match action {
+            Action::Stand => self.stand(&mut next),
+            Action::Restart { wiped } => self.restart(&mut next, wiped),
+            Action::Deliver { request, to } => self.deliver(&mut next, request, to),
+            Action::Meet(first, second) => self.meet(&mut next, first, second),
+            Action::Decide(id) => self.decide(&mut next, id),
+        }?;
+        (next != *state).then_some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(SAFE, |_, state: &State| !state.lost_an_entry),
+            Property::sometimes(USEFUL, |_, state: &State| {
+                let rejoined = |node: &Node| node.boot > 1 && node.role == Role::Follower;
+                state.committed.len() > 1 && state.nodes.iter().any(rejoined)
+            }),
+        ]
+    }
+}
+
+fn cluster(
+    replicas: u64,
+    candidates: &'static [ReplicaId],
+    restarts: &'static [ReplicaId],
+) -> Cluster {
+    Cluster {
+        replicas,
+        candidates,
+        restarts,
+        flaw: Flaw::None,
+    }
+}
+
+#[test]
+fn three_replicas_lose_nothing_though_all_restart() {
+    assert!(!cluster(3, &[1, 2], &[1, 3, 2]).loses_data());
+}
+
+#[test]
+fn a_wiped_leader_never_reuses_its_ballot() {
+    assert!(!cluster(3, &[1, 1, 2], &[1]).loses_data());
+}
+
+#[test]
+fn five_replicas_lose_nothing_when_a_voter_is_wiped() {
+    assert!(!cluster(5, &[1, 2], &[3]).loses_data());
+}
+
+#[test]
+#[ignore = "explores many millions of states"]
+fn five_replicas_lose_nothing_when_two_are_wiped() {
+    assert!(!cluster(5, &[1, 2], &[3, 4]).loses_data());
+    assert!(!cluster(5, &[1, 2], &[3, 1]).loses_data());
+}
+
+#[test]
+#[ignore = "explores millions of states"]
+fn each_part_of_the_rule_is_needed() {
+    for flaw in [
+        Flaw::NoBoots,
+        Flaw::BallotSurvivesBoots,
+        Flaw::StartingReplicasVouch,
+    ] {
+        assert!(
+            Cluster {
+                flaw,
+                ..cluster(5, &[1, 2], &[3])
+            }
+            .loses_data()
+        );
+    }
+}
