@@ -280,7 +280,7 @@ pub struct Close {
     pub cycle: u64,
 }
 
-/// A schedule whose setpoints have passed [`crate::Frozen::check`].
+/// A schedule that has passed [`crate::Frozen::check`] and [`crate::check_setpoints`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Publish {
     pub cycle: u64,

@@ -1,9 +1,10 @@
 //! What the gate froze, and whether a schedule fits it.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 
 use serde::{Deserialize, Serialize};
-use summary::{Basis, Digest, Part, Schedule, Summary};
+use summary::{Basis, FallbackReason, Part, Schedule, Summary};
 
 use crate::outcome::require;
 use crate::{Cycle, Refusal, Rule, Terms};
@@ -28,13 +29,9 @@ pub struct FrozenArea {
 }
 
 impl Frozen {
-    /// Checks a whole schedule: every area once, each with its fallback, or with setpoints that
-    /// meet every facet and link of its frozen version. `summaries` finds those by digest.
-    pub fn check<'a>(
-        &self,
-        schedule: &Schedule,
-        summaries: impl Fn(&Digest) -> Option<&'a Summary>,
-    ) -> Result<(), Refusal> {
+    /// Checks that a schedule has every area once, each with its fallback or its frozen version.
+    /// Setpoints under a version are left to [`check_setpoints`], which needs the summary.
+    pub fn check(&self, schedule: &Schedule) -> Result<(), Refusal> {
         let header = schedule.header();
         require!(
             (header.cycle, header.start) == (self.cycle.number, self.cycle.start),
@@ -46,9 +43,8 @@ impl Frozen {
         let parts = schedule.parts();
         self.check_members(parts.iter().map(|part| &part.area))?;
         for (part, area) in parts.iter().zip(self.areas.values()) {
-            let named = |cause| format!("area {}: {cause}", part.area);
-            area.check(part, self.cycle.periods, &summaries)
-                .map_err(|cause| Rule::Schedule.refuse(named(cause)))?;
+            area.check(part, self.cycle.periods)
+                .map_err(|cause| misfit(part, cause))?;
         }
         Ok(())
     }
@@ -89,29 +85,30 @@ impl Frozen {
 }
 
 impl FrozenArea {
-    fn check<'a>(
-        &self,
-        part: &Part,
-        periods: u32,
-        summaries: impl Fn(&Digest) -> Option<&'a Summary>,
-    ) -> Result<(), String> {
-        if part.ties != self.ties {
-            return Err("its ties are not the frozen ones".into());
-        }
+    fn check(&self, part: &Part, periods: u32) -> Result<(), &'static str> {
         // A scheduler may drop a version that it can't use, but must then say so.
-        let dropped = self.basis.version().is_some() && part.basis == UNUSABLE;
-        if part.basis != self.basis && !dropped {
-            return Err("its version, or its reason for fallback, is not the frozen one".into());
-        }
-        match &part.basis {
-            Basis::Summary { digest, .. } => summaries(digest)
-                .ok_or("its summary is not at hand")?
-                .contains(&part.setpoints)
-                .map_err(|outside| outside.to_string()),
-            Basis::Fallback(_) if part.setpoints == vec![self.fallback; periods as usize] => Ok(()),
-            Basis::Fallback(_) => Err("its setpoints are not its frozen fallback".into()),
+        let dropped = self.basis.version().is_some()
+            && part.basis == Basis::Fallback(FallbackReason::Unusable);
+        let holds = || part.setpoints == vec![self.fallback; periods as usize];
+        if part.ties != self.ties {
+            Err("its ties are not the frozen ones")
+        } else if part.basis != self.basis && !dropped {
+            Err("its version, or its reason for fallback, is not the frozen one")
+        } else if part.basis.version().is_none() && !holds() {
+            Err("its setpoints are not its frozen fallback")
+        } else {
+            Ok(())
         }
     }
 }
 
-const UNUSABLE: Basis = Basis::Fallback(summary::FallbackReason::Unusable);
+/// Checks a part's setpoints against every facet and link of the summary that it names.
+pub fn check_setpoints(part: &Part, payload: &[u8]) -> Result<(), Refusal> {
+    let summary = Summary::decode(payload).map_err(|cause| misfit(part, cause))?;
+    let inside = summary.contains(&part.setpoints);
+    inside.map_err(|cause| misfit(part, cause))
+}
+
+fn misfit(part: &Part, cause: impl Display) -> Refusal {
+    Rule::Schedule.refuse(format_args!("area {}: {cause}", part.area))
+}

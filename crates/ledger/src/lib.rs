@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 pub use command::*;
 pub use enrolment::{MAX_TEXT_BYTES, check_name};
-pub use frozen::{Frozen, FrozenArea};
+pub use frozen::{Frozen, FrozenArea, check_setpoints};
 pub use gate::{Cycle, Ended, MAX_REFREEZES, Published};
 pub use outcome::{Outcome, Refusal, Reply, Rule};
 pub use record::{Event, EventKind, Record, Shelf};

@@ -61,10 +61,24 @@ impl Ledger {
         self.revision
     }
 
+    /// The revision at which a gate last closed or a cycle last opened.
+    pub fn cycle_revision(&self) -> u64 {
+        self.cycle_revision
+    }
+
+    pub fn last_ended(&self) -> Option<&Ended> {
+        self.last_ended.as_ref()
+    }
+
     /// The [`AreaView::revision`] of an area, without building the view.
     pub fn area_revision(&self, id: &str) -> u64 {
         let own = self.areas.get(id).map_or(0, |area| area.revision);
         own.max(self.cycle_revision)
+    }
+
+    /// In order.
+    pub fn area_ids(&self) -> impl Iterator<Item = &String> {
+        self.areas.keys()
     }
 
     /// An enrolled area's operator and standing.

@@ -60,7 +60,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     if let Some(address) = config.metrics_listen {
         replica.serve_metrics(address).await?;
     }
-    let clients = crate::api::Service::new(replica.clone());
+    let clients = crate::api::Service::new(replica.clone(), protocol::clock::now);
     let front = Arc::new(Front::new(replica.clone(), clients));
     let mut terminate = signal(SignalKind::terminate())?;
     let stop = async {

@@ -42,15 +42,16 @@ impl History {
         }
     }
 
-    /// Returns the call's name.
-    pub(super) fn begin(&self, mut line: Value) -> io::Result<String> {
+    /// Writes a call's first line, and returns its name.
+    pub fn begin(&self, mut line: Value) -> io::Result<String> {
         let call = format!("{}-{}", self.prefix, self.calls.fetch_add(1, Relaxed));
         line["call"] = call.as_str().into();
         (self.sink)(line)?;
         Ok(call)
     }
 
-    pub(super) fn end(&self, call: String, outcome: &str, mut line: Value) {
+    /// Writes a call's second line.
+    pub fn end(&self, call: String, outcome: &str, mut line: Value) {
         line["call"] = call.into();
         line["outcome"] = outcome.into();
         if let Err(error) = (self.sink)(line) {

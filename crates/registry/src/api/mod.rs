@@ -1,30 +1,147 @@
-//! The calls that clients make.
+//! The service that clients call. It checks who is calling and how much, then turns each request
+//! into a ledger command or a read. It needs no sockets, so a simulation runs it as it is.
+
+mod access;
+mod limits;
+mod reads;
+mod schedulers;
+mod schedules;
+mod upkeep;
+mod waiters;
+mod writes;
+
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use jiff::Timestamp;
+use ledger::Command;
+use protocol::calls::{Call, Message, Method};
 use protocol::{Admission, Caller, Error, Handler};
 
-use crate::Replica;
+use crate::{Replica, Unavailable};
+use limits::Limits;
+use schedulers::Schedulers;
+use schedules::Schedules;
+use waiters::Waiters;
 
-pub struct Service;
+/// Answers the calls of `registry.proto` at one replica.
+pub struct Service {
+    replica: Replica,
+    /// Stamps entries with the time of day.
+    clock: fn() -> Timestamp,
+    limits: Limits,
+    waiters: Arc<Waiters>,
+    schedules: Schedules,
+    schedulers: Schedulers,
+}
+
+/// One call being answered.
+#[derive(Clone, Copy)]
+struct Visit<'a> {
+    service: &'a Service,
+    replica: &'a Replica,
+    caller: &'a Caller,
+}
 
 impl Service {
-    pub fn new(_: Replica) -> Self {
-        Self
+    /// Must be called within a tokio runtime.
+    pub fn new(replica: Replica, clock: fn() -> Timestamp) -> Self {
+        Self {
+            waiters: Waiters::start(replica.clone()),
+            replica,
+            clock,
+            limits: Limits::default(),
+            schedules: Schedules::default(),
+            schedulers: Schedulers::default(),
+        }
     }
 }
 
 impl Handler for Service {
-    fn admit(&self, _: &Caller, method: &str) -> Result<Admission, Error> {
-        Err(Error::NotFound(method.into()))
+    fn admit(&self, caller: &Caller, path: &str) -> Result<Admission, Error> {
+        self.limits
+            .admit(&caller.identity, permitted(caller, path)?)
     }
 
     fn handle<'a>(
         &'a self,
-        _: &'a Caller,
-        method: &'a str,
-        _: Bytes,
+        caller: &'a Caller,
+        path: &'a str,
+        body: Bytes,
     ) -> BoxFuture<'a, Result<Bytes, Error>> {
-        Box::pin(async move { Err(Error::NotFound(method.into())) })
+        let visit = Visit {
+            service: self,
+            replica: &self.replica,
+            caller,
+        };
+        self.limits.charge_bytes(&caller.identity, body.len());
+        match permitted(caller, path) {
+            Ok(method) => visit.route(method, body),
+            Err(error) => Box::pin(async { Err(error) }),
+        }
+    }
+}
+
+fn permitted(caller: &Caller, path: &str) -> Result<Method, Error> {
+    let method = Method::from_path(path).ok_or_else(|| Error::invalid("there is no such call"))?;
+    access::check_role(&caller.identity, method)?;
+    Ok(method)
+}
+
+impl<'a> Visit<'a> {
+    fn route(self, method: Method, body: Bytes) -> BoxFuture<'a, Result<Bytes, Error>> {
+        match method {
+            Method::Start => run(body, |call| self.start(call)),
+            Method::Declare => run(body, |call| self.declare(call)),
+            Method::Withdraw => run(body, |call| self.withdraw(call)),
+            Method::Submit => run(body, |call| self.submit(call)),
+            Method::Switch => run(body, |call| self.switch(call)),
+            Method::Report => run(body, |call| self.report(call)),
+            Method::Delay => run(body, |call| self.commit(call, Command::Delay)),
+            Method::Close => run(body, |call| self.close(call)),
+            Method::Publish => run(body, |call| self.publish(call)),
+            Method::Skip => run(body, |call| self.commit(call, Command::Skip)),
+            Method::Ping => run(body, |call| self.ping(call)),
+            Method::Watch => run(body, |call| self.watch(call)),
+            Method::WatchFleet => run(body, |call| self.watch_fleet(call)),
+            Method::ReadFrozen => run(body, |call| self.read_frozen(call)),
+            Method::Fetch => run(body, |call| self.fetch(call)),
+            Method::Receive => run(body, |call| self.receive(call)),
+            Method::ReadSchedule => run(body, |call| self.read_schedule(call)),
+            Method::ReadSetpoints => run(body, |call| self.read_setpoints(call)),
+            Method::ListCycles => run(body, |call| self.list_cycles(call)),
+            Method::ListVersions => run(body, |call| self.list_versions(call)),
+            Method::ListReports => run(body, |call| self.list_reports(call)),
+            Method::ListEvents => run(body, |call| self.list_events(call)),
+            Method::Form => run(body, |call| self.form(call)),
+            Method::Begin => run(body, |call| self.commit(call, Command::Begin)),
+            Method::Enrol => run(body, |call| self.commit(call, Command::Enrol)),
+            Method::AddTie => run(body, |call| self.commit(call, Command::AddTie)),
+            Method::SetStanding => run(body, |call| self.commit(call, Command::SetStanding)),
+            Method::Revoke => run(body, |call| self.commit(call, Command::Revoke)),
+            Method::AddReplica => run(body, |call| self.add_replica(call)),
+            Method::RemoveReplica => run(body, |call| self.remove_replica(call)),
+            Method::ForceJoin => run(body, |call| self.force_join(call)),
+        }
+    }
+}
+
+fn run<'a, C: Call, F>(
+    body: Bytes,
+    answer: impl FnOnce(C) -> F + Send + 'a,
+) -> BoxFuture<'a, Result<Bytes, Error>>
+where
+    F: Future<Output = Result<C::Reply, Error>> + Send + 'a,
+{
+    Box::pin(async move { Ok(answer(C::decode(body)?).await?.encode()) })
+}
+
+impl From<Unavailable> for Error {
+    fn from(unavailable: Unavailable) -> Self {
+        match unavailable.in_doubt {
+            true => Self::Unknown(unavailable.reason),
+            false => Self::Unavailable(unavailable.reason),
+        }
     }
 }

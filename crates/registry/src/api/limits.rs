@@ -1,0 +1,84 @@
+//! Size and rate limits. Each identity has its own allowance, so one that floods or uploads slowly
+//! uses up nothing that another needs.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use protocol::calls::{MAX_MESSAGE_BYTES, Method};
+use protocol::{Admission, Error, Identity, Role};
+use summary::MAX_SUMMARY_BYTES;
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+
+const SMALL_REQUEST_BYTES: usize = 256 << 10;
+const CALLS_AT_ONCE: usize = 16;
+
+// A token bucket: 100 reads, 10 writes or 1 MB of requests a second, and 20 s of that at once.
+const TOKENS_A_SECOND: f64 = 100.0;
+const BURST_TOKENS: f64 = 2000.0;
+const BYTES_A_TOKEN: f64 = 10_000.0;
+
+#[derive(Default)]
+pub struct Limits(Mutex<BTreeMap<Identity, Allowance>>);
+
+struct Allowance {
+    tokens: f64,
+    filled: Instant,
+    calls: Arc<Semaphore>,
+}
+
+impl Limits {
+    pub fn admit(&self, identity: &Identity, method: Method) -> Result<Admission, Error> {
+        let max_bytes = match method {
+            Method::Submit => MAX_SUMMARY_BYTES + SMALL_REQUEST_BYTES,
+            Method::Publish => MAX_MESSAGE_BYTES,
+            _ => SMALL_REQUEST_BYTES,
+        };
+        let permit = self.with_allowance(identity, |allowance| {
+            let permit = allowance.calls.clone().try_acquire_owned().ok();
+            let permit = permit.filter(|_| allowance.tokens > 0.0).ok_or_else(|| {
+                Error::Unavailable(format!("{identity} is over its limit of calls"))
+            })?;
+            allowance.tokens -= cost(method);
+            Ok::<_, Error>(permit)
+        });
+        let permit = permit.transpose()?;
+        Ok(Admission { max_bytes, permit })
+    }
+
+    /// A request's size is known only once it is here, so it counts against the next ones.
+    pub fn charge_bytes(&self, identity: &Identity, bytes: usize) {
+        self.with_allowance(identity, |it| it.tokens -= bytes as f64 / BYTES_A_TOKEN);
+    }
+
+    /// `None` for the roles that run the exchange, which must never be held back.
+    fn with_allowance<T>(
+        &self,
+        identity: &Identity,
+        spend: impl FnOnce(&mut Allowance) -> T,
+    ) -> Option<T> {
+        if matches!(identity.role, Role::Admin | Role::Scheduler) {
+            return None;
+        }
+        let now = Instant::now();
+        let mut all = self.0.lock().expect("no holder panics");
+        let allowance = all.entry(identity.clone()).or_insert_with(|| Allowance {
+            tokens: BURST_TOKENS,
+            filled: now,
+            calls: Arc::new(Semaphore::new(CALLS_AT_ONCE)),
+        });
+        let earned = (now - allowance.filled).as_secs_f64() * TOKENS_A_SECOND;
+        allowance.tokens = (allowance.tokens + earned).min(BURST_TOKENS);
+        allowance.filled = now;
+        Some(spend(allowance))
+    }
+}
+
+/// Writes cost every replica a sync, and these reads can be large.
+fn cost(method: Method) -> f64 {
+    use Method::*;
+    match method {
+        Ping | Watch | WatchFleet | Receive | ReadSetpoints => 1.0,
+        _ => 10.0,
+    }
+}

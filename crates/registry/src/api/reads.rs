@@ -1,0 +1,163 @@
+//! Reads of the ledger, the archive and summaries.
+
+use futures::future::try_join_all;
+use ledger::{AreaView, Frozen, Overview, Record, Rule, Shelf};
+use protocol::calls::{
+    Cycles, Events, Fetch, ListCycles, ListEvents, ListReports, ListVersions, MAX_FETCH,
+    MAX_LISTED, Payloads, Ping, ReadFrozen, Reports, Versions, Watch, WatchFleet,
+};
+use protocol::{Error, Health, Role, Span};
+use summary::Summary;
+
+use super::Visit;
+use super::waiters::Topic;
+
+impl Visit<'_> {
+    pub async fn ping(self, _: Ping) -> Result<Health, Error> {
+        self.replica.peek(|ledger| self.check_certificate(ledger))?;
+        let identity = &self.caller.identity;
+        let scheduler = (identity.role == Role::Scheduler).then_some(&*identity.name);
+        Ok(Health {
+            schedulers: self.service.schedulers.alive(scheduler),
+            ..self.replica.health()
+        })
+    }
+
+    /// One barrier before the wait is enough: the replica's copy only moves on from there.
+    pub async fn watch(self, call: Watch) -> Result<AreaView, Error> {
+        let area = &call.area;
+        self.read(|ledger| self.check_reads(ledger, area)).await?;
+        let (topic, waiters) = (Topic::Area(area.clone()), &self.service.waiters);
+        waiters.wait(topic, call.after, call.wait_ms).await;
+        self.peek(|ledger| {
+            self.check_reads(ledger, area)?;
+            ledger.view(area).ok_or_else(not_begun)
+        })
+    }
+
+    pub async fn watch_fleet(self, call: WatchFleet) -> Result<Overview, Error> {
+        self.read(|ledger| {
+            (ledger.cycle_revision() > 0)
+                .then_some(())
+                .ok_or_else(not_begun)
+        })
+        .await?;
+        let topic = match call.gate_only {
+            true => Topic::Gate,
+            false => Topic::Anything,
+        };
+        let waiters = &self.service.waiters;
+        waiters.wait(topic, call.after, call.wait_ms).await;
+        self.peek(|ledger| {
+            let overview = ledger.overview(|area| self.may_read(ledger, area));
+            overview.ok_or_else(not_begun)
+        })
+    }
+
+    pub async fn read_frozen(self, call: ReadFrozen) -> Result<Frozen, Error> {
+        self.frozen(call.cycle).await
+    }
+
+    pub async fn frozen(self, cycle: u64) -> Result<Frozen, Error> {
+        let refusal = match self
+            .read(|ledger| Ok(ledger.frozen(cycle).cloned()))
+            .await?
+        {
+            Ok(frozen) => return Ok(frozen),
+            Err(refusal) if refusal.rule == Rule::Cycle => refusal,
+            Err(refusal) => return Err(refusal.into()),
+        };
+        let found = self.list(Shelf::Frozen, Span::cycles(cycle, cycle), |it| match it {
+            Record::Frozen(frozen) => Some(frozen),
+            _ => None,
+        });
+        found.await?.pop().ok_or(refusal.into())
+    }
+
+    pub async fn fetch(self, Fetch { digests }: Fetch) -> Result<Payloads, Error> {
+        if digests.len() > MAX_FETCH {
+            let limit = format!("one call fetches {MAX_FETCH} summaries at most");
+            return Err(Error::Invalid(limit));
+        }
+        self.check_in().await?;
+        let payloads = try_join_all(digests.iter().map(|&it| self.replica.payload(it))).await?;
+        if !self.reads_all() {
+            // A summary names its area, and only that area could have submitted it.
+            for payload in &payloads {
+                let area = Summary::decode(payload).map(|summary| summary.area);
+                self.peek(|ledger| self.check_reads(ledger, &area.unwrap_or_default()))?;
+            }
+        }
+        Ok(Payloads { payloads })
+    }
+
+    pub async fn list_cycles(self, call: ListCycles) -> Result<Cycles, Error> {
+        self.check_in().await?;
+        let items = self.list(Shelf::Ended, call.span, |record| match record {
+            Record::Ended(ended) => {
+                let id = ended.schedule.as_ref().map(|schedule| schedule.id);
+                (call.schedule_id.is_none() || call.schedule_id == id).then_some(ended)
+            }
+            _ => None,
+        });
+        items.await.map(|items| Cycles { items })
+    }
+
+    pub async fn list_versions(self, call: ListVersions) -> Result<Versions, Error> {
+        self.read(|it| self.check_reads(it, &call.area)).await?;
+        let items = self.list(Shelf::Versions, call.span, |record| match record {
+            Record::Version { area, version } if *area == call.area => Some(version),
+            _ => None,
+        });
+        items.await.map(|items| Versions { items })
+    }
+
+    pub async fn list_reports(self, call: ListReports) -> Result<Reports, Error> {
+        let areas = self.read(|ledger| match call.area {
+            Some(area) => self.check_reads(ledger, &area).map(|()| vec![area]),
+            None => {
+                let readable = ledger.area_ids().filter(|id| self.may_read(ledger, id));
+                Ok(readable.cloned().collect())
+            }
+        });
+        let areas = areas.await?;
+        let items = self.list(Shelf::Reports, call.span, |record| match record {
+            Record::Report(report) if areas.binary_search(&report.area).is_ok() => Some(report),
+            _ => None,
+        });
+        items.await.map(|items| Reports { items })
+    }
+
+    pub async fn list_events(self, call: ListEvents) -> Result<Events, Error> {
+        let area = call.area.as_ref();
+        self.read(|ledger| area.map_or(Ok(()), |area| self.check_reads(ledger, area)))
+            .await?;
+        let items = self.list(Shelf::Events, call.span, |record| match record {
+            Record::Event(event) if event.area.is_none() || event.area == call.area => Some(event),
+            _ => None,
+        });
+        items.await.map(|items| Events { items })
+    }
+
+    /// What `pick` finds in the newest records of a shelf.
+    async fn list<T: Clone>(
+        self,
+        shelf: Shelf,
+        span: Span,
+        pick: impl Fn(&Record) -> Option<&T>,
+    ) -> Result<Vec<T>, Error> {
+        if !(1..=MAX_LISTED).contains(&span.limit) {
+            return Err(Error::Invalid(format!("limit must be 1 to {MAX_LISTED}")));
+        }
+        let cycles = span.first_cycle..=span.last_cycle.unwrap_or(u64::MAX);
+        let wanted = |record: &Record| pick(record).is_some();
+        let records = self
+            .replica
+            .history(shelf, cycles, span.limit as usize, wanted);
+        Ok(records.await?.iter().filter_map(&pick).cloned().collect())
+    }
+}
+
+fn not_begun() -> Error {
+    Error::NotFound("the exchange has not begun; see `flexgate admin form`".into())
+}

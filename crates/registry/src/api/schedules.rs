@@ -1,0 +1,164 @@
+//! Publishing a schedule, and handing it out.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use ledger::{Command, Publish, Published, check_setpoints};
+use protocol::calls::{
+    Done, Encoded, ListCycles, Offer, ReadSchedule, ReadSetpoints, Receive, Setpoints,
+};
+use protocol::{Error, Span};
+use summary::{Basis, Digest, Schedule, ScheduleId};
+use tokio::sync::OnceCell;
+
+use super::Visit;
+use crate::{Purpose, Replica};
+
+const CACHED: usize = 4;
+const CHECKS_AT_ONCE: usize = 16;
+
+/// The last few schedules, decoded once for the whole fleet that asks for them together.
+#[derive(Default)]
+pub struct Schedules(Mutex<VecDeque<(ScheduleId, Slot)>>);
+
+type Slot = Arc<OnceCell<Arc<Schedule>>>;
+
+impl Schedules {
+    fn slot(&self, id: ScheduleId) -> Slot {
+        let mut recent = self.0.lock().expect("no holder panics");
+        let known = recent.iter().position(|(known, _)| *known == id);
+        let entry = known.and_then(|index| recent.remove(index));
+        recent.push_front(entry.unwrap_or((id, Slot::default())));
+        recent.truncate(CACHED);
+        recent[0].1.clone()
+    }
+}
+
+impl Visit<'_> {
+    pub async fn publish(self, Offer { refreezes, payload }: Offer) -> Result<Done, Error> {
+        let schedule = Arc::new(Schedule::decode(&payload).map_err(Error::invalid)?);
+        let (schedule_id, cycle) = (schedule.id(), schedule.header().cycle);
+        let frozen = self
+            .read(|ledger| Ok(ledger.frozen(cycle).cloned()))
+            .await?;
+        let frozen = match frozen {
+            Ok(frozen) => frozen,
+            Err(refusal) => {
+                return match self.published(cycle).await {
+                    Ok(published) if published.id == schedule_id => Ok(Done {}),
+                    Ok(_) | Err(Error::NotFound(_)) => Err(refusal.into()),
+                    Err(error) => Err(error),
+                };
+            }
+        };
+        frozen.check_refreezes(refreezes)?;
+        frozen.check(&schedule)?;
+        let stored = async {
+            Ok(self
+                .replica
+                .store_payload(payload, Purpose::Schedule)
+                .await?)
+        };
+        let checked = check_every_set(self.replica, &schedule);
+        let (payload, ()) = futures::try_join!(stored, checked)?;
+
+        let parts = schedule.parts().iter();
+        let publish = Publish {
+            cycle,
+            refreezes,
+            schedule_id,
+            payload,
+            scheduler: self.caller.identity.name.clone(),
+            versions: parts.map(|p| (p.area.clone(), p.basis.version())).collect(),
+        };
+        _ = self.service.schedules.slot(schedule_id).set(schedule);
+        self.commit(publish, Command::Publish).await
+    }
+
+    pub async fn receive(self, Receive { area, cycle }: Receive) -> Result<Encoded, Error> {
+        let schedule = self.schedule(cycle).await?;
+        let delivery = schedule.delivery(&area).ok_or_else(|| left_out(cycle))?;
+        Ok(Encoded {
+            schedule_id: schedule.id(),
+            payload: delivery.encode().into(),
+        })
+    }
+
+    pub async fn read_setpoints(self, call: ReadSetpoints) -> Result<Setpoints, Error> {
+        let schedule = self.schedule(call.cycle).await?;
+        let part = schedule.part(&call.area);
+        let part = part.ok_or_else(|| left_out(call.cycle))?;
+        Ok(Setpoints {
+            schedule_id: schedule.id(),
+            start: schedule.header().start,
+            basis: part.basis,
+            periods: part.setpoints.iter().map(|x| [x[0], x[1]]).collect(),
+        })
+    }
+
+    pub async fn read_schedule(self, call: ReadSchedule) -> Result<Encoded, Error> {
+        self.check_in().await?;
+        let published = self.published(call.cycle).await?;
+        Ok(Encoded {
+            schedule_id: published.id,
+            payload: self.replica.payload(published.payload).await?,
+        })
+    }
+
+    async fn schedule(self, cycle: u64) -> Result<Arc<Schedule>, Error> {
+        self.check_in().await?;
+        let published = self.published(cycle).await?;
+        let load = || async {
+            let bytes = self.replica.payload(published.payload).await?;
+            Schedule::decode(&bytes)
+                .map(Arc::new)
+                .map_err(Error::invalid)
+        };
+        let slot = self.service.schedules.slot(published.id);
+        slot.get_or_try_init(load).await.cloned()
+    }
+
+    /// A schedule never changes, so this replica's own copy will do if it has it.
+    pub async fn published(self, cycle: u64) -> Result<Published, Error> {
+        let last = self.replica.peek(|ledger| ledger.last_ended().cloned());
+        let ended = match last.filter(|last| last.cycle.number == cycle) {
+            Some(last) => Some(last),
+            None => {
+                let (span, schedule_id) = (Span::cycles(cycle, cycle), None);
+                let found = self.list_cycles(ListCycles { span, schedule_id }).await;
+                found?.items.pop()
+            }
+        };
+        let none = || Error::NotFound(format!("cycle {cycle} has no schedule"));
+        ended.and_then(|ended| ended.schedule).ok_or_else(none)
+    }
+}
+
+/// Checks every setpoint against its summary's facets and links. Each area is a task of its own,
+/// since this stands between the gate and the schedule.
+async fn check_every_set(replica: &Replica, schedule: &Arc<Schedule>) -> Result<(), Error> {
+    let parts = schedule.parts().iter().enumerate();
+    let named: Vec<(usize, Digest)> = parts
+        .filter_map(|(index, part)| match part.basis {
+            Basis::Summary { digest, .. } => Some((index, digest)),
+            Basis::Fallback(_) => None,
+        })
+        .collect();
+    let checks = stream::iter(named).map(|(index, digest)| {
+        let (replica, schedule) = (replica.clone(), schedule.clone());
+        tokio::spawn(async move {
+            let payload = replica.payload(digest).await?;
+            Ok(check_setpoints(&schedule.parts()[index], &payload)?)
+        })
+    });
+    checks
+        .buffered(CHECKS_AT_ONCE)
+        .map(|task| task.unwrap_or_else(|error| Err(Error::Unavailable(error.to_string()))))
+        .try_collect()
+        .await
+}
+
+fn left_out(cycle: u64) -> Error {
+    Error::NotFound(format!("the schedule of cycle {cycle} has no such area"))
+}

@@ -1,0 +1,60 @@
+//! An administrator's calls about the cluster itself. Each change goes on the timeline.
+
+use ledger::{Command, MAX_TEXT_BYTES};
+use protocol::Error;
+use protocol::calls::{AddReplica, Done, ForceJoin, Form, RemoveReplica};
+
+use super::Visit;
+use crate::Unavailable;
+
+impl Visit<'_> {
+    pub async fn form(self, Form { members }: Form) -> Result<Done, Error> {
+        self.peek(|_| Ok(()))?;
+        let formed = self.replica.form_cluster(members).await;
+        // It fails while a replica has yet to start, so it is worth repeating.
+        formed.map_err(|error| Error::Unknown(format!("{error:#}")))?;
+        Ok(Done {})
+    }
+
+    pub async fn add_replica(self, AddReplica { id, address }: AddReplica) -> Result<Done, Error> {
+        ledger::check_name(&address)?;
+        self.check_in().await?;
+        let note = format!("added replica {id} at {address}");
+        self.replica
+            .add_replica(id, address)
+            .await
+            .map_err(explain)?;
+        self.note(note).await
+    }
+
+    pub async fn remove_replica(self, RemoveReplica { id }: RemoveReplica) -> Result<Done, Error> {
+        self.check_in().await?;
+        self.replica.remove_replica(id).await.map_err(explain)?;
+        self.note(format!("removed replica {id}")).await
+    }
+
+    /// The cluster may have no leader until this is done, so it is checked and logged here first.
+    pub async fn force_join(self, ForceJoin { note }: ForceJoin) -> Result<Done, Error> {
+        self.peek(|_| Ok(()))?;
+        let note = &note[..note.floor_char_boundary(MAX_TEXT_BYTES)];
+        let (id, by) = (self.replica.id, &self.caller.identity);
+        tracing::warn!(%by, note, "told to join without waiting for the other replicas");
+        self.replica.force_join().await.map_err(explain)?;
+        self.note(format!("forced replica {id} to join: {note}"))
+            .await
+    }
+
+    async fn note(self, what: String) -> Result<Done, Error> {
+        let note = format!("{} {what}", self.caller.identity);
+        let noted = self.commit(note, Command::Note).await;
+        noted.map_err(|error| Error::Unknown(format!("done, but not yet on the timeline: {error}")))
+    }
+}
+
+/// A change of members takes several steps, so one that is interrupted may have taken some.
+fn explain(error: anyhow::Error) -> Error {
+    match error.is::<Unavailable>() {
+        true => Error::Unknown(format!("{error:#}")),
+        false => Error::Invalid(format!("{error:#}")),
+    }
+}

@@ -1,0 +1,122 @@
+//! The calls that end in a log entry, apart from publishing.
+
+use ledger::{
+    Close, Command, Declare, Entry, Frozen, Reply, Report, Rule, Start, Submit, Switch,
+    Verification, Version, Withdraw,
+};
+use protocol::calls::{Done, ListReports, Upload};
+use protocol::{Error, Span};
+use summary::Summary;
+
+use super::Visit;
+use super::access::allow;
+use crate::Purpose;
+
+impl Visit<'_> {
+    pub async fn propose(self, command: Command) -> Result<Reply, Error> {
+        self.screen().await?;
+        let entry = Entry {
+            at: (self.service.clock)(),
+            certificate: Some(self.caller.serial.clone()),
+            command,
+        };
+        let outcome = self.replica.propose(entry).await?;
+        outcome.map_err(|refusal| match refusal.rule {
+            Rule::Revoked => Error::Denied(refusal.detail),
+            _ => refusal.into(),
+        })
+    }
+
+    /// For a call that is a command as it stands.
+    pub async fn commit<C>(self, call: C, command: fn(C) -> Command) -> Result<Done, Error> {
+        self.propose(command(call)).await.map(|_| Done {})
+    }
+
+    pub async fn start(self, start: Start) -> Result<Done, Error> {
+        self.check_is(&start.area)?;
+        self.commit(start, Command::Start).await
+    }
+
+    pub async fn declare(self, declare: Declare) -> Result<Done, Error> {
+        self.check_is(&declare.stamp.area)?;
+        self.commit(declare, Command::Declare).await
+    }
+
+    pub async fn withdraw(self, withdraw: Withdraw) -> Result<Done, Error> {
+        self.check_is(&withdraw.stamp.area)?;
+        self.commit(withdraw, Command::Withdraw).await
+    }
+
+    pub async fn submit(self, Upload { stamp, submission }: Upload) -> Result<Done, Error> {
+        self.check_is(&stamp.area)?;
+        self.screen().await?;
+        let payload = submission.payload;
+        let Summary {
+            area,
+            quality,
+            periods,
+            ..
+        } = Summary::decode(&payload).map_err(Error::invalid)?;
+        self.check_is(&area)?;
+        let (start, count) = (periods[0].start, periods.len() as u32);
+        let errors = periods.into_iter().map(|period| period.error_mva);
+        let version = Version {
+            number: submission.version,
+            cycle: submission.cycle,
+            ties: submission.ties,
+            terms: submission.terms,
+            bytes: payload.len() as u64,
+            quality,
+            start,
+            periods: count,
+            error_mva: errors.fold(0.0, f64::max),
+            // A majority holds the bytes before the log hears of them.
+            digest: self
+                .replica
+                .store_payload(payload, Purpose::Summary)
+                .await?,
+        };
+        let submit = Submit { stamp, version };
+        self.commit(submit, Command::Submit).await
+    }
+
+    pub async fn switch(self, switch: Switch) -> Result<Done, Error> {
+        let identity = &self.caller.identity;
+        self.read(|ledger| {
+            let tie = ledger.tie(&switch.tie);
+            allow(tie.is_some_and(|tie| tie.joins(&identity.name)), || {
+                format!("{identity} has no such tie")
+            })
+        })
+        .await?;
+        self.commit(switch, Command::Switch).await
+    }
+
+    pub async fn report(self, report: Report) -> Result<Verification, Error> {
+        self.check_is(&report.area)?;
+        let (area, cycle) = (report.area.clone(), report.cycle);
+        if self.published(cycle).await?.id != report.schedule_id {
+            let wrong = format_args!("that is not the schedule of cycle {cycle}");
+            return Err(Rule::Schedule.refuse(wrong).into());
+        }
+        let verification = report.verification.clone();
+        if self.propose(Command::Report(report)).await? == Reply::Done {
+            return Ok(verification);
+        }
+        let first = ListReports {
+            span: Span::cycles(cycle, cycle),
+            area: Some(area),
+        };
+        let first = self.list_reports(first).await?.items.pop();
+        let absent = || Error::NotFound(format!("the schedule of cycle {cycle} has no such area"));
+        Ok(first.ok_or_else(absent)?.verification)
+    }
+
+    pub async fn close(self, close: Close) -> Result<Frozen, Error> {
+        let cycle = close.cycle;
+        self.propose(Command::Close(close)).await?;
+        // The gate has closed, so no failure from here on may read as "nothing happened".
+        let frozen = self.frozen(cycle).await;
+        frozen.map_err(|error| Error::Unknown(error.to_string()))
+    }
+}
