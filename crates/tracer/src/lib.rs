@@ -2,7 +2,31 @@
 //!
 //! Nothing here is trusted. A wrong witness costs coverage, never safety, because the checker
 //! proves every one again.
+//!
+//! Build one [`Model`] for a day and one [`Tracer`] for each thread. [`Tracer::trace`] solves up to
+//! sixteen [`Task`]s at once, each from where the same lane of a [`Ring`] last stood. Walk a ring
+//! along the periods and change its goals gradually: a warm lane needs a few Newton steps, and a
+//! cold one several times as many.
 
+mod algebra;
+mod devices;
+mod goal;
+mod limits;
+mod mesh;
+mod model;
+mod response;
+mod ring;
+mod search;
+mod solve;
 mod task;
+mod tracer;
+mod tree;
+mod tune;
 
-pub use task::{End, Goal, Limit, Margin, Multiplier, Status, Task, Witness};
+pub use model::Model;
+pub use ring::{Ring, Seed};
+pub use task::{End, Goal, Margin, Multiplier, Pull, Status, Task, Witness};
+pub use tracer::Tracer;
+
+/// How many tasks one trace solves at once.
+pub const LANES: usize = grid::lanes::F32s::LANES;

@@ -3,6 +3,8 @@
 //! Powers are per unit on the network's base. An exchange is positive into the area, and an
 //! output is positive when the device gives power.
 
+use grid::Limit;
+
 /// One optimisation, solved in one lane.
 #[derive(Clone, Copy, Debug)]
 pub struct Task<'a> {
@@ -16,6 +18,8 @@ pub struct Task<'a> {
     /// What one unit of each store's output costs, where one unit of exchange along the goal's
     /// direction earns 1. Empty means no cost.
     pub store_prices: &'a [f64],
+    /// Draws the stores towards given outputs.
+    pub store_pull: Option<Pull<'a>>,
     /// How far inside the network's limits the witness must stay.
     pub margin: Margin,
 }
@@ -28,9 +32,19 @@ impl Task<'_> {
             goal,
             store_power: &[],
             store_prices: &[],
+            store_pull: None,
             margin: Margin::default(),
         }
     }
+}
+
+/// A cost of `weight / 2 * (p - output)² / h` for each store, where `h` is half its range of P.
+#[derive(Clone, Copy, Debug)]
+pub struct Pull<'a> {
+    /// One for each of the day's stores.
+    pub outputs: &'a [f64],
+    /// In the units of [`Task::store_prices`].
+    pub weight: f64,
 }
 
 /// What a lane optimises.
@@ -38,6 +52,13 @@ impl Task<'_> {
 pub enum Goal {
     /// The exchange that reaches furthest along this unit direction in (P, Q).
     Support([f64; 2]),
+    /// The exchange `S` with the most `direction · S - stiffness / 2 * |S - point|²`. The tether
+    /// keeps a lane from sliding along a flat side.
+    Tethered {
+        direction: [f64; 2],
+        point: [f64; 2],
+        stiffness: f64,
+    },
     /// A dispatch well inside every limit. Where there is none, the one that breaks them least.
     Centre,
     /// The feasible exchange closest to this one.
@@ -53,6 +74,13 @@ pub struct Margin {
     pub current: f64,
 }
 
+impl Margin {
+    /// The least [`Witness::slack`] that is sure to keep this margin.
+    pub(crate) fn slack(self) -> f64 {
+        (2.1 * self.voltage / f64::from(crate::limits::VOLTAGE_SLACK)).max(2.0 * self.current)
+    }
+}
+
 impl Default for Margin {
     fn default() -> Self {
         Self {
@@ -62,8 +90,8 @@ impl Default for Margin {
     }
 }
 
-/// How a lane ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// How a lane ended, from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Status {
     /// Within the margin, and no longer improving.
     Found,
@@ -71,17 +99,6 @@ pub enum Status {
     Unsettled,
     /// The search found no dispatch within the margin. The one returned breaks the limits least.
     Infeasible,
-}
-
-/// One of the network's limits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Limit {
-    /// The highest voltage of this bus.
-    HighVoltage(usize),
-    /// The lowest voltage of this bus.
-    LowVoltage(usize),
-    /// The rating of this branch.
-    Current(usize),
 }
 
 /// A lane's answer. It is not trusted: the checker proves it again from the outputs alone.
@@ -112,6 +129,6 @@ pub struct End {
 pub struct Multiplier {
     /// The limit.
     pub limit: Limit,
-    /// What the goal gains for one unit more of the limit's square: |v|² or |i|², per unit.
+    /// What the goal gains for each unit of room in |v|², or in the square of a branch's loading.
     pub price: f64,
 }

@@ -1,0 +1,114 @@
+//! The lanes' goals, as a price on the exchange.
+//!
+//! Every goal is `direction · S − stiffness / 2 * |S − point|²`, whose price of power at the
+//! interface is `stiffness * (S − point) − direction`. The nearest exchange has a stiffness of one
+//! over its distance, so its price has unit size however far the point is.
+
+use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
+use num_complex::Complex32;
+
+use crate::algebra::{Symmetric, splat};
+use crate::response::Response;
+use crate::{Goal, LANES};
+
+/// An exchange counts as reached within this share of the region's size.
+pub const REACHED: f32 = 1e-5;
+
+#[derive(Clone, Copy, Default)]
+pub struct Goals {
+    pub direction: C32s,
+    point: C32s,
+    stiffness: F32s,
+    /// Positive in lanes that seek the nearest exchange: the distance that counts as none.
+    resolution: F32s,
+}
+
+impl Goal {
+    /// The direction, point and stiffness.
+    fn terms(self) -> ([f64; 2], [f64; 2], f64) {
+        match self {
+            Goal::Support(direction) => (direction, [0.0; 2], 0.0),
+            Goal::Tethered {
+                direction,
+                point,
+                stiffness,
+            } => (direction, point, stiffness),
+            Goal::Centre => ([0.0; 2], [0.0; 2], 0.0),
+            Goal::Nearest(point) => ([0.0; 2], point, 1.0),
+        }
+    }
+
+    /// How well an exchange serves the goal.
+    pub(crate) fn merit(self, exchange: [f64; 2]) -> f64 {
+        let (direction, point, stiffness) = self.terms();
+        let distance = (exchange[0] - point[0]).hypot(exchange[1] - point[1]);
+        direction[0] * exchange[0] + direction[1] * exchange[1]
+            - stiffness / 2.0 * distance * distance
+    }
+}
+
+impl Goals {
+    /// `size` is about each lane's diameter.
+    pub fn new(goals: &[Goal; LANES], size: &F32s) -> Self {
+        let complex = |[p, q]: [f64; 2]| Complex32::new(p as f32, q as f32);
+        let mut lanes = Self::default();
+        for (lane, goal) in goals.iter().enumerate() {
+            let (direction, point, stiffness) = goal.terms();
+            lanes.direction.set_lane(lane, complex(direction));
+            lanes.point.set_lane(lane, complex(point));
+            lanes.stiffness.0[lane] = stiffness as f32;
+            if matches!(goal, Goal::Nearest(_)) {
+                lanes.resolution.0[lane] = REACHED * size.0[lane];
+            }
+        }
+        lanes
+    }
+
+    /// The stiffness at an exchange, and how far the goal's price there is above `price`.
+    #[inline(always)]
+    fn residual<S: Simd>(&self, simd: S, exchange: C32<S>, price: C32<S>) -> (F32<S>, C32<S>) {
+        let (offset, resolution) = (exchange - self.point.load(simd), self.resolution.load(simd));
+        let nearest = offset.norm().max(resolution).recip();
+        let stiffness = resolution
+            .simd_gt(0.0)
+            .select(nearest, self.stiffness.load(simd));
+        (
+            stiffness,
+            offset * stiffness - self.direction.load(simd) - price,
+        )
+    }
+
+    /// What the goal loses because `price` is not its price at `exchange`.
+    #[inline(always)]
+    pub fn gap<S: Simd>(&self, simd: S, exchange: C32<S>, price: C32<S>) -> F32<S> {
+        let (stiffness, residual) = self.residual(simd, exchange, price);
+        // A point within reach is to be met far more closely than a support.
+        let weight = self
+            .resolution
+            .load(simd)
+            .simd_gt(0.0)
+            .select(splat(simd, 30.0), splat(simd, 0.5));
+        stiffness
+            .simd_gt(0.0)
+            .select(residual.norm_sqr() * weight / stiffness, splat(simd, 0.0))
+    }
+
+    /// The step in the interface's price, given the whole area's response.
+    #[inline(always)]
+    pub fn step<S: Simd>(
+        &self,
+        simd: S,
+        exchange: C32<S>,
+        price: C32<S>,
+        area: Response<S>,
+    ) -> C32<S> {
+        let (stiffness, residual) = self.residual(simd, exchange, price);
+        let gain = (Symmetric::uniform(stiffness).full() * area.compliance.full())
+            .plus_identity()
+            .inverse();
+        let step = gain * (residual + area.drift * stiffness);
+        // The linear response knows nothing of the devices that a large step would set moving.
+        let most = (price + self.direction.load(simd)).norm() + 0.1;
+        step * (most / step.norm().max(most))
+    }
+}

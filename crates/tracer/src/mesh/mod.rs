@@ -1,0 +1,107 @@
+//! The meshed core: the interface, the loops, and the paths between them.
+//!
+//! The trees enter it as loads, with their responses. Its state is evaluated exactly, in complex
+//! voltages ([`flow`]), and its step is solved by block elimination ([`step`]).
+
+pub mod flow;
+pub mod step;
+
+use grid::{Branch, Bus, Complex, Factor, Network, PowerFlow};
+use num_complex::Complex32;
+
+use crate::model::{Line, narrow};
+
+/// The core's topology. Its nodes are in elimination order, from the last to the first.
+pub struct Mesh {
+    /// In the order of the model's last lines.
+    links: Vec<Link>,
+    /// The admittance matrix of the series impedances, and its transpose.
+    factor: Factor,
+    transposed: Factor,
+}
+
+/// A line of the core.
+struct Link {
+    from: usize,
+    to: usize,
+    /// The series current is `from_gain * v_from - admittance * v_to`.
+    from_gain: Complex,
+    admittance: Complex,
+    /// The change in its flow for each unit of difference in its ends' steps.
+    conductance: Complex32,
+    /// The entry of the factor that joins its ends.
+    entry: usize,
+}
+
+impl Mesh {
+    pub(crate) fn new(network: &Network, lines: &[Line], node_of: &[usize], core: usize) -> Self {
+        let series = |line: &Line| {
+            let branch = &network.branches[line.branch];
+            Branch {
+                from: node_of[branch.from],
+                to: node_of[branch.to],
+                // A trace of resistance keeps a capacitor from cancelling a reactance exactly.
+                impedance: branch.impedance + 1e-9 * branch.impedance.norm(),
+                shunts: [Complex::ZERO; 2],
+                ..branch.clone()
+            }
+        };
+        let bus = Bus {
+            shunt: Complex::ZERO,
+            ..network.buses[0].clone()
+        };
+        let mut part = Network {
+            base_mva: network.base_mva,
+            buses: vec![bus; core],
+            branches: lines.iter().map(series).collect(),
+            core,
+        };
+        let factorise = |part: &Network| {
+            PowerFlow::new(part)
+                .expect("resistance keeps every pivot from zero")
+                .factor
+        };
+        let factor = factorise(&part);
+        let links = part
+            .branches
+            .iter()
+            .map(|branch| Link::new(branch, &factor))
+            .collect();
+        for branch in &mut part.branches {
+            branch.tap = branch.tap.conj();
+        }
+        Self {
+            links,
+            transposed: factorise(&part),
+            factor,
+        }
+    }
+}
+
+impl Link {
+    fn new(branch: &Branch, factor: &Factor) -> Self {
+        let admittance = branch.impedance.inv();
+        let level = (factor.no_load[branch.from] * factor.no_load[branch.to] / branch.tap).norm();
+        Self {
+            from: branch.from,
+            to: branch.to,
+            from_gain: admittance / branch.tap,
+            admittance,
+            conductance: narrow(admittance.conj() * level),
+            entry: entry(
+                factor,
+                branch.from.max(branch.to),
+                branch.from.min(branch.to),
+            ),
+        }
+    }
+}
+
+/// The index of the entry that joins two neighbours.
+#[inline(always)]
+fn entry(factor: &Factor, high: usize, low: usize) -> usize {
+    factor.starts[high]
+        + factor
+            .entries_of(high)
+            .partition_point(|entry| entry.bus < low)
+}

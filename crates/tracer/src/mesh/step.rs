@@ -1,0 +1,257 @@
+//! The core's step, by elimination of 4×4 blocks in the order of its admittance matrix.
+//!
+//! A node's unknowns are ξ, whose real part is half its change in w and whose imaginary part turns
+//! its angle, and its change in price dλ. A line's flow changes by `J (ξ_from − ξ_to)`, so with K
+//! the curvature of its toll it joins its ends by the weight `[[JᵀKJ, Jᵀ], [J, 0]]`. Each equation
+//! reads
+//!
+//! ```text
+//! ground_k x_k + Σ weight_kj (x_k − x_j) = source_k
+//! ```
+//!
+//! Elimination keeps that form. No diagonal is formed by subtraction, so `f32` is enough even
+//! beside very short lines.
+
+use grid::lanes::{C32, C32s, F32, Simd, prelude::*};
+
+use super::{Link, Mesh, entry};
+use crate::algebra::{Matrices, Matrix, Symmetric, splat};
+use crate::limits::Limits;
+use crate::model::Model;
+use crate::response::Toll;
+use crate::tree::Cell;
+
+/// By rows. The first row and column belong to ξ.
+#[derive(Clone, Copy, Default)]
+struct Block([[Matrices; 2]; 2]);
+
+type Vector = [C32s; 2];
+
+#[derive(Default)]
+pub struct Step {
+    grounds: Vec<Block>,
+    /// One for each entry of the factor. Elimination divides it by its node's pivot.
+    weights: Vec<Block>,
+    /// The sources, and in the end the solution.
+    values: Vec<Vector>,
+}
+
+impl Block {
+    #[inline(always)]
+    fn part<S: Simd>(&self, simd: S, row: usize, column: usize, transposed: bool) -> Matrix<S> {
+        if transposed {
+            self.0[column][row].load(simd).transpose()
+        } else {
+            self.0[row][column].load(simd)
+        }
+    }
+
+    #[inline(always)]
+    fn add<S: Simd>(&mut self, row: usize, column: usize, value: Matrix<S>) {
+        let part = &mut self.0[row][column];
+        part.store(part.load(value.0.re.simd) + value);
+    }
+
+    /// Adds `leftᵀ * right`.
+    #[inline(always)]
+    fn add_product<S: Simd>(&mut self, simd: S, left: &Self, right: &Self) {
+        for row in 0..2 {
+            let (first, second) = (left.part(simd, row, 0, true), left.part(simd, row, 1, true));
+            for column in 0..2 {
+                let sum = first.mul_add(
+                    right.0[0][column].load(simd),
+                    self.0[row][column].load(simd),
+                );
+                self.0[row][column].store(second.mul_add(right.0[1][column].load(simd), sum));
+            }
+        }
+    }
+
+    /// Adds the block, or its transpose, times `vector` to `sum`.
+    #[inline(always)]
+    fn apply<S: Simd>(&self, simd: S, transposed: bool, vector: Vector, sum: &mut Vector) {
+        for (row, sum) in sum.iter_mut().enumerate() {
+            let first = self
+                .part(simd, row, 0, transposed)
+                .apply_add(vector[0].load(simd), sum.load(simd));
+            sum.store(
+                self.part(simd, row, 1, transposed)
+                    .apply_add(vector[1].load(simd), first),
+            );
+        }
+    }
+
+    /// Pivots on the lower left part, which holds the lines' admittances and is never singular.
+    #[inline(always)]
+    fn inverse<S: Simd>(&self, simd: S) -> Self {
+        let [[curvature, upper], [lower, compliance]] = &self.0;
+        let first = lower.load(simd).inverse();
+        let (left, right) = (curvature.load(simd) * first, first * compliance.load(simd));
+        let second = (upper.load(simd) - curvature.load(simd) * right).inverse();
+        let corner = -(second * left);
+        let mut inverse = Self::default();
+        inverse.0[0][0].store(-(right * second));
+        inverse.0[0][1].store(first - right * corner);
+        inverse.0[1][0].store(second);
+        inverse.0[1][1].store(corner);
+        inverse
+    }
+}
+
+/// The cost on the change in a line's flow.
+#[inline(always)]
+fn toll<S: Simd>(
+    simd: S,
+    model: &Model,
+    link: &Link,
+    index: usize,
+    cells: &[Cell],
+    limits: &mut Limits,
+) -> Toll<S> {
+    let price = cells[link.from].price.load(simd) + cells[link.to].price.load(simd);
+    let losses = price
+        .dot(C32::splat(simd, model.lines[index].impedance))
+        .max(0.0);
+    match limits.current(index) {
+        Some(current) => current.toll(losses),
+        None => Toll {
+            force: C32::zero(simd),
+            curvature: Symmetric::uniform(losses),
+        },
+    }
+}
+
+/// How much w changes for each unit of ξ.
+#[inline(always)]
+fn level(mesh: &Mesh, node: usize) -> f32 {
+    2.0 * mesh.factor.no_load[node].norm_sqr() as f32
+}
+
+impl Step {
+    /// Eliminates the core, and leaves the whole area's drift and compliance in the interface's cell.
+    #[inline(always)]
+    pub fn eliminate<S: Simd>(
+        &mut self,
+        simd: S,
+        model: &Model,
+        mesh: &Mesh,
+        cells: &mut [Cell],
+        limits: &mut Limits,
+    ) {
+        self.assemble(simd, model, mesh, cells, limits);
+        let factor = &mesh.factor;
+        for node in (1..model.core).rev() {
+            let (own, ground) = (
+                factor.starts[node]..factor.starts[node + 1],
+                self.grounds[node],
+            );
+            let mut pivot = ground;
+            for weight in &self.weights[own.clone()] {
+                for (row, column) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+                    pivot.add(row, column, weight.0[row][column].load(simd));
+                }
+            }
+            let inverse = pivot.inverse(simd);
+            let source = std::mem::take(&mut self.values[node]);
+            inverse.apply(simd, false, source, &mut self.values[node]);
+            let (earlier, weights) = self.weights.split_at_mut(own.start);
+            let neighbours = factor.entries_of(node);
+            for (place, high) in neighbours.iter().enumerate().rev() {
+                // The pivot is symmetric, so its inverse is its own transpose.
+                let mut share = Block::default();
+                share.add_product(simd, &inverse, &weights[place]);
+                self.grounds[high.bus].add_product(simd, &share, &ground);
+                share.apply(simd, true, source, &mut self.values[high.bus]);
+                for (low, weight) in neighbours[..place].iter().zip(&*weights) {
+                    earlier[entry(factor, high.bus, low.bus)].add_product(simd, &share, weight);
+                }
+                weights[place] = share;
+            }
+        }
+        let response = &mut cells[0].response;
+        response.drift.store(-self.values[0][1].load(simd));
+        response
+            .compliance
+            .store(Symmetric::of(-self.grounds[0].0[1][1].load(simd)));
+    }
+
+    #[inline(always)]
+    fn assemble<S: Simd>(
+        &mut self,
+        simd: S,
+        model: &Model,
+        mesh: &Mesh,
+        cells: &[Cell],
+        limits: &mut Limits,
+    ) {
+        self.grounds.resize(model.core, Block::default());
+        self.values.resize(model.core, Vector::default());
+        self.weights.clear();
+        self.weights
+            .resize(mesh.factor.entries.len(), Block::default());
+        let zero = C32::zero(simd);
+        for (node, (ground, source)) in self.grounds.iter_mut().zip(&mut self.values).enumerate() {
+            let (response, level) = (cells[node].response.load(simd), level(mesh, node));
+            let coupling = Matrix(response.coupling * level, zero);
+            ground.0[0][0].store(Matrix(
+                C32::new(response.stiffness * (level * level), zero.im),
+                zero,
+            ));
+            ground.0[0][1].store(coupling.transpose());
+            ground.0[1][0].store(coupling);
+            ground.0[1][1].store(-response.compliance.full());
+            source[0].store(C32::new(response.push * -level, splat(simd, 0.0)));
+            source[1].store(-response.drift);
+        }
+        for (link, index) in mesh.links.iter().zip(model.nodes.len()..) {
+            let toll = toll(simd, model, link, index, cells, limits);
+            let (forward, back) = (
+                Matrix::times(simd, link.conductance),
+                Matrix::times(simd, link.conductance.conj()),
+            );
+            let weight = &mut self.weights[link.entry];
+            weight.add(0, 0, back * (toll.curvature.full() * forward));
+            weight.add(0, 1, back);
+            weight.add(1, 0, forward);
+            self.values[link.from][0].accumulate(-(back * toll.force));
+            self.values[link.to][0].accumulate(back * toll.force);
+        }
+    }
+
+    /// Carries the interface's step through the core, and moves its lines' multipliers.
+    #[inline(always)]
+    pub fn substitute<S: Simd>(
+        &mut self,
+        share: F32<S>,
+        model: &Model,
+        mesh: &Mesh,
+        cells: &mut [Cell],
+        limits: &mut Limits,
+    ) {
+        let (simd, factor) = (share.simd, &mesh.factor);
+        self.values[0] = [C32s::ZERO, cells[0].change(simd).0.into()];
+        for node in 1..model.core {
+            let mut value = self.values[node];
+            for (neighbour, weight) in factor
+                .entries_of(node)
+                .iter()
+                .zip(&self.weights[factor.starts[node]..])
+            {
+                weight.apply(simd, false, self.values[neighbour.bus], &mut value);
+            }
+            self.values[node] = value;
+            cells[node].advance(
+                value[1].load(simd),
+                value[0].re.load(simd) * level(mesh, node),
+                share,
+            );
+        }
+        for (link, index) in mesh.links.iter().zip(model.nodes.len()..) {
+            if let Some(current) = limits.current(index) {
+                let difference =
+                    self.values[link.from][0].load(simd) - self.values[link.to][0].load(simd);
+                current.step(&model.lines[index], difference * link.conductance, share);
+            }
+        }
+    }
+}

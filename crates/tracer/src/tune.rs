@@ -1,0 +1,41 @@
+//! The search's settings.
+
+pub struct Tune {
+    pub rho: f32,
+    pub give: f32,
+    pub y_down: f32,
+    pub y_up: f32,
+    pub y_add: f32,
+    pub damping: f32,
+    pub keep: f32,
+    pub mu_dev: f32,
+    pub mu_lim: f32,
+    pub aim: f32,
+    pub tol: f32,
+    pub near: f32,
+    pub heat: f32,
+    pub cool: f32,
+    pub slow: f32,
+    pub slow_after: f32,
+    pub moved: f32,
+}
+
+pub const T: Tune = Tune {
+    rho: 0.03,
+    give: 0.003,
+    y_down: 0.1,
+    y_up: 2.0,
+    y_add: 0.1,
+    damping: 0.02,
+    keep: 0.2,
+    mu_dev: 1e-3,
+    mu_lim: 1e-4,
+    aim: 1e-3,
+    tol: 1e-3,
+    near: 0.03,
+    heat: 256.0,
+    cool: 0.5,
+    slow: 0.7,
+    slow_after: 10.0,
+    moved: 2e-3,
+};
