@@ -1,1 +1,55 @@
 //! The area process.
+//!
+//! The [`agent`] keeps the area's promises to the registry. The station behind it reads the input
+//! folder, runs the numerics and writes the outputs.
+
+pub mod agent;
+mod api;
+mod archive;
+mod config;
+mod enrolment;
+mod station;
+mod status;
+
+use std::sync::Arc;
+
+use anyhow::ensure;
+use disk::RealDisk;
+use protocol::{Client, Role};
+
+pub use archive::reprove;
+pub use config::{Config, MaxAge, Simulation, Tie};
+pub use enrolment::{first_fallback, terms};
+use station::Station;
+pub use status::{Alarm, Saved, Status, status_path};
+
+/// Runs one area. It returns only when the area must stop.
+pub fn run(config: Config) -> anyhow::Result<()> {
+    let identity = config.registry.identity.holder()?.identity;
+    ensure!(
+        identity.role == Role::Area,
+        "the certificate is for {identity}, not for an area"
+    );
+    ensure!(
+        config.folder.is_dir(),
+        "{} is not a folder",
+        config.folder.display()
+    );
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
+    let stopped = runtime.block_on(serve(&identity.name, &config));
+    runtime.shutdown_background();
+    stopped
+}
+
+async fn serve(area: &str, config: &Config) -> anyhow::Result<()> {
+    let client = Client::connect(&config.registry)?;
+    let disk = Arc::new(RealDisk::open(&config.state)?);
+    let station = Station::open(area, config)?;
+    api::start(config, &station).await?;
+    tokio::select! {
+        Err(stop) = agent::run(area, &client, disk, &station, config.coarse) => Err(stop.into()),
+        never = station.keep_up(&client) => match never {},
+    }
+}

@@ -1,0 +1,267 @@
+//! Keeps the registry's copy of the summary true to the newest input.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::future::pending;
+use std::pin::pin;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use ledger::{AreaView, Rule};
+use protocol::{Error, Submission};
+use summary::{Basis, Digest, FallbackReason, Quality};
+use tokio::time::sleep;
+
+use super::{Agent, Input, Progress, Proof, RETRY, Setting, Site, Study, persist, survive};
+use crate::Saved;
+
+/// How long a full summary gets before a coarse one starts beside it. New input may come just
+/// before a gate, while a cycle that has just opened has its whole length ahead.
+const COARSE_AFTER_NEW_INPUT: Duration = Duration::from_millis(300);
+const COARSE_AFTER_NEW_CYCLE: Duration = Duration::from_secs(3);
+
+/// One question put to the area. Any difference calls for a new summary.
+#[derive(Clone, PartialEq)]
+struct Task {
+    cycle: u64,
+    /// By revision, since a tie that switches and switches back has still made the summary stale.
+    ties: BTreeMap<String, u64>,
+    input: Result<Digest, String>,
+}
+
+fn tie_revisions(view: &AreaView) -> BTreeMap<String, u64> {
+    let ties = view.ties.iter();
+    ties.map(|(id, tie)| (id.clone(), tie.revision)).collect()
+}
+
+/// What outlives one task.
+struct Sent {
+    /// The highest version ever sent, acknowledged or not.
+    version: AtomicU64,
+    /// The cycle for which the registry may hold a current summary, or 0.
+    current_in: AtomicU64,
+}
+
+impl<S: Site> Agent<'_, S> {
+    pub(super) async fn publish_summaries(&self) -> Result<Infallible, Error> {
+        let last_version = self.view().status.last_version;
+        let sent = Sent {
+            version: last_version.map_or(0, |last| last.number).into(),
+            current_in: 0.into(),
+        };
+        let mut last_cycle = None;
+        loop {
+            let view = self.settled_view().await;
+            let setting = Setting::of(&view);
+            let input = self.site.input(&setting).await;
+            let task = Task {
+                cycle: view.cycle.number,
+                ties: tie_revisions(&view),
+                input: digest(&input),
+            };
+            let coarse_after = match last_cycle.replace(task.cycle) {
+                Some(last) if last < task.cycle => COARSE_AFTER_NEW_CYCLE,
+                _ => COARSE_AFTER_NEW_INPUT,
+            };
+            self.site.progress(input.files, Progress::Working);
+            let work = Work {
+                agent: self,
+                sent: &sent,
+                task,
+                setting,
+                told: Mutex::new((input.files, Progress::Working)),
+            };
+            // Dropping the work abandons it, so a busy feed builds no backlog.
+            tokio::select! {
+                biased;
+                () = work.outdated() => {}
+                stop = work.answer(input.study, coarse_after) => return stop,
+            }
+        }
+    }
+
+    /// The present view, once the cycle before it has been dealt with.
+    async fn settled_view(&self) -> AreaView {
+        let mut settled = self.settled.subscribe();
+        loop {
+            let view = self.view();
+            if *settled.borrow_and_update() >= view.cycle.number {
+                return view;
+            }
+            settled.changed().await.ok();
+        }
+    }
+}
+
+fn digest<Day>(input: &Input<Day>) -> Result<Digest, String> {
+    let study = input.study.as_ref();
+    study.map(|study| study.digest).map_err(String::clone)
+}
+
+struct Work<'a, S> {
+    agent: &'a Agent<'a, S>,
+    sent: &'a Sent,
+    task: Task,
+    setting: Setting,
+    /// The newest files that gave this task, and how far it has got.
+    told: Mutex<(Digest, Progress)>,
+}
+
+impl<S: Site> Work<'_, S> {
+    fn tell(&self, progress: Progress) {
+        self.update(|told| told.1 = progress);
+    }
+
+    fn update(&self, change: impl FnOnce(&mut (Digest, Progress))) {
+        let mut told = self.told.lock().expect("no holder panics");
+        change(&mut told);
+        self.agent.site.progress(told.0, told.1.clone());
+    }
+
+    /// Returns once the task no longer matches the registry or the input.
+    async fn outdated(&self) {
+        let mut views = self.agent.views.subscribe();
+        let moved_on = views.wait_for(|view| {
+            view.cycle.number != self.task.cycle || tie_revisions(view) != self.task.ties
+        });
+        let changed = async {
+            let mut changes = self.agent.site.changes();
+            loop {
+                let input = self.agent.site.input(&self.setting).await;
+                if digest(&input) != self.task.input {
+                    return;
+                }
+                self.update(|told| told.0 = input.files);
+                changes.changed().await.ok();
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = moved_on => {}
+            () = changed => {}
+        }
+    }
+
+    async fn answer(
+        &self,
+        study: Result<Study<S::Day>, String>,
+        coarse_after: Duration,
+    ) -> Result<Infallible, Error> {
+        let cause = match study {
+            Ok(study) => self.summarise(&study, coarse_after).await?,
+            Err(cause) => cause,
+        };
+        tracing::warn!(cause, "there is no summary");
+        self.withdraw(true, &cause).await?;
+        self.tell(Progress::Uncertified(cause));
+        pending().await
+    }
+
+    /// Returns only if there is no summary, with the cause.
+    async fn summarise(
+        &self,
+        study: &Study<S::Day>,
+        coarse_after: Duration,
+    ) -> Result<String, Error> {
+        let site = self.agent.site;
+        if self.may_be_current() {
+            self.withdraw(false, "its input changed").await?;
+        }
+        let mut full = pin!(site.summarise(&study.day, Quality::Full));
+        let mut saved_coarse = false;
+        let coarse = async {
+            sleep(coarse_after).await;
+            if self.agent.coarse
+                && !site.nearly_done()
+                && let Ok(proof) = site.summarise(&study.day, Quality::Coarse).await
+            {
+                self.save(study, Quality::Coarse, proof).await?;
+                saved_coarse = true;
+            }
+            pending().await
+        };
+        let full = tokio::select! {
+            biased;
+            full = &mut full => full,
+            stop = coarse => return stop,
+        };
+        match full {
+            Ok(proof) => self.save(study, Quality::Full, proof).await?,
+            // The coarse summary is just as proven, and better than a fallback.
+            Err(cause) if saved_coarse => tracing::warn!(cause, "only a coarse summary stands"),
+            Err(cause) => return Ok(cause),
+        }
+        pending().await
+    }
+
+    /// After a switch there is nothing left to withdraw, and the reason on record should stand.
+    fn may_be_current(&self) -> bool {
+        let status = self.agent.view().status;
+        let last = status.last_version.map(|last| last.number);
+        let switched = status.basis == Basis::Fallback(FallbackReason::TieSwitched)
+            && last == Some(self.sent.version.load(Relaxed));
+        self.sent.current_in.load(Relaxed) == self.task.cycle && !switched
+    }
+
+    async fn withdraw(&self, uncertified: bool, cause: &str) -> Result<(), Error> {
+        let withdraw = || self.agent.session.withdraw(uncertified, cause);
+        while survive(persist(withdraw).await)?.is_none() {
+            sleep(RETRY).await;
+        }
+        self.sent.current_in.store(0, Relaxed);
+        Ok(())
+    }
+
+    /// Returns once the summary is acknowledged. If it is too late, waits for the task to end.
+    async fn save(
+        &self,
+        study: &Study<S::Day>,
+        quality: Quality,
+        proof: Proof,
+    ) -> Result<(), Error> {
+        let (cycle, store) = (self.task.cycle, &self.agent.store);
+        let summary = Digest::of(&proof.summary);
+        // The proof goes first, so that no schedule can name a summary that can't be verified.
+        while let Err(error) = store.save_proof(cycle, summary, &proof.private).await {
+            tracing::warn!(%error, "the proof could not be saved");
+            sleep(RETRY).await;
+        }
+        drop(proof.private);
+        let mut submission = Submission {
+            version: 0,
+            cycle,
+            ties: self.setting.feeders.clone(),
+            terms: study.terms.clone(),
+            payload: proof.summary.into(),
+        };
+        loop {
+            submission.version = self.sent.version.fetch_add(1, Relaxed) + 1;
+            self.sent.current_in.store(cycle, Relaxed);
+            match self.agent.session.submit(submission.clone()).await {
+                Err(error) if is_late(&error) => return pending().await,
+                Ok(()) => break,
+                outcome => drop(survive(outcome)?),
+            }
+            sleep(RETRY).await;
+        }
+        let version = submission.version;
+        tracing::info!(cycle, version, %quality, "saved a summary");
+        self.tell(Progress::Saved(Saved {
+            version,
+            cycle,
+            quality,
+            at: protocol::clock::now(),
+        }));
+        store.keep_only_proof(cycle, summary).await;
+        Ok(())
+    }
+}
+
+/// The registry has moved on, and the next view will say so.
+fn is_late(error: &Error) -> bool {
+    matches!(
+        error.rule(),
+        Some(Rule::GateClosed | Rule::Cycle | Rule::Ties)
+    )
+}

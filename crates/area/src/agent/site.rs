@@ -1,0 +1,113 @@
+//! Everything physical about an area, as its agent sees it. A simulation supplies its own.
+
+use std::collections::BTreeMap;
+
+use jiff::Timestamp;
+use ledger::{AreaView, Fallback, Terms, Verification};
+use summary::{Delivery, Digest, Quality};
+use tokio::sync::watch;
+
+use crate::Saved;
+
+/// What the registry decides about the network to be studied.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Setting {
+    pub start: Timestamp,
+    pub periods: usize,
+    /// The feeding area of each of this area's ties.
+    pub feeders: BTreeMap<String, String>,
+}
+
+impl Setting {
+    /// For the present cycle.
+    pub fn of(view: &AreaView) -> Self {
+        let ties = view.ties.iter();
+        Self {
+            start: view.cycle.start,
+            periods: view.cycle.periods as usize,
+            feeders: ties.map(|(id, t)| (id.clone(), t.feeder.clone())).collect(),
+        }
+    }
+}
+
+/// The site's input at one instant.
+#[derive(Clone)]
+pub struct Input<Day> {
+    /// Names the files that were read, whether or not they changed anything.
+    pub files: Digest,
+    /// The error says why nothing can be certified.
+    pub study: Result<Study<Day>, String>,
+}
+
+#[derive(Clone)]
+pub struct Study<Day> {
+    /// Equal for inputs that give equal summaries.
+    pub digest: Digest,
+    pub terms: Terms,
+    pub day: Day,
+}
+
+pub struct Proof {
+    /// The encoded summary.
+    pub summary: Vec<u8>,
+    /// What [`Site::verify`] will need.
+    pub private: Vec<u8>,
+}
+
+/// How far the agent has got with an input.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Progress {
+    Working,
+    Saved(Saved),
+    Uncertified(String),
+}
+
+/// Dropping one of these futures abandons its work.
+pub trait Site: Send + Sync {
+    type Day: Clone + Send + Sync;
+    /// What a pass leaves for [`Site::follow`].
+    type Checked: Send;
+
+    /// Changes whenever anything below might answer differently.
+    fn changes(&self) -> watch::Receiver<()>;
+
+    fn input(&self, setting: &Setting) -> impl Future<Output = Input<Self::Day>> + Send;
+
+    fn summarise(
+        &self,
+        day: &Self::Day,
+        quality: Quality,
+    ) -> impl Future<Output = Result<Proof, String>> + Send;
+
+    /// Whether a full summary is so far along that a coarse one would gain little.
+    fn nearly_done(&self) -> bool;
+
+    fn progress(&self, files: Digest, progress: Progress);
+
+    /// Checks a schedule against the input as it is now. `private` is `None` on fallback.
+    fn verify(
+        &self,
+        setting: &Setting,
+        delivery: &Delivery,
+        private: Option<Vec<u8>>,
+    ) -> impl Future<Output = (Verification, Option<Self::Checked>)> + Send;
+
+    /// Follows what was checked or, given `None`, holds the exchange. After an error it is called
+    /// again.
+    fn follow(
+        &self,
+        cycle: u64,
+        setting: &Setting,
+        checked: Option<Self::Checked>,
+    ) -> impl Future<Output = Result<(), String>> + Send;
+
+    /// Whether [`Site::follow`] has already dealt with the cycle that starts then.
+    fn has_followed(&self, start: Timestamp) -> bool;
+
+    /// The metered exchange, if it was read after `since`.
+    fn fallback(
+        &self,
+        setting: &Setting,
+        since: Timestamp,
+    ) -> impl Future<Output = Option<Fallback>> + Send;
+}

@@ -1,0 +1,91 @@
+//! An area's local API and its metrics.
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use anyhow::Context;
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::sse::{Event, KeepAlive};
+use axum::response::{IntoResponse, Sse};
+use axum::routing::get;
+use axum::{Json, Router};
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+use tokio::net::TcpListener;
+use tokio_stream::StreamExt;
+use tokio_stream::wrappers::WatchStream;
+
+use crate::station::Station;
+use crate::{Config, Status};
+
+/// Starts the listeners that the config asks for.
+pub async fn start(config: &Config, station: &Arc<Station>) -> anyhow::Result<()> {
+    if let Some(address) = config.listen {
+        let listener = TcpListener::bind(address).await;
+        let listener = listener.with_context(|| format!("can't listen on {address}"))?;
+        let token = inbox::api::token(&config.state).context("can't keep the API's token")?;
+        let routes = Router::new()
+            .route("/status", get(status))
+            .route("/schedule", get(schedule))
+            .route("/events", get(events))
+            .with_state(station.clone());
+        let inbox = station.inbox.clone();
+        tokio::spawn(async move { inbox::api::serve(listener, &token, inbox, routes).await });
+    }
+    if let Some(address) = config.metrics {
+        serve_metrics(address, station.clone()).await?;
+    }
+    Ok(())
+}
+
+async fn status(State(station): State<Arc<Station>>) -> Json<Status> {
+    Json(station.status.borrow().clone())
+}
+
+async fn schedule(State(station): State<Arc<Station>>) -> impl IntoResponse {
+    let latest = station.latest.borrow().clone();
+    let json = latest.ok_or((StatusCode::NOT_FOUND, "no cycle has ended yet\n"));
+    json.map(|json| ([(header::CONTENT_TYPE, "application/json")], json.to_string()))
+}
+
+/// The newest schedule and status at once, then each new one.
+async fn events(State(station): State<Arc<Station>>) -> impl IntoResponse {
+    let schedules = WatchStream::new(station.latest.subscribe())
+        .filter_map(|json| Some(Event::default().event("schedule").data(json?)));
+    let statuses = WatchStream::new(station.status.subscribe())
+        .filter_map(|status| Event::default().event("status").json_data(status).ok());
+    let events = schedules.merge(statuses).map(Ok::<_, Infallible>);
+    Sse::new(events).keep_alive(KeepAlive::default())
+}
+
+type Measure = fn(&Status) -> f64;
+
+const GAUGES: [(&str, &str, Measure); 3] = [
+    ("saved_version", "The version saved for the present input, or 0", |status| {
+        status.saved.as_ref().map_or(0.0, |saved| saved.version as f64)
+    }),
+    ("refused_inputs", "Input files that are not in force", |status| status.refused.len() as f64),
+    ("shortfall_mw", "How far the schedule being followed falls short", |status| {
+        status.alarm.as_ref().map_or(0.0, |alarm| alarm.shortfall_mw)
+    }),
+];
+
+async fn serve_metrics(address: SocketAddr, station: Arc<Station>) -> anyhow::Result<()> {
+    let mut registry = Registry::with_prefix("flexgate_area");
+    let gauges = GAUGES.map(|(name, help, measure)| {
+        let gauge = Gauge::<f64, AtomicU64>::default();
+        registry.register(name, help, gauge.clone());
+        (gauge, measure)
+    });
+    let health = move || {
+        let status = station.status.borrow();
+        for (gauge, measure) in &gauges {
+            gauge.set(measure(&status));
+        }
+        status.trouble().map_or(Ok(()), Err)
+    };
+    protocol::metrics::serve(address, registry, health).await.map(drop)
+}

@@ -1,0 +1,100 @@
+//! The area process's config file.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use protocol::Connection;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The area folder. Live inputs are dropped into it.
+    pub folder: PathBuf,
+    /// Where it keeps proofs and results.
+    pub state: PathBuf,
+    /// Where it writes what to follow. Default: `outputs` in `state`.
+    pub outputs: Option<PathBuf>,
+    /// Where it keeps the inputs and proof of every summary that a schedule named.
+    pub archive: Option<PathBuf>,
+    /// Default: every core.
+    pub threads: Option<usize>,
+    /// The share of a period's region that a full summary may leave out.
+    pub tolerance: Option<f64>,
+    /// Whether a coarse summary is saved first when the full one is slow.
+    #[serde(default = "yes")]
+    pub coarse: bool,
+    /// The local API's address.
+    pub listen: Option<SocketAddr>,
+    /// The address for Prometheus metrics and the health check.
+    pub metrics: Option<SocketAddr>,
+    #[serde(default)]
+    pub max_age: MaxAge,
+    #[serde(default)]
+    pub ties: Vec<Tie>,
+    /// Set by drills. It replaces meters and age limits.
+    pub simulation: Option<Simulation>,
+    pub registry: Connection,
+}
+
+fn yes() -> bool {
+    true
+}
+
+impl Config {
+    /// The defaults, as a file with only the required keys gives them.
+    pub fn new(folder: PathBuf, state: PathBuf, registry: Connection) -> Self {
+        Self {
+            folder,
+            state,
+            outputs: None,
+            archive: None,
+            threads: None,
+            tolerance: None,
+            coarse: true,
+            listen: None,
+            metrics: None,
+            max_age: MaxAge::default(),
+            ties: Vec::new(),
+            simulation: None,
+            registry,
+        }
+    }
+}
+
+/// How long each input may go without being delivered again before the summary is withdrawn.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct MaxAge {
+    pub forecast_s: u64,
+    pub meter_s: u64,
+    pub charge_s: u64,
+}
+
+impl Default for MaxAge {
+    fn default() -> Self {
+        Self {
+            forecast_s: 6 * 3600,
+            meter_s: 1800,
+            charge_s: 1800,
+        }
+    }
+}
+
+/// A feeder section that this area or a neighbour can feed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tie {
+    pub tie: String,
+    /// The branch that the section stands behind, by its row in the network file, from 1.
+    pub branch: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Simulation {
+    /// A folder that all of a drill's areas share. It stands for their physical stores.
+    pub plant: PathBuf,
+    /// A file that may hold a factor by which solves are slowed.
+    pub slow_file: PathBuf,
+}

@@ -1,0 +1,209 @@
+//! A real area: its input folder, its solver and its outputs.
+
+mod followed;
+mod freshness;
+mod inputs;
+mod outputs;
+mod plant;
+mod solver;
+mod study;
+mod upkeep;
+mod verify;
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use certificate::Certified;
+use disk::RealDisk;
+use inbox::Inbox;
+use jiff::Timestamp;
+use ledger::{Fallback, Verification};
+use summary::{Delivery, Digest, Quality};
+use tokio::sync::watch;
+
+use crate::agent::{Input, Progress, Proof, Setting, Site};
+use crate::archive::{Origin, Private};
+use crate::{Config, Status};
+use followed::Followed;
+use plant::Plant;
+use solver::Solver;
+use study::Case;
+use verify::{Following, Passed};
+
+pub struct Station {
+    pub inbox: Arc<Inbox<inputs::Reader>>,
+    pub status: watch::Sender<Status>,
+    pub latest: watch::Sender<outputs::Latest>,
+    area: String,
+    config: Config,
+    state: RealDisk,
+    outputs: Option<RealDisk>,
+    plant: Option<(Plant, Arc<Inbox<Plant>>)>,
+    solver: Solver,
+    changes: watch::Sender<()>,
+    /// The setting that the agent last asked about.
+    setting: watch::Sender<Option<Setting>>,
+    last_case: Mutex<Option<Case>>,
+    followed: Mutex<Followed>,
+    following: Mutex<Option<Following>>,
+}
+
+/// Every value behind these locks is replaced whole, so a panic can't leave one half changed.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Station {
+    pub fn open(area: &str, config: &Config) -> anyhow::Result<Arc<Self>> {
+        let (area, ties) = (area.to_owned(), config.ties.clone());
+        let plant = config.simulation.as_ref().map(|simulation| Plant {
+            folder: simulation.plant.clone(),
+            area: area.clone(),
+            ties: ties.clone(),
+        });
+        // A drill has no control systems to read outputs, unless it names a folder for them.
+        let default = plant.is_none().then(|| config.state.join("outputs"));
+        let outputs = config.outputs.clone().or(default);
+        let state = RealDisk::open(&config.state)?;
+        let status = Status {
+            format: 1,
+            pid: std::process::id(),
+            ..Status::default()
+        };
+        let outputs = outputs.map(RealDisk::open).transpose()?;
+        let latest = outputs.as_ref().and_then(|folder| outputs::read(folder));
+        Ok(Arc::new(Self {
+            area: area.clone(),
+            inbox: Inbox::open(config.folder.clone(), inputs::Reader { area, ties }),
+            status: watch::Sender::new(status),
+            latest: watch::Sender::new(latest),
+            config: config.clone(),
+            outputs,
+            plant: plant.map(|plant| (plant.clone(), Inbox::open(plant.folder.clone(), plant))),
+            solver: Solver::new(config),
+            changes: watch::Sender::new(()),
+            setting: watch::Sender::new(None),
+            last_case: Mutex::default(),
+            followed: Mutex::new(Followed::load(&state)),
+            following: Mutex::default(),
+            state,
+        }))
+    }
+
+    /// Keeps heavy work off the thread that talks to the registry.
+    async fn blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let station = self.clone();
+        let done = tokio::task::spawn_blocking(move || work(&station)).await;
+        done.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+    }
+
+    fn metered(&self, setting: &Setting, since: Timestamp) -> Result<Option<Fallback>, String> {
+        let inputs = self.inbox.snapshot().value.clone()?;
+        let meter = match &self.plant {
+            Some((_, readings)) => Plant::meter(&*readings.snapshot().value.clone()?),
+            None => inputs.meter,
+        };
+        let Some(meter) = meter.filter(|(time, _)| *time > since) else {
+            return Ok(None);
+        };
+        let mut conditions = self.conditions(&inputs, setting)?;
+        conditions.periods = 1;
+        let split = crate::enrolment::split(&inputs.area, &conditions, &self.config.ties, meter);
+        split.map(Some).map_err(|error| format!("{error:#}"))
+    }
+}
+
+impl Site for Arc<Station> {
+    type Day = Case;
+    type Checked = Passed;
+
+    fn changes(&self) -> watch::Receiver<()> {
+        self.changes.subscribe()
+    }
+
+    async fn input(&self, setting: &Setting) -> Input<Case> {
+        let setting = setting.clone();
+        let asked = Some(setting.clone());
+        self.setting
+            .send_if_modified(|last| std::mem::replace(last, asked) != *last);
+        self.blocking(move |station| station.study(&setting)).await
+    }
+
+    async fn summarise(&self, case: &Case, quality: Quality) -> Result<Proof, String> {
+        let archived = self.config.archive.is_some().then(|| case.clone());
+        let finish = move |certified| pack(&certified, archived).map_err(|e| format!("{e:#}"));
+        let day = case.day.clone();
+        self.solver.summarise(day, quality, finish).await
+    }
+
+    fn nearly_done(&self) -> bool {
+        self.solver.nearly_done()
+    }
+
+    fn progress(&self, files: Digest, progress: Progress) {
+        let (saved, uncertified) = match progress {
+            Progress::Working => (None, None),
+            Progress::Saved(saved) => (Some(saved), None),
+            Progress::Uncertified(cause) => (None, Some(cause)),
+        };
+        self.status.send_modify(|status| {
+            (status.files, status.saved, status.uncertified) = (Some(files), saved, uncertified);
+        });
+    }
+
+    async fn verify(
+        &self,
+        setting: &Setting,
+        delivery: &Delivery,
+        private: Option<Vec<u8>>,
+    ) -> (Verification, Option<Passed>) {
+        let (setting, delivery) = (setting.clone(), delivery.clone());
+        self.blocking(move |station| station.check(&setting, delivery, private))
+            .await
+    }
+
+    async fn follow(&self, cycle: u64, setting: &Setting, passed: Option<Passed>) -> Result<(), String> {
+        let setting = setting.clone();
+        let acted = self.blocking(move |station| station.act(cycle, &setting, passed));
+        acted.await.map_err(|error| format!("{error:#}"))
+    }
+
+    fn has_followed(&self, start: Timestamp) -> bool {
+        match &self.plant {
+            Some((_, readings)) => {
+                let readings = readings.snapshot();
+                readings.value.as_deref().ok().and_then(Plant::time) > Some(start)
+            }
+            None => lock(&self.followed).has(start),
+        }
+    }
+
+    async fn fallback(&self, setting: &Setting, since: Timestamp) -> Option<Fallback> {
+        let setting = setting.clone();
+        let metered = self.blocking(move |station| station.metered(&setting, since));
+        metered.await.unwrap_or_else(|cause| {
+            tracing::warn!(cause, "the fallback could not be declared");
+            None
+        })
+    }
+}
+
+/// `archived` has the inputs to keep with the proof.
+fn pack(certified: &Certified, archived: Option<Case>) -> anyhow::Result<Proof> {
+    let summary = certified.summary().encode();
+    let origin = archived.map(|case| {
+        anyhow::Ok(Origin {
+            files: inputs::area_files(&case.snapshot.files)?,
+            conditions: (*case.conditions).clone(),
+            summary: summary.clone().into(),
+        })
+    });
+    let private = Private {
+        evidence: certified.evidence().to_bytes().into(),
+        origin: origin.transpose()?,
+    };
+    let private = private.encode()?;
+    Ok(Proof { summary, private })
+}

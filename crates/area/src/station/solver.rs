@@ -1,0 +1,118 @@
+//! Runs the summariser on a thread that can be abandoned, and that yields to more urgent work.
+
+use std::cell::Cell;
+use std::ops::ControlFlow;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Instant;
+
+use certificate::Certified;
+use grid::Day;
+use summariser::{Settings, WarmStart};
+use summary::Quality;
+use tokio::sync::oneshot;
+
+use crate::Config;
+
+pub struct Solver {
+    settings: Settings,
+    /// Its lock also makes a new full run wait until an abandoned one has let go of its memory.
+    warm: Arc<Mutex<WarmStart>>,
+    nearly_done: Arc<AtomicBool>,
+    slow_file: Option<PathBuf>,
+}
+
+impl Solver {
+    pub fn new(config: &Config) -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let mut settings = Settings::default();
+        settings.threads = config.threads.unwrap_or(cores).max(1);
+        settings.tolerance = config.tolerance.unwrap_or(settings.tolerance);
+        Self {
+            settings,
+            warm: Arc::default(),
+            nearly_done: Arc::default(),
+            slow_file: config.simulation.as_ref().map(|it| it.slow_file.clone()),
+        }
+    }
+
+    pub fn nearly_done(&self) -> bool {
+        self.nearly_done.load(Relaxed)
+    }
+
+    /// `finish` runs on the same thread, since encoding a proof takes a while.
+    pub async fn summarise<T: Send + 'static>(
+        &self,
+        day: Arc<Day>,
+        quality: Quality,
+        finish: impl FnOnce(Certified) -> Result<T, String> + Send + 'static,
+    ) -> Result<T, String> {
+        let settings = Settings {
+            quality,
+            ..self.settings
+        };
+        let (warm, nearly_done) = match quality {
+            Quality::Full => (self.warm.clone(), self.nearly_done.clone()),
+            Quality::Coarse => Default::default(),
+        };
+        nearly_done.store(false, Relaxed);
+        let slow_file = self.slow_file.clone();
+        let (sender, receiver) = oneshot::channel();
+        std::thread::spawn(move || {
+            lower_priority(quality);
+            let mut warm = warm.lock().unwrap_or_else(PoisonError::into_inner);
+            let pace = Pace::new(slow_file);
+            let progress = |done: usize, periods: usize| {
+                pace.sleep();
+                if sender.is_closed() {
+                    return ControlFlow::Break(());
+                }
+                nearly_done.store(2 * done > periods, Relaxed);
+                ControlFlow::Continue(())
+            };
+            let certified = summariser::summarise(&day, &settings, &mut warm, &progress);
+            drop(warm);
+            let outcome = certified.map_err(|error| error.to_string());
+            sender.send(outcome.and_then(finish)).ok();
+        });
+        let crashed = |_| Err("the summariser stopped unexpectedly".to_owned());
+        receiver.await.unwrap_or_else(crashed)
+    }
+}
+
+/// Where areas share a machine, verification and the registry come first, then every area's coarse
+/// summary, then the full ones. Only Linux gives each thread its own priority.
+fn lower_priority(quality: Quality) {
+    let niceness = match quality {
+        Quality::Coarse => 9,
+        Quality::Full => 19,
+    };
+    if cfg!(target_os = "linux") {
+        rustix::process::setpriority_process(None, niceness).ok();
+    }
+}
+
+/// Plays a drill's `slow` event, by sleeping in proportion to the time spent working.
+struct Pace {
+    file: Option<PathBuf>,
+    started: Instant,
+}
+
+impl Pace {
+    fn new(file: Option<PathBuf>) -> Self {
+        let started = Instant::now();
+        Self { file, started }
+    }
+
+    fn sleep(&self) {
+        thread_local!(static WOKE: Cell<Option<Instant>> = const { Cell::new(None) });
+        let Some(file) = &self.file else { return };
+        let text = std::fs::read_to_string(file).unwrap_or_default();
+        if let Some(factor) = text.trim().parse().ok().filter(|x: &f64| (1.0..1e6).contains(x)) {
+            let worked = WOKE.get().max(Some(self.started)).map(|at| at.elapsed());
+            std::thread::sleep(worked.unwrap_or_default().mul_f64(factor - 1.0));
+        }
+        WOKE.set(Some(Instant::now()));
+    }
+}

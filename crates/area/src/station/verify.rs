@@ -1,0 +1,212 @@
+//! Checking a schedule against the input as it is now, and acting on the result.
+
+use std::sync::Arc;
+
+use certificate::{Evidence, Failure};
+use disk::RealDisk;
+use grid::{Complex, Day, PERIOD};
+use ledger::{Verdict, Verification};
+use summary::Delivery;
+
+use super::followed::Energies;
+use super::outputs::Output;
+use super::{Station, lock};
+use crate::Alarm;
+use crate::agent::Setting;
+use crate::archive::Private;
+
+/// A schedule that passed.
+pub struct Passed {
+    delivery: Delivery,
+    day: Arc<Day>,
+    /// Per unit, for each period that was verified.
+    outputs: Vec<Vec<Complex>>,
+    /// `None` on fallback.
+    evidence: Option<Evidence>,
+}
+
+/// What it takes to verify the schedule being followed again.
+pub struct Following {
+    delivery: Delivery,
+    evidence: Evidence,
+    /// The [`Day::digest`] that it last passed or failed for.
+    checked: [u8; 32],
+}
+
+fn verification(verdict: Verdict, detail: impl ToString) -> Verification {
+    Verification {
+        verdict,
+        detail: detail.to_string(),
+        nearest_safe: None,
+    }
+}
+
+fn failed(day: &Day, failure: &Failure) -> Verification {
+    let (time, shortfall) = (day.time(failure.period), failure.shortfall_mw);
+    let detail = format!("{failure} (from {time}, {shortfall:.3} MW short)");
+    verification(Verdict::Failed, detail)
+}
+
+impl Station {
+    /// It blocks.
+    pub(super) fn check(
+        &self,
+        setting: &Setting,
+        delivery: Delivery,
+        private: Option<Vec<u8>>,
+    ) -> (Verification, Option<Passed>) {
+        match self.pass(setting, delivery, private) {
+            Ok(passed) => (verification(Verdict::Passed, ""), Some(passed)),
+            Err(verification) => (verification, None),
+        }
+    }
+
+    fn pass(
+        &self,
+        setting: &Setting,
+        delivery: Delivery,
+        private: Option<Vec<u8>>,
+    ) -> Result<Passed, Verification> {
+        let unverifiable = |cause: String| verification(Verdict::Unverifiable, cause);
+        let evidence = private.map(|bytes| self.unpack(delivery.header.cycle, &bytes));
+        let evidence = evidence.transpose().map_err(|e| unverifiable(format!("{e:#}")))?;
+        // A file dropped a moment ago is part of the input as it is now.
+        self.inbox.scan();
+        let snapshot = self.inbox.snapshot();
+        super::freshness::check_refusals(&snapshot).map_err(unverifiable)?;
+        let setting = Setting {
+            periods: if evidence.is_some() { setting.periods } else { 1 },
+            ..setting.clone()
+        };
+        let day = self.case(&snapshot, &setting).map_err(unverifiable)?.day;
+        let setpoints = &delivery.part.setpoints;
+        let outputs = match &evidence {
+            Some(evidence) => certificate::verify(&day, evidence, setpoints)
+                .map_err(|failure| failed(&day, &failure))?,
+            None => vec![hold(&day, [setpoints[0][0], setpoints[0][1]])?],
+        };
+        Ok(Passed {
+            delivery,
+            day,
+            outputs,
+            evidence,
+        })
+    }
+
+    /// Archives a named summary's private part, and takes the evidence out of it.
+    fn unpack(&self, cycle: u64, bytes: &[u8]) -> anyhow::Result<Evidence> {
+        if let Some(folder) = &self.config.archive {
+            let name = format!("cycle-{cycle}.proof");
+            let saved = RealDisk::open(folder).and_then(|disk| disk::replace(&disk, &name, bytes));
+            if let Err(error) = saved {
+                tracing::warn!(%error, "a proof could not be archived");
+            }
+        }
+        let private = Private::decode("the proof", bytes)?;
+        Ok(Evidence::from_bytes(&private.evidence)?)
+    }
+
+    /// Follows a schedule that passed or, given `None`, holds. It blocks.
+    pub(super) fn act(
+        &self,
+        cycle: u64,
+        setting: &Setting,
+        passed: Option<Passed>,
+    ) -> anyhow::Result<()> {
+        let first = passed.as_ref().map(|it| (&*it.day, &it.outputs[0][..]));
+        let after = first.map(|(day, outputs)| day.stores_after(outputs));
+        let after = after.unwrap_or_default();
+        if let Some((plant, readings)) = &self.plant {
+            let area = self.inbox.snapshot().value.clone().map_err(anyhow::Error::msg)?;
+            let before = readings.snapshot().value.clone().map_err(anyhow::Error::msg)?;
+            let point = passed.as_ref().map(|it| &it.delivery.part.setpoints[0]);
+            let exchange = point.map(|point| [point[0], point[1]]);
+            plant.advance(&area.area, &before, setting.start + PERIOD, &after, exchange)?;
+            readings.scan();
+        }
+        let Some(folder) = &self.outputs else {
+            return Ok(());
+        };
+        let output = match &passed {
+            Some(it) => {
+                let setpoints = &it.delivery.part.setpoints;
+                Output::follow(cycle, it.delivery.id(), &it.day, setpoints, &it.outputs)
+            }
+            None => Output::hold(cycle, setting.start),
+        };
+        self.latest.send_replace(Some(output.write(folder)?));
+        self.status.send_modify(|status| status.alarm = None);
+        let mut followed = lock(&self.followed).clone();
+        let gains = passed.as_ref().map(|it| gains(&it.day, after));
+        followed.add(setting.start, gains.unwrap_or_default());
+        followed.save(&self.state)?;
+        *lock(&self.followed) = followed;
+        *lock(&self.following) = passed.and_then(|it| {
+            Some(Following {
+                evidence: it.evidence?,
+                checked: it.day.digest(),
+                delivery: it.delivery,
+            })
+        });
+        Ok(())
+    }
+
+    /// Verifies the schedule being followed if the input has changed, and sets or clears the alarm.
+    /// It blocks.
+    pub(super) fn check_again(&self, present: &Setting) {
+        let mut following = lock(&self.following);
+        let Some(following) = &mut *following else {
+            return;
+        };
+        let (header, setpoints) = (&following.delivery.header, &following.delivery.part.setpoints);
+        let setting = Setting {
+            start: header.start,
+            periods: setpoints.len(),
+            ..present.clone()
+        };
+        let day = match self.case(&self.inbox.snapshot(), &setting) {
+            Ok(case) => case.day,
+            Err(cause) => return tracing::warn!(cause, "the schedule can't be verified again"),
+        };
+        if std::mem::replace(&mut following.checked, day.digest()) == following.checked {
+            return;
+        }
+        let failure = certificate::verify(&day, &following.evidence, setpoints).err();
+        let alarm = failure.map(|failure| Alarm {
+            cycle: header.cycle,
+            period: day.time(failure.period),
+            limit: failure.limit,
+            shortfall_mw: failure.shortfall_mw,
+        });
+        if let Some(alarm) = &alarm {
+            tracing::error!(?alarm, "the schedule being followed can no longer be carried");
+        }
+        self.status.send_modify(|status| status.alarm = alarm);
+    }
+}
+
+/// The outputs that hold a fallback through the first period.
+fn hold(day: &Day, exchange: [f64; 2]) -> Result<Vec<Complex>, Verification> {
+    let held = summariser::hold(day, exchange).map_err(|e| verification(Verdict::Failed, e))?;
+    if held.exact {
+        return Ok(held.outputs);
+    }
+    let [p, q] = held.exchange;
+    let detail = format!(
+        "period 0 can't hold the fallback: the nearest safe exchange is {p:.3} MW and {q:.3} Mvar"
+    );
+    Err(Verification {
+        nearest_safe: Some(held.exchange),
+        ..verification(Verdict::Failed, detail)
+    })
+}
+
+/// How far each store moves, given its state `after` the first period.
+fn gains(day: &Day, mut after: Energies) -> Energies {
+    for store in &day.stores {
+        if let Some(state) = after.get_mut(&day.devices[store.device].id) {
+            *state -= store.energy * day.network.base_mva;
+        }
+    }
+    after
+}
