@@ -48,7 +48,12 @@ async fn status(State(station): State<Arc<Station>>) -> Json<Status> {
 async fn schedule(State(station): State<Arc<Station>>) -> impl IntoResponse {
     let latest = station.latest.borrow().clone();
     let json = latest.ok_or((StatusCode::NOT_FOUND, "no cycle has ended yet\n"));
-    json.map(|json| ([(header::CONTENT_TYPE, "application/json")], json.to_string()))
+    json.map(|json| {
+        (
+            [(header::CONTENT_TYPE, "application/json")],
+            json.to_string(),
+        )
+    })
 }
 
 /// The newest schedule and status at once, then each new one.
@@ -64,13 +69,31 @@ async fn events(State(station): State<Arc<Station>>) -> impl IntoResponse {
 type Measure = fn(&Status) -> f64;
 
 const GAUGES: [(&str, &str, Measure); 3] = [
-    ("saved_version", "The version saved for the present input, or 0", |status| {
-        status.saved.as_ref().map_or(0.0, |saved| saved.version as f64)
-    }),
-    ("refused_inputs", "Input files that are not in force", |status| status.refused.len() as f64),
-    ("shortfall_mw", "How far the schedule being followed falls short", |status| {
-        status.alarm.as_ref().map_or(0.0, |alarm| alarm.shortfall_mw)
-    }),
+    (
+        "saved_version",
+        "The version saved for the present input, or 0",
+        |status| {
+            status
+                .saved
+                .as_ref()
+                .map_or(0.0, |saved| saved.version as f64)
+        },
+    ),
+    (
+        "refused_inputs",
+        "Input files that are not in force",
+        |status| status.refused.len() as f64,
+    ),
+    (
+        "shortfall_mw",
+        "How far the schedule being followed falls short",
+        |status| {
+            status
+                .alarm
+                .as_ref()
+                .map_or(0.0, |alarm| alarm.shortfall_mw)
+        },
+    ),
 ];
 
 async fn serve_metrics(address: SocketAddr, station: Arc<Station>) -> anyhow::Result<()> {
@@ -87,5 +110,7 @@ async fn serve_metrics(address: SocketAddr, station: Arc<Station>) -> anyhow::Re
         }
         status.trouble().map_or(Ok(()), Err)
     };
-    protocol::metrics::serve(address, registry, health).await.map(drop)
+    protocol::metrics::serve(address, registry, health)
+        .await
+        .map(drop)
 }

@@ -7,8 +7,6 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use summary::{Digest, Quality};
 
-
-
 pub fn status_path(state: &Path) -> PathBuf {
     state.join("status.json")
 }
@@ -53,7 +51,10 @@ impl Status {
             let (period, limit, shortfall) = (alarm.period, &alarm.limit, alarm.shortfall_mw);
             format!("the schedule falls {shortfall:.3} MW short at {period}: {limit}")
         });
-        let waiting = self.files.is_none().then(|| "it has not reached the registry".into());
+        let waiting = self
+            .files
+            .is_none()
+            .then(|| "it has not reached the registry".into());
         let refused = self.refused.values().next().cloned();
         alarm.or(self.uncertified.clone()).or(refused).or(waiting)
     }

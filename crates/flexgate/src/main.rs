@@ -1,6 +1,7 @@
 //! The `flexgate` command line.
 
 mod commands;
+mod config;
 
 use std::io::IsTerminal;
 use std::process::ExitCode;

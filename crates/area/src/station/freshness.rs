@@ -1,10 +1,10 @@
 //! Whether live inputs can be trusted enough to certify from.
 
-use std::time::{Duration, SystemTime};
+use std::time::UNIX_EPOCH;
 
 use grid::{Day, Kind};
 use inbox::Snapshot;
-use jiff::SignedDuration;
+use jiff::{SignedDuration, Timestamp};
 
 use super::inputs::{CHARGE, FORECAST, Inputs, METER, TIE_SWITCHES};
 use crate::MaxAge;
@@ -25,16 +25,26 @@ pub fn check_refusals(snapshot: &Snapshot<Inputs>) -> Result<(), String> {
     }
 }
 
-pub fn check_ages(snapshot: &Snapshot<Inputs>, max_age: MaxAge, now: SystemTime) -> Result<(), String> {
+pub fn check_ages(
+    snapshot: &Snapshot<Inputs>,
+    max_age: MaxAge,
+    now: Timestamp,
+) -> Result<(), String> {
     let limits = [
         (FORECAST, max_age.forecast_s),
         (METER, max_age.meter_s),
         (CHARGE, max_age.charge_s),
     ];
     for (name, limit_s) in limits {
-        let age = |file: &inbox::File| now.duration_since(file.delivered).unwrap_or_default();
+        let age = |file: &inbox::File| {
+            let delivered = file
+                .delivered
+                .duration_since(UNIX_EPOCH)
+                .unwrap_or_default();
+            now.as_duration().as_secs_f64() - delivered.as_secs_f64()
+        };
         match snapshot.files.get(name).map(age) {
-            Some(age) if age > Duration::from_secs(limit_s) => {
+            Some(age) if age > limit_s as f64 => {
                 return Err(format!("{name} is older than its limit of {limit_s} s"));
             }
             _ => {}

@@ -52,8 +52,13 @@ impl inbox::Reader for Reader {
         names.chain(network).collect()
     }
 
-    fn parse(&self, files: &Files, previous: Option<(&Files, &Inputs)>) -> Result<Inputs, String> {
-        self.read(files, previous).map_err(|error| error.to_string())
+    fn parse(
+        &self,
+        files: &Files,
+        previous: Option<(&Files, &Inputs)>,
+    ) -> std::result::Result<Inputs, String> {
+        self.read(files, previous)
+            .map_err(|error| error.to_string())
     }
 }
 
@@ -65,7 +70,10 @@ impl Reader {
             None => Arc::new(Area::parse(&model)?),
         };
         if area.id != self.area {
-            let cause = format!("its id is {}, but the certificate is for {}", area.id, self.area);
+            let cause = format!(
+                "its id is {}, but the certificate is for {}",
+                area.id, self.area
+            );
             return Err(Error::new(AreaFiles::SETTINGS, "", cause));
         }
         let devices: HashMap<_, _> = area.devices.iter().map(|d| (d.id.as_str(), d)).collect();
@@ -74,16 +82,27 @@ impl Reader {
             found.ok_or_else(|| row.bad_cell("id", "is not a device of this area"))
         };
         let meter = keyed(files, METER, &["time", "p_mw", "q_mvar"], |row| {
-            Ok((row.time("time")?, [row.number("p_mw")?, row.number("q_mvar")?]))
+            Ok((
+                row.time("time")?,
+                [row.number("p_mw")?, row.number("q_mvar")?],
+            ))
         })?;
-        let outages = keyed(files, OUTAGES, &["id"], |row| Ok((device(row)?.id.clone(), ())))?;
+        let outages = keyed(files, OUTAGES, &["id"], |row| {
+            Ok((device(row)?.id.clone(), ()))
+        })?;
         let inputs = Inputs {
             files: Digest(model.digest()),
             meter: meter.into_iter().next_back(),
-            charges: keyed(files, CHARGE, &["time", "id", "mwh"], |row| charge(row, device(row)?))?,
-            branches: keyed(files, SWITCHING, &["branch", "closed"], |row| self.branch(row))?,
+            charges: keyed(files, CHARGE, &["time", "id", "mwh"], |row| {
+                charge(row, device(row)?)
+            })?,
+            branches: keyed(files, SWITCHING, &["branch", "closed"], |row| {
+                self.branch(row)
+            })?,
             outages: outages.into_keys().collect(),
-            switches: keyed(files, TIE_SWITCHES, &["tie", "feeder"], |row| self.switch(row))?,
+            switches: keyed(files, TIE_SWITCHES, &["tie", "feeder"], |row| {
+                self.switch(row)
+            })?,
             area,
         };
         if !inputs.branches.is_empty() {
@@ -98,7 +117,10 @@ impl Reader {
     fn branch(&self, row: Row) -> Result<(usize, bool)> {
         let branch = row.whole_number("branch")? as usize;
         if let Some(tie) = self.ties.iter().find(|tie| tie.branch == branch) {
-            let cause = format!("is tie {}, which is switched through {TIE_SWITCHES}", tie.tie);
+            let cause = format!(
+                "is tie {}, which is switched through {TIE_SWITCHES}",
+                tie.tie
+            );
             return Err(row.bad_cell("branch", cause));
         }
         match row.whole_number("closed")? {

@@ -164,7 +164,12 @@ impl Site for Arc<Station> {
             .await
     }
 
-    async fn follow(&self, cycle: u64, setting: &Setting, passed: Option<Passed>) -> Result<(), String> {
+    async fn follow(
+        &self,
+        cycle: u64,
+        setting: &Setting,
+        passed: Option<Passed>,
+    ) -> Result<(), String> {
         let setting = setting.clone();
         let acted = self.blocking(move |station| station.act(cycle, &setting, passed));
         acted.await.map_err(|error| format!("{error:#}"))

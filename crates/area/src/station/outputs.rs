@@ -58,7 +58,10 @@ impl Output {
             schedule_id: Some(id),
             setpoints: verified.map(|point| [point[0], point[1]]).collect(),
             devices: day.devices.iter().map(|device| device.id.clone()).collect(),
-            outputs: outputs.iter().map(|row| row.iter().map(in_mw).collect()).collect(),
+            outputs: outputs
+                .iter()
+                .map(|row| row.iter().map(in_mw).collect())
+                .collect(),
             ..Self::hold(cycle, day.start)
         }
     }
@@ -71,7 +74,12 @@ impl Output {
         for (period, (&[p, q], outputs)) in self.setpoints.iter().zip(&self.outputs).enumerate() {
             setpoints.row([time(period), Cell::Number(p), Cell::Number(q)])?;
             for (id, &[p, q]) in self.devices.iter().zip(outputs) {
-                devices.row([time(period), Cell::Text(id), Cell::Number(p), Cell::Number(q)])?;
+                devices.row([
+                    time(period),
+                    Cell::Text(id),
+                    Cell::Number(p),
+                    Cell::Number(q),
+                ])?;
             }
         }
         let json = serde_json::to_string(self)?;

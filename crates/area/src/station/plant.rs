@@ -51,7 +51,9 @@ impl inbox::Reader for Plant {
     fn parse(&self, files: &Files, _: Option<(&Files, &Readings)>) -> Result<Readings, String> {
         let read = |name: String| Some(FORMAT.decode(&name, &files.get(&name)?.bytes));
         let readings = self.files().map(|name| read(name).transpose());
-        readings.collect::<io::Result<_>>().map_err(|error| error.to_string())
+        readings
+            .collect::<io::Result<_>>()
+            .map_err(|error| error.to_string())
     }
 }
 

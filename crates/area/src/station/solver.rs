@@ -109,7 +109,12 @@ impl Pace {
         thread_local!(static WOKE: Cell<Option<Instant>> = const { Cell::new(None) });
         let Some(file) = &self.file else { return };
         let text = std::fs::read_to_string(file).unwrap_or_default();
-        if let Some(factor) = text.trim().parse().ok().filter(|x: &f64| (1.0..1e6).contains(x)) {
+        if let Some(factor) = text
+            .trim()
+            .parse()
+            .ok()
+            .filter(|x: &f64| (1.0..1e6).contains(x))
+        {
             let worked = WOKE.get().max(Some(self.started)).map(|at| at.elapsed());
             std::thread::sleep(worked.unwrap_or_default().mul_f64(factor - 1.0));
         }

@@ -55,7 +55,8 @@ impl Station {
         let inputs = snapshot.value.clone()?;
         let conditions = self.conditions(&inputs, setting)?;
         let mut last = super::lock(&self.last_case);
-        let same = |case: &Case| Arc::ptr_eq(&case.inputs, &inputs) && *case.conditions == conditions;
+        let same =
+            |case: &Case| Arc::ptr_eq(&case.inputs, &inputs) && *case.conditions == conditions;
         if let Some(case) = last.take().filter(same) {
             return Ok(last.insert(case).clone());
         }

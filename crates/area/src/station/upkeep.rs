@@ -25,7 +25,7 @@ impl Station {
     }
 
     pub(super) fn check_ages(&self) -> Result<(), String> {
-        let now = protocol::clock::now().into();
+        let now = protocol::clock::now();
         freshness::check_ages(&self.inbox.snapshot(), self.config.max_age, now)
     }
 
@@ -77,8 +77,9 @@ impl Station {
                 if let Err(error) = switched.await {
                     tracing::warn!(%error, "a tie could not be switched");
                     let cause = format!("{TIE_SWITCHES}: {error}");
-                    self.status
-                        .send_modify(|status| drop(status.refused.insert(TIE_SWITCHES.into(), cause)));
+                    self.status.send_modify(|status| {
+                        drop(status.refused.insert(TIE_SWITCHES.into(), cause))
+                    });
                     tokio::time::sleep(TICK).await;
                     continue;
                 }
@@ -100,7 +101,8 @@ impl Station {
             let Some(setting) = settings.borrow_and_update().clone() else {
                 continue;
             };
-            self.blocking(move |station| station.check_again(&setting)).await;
+            self.blocking(move |station| station.check_again(&setting))
+                .await;
         }
     }
 

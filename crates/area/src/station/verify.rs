@@ -69,13 +69,19 @@ impl Station {
     ) -> Result<Passed, Verification> {
         let unverifiable = |cause: String| verification(Verdict::Unverifiable, cause);
         let evidence = private.map(|bytes| self.unpack(delivery.header.cycle, &bytes));
-        let evidence = evidence.transpose().map_err(|e| unverifiable(format!("{e:#}")))?;
+        let evidence = evidence
+            .transpose()
+            .map_err(|e| unverifiable(format!("{e:#}")))?;
         // A file dropped a moment ago is part of the input as it is now.
         self.inbox.scan();
         let snapshot = self.inbox.snapshot();
         super::freshness::check_refusals(&snapshot).map_err(unverifiable)?;
         let setting = Setting {
-            periods: if evidence.is_some() { setting.periods } else { 1 },
+            periods: if evidence.is_some() {
+                setting.periods
+            } else {
+                1
+            },
             ..setting.clone()
         };
         let day = self.case(&snapshot, &setting).map_err(unverifiable)?.day;
@@ -117,11 +123,26 @@ impl Station {
         let after = first.map(|(day, outputs)| day.stores_after(outputs));
         let after = after.unwrap_or_default();
         if let Some((plant, readings)) = &self.plant {
-            let area = self.inbox.snapshot().value.clone().map_err(anyhow::Error::msg)?;
-            let before = readings.snapshot().value.clone().map_err(anyhow::Error::msg)?;
+            let area = self
+                .inbox
+                .snapshot()
+                .value
+                .clone()
+                .map_err(anyhow::Error::msg)?;
+            let before = readings
+                .snapshot()
+                .value
+                .clone()
+                .map_err(anyhow::Error::msg)?;
             let point = passed.as_ref().map(|it| &it.delivery.part.setpoints[0]);
             let exchange = point.map(|point| [point[0], point[1]]);
-            plant.advance(&area.area, &before, setting.start + PERIOD, &after, exchange)?;
+            plant.advance(
+                &area.area,
+                &before,
+                setting.start + PERIOD,
+                &after,
+                exchange,
+            )?;
             readings.scan();
         }
         let Some(folder) = &self.outputs else {
@@ -158,7 +179,10 @@ impl Station {
         let Some(following) = &mut *following else {
             return;
         };
-        let (header, setpoints) = (&following.delivery.header, &following.delivery.part.setpoints);
+        let (header, setpoints) = (
+            &following.delivery.header,
+            &following.delivery.part.setpoints,
+        );
         let setting = Setting {
             start: header.start,
             periods: setpoints.len(),
@@ -179,7 +203,10 @@ impl Station {
             shortfall_mw: failure.shortfall_mw,
         });
         if let Some(alarm) = &alarm {
-            tracing::error!(?alarm, "the schedule being followed can no longer be carried");
+            tracing::error!(
+                ?alarm,
+                "the schedule being followed can no longer be carried"
+            );
         }
         self.status.send_modify(|status| status.alarm = alarm);
     }

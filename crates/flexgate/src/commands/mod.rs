@@ -8,6 +8,7 @@ mod dispatch;
 mod drill;
 mod generate;
 mod registry;
+mod reprove;
 mod scheduler;
 mod status;
 mod summarize;
@@ -42,6 +43,8 @@ pub enum Command {
     Status(status::Args),
     /// Check an old schedule against the summaries that it names
     Audit(audit::Args),
+    /// Prove an archived summary again, from the inputs archived with it
+    Reprove(reprove::Args),
 }
 
 impl Command {
@@ -60,6 +63,7 @@ impl Command {
             Self::Admin(args) => admin::run(args),
             Self::Status(args) => status::run(args),
             Self::Audit(args) => audit::run(args),
+            Self::Reprove(args) => reprove::run(args),
         }
     }
 }

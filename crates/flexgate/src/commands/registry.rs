@@ -2,8 +2,6 @@
 
 use std::path::PathBuf;
 
-use anyhow::Context;
-
 #[derive(clap::Args)]
 pub struct Args {
     /// The replica's TOML config file
@@ -15,9 +13,9 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let read = || anyhow::Ok(toml::from_str(&std::fs::read_to_string(&args.config)?)?);
-    let config: registry::Config = read().with_context(|| args.config.display().to_string())?;
-    let Some(folder) = args.back_up else {
+    let back_up = args.back_up.map(std::path::absolute).transpose()?;
+    let config: registry::Config = crate::config::enter(&args.config)?;
+    let Some(folder) = back_up else {
         return registry::run(config);
     };
     let backup = registry::back_up(&config.state_dir, &folder)?;

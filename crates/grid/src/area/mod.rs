@@ -34,6 +34,15 @@ pub struct AreaFiles {
 }
 
 impl AreaFiles {
+    pub const SETTINGS: &str = SETTINGS;
+    pub const DEVICES: &str = DEVICES;
+    pub const PROFILES: &str = PROFILES;
+
+    /// The name that the settings give to the network file.
+    pub fn network_file(settings: &[u8]) -> Result<String> {
+        settings::network_file(settings)
+    }
+
     pub fn read(folder: &Path) -> Result<Self> {
         let settings = read_file(&folder.join(SETTINGS))?;
         let network = read_file(&folder.join(settings::network_file(&settings)?))?;
