@@ -89,7 +89,7 @@ fn transformer(level: Level, mva: f64) -> Branch {
         (
             standard.unwrap_or((mva * 4.0).ceil() / 4.0),
             Complex::new(0.012, 0.042),
-            0.99,
+            0.975,
         )
     } else {
         ((mva * 2.0).ceil() / 2.0, Complex::new(0.004, 0.11), 1.0)
@@ -125,7 +125,7 @@ fn peak_flows(layout: &Layout) -> Vec<Complex> {
 
 pub fn case(spec: &AreaSpec, layout: &Layout) -> Case {
     let flows = peak_flows(layout);
-    let headroom = 1.5 - 0.35 * spec.congestion;
+    let headroom = 1.35 - 0.25 * spec.congestion;
     let sized = layout
         .nodes
         .iter()
@@ -189,11 +189,11 @@ fn set_lengths(spec: &AreaSpec, layout: &Layout, flows: &[Complex], branches: &m
             worst = worst.max(drops[index]);
         }
         let (permitted, longest_km) = if layout.nodes[feeder[0]].level == Level::Low {
-            (0.034, 0.07)
+            (0.05, 0.09)
         } else {
-            (0.026, 3.0)
+            (0.04, 4.0)
         };
-        let permitted = permitted * (0.75 + 0.3 * spec.congestion) * random.random_range(0.6..1.0);
+        let permitted = permitted * (0.85 + 0.15 * spec.congestion) * random.random_range(0.7..1.0);
         for &index in feeder {
             stretch(
                 &mut branches[index - 1],
