@@ -1,7 +1,7 @@
 //! Times the optimiser on a fleet of stand-in summaries.
 
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::Context;
 use clap::Parser;
@@ -52,7 +52,9 @@ fn main() -> anyhow::Result<()> {
     };
     let grid = Transmission::new("case", Case::parse("case", files.case.as_bytes())?)?;
     let forecast = Forecast::parse("profiles", files.profiles.as_bytes())?;
-    let outlooks: Vec<_> = forecast.series("load", start, args.periods)?.context("no load")?
+    let outlooks: Vec<_> = forecast
+        .series("load", start, args.periods)?
+        .context("no load")?
         .iter()
         .map(|load| Outlook::intact(load * args.load))
         .collect();
@@ -89,7 +91,7 @@ fn main() -> anyhow::Result<()> {
         });
     }
     let started = Instant::now();
-    let outcome = optimise(&grid, &outlooks, &areas, started + Duration::from_secs(600));
+    let outcome = optimise(&grid, &outlooks, &areas, &|| false);
     let optimise_s = started.elapsed().as_secs_f64();
 
     for (set, setpoints) in sets.iter().zip(&outcome.setpoints) {

@@ -6,7 +6,8 @@
 /// How much of the way to a boundary one step may go.
 const BOUNDARY_SHARE: f64 = 0.995;
 /// Caps a soft limit's weight, which would otherwise swamp the losses' curvature in rounding.
-const LEAST_COMPLIANCE: f64 = 1e-9;
+static LEAST_COMPLIANCE: std::sync::LazyLock<f64> =
+    std::sync::LazyLock::new(|| crate::knob("LC", 1e-4));
 
 /// What a Newton step aims each product of slack and multiplier at.
 #[derive(Clone, Copy, Default)]
@@ -115,7 +116,7 @@ impl Soft {
 
     /// The inverse of the weight.
     pub fn compliance(&self) -> f64 {
-        self.under.slack / self.under.dual + self.over.slack / self.over.dual + LEAST_COMPLIANCE
+        self.under.slack / self.under.dual + self.over.slack / self.over.dual + *LEAST_COMPLIANCE
     }
 
     /// The step changes the multiplier by `(strain + Δg) / compliance`.

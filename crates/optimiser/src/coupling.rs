@@ -19,7 +19,13 @@ pub type Field = Vec<Vec<Complex>>;
 impl Joint<'_> {
     /// Improves `extra`, the further change in exchanges beyond `drift`, until the error's effect
     /// on the cost is under `tolerance`. Returns the rounds that it took.
-    pub fn reconcile(&mut self, drift: &Field, extra: &mut Field, tolerance: f64) -> usize {
+    pub fn reconcile(
+        &mut self,
+        drift: &Field,
+        extra: &mut Field,
+        tolerance: f64,
+        allowed: f64,
+    ) -> usize {
         let rises = self.steer(drift, extra);
         let mut residual = self.across_periods(&rises);
         combine(&mut residual, 1.0, extra, -1.0);
@@ -29,7 +35,8 @@ impl Joint<'_> {
         for round in 0..MOST_ROUNDS {
             let effect = self.probe(&residual);
             let (error, size) = inner(&residual, &effect);
-            if size <= tolerance || !size.is_finite() {
+            let left = inner(&residual, &residual).0;
+            if (size <= tolerance && left <= allowed) || !size.is_finite() {
                 return round;
             }
             combine(&mut search, error / previous, &effect, 1.0);

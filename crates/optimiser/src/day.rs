@@ -1,7 +1,5 @@
 //! From areas and the grid's outlook to setpoints, with their cost and a bound on it.
 
-use std::time::Instant;
-
 use grid::{Complex, PERIOD_HOURS};
 use rayon::prelude::*;
 use summary::Costs;
@@ -9,18 +7,17 @@ use summary::Costs;
 use crate::area::{AreaIterate, AreaSet};
 use crate::barrier::Newton;
 use crate::joint::{Joint, Member};
-use crate::network::{GridIterate, GridState, Model, Site, Violations, along};
+use crate::network::{GridIterate, GridState, Model, Site, Violations};
 use crate::{Bus, Outlook, Transmission};
 
-const MOST_STEPS: usize = 120;
-/// The share of the possible savings that the optimiser may leave.
-const SAVINGS_LEFT: f64 = 3e-4;
+const MOST_STEPS: usize = 100;
+const MOST_SETTLING_STEPS: usize = 10;
+/// The share of the possible savings that the optimiser may leave unproven.
+const SAVINGS_LEFT: f64 = 1e-3;
 /// Below this share of the whole cost, differences are rounding.
-const COST_RESOLUTION: f64 = 1e-8;
-/// An area's bound holds over this distance in each column, even if rounding left a gradient.
-const AREA_RADIUS: f64 = 1e3;
+const COST_RESOLUTION: f64 = 1e-7;
 
-/// One area, as the scheduler sees it.
+/// One area, as the scheduler sees it. It has one period for each outlook.
 #[derive(Clone, Copy)]
 pub struct Area<'a> {
     pub bus: Bus,
@@ -31,13 +28,12 @@ pub struct Area<'a> {
 
 #[derive(Clone, Copy)]
 pub enum Offer<'a> {
-    /// The set must have one period for each outlook.
     Flexible {
         set: &'a AreaSet,
         price_per_mwh: f64,
     },
-    /// It is on fallback, at this exchange.
-    Held([f64; 2]),
+    /// Setpoints that can't be changed, such as a fallback. Each starts with P and Q.
+    Fixed(&'a [Vec<f64>]),
 }
 
 /// How the optimiser ended. In every case each setpoint lies in its set.
@@ -65,39 +61,29 @@ pub struct Outcome {
 
 /// Minimises the cost of generation plus each area's price for leaving its plan.
 ///
-/// Work is spread over the current rayon pool. Soon after `deadline` it returns the best schedule
-/// that it has.
+/// Work is spread over the current rayon pool. Soon after `should_stop` says so, it returns the
+/// best schedule that it has.
 pub fn optimise(
     grid: &Transmission,
     outlooks: &[Outlook],
     areas: &[Area],
-    deadline: Instant,
+    should_stop: &(dyn Fn() -> bool + Sync),
 ) -> Outcome {
     let (model, sites) = model(grid, areas);
-    let day = Day {
-        model: &model,
-        outlooks,
-        areas,
-        sites,
-        deadline,
-    };
-    let nearest = day
-        .flexible()
-        .map(|(_, set, _)| set.nearest.clone())
-        .collect();
-    let t0 = Instant::now();
-    let (on_plan, starts) = day.dispatch(nearest);
-    let t1 = Instant::now();
+    let day = Day::new(&model, outlooks, areas, &sites);
+    let t0 = std::time::Instant::now();
+    let (on_plan, starts) = day.dispatch(
+        day.flexible
+            .iter()
+            .map(|area| area.set.nearest.clone())
+            .collect(),
+    );
+    let t1 = std::time::Instant::now();
+    let cost_on_plan = on_plan.cost;
     let mut joint = day.start(starts);
-    let (steps, converged) = day.descend(&mut joint, on_plan.cost);
-    let t2 = Instant::now();
-    let points = joint
-        .areas
-        .iter()
-        .map(|area| area.iterate.point.clone())
-        .collect();
-    let (rounds, bound) = (joint.rounds, lower_bound(&mut joint));
-    let best = day.finish(points, joint.periods);
+    let (found, converged) = day.descend(&mut joint, cost_on_plan, should_stop);
+    let t2 = std::time::Instant::now();
+    let bound = joint.lower_bound();
     if crate::knob("TRACE", 0.0) > 0.0 {
         eprintln!(
             "plan {:?} joint {:?} end {:?}",
@@ -106,20 +92,24 @@ pub fn optimise(
             t2.elapsed()
         );
     }
-    let cost_on_plan = on_plan.cost;
-    let chosen = match best {
-        Some(best) if (!best.is_balanced, best.cost) < (!on_plan.is_balanced, on_plan.cost) => best,
-        _ => on_plan,
-    };
+    let is_better = (!found.is_balanced, found.cost) < (!on_plan.is_balanced, on_plan.cost);
+    let chosen = if is_better { found } else { on_plan };
     let violations = chosen.periods.iter().map(|state| state.violations);
     let violations = violations.fold(Violations::default(), Violations::worst);
+    let mut points = day.flexible.iter().zip(&chosen.points);
+    let setpoints = areas.iter().filter_map(|area| match area.offer {
+        Offer::Flexible { .. } => points
+            .next()
+            .map(|(area, point)| area.set.shape.setpoints(point)),
+        Offer::Fixed(setpoints) => Some(setpoints.to_vec()),
+    });
     Outcome {
         ending: match (chosen.is_balanced, converged) {
             (true, true) => Ending::Optimal,
             (true, false) => Ending::Stopped,
             (false, _) => Ending::Unbalanced,
         },
-        setpoints: day.setpoints(&chosen.points),
+        setpoints: setpoints.collect(),
         costs: Costs {
             cost: chosen.cost * PERIOD_HOURS,
             cost_on_plan: cost_on_plan * PERIOD_HOURS,
@@ -128,8 +118,8 @@ pub fn optimise(
         },
         periods: chosen.periods,
         violations,
-        steps,
-        rounds,
+        steps: joint.steps,
+        rounds: joint.rounds,
     }
 }
 
@@ -172,34 +162,48 @@ struct Candidate {
     is_balanced: bool,
 }
 
+struct Flexible<'a> {
+    site: usize,
+    set: &'a AreaSet,
+    price: f64,
+}
+
 struct Day<'a> {
     model: &'a Model<'a>,
     outlooks: &'a [Outlook],
-    areas: &'a [Area<'a>],
-    sites: Vec<usize>,
-    deadline: Instant,
+    flexible: Vec<Flexible<'a>>,
+    /// What the other areas exchange, for each period and site.
+    fixed: Vec<Vec<Complex>>,
 }
 
 impl<'a> Day<'a> {
-    /// Each flexible area's site, set and price.
-    fn flexible(&self) -> impl Iterator<Item = (usize, &'a AreaSet, f64)> {
-        self.areas
-            .iter()
-            .zip(&self.sites)
-            .filter_map(|(area, &site)| match area.offer {
-                Offer::Flexible { set, price_per_mwh } => Some((site, set, price_per_mwh)),
-                Offer::Held(_) => None,
-            })
-    }
-
-    fn held(&self) -> impl Iterator<Item = (usize, Complex)> {
-        self.areas
-            .iter()
-            .zip(&self.sites)
-            .filter_map(|(area, &site)| match area.offer {
-                Offer::Flexible { .. } => None,
-                Offer::Held([p, q]) => Some((site, Complex::new(p, q))),
-            })
+    fn new(
+        model: &'a Model<'a>,
+        outlooks: &'a [Outlook],
+        areas: &[Area<'a>],
+        sites: &[usize],
+    ) -> Self {
+        let mut flexible = Vec::new();
+        let mut fixed = vec![vec![Complex::ZERO; model.sites.len()]; outlooks.len()];
+        for (area, &site) in areas.iter().zip(sites) {
+            match area.offer {
+                Offer::Flexible {
+                    set,
+                    price_per_mwh: price,
+                } => flexible.push(Flexible { site, set, price }),
+                Offer::Fixed(setpoints) => {
+                    for (sums, point) in fixed.iter_mut().zip(setpoints) {
+                        sums[site] += Complex::new(point[0], point[1]);
+                    }
+                }
+            }
+        }
+        Self {
+            model,
+            outlooks,
+            flexible,
+            fixed,
+        }
     }
 
     fn first_barrier(&self) -> f64 {
@@ -210,21 +214,25 @@ impl<'a> Day<'a> {
         crate::knob("MUJ", 0.1) * self.model.grid.dearest_mwh()
     }
 
+    fn exchanges(&self, points: &[Vec<f64>], period: usize) -> Vec<Complex> {
+        let areas = self.flexible.iter().zip(points);
+        let flexible =
+            areas.map(|(area, point)| (area.site, area.set.shape.exchange(point, period)));
+        self.model
+            .gather(flexible.chain(self.fixed[period].iter().copied().enumerate()))
+    }
+
     /// Solves each period on its own, with the areas fixed. Also returns each period's iterate
     /// from part of the way there, which is a good start for the whole day.
     fn dispatch(&self, points: Vec<Vec<f64>>) -> (Candidate, Vec<GridIterate<'a>>) {
         let solve = |(index, outlook)| {
-            let flexible = self
-                .flexible()
-                .zip(&points)
-                .map(|((site, set, _), point)| (site, set.shape.exchange(point, index)));
-            let exchanges = self.model.gather(flexible.chain(self.held()));
+            let exchanges = self.exchanges(&points, index);
             let mut period = GridIterate::new(self.model, outlook, exchanges, self.first_barrier());
             let mut start = None;
             let mut n = 0;
             for _ in 0..MOST_STEPS {
                 n += 1;
-                let wanted_gap = 10.0 * COST_RESOLUTION * period.cost().abs().max(1.0);
+                let wanted_gap = COST_RESOLUTION * period.cost().abs().max(1.0);
                 let reach = period.improve(wanted_gap);
                 let gap = reach.gap();
                 if crate::knob("TRACE", 0.0) > 1.0 && index == crate::knob("T", 0.0) as usize {
@@ -246,7 +254,7 @@ impl<'a> Day<'a> {
                     break;
                 }
             }
-            if crate::knob("TRACE", 0.0) > 0.0 {
+            if n > 35 && crate::knob("TRACE", 0.0) > 0.0 {
                 eprint!("{n} ");
             }
             (start.unwrap_or_else(|| period.clone()), period)
@@ -256,63 +264,103 @@ impl<'a> Day<'a> {
         (self.candidate(points, &periods), starts)
     }
 
-    fn start(&self, periods: Vec<GridIterate<'a>>) -> Joint<'a> {
+    fn start(&self, periods: Vec<GridIterate<'a>>) -> Joint<'_> {
         let barrier = self.joint_barrier();
-        let flexible: Vec<_> = self.flexible().collect();
-        let areas = flexible.into_par_iter().map(|(site, set, price)| Member {
-            site,
-            iterate: AreaIterate::new(&set.shape, set.centre.clone(), [price, 0.0], 0.0, barrier),
+        let areas = self.flexible.par_iter().map(|area| Member {
+            site: area.site,
+            iterate: AreaIterate::new(
+                &area.set.shape,
+                area.set.centre.clone(),
+                [area.price, 0.0],
+                0.0,
+                barrier,
+            ),
             elasticities: Vec::new(),
         });
         let mut joint = Joint {
             model: self.model,
             areas: areas.collect(),
             periods,
-            held: self.model.gather(self.held()),
+            fixed: &self.fixed,
             barrier,
+            steps: 0,
             rounds: 0,
         };
         joint.connect();
         joint
     }
 
-    /// Returns the steps taken, and whether they reached the optimum.
-    fn descend(&self, joint: &mut Joint, cost_on_plan: f64) -> (usize, bool) {
+    /// Also says whether it reached the optimum.
+    fn descend(
+        &self,
+        joint: &mut Joint,
+        cost_on_plan: f64,
+        should_stop: &dyn Fn() -> bool,
+    ) -> (Candidate, bool) {
         let resolution = COST_RESOLUTION * cost_on_plan.abs().max(1.0);
         let mut wanted_gap = resolution;
-        for step in 0..MOST_STEPS {
-            if Instant::now() >= self.deadline {
-                return (step, false);
-            }
+        while joint.steps < MOST_STEPS && !should_stop() {
             let gap = joint.improve(wanted_gap).after;
             if !gap.is_finite() {
-                return (step + 1, false);
+                break;
             }
             let cost = self.cost(
                 joint.areas.iter().map(|area| &area.iterate.point),
                 &joint.periods,
             );
-            wanted_gap = resolution.max(SAVINGS_LEFT * (cost_on_plan - cost));
-            if gap <= wanted_gap && joint.periods.par_iter().all(GridIterate::is_balanced) {
-                return (step + 1, true);
+            // Limits that are far from binding make up most of the gap, but not of the bound.
+            let allowed = resolution.max(SAVINGS_LEFT * (cost_on_plan - cost));
+            wanted_gap = crate::knob("GAPX", 2.0) * allowed;
+            if gap <= wanted_gap {
+                let (settled, loss) = self.settle(joint);
+                if crate::knob("TRACE", 0.0) > 0.0 {
+                    eprintln!(
+                        "settle {} loss {loss} allowed {allowed}",
+                        settled.is_balanced
+                    );
+                }
+                if settled.is_balanced && loss <= 0.5 * allowed {
+                    return (settled, true);
+                }
             }
         }
-        (MOST_STEPS, false)
+        (self.dispatch(self.points(joint)).0, false)
     }
 
-    fn finish(&self, mut points: Vec<Vec<f64>>, periods: Vec<GridIterate>) -> Option<Candidate> {
-        let sets: Vec<_> = self.flexible().map(|(_, set, _)| set).collect();
-        let strays = points
-            .par_iter_mut()
-            .zip(sets)
-            .filter(|(point, set)| !set.shape.contains(point));
-        let strays = strays
-            .map(|(point, set)| point.clone_from(&set.nearest))
-            .count();
-        if strays == 0 && periods.par_iter().all(GridIterate::is_balanced) {
-            return Some(self.candidate(points, &periods));
-        }
-        Some(self.dispatch(points).0)
+    /// Holds the areas where they are, and balances the grid around them. Also returns how much
+    /// more the grid then costs than the joint iterate's bound on it.
+    fn settle<'j>(&self, joint: &Joint<'j>) -> (Candidate, f64) {
+        let points = self.points(joint);
+        let settle = |(index, period): (usize, &GridIterate<'j>)| {
+            let mut settled = period.clone();
+            settled.elasticities.fill([0.0; 3]);
+            settled.set_exchanges(self.exchanges(&points, index));
+            for _ in 0..MOST_SETTLING_STEPS {
+                if settled.is_balanced() {
+                    break;
+                }
+                settled.centre(joint.barrier);
+            }
+            (settled.cost() - period.lower_bound(), settled)
+        };
+        let (losses, periods): (Vec<_>, Vec<_>) =
+            joint.periods.par_iter().enumerate().map(settle).unzip();
+        (self.candidate(points, &periods), losses.iter().sum())
+    }
+
+    /// An area that rounding has pushed out of its set goes back to its plan.
+    fn points(&self, joint: &Joint) -> Vec<Vec<f64>> {
+        let areas = self.flexible.par_iter().zip(&joint.areas);
+        let point = areas.map(|(Flexible { set, .. }, Member { iterate, .. })| {
+            let is_inside = set.shape.contains(&iterate.point);
+            if is_inside {
+                &iterate.point
+            } else {
+                &set.nearest
+            }
+            .clone()
+        });
+        point.collect()
     }
 
     fn candidate(&self, points: Vec<Vec<f64>>, periods: &[GridIterate]) -> Candidate {
@@ -326,41 +374,11 @@ impl<'a> Day<'a> {
 
     fn cost<'p>(&self, points: impl Iterator<Item = &'p Vec<f64>>, periods: &[GridIterate]) -> f64 {
         let moves = self
-            .flexible()
+            .flexible
+            .iter()
             .zip(points)
-            .map(|((_, set, price), point)| price * set.shape.off_plan_mw(point));
+            .map(|(area, point)| area.price * area.set.shape.off_plan_mw(point));
         let grid: Vec<f64> = periods.par_iter().map(GridIterate::cost).collect();
         moves.chain(grid).sum()
     }
-
-    fn setpoints(&self, points: &[Vec<f64>]) -> Vec<Vec<Vec<f64>>> {
-        let mut points = points.iter();
-        let of_area = |area: &Area| match area.offer {
-            Offer::Flexible { set, .. } => set
-                .shape
-                .setpoints(points.next().expect("each flexible area has a point")),
-            Offer::Held(exchange) => vec![exchange.to_vec(); self.outlooks.len()],
-        };
-        self.areas.iter().map(of_area).collect()
-    }
-}
-
-/// The Lagrangian bound at the grid's present prices. It moves the areas' points.
-fn lower_bound(joint: &mut Joint) -> f64 {
-    let barrier = joint.barrier;
-    let areas = joint.areas.par_iter_mut().map(|Member { iterate, .. }| {
-        let paid = iterate
-            .prices
-            .iter()
-            .enumerate()
-            .map(|(period, price)| along(*price, iterate.exchange(period)));
-        let paid: f64 = paid.sum();
-        // A full step for the multipliers leaves no gradient.
-        let _ = (0..MOST_STEPS).find(|_| iterate.centre(barrier).dual == 1.0);
-        iterate.lower_bound(AREA_RADIUS) - paid
-    });
-    let parts: Vec<f64> = areas
-        .chain(joint.periods.par_iter().map(GridIterate::lower_bound))
-        .collect();
-    parts.iter().sum()
 }

@@ -9,7 +9,11 @@ use rayon::prelude::*;
 use crate::area::{AreaIterate, Elasticity};
 use crate::barrier::{Aim, Gap, Newton, Reach};
 use crate::coupling::Field;
-use crate::network::{GridIterate, Model};
+use crate::network::{GridIterate, Model, along};
+
+/// An area's bound holds over this distance in each column, even if rounding left a gradient.
+const AREA_RADIUS: f64 = 1e3;
+const MOST_BOUNDING_STEPS: usize = 30;
 
 pub struct Member<'a> {
     pub site: usize,
@@ -22,17 +26,19 @@ pub struct Joint<'a> {
     pub model: &'a Model<'a>,
     pub areas: Vec<Member<'a>>,
     pub periods: Vec<GridIterate<'a>>,
-    /// What the areas on fallback exchange at each site.
-    pub held: Vec<Complex>,
+    /// What the other areas exchange.
+    pub fixed: &'a Field,
     /// The last step's target for each product.
     pub barrier: f64,
-    /// How many conjugate-gradient rounds have run.
+    /// How many Newton steps, and conjugate-gradient rounds, have run.
+    pub steps: usize,
     pub rounds: usize,
 }
 
 impl Joint<'_> {
     /// Takes one predictor-corrector step, and aims no lower than `wanted_gap` needs.
     pub fn improve(&mut self, wanted_gap: f64) -> Gap {
+        self.steps += 1;
         self.factor();
         let mut extra = self.zero_field();
         let blocks = self.areas.len() + self.periods.len();
@@ -90,7 +96,7 @@ impl Joint<'_> {
 
     /// Gives the grid the areas' exchanges, and the areas the grid's prices.
     pub fn connect(&mut self) {
-        let (model, areas, held) = (self.model, &self.areas, &self.held);
+        let (model, areas, fixed) = (self.model, &self.areas, self.fixed);
         self.periods
             .par_iter_mut()
             .enumerate()
@@ -98,8 +104,9 @@ impl Joint<'_> {
                 let flexible = areas
                     .iter()
                     .map(|area| (area.site, area.iterate.exchange(index)));
-                period
-                    .set_exchanges(model.gather(flexible.chain(held.iter().copied().enumerate())));
+                period.set_exchanges(
+                    model.gather(flexible.chain(fixed[index].iter().copied().enumerate())),
+                );
             });
         let periods = &self.periods;
         self.areas.par_iter_mut().for_each(|area| {
@@ -108,6 +115,23 @@ impl Joint<'_> {
                 .map(|period| period.price(area.site))
                 .collect();
         });
+    }
+
+    /// The Lagrangian bound at the grid's present prices. It moves the areas' points.
+    pub fn lower_bound(&mut self) -> f64 {
+        let barrier = self.barrier;
+        let areas = self.areas.par_iter_mut().map(|Member { iterate, .. }| {
+            let prices = iterate.prices.iter().enumerate();
+            let paid: f64 = prices
+                .map(|(period, price)| along(*price, iterate.exchange(period)))
+                .sum();
+            iterate.damping = 0.0;
+            // A full step for the multipliers leaves no gradient.
+            (0..MOST_BOUNDING_STEPS).find(|_| iterate.centre(barrier).dual == 1.0);
+            iterate.lower_bound(AREA_RADIUS) - paid
+        });
+        let periods = self.periods.par_iter().map(GridIterate::lower_bound);
+        areas.chain(periods).collect::<Vec<_>>().iter().sum()
     }
 
     pub fn zero_field(&self) -> Field {
@@ -126,6 +150,7 @@ impl Joint<'_> {
 
     fn factor(&mut self) {
         self.areas.par_iter_mut().for_each(|area| {
+            area.iterate.damping = crate::knob("RHO", 1e-4);
             area.iterate.factor();
             area.elasticities = area.iterate.elasticities();
         });
@@ -158,7 +183,14 @@ impl Joint<'_> {
         let drift = self.by_site(&drifts);
         (self.periods.par_iter_mut().zip(of_periods))
             .for_each(|(period, aim)| period.take_aim(*aim));
-        self.rounds += self.reconcile(&drift, extra, tolerance);
+        let allowed = if aims[0].target == 0.0 {
+            f64::INFINITY
+        } else {
+            (crate::knob("ETA", 0.3).powi(2)
+                * self.periods.iter().map(|p| p.imbalance()).sum::<f64>())
+            .max(1e-7)
+        };
+        self.rounds += self.reconcile(&drift, extra, tolerance, allowed);
         let rises = self.steer(&drift, extra);
         let areas = self.areas.par_iter_mut().zip(of_areas).map(|(area, aim)| {
             let own = rises.iter().map(|rises| rises[area.site]);

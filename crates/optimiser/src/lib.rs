@@ -19,5 +19,5 @@ pub use network::{GridState, Violations};
 pub use transmission::{Bus, Outlook, Transmission};
 
 pub(crate) fn knob(name: &str, default: f64) -> f64 {
-    std::env::var(name).map_or(default, |v| v.parse().unwrap())
+    std::env::var(format!("K_{name}")).map_or(default, |v| v.parse().unwrap())
 }

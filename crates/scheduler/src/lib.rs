@@ -1,1 +1,123 @@
 //! The scheduler process.
+//!
+//! It closes gates by its [`Clock`], turns each frozen cycle into a schedule with the optimiser,
+//! publishes it, and writes out the generation and flows behind it.
+
+mod clock;
+mod config;
+mod gate;
+mod inputs;
+mod metrics;
+mod outputs;
+mod plan;
+mod sets;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use inbox::Inbox;
+use protocol::Client;
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+
+pub use clock::Clock;
+pub use config::Config;
+pub use inputs::Inputs;
+pub use plan::plan;
+pub use sets::Sets;
+
+use gate::Gate;
+use inputs::InputReader;
+use metrics::Metrics;
+
+const HEARTBEAT: Duration = Duration::from_millis(250);
+/// Under the time for which a replica counts a scheduler as alive, so a dead replica can't cost that.
+const SURVEY_LIMIT: Duration = Duration::from_millis(400);
+
+/// Runs until the process is stopped. It fails only while starting.
+pub fn run(config: Config) -> anyhow::Result<()> {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(config.threads.unwrap_or(0));
+    pool.build_global()?;
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    runtime
+        .worker_threads(4)
+        .enable_all()
+        .build()?
+        .block_on(serve(config))
+}
+
+async fn serve(config: Config) -> anyhow::Result<()> {
+    config.clock.iter().try_for_each(Clock::validate)?;
+    let inbox = Inbox::open(config.folder.clone(), InputReader);
+    let inputs = inbox.snapshot().value.clone().map_err(anyhow::Error::msg);
+    inputs.with_context(|| format!("can't use {}", config.folder.display()))?;
+    let client = Client::connect(&config.registry)?;
+    let name = config.registry.identity.holder()?.identity.name;
+    let metrics = Metrics::default();
+    serve_locally(&config, &inbox, &metrics).await?;
+
+    let (sender, is_active) = watch::channel(false);
+    tokio::spawn(heartbeat(client.clone(), name, sender, metrics.clone()));
+    let gate = Gate {
+        client,
+        inbox,
+        clock: config.clock,
+        outputs: config.outputs,
+        is_active,
+        metrics,
+        cache: Default::default(),
+        writing: Default::default(),
+    };
+    match gate.run().await {}
+}
+
+async fn serve_locally(
+    config: &Config,
+    inbox: &Arc<Inbox<InputReader>>,
+    metrics: &Metrics,
+) -> anyhow::Result<()> {
+    if let Some(address) = config.listen {
+        let token =
+            std::fs::create_dir_all(&config.state).and_then(|()| inbox::api::token(&config.state));
+        let token =
+            token.with_context(|| format!("can't keep a token in {}", config.state.display()))?;
+        let listener = TcpListener::bind(address)
+            .await
+            .with_context(|| format!("can't listen on {address}"))?;
+        let (inbox, routes) = (inbox.clone(), outputs::routes(config.outputs.clone()));
+        tokio::spawn(async move { inbox::api::serve(listener, &token, inbox, routes).await });
+    }
+    if let Some(address) = config.metrics {
+        let (inbox, refused) = (inbox.clone(), metrics.inputs_refused.clone());
+        let health = move || {
+            let snapshot = inbox.snapshot();
+            refused.set(snapshot.refused.len() as i64);
+            snapshot
+                .refused
+                .values()
+                .next()
+                .cloned()
+                .map_or(Ok(()), Err)
+        };
+        protocol::metrics::serve(address, metrics.registry(), health).await?;
+    }
+    Ok(())
+}
+
+/// Tells the replicas that this scheduler is alive, and learns whether it is the longest alive.
+async fn heartbeat(client: Client, name: String, is_active: watch::Sender<bool>, metrics: Metrics) {
+    let mut beats = tokio::time::interval(HEARTBEAT);
+    beats.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    loop {
+        beats.tick().await;
+        let survey = client.survey(SURVEY_LIMIT).await;
+        if let Some(first) = survey.schedulers().first() {
+            let active = *first == name;
+            if is_active.send_replace(active) != active {
+                tracing::info!(active, "its role changed");
+            }
+            metrics.active.set(active.into());
+        }
+    }
+}

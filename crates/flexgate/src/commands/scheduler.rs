@@ -1,8 +1,14 @@
 //! `flexgate scheduler`.
 
-#[derive(clap::Args)]
-pub struct Args {}
+use std::path::PathBuf;
 
-pub fn run(_args: Args) -> anyhow::Result<()> {
-    anyhow::bail!("not built yet")
+#[derive(clap::Args)]
+pub struct Args {
+    /// The scheduler's TOML config file
+    #[arg(long)]
+    config: PathBuf,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    scheduler::run(crate::config::enter(&args.config)?)
 }

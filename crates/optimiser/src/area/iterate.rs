@@ -31,6 +31,8 @@ pub struct AreaIterate<'a> {
     pub prices: Vec<Complex>,
     /// How far every facet and link is still moved outwards. A full step brings it to zero.
     pub relaxation: f64,
+    /// Extra curvature in P and Q, which shortens steps but doesn't move the optimum.
+    pub damping: f64,
 }
 
 impl<'a> AreaIterate<'a> {
@@ -62,6 +64,7 @@ impl<'a> AreaIterate<'a> {
             prices: vec![Complex::ZERO; shape.summary.periods.len()],
             point,
             relaxation,
+            damping: 0.0,
         }
     }
 
@@ -232,7 +235,7 @@ impl Newton for AreaIterate<'_> {
             .zip(&links.periods)
         {
             let width = span.len();
-            period.factor(&self.point[span]);
+            period.factor(&self.point[span], self.damping);
             for (first, a) in terms.coefficients.chunks_exact(width).enumerate() {
                 divided.clear();
                 divided.extend(period.inverse().chunks_exact(width).map(|row| dot(row, a)));

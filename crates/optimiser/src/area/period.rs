@@ -63,7 +63,7 @@ impl<'a> PeriodIterate<'a> {
         &self.inverse
     }
 
-    pub fn factor(&mut self, point: &[f64]) {
+    pub fn factor(&mut self, point: &[f64], damping: f64) {
         let width = point.len();
         unrolled!(width => {
             let mut curvature = [[0.0; MOST]; MOST];
@@ -79,6 +79,8 @@ impl<'a> PeriodIterate<'a> {
                     curvature[column][column] += 1.0 / soft.compliance();
                 }
             }
+            curvature[0][0] += damping;
+            curvature[1][1] += damping;
             invert(&mut curvature, width, &mut self.inverse);
         })
     }

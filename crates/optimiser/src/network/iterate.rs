@@ -26,6 +26,8 @@ const MOST_VOLTAGE_STEP: f64 = 0.15;
 const MOST_ANGLE_STEP: f64 = 0.6;
 /// Holds one angle in each island. Nothing pulls against it, so its size hardly matters.
 const ANCHOR_WEIGHT: f64 = 1e12;
+/// Voltage limits count in thousandths of a per unit, which are worth about as much as a MW.
+pub(super) const PER_PU: f64 = 1e3;
 const LEAST_DAMPING: f64 = 1e-4;
 const MOST_DAMPING: f64 = 1e12;
 
@@ -99,8 +101,14 @@ impl<'a> GridIterate<'a> {
             is_anchor: islands[index].is_none_or(|root| root == index),
             balance: [balance(price), balance(0.0)],
             range,
-            limits: [range[0] - 1.0, 1.0 - range[1]]
-                .map(|value| Soft::new(value, 0.05, penalties.voltage_per_pu, barrier)),
+            limits: [range[0] - 1.0, 1.0 - range[1]].map(|value| {
+                Soft::new(
+                    value * PER_PU,
+                    0.05 * PER_PU,
+                    penalties.voltage_per_pu / PER_PU,
+                    barrier,
+                )
+            }),
         });
         let nodes: Vec<Node> = nodes.collect();
         let live = grid
@@ -209,8 +217,8 @@ impl<'a> GridIterate<'a> {
         for (node, change) in self.nodes.iter_mut().zip(&self.direction) {
             node.balance[0].respond_to_dual(change[PRICE], aim, &mut reach);
             node.balance[1].respond_to_dual(change[PRICE + 1], aim, &mut reach);
-            node.limits[0].respond(-change[VOLTAGE], aim, &mut reach);
-            node.limits[1].respond(change[VOLTAGE], aim, &mut reach);
+            node.limits[0].respond(-PER_PU * change[VOLTAGE], aim, &mut reach);
+            node.limits[1].respond(PER_PU * change[VOLTAGE], aim, &mut reach);
             reach.restrict(change[VOLTAGE], MOST_VOLTAGE_STEP * node.voltage);
         }
         for flow in &mut self.flows {
@@ -231,7 +239,7 @@ impl<'a> GridIterate<'a> {
             let shunt = 2.0 * node.voltage * along(node.price(), node.shunt);
             *pull = [
                 0.0,
-                dual(&node.limits[0]) - dual(&node.limits[1]) - shunt,
+                PER_PU * (dual(&node.limits[0]) - dual(&node.limits[1])) - shunt,
                 0.0,
                 0.0,
             ];
@@ -257,8 +265,8 @@ impl<'a> GridIterate<'a> {
         for node in &mut self.nodes {
             let drawn = node.load + node.shunt * node.voltage.powi(2);
             (node.balance[0].value, node.balance[1].value) = (drawn.re, drawn.im);
-            node.limits[0].value = node.range[0] - node.voltage;
-            node.limits[1].value = node.voltage - node.range[1];
+            node.limits[0].value = PER_PU * (node.range[0] - node.voltage);
+            node.limits[1].value = PER_PU * (node.voltage - node.range[1]);
         }
         for flow in &mut self.flows {
             flow.measure(phasors[flow.end.near], phasors[flow.end.far]);
@@ -279,7 +287,7 @@ impl<'a> GridIterate<'a> {
         let damping = self.damping * self.model.grid.case().base_mva;
         for (node, block) in self.nodes.iter().zip(&mut *blocks) {
             let limits = node.limits[0].compliance().recip() + node.limits[1].compliance().recip();
-            let bend = limits + 2.0 * along(node.price(), node.shunt) + damping;
+            let bend = PER_PU * PER_PU * limits + 2.0 * along(node.price(), node.shunt) + damping;
             let slope = node.shunt * (2.0 * node.voltage);
             block.0 = [
                 [

@@ -2,16 +2,15 @@
 
 use grid::Complex;
 
-use super::GridIterate;
 use super::block::{ANGLE, VOLTAGE};
+use super::iterate::{GridIterate, PER_PU};
 use crate::barrier::Soft;
 
 /// The lower bound holds for angles, in radians, and voltages, in per unit, this near the iterate's.
 const ANGLE_RADIUS: f64 = 0.1;
 const VOLTAGE_RADIUS: f64 = 0.1;
-/// Smaller violations than these are rounding, in MW and in per unit.
-const POWER_TOLERANCE: f64 = 1e-3;
-const VOLTAGE_TOLERANCE: f64 = 1e-6;
+/// Smaller violations than these are rounding, in MW and in thousandths of a per unit.
+const TOLERANCE: f64 = 1e-3;
 
 /// One period's AC power flow. Each list has the case's own rows, with zero for what is off.
 #[derive(Clone, Debug, PartialEq)]
@@ -23,6 +22,14 @@ pub struct GridState {
     /// The power that enters each branch at its from end, and at its to end.
     pub flows: Vec<[Complex; 2]>,
     pub violations: Violations,
+}
+
+impl GridState {
+    /// The larger of the powers at a branch's two ends.
+    pub fn loading_mva(&self, row: usize) -> f64 {
+        let [from, to] = self.flows[row];
+        from.norm_sqr().max(to.norm_sqr()).sqrt()
+    }
 }
 
 /// The worst of each kind.
@@ -64,7 +71,7 @@ impl GridIterate<'_> {
             .sum();
         self.outputs.iter().map(|output| output.cost()).sum::<f64>()
             + penalties.unserved_per_mw * unserved
-            + penalties.voltage_per_pu * voltage
+            + penalties.voltage_per_pu * voltage / PER_PU
             + penalties.overload_per_mva * overload
     }
 
@@ -78,9 +85,7 @@ impl GridIterate<'_> {
         let passed = |limit: &Soft| limit.value - limit.excess().max(0.0);
         let flows = self.flows.iter().flat_map(|flow| &flow.limit).map(passed);
         let voltages = self.nodes.iter().flat_map(|node| &node.limits).map(passed);
-        let errors = balances
-            .chain(flows)
-            .chain(voltages.map(|pu| pu * POWER_TOLERANCE / VOLTAGE_TOLERANCE));
+        let errors = balances.chain(flows).chain(voltages);
         errors.fold(0.0, |most, error| {
             if error.is_nan() {
                 f64::INFINITY
@@ -90,8 +95,14 @@ impl GridIterate<'_> {
         })
     }
 
+    /// The sum of the squared errors in the buses' balances.
+    pub fn imbalance(&self) -> f64 {
+        let balances = self.nodes.iter().flat_map(|node| &node.balance);
+        balances.map(|balance| balance.residual().powi(2)).sum()
+    }
+
     pub fn is_balanced(&self) -> bool {
-        self.mismatch() <= POWER_TOLERANCE
+        self.mismatch() <= TOLERANCE
     }
 
     /// With the equations linearised here and the exchanges as they are, no hour costs less.
@@ -136,18 +147,16 @@ impl GridIterate<'_> {
             flows[ends[0].end.row] = [ends[0].power, ends[1].power];
         }
         for flow in self.flows.iter().filter(|flow| flow.limit.is_some()) {
-            let overload = beyond(flow.power.norm() - flow.end.rating, POWER_TOLERANCE);
+            let overload = beyond(flow.power.norm() - flow.end.rating, TOLERANCE);
             violations.overload_mva = violations.overload_mva.max(overload);
         }
         for node in &self.nodes {
-            let outside = beyond(
-                node.limits[0].value.max(node.limits[1].value),
-                VOLTAGE_TOLERANCE,
-            );
+            let outside =
+                beyond(node.limits[0].value.max(node.limits[1].value), TOLERANCE) / PER_PU;
             violations.voltage_pu = violations.voltage_pu.max(outside);
             violations.unserved_mva += beyond(
                 node.balance[0].value.hypot(node.balance[1].value),
-                2.0 * POWER_TOLERANCE,
+                2.0 * TOLERANCE,
             );
         }
         let nodes = || {

@@ -1,0 +1,272 @@
+//! The scheduler's loop: prepare while the gate is open, and publish once it has closed.
+//!
+//! Safety needs no lease between schedulers, because the first accepted schedule wins. Being on
+//! standby only saves work.
+
+use std::convert::Infallible;
+use std::future::pending;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use inbox::Inbox;
+use jiff::Timestamp;
+use ledger::{Cycle, Frozen, Overview, Rule};
+use optimiser::{Ending, Outcome};
+use protocol::Client;
+use summary::{Basis, Quality, Schedule};
+use tokio::sync::{oneshot, watch};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+
+use crate::inputs::InputReader;
+use crate::metrics::Metrics;
+use crate::sets::Cache;
+use crate::{Clock, Inputs, outputs, plan};
+
+/// How long a standby waits for an active scheduler that is alive but has published nothing.
+const STANDBY_PATIENCE: Duration = Duration::from_secs(10);
+/// The optimiser's time when no clock sets a deadline.
+const UNCLOCKED_SOLVE: Duration = Duration::from_secs(60);
+const PREFETCH_PAUSE: Duration = Duration::from_millis(50);
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+pub struct Gate {
+    pub client: Client,
+    pub inbox: Arc<Inbox<InputReader>>,
+    pub clock: Option<Clock>,
+    pub outputs: Option<PathBuf>,
+    pub is_active: watch::Receiver<bool>,
+    pub metrics: Metrics,
+    pub cache: Cache,
+    /// Held while a cycle's outputs are written.
+    pub writing: Arc<tokio::sync::Mutex<()>>,
+}
+
+/// A schedule, and the grid behind it.
+struct Made {
+    inputs: Arc<Inputs>,
+    schedule: Schedule,
+    outcome: Outcome,
+}
+
+impl Gate {
+    pub async fn run(self) -> Infallible {
+        let mut written = 0;
+        loop {
+            let Err(error) = self.follow(&mut written).await;
+            tracing::error!("{error:#}");
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// `written` is the last cycle whose outputs were attempted.
+    async fn follow(&self, written: &mut u64) -> anyhow::Result<Infallible> {
+        let mut overview = self.client.overview().await?;
+        let mut made = None;
+        loop {
+            if let Some(closed_at) = overview.cycle.closed_at {
+                made = self.end_cycle(&overview, closed_at).await?;
+                overview = self.client.overview().await?;
+                continue;
+            }
+            let published = overview
+                .last_ended
+                .as_ref()
+                .filter(|ended| ended.schedule.is_some());
+            if let Some(cycle) = published
+                .map(|ended| ended.cycle.number)
+                .filter(|cycle| cycle > written)
+            {
+                *written = cycle;
+                self.write_outputs(cycle, made.take());
+            }
+            overview = tokio::select! {
+                changed = self.client.watch_gate(&overview) => changed?,
+                failed = self.prefetch() => match failed? {},
+                failed = self.keep_time(&overview.cycle) => match failed? {},
+            };
+        }
+    }
+
+    /// A coarse summary is left until the gate, because a full one usually replaces it.
+    async fn prefetch(&self) -> anyhow::Result<Infallible> {
+        let mut revision = 0;
+        loop {
+            self.is_active.clone().wait_for(|active| *active).await?;
+            let overview = self.client.watch_fleet(revision).await?;
+            revision = overview.revision;
+            let full = overview.areas.iter().filter_map(|area| match area.basis {
+                Basis::Summary {
+                    digest,
+                    quality: Quality::Full,
+                    ..
+                } => Some(digest),
+                _ => None,
+            });
+            self.cache.load(&self.client, full.collect()).await?;
+            sleep(PREFETCH_PAUSE).await;
+        }
+    }
+
+    async fn keep_time(&self, cycle: &Cycle) -> anyhow::Result<Infallible> {
+        if let Some(clock) = &self.clock {
+            match clock.close_gate(&self.client, cycle).await {
+                Err(error) if matches!(error.rule(), Some(Rule::Cycle | Rule::GateClosed)) => {}
+                closed => closed.context("can't close the gate")?,
+            }
+        }
+        pending().await
+    }
+
+    /// Returns once the cycle has ended, with the schedule if this scheduler published it.
+    async fn end_cycle(
+        &self,
+        overview: &Overview,
+        closed_at: Timestamp,
+    ) -> anyhow::Result<Option<Made>> {
+        let (cycle, seen) = (&overview.cycle, Instant::now());
+        let Some(clock) = &self.clock else {
+            return Ok(self.keep_trying(overview, UNCLOCKED_SOLVE).await);
+        };
+        let time = clock.time_to_publish(cycle, closed_at);
+        // A quarter of the time leaves room to solve again after each refreeze.
+        if let Ok(made) = timeout_at(seen + time, self.keep_trying(overview, time / 4)).await {
+            return Ok(made);
+        }
+        let cause = format!(
+            "no schedule was published within {} s of the gate",
+            time.as_secs()
+        );
+        tracing::error!(cycle = cycle.number, cause, "skipping the cycle");
+        match self.client.call(clock.skip(cycle, closed_at, cause)).await {
+            Err(error) if error.rule() == Some(Rule::Cycle) => {}
+            skipped => skipped.map(|_| self.metrics.skipped.inc()).map(drop)?,
+        }
+        Ok(None)
+    }
+
+    async fn keep_trying(&self, overview: &Overview, solve_time: Duration) -> Option<Made> {
+        let seen = Instant::now();
+        loop {
+            match self.publish(overview, seen, solve_time).await {
+                Ok(made) => return made,
+                Err(error) => match error.downcast_ref().and_then(protocol::Error::rule) {
+                    Some(Rule::Cycle) => return None,
+                    Some(Rule::Refrozen) => tracing::info!("{error}"),
+                    _ => {
+                        tracing::error!(cycle = overview.cycle.number, "can't publish: {error:#}");
+                        sleep(RETRY_PAUSE).await;
+                    }
+                },
+            }
+        }
+    }
+
+    async fn publish(
+        &self,
+        overview: &Overview,
+        seen: Instant,
+        solve_time: Duration,
+    ) -> anyhow::Result<Option<Made>> {
+        let make = async {
+            let mut is_active = self.is_active.clone();
+            tokio::select! {
+                _ = is_active.wait_for(|active| *active) => {}
+                () = sleep_until(seen + STANDBY_PATIENCE.min(solve_time)) => {}
+            }
+            let frozen = Arc::new(self.client.frozen(overview.cycle.number).await?);
+            anyhow::Ok((self.make(frozen.clone(), solve_time).await?, frozen))
+        };
+        let (made, frozen) = tokio::select! {
+            made = make => made?,
+            ended = self.client.watch_gate(overview) => return ended.map(|_| None).map_err(Into::into),
+        };
+        let made_s = seen.elapsed().as_secs_f64();
+        self.client.publish(&frozen, &made.schedule).await?;
+        let (published_s, outcome) = (seen.elapsed().as_secs_f64(), &made.outcome);
+        self.metrics.record(&made.schedule, published_s);
+        let (cycle, id) = (frozen.cycle.number, made.schedule.id());
+        tracing::info!(cycle, %id, made_s, published_s, outcome.steps, ?outcome.costs, "published");
+        if outcome.violations != Default::default() || outcome.ending != Ending::Optimal {
+            tracing::warn!(cycle, ?outcome.ending, ?outcome.violations, "the schedule falls short");
+        }
+        Ok(Some(made))
+    }
+
+    async fn make(&self, frozen: Arc<Frozen>, solve_time: Duration) -> anyhow::Result<Made> {
+        let deadline = Instant::now() + solve_time;
+        let digests = frozen.areas.values().filter_map(|area| match area.basis {
+            Basis::Summary { digest, .. } => Some(digest),
+            Basis::Fallback(_) => None,
+        });
+        let sets = self.cache.load(&self.client, digests.collect()).await?;
+        let inputs = self.inputs()?;
+        let (sender, receiver) = oneshot::channel();
+        spawn_blocking(move || {
+            // The receiver is dropped once another scheduler has published.
+            let should_stop = || sender.is_closed() || Instant::now() >= deadline;
+            let planned = plan(&inputs, &frozen, &sets, &should_stop);
+            sender
+                .send(planned.map(|(schedule, outcome)| Made {
+                    inputs,
+                    schedule,
+                    outcome,
+                }))
+                .ok();
+        });
+        Ok(receiver.await.context("the optimiser failed")??)
+    }
+
+    fn inputs(&self) -> anyhow::Result<Arc<Inputs>> {
+        self.inbox
+            .snapshot()
+            .value
+            .clone()
+            .map_err(anyhow::Error::msg)
+    }
+
+    /// Works in the background. A schedule made elsewhere, or before a restart, is read back.
+    fn write_outputs(&self, cycle: u64, made: Option<Made>) {
+        let Some(folder) = self.outputs.clone() else {
+            return;
+        };
+        let (client, inputs) = (self.client.clone(), self.inputs());
+        let write = async move {
+            let made = match made.filter(|made| made.schedule.header().cycle == cycle) {
+                Some(made) => made,
+                None => read_back(&client, inputs?, cycle).await?,
+            };
+            let write = move || {
+                outputs::write(
+                    &folder,
+                    made.inputs.grid.case(),
+                    &made.schedule,
+                    &made.outcome.periods,
+                )
+            };
+            anyhow::Ok(spawn_blocking(write).await??)
+        };
+        let turn = self.writing.clone().lock_owned();
+        tokio::spawn(async move {
+            let _turn = turn.await;
+            if let Err(error) = write.await {
+                tracing::error!(cycle, "can't write the outputs: {error:#}");
+            }
+        });
+    }
+}
+
+async fn read_back(client: &Client, inputs: Arc<Inputs>, cycle: u64) -> anyhow::Result<Made> {
+    let (frozen, schedule) = (client.frozen(cycle).await?, client.schedule(cycle).await?);
+    let carry = move || {
+        let outcome = plan::carry(&inputs, &frozen, &schedule)?;
+        Ok(Made {
+            inputs,
+            schedule,
+            outcome,
+        })
+    };
+    spawn_blocking(carry).await?
+}

@@ -1,0 +1,170 @@
+//! The scheduler's input files: its grid, where areas connect, the load forecast and outages.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::path::Path;
+
+use grid::matpower::Case;
+use grid::table::{Row, Table};
+use grid::{Error, Forecast, PERIOD};
+use inbox::{Files, Inbox, Reader};
+use jiff::Timestamp;
+use optimiser::{Bus, Outlook, Transmission};
+
+const CASE: &str = "transmission.m";
+const INTERFACES: &str = "interfaces.csv";
+const PROFILES: &str = "profiles.csv";
+const OUTAGES: &str = "outages.csv";
+const LOAD: &str = "load";
+
+pub struct Inputs {
+    pub grid: Transmission,
+    interfaces: HashMap<String, Bus>,
+    forecast: Option<Forecast>,
+    outages: Vec<Outage>,
+}
+
+struct Outage {
+    element: Element,
+    /// From 0.
+    row: usize,
+    during: Range<Timestamp>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Element {
+    Branch,
+    Generator,
+}
+
+impl Inputs {
+    /// Reads a scheduler's folder, or a fleet's, once.
+    pub fn read(folder: &Path) -> anyhow::Result<std::sync::Arc<Self>> {
+        let snapshot = Inbox::open(folder.to_owned(), InputReader).snapshot();
+        let refusal = snapshot.refused.values().next().cloned();
+        refusal
+            .map_or(snapshot.value.clone(), Err)
+            .map_err(anyhow::Error::msg)
+    }
+
+    /// Where an area connects.
+    pub fn bus(&self, area: &str) -> Option<Bus> {
+        self.interfaces.get(area).copied()
+    }
+
+    /// An element is out in every period that its outage touches.
+    pub fn outlooks(&self, start: Timestamp, periods: usize) -> grid::Result<Vec<Outlook>> {
+        let loads = match &self.forecast {
+            Some(forecast) => forecast.series(LOAD, start, periods)?,
+            None => None,
+        };
+        let outlook = |index: usize| {
+            let from = start + PERIOD * index as i32;
+            let touches =
+                |outage: &&Outage| outage.during.start < from + PERIOD && from < outage.during.end;
+            let out = |element| {
+                let outages = self.outages.iter().filter(touches);
+                outages
+                    .filter(|outage| outage.element == element)
+                    .map(|outage| outage.row)
+                    .collect()
+            };
+            Outlook {
+                load: loads.map_or(1.0, |loads| loads[index]),
+                branches_out: out(Element::Branch),
+                generators_out: out(Element::Generator),
+            }
+        };
+        Ok((0..periods).map(outlook).collect())
+    }
+
+    fn parse(files: &Files) -> grid::Result<Self> {
+        let bytes = |name: &str| files.get(name).map(|file| &file.bytes[..]);
+        let required =
+            |name: &str| bytes(name).ok_or_else(|| Error::new(name, "", "it is missing"));
+        let grid = Transmission::new(CASE, Case::parse(CASE, required(CASE)?)?)?;
+        let outages = bytes(OUTAGES).map(|bytes| outages(bytes, grid.case()));
+        Ok(Self {
+            interfaces: interfaces(required(INTERFACES)?, &grid)?,
+            forecast: bytes(PROFILES).map(forecast).transpose()?,
+            outages: outages.transpose()?.unwrap_or_default(),
+            grid,
+        })
+    }
+}
+
+fn interfaces(bytes: &[u8], grid: &Transmission) -> grid::Result<HashMap<String, Bus>> {
+    let mut interfaces = HashMap::new();
+    for row in Table::parse(INTERFACES, bytes, &["area", "bus"])?.rows() {
+        let bus = grid.bus(row.whole_number("bus")?);
+        let bus =
+            bus.ok_or_else(|| row.bad_cell("bus", format_args!("is not a live bus of {CASE}")))?;
+        if interfaces
+            .insert(row.text("area").to_owned(), bus)
+            .is_some()
+        {
+            return Err(row.bad_cell("area", "is listed twice"));
+        }
+    }
+    Ok(interfaces)
+}
+
+fn forecast(bytes: &[u8]) -> grid::Result<Forecast> {
+    let forecast = Forecast::parse(PROFILES, bytes)?;
+    match forecast.series(LOAD, forecast.start, forecast.periods)? {
+        Some(_) => Ok(forecast),
+        None => Err(Error::new(
+            PROFILES,
+            "",
+            format_args!("it has no column {LOAD}"),
+        )),
+    }
+}
+
+fn outages(bytes: &[u8], case: &Case) -> grid::Result<Vec<Outage>> {
+    let outage = |row: Row| {
+        let (element, rows) = match row.text("element") {
+            "branch" => (Element::Branch, case.branches.len()),
+            "generator" => (Element::Generator, case.generators.len()),
+            _ => return Err(row.bad_cell("element", "must be branch or generator")),
+        };
+        let number = row.whole_number("row")? as usize;
+        if !(1..=rows).contains(&number) {
+            return Err(row.bad_cell("row", format_args!("must be from 1 to {rows}")));
+        }
+        let time = |column, open| {
+            if row.text(column).is_empty() {
+                Ok(open)
+            } else {
+                row.time(column)
+            }
+        };
+        let during = time("from", Timestamp::MIN)?..time("until", Timestamp::MAX)?;
+        if during.is_empty() {
+            return Err(row.bad_cell("until", "must be after from"));
+        }
+        Ok(Outage {
+            element,
+            row: number - 1,
+            during,
+        })
+    };
+    let table = Table::parse(OUTAGES, bytes, &["element", "row", "from", "until"])?;
+    table.rows().map(outage).collect()
+}
+
+pub(crate) struct InputReader;
+
+impl Reader for InputReader {
+    type Value = Inputs;
+
+    fn names(&self, _: &Path) -> Vec<String> {
+        [CASE, INTERFACES, PROFILES, OUTAGES]
+            .map(String::from)
+            .to_vec()
+    }
+
+    fn parse(&self, files: &Files, _: Option<(&Files, &Inputs)>) -> Result<Inputs, String> {
+        Inputs::parse(files).map_err(|error| error.to_string())
+    }
+}

@@ -1,0 +1,72 @@
+//! What the scheduler tells Prometheus.
+
+use std::sync::atomic::AtomicU64;
+
+use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
+use prometheus_client::registry::Registry;
+use summary::Schedule;
+
+type Real = Gauge<f64, AtomicU64>;
+
+#[derive(Clone, Default)]
+pub struct Metrics {
+    pub active: Gauge,
+    pub inputs_refused: Gauge,
+    pub skipped: Counter,
+    published: Counter,
+    cycle: Gauge,
+    on_fallback: Gauge,
+    seconds: Real,
+    cost: Real,
+    cost_on_plan: Real,
+    cost_lower_bound: Real,
+    overload_mw: Real,
+}
+
+impl Metrics {
+    pub fn registry(&self) -> Registry {
+        let mut registry = Registry::with_prefix("flexgate_scheduler");
+        let all = self.clone();
+        registry.register("active", "1 while this is the active scheduler", all.active);
+        registry.register(
+            "inputs_refused",
+            "Input files that are not in force",
+            all.inputs_refused,
+        );
+        registry.register("skipped", "Cycles that it skipped", all.skipped);
+        registry.register("published", "Schedules that it published", all.published);
+        registry.register("cycle", "The cycle that it last published", all.cycle);
+        registry.register(
+            "on_fallback",
+            "Areas on fallback in that schedule",
+            all.on_fallback,
+        );
+        registry.register(
+            "publish_seconds",
+            "From seeing that gate closed to publishing",
+            all.seconds,
+        );
+        registry.register("cost", "That schedule's objective", all.cost);
+        registry.register(
+            "cost_on_plan",
+            "The objective with areas on plan",
+            all.cost_on_plan,
+        );
+        registry.register("cost_lower_bound", "The proven bound", all.cost_lower_bound);
+        registry.register("overload_mw", "The worst overload left", all.overload_mw);
+        registry
+    }
+
+    pub fn record(&self, schedule: &Schedule, seconds: f64) {
+        let (header, parts) = (schedule.header(), schedule.parts().iter());
+        self.published.inc();
+        self.cycle.set(header.cycle as i64);
+        self.on_fallback
+            .set(parts.filter(|part| part.basis.version().is_none()).count() as i64);
+        self.seconds.set(seconds);
+        self.cost.set(header.costs.cost);
+        self.cost_on_plan.set(header.costs.cost_on_plan);
+        self.cost_lower_bound.set(header.costs.cost_lower_bound);
+        self.overload_mw.set(header.costs.overload_mw);
+    }
+}

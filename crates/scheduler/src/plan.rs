@@ -1,0 +1,161 @@
+//! From what the gate froze to a schedule.
+
+use std::cmp::Reverse;
+
+use grid::matpower::Case;
+use ledger::{Frozen, FrozenArea};
+use optimiser::{Area, AreaSet, GridState, Offer, Outcome, optimise};
+use summary::{Basis, Congestion, FallbackReason, Header, Part, Schedule};
+
+use crate::{Inputs, Sets};
+
+/// Every area gets the header, so it names only the worst branches.
+const CONGESTED_LISTED: usize = 10;
+/// A branch counts as congested above this share of its rating.
+const CONGESTED_SHARE: f64 = 0.999;
+
+/// Optimises over the frozen summaries. An area whose summary can't be used gets its fallback.
+pub fn plan(
+    inputs: &Inputs,
+    frozen: &Frozen,
+    sets: &Sets,
+    should_stop: &(dyn Fn() -> bool + Sync),
+) -> grid::Result<(Schedule, Outcome)> {
+    let periods = frozen.cycle.periods as usize;
+    let outlooks = inputs.outlooks(frozen.cycle.start, periods)?;
+    let mut parts = Vec::new();
+    let mut usable = Vec::new();
+    for (id, area) in &frozen.areas {
+        let set = usable_set(inputs, id, area, sets, periods).inspect_err(|cause| {
+            tracing::warn!(
+                area = id,
+                cause,
+                "its summary can't be used, so it is on fallback"
+            );
+        });
+        parts.push(Part {
+            area: id.clone(),
+            basis: set
+                .as_ref()
+                .map_or(Basis::Fallback(FallbackReason::Unusable), |_| area.basis),
+            ties: area.ties.clone(),
+            setpoints: vec![area.fallback.to_vec(); periods],
+        });
+        usable.push(set.ok().flatten());
+    }
+    let (connected, areas) = connect(inputs, frozen, &parts, &usable);
+    let mut outcome = optimise(&inputs.grid, &outlooks, &areas, should_stop);
+    for (index, setpoints) in connected
+        .into_iter()
+        .zip(std::mem::take(&mut outcome.setpoints))
+    {
+        parts[index].setpoints = setpoints;
+    }
+    let header = Header {
+        cycle: frozen.cycle.number,
+        start: frozen.cycle.start,
+        costs: outcome.costs,
+        congested: congested(inputs.grid.case(), &outcome.periods),
+    };
+    Ok((Schedule::new(header, parts), outcome))
+}
+
+/// The generation and flows that carry a schedule made elsewhere.
+pub(crate) fn carry(
+    inputs: &Inputs,
+    frozen: &Frozen,
+    schedule: &Schedule,
+) -> grid::Result<Outcome> {
+    let outlooks = inputs.outlooks(frozen.cycle.start, frozen.cycle.periods as usize)?;
+    let (_, areas) = connect(
+        inputs,
+        frozen,
+        schedule.parts(),
+        &vec![None; frozen.areas.len()],
+    );
+    Ok(optimise(&inputs.grid, &outlooks, &areas, &|| false))
+}
+
+/// `None` for an area that the gate put on fallback.
+fn usable_set<'a>(
+    inputs: &Inputs,
+    id: &str,
+    area: &FrozenArea,
+    sets: &'a Sets,
+    periods: usize,
+) -> Result<Option<&'a AreaSet>, &'a str> {
+    let Basis::Summary { digest, .. } = area.basis else {
+        return Ok(None);
+    };
+    inputs.bus(id).ok_or("interfaces.csv doesn't list it")?;
+    let set = sets.get(&digest).ok_or("it was not fetched")?.as_ref();
+    let set = set.map_err(String::as_str)?;
+    if set.summary().periods.len() != periods {
+        return Err("it doesn't cover the cycle's periods");
+    }
+    Ok(Some(set))
+}
+
+/// The areas that have a place on the grid, and their positions among the parts.
+fn connect<'a>(
+    inputs: &Inputs,
+    frozen: &Frozen,
+    parts: &'a [Part],
+    sets: &[Option<&'a AreaSet>],
+) -> (Vec<usize>, Vec<Area<'a>>) {
+    let members = parts
+        .iter()
+        .zip(frozen.areas.values())
+        .zip(sets)
+        .enumerate();
+    let connected = members.filter_map(|(index, ((part, area), set))| {
+        let Some(bus) = inputs.bus(&part.area) else {
+            tracing::warn!(
+                area = part.area,
+                "interfaces.csv doesn't list it, so the flows leave it out"
+            );
+            return None;
+        };
+        let price_per_mwh = area.terms.price_per_mwh;
+        let offer = set.map_or(Offer::Fixed(&part.setpoints), |set| Offer::Flexible {
+            set,
+            price_per_mwh,
+        });
+        let supply_pu = area.terms.supply_voltage_pu;
+        Some((
+            index,
+            Area {
+                bus,
+                supply_pu,
+                offer,
+            },
+        ))
+    });
+    connected.unzip()
+}
+
+fn congested(case: &Case, periods: &[GridState]) -> Vec<Congestion> {
+    let rated = case
+        .branches
+        .iter()
+        .enumerate()
+        .filter(|(_, branch)| branch.rate_mva > 0.0);
+    let congestion = rated.map(|(row, branch)| {
+        let loads = periods.iter().map(|state| state.loading_mva(row));
+        Congestion {
+            branch: row as u32 + 1,
+            from_bus: case.buses[branch.from].id,
+            to_bus: case.buses[branch.to].id,
+            rating_mva: branch.rate_mva,
+            peak_mva: loads.clone().fold(0.0, f64::max),
+            periods: loads
+                .filter(|&mva| mva >= CONGESTED_SHARE * branch.rate_mva)
+                .count() as u32,
+        }
+    });
+    let mut congested: Vec<_> = congestion.filter(|line| line.periods > 0).collect();
+    let overload_kva = |line: &Congestion| (1e3 * (line.peak_mva - line.rating_mva)) as u64;
+    congested.sort_by_key(|line| Reverse((overload_kva(line), line.periods)));
+    congested.truncate(CONGESTED_LISTED);
+    congested
+}
