@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
 
-use crate::{CertifiedSet, Record, Violation, check, check_setpoints, parse_history};
+use crate::{CertifiedSet, Final, Record, Violation, check_setpoints, parse_history};
 
 #[derive(Debug, thiserror::Error)]
 #[error("{}: {cause}", file.display())]
@@ -59,14 +59,13 @@ impl Folder {
         Ok(Record { calls, probes, end })
     }
 
-    /// Checks every promise. Setpoints are checked only if the summaries were exported.
-    pub fn check(&self) -> Result<Vec<Violation>, ReadError> {
-        let record = self.read()?;
-        let mut found = check(&record);
+    /// Checks each schedule's setpoints against the exported summaries, if there are any.
+    pub fn check_setpoints(&self, end: &Final) -> Result<Vec<Violation>, ReadError> {
+        let mut found = Vec::new();
         if !self.summaries().exists() {
             return Ok(found);
         }
-        for schedule in &record.end.schedules {
+        for schedule in &end.schedules {
             for (area, entry) in &schedule.areas {
                 if let Some(version) = entry.version {
                     let set: CertifiedSet = read_json(&self.summary(area, version))?;

@@ -66,7 +66,10 @@ pub enum Op {
         result: Option<Verdict>,
     },
     /// A row of `events.csv`. The promises hold whatever was played, so no rule reads it.
-    Event {},
+    Event {
+        event: String,
+        target: Option<String>,
+    },
 }
 
 #[derive(Deserialize)]

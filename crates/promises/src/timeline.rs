@@ -125,7 +125,7 @@ impl<'a> Timeline<'a> {
                 let slot = self.publications.entry((*cycle, schedule_id));
                 slot.or_insert(window).repeat(window);
             }
-            Op::Receive { .. } | Op::Report { .. } | Op::Event {} => {}
+            Op::Receive { .. } | Op::Report { .. } | Op::Event { .. } => {}
         }
     }
 

@@ -25,6 +25,30 @@ pub struct Args {
     /// Attach the areas to this MATPOWER case, in place of a generated transmission grid
     #[arg(long, value_name = "FILE")]
     transmission: Option<PathBuf>,
+    /// Which drill to write
+    #[arg(long, value_enum, default_value_t = Drill::Storm)]
+    drill: Drill,
+    /// How many replicas a drill of faults will run with
+    #[arg(long, value_name = "N", default_value_t = 5, value_parser = clap::value_parser!(u8).range(1..=9))]
+    replicas: u8,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Drill {
+    /// New weather for most areas at once, then a ready gate for each cycle
+    Storm,
+    /// A storm before every gate
+    Day,
+    /// A storm over a minute, with a tenth of the areas ten times slower, and a fixed gate
+    Stragglers,
+    /// Areas up to 100 times slower, and a gate five seconds after the storm
+    HeavyTails,
+    /// A storm, while some areas are updated five times a second
+    Churn,
+    /// Ties switch around each gate while neighbours lag
+    Skew,
+    /// Random crashes, pauses, cuts and lost disks during each storm
+    Faults,
 }
 
 fn bus_range(text: &str) -> Result<RangeInclusive<usize>, std::num::ParseIntError> {
@@ -40,6 +64,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         buses,
         cycles,
         transmission,
+        drill,
+        replicas,
     } = args;
     let fleet = Fleet::new(Options {
         areas,
@@ -48,8 +74,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         cycles,
         transmission,
     })?;
+    let script = match drill {
+        Drill::Storm => events::storm(&fleet),
+        Drill::Day => events::day(&fleet),
+        Drill::Stragglers => events::stragglers(&fleet),
+        Drill::HeavyTails => events::heavy_tails(&fleet),
+        Drill::Churn => events::churn(&fleet),
+        Drill::Skew => events::skew(&fleet),
+        Drill::Faults => events::faults(&fleet, replicas.into()),
+    };
     let bar = indicatif::ProgressBar::new(areas as u64);
-    fleet.write(&events::storm(&fleet), &out, &|| bar.inc(1))?;
+    fleet.write(&script, &out, &|| bar.inc(1))?;
     bar.finish_and_clear();
     let buses: usize = fleet.areas.iter().map(|area| area.buses).sum();
     println!(

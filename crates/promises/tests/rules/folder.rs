@@ -1,6 +1,6 @@
 use std::fs;
 
-use flexgate_promises::{Folder, Promise, parse_history};
+use flexgate_promises::{Folder, Promise, check, parse_history};
 use serde_json::json;
 
 use crate::story::Story;
@@ -17,7 +17,8 @@ fn exported_summaries_are_checked() {
     let dir = tempfile::tempdir().unwrap();
     let folder = Folder(dir.path().into());
     save(&Story::reported(), &folder);
-    assert_eq!(folder.check().unwrap(), []);
+    let record = folder.read().unwrap();
+    assert_eq!(check(&record), []);
 
     for (area, limit) in [("a", 1.0), ("b", 0.5)] {
         let period = json!({"columns": ["p_mw", "q_mvar"], "facets": [[1.0, 0.0, limit]]});
@@ -25,12 +26,12 @@ fn exported_summaries_are_checked() {
         fs::create_dir_all(folder.summaries().join(area)).unwrap();
         fs::write(folder.summary(area, 1), summary.to_string()).unwrap();
     }
-    let found = folder.check().unwrap();
+    let found = folder.check_setpoints(&record.end).unwrap();
     assert_eq!(found.len(), 1);
     assert_eq!(found[0].promise, Promise::Named);
 
     fs::remove_file(folder.summary("a", 1)).unwrap();
-    let error = folder.check().unwrap_err().to_string();
+    let error = folder.check_setpoints(&record.end).unwrap_err().to_string();
     assert!(error.contains("a/1.json"), "{error}");
 }
 

@@ -1,11 +1,20 @@
 //! A fleet's drill: the rows of its `events.csv`, and the weather files that they name.
 
+mod faults;
+mod skew;
+mod storms;
+
 use std::collections::BTreeSet;
 
 use grid::table::Cell;
+use rand::Rng;
 use rand::seq::index::sample;
 
-use crate::{Fleet, csv, stream};
+pub use faults::faults;
+pub use skew::skew;
+pub use storms::{churn, day, heavy_tails, storm, stragglers};
+
+use crate::{Fleet, csv};
 
 /// The share of the areas that a storm reaches.
 const STORM_SHARE: f64 = 300.0 / 380.0;
@@ -24,8 +33,32 @@ pub(crate) fn weather_file(area: &str, update: u64) -> String {
 
 impl Script {
     pub fn event(&mut self, at_s: f64, event: &str, target: &str, value: &str) {
+        let at_s = (at_s * 1000.0).round() / 1000.0;
         self.rows
             .push((at_s, [event, target, value].map(str::to_owned)));
+    }
+
+    /// A fault that lasts so long.
+    fn fault(&mut self, at_s: f64, event: &str, target: &str, lasts_s: f64) {
+        self.event(at_s, event, target, &format!("{lasts_s:.2}"));
+    }
+
+    fn ready_gate(&mut self, at_s: f64) {
+        self.event(at_s, "gate", "", "ready");
+    }
+
+    /// Stops the drill's clock until the cluster has recovered from everything so far.
+    fn heal(&mut self, at_s: f64) {
+        self.event(at_s, "wait", "", "healed");
+    }
+
+    /// New weather for most areas, spread evenly over a span of time.
+    fn storm(&mut self, from_s: f64, span_s: f64, fleet: &Fleet, random: &mut impl Rng) {
+        let count = (fleet.areas.len() as f64 * STORM_SHARE).round() as usize;
+        for (turn, area) in sample(random, fleet.areas.len(), count).iter().enumerate() {
+            let share = turn as f64 / (count.max(2) - 1) as f64;
+            self.weather(from_s + span_s * share, fleet, area);
+        }
     }
 
     /// Gives the area with this index a forecast that it hasn't had before.
@@ -37,8 +70,10 @@ impl Script {
     }
 
     pub(crate) fn table(&self) -> Vec<u8> {
+        let mut rows = self.rows.clone();
+        rows.sort_by(|a, b| a.0.total_cmp(&b.0));
         csv(&["at_s", "event", "target", "value"], |writer| {
-            self.rows.iter().try_for_each(|(at_s, texts)| {
+            rows.iter().try_for_each(|(at_s, texts)| {
                 writer.row(
                     [Cell::Number(*at_s)]
                         .into_iter()
@@ -47,17 +82,4 @@ impl Script {
             })
         })
     }
-}
-
-/// New weather for most areas at once, then one `ready` gate for each cycle.
-pub fn storm(fleet: &Fleet) -> Script {
-    let count = (fleet.areas.len() as f64 * STORM_SHARE).round() as usize;
-    let mut script = Script::default();
-    for area in sample(&mut stream(fleet.options.seed, 2), fleet.areas.len(), count) {
-        script.weather(0.0, fleet, area);
-    }
-    for _ in 0..fleet.options.cycles {
-        script.event(0.0, "gate", "", "ready");
-    }
-    script
 }
