@@ -1,5 +1,6 @@
 //! Proves a region, and turns a setpoint into device outputs.
 
+pub mod outer;
 pub mod physics;
 
 use grid::{Complex, Day};

@@ -1,6 +1,6 @@
 //! The energised network, per unit, and its limits.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::Complex;
 
@@ -91,7 +91,7 @@ impl Branch {
 }
 
 /// One limit of a network, by the index of its bus or branch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Limit {
     LowVoltage(usize),
     HighVoltage(usize),

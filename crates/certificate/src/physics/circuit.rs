@@ -13,26 +13,40 @@
 
 use std::collections::BTreeMap;
 
-use grid::{Branch, Complex, Network};
+use grid::{Branch, Complex, Day};
 
-use super::disc::Disc;
+use super::disc::{Disc, abs};
 
 /// The eliminated network. Every number encloses its exact value.
+#[derive(Clone, Debug)]
 pub struct Circuit {
+    /// The scale w of each bus.
+    pub no_load: Vec<Complex>,
     pub leaks: Vec<Disc>,
+    /// In order of their higher bus, then their lower.
+    pub links: Vec<Link>,
     /// One for each bus. The interface's is empty.
     pub pivots: Vec<Pivot>,
 }
 
+/// The branches between two buses, taken together.
+#[derive(Clone, Copy, Debug)]
+pub struct Link {
+    pub high: usize,
+    pub low: usize,
+    /// The coupling in the higher bus's equation, and that in the lower's.
+    pub couplings: [Disc; 2],
+}
+
 /// What is left of a bus's equation once every higher bus is eliminated.
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Pivot {
     /// The inverse of the sum of its couplings.
     pub impedance: Disc,
     pub neighbours: Vec<Neighbour>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub struct Neighbour {
     /// Always lower than the eliminated bus.
     pub bus: usize,
@@ -43,7 +57,7 @@ pub struct Neighbour {
 }
 
 /// The current that enters a branch at bus `near`: `through (v_near - v_far) + idle v_near`.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub struct Terminal {
     pub near: usize,
     pub far: usize,
@@ -84,19 +98,26 @@ impl Couplings {
 }
 
 impl Circuit {
-    /// `no_load` may be any voltages that are 1 at the interface. Errors in it only raise the leaks.
-    pub fn new(network: &Network, no_load: &[Complex]) -> Self {
+    pub fn new(day: &Day) -> Self {
+        let network = &day.network;
+        // The power flow isn't trusted. Its errors only raise the leaks.
+        let mut no_load = day.flow.factor.no_load.clone();
+        no_load[0] = Complex::ONE;
         let scale = |bus: usize| Disc::exact(no_load[bus]);
         let mut leaks: Vec<Disc> = (network.buses.iter().enumerate())
             .map(|(index, bus)| scale(index).conj() * Disc::exact(bus.shunt) * scale(index))
             .collect();
         let mut couplings = Couplings(vec![BTreeMap::new(); leaks.len()]);
         for branch in &network.branches {
-            for end in terminals(branch, no_load) {
+            for end in terminals(branch, &no_load) {
                 couplings.add(end.near, end.far, scale(end.near).conj() * end.through);
                 leaks[end.near] += scale(end.near).conj() * end.idle;
             }
         }
+
+        let links = (couplings.0.iter().enumerate())
+            .flat_map(|(high, lower)| lower.iter().map(move |(&low, &couplings)| Link { high, low, couplings }))
+            .collect();
 
         let mut pivots = vec![Pivot::default(); leaks.len()];
         for bus in (1..leaks.len()).rev() {
@@ -118,6 +139,12 @@ impl Circuit {
                 neighbours: neighbours.collect(),
             };
         }
-        Self { leaks, pivots }
+        Self { no_load, leaks, links, pivots }
+    }
+
+    /// A bus's least and greatest voltage, scaled.
+    pub fn voltage_limits(&self, day: &Day, bus: usize) -> [f64; 2] {
+        let limits = &day.network.buses[bus];
+        [limits.v_min, limits.v_max].map(|limit| limit / abs(self.no_load[bus]))
     }
 }

@@ -13,13 +13,13 @@
 //! The arithmetic is `f32`, and a bound on its rounding is part of the tube. Every processor with
 //! fused multiply-add gets the same bits.
 
-mod circuit;
-mod disc;
+pub(crate) mod circuit;
+pub(crate) mod disc;
 mod model;
 mod proof;
 mod pull;
 mod skeleton;
-mod sweep;
+pub(crate) mod sweep;
 mod terms;
 mod tile;
 mod tube;
@@ -30,6 +30,7 @@ use grid::{Complex, Day, Limit, Period};
 use num_complex::Complex32;
 
 pub use model::Model;
+pub(crate) use model::corner;
 pub use proof::{EdgeProof, Proof, VertexProof};
 use pull::Quadratics;
 use skeleton::Skeleton;
@@ -185,11 +186,11 @@ fn exchange(day: &Day, supplied: [Complex; 2]) -> [Complex; 2] {
     [0, 1].map(|end| supplied[end].conj() * day.band[end] * day.network.base_mva)
 }
 
-fn narrow(value: Complex) -> Complex32 {
+pub(crate) fn narrow(value: Complex) -> Complex32 {
     Complex32::new(value.re as f32, value.im as f32)
 }
 
-fn widen(value: Complex32) -> Complex {
+pub(crate) fn widen(value: Complex32) -> Complex {
     Complex::new(value.re.into(), value.im.into())
 }
 

@@ -1,7 +1,7 @@
 //! What the prover knows about a day before it sees any witness.
 
 use grid::lanes::{C32s, F32s};
-use grid::{Branch, Complex, Day, Limit, Network};
+use grid::{Branch, Complex, Day, Limit, Network, Period};
 use num_complex::Complex32;
 
 use super::Unproven;
@@ -12,8 +12,6 @@ use super::tile::{LANES, blocks};
 
 /// Covers the roundings in evaluating any one formula of the proof, relative to its terms.
 pub const FORMULA_ROUNDING: f32 = 64.0 * UNIT as f32;
-/// A network whose sweep may round by more than this share is refused.
-const MOST_ROUNDING: f64 = 0.1;
 /// One test stands for both ends of a branch if that gives up less than this share of a limit.
 const NEGLIGIBLE: f64 = 2e-4;
 
@@ -23,7 +21,7 @@ const NEGLIGIBLE: f64 = 2e-4;
 /// reach its limit on this day. Both parts are padded to whole blocks.
 #[derive(Clone, Debug)]
 pub struct Model<'a> {
-    pub(crate) day: &'a Day,
+    pub(super) day: &'a Day,
     pub(super) sweep: Sweep,
     /// Rounding in the sweep and in one formula, as a share of a current.
     pub(super) rounding: f32,
@@ -56,14 +54,13 @@ struct Gauge {
 impl<'a> Model<'a> {
     pub fn new(day: &'a Day) -> Result<Self, Unproven> {
         let network = &day.network;
-        let mut no_load = day.flow.factor.no_load.clone();
-        no_load[0] = Complex::ONE;
-        let circuit = Circuit::new(network, &no_load);
+        let circuit = Circuit::new(day);
+        let no_load = &circuit.no_load;
         let per_bus = |value: &dyn Fn(usize) -> f64| -> Vec<f32> {
             (0..no_load.len()).map(|bus| value(bus) as f32).collect()
         };
-        let lower = per_bus(&|bus| network.buses[bus].v_min / abs(no_load[bus]));
-        let upper = per_bus(&|bus| network.buses[bus].v_max / abs(no_load[bus]));
+        let lower = per_bus(&|bus| circuit.voltage_limits(day, bus)[0]);
+        let upper = per_bus(&|bus| circuit.voltage_limits(day, bus)[1]);
         let leak = per_bus(&|bus| circuit.leaks[bus].most() * f64::from(bus > 0));
         let capacity = capacities(day);
         let mut terms = vec![8.0; no_load.len()];
@@ -74,8 +71,8 @@ impl<'a> Model<'a> {
         let noise = per_bus(&|bus| terms[bus] * UNIT * capacity[bus] + leaked(bus) + 1e-15);
 
         let currents = per_bus(&|bus| (capacity[bus] + leaked(bus)) / f64::from(lower[bus]));
-        let gauges = reachable(&circuit, gauges(network, &no_load), &currents, day.band[1])?;
-        let sweep = checked_sweep(&circuit, &gauges)?;
+        let gauges = reachable(&circuit, gauges(network, no_load), &currents, day.band[1])?;
+        let sweep = sweep_for(&circuit, &gauges)?;
 
         let mut idle = vec![C32s::splat(Complex32::ONE); lower.len().div_ceil(LANES)];
         for chunk in gauges.chunks(LANES) {
@@ -132,7 +129,7 @@ impl<'a> Model<'a> {
 fn capacities(day: &Day) -> Vec<f64> {
     let mut fixed = vec![0.0_f64; day.network.buses.len()];
     let mut doubt = fixed.clone();
-    let mut active = vec![0.0_f64; day.devices.len()];
+    let mut devices = vec![0.0_f64; day.devices.len()];
     for period in (0..day.periods).map(|period| day.period(period)) {
         for (most, power) in fixed.iter_mut().zip(&period.fixed) {
             *most = most.max(power.norm_sqr());
@@ -140,19 +137,25 @@ fn capacities(day: &Day) -> Vec<f64> {
         for (most, radius) in doubt.iter_mut().zip(&period.uncertainty) {
             *most = most.max(*radius);
         }
-        for ((most, low), high) in active.iter_mut().zip(&period.p_min).zip(&period.p_max) {
-            *most = most.max(-low).max(*high);
+        for (index, most) in devices.iter_mut().enumerate() {
+            *most = most.max(corner(day, &period, index).norm_sqr());
         }
     }
     let mut total: Vec<f64> = (fixed.iter().zip(doubt))
         .map(|(square, radius)| square.sqrt() + radius)
         .collect();
-    for (device, p) in day.devices.iter().zip(active) {
-        let q = device.q_max.max(-device.q_min);
-        total[device.bus] += abs(Complex::new(p, q)).min(device.s_max);
+    for (device, square) in day.devices.iter().zip(devices) {
+        total[device.bus] += square.sqrt().min(device.s_max);
     }
     // Outputs on a limit may round to just beyond it.
     total.iter().map(|power| power * 1.0001).collect()
+}
+
+/// The largest |P| and |Q| that a device may give in a period.
+#[inline(always)]
+pub fn corner(day: &Day, period: &Period, index: usize) -> Complex {
+    let device = &day.devices[index];
+    Complex::new(period.p_max[index].max(-period.p_min[index]), device.q_max.max(-device.q_min))
 }
 
 /// The tests that together keep every branch within its limits.
@@ -198,22 +201,17 @@ fn reachable(
     currents: &[f32],
     interface_voltage: f64,
 ) -> Result<Vec<Gauge>, Unproven> {
-    let sweep = checked_sweep(circuit, &gauges)?;
+    let sweep = sweep_for(circuit, &gauges)?;
     let bounds = sweep.bound_one(currents.iter().copied());
     let slack = 1.0001 + 2.0 * sweep.rounding;
-    let paired = (gauges.into_iter()).zip(&bounds[currents.len().next_multiple_of(LANES)..]);
+    let paired = (gauges.into_iter()).zip(&bounds[sweep.first_terminal..]);
     let kept = paired.filter(|&(gauge, &bound)| {
         (gauge.terminal.idle.most() * interface_voltage + f64::from(bound)) * slack > gauge.limit
     });
     Ok(kept.map(|(gauge, _)| gauge).collect())
 }
 
-fn checked_sweep(circuit: &Circuit, gauges: &[Gauge]) -> Result<Sweep, Unproven> {
+fn sweep_for(circuit: &Circuit, gauges: &[Gauge]) -> Result<Sweep, Unproven> {
     let terminals: Vec<Terminal> = gauges.iter().map(|gauge| gauge.terminal).collect();
-    let sweep = Sweep::new(circuit, &terminals);
-    if sweep.is_finite() && sweep.rounding <= MOST_ROUNDING {
-        Ok(sweep)
-    } else {
-        Err(Unproven::IllConditioned)
-    }
+    Sweep::new(&circuit.pivots, &terminals)
 }

@@ -12,18 +12,22 @@ use std::collections::{BTreeMap, BTreeSet};
 use grid::lanes::{C32s, F32s, Simd, prelude::*};
 use num_complex::Complex32;
 
-use super::circuit::{Circuit, Terminal};
+use super::Unproven;
+use super::circuit::{Pivot, Terminal};
 use super::disc::{Disc, abs};
 use super::tile::LANES;
 
 /// The relative error of one `f32` operation.
 pub const UNIT: f64 = 0.5 * f32::EPSILON as f64;
+/// A network whose sweep may round by more than this share is refused.
+const MOST_ROUNDING: f64 = 0.1;
 
 /// The slots are: the buses, the terminals, [`Sweep::interface`], a zero, and working space. The
 /// first two parts are each padded to whole blocks of lanes.
 #[derive(Clone, Debug)]
 pub struct Sweep {
     steps: Vec<Step>,
+    pub first_terminal: usize,
     /// The slot for the share of the injected currents that reaches the interface.
     pub interface: usize,
     pub slots: usize,
@@ -40,12 +44,12 @@ struct Step {
 }
 
 impl Sweep {
-    pub fn new(circuit: &Circuit, terminals: &[Terminal]) -> Self {
-        let buses = circuit.pivots.len();
+    pub fn new(pivots: &[Pivot], terminals: &[Terminal]) -> Result<Self, Unproven> {
+        let buses = pivots.len();
         let first_terminal = buses.next_multiple_of(LANES);
         let interface = first_terminal + terminals.len().next_multiple_of(LANES);
         let mut writer = Writer {
-            circuit,
+            pivots,
             steps: Vec::new(),
             roundings: vec![0.0; interface + 2],
             zero: interface + 1,
@@ -54,14 +58,14 @@ impl Sweep {
         let zero = writer.zero;
 
         for bus in (1..buses).rev() {
-            for neighbour in &circuit.pivots[bus].neighbours {
+            for neighbour in &pivots[bus].neighbours {
                 writer.step(neighbour.bus, neighbour.bus, neighbour.forward, bus);
             }
         }
         writer.step(interface, 0, Disc::default(), zero);
         writer.step(0, zero, Disc::default(), zero);
         // The difference from the interface overwrites the bus's current, so it comes last.
-        for (bus, others) in wanted_differences(circuit, terminals)
+        for (bus, others) in wanted_differences(pivots, terminals)
             .iter()
             .enumerate()
             .skip(1)
@@ -78,17 +82,16 @@ impl Sweep {
         }
 
         let longest = UNIT * writer.roundings.iter().copied().fold(0.0, f64::max);
-        Self {
+        if longest > MOST_ROUNDING || !writer.steps.iter().all(|step| step.size.is_finite()) {
+            return Err(Unproven::IllConditioned);
+        }
+        Ok(Self {
             steps: writer.steps,
+            first_terminal,
             interface,
             slots: writer.roundings.len(),
-            rounding: longest / (1.0 - longest).max(0.0),
-        }
-    }
-
-    /// Whether every factor is a number.
-    pub fn is_finite(&self) -> bool {
-        self.steps.iter().all(|step| step.size.is_finite())
+            rounding: longest / (1.0 - longest),
+        })
     }
 
     /// Replaces the currents in the buses' slots by their response. Voltages leave out the
@@ -112,6 +115,16 @@ impl Sweep {
         }
     }
 
+    /// [`Sweep::solve`] for one case.
+    pub fn solve_one(&self, currents: impl IntoIterator<Item = Complex32>) -> Vec<Complex32> {
+        let mut x: Vec<Complex32> = currents.into_iter().collect();
+        x.resize(self.slots, Complex32::ZERO);
+        for step in &self.steps {
+            x[step.to as usize] = x[step.base as usize] + step.factor * x[step.from as usize];
+        }
+        x
+    }
+
     /// [`Sweep::bound`] for one case.
     pub fn bound_one(&self, currents: impl IntoIterator<Item = f32>) -> Vec<f32> {
         let mut x: Vec<f32> = currents.into_iter().collect();
@@ -124,8 +137,8 @@ impl Sweep {
 }
 
 /// For each bus, the lower buses other than the interface from which its difference is needed.
-fn wanted_differences(circuit: &Circuit, terminals: &[Terminal]) -> Vec<BTreeSet<usize>> {
-    let mut wanted = vec![BTreeSet::new(); circuit.pivots.len()];
+fn wanted_differences(pivots: &[Pivot], terminals: &[Terminal]) -> Vec<BTreeSet<usize>> {
+    let mut wanted = vec![BTreeSet::new(); pivots.len()];
     let want = |wanted: &mut [BTreeSet<usize>], one: usize, other: usize| {
         if one != other && one.min(other) != 0 {
             wanted[one.max(other)].insert(one.min(other));
@@ -136,7 +149,7 @@ fn wanted_differences(circuit: &Circuit, terminals: &[Terminal]) -> Vec<BTreeSet
     }
     for bus in (1..wanted.len()).rev() {
         for other in wanted[bus].clone() {
-            for neighbour in &circuit.pivots[bus].neighbours {
+            for neighbour in &pivots[bus].neighbours {
                 want(&mut wanted, neighbour.bus, other);
             }
         }
@@ -145,7 +158,7 @@ fn wanted_differences(circuit: &Circuit, terminals: &[Terminal]) -> Vec<BTreeSet
 }
 
 struct Writer<'a> {
-    circuit: &'a Circuit,
+    pivots: &'a [Pivot],
     steps: Vec<Step>,
     /// For each slot, the most units of rounding on any path of steps that leads to it.
     roundings: Vec<f64>,
@@ -179,7 +192,7 @@ impl Writer<'_> {
 
     /// Writes `v_bus - v_other = impedance * current + sum of backward * (v_neighbour - v_other)`.
     fn find_difference(&mut self, bus: usize, other: usize) {
-        let pivot = &self.circuit.pivots[bus];
+        let pivot = &self.pivots[bus];
         let mut slot = bus;
         if other != 0 {
             slot = self.roundings.len();
