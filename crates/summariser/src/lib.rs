@@ -1,5 +1,7 @@
 //! Chooses an area's witnesses for a whole day and has them certified.
 
+pub mod outer;
+
 use std::ops::ControlFlow;
 
 use certificate::Certified;

@@ -32,7 +32,8 @@ pub struct Hint {
     pub direction: [f32; 2],
     /// 0 for the low end of the band, and 1 for the high.
     pub end: usize,
-    /// What that reach gains for one unit more of each binding limit's square.
+    /// What that reach gains for one unit more of each binding limit: a squared voltage, or
+    /// the square of a current's share of its rating.
     pub prices: Vec<(Limit, f32)>,
 }
 

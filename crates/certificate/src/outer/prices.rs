@@ -96,7 +96,7 @@ impl Search {
                 let end = usize::from(loading(1) > loading(0));
                 if limits[end].is_finite() {
                     let mut prices = F64s::ZERO;
-                    prices.0[lane] = price;
+                    prices.0[lane] = price / limits[end].powi(2);
                     self.prices.terminals.push((2 * branch + end, prices));
                 }
             }
