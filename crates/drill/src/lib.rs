@@ -1,1 +1,64 @@
 //! Starts a cluster, plays events and faults, and checks the history.
+//!
+//! A drill runs the same role commands and makes the same administrative calls as a deployment.
+//! It leaves a folder from which the `promises` crate, or anyone else, can judge it again.
+
+mod cluster;
+mod control;
+mod drill;
+mod enrolment;
+mod events;
+mod faults;
+mod files;
+mod fleet;
+mod host;
+mod layout;
+mod links;
+mod os;
+mod patience;
+mod player;
+mod probes;
+mod process;
+mod progress;
+mod readback;
+mod readiness;
+mod report;
+mod timing;
+mod up;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+pub use drill::{drill, recheck};
+pub use report::Report;
+pub use up::up;
+
+/// How often a wait looks again.
+const POLL: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The `flexgate` executable, which every role is started from.
+    pub program: PathBuf,
+    pub replicas: usize,
+    /// How long a `ready` gate waits, and how long any other wait may last with no fault in force.
+    pub patience: Duration,
+    /// None shares this machine's cores among the areas.
+    pub area_threads: Option<usize>,
+    /// Whether areas save a coarse summary first.
+    pub coarse: bool,
+}
+
+impl Options {
+    fn tuning(&self, areas: usize) -> layout::Tuning {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        layout::Tuning {
+            area_threads: Some(self.area_threads.unwrap_or(cores.div_ceil(areas))),
+            coarse: self.coarse,
+        }
+    }
+}
+
+fn unix_ns() -> u64 {
+    jiff::Timestamp::now().as_nanosecond() as u64
+}

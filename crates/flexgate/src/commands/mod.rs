@@ -29,6 +29,8 @@ pub enum Command {
     Generate(generate::Args),
     /// Start a whole cluster, play a fleet's events and check the promises
     Drill(drill::Args),
+    /// Check the promises again from the files that a drill left
+    Recheck(drill::RecheckArgs),
     /// Start a whole cluster and leave it running
     Up(up::Args),
     /// Run one registry replica
@@ -56,6 +58,7 @@ impl Command {
             Self::Dispatch(args) => dispatch::run(args),
             Self::Generate(args) => generate::run(args),
             Self::Drill(args) => drill::run(args),
+            Self::Recheck(args) => drill::recheck(args),
             Self::Up(args) => up::run(args),
             Self::Registry(args) => registry::run(args),
             Self::Scheduler(args) => scheduler::run(args),

@@ -1,8 +1,33 @@
 //! `flexgate up`.
 
-#[derive(clap::Args)]
-pub struct Args {}
+use std::path::PathBuf;
+use std::time::Duration;
 
-pub fn run(_args: Args) -> anyhow::Result<()> {
-    anyhow::bail!("not built yet")
+use super::drill::{ClusterArgs, small_fleet};
+
+/// The generated fleet's forecasts last for a week of gates.
+const CYCLES: usize = 7 * 96;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A fleet folder, whose events are not played. Default: a small generated fleet
+    fleet: Option<PathBuf>,
+    /// Where every process keeps its files. Default: a temporary folder
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+    /// The time between gates. Each moves the forecasts on by one period
+    #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
+    every: u32,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let scratch = tempfile::tempdir()?;
+    let fleet = (args.fleet).map_or_else(|| small_fleet(scratch.path(), CYCLES), Ok)?;
+    let out = args.out.unwrap_or_else(|| scratch.path().join("up"));
+    let every = Duration::from_secs(args.every.into());
+    let options = args.cluster.options()?;
+    let up = drill::up(&fleet, &out, every, &options, |line| println!("{line}"));
+    tokio::runtime::Runtime::new()?.block_on(up)
 }

@@ -1,0 +1,158 @@
+//! A whole cluster on this machine, on loopback.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+
+use crate::control::Control;
+use crate::enrolment::Enrolment;
+use crate::events::{Blow, Node, Target};
+use crate::faults::Faults;
+use crate::fleet::Fleet;
+use crate::host::Host;
+use crate::layout::{self, Addresses, Layout};
+use crate::links::{Flow, Links, Port};
+use crate::patience::Patience;
+use crate::player::Stage;
+use crate::probes::Probes;
+use crate::readiness::State;
+use crate::{Options, os};
+
+pub struct Cluster {
+    pub stage: Arc<Stage>,
+    pub enrolment: Enrolment,
+    routes: Routes,
+    _claim: File,
+}
+
+/// Where each process dials each replica.
+struct Routes {
+    ports: Vec<Port>,
+    /// Empty unless the drill has cuts. Areas that no cut names share the relays under `None`.
+    relays: BTreeMap<Option<Node>, Vec<String>>,
+}
+
+impl Routes {
+    async fn new(fleet: &Fleet, links: &Links) -> Result<Self> {
+        let ports = (0..fleet.replicas).map(|_| Port::reserve());
+        let ports: Vec<_> = ports.collect::<Result<_, _>>()?;
+        let cuts = fleet.strikes().filter_map(|(target, blow)| match blow {
+            Blow::Cut { from, .. } => Some([target, from]),
+            _ => None,
+        });
+        let ends: Vec<_> = cuts.flatten().collect();
+        let own =
+            |node: &Node| !matches!(node, Node::Area(_)) || ends.contains(&Target::Node(*node));
+        let sources = fleet.nodes().filter(own).map(Some).chain([None]);
+        let mut relays = BTreeMap::<_, Vec<_>>::new();
+        for from in sources.filter(|_| !ends.is_empty()) {
+            for (replica, port) in ports.iter().enumerate() {
+                let to = Some(Node::Replica(replica));
+                let address = match from == to {
+                    true => port.address,
+                    false => links.relay(Flow { from, to }, port.address).await?,
+                };
+                relays.entry(from).or_default().push(address.to_string());
+            }
+        }
+        Ok(Self { ports, relays })
+    }
+
+    fn direct(&self) -> Vec<String> {
+        let addresses = self.ports.iter().map(|port| port.address.to_string());
+        addresses.collect()
+    }
+}
+
+impl Addresses for Routes {
+    fn listen(&self, replica: usize) -> SocketAddr {
+        self.ports[replica].address
+    }
+
+    fn replicas(&self, from: Option<Node>) -> Vec<String> {
+        let relays = self.relays.get(&from).or(self.relays.get(&None));
+        relays.cloned().unwrap_or_else(|| self.direct())
+    }
+}
+
+impl Cluster {
+    /// Checks the fleet, and writes every process's folder under `root`. Nothing runs yet.
+    pub async fn prepare(fleet: Fleet, root: &Path, options: &Options) -> Result<Self> {
+        os::raise_open_file_limit()?;
+        let enrolment = Enrolment::read(&fleet)?;
+        let claim = layout::claim(root)?;
+        let links = Links::default();
+        let routes = Routes::new(&fleet, &links).await?;
+        let layout = Arc::new(Layout::new(root, fleet)?);
+        layout.write(&routes, options.tuning(layout.fleet.areas.len()))?;
+        let host = Arc::new(Host::new(
+            layout.clone(),
+            &options.program,
+            layout.fleet.nodes(),
+        ));
+        let stage = Stage {
+            control: Control::connect(host.clone(), routes.replicas(None))?,
+            patience: Patience::new(options.patience),
+            faults: Faults {
+                probes: Probes::new(layout.fleet.replicas),
+                host,
+                links,
+            },
+        };
+        Ok(Self {
+            stage: stage.into(),
+            enrolment,
+            routes,
+            _claim: claim,
+        })
+    }
+
+    pub fn host(&self) -> &Host {
+        &self.stage.control.host
+    }
+
+    /// Starts the cluster, runs `work` once every area has answered, and leaves no process behind.
+    pub async fn run<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let replicas = self.routes.direct();
+        let probes = self.stage.faults.probes.run(self.host(), &replicas);
+        let start_and_work = async {
+            self.start(&replicas).await?;
+            work.await
+        };
+        let with_probes = async {
+            tokio::select! {
+                done = start_and_work => done,
+                Err(error) = probes => Err(error),
+            }
+        };
+        self.host().supervise(with_probes).await
+    }
+
+    async fn start(&self, replicas: &[String]) -> Result<()> {
+        let Stage {
+            control, patience, ..
+        } = &*self.stage;
+        let fleet = &control.host.layout.fleet;
+        tracing::info!(
+            "starting {} replicas, 2 schedulers and {} areas",
+            fleet.replicas,
+            fleet.areas.len()
+        );
+        let is_replica = |node| matches!(node, Node::Replica(_));
+        control.host.start(is_replica).await?;
+        let found = control.found(replicas, &self.enrolment);
+        patience.wait("forming the cluster", found).await?;
+        control.host.start(|node| !is_replica(node)).await?;
+        let states = control.ready(patience.limit, || false).await?;
+        ensure!(
+            !states.contains(&State::Working),
+            "gave up on the first summaries after {:?}",
+            patience.limit
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,102 @@
+//! Reads every area's files, and those that the events will give it, before any process starts.
+
+use anyhow::{Context, Result, ensure};
+use grid::AreaFiles;
+use jiff::Timestamp;
+use ledger::Enrol;
+use rayon::prelude::*;
+
+use crate::events::{Action, Change};
+use crate::files;
+use crate::fleet::Fleet;
+
+pub struct Enrolment {
+    /// The first row of the forecasts, where the first cycle starts.
+    pub start: Timestamp,
+    /// How many cycles every area's own forecast lasts for.
+    pub cycles: usize,
+    pub areas: Vec<Enrol>,
+}
+
+impl Enrolment {
+    pub fn read(fleet: &Fleet) -> Result<Self> {
+        let first = &fleet.areas[0].folder;
+        let start = (grid::Area::read(first)
+            .with_context(files::name(first))?
+            .forecast)
+            .start;
+        check_transmission(fleet, start).with_context(files::name(&fleet.folder))?;
+        let areas = fleet.areas.par_iter().enumerate().map(|(index, area)| {
+            read_area(fleet, index, start).with_context(files::name(&area.folder))
+        });
+        // Collecting in order reports the same problem on every run.
+        let areas: Vec<_> = areas.collect();
+        let (areas, cycles): (_, Vec<_>) = areas.into_iter().collect::<Result<_>>()?;
+        Ok(Self {
+            start,
+            cycles: cycles.into_iter().min().unwrap_or(0),
+            areas,
+        })
+    }
+}
+
+/// A scheduler that can't read its grid would leave the first gate waiting.
+fn check_transmission(fleet: &Fleet, start: Timestamp) -> Result<()> {
+    let inputs = scheduler::Inputs::read(&fleet.folder)?;
+    for area in &fleet.areas {
+        let listed = inputs.bus(&area.id).is_some();
+        ensure!(listed, "interfaces.csv has no row for {}", area.id);
+    }
+    let events = fleet.events.iter();
+    let gates = events.filter(|event| matches!(event.action, Action::Gate { .. }));
+    inputs.outlooks(start, periods() + gates.count().max(1) - 1)?;
+    Ok(())
+}
+
+fn periods() -> usize {
+    ledger::Settings::default().periods as usize
+}
+
+fn read_area(fleet: &Fleet, index: usize, start: Timestamp) -> Result<(Enrol, usize)> {
+    let listed = &fleet.areas[index];
+    let area_files = AreaFiles::read(&listed.folder)?;
+    let area = grid::Area::parse(&area_files)?;
+    ensure!(
+        area.id == listed.id,
+        "area.toml has the id {:?}, which must be its folder's name",
+        area.id
+    );
+    for event in &fleet.events {
+        match &event.action {
+            Action::Change { area, .. } if *area != index => {}
+            Action::Change {
+                change: Change::Forecast(file),
+                ..
+            } => {
+                let forecast = area.with_profiles(&grid::read_file(file)?);
+                forecast.with_context(files::name(file))?;
+            }
+            Action::Change {
+                change: Change::Network(file),
+                ..
+            } => {
+                let network = grid::read_file(file)?;
+                let changed = grid::Area::parse(&AreaFiles {
+                    network,
+                    ..area_files.clone()
+                });
+                changed.with_context(files::name(file))?;
+            }
+            _ => {}
+        }
+    }
+    let fed = fleet.ties.iter().filter(|tie| tie.ends[0].area == index);
+    let fed = fed.map(|tie| tie.id.clone()).collect();
+    let enrol = Enrol {
+        area: area.id.clone(),
+        operator: area.operator.clone(),
+        terms: area::terms(&area),
+        fallback: area::first_fallback(&area, start, &fleet.ties_of(index), &fed)?,
+    };
+    Ok((enrol, (area.forecast.periods + 1).saturating_sub(periods())))
+}

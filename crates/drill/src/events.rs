@@ -1,0 +1,221 @@
+//! The rows of `events.csv`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use grid::Result;
+use grid::table::Row;
+
+use crate::fleet::Fleet;
+
+/// No time in a drill is longer, which also keeps sums of times far from overflow.
+const LONGEST_S: f64 = 7.0 * 24.0 * 3600.0;
+
+/// One process of a cluster. Each is numbered from 0, and areas as in [`Fleet::areas`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Node {
+    Replica(usize),
+    Scheduler(usize),
+    Area(usize),
+}
+
+/// Whom a fault hits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Target {
+    Node(Node),
+    Leader,
+    ActiveScheduler,
+    /// Every process at once.
+    All,
+}
+
+impl Target {
+    /// Whether this may turn out to mean that process.
+    pub fn may_be(self, node: Node) -> bool {
+        match self {
+            Self::Node(named) => named == node,
+            Self::Leader => matches!(node, Node::Replica(_)),
+            Self::ActiveScheduler => matches!(node, Node::Scheduler(_)),
+            Self::All => true,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fault {
+    /// The process is killed, and finds this on its disk when it starts again.
+    Kill(Damage),
+    Pause,
+    FullDisk,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Damage {
+    None,
+    Wiped,
+    RolledBack,
+    Torn,
+}
+
+/// A new file for an area.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Change {
+    Forecast(PathBuf),
+    Network(PathBuf),
+    Slowness(f64),
+}
+
+/// Which traffic a cut drops, as seen from its target.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    Both,
+    Out,
+    In,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Blow {
+    Fault(Fault, Duration),
+    Cut {
+        direction: Direction,
+        /// [`Target::All`], unless the cut is partial.
+        from: Target,
+        lasts: Duration,
+    },
+    /// Flips a bit in a replica's newest payload.
+    Corrupt,
+    /// Sets how many seconds a process's wall clock is ahead.
+    Clock(f64),
+}
+
+/// What a `wait` stops the drill's clock for. Each includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Milestone {
+    /// Every gate so far has its schedule.
+    Published,
+    /// Every result is in.
+    Results,
+    /// Every fault has ended, and every replica serves and has all its payloads.
+    Healed,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Action {
+    Change { area: usize, change: Change },
+    Switch { tie: usize, feeder: usize },
+    Strike { target: Target, blow: Blow },
+    Gate { ready: bool },
+    Wait(Milestone),
+}
+
+#[derive(Clone, Debug)]
+pub struct Event {
+    pub at: Duration,
+    pub action: Action,
+    /// The row's `event`, `target` and `value`, for the history.
+    pub cells: [String; 3],
+}
+
+impl Event {
+    pub const COLUMNS: [&str; 4] = ["at_s", "event", "target", "value"];
+
+    pub fn parse(row: Row, fleet: &Fleet) -> Result<Self> {
+        Ok(Self {
+            at: seconds(row, "at_s")?,
+            action: action(row, fleet)?,
+            cells: ["event", "target", "value"].map(|column| row.text(column).to_owned()),
+        })
+    }
+
+    /// The only event of a fleet that lists none.
+    pub fn ready_gate() -> Self {
+        Self {
+            at: Duration::ZERO,
+            action: Action::Gate { ready: true },
+            cells: ["gate", "", "ready"].map(String::from),
+        }
+    }
+}
+
+fn action(row: Row, fleet: &Fleet) -> Result<Action> {
+    let value = row.text("value");
+    let file = || {
+        let file = fleet.folder.join(value);
+        let missing = || row.bad_cell("value", "but the fleet has no such file");
+        file.is_file().then_some(file).ok_or_else(missing)
+    };
+    let change = |change| {
+        let area = fleet.area_in(row, "target")?;
+        Ok(Action::Change { area, change })
+    };
+    match (row.text("event"), value) {
+        ("weather", _) => change(Change::Forecast(file()?)),
+        ("network", _) => change(Change::Network(file()?)),
+        ("slow", _) => change(Change::Slowness(number(row, "value", 0.0, 1e6)?)),
+        ("switch", _) => switch(row, fleet),
+        ("gate", "") => Ok(Action::Gate { ready: false }),
+        ("gate", "ready") => Ok(Action::Gate { ready: true }),
+        ("gate", _) => Err(row.bad_cell("value", "but a gate's is empty or ready")),
+        ("wait", "published") => Ok(Action::Wait(Milestone::Published)),
+        ("wait", "results") => Ok(Action::Wait(Milestone::Results)),
+        ("wait", "healed") => Ok(Action::Wait(Milestone::Healed)),
+        ("wait", _) => Err(row.bad_cell("value", "but a wait's is published, results or healed")),
+        _ => strike(row, fleet),
+    }
+}
+
+fn strike(row: Row, fleet: &Fleet) -> Result<Action> {
+    let named = |name| fleet.target(name).map_err(|cause| row.error(cause));
+    let (event, ends) = (row.text("event"), row.text("target"));
+    let partial = ends.split_once('/').filter(|_| event.starts_with("cut"));
+    let (target, from) = partial.unwrap_or((ends, "*"));
+    let fault = |fault| seconds(row, "value").map(|lasts| Blow::Fault(fault, lasts));
+    let cut = |direction| -> Result<_> {
+        Ok(Blow::Cut {
+            direction,
+            from: named(from)?,
+            lasts: seconds(row, "value")?,
+        })
+    };
+    let blow = match event {
+        "kill" => fault(Fault::Kill(Damage::None))?,
+        "wipe" => fault(Fault::Kill(Damage::Wiped))?,
+        "rollback" => fault(Fault::Kill(Damage::RolledBack))?,
+        "tear" => fault(Fault::Kill(Damage::Torn))?,
+        "pause" => fault(Fault::Pause)?,
+        "full-disk" => fault(Fault::FullDisk)?,
+        "cut" => cut(Direction::Both)?,
+        "cut-out" => cut(Direction::Out)?,
+        "cut-in" => cut(Direction::In)?,
+        "corrupt" => Blow::Corrupt,
+        "clock" => Blow::Clock(number(row, "value", -LONGEST_S, LONGEST_S)?),
+        _ => return Err(row.bad_cell("event", "but there is no such event")),
+    };
+    let target = named(target)?;
+    if blow == Blow::Corrupt && !matches!(target, Target::Leader | Target::Node(Node::Replica(_))) {
+        return Err(row.bad_cell("target", "but only a replica has payloads"));
+    }
+    Ok(Action::Strike { target, blow })
+}
+
+fn switch(row: Row, fleet: &Fleet) -> Result<Action> {
+    let tie = (fleet.ties.iter()).position(|tie| tie.id == row.text("target"));
+    let tie = tie.ok_or_else(|| row.bad_cell("target", "but ties.csv has no such tie"))?;
+    let feeder = fleet.area_in(row, "value")?;
+    if !fleet.ties[tie].ends.iter().any(|end| end.area == feeder) {
+        return Err(row.bad_cell("value", "which is at neither end of that tie"));
+    }
+    Ok(Action::Switch { tie, feeder })
+}
+
+fn seconds(row: Row, column: &str) -> Result<Duration> {
+    number(row, column, 0.0, LONGEST_S).map(Duration::from_secs_f64)
+}
+
+fn number(row: Row, column: &str, least: f64, most: f64) -> Result<f64> {
+    let number = row.number(column)?;
+    if !(least..=most).contains(&number) {
+        return Err(row.bad_cell(column, format_args!("but must be from {least} to {most}")));
+    }
+    Ok(number)
+}

@@ -1,0 +1,124 @@
+//! Carries out the events that strike processes, their disks and their links.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use protocol::Health;
+use tokio::time::{Instant, sleep};
+
+use crate::events::{Blow, Direction, Node, Target};
+use crate::host::Host;
+use crate::layout::CLOCK;
+use crate::links::{Flow, Links};
+use crate::probes::Probes;
+use crate::{POLL, files};
+
+/// How long `leader` or `active-scheduler` waits for there to be one, before it takes the first.
+const ELECTION_LIMIT: Duration = Duration::from_secs(5);
+
+pub struct Faults {
+    pub host: Arc<Host>,
+    pub links: Links,
+    pub probes: Probes,
+}
+
+/// A fault that is in force.
+pub struct Strike {
+    /// Whom it hit, with `leader` and the like resolved.
+    pub hit: String,
+    /// How long it lasts, and what ends it.
+    pub heal: Option<(Duration, BoxFuture<'static, Result<()>>)>,
+}
+
+impl Faults {
+    pub async fn strike(&self, target: Target, blow: Blow) -> Result<Strike> {
+        let node = self.resolve(target).await;
+        let nodes: Vec<_> = node.map_or_else(|| self.host.nodes().collect(), |node| vec![node]);
+        let mut hit = self.name(node);
+        let heal = match blow {
+            Blow::Fault(fault, lasts) => {
+                self.host.begin(fault, &nodes).await?;
+                let host = self.host.clone();
+                Some((lasts, async move { host.end(fault, &nodes).await }.boxed()))
+            }
+            Blow::Cut {
+                direction,
+                from,
+                lasts,
+            } => {
+                let to = self.resolve(from).await;
+                if to.is_some() {
+                    hit = format!("{hit}/{}", self.name(to));
+                }
+                Some((lasts, self.cut(Flow { from: node, to }, direction)))
+            }
+            Blow::Clock(offset_s) => {
+                for node in nodes {
+                    let file = self.host.layout.folder(node).join(CLOCK);
+                    files::replace(&file, offset_s.to_string())?;
+                }
+                None
+            }
+            Blow::Corrupt => {
+                nodes.iter().try_for_each(|&node| self.host.corrupt(node))?;
+                None
+            }
+        };
+        Ok(Strike { hit, heal })
+    }
+
+    fn cut(&self, out: Flow, direction: Direction) -> BoxFuture<'static, Result<()>> {
+        let flows = match direction {
+            Direction::Both => vec![out, out.reversed()],
+            Direction::Out => vec![out],
+            Direction::In => vec![out.reversed()],
+        };
+        let links = self.links.clone();
+        flows.iter().for_each(|&flow| links.cut(flow));
+        Box::pin(async move {
+            flows.iter().for_each(|&flow| links.heal(flow));
+            Ok(())
+        })
+    }
+
+    fn name(&self, node: Option<Node>) -> String {
+        node.map_or("*".into(), |node| self.host.layout.fleet.name(node))
+    }
+
+    /// None stands for every process.
+    async fn resolve(&self, target: Target) -> Option<Node> {
+        let first = match target {
+            Target::All => return None,
+            Target::Node(node) => return Some(node),
+            Target::Leader => Node::Replica(0),
+            Target::ActiveScheduler => Node::Scheduler(0),
+        };
+        let deadline = Instant::now() + ELECTION_LIMIT;
+        while Instant::now() < deadline {
+            if let Some(node) = self.holder(target)
+                && self.host.process(node)?.lock().await.is_running()
+            {
+                return Some(node);
+            }
+            sleep(POLL).await;
+        }
+        Some(first)
+    }
+
+    /// Who leads or is active, in the word of the leader with the newest term.
+    fn holder(&self, target: Target) -> Option<Node> {
+        let leads = |health: &Health| health.serving && health.leader == Some(health.id);
+        let answers = self.probes.latest().into_iter().flatten();
+        let leader = answers.filter(leads).max_by_key(|health| health.term)?;
+        if target == Target::Leader {
+            return Some(Node::Replica(leader.id as usize - 1));
+        }
+        match self.host.layout.fleet.target(leader.schedulers.first()?) {
+            Ok(Target::Node(node)) => Some(node),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! The Linux calls behind the supervisor.
+
+use std::fs;
+use std::io;
+use std::process::Command;
+
+use rustix::process::{self, Pid, Resource, Rlimit, Signal};
+
+/// What a process has used.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    pub peak_memory_mb: f64,
+    pub cpu_s: f64,
+}
+
+/// Makes the child die with the thread that starts it, even while paused, and sets its niceness.
+#[allow(unsafe_code)]
+pub fn bind_to_parent(command: &mut Command, nice: i32) {
+    let parent = process::getpid();
+    let prepare = move || {
+        process::set_parent_process_death_signal(Some(Signal::KILL))?;
+        if process::getppid() != Some(parent) {
+            return Err(io::ErrorKind::BrokenPipe.into());
+        }
+        process::nice(nice)?;
+        // A full disk fails a write, but the file size limit that stands in for one would kill.
+        // SAFETY: ignoring a signal installs no handler.
+        unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
+        Ok(())
+    };
+    // SAFETY: between fork and exec, `prepare` only makes system calls and never allocates.
+    unsafe { std::os::unix::process::CommandExt::pre_exec(command, prepare) };
+}
+
+pub fn set_paused(pid: Pid, paused: bool) -> io::Result<()> {
+    let signal = if paused { Signal::STOP } else { Signal::CONT };
+    Ok(process::kill_process(pid, signal)?)
+}
+
+/// While it is full, every write by the process to a file fails. This needs no privileges.
+pub fn set_disk_full(pid: Pid, full: bool) -> io::Result<()> {
+    let usual = process::getrlimit(Resource::Fsize);
+    let current = if full { Some(0) } else { usual.current };
+    process::prlimit(Some(pid), Resource::Fsize, Rlimit { current, ..usual })?;
+    Ok(())
+}
+
+/// A drill holds several descriptors for each area, which the usual 1,024 don't cover.
+pub fn raise_open_file_limit() -> io::Result<()> {
+    let mut limit = process::getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    Ok(process::setrlimit(Resource::Nofile, limit)?)
+}
+
+/// None once the process has exited.
+pub fn usage(pid: Pid) -> Option<Usage> {
+    let read = |file| fs::read_to_string(format!("/proc/{}/{file}", pid.as_raw_nonzero())).ok();
+    let status = read("status")?;
+    let peak = status.lines().find_map(|l| l.strip_prefix("VmHWM:"))?;
+    let peak_kib: f64 = peak.trim_end_matches("kB").trim().parse().ok()?;
+    // After the bracketed name, user and system time are the 12th and 13th fields.
+    let stat = read("stat")?;
+    let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+    let ticks: f64 = times.filter_map(|time| time.parse::<f64>().ok()).sum();
+    Some(Usage {
+        peak_memory_mb: peak_kib * 1024.0 / 1e6,
+        cpu_s: ticks / rustix::param::clock_ticks_per_second() as f64,
+    })
+}

@@ -1,0 +1,196 @@
+//! Plays a fleet's events against a running cluster.
+//!
+//! Rows are played in order, on one clock. What takes time, such as a gate that waits or a fault
+//! that must heal, goes on as a task, so that later rows are still played when they are due.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared, join_all, ready};
+use protocol::History;
+use serde_json::json;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+
+use crate::control::Control;
+use crate::events::{Action, Event, Milestone};
+use crate::faults::Faults;
+use crate::patience::Patience;
+
+/// How long past its time a switch or an immediate gate holds back the rows after it. That keeps
+/// rows with equal times in order, without stopping the drill when the registry is down.
+const GRACE: Duration = Duration::from_millis(500);
+
+/// Resolves when a task has succeeded.
+type Done = Shared<BoxFuture<'static, ()>>;
+
+/// What the player's tasks share.
+pub struct Stage {
+    pub control: Control,
+    pub faults: Faults,
+    pub patience: Patience,
+}
+
+struct Player {
+    stage: Arc<Stage>,
+    history: Arc<History>,
+    failures: mpsc::UnboundedSender<anyhow::Error>,
+    /// The instant that `at_s` counts from.
+    origin: Instant,
+    /// Cleared while no row will be played until the gates have closed.
+    playing: Arc<AtomicBool>,
+    /// The last gate's cycle, and its publication.
+    gate: (u64, Done),
+    /// Each tie's last switch.
+    switches: BTreeMap<usize, Done>,
+    /// Each fault's end, and when that is due.
+    heals: Vec<(Instant, Done)>,
+}
+
+/// Returns once every row is played, and the cluster has reached [`Milestone::Healed`].
+pub async fn play(stage: Arc<Stage>, origin: Instant) -> Result<()> {
+    let layout = stage.control.host.layout.clone();
+    let open = stage.control.client.overview().await?.cycle.number;
+    let (failures, mut failed) = mpsc::unbounded_channel();
+    let mut player = Player {
+        stage,
+        history: History::file(&layout.own_history(), "event")?.into(),
+        failures,
+        origin,
+        playing: Arc::new(true.into()),
+        gate: (open - 1, ready(()).boxed().shared()),
+        switches: BTreeMap::new(),
+        heals: Vec::new(),
+    };
+    let play_all = async {
+        for event in &layout.fleet.events {
+            player.play(event).await?;
+        }
+        player.wait(Milestone::Healed).await
+    };
+    tokio::select! {
+        played = play_all => played,
+        Some(error) = failed.recv() => Err(error),
+    }
+}
+
+impl Player {
+    async fn play(&mut self, event: &Event) -> Result<()> {
+        let due = self.origin + event.at;
+        if due > Instant::now() {
+            sleep_until(due).await;
+        }
+        let [name, target, value] = &event.cells;
+        let line = json!({"op": "event", "event": name, "target": target, "value": value});
+        let call = self.history.begin(line)?;
+        let mut answer = json!({});
+        match event.action {
+            Action::Gate { ready } => self.gate(ready, due).await,
+            Action::Switch { tie, feeder } => self.switch(tie, feeder, due).await,
+            Action::Wait(milestone) => {
+                self.wait(milestone).await?;
+                self.origin += due.elapsed();
+            }
+            Action::Change { area, ref change } => self.stage.control.give(area, change)?,
+            Action::Strike { target, blow } => {
+                let strike = self.stage.faults.strike(target, blow).await?;
+                tracing::info!("{name} {} {value}", strike.hit);
+                answer["hit"] = strike.hit.into();
+                if let Some((lasts, heal)) = strike.heal {
+                    self.stage.patience.excuse_until(Instant::now() + lasts);
+                    let healed = self.spawn(sleep(lasts).then(|()| heal));
+                    self.heals.push((due + lasts, healed));
+                }
+            }
+        }
+        self.history.end(call, "ok", answer);
+        Ok(())
+    }
+
+    /// A task that fails ends the drill, so its [`Done`] never resolves.
+    fn spawn(&self, work: impl Future<Output = Result<()>> + Send + 'static) -> Done {
+        let failures = self.failures.clone();
+        let task = tokio::spawn(async move {
+            if let Err(error) = work.await {
+                drop(failures.send(error));
+                std::future::pending().await
+            }
+        });
+        task.map(drop).boxed().shared()
+    }
+
+    async fn switch(&mut self, tie: usize, feeder: usize, due: Instant) {
+        let (stage, before) = (self.stage.clone(), self.switches.remove(&tie));
+        let switched = self.spawn(async move {
+            join_all(before).await;
+            let switch = stage.control.switch(tie, feeder);
+            stage.patience.wait("a switch", switch).await
+        });
+        self.switches.insert(tie, switched.clone());
+        timeout_at(due + GRACE, switched).await.ok();
+    }
+
+    async fn gate(&mut self, ready: bool, due: Instant) {
+        let (cycle, last) = (self.gate.0 + 1, self.gate.1.clone());
+        let immediate = !ready && last.clone().now_or_never().is_some();
+        let mut before: Vec<_> = self.switches.values().cloned().chain([last]).collect();
+        if ready {
+            // An area that is due back is about to withdraw the summary that makes it look ready.
+            let healed = self.heals.iter().filter(|(end, _)| *end <= due);
+            before.extend(healed.map(|(_, healed)| healed.clone()));
+        }
+        let (stage, playing) = (self.stage.clone(), self.playing.clone());
+        let closed = self.spawn(async move {
+            let Stage {
+                control, patience, ..
+            } = &*stage;
+            join_all(before).await;
+            if ready {
+                control
+                    .ready(patience.limit, || playing.load(Relaxed))
+                    .await?;
+            }
+            patience
+                .wait("closing the gate", control.close(cycle))
+                .await
+        });
+        let (stage, after) = (self.stage.clone(), closed.clone());
+        let published = self.spawn(async move {
+            after.await;
+            let published = stage.control.published(cycle);
+            stage.patience.wait("a schedule", published).await?;
+            tracing::info!("cycle {cycle} is published");
+            Ok(())
+        });
+        self.gate = (cycle, published);
+        if immediate {
+            timeout_at(due + GRACE, closed).await.ok();
+        }
+    }
+
+    async fn wait(&mut self, milestone: Milestone) -> Result<()> {
+        let Stage {
+            control,
+            faults,
+            patience,
+        } = &*self.stage;
+        self.playing.store(false, Relaxed);
+        self.gate.1.clone().await;
+        if milestone >= Milestone::Results {
+            patience.wait("the results", control.results()).await?;
+        }
+        if milestone >= Milestone::Healed {
+            join_all(self.heals.drain(..).map(|(_, healed)| healed)).await;
+            join_all(self.switches.values().cloned()).await;
+            patience
+                .wait("the replicas' recovery", faults.probes.whole())
+                .await?;
+        }
+        self.playing.store(true, Relaxed);
+        Ok(())
+    }
+}

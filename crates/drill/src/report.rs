@@ -1,0 +1,192 @@
+//! `report.json`, worked out from the history and from what was read back.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use anyhow::{Result, bail, ensure};
+use promises::{Entry, Folder, Record, Schedule, Verdict, Violation};
+use serde::{Deserialize, Serialize};
+
+use crate::timing::{Timing, time_cycles};
+
+/// What the report needs beyond the history and `final.json`: `notes.json`.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Notes {
+    /// When the drill's clock started.
+    pub began_ns: u64,
+    /// For each schedule.
+    pub totals: Vec<Totals>,
+    pub roles: BTreeMap<String, Role>,
+    pub stalled: Option<String>,
+}
+
+impl Notes {
+    pub const FILE: &str = "notes.json";
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Report {
+    /// How many of the seven promises have evidence against them.
+    pub promises_broken: usize,
+    pub violations: Vec<String>,
+    /// Why the events could not be played to their end, if so.
+    pub stalled: Option<String>,
+    pub cycles: Vec<Cycle>,
+    /// By role. Empty unless this drill ran the processes itself.
+    pub roles: BTreeMap<String, Role>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Cycle {
+    pub cycle: u64,
+    pub schedule_id: String,
+    pub areas: usize,
+    pub on_fallback: usize,
+    pub verification_failed: usize,
+    pub cannot_hold: usize,
+    pub unverifiable: usize,
+    #[serde(flatten)]
+    pub timing: Timing,
+    #[serde(flatten)]
+    pub totals: Totals,
+}
+
+/// What the registry knows of a cycle, and the history doesn't.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Totals {
+    pub coarse: usize,
+    pub bytes_in: u64,
+    #[serde(flatten)]
+    pub costs: summary::Costs,
+}
+
+/// What the processes of one role used.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Role {
+    pub processes: usize,
+    /// Of the largest process.
+    pub peak_memory_mb: f64,
+    /// The sum of every process's peak, which counts the shared program in each.
+    pub total_memory_mb: f64,
+    pub cpu_s: f64,
+    /// How often a process exited with no fault to make it.
+    pub crashes: usize,
+}
+
+impl Report {
+    pub fn new(record: &Record, notes: Notes, violations: &[Violation]) -> Self {
+        let broken: BTreeSet<_> = violations.iter().map(|found| found.promise).collect();
+        let timings = time_cycles(record, notes.began_ns);
+        let cycles = record.end.schedules.iter().zip(timings).zip(notes.totals);
+        Self {
+            promises_broken: broken.len(),
+            violations: violations.iter().map(Violation::to_string).collect(),
+            cycles: cycles
+                .map(|((schedule, timing), totals)| Cycle::new(schedule, timing, totals))
+                .collect(),
+            stalled: notes.stalled,
+            roles: notes.roles,
+        }
+    }
+
+    pub fn save(&self, folder: &Folder) -> Result<()> {
+        let json = serde_json::to_string_pretty(self)? + "\n";
+        crate::files::replace(&folder.0.join("report.json"), json)
+    }
+
+    /// Fails if a promise was broken, or the drill stalled.
+    pub fn verdict(&self) -> Result<()> {
+        if let Some(cause) = &self.stalled {
+            bail!("the drill stalled: {cause}");
+        }
+        ensure!(self.promises_broken == 0, "a promise was broken");
+        Ok(())
+    }
+}
+
+impl Cycle {
+    fn new(schedule: &Schedule, timing: Timing, totals: Totals) -> Self {
+        let entries = schedule.areas.values();
+        let (named, fallbacks): (Vec<_>, Vec<_>) = entries.partition(|e| e.version.is_some());
+        let count = |entries: &[&Entry], verdict| {
+            let results = entries.iter().map(|entry| entry.result);
+            results.filter(|result| *result == Some(verdict)).count()
+        };
+        Self {
+            cycle: schedule.cycle,
+            schedule_id: schedule.id.clone(),
+            areas: schedule.areas.len(),
+            on_fallback: fallbacks.len(),
+            verification_failed: count(&named, Verdict::Failed),
+            cannot_hold: count(&fallbacks, Verdict::Failed),
+            unverifiable: count(&named, Verdict::Unverifiable)
+                + count(&fallbacks, Verdict::Unverifiable),
+            timing,
+            totals,
+        }
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const VIOLATIONS_SHOWN: usize = 20;
+        for cycle in &self.cycles {
+            writeln!(f, "{cycle}")?;
+        }
+        for (name, role) in &self.roles {
+            write!(
+                f,
+                "{:>4} × {name:<9}  peak memory {:>6.1} MB, CPU {:>6.1} s in all",
+                role.processes, role.peak_memory_mb, role.cpu_s
+            )?;
+            match role.crashes {
+                0 => writeln!(f)?,
+                crashes => writeln!(f, ", {crashes} unexplained exits")?,
+            }
+        }
+        writeln!(f)?;
+        for violation in self.violations.iter().take(VIOLATIONS_SHOWN) {
+            writeln!(f, "{violation}")?;
+        }
+        match self.promises_broken {
+            0 => write!(f, "All seven promises held."),
+            broken => write!(f, "Promises broken: {broken} of 7."),
+        }
+    }
+}
+
+impl fmt::Display for Cycle {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (timing, costs) = (&self.timing, &self.totals.costs);
+        writeln!(
+            f,
+            "Cycle {}: schedule {:.12} for {} areas, in {:.2} s",
+            self.cycle, self.schedule_id, self.areas, timing.cycle_s
+        )?;
+        writeln!(
+            f,
+            "  summaries  {} full, {} coarse, {} on fallback; {:.2} MB saved",
+            self.areas - self.on_fallback - self.totals.coarse,
+            self.totals.coarse,
+            self.on_fallback,
+            self.totals.bytes_in as f64 / 1e6
+        )?;
+        let saved = &timing.update_to_saved_s;
+        writeln!(
+            f,
+            "  timing     saved {:.2} s after an update (slowest {:.2} s); \
+             published {:.2} s and verified {:.2} s after the gate",
+            saved.p50, saved.max, timing.gate_to_published_s, timing.gate_to_verified_s
+        )?;
+        writeln!(
+            f,
+            "  results    {} failed verification, {} can't hold their fallback, {} unverifiable",
+            self.verification_failed, self.cannot_hold, self.unverifiable
+        )?;
+        writeln!(
+            f,
+            "  cost       {:.0}, against {:.0} on plan and a bound of {:.0}; overload {:.1} MW",
+            costs.cost, costs.cost_on_plan, costs.cost_lower_bound, costs.overload_mw
+        )
+    }
+}
