@@ -1,6 +1,6 @@
 //! The profiles that scale loads and plans, one row a period.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 use jiff::Timestamp;
@@ -131,6 +131,18 @@ impl Forecast {
                 format!("two columns are named {}", quoted(name)),
             )),
         }
+    }
+
+    /// The names of the columns that are none of the `used` profiles.
+    pub(crate) fn unused(&self, used: HashSet<&Profile>) -> impl Iterator<Item = &String> {
+        let used = used
+            .into_iter()
+            .filter_map(|profile| self.profile(profile).ok()?);
+        let used: HashSet<&String> = used.map(|column| &column.name).collect();
+        self.columns
+            .iter()
+            .map(|column| &column.name)
+            .filter(move |name| !used.contains(name))
     }
 
     pub(crate) fn check_not_negative(&self, column: &Column, user: &Device) -> Result<()> {

@@ -19,13 +19,14 @@ pub mod lanes;
 pub mod limits;
 pub mod matpower;
 mod network;
+mod pandapower;
 mod store;
 pub mod table;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod text;
 
-pub use area::{Area, AreaFiles, Conditions, ForecastError};
+pub use area::{Area, AreaFiles, Conditions, ForecastError, Survey};
 pub use day::{Day, Flexible, Period};
 pub use device::{Device, Kind, Profile};
 pub use error::{Error, Problem, Result};

@@ -2,7 +2,7 @@
 
 use crate::Error;
 
-pub const FILE_BYTES: usize = 64 << 20;
+pub const FILE_BYTES: usize = 256 << 20;
 pub const BUSES: usize = 200_000;
 pub const BRANCHES: usize = 400_000;
 pub const DEVICES: usize = 500_000;
@@ -14,8 +14,12 @@ pub const PERIODS: usize = 672;
 pub const NESTING: usize = 64;
 /// Numbers that a MATPOWER case's statements may compute or copy in all.
 pub const COMPUTED_NUMBERS: usize = 50_000_000;
+/// Cells of one CSV file or pandapower table.
+pub const CELLS: usize = 20_000_000;
+/// Statements of a MATPOWER case.
+pub const STATEMENTS: usize = 200_000;
 /// Multiplications in factoring the admittance matrix, which only loops need.
-pub const ELIMINATION_WORK: usize = 20_000_000;
+pub const ELIMINATION_WORK: usize = 5_000_000;
 /// The size of a rating, a profile's value or any other figure of a device.
 pub const MAGNITUDE: f64 = 1e9;
 /// Wider voltage limits are narrowed to these.

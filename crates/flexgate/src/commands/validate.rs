@@ -1,8 +1,38 @@
 //! `flexgate validate`.
 
-#[derive(clap::Args)]
-pub struct Args {}
+use std::io::Write;
+use std::path::PathBuf;
 
-pub fn run(_args: Args) -> anyhow::Result<()> {
-    anyhow::bail!("not built yet")
+use grid::{Area, Conditions, Problem};
+use jiff::Timestamp;
+
+const DAY: usize = 96;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The area's folder
+    area: PathBuf,
+    /// The first period to look at [default: the forecast's first row]
+    #[arg(long, value_name = "TIME")]
+    start: Option<Timestamp>,
+    /// How many periods to look at [default: 96, or as many as the forecast has]
+    #[arg(long, value_name = "N")]
+    periods: Option<usize>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let area = Area::read(&args.area)?;
+    let start = args.start.unwrap_or(area.forecast.start);
+    let available = area.forecast.periods - area.forecast.rows(start, 1)?.start;
+    let mut survey = area.survey(&Conditions::new(
+        start,
+        args.periods.unwrap_or(available.min(DAY)),
+    ))?;
+    if available < DAY {
+        let cause = format!("it has {available} periods, and a cycle needs {DAY}");
+        survey
+            .warnings
+            .push(Problem::new("profiles.csv", "", cause));
+    }
+    Ok(write!(std::io::stdout(), "{survey}")?)
 }

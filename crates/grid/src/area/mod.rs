@@ -3,6 +3,7 @@
 mod cycle;
 mod devices;
 mod settings;
+mod survey;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::Path;
@@ -13,8 +14,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::circuit::Circuit;
 use crate::error::{Problems, quoted};
-use crate::{Device, Error, Forecast, Kind, Problem, Profile, Result, limits, matpower, read_file};
+use crate::{
+    Device, Error, Forecast, Kind, Problem, Profile, Result, limits, matpower, pandapower,
+    read_file,
+};
 use settings::Settings;
+pub use survey::Survey;
 
 const SETTINGS: &str = "area.toml";
 const DEVICES: &str = "devices.csv";
@@ -213,7 +218,11 @@ impl Area {
 }
 
 fn read_circuit(file: &str, bytes: &[u8]) -> Result<Circuit> {
-    matpower::Case::parse(file, bytes)?.circuit(file)
+    if file.to_lowercase().ends_with(".json") {
+        pandapower::read(file, bytes)
+    } else {
+        matpower::Case::parse(file, bytes)?.circuit(file)
+    }
 }
 
 /// Every profile in use must exist and hold numbers, which only a load or a battery may have below zero.

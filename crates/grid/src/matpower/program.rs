@@ -7,7 +7,7 @@ use super::expression::{Evaluator, Variables};
 use super::matrix::Value;
 use super::scanner::{Scanner, Step};
 use crate::error::quoted;
-use crate::{Error, Result, text};
+use crate::{Error, Result, limits, text};
 
 /// The fields of the structure that the case returns.
 pub(super) type Fields = HashMap<String, Value>;
@@ -29,7 +29,12 @@ pub(super) fn run(file: &str, text: &str) -> Result<Fields> {
         output: None,
         ended: false,
     };
+    let mut statements = 0;
     while program.find_statement() {
+        statements += 1;
+        if statements > limits::STATEMENTS {
+            return Err(limits::exceeded(file, limits::STATEMENTS, "statements"));
+        }
         let mut start = program.scanner;
         if let Err(cause) = program.statement() {
             let cause = format!("can't evaluate {}: {cause}", quoted(start.line().trim()));

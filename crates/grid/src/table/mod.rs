@@ -105,6 +105,11 @@ impl Table {
     /// `file` names the table in messages. The `required` names are in lower case.
     pub fn parse(file: &str, bytes: &[u8], required: &[&str]) -> Result<Self> {
         let text = text::decode(file, bytes)?;
+        // Every cell ends in a delimiter or a line end, so this bounds memory before it is spent.
+        let ends_cell = |byte: &u8| DELIMITERS.contains(byte) || b"\r\n".contains(byte);
+        if text.len() > limits::CELLS && text.bytes().filter(ends_cell).count() > limits::CELLS {
+            return Err(limits::exceeded(file, limits::CELLS, "cells"));
+        }
         let (delimiter, above) = find_header(file, &text, required)?;
         let mut reader = records(&text, delimiter);
         let header = reader.records().flatten().nth(above).unwrap_or_default();

@@ -1,0 +1,334 @@
+//! What was understood of an area, in figures that its operator can recognise as right or wrong.
+
+use std::collections::HashSet;
+use std::fmt;
+
+use jiff::Timestamp;
+
+use super::{Area, Conditions, DEVICES, PROFILES, SETTINGS};
+use crate::{Day, Kind, Problem, Profile, Result, limits};
+
+/// A list in a message names this many of its items.
+const EXAMPLES: usize = 3;
+
+/// An area over some periods, summed up. It prints as a report.
+#[derive(Clone, Debug)]
+pub struct Survey {
+    /// Each line's label and text.
+    pub findings: Vec<(String, String)>,
+    /// What was accepted but may not be meant, above all where it makes the set more generous.
+    pub warnings: Vec<Problem>,
+}
+
+/// The highest figure so far, with where and when it was seen.
+#[derive(Default)]
+struct Peak(Option<(f64, String, Timestamp)>);
+
+impl Peak {
+    fn offer<'a>(&mut self, figures: impl Iterator<Item = (f64, &'a String)>, time: Timestamp) {
+        if let Some((figure, name)) = figures.max_by(|a, b| a.0.total_cmp(&b.0))
+            && self.0.as_ref().is_none_or(|(peak, ..)| figure > *peak)
+        {
+            self.0 = Some((figure, name.clone(), time));
+        }
+    }
+}
+
+impl Area {
+    pub fn survey(&self, conditions: &Conditions) -> Result<Survey> {
+        let day = self.day(conditions)?;
+        let on = self.circuit.reached(&conditions.branches)?;
+        let mut survey = Survey {
+            findings: Vec::new(),
+            warnings: self.warnings.clone(),
+        };
+        survey.describe_network(self, &day, &on);
+        survey.describe_devices(&day);
+        survey.describe_plan(&day);
+        survey.warn_of_network(self, &day);
+        survey.warn_of_devices(self, &on);
+        Ok(survey)
+    }
+}
+
+fn range(values: impl Iterator<Item = f64>) -> String {
+    let (least, most) = values.fold(
+        (f64::INFINITY, f64::NEG_INFINITY),
+        |(least, most), value| (least.min(value), most.max(value)),
+    );
+    format!("{:.3} to {:.3}", least + 0.0, most + 0.0)
+}
+
+impl Survey {
+    fn note(&mut self, label: &str, text: String) {
+        self.findings.push((label.to_owned(), text));
+    }
+
+    /// Warns of the `items`, if there are any, by their number and the first few.
+    fn warn_of<'a>(&mut self, file: &str, what: &str, items: impl Iterator<Item = &'a String>) {
+        let items: Vec<&str> = items.map(String::as_str).collect();
+        if !items.is_empty() {
+            let (first, more) = items.split_at(items.len().min(EXAMPLES));
+            let more = if more.is_empty() {
+                String::new()
+            } else {
+                format!(" and {} more", more.len())
+            };
+            self.warnings.push(Problem::new(
+                file,
+                "",
+                format!("{what}: {}{more}", first.join(", ")),
+            ));
+        }
+    }
+
+    fn describe_network(&mut self, area: &Area, day: &Day, on: &[bool]) {
+        let nodes = area
+            .circuit
+            .nodes
+            .iter()
+            .zip(on)
+            .filter(|(node, _)| node.number.is_some());
+        let (on, off): (Vec<_>, Vec<_>) = nodes.partition(|(_, on)| **on);
+        let network = &day.network;
+        self.note("area", format!("{}, run by {}", area.id, area.operator));
+        self.note(
+            "periods",
+            format!(
+                "{} from {}, of a forecast of {}",
+                day.periods, day.start, area.forecast.periods
+            ),
+        );
+        self.note(
+            "interface",
+            format!(
+                "{}, at {} to {} pu",
+                network.buses[0].name, day.band[0], day.band[1]
+            ),
+        );
+        self.note("buses", format!("{} on, {} off", on.len(), off.len()));
+        self.note("branches", format!("{} closed", network.branches.len()));
+        self.note("loops", network.loops().to_string());
+        self.warn_of(
+            &area.circuit.file,
+            "buses with no path to the interface",
+            off.iter().map(|(node, _)| &node.bus.name),
+        );
+    }
+
+    fn describe_devices(&mut self, day: &Day) {
+        let base = day.network.base_mva;
+        let periods: Vec<_> = (0..day.periods).map(|period| day.period(period)).collect();
+        let loads = || {
+            periods
+                .iter()
+                .map(|period| -period.fixed.iter().sum::<crate::Complex>() * base)
+        };
+        self.note(
+            "load",
+            format!(
+                "{} MW, {} Mvar",
+                range(loads().map(|it| it.re)),
+                range(loads().map(|it| it.im))
+            ),
+        );
+        for kind in Kind::ALL {
+            let devices: Vec<usize> = (0..day.devices.len())
+                .filter(|&at| day.devices[at].kind == kind)
+                .collect();
+            let total = |values: &[f64]| devices.iter().map(|&at| values[at]).sum::<f64>() * base;
+            let active = range(
+                periods
+                    .iter()
+                    .flat_map(|period| [total(&period.p_min), total(&period.p_max)]),
+            );
+            let (q_min, q_max): (Vec<f64>, Vec<f64>) =
+                day.devices.iter().map(|it| (it.q_min, it.q_max)).unzip();
+            let reactive = range([total(&q_min), total(&q_max)].into_iter());
+            if !devices.is_empty() {
+                self.note(
+                    kind.name(),
+                    format!("{} on, giving {active} MW, {reactive} Mvar", devices.len()),
+                );
+            }
+        }
+        if day.devices.is_empty() {
+            self.warnings.push(Problem::new(
+                DEVICES,
+                "",
+                "no device is flexible, so the set is a single point",
+            ));
+        }
+    }
+
+    fn describe_plan(&mut self, day: &Day) {
+        let network = &day.network;
+        let [mut lowest, mut highest, mut loading] = <[Peak; 3]>::default();
+        let (mut exchanges, mut broken, mut unsolved) = (Vec::new(), Vec::new(), Vec::new());
+        for period in 0..day.periods {
+            let time = day.time(period);
+            let Some((exchange, voltages)) = day.plan_flow(period) else {
+                unsolved.push(time.to_string());
+                continue;
+            };
+            exchanges.push(exchange * network.base_mva);
+            let sizes = || {
+                voltages
+                    .iter()
+                    .zip(&network.buses)
+                    .skip(1)
+                    .map(|(v, bus)| (v.norm(), &bus.name))
+            };
+            lowest.offer(sizes().map(|(size, name)| (-size, name)), time);
+            highest.offer(sizes(), time);
+            let rated = network
+                .branches
+                .iter()
+                .filter(|it| it.limits.iter().any(|limit| limit.is_finite()));
+            loading.offer(
+                rated.map(|branch| (100.0 * branch.loading(&voltages), &branch.name)),
+                time,
+            );
+            let worst = network.worst_limit(&voltages);
+            if worst.amount > 0.0 {
+                broken.push((time, worst.limit));
+            }
+        }
+        if let Some(first) = exchanges.first() {
+            let all = range(exchanges.iter().map(|it| it.re));
+            self.note(
+                "plan's exchange",
+                format!(
+                    "{all} MW, at first {:.4} MW and {:.4} Mvar",
+                    first.re, first.im
+                ),
+            );
+        }
+        let peaks = [
+            ("lowest voltage", lowest, 4, " pu"),
+            ("highest voltage", highest, 4, " pu"),
+            ("highest loading", loading, 1, "%"),
+        ];
+        for (label, peak, digits, unit) in peaks {
+            if let Some((figure, name, time)) = peak.0 {
+                self.note(
+                    label,
+                    format!("{:.digits$}{unit} on plan, at {name}, {time}", figure.abs()),
+                );
+            }
+        }
+        if let Some(&(time, limit)) = broken.first() {
+            self.note(
+                "plan past a limit",
+                format!(
+                    "in {} periods, first {} at {time}",
+                    broken.len(),
+                    network.describe(limit)
+                ),
+            );
+        }
+        self.warn_of(
+            PROFILES,
+            "periods whose plan has no power flow solution, so check the units",
+            unsolved.iter(),
+        );
+    }
+
+    fn warn_of_network(&mut self, area: &Area, day: &Day) {
+        let (file, network) = (&area.circuit.file, &day.network);
+        let unrated = network
+            .branches
+            .iter()
+            .filter(|branch| branch.limits == [f64::INFINITY; 2]);
+        self.warn_of(
+            file,
+            "unrated branches, which may carry any current",
+            unrated.map(|branch| &branch.name),
+        );
+        let [lowest, highest] = limits::VOLTAGE;
+        let unlimited = area
+            .circuit
+            .nodes
+            .iter()
+            .enumerate()
+            .filter(|&(index, node)| {
+                index != area.circuit.interface
+                    && node.number.is_some()
+                    && (node.bus.v_min == lowest || node.bus.v_max == highest)
+            });
+        self.warn_of(
+            file,
+            "buses with no real voltage limit on one side",
+            unlimited.map(|(_, node)| &node.bus.name),
+        );
+        let mut warn = |cause: &str| self.warnings.push(Problem::new(SETTINGS, "", cause));
+        if area.band.is_none() {
+            warn(
+                "with no interface_voltage_pu, the set holds at the network file's setpoint only, and the area can't enrol",
+            );
+        }
+        if area.forecast_error.is_none() {
+            warn(
+                "with no forecast_error, the set holds only if the forecast comes true, and the area can't enrol",
+            );
+        }
+    }
+
+    fn warn_of_devices(&mut self, area: &Area, on: &[bool]) {
+        let ids = |wanted: &dyn Fn(&crate::Device) -> bool| -> Vec<&String> {
+            area.devices
+                .iter()
+                .filter(|device| wanted(device))
+                .map(|device| &device.id)
+                .collect()
+        };
+        let lists = [
+            (
+                "devices that are off with their bus",
+                ids(&|it| !on[it.node]),
+            ),
+            (
+                "chargers with no limit_profile, which count as always plugged in",
+                ids(&|it| it.kind == Kind::Charger && it.limit_profile == Profile::Constant),
+            ),
+            (
+                "plants with no profile, which count as always available",
+                ids(&|it| {
+                    matches!(it.kind, Kind::Solar | Kind::Wind) && it.profile == Profile::Constant
+                }),
+            ),
+            (
+                "batteries with no losses",
+                ids(&|it| it.kind == Kind::Battery && it.efficiency == 1.0),
+            ),
+            (
+                "devices that can give full active and reactive power at once",
+                ids(&|it| it.q_max > it.q_min && it.s_max.is_infinite()),
+            ),
+        ];
+        for (what, list) in lists {
+            self.warn_of(DEVICES, what, list.into_iter());
+        }
+        let profiles: HashSet<&Profile> = area
+            .devices
+            .iter()
+            .flat_map(|it| [&it.profile, &it.limit_profile])
+            .collect();
+        self.warn_of(
+            PROFILES,
+            "profiles that nothing uses",
+            area.forecast.unused(profiles),
+        );
+    }
+}
+
+impl fmt::Display for Survey {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (label, text) in &self.findings {
+            writeln!(out, "{label:<18} {text}")?;
+        }
+        self.warnings
+            .iter()
+            .try_for_each(|warning| writeln!(out, "warning: {warning}"))
+    }
+}

@@ -1,0 +1,294 @@
+//! pandapower's JSON: an object of settings and tables, each table a JSON text within a string.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+
+use serde::Deserialize;
+use serde_json::Value;
+use serde_json::value::RawValue;
+
+use crate::error::quoted;
+use crate::table::whole;
+use crate::{Error, Problem, Result, limits};
+
+/// A Python object, as pandapower saves one.
+#[derive(Deserialize)]
+struct Saved<'a> {
+    #[serde(rename = "_class")]
+    class: String,
+    #[serde(rename = "_object", borrow)]
+    object: &'a RawValue,
+}
+
+/// A saved network. Each entry is parsed only when asked for, since most are results or profiles.
+pub(super) struct Net<'a> {
+    pub file: &'a str,
+    entries: BTreeMap<String, &'a RawValue>,
+}
+
+/// Python writes `NaN` and `Infinity` where JSON has no such words. Outside strings, they become `null`.
+pub(super) fn without_python_words(text: &str) -> String {
+    let mut clean = String::with_capacity(text.len());
+    let (mut copied, mut in_string, mut escaped) = (0, false, false);
+    for (at, byte) in text.bytes().enumerate() {
+        in_string ^= byte == b'"' && !escaped;
+        escaped = in_string && byte == b'\\' && !escaped;
+        if !in_string && at >= copied && b"NI-".contains(&byte) {
+            let words = ["NaN", "Infinity", "-Infinity"];
+            if let Some(word) = words.iter().find(|word| text[at..].starts_with(**word)) {
+                clean.extend([&text[copied..at], "null"]);
+                copied = at + word.len();
+            }
+        }
+    }
+    clean + &text[copied..]
+}
+
+impl<'a> Net<'a> {
+    pub fn parse(file: &'a str, text: &'a str) -> Result<Self> {
+        let refuse = |cause: &dyn Display| {
+            Error::new(
+                file,
+                "",
+                format!("this isn't a network saved by pandapower version 2 or 3: {cause}"),
+            )
+        };
+        let saved: Saved = serde_json::from_str(text).map_err(|error| refuse(&error))?;
+        if saved.class != "pandapowerNet" || !saved.object.get().starts_with('{') {
+            return Err(refuse(
+                &"load it in a current pandapower, and save it again",
+            ));
+        }
+        let entries = serde_json::from_str(saved.object.get()).map_err(|error| refuse(&error))?;
+        let net = Self { file, entries };
+        let version = net
+            .setting("format_version")
+            .or_else(|| net.setting("version"))
+            .unwrap_or_default();
+        if !version
+            .as_str()
+            .is_some_and(|text| text.starts_with("2.") || text.starts_with("3."))
+        {
+            return Err(refuse(&format!(
+                "its version is {}",
+                quoted(&version.to_string())
+            )));
+        }
+        Ok(net)
+    }
+
+    /// A value that isn't a table. A NumPy number comes wrapped as an object.
+    pub fn setting(&self, name: &str) -> Option<Value> {
+        let value: Value = serde_json::from_str(self.entries.get(name)?.get()).ok()?;
+        Some(value.get("_object").cloned().unwrap_or(value))
+    }
+
+    pub fn table_names(&self) -> impl Iterator<Item = &str> {
+        let is_table = |raw: &RawValue| {
+            serde_json::from_str(raw.get()).is_ok_and(|it: Saved| it.class.ends_with("DataFrame"))
+        };
+        self.entries
+            .iter()
+            .filter(move |(_, raw)| is_table(raw))
+            .map(|(name, _)| name.as_str())
+    }
+
+    /// A table that the file lacks is empty.
+    pub fn table(&self, name: &'a str) -> Result<Table<'a>> {
+        let mut table = Table {
+            file: self.file,
+            name,
+            split: Split::default(),
+        };
+        let Some(raw) = self.entries.get(name) else {
+            return Ok(table);
+        };
+        let parse = || {
+            let text: String =
+                serde_json::from_str(serde_json::from_str::<Saved>(raw.get())?.object.get())?;
+            // Every cell but the last is followed by a comma, so this bounds memory before it is spent.
+            let is_small = text.bytes().filter(|&byte| byte == b',').count() <= limits::CELLS;
+            is_small.then(|| serde_json::from_str(&text)).transpose()
+        };
+        let split =
+            parse().map_err(|error| Error::new(self.file, format!("table {name}"), error))?;
+        table.split =
+            split.ok_or_else(|| limits::exceeded(self.file, limits::CELLS, "cells in a table"))?;
+        let Split {
+            columns,
+            index,
+            data,
+        } = &table.split;
+        if index.len() != data.len() || data.iter().any(|row| row.len() != columns.len()) {
+            return Err(Error::new(
+                self.file,
+                format!("table {name}"),
+                "its rows, index and columns differ in length",
+            ));
+        }
+        Ok(table)
+    }
+}
+
+#[derive(Default, Deserialize)]
+struct Split {
+    columns: Vec<Value>,
+    index: Vec<Value>,
+    data: Vec<Vec<Value>>,
+}
+
+pub(super) struct Table<'a> {
+    file: &'a str,
+    name: &'a str,
+    split: Split,
+}
+
+impl Table<'_> {
+    pub fn rows(&self) -> impl Iterator<Item = Row<'_>> {
+        let rows = self.split.index.iter().zip(&self.split.data);
+        rows.map(|(index, cells)| Row {
+            table: self,
+            index,
+            cells,
+        })
+    }
+
+    pub fn columns(&self) -> impl Iterator<Item = &str> {
+        self.split
+            .columns
+            .iter()
+            .map(|name| name.as_str().unwrap_or_default())
+    }
+
+    pub fn has(&self, column: &str) -> bool {
+        self.columns().any(|name| name == column)
+    }
+}
+
+/// One element. A column that its table lacks reads as null.
+#[derive(Clone, Copy)]
+pub(super) struct Row<'a> {
+    pub table: &'a Table<'a>,
+    index: &'a Value,
+    cells: &'a [Value],
+}
+
+impl<'a> Row<'a> {
+    pub fn name(self) -> String {
+        format!("{} {}", self.table.name, self.index)
+    }
+
+    /// The id of the device that it is.
+    pub fn id(self) -> String {
+        format!("{}:{}", self.table.name, self.index)
+    }
+
+    pub fn problem(self, cause: impl Display) -> Problem {
+        Problem::new(self.table.file, self.name(), cause)
+    }
+
+    pub fn refuse<T>(self, cause: impl Display) -> Result<T> {
+        Err(self.problem(cause).into())
+    }
+
+    pub fn bad_cell<T>(self, column: &str, wanted: &str) -> Result<T> {
+        let cell = self.cell(column).to_string();
+        self.refuse(format!(
+            "{column} is {}, but must be {wanted}",
+            quoted(cell.trim_matches('"'))
+        ))
+    }
+
+    pub fn index(self) -> Result<u64> {
+        self.index
+            .as_f64()
+            .and_then(whole)
+            .map_or_else(|| self.refuse("its index isn't a whole number"), Ok)
+    }
+
+    fn cell(self, column: &str) -> &'a Value {
+        self.table
+            .columns()
+            .position(|name| name == column)
+            .map_or(&Value::Null, |at| &self.cells[at])
+    }
+
+    pub fn text(self, column: &str) -> &'a str {
+        self.cell(column).as_str().unwrap_or_default()
+    }
+
+    pub fn optional(self, column: &str) -> Result<Option<f64>> {
+        match (self.cell(column), self.cell(column).as_f64()) {
+            (Value::Null, _) => Ok(None),
+            (_, Some(number)) if number.abs() <= limits::MAGNITUDE => Ok(Some(number)),
+            _ => self.bad_cell(column, "a number within 1e9 of zero"),
+        }
+    }
+
+    pub fn number(self, column: &str) -> Result<f64> {
+        self.optional(column)?
+            .map_or_else(|| self.bad_cell(column, "a number"), Ok)
+    }
+
+    /// A figure that others are divided by.
+    pub fn positive(self, column: &str) -> Result<f64> {
+        let number = self.number(column)?;
+        if number >= 1.0 / limits::MAGNITUDE {
+            Ok(number)
+        } else {
+            self.bad_cell(column, "above zero")
+        }
+    }
+
+    /// A positive figure, where null has a meaning of its own.
+    pub fn positive_or(self, column: &str, null: f64) -> Result<f64> {
+        if self.cell(column).is_null() {
+            Ok(null)
+        } else {
+            self.positive(column)
+        }
+    }
+
+    /// A figure that older files lack. Where the column is there, null is an error, as in pandapower.
+    pub fn number_or(self, column: &str, absent: f64) -> Result<f64> {
+        if self.table.has(column) {
+            self.number(column)
+        } else {
+            Ok(absent)
+        }
+    }
+
+    pub fn reference(self, column: &str) -> Result<u64> {
+        self.cell(column)
+            .as_f64()
+            .and_then(whole)
+            .map_or_else(|| self.bad_cell(column, "an index"), Ok)
+    }
+
+    /// A flag that must be given.
+    pub fn flag(self, column: &str) -> Result<bool> {
+        match (self.cell(column).as_bool(), self.cell(column).as_f64()) {
+            (Some(flag), _) => Ok(flag),
+            (_, Some(number @ (0.0 | 1.0))) => Ok(number == 1.0),
+            _ => self.bad_cell(column, "true or false"),
+        }
+    }
+
+    /// A flag that is off where it is null.
+    pub fn is_set(self, column: &str) -> Result<bool> {
+        if self.cell(column).is_null() {
+            Ok(false)
+        } else {
+            self.flag(column)
+        }
+    }
+
+    /// Refuses an element that turns on a feature with no model here.
+    pub fn forbid(self, flag: &str) -> Result<()> {
+        if self.is_set(flag)? {
+            self.refuse(format!("{flag} is set, which isn't modelled"))
+        } else {
+            Ok(())
+        }
+    }
+}

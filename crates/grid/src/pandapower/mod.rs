@@ -1,0 +1,233 @@
+//! pandapower networks, with the meaning that its `runpp` gives them under its default options.
+//!
+//! Whatever would change that power flow is modelled, or refused by name.
+
+mod branches;
+mod devices;
+mod json;
+mod transformers;
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use serde_json::{Value, json};
+
+use crate::circuit::{Circuit, Node};
+use crate::error::Problems;
+use crate::{Error, Problem, Result, limits, text};
+use json::{Net, Row};
+
+const DEFAULT_VOLTAGE_LIMITS: [f64; 2] = [0.9, 1.1];
+
+type Step = fn(&mut Reader, Row) -> Result<()>;
+
+/// The tables that are modelled, in the order in which they are read. Branches are numbered in this order too.
+const TABLES: [(&str, Step); 14] = [
+    ("bus", Reader::bus),
+    ("ext_grid", Reader::external_grid),
+    ("line", Reader::line),
+    ("trafo", Reader::transformer),
+    ("trafo3w", Reader::three_windings),
+    ("impedance", Reader::impedance),
+    ("switch", Reader::switch),
+    ("shunt", Reader::shunt),
+    ("ward", Reader::ward),
+    ("load", Reader::load),
+    ("motor", Reader::motor),
+    ("sgen", Reader::generator),
+    ("storage", Reader::storage),
+    ("controller", Reader::controller),
+];
+
+#[derive(Default)]
+struct Reader {
+    circuit: Circuit,
+    hertz: f64,
+    /// Each bus's position among the nodes, by its index.
+    positions: HashMap<u64, usize>,
+    kilovolts: Vec<f64>,
+    /// Where a switch can be, by its `et`, its element and its node: a link, and which end of it.
+    ends: BTreeMap<(&'static str, u64, usize), (usize, usize)>,
+    external_grids: usize,
+    buses_without_limits: usize,
+}
+
+pub(crate) fn read(file: &str, bytes: &[u8]) -> Result<Circuit> {
+    let text = json::without_python_words(&text::decode(file, bytes)?);
+    let net = Net::parse(file, &text)?;
+    let positive = |name: &str| {
+        let number = net
+            .setting(name)
+            .and_then(|it| it.as_f64())
+            .filter(|it| (1e-6..=1e6).contains(it));
+        number.ok_or_else(|| Error::new(file, name, "it must be a number from 1e-6 to 1e6"))
+    };
+    let circuit = Circuit {
+        file: file.to_owned(),
+        base_mva: positive("sn_mva")?,
+        ..Circuit::default()
+    };
+    let mut reader = Reader {
+        circuit,
+        hertz: positive("f_hz")?,
+        ..Reader::default()
+    };
+    let mut problems = Problems::default();
+    problems.keep(check_options(&net));
+    for (name, step) in TABLES {
+        let mut indices = HashSet::new();
+        for row in net.table(name)?.rows() {
+            let is_new = row.index().map(|index| indices.insert(index));
+            problems.keep(is_new.and_then(|is_new| {
+                if is_new {
+                    step(&mut reader, row)
+                } else {
+                    row.refuse("its index is a duplicate")
+                }
+            }));
+        }
+    }
+    for name in net
+        .table_names()
+        .filter(|name| TABLES.iter().all(|(known, _)| known != name))
+    {
+        problems.keep(check_unused(&net, name));
+    }
+    problems.keep(reader.finish());
+    problems.or(reader.circuit)
+}
+
+/// A saved option overrides `runpp`'s default, so one that changes the result is refused.
+fn check_options(net: &Net) -> Result<()> {
+    let defaults = json!({
+        "trafo_model": "t", "trafo_loading": "current", "trafo3w_losses": "hv", "switch_rx_ratio": 2,
+        "consider_line_temperature": false, "tdpf": false, "neglect_open_switch_branches": false,
+        "enforce_p_lims": false, "enforce_q_lims": false, "ac": true,
+    });
+    let options = net.setting("user_pf_options").unwrap_or_default();
+    let differs =
+        |a: &Value, b: &Value| a != b && (a.as_f64().is_none() || a.as_f64() != b.as_f64());
+    let mut saved = options.as_object().into_iter().flatten();
+    match saved.find(|(name, value)| {
+        defaults
+            .get(name)
+            .is_some_and(|default| differs(value, default))
+    }) {
+        Some((name, _)) => Err(Error::new(
+            net.file,
+            "user_pf_options",
+            format!("only the default {name} is modelled"),
+        )),
+        None => Ok(()),
+    }
+}
+
+/// An element is anything that is in service and joined to a bus, so this also catches tables that
+/// later versions add.
+fn check_unused<'a>(net: &Net<'a>, name: &'a str) -> Result<()> {
+    if name.starts_with("res_") || name.ends_with("geodata") {
+        return Ok(());
+    }
+    let table = net.table(name)?;
+    if !table.has("in_service")
+        || !table
+            .columns()
+            .any(|column| column.split('_').any(|word| word == "bus"))
+    {
+        return Ok(());
+    }
+    match table.rows().find(|row| row.flag("in_service") != Ok(false)) {
+        Some(row) if name == "gen" => {
+            row.refuse("a generator that controls its voltage isn't modelled: make it an sgen")
+        }
+        Some(row) => row.refuse(format!("the table {} isn't modelled", name.escape_debug())),
+        None => Ok(()),
+    }
+}
+
+impl Reader {
+    fn node(&self, row: Row, column: &str) -> Result<usize> {
+        let position = self.positions.get(&row.reference(column)?);
+        position.map_or_else(
+            || row.bad_cell(column, "a bus of the bus table"),
+            |&node| Ok(node),
+        )
+    }
+
+    fn add_node(&mut self, node: Node, kilovolts: f64) -> usize {
+        self.circuit.nodes.push(node);
+        self.kilovolts.push(kilovolts);
+        self.kilovolts.len() - 1
+    }
+
+    fn warn(&mut self, problem: Problem) {
+        self.circuit.warnings.push(problem);
+    }
+
+    fn bus(&mut self, row: Row) -> Result<()> {
+        // The bus is listed first, so that a fault here doesn't also fault everything joined to it.
+        let position = self.add_node(
+            Node::new(row.name(), Some(row.index()?), DEFAULT_VOLTAGE_LIMITS),
+            1.0,
+        );
+        self.positions.insert(row.index()?, position);
+        self.kilovolts[position] = row.positive("vn_kv")?;
+        let stated = [row.optional("min_vm_pu")?, row.optional("max_vm_pu")?];
+        self.buses_without_limits += usize::from(stated.contains(&None));
+        let limits = [0, 1].map(|end| stated[end].unwrap_or(DEFAULT_VOLTAGE_LIMITS[end]));
+        let node = Node::new(row.name(), Some(row.index()?), limits);
+        self.circuit.nodes[position] = Node {
+            in_service: row.flag("in_service")?,
+            ..node
+        };
+        Ok(())
+    }
+
+    fn external_grid(&mut self, row: Row) -> Result<()> {
+        let node = self.node(row, "bus")?;
+        if !row.flag("in_service")? || !self.circuit.nodes[node].in_service {
+            return Ok(());
+        }
+        self.external_grids += 1;
+        (self.circuit.interface, self.circuit.setpoint) = (node, row.number("vm_pu")?);
+        let is_sane = (limits::VOLTAGE[0]..=limits::VOLTAGE[1]).contains(&self.circuit.setpoint);
+        if is_sane {
+            Ok(())
+        } else {
+            row.bad_cell("vm_pu", "within 0.5 and 1.5")
+        }
+    }
+
+    fn controller(&mut self, row: Row) -> Result<()> {
+        if row.is_set("in_service")? {
+            self.warn(
+                row.problem("controllers aren't run, so taps and outputs stay as they were saved"),
+            );
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self) -> Result<()> {
+        let file = self.circuit.file.clone();
+        if self.buses_without_limits > 0 {
+            let cause = format!(
+                "{} buses lack a voltage limit, and get the default of 0.9 or 1.1 pu",
+                self.buses_without_limits
+            );
+            self.warn(Problem::new(&file, "", cause));
+        }
+        if self.circuit.nodes.len() > limits::BUSES {
+            return Err(limits::exceeded(&file, limits::BUSES, "buses"));
+        }
+        if self.circuit.links.len() > limits::BRANCHES {
+            return Err(limits::exceeded(&file, limits::BRANCHES, "branches"));
+        }
+        if self.external_grids != 1 {
+            let cause = format!(
+                "an area has one interface, but {} ext_grid rows are in service",
+                self.external_grids
+            );
+            return Err(Error::new(&file, "", cause));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,250 @@
+//! Transformers of two and three windings.
+//!
+//! Each pair of windings is a T: the leakage impedance in two parts, with the magnetising
+//! admittance between them, all referred to the low side. Three windings are three such pairs
+//! that meet at a star point.
+
+use super::Reader;
+use super::branches::rating_factor;
+use super::json::Row;
+use crate::circuit::Node;
+use crate::{Branch, Complex, Result, limits};
+
+const SIDES: [&str; 3] = ["hv", "mv", "lv"];
+
+/// Two windings, high side first. Impedance and admittance are per unit on their own rating.
+struct Pair {
+    name: String,
+    nodes: [usize; 2],
+    mva: f64,
+    kilovolts: [f64; 2],
+    /// What the tap changers multiply each side's voltage by.
+    taps: [Complex; 2],
+    shift_degrees: f64,
+    leakage: Complex,
+    /// The shares of the resistance and of the reactance that lie on the high side.
+    high_share: [f64; 2],
+    magnetising: Complex,
+    /// Each side's limit, as a share of its rated current.
+    loading: [f64; 2],
+}
+
+/// An impedance from its size and its resistive part, both in percent.
+fn leakage(row: Row, size: &str, resistive: &str) -> Result<Complex> {
+    let (whole, real) = (row.number(size)? / 100.0, row.number(resistive)? / 100.0);
+    if real.abs() > whole.abs() {
+        return row.bad_cell(resistive, &format!("at most {size}"));
+    }
+    Ok(Complex::new(
+        real,
+        (whole * whole - real * real).sqrt().copysign(whole),
+    ))
+}
+
+fn magnetising(row: Row, mva: f64) -> Result<Complex> {
+    let (whole, real) = (
+        row.number("i0_percent")? / 100.0,
+        row.number("pfe_kw")? / 1000.0 / mva,
+    );
+    Ok(Complex::new(
+        real,
+        -(whole * whole - real * real).max(0.0).sqrt(),
+    ))
+}
+
+impl Reader {
+    /// What the tap changer whose columns start with `tap` multiplies the voltage by, and on which side.
+    fn tap<'a>(
+        &mut self,
+        row: Row<'a>,
+        tap: &str,
+        sides: &[&str],
+    ) -> Result<Option<(&'a str, Complex)>> {
+        let column = |name: &str| format!("{tap}_{name}");
+        let figure = |name: &str| row.optional(&column(name));
+        row.forbid(&column("dependency_table"))?;
+        row.forbid(&column("dependent_impedance"))?;
+        let (position, neutral) = (figure("pos")?, figure("neutral")?);
+        let Some(position) = position.filter(|&position| position != neutral.unwrap_or(0.0)) else {
+            return Ok(None);
+        };
+        let (percent, degrees) = (
+            figure("step_percent")?.unwrap_or(0.0),
+            figure("step_degree")?.unwrap_or(0.0),
+        );
+        // Version 2 has no type, and every tap counts.
+        let kind = match (
+            row.table.has(&column("changer_type")),
+            row.is_set(&column("phase_shifter"))?,
+        ) {
+            (true, _) => row.text(&column("changer_type")),
+            (false, true) => "Ideal",
+            (false, false) => "Ratio",
+        };
+        let side = row.text(&column("side"));
+        let at_star_point = row.is_set(&column("at_star_point"))?;
+        let needs = [
+            (
+                "changer_type",
+                ["Ratio", "Symmetrical", "Ideal"].contains(&kind),
+            ),
+            ("neutral", neutral.is_some()),
+            ("side", sides.contains(&side)),
+            (
+                "step_degree",
+                !at_star_point || figure("step_degree")?.is_some(),
+            ),
+        ];
+        if let Some((missing, _)) = needs.iter().find(|(_, is_given)| !is_given) {
+            self.warn(row.problem(format!(
+                "{tap}_pos is ignored, as pandapower ignores it, for want of a {tap}_{missing}"
+            )));
+            return Ok(None);
+        }
+        let steps = position - neutral.unwrap_or(0.0);
+        let factor = match kind {
+            "Ideal" if at_star_point || (degrees != 0.0 && percent != 0.0) => {
+                return row.refuse(format!(
+                    "an ideal {tap} changer needs one kind of step, and can't be at the star point"
+                ));
+            }
+            "Ideal" => Complex::cis(
+                (steps * degrees).to_radians() + 2.0 * (steps * percent / 200.0).asin(),
+            ),
+            _ => 1.0 + Complex::from_polar(steps * percent / 100.0, degrees.to_radians()),
+        };
+        if factor.re > 0.1 {
+            Ok(Some((side, factor)))
+        } else {
+            row.bad_cell(&column("pos"), "nearer to neutral")
+        }
+    }
+
+    fn branch(&self, pair: Pair) -> Branch {
+        let rated = [0, 1].map(|side| pair.kilovolts[side] / self.kilovolts[pair.nodes[side]]);
+        let [high, low] = [0, 1].map(|side| rated[side] * pair.taps[side]);
+        let size = pair.mva / self.circuit.base_mva;
+        let scale = low.norm_sqr() / size;
+        let (leakage, magnetising) = (pair.leakage * scale, pair.magnetising / scale);
+        let near = Complex::new(
+            leakage.re * pair.high_share[0],
+            leakage.im * pair.high_share[1],
+        );
+        let far = leakage - near;
+        // The pi section that behaves as the T does.
+        let impedance = leakage + near * far * magnetising;
+        let share = |arm: Complex| {
+            if impedance == Complex::ZERO {
+                0.5.into()
+            } else {
+                arm / impedance
+            }
+        };
+        Branch {
+            name: pair.name,
+            from: pair.nodes[0],
+            to: pair.nodes[1],
+            impedance,
+            tap: high / low * Complex::cis(pair.shift_degrees.to_radians()),
+            shunts: [share(far) * magnetising, share(near) * magnetising],
+            limits: [0, 1].map(|side| pair.loading[side] * size / rated[side]),
+        }
+    }
+
+    pub(super) fn transformer(&mut self, row: Row) -> Result<()> {
+        let (mva, parallel) = (row.positive("sn_mva")?, row.positive("parallel")?);
+        let mut taps = [Complex::ONE; 2];
+        for changer in ["tap", "tap2"] {
+            if let Some((side, factor)) = self.tap(row, changer, &["hv", "lv"])? {
+                taps[usize::from(side == "lv")] *= factor;
+            }
+        }
+        let share = |column| row.optional(column).map(|share| share.unwrap_or(0.5));
+        let branch = self.branch(Pair {
+            name: row.name(),
+            nodes: [self.node(row, "hv_bus")?, self.node(row, "lv_bus")?],
+            mva: mva * parallel,
+            kilovolts: [row.positive("vn_hv_kv")?, row.positive("vn_lv_kv")?],
+            taps,
+            shift_degrees: row.number("shift_degree")?,
+            leakage: leakage(row, "vk_percent", "vkr_percent")?,
+            high_share: [
+                share("leakage_resistance_ratio_hv")?,
+                share("leakage_reactance_ratio_hv")?,
+            ],
+            magnetising: magnetising(row, mva)?,
+            loading: [rating_factor(row)? / parallel; 2],
+        });
+        self.add_link("t", row, branch, [row.flag("in_service")?; 2])
+    }
+
+    pub(super) fn three_windings(&mut self, row: Row) -> Result<()> {
+        let mva = each_side(|side| row.positive(&format!("sn_{side}_mva")))?;
+        let kilovolts = each_side(|side| row.positive(&format!("vn_{side}_kv")))?;
+        let nodes = each_side(|side| self.node(row, &format!("{side}_bus")))?;
+        // A side's figure is between it and the next, on the smaller rating of the two.
+        let between = each_side(|side| {
+            leakage(
+                row,
+                &format!("vk_{side}_percent"),
+                &format!("vkr_{side}_percent"),
+            )
+        })?;
+        let between = [0, 1, 2].map(|at| between[at] / mva[at].min(mva[(at + 1) % 3]));
+        let loss_side = if row.table.has("loss_side") {
+            row.text("loss_side")
+        } else {
+            "hv"
+        };
+        if !SIDES.contains(&loss_side) {
+            return row.bad_cell("loss_side", "hv, mv or lv");
+        }
+        let tap = self.tap(row, "tap", &SIDES)?;
+        let star = Node::new(
+            format!("the star point of {}", row.name()),
+            None,
+            limits::VOLTAGE,
+        );
+        let star = self.add_node(star, self.kilovolts[nodes[0]]);
+
+        for (at, side) in SIDES.into_iter().enumerate() {
+            let outer = usize::from(at > 0);
+            let mut pair = Pair {
+                name: format!("the {side} winding of {}", row.name()),
+                nodes: [star; 2],
+                mva: mva[at],
+                kilovolts: [kilovolts[0], kilovolts[at]],
+                taps: [Complex::ONE; 2],
+                shift_degrees: if at == 0 {
+                    0.0
+                } else {
+                    row.number(&format!("shift_{side}_degree"))?
+                },
+                leakage: (between[at] + between[(at + 2) % 3] - between[(at + 1) % 3]) * mva[at]
+                    / 2.0,
+                high_share: [0.5; 2],
+                magnetising: if side == loss_side {
+                    magnetising(row, mva[at])?
+                } else {
+                    Complex::ZERO
+                },
+                loading: [f64::INFINITY; 2],
+            };
+            (pair.nodes[outer], pair.loading[outer]) = (nodes[at], rating_factor(row)?);
+            match tap.filter(|&(tapped, _)| tapped == side) {
+                Some((_, factor)) if row.is_set("tap_at_star_point")? => {
+                    pair.taps[1 - outer] = factor.inv()
+                }
+                Some((_, factor)) => pair.taps[outer] = factor,
+                None => {}
+            }
+            self.add_link("t3", row, self.branch(pair), [row.flag("in_service")?; 2])?;
+        }
+        Ok(())
+    }
+}
+
+fn each_side<T>(read: impl Fn(&str) -> Result<T>) -> Result<[T; 3]> {
+    let [high, medium, low] = SIDES.map(read);
+    Ok([high?, medium?, low?])
+}
