@@ -55,6 +55,7 @@ impl Disk for RealDisk {
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         self.at(to, |to| {
+            create_folder(folder_of(to))?;
             fs::rename(self.root.join(from), to)?;
             File::open(folder_of(to))?.sync_all()
         })
