@@ -34,7 +34,7 @@ pub fn back_up(from: &Path, to: &Path) -> anyhow::Result<Backup> {
             let digest: Digest = name
                 .parse()
                 .with_context(|| format!("{name} is no payload"))?;
-            let path = payloads::path_of(digest);
+            let path = payloads::payload_path(digest);
             if !target.exists(&path)? {
                 let damaged = || format!("{path} is damaged: back up another replica");
                 let bytes = payloads::read(&source, digest)?.with_context(damaged)?;

@@ -22,7 +22,7 @@ pub use backup::{Backup, back_up};
 pub use config::{Config, Peer, Tuning};
 pub use consensus::LOG_FILE;
 pub use leader::Unavailable;
-pub use payloads::{PAYLOAD_FOLDER, Purpose};
+pub use payloads::{PAYLOAD_FOLDER, Purpose, payload_path};
 pub use peers::Lanes;
 pub use recovery::rule::ReplicaId;
 pub use replica::{Replica, Surroundings};

@@ -33,13 +33,14 @@ pub struct LocalPayloads {
     pages: Mutex<Vec<(Digest, Bytes)>>,
 }
 
-pub fn path_of(digest: Digest) -> String {
+/// Where a payload is, within a replica's state folder.
+pub fn payload_path(digest: Digest) -> String {
     format!("{PAYLOAD_FOLDER}/{digest:.2}/{digest}")
 }
 
 /// A payload's bytes, or `None` if they are missing or damaged.
 pub fn read(disk: &dyn Disk, digest: Digest) -> io::Result<Option<Bytes>> {
-    let Some(bytes) = disk.read(&path_of(digest))? else {
+    let Some(bytes) = disk.read(&payload_path(digest))? else {
         return Ok(None);
     };
     if Digest::of(&bytes) != digest {
@@ -90,7 +91,7 @@ impl LocalPayloads {
                 if !Bug::AcknowledgeBeforeSync.is_planted() {
                     disk.sync(&draft)?;
                 }
-                disk.rename(&draft, &path_of(digest))
+                disk.rename(&draft, &payload_path(digest))
             });
             if saved.is_err() {
                 disk.remove(&draft)?;
@@ -113,7 +114,7 @@ impl LocalPayloads {
         offload(&self.disk, move |disk| {
             let mut absent = Vec::new();
             for digest in digests {
-                if !disk.exists(&path_of(digest))? {
+                if !disk.exists(&payload_path(digest))? {
                     absent.push(digest);
                 }
             }

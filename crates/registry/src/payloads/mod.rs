@@ -15,7 +15,7 @@ use summary::Digest;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-pub use local::{LocalPayloads, PAYLOAD_FOLDER, Purpose, path_of, read};
+pub use local::{LocalPayloads, PAYLOAD_FOLDER, Purpose, payload_path, read};
 pub use repair::Repair;
 
 use crate::peers::{Peers, Request, Response};

@@ -1,0 +1,50 @@
+//! Runs a range of seeds, and prints those that fail. `RUST_LOG=info` narrates a run.
+
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::Parser;
+use flexgate_simulation::{Verdict, simulate};
+use rayon::prelude::*;
+use tracing_subscriber::EnvFilter;
+
+#[derive(Parser)]
+struct Args {
+    #[arg(long, default_value_t = 0)]
+    first: u64,
+    #[arg(long, default_value_t = 10_000)]
+    seeds: u64,
+}
+
+fn main() -> ExitCode {
+    let Args { first, seeds } = Args::parse();
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "off".into());
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .without_time()
+        .with_ansi(false)
+        .init();
+    let started = Instant::now();
+    let run = |seed| {
+        let verdict = std::panic::catch_unwind(|| simulate(seed)).unwrap_or_else(|_| Verdict {
+            failures: vec!["it panicked".into()],
+            ..Verdict::default()
+        });
+        if !verdict.is_clean() {
+            println!("seed {seed}: {verdict}");
+        }
+        [
+            usize::from(!verdict.is_clean()),
+            verdict.schedules,
+            verdict.versions,
+        ]
+    };
+    let totals = (first..first + seeds).into_par_iter().map(run);
+    let [failed, schedules, versions] =
+        totals.reduce(|| [0; 3], |a, b| [0, 1, 2].map(|i| a[i] + b[i]));
+    println!(
+        "{seeds} seeds, {failed} failed, {schedules} schedules, {versions} versions, in {:.0?}",
+        started.elapsed()
+    );
+    ExitCode::from(u8::from(failed > 0))
+}

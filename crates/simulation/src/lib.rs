@@ -1,0 +1,42 @@
+//! Runs the registry, the client and the areas on a simulated network, disk and clock.
+//!
+//! The code under test is the code that ships. Only an area's physics and the scheduler's optimiser
+//! are stand-ins. Everything happens on one thread and follows from one seed, so a failure replays.
+//! [`simulate`] plays random faults, heals them, demands progress and checks the promises.
+
+mod conductor;
+mod faults;
+mod network;
+mod process;
+mod scheduler;
+mod site;
+mod verdict;
+mod world;
+
+use std::time::Duration;
+
+use rand::Rng;
+
+pub use verdict::Verdict;
+pub use world::{Loss, World};
+
+use faults::Faults;
+
+const FAULTS_LAST: Duration = Duration::from_secs(20);
+
+/// One whole run.
+pub fn simulate(seed: u64) -> Verdict {
+    let mut world = World::new(seed, if seed.is_multiple_of(2) { 5 } else { 3 });
+    if let Err(failure) = world.begin() {
+        return Verdict::failed(failure);
+    }
+    let mut faults = Faults::new(&mut world);
+    let end = world.now() + FAULTS_LAST;
+    while world.now() < end {
+        faults.play(&mut world);
+        let pause = world.random.random_range(10..100);
+        world.run_for(Duration::from_millis(pause));
+    }
+    faults.heal(&mut world);
+    world.finish()
+}

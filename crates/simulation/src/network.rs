@@ -1,0 +1,186 @@
+//! The simulated network. It delays, reorders and loses calls and replies, and can be cut.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use protocol::{Caller, Error, Transport};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::sync::oneshot;
+use tokio::task::AbortHandle;
+
+/// How long a connection takes to notice that it has gone silent.
+const KEEP_ALIVE: Duration = Duration::from_secs(3);
+
+type Reply = Result<Bytes, Error>;
+
+/// A call that has reached its address.
+pub struct Arrival {
+    pub call: u64,
+    pub to: String,
+    pub caller: Caller,
+    pub method: &'static str,
+    pub body: Bytes,
+}
+
+enum Packet {
+    Request(Arrival),
+    Reply(u64, Reply),
+}
+
+struct Call {
+    from: String,
+    to: String,
+    reply: oneshot::Sender<Reply>,
+    handler: Option<AbortHandle>,
+}
+
+pub struct Network {
+    pub now: Duration,
+    /// The pairs between which nothing passes, from the first to the second.
+    pub cuts: BTreeSet<(String, String)>,
+    pub max_latency: Duration,
+    /// The share of packets that are lost, and again the share that are held up for seconds.
+    pub mishaps: f64,
+    random: ChaCha8Rng,
+    sequence: u64,
+    in_flight: BTreeMap<(Duration, u64), Packet>,
+    calls: BTreeMap<u64, Call>,
+}
+
+#[derive(Clone)]
+pub struct SharedNetwork(Arc<Mutex<Network>>);
+
+impl SharedNetwork {
+    pub fn new(seed: u64) -> Self {
+        Self(Arc::new(Mutex::new(Network {
+            now: Duration::ZERO,
+            cuts: BTreeSet::new(),
+            max_latency: Duration::from_millis(2),
+            mishaps: 0.0,
+            random: ChaCha8Rng::seed_from_u64(seed),
+            sequence: 0,
+            in_flight: BTreeMap::new(),
+            calls: BTreeMap::new(),
+        })))
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, Network> {
+        self.0.lock().expect("a simulated task panicked")
+    }
+
+    /// The calling end for one process, which is named after its identity.
+    pub fn socket(&self, caller: Caller) -> Arc<dyn Transport> {
+        Arc::new(Socket(self.clone(), caller))
+    }
+}
+
+impl Network {
+    /// A time that orders everything that happens, even within one tick.
+    pub fn stamp_ns(&mut self) -> u64 {
+        self.now.as_nanos() as u64 + self.next()
+    }
+
+    /// Passes on the replies that are due, and returns the requests that are.
+    pub fn arrivals(&mut self) -> Vec<Arrival> {
+        let mut arrivals = Vec::new();
+        while let Some(due) = self
+            .in_flight
+            .first_entry()
+            .filter(|it| it.key().0 <= self.now)
+        {
+            match due.remove() {
+                Packet::Request(arrival) => arrivals.push(arrival),
+                Packet::Reply(call, reply) => {
+                    self.calls.remove(&call).map(|call| call.reply.send(reply));
+                }
+            }
+        }
+        arrivals
+    }
+
+    pub fn handled_by(&mut self, call: u64, handler: AbortHandle) {
+        if let Some(call) = self.calls.get_mut(&call) {
+            call.handler = Some(handler);
+        }
+    }
+
+    pub fn reply(&mut self, id: u64, reply: Reply) {
+        if let Some(call) = self.calls.get_mut(&id) {
+            call.handler = None;
+            let route = (call.to.clone(), call.from.clone());
+            self.send(id, route, Packet::Reply(id, reply));
+        }
+    }
+
+    /// Fails the calls that a process was answering when it died.
+    pub fn reset_connections(&mut self, to: &str) {
+        let answering = self
+            .calls
+            .iter()
+            .filter(|(_, call)| call.to == to && call.handler.is_some());
+        for id in answering.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.reply(id, Err(Error::Unknown("the connection was reset".into())));
+        }
+    }
+
+    /// Drops the handlers of calls whose callers have gone away.
+    pub fn cancel_abandoned(&mut self) {
+        for (_, call) in self.calls.extract_if(.., |_, call| call.reply.is_closed()) {
+            call.handler.inspect(|handler| handler.abort());
+        }
+    }
+
+    fn send(&mut self, call: u64, route: (String, String), mut packet: Packet) {
+        let mut delay = self.max_latency.mul_f64(self.random.random());
+        if self.cuts.contains(&route) || self.random.random_bool(self.mishaps) {
+            packet = Packet::Reply(
+                call,
+                Err(Error::Unknown("the connection went silent".into())),
+            );
+            delay = KEEP_ALIVE;
+        } else if self.random.random_bool(self.mishaps) {
+            delay = KEEP_ALIVE.mul_f64(self.random.random());
+        }
+        let order = self.next();
+        self.in_flight.insert((self.now + delay, order), packet);
+    }
+
+    fn next(&mut self) -> u64 {
+        self.sequence += 1;
+        self.sequence
+    }
+}
+
+struct Socket(SharedNetwork, Caller);
+
+impl Transport for Socket {
+    fn call<'a>(&'a self, to: &'a str, method: &'static str, body: Bytes) -> BoxFuture<'a, Reply> {
+        let (from, to) = (self.1.identity.name.clone(), to.to_owned());
+        let (reply, answer) = oneshot::channel();
+        let mut network = self.0.lock();
+        let id = network.next();
+        let arrival = Arrival {
+            call: id,
+            to: to.clone(),
+            caller: self.1.clone(),
+            method,
+            body,
+        };
+        network.send(id, (from.clone(), to.clone()), Packet::Request(arrival));
+        let call = Call {
+            from,
+            to,
+            reply,
+            handler: None,
+        };
+        network.calls.insert(id, call);
+        answer
+            .map(|reply| reply.expect("a call is kept while its caller waits"))
+            .boxed()
+    }
+}

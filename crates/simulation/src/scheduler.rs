@@ -1,0 +1,66 @@
+//! A scheduler that picks random setpoints, and now and then offers some outside a set.
+
+use std::time::Duration;
+
+use ledger::Frozen;
+use protocol::{Client, Error};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use summary::{Basis, Costs, Header, Part, Schedule, Summary};
+use tokio::time::sleep;
+
+use crate::site::REACH;
+
+/// Races its twin to publish for every closed gate.
+pub async fn run(client: Client, seed: u64) -> String {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    loop {
+        if let Err(error) = attempt(&client, &mut random).await {
+            tracing::debug!(%error, "no schedule this time");
+            sleep(Duration::from_millis(50)).await;
+        }
+    }
+}
+
+async fn attempt(client: &Client, random: &mut ChaCha8Rng) -> Result<(), Error> {
+    let overview = client.overview().await?;
+    if overview.cycle.closed_at.is_none() {
+        return client.watch_gate(&overview).await.map(drop);
+    }
+    let frozen = client.frozen(overview.cycle.number).await?;
+    let schedule = solve(client, &frozen, random).await?;
+    sleep(Duration::from_millis(random.random_range(0..200))).await;
+    client.publish(&frozen, &schedule).await
+}
+
+async fn solve(
+    client: &Client,
+    frozen: &Frozen,
+    random: &mut ChaCha8Rng,
+) -> Result<Schedule, Error> {
+    let mut parts = Vec::new();
+    for (id, area) in &frozen.areas {
+        let mut point = area.fallback;
+        if let Basis::Summary { digest, .. } = area.basis {
+            let payloads = client.fetch(&[digest]).await?;
+            point = Summary::decode(&payloads[0])
+                .map_err(Error::invalid)?
+                .periods[0]
+                .plan;
+            point[0] += REACH * random.random_range(-1.03..1.03);
+        }
+        parts.push(Part {
+            area: id.clone(),
+            basis: area.basis,
+            ties: area.ties.clone(),
+            setpoints: vec![point.into(); frozen.cycle.periods as usize],
+        });
+    }
+    let header = Header {
+        cycle: frozen.cycle.number,
+        start: frozen.cycle.start,
+        costs: Costs::default(),
+        congested: Vec::new(),
+    };
+    Ok(Schedule::new(header, parts))
+}

@@ -1,0 +1,177 @@
+//! An area's physics, reduced to a box of exchanges that depends on the weather and the ties.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use area::agent::{Input, Progress, Proof, Setting, Site, Study};
+use jiff::Timestamp;
+use ledger::{Fallback, Terms, Verdict, Verification};
+use summary::{Basis, Delivery, Digest, Facets, PERIOD, Period, Quality, Summary};
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+/// Every summary allows P and Q within this of the plan, and no more.
+pub const REACH: f64 = 1.0;
+
+/// It outlives the area's process, as the real network and meter do.
+#[derive(Clone)]
+pub struct BoxSite {
+    area: String,
+    changes: watch::Sender<()>,
+    plant: Arc<Mutex<Plant>>,
+}
+
+#[derive(Default)]
+pub struct Plant {
+    weather: u64,
+    /// No summary can be certified, and every verification fails.
+    broken: bool,
+    solve_time: Duration,
+    settled: BTreeSet<Timestamp>,
+    /// The cycles whose setpoints it followed.
+    pub followed: BTreeSet<u64>,
+}
+
+impl BoxSite {
+    pub fn new(area: &str) -> Self {
+        Self {
+            area: area.into(),
+            changes: watch::Sender::new(()),
+            plant: Arc::default(),
+        }
+    }
+
+    pub fn plant(&self) -> MutexGuard<'_, Plant> {
+        self.plant.lock().expect("a simulated task panicked")
+    }
+
+    pub fn change_weather(&self, broken: bool, solve_time: Duration) {
+        let mut plant = self.plant();
+        (plant.broken, plant.solve_time) = (broken, solve_time);
+        plant.weather += 1;
+        self.changes.send_replace(());
+    }
+
+    fn summary(&self, setting: &Setting, weather: u64, quality: Quality) -> Summary {
+        let fed = setting
+            .feeders
+            .values()
+            .filter(|it| **it == self.area)
+            .count();
+        let plan = [(10 * weather) as f64, (10 * fed) as f64];
+        let mut facets = Facets::new(2);
+        for [p, q] in [[1.0, 0.0], [-1.0, 0.0], [0.0, 1.0], [0.0, -1.0]] {
+            facets.push(&[p, q], p * plan[0] + q * plan[1] + REACH);
+        }
+        let period = |index| Period {
+            start: setting.start + PERIOD * index as i32,
+            plan,
+            columns: vec!["p_mw".into(), "q_mvar".into()],
+            facets: facets.clone(),
+            outer: facets.clone(),
+            error_mva: 0.0,
+            tolerance_mva: None,
+        };
+        Summary {
+            format: Default::default(),
+            area: self.area.clone(),
+            quality,
+            interface_voltage_pu: [1.0, 1.01],
+            periods: (0..setting.periods).map(period).collect(),
+            links: Vec::new(),
+        }
+    }
+}
+
+impl Site for BoxSite {
+    type Day = (Setting, u64);
+    type Checked = ();
+
+    fn changes(&self) -> watch::Receiver<()> {
+        self.changes.subscribe()
+    }
+
+    async fn input(&self, setting: &Setting) -> Input<Self::Day> {
+        let plant = self.plant();
+        let day = (setting.clone(), plant.weather);
+        let digest = Digest::of(format!("{day:?}").as_bytes());
+        let study = Study {
+            digest,
+            terms: Terms::default(),
+            day,
+        };
+        Input {
+            files: digest,
+            study: (!plant.broken)
+                .then_some(study)
+                .ok_or("a limit can't be met".into()),
+        }
+    }
+
+    async fn summarise(&self, day: &Self::Day, quality: Quality) -> Result<Proof, String> {
+        let full = self.plant().solve_time;
+        sleep(if quality == Quality::Full {
+            full
+        } else {
+            full / 10
+        })
+        .await;
+        let summary = self.summary(&day.0, day.1, quality).encode();
+        let private = Digest::of(&summary).0.into();
+        Ok(Proof { summary, private })
+    }
+
+    fn nearly_done(&self) -> bool {
+        false
+    }
+
+    fn progress(&self, _: Digest, _: Progress) {}
+
+    async fn verify(
+        &self,
+        _: &Setting,
+        delivery: &Delivery,
+        private: Option<Vec<u8>>,
+    ) -> (Verification, Option<()>) {
+        if let Basis::Summary { digest, .. } = delivery.part.basis {
+            assert_eq!(
+                private,
+                Some(digest.0.into()),
+                "the proof is another summary's"
+            );
+        }
+        sleep(Duration::from_millis(30)).await;
+        let verification = Verification {
+            verdict: if self.plant().broken {
+                Verdict::Failed
+            } else {
+                Verdict::Passed
+            },
+            detail: String::new(),
+            nearest_safe: None,
+        };
+        (verification, Some(()))
+    }
+
+    async fn follow(&self, cycle: u64, setting: &Setting, checked: Option<()>) -> Result<(), String> {
+        let mut plant = self.plant();
+        plant.settled.insert(setting.start);
+        plant.followed.extend(checked.map(|()| cycle));
+        Ok(())
+    }
+
+    fn has_followed(&self, start: Timestamp) -> bool {
+        self.plant().settled.contains(&start)
+    }
+
+    async fn fallback(&self, _: &Setting, since: Timestamp) -> Option<Fallback> {
+        let weather = self.plant().weather;
+        let metered_at = Timestamp::from_second(weather as i64).ok()?;
+        (metered_at > since).then(|| Fallback {
+            base: [weather as f64, 0.0],
+            metered_at,
+            ..Fallback::default()
+        })
+    }
+}

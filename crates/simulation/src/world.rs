@@ -1,0 +1,374 @@
+//! The machines of one run: starting, stopping and stepping their processes.
+
+use std::cell::OnceCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use disk::SimulatedDisk;
+use jiff::Timestamp;
+use promises::Probe;
+use protocol::{Caller, Client, Error, Handler, Health, History, Identity, Role};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use registry::api::Service;
+use registry::{Front, Lanes, Replica, Surroundings, Tuning};
+use tokio::task::JoinHandle;
+
+use crate::network::{Arrival, SharedNetwork};
+use crate::process::{Process, TICK, result_of};
+use crate::scheduler;
+use crate::site::BoxSite;
+
+pub const AREAS: [&str; 4] = ["a1", "a2", "a3", "a4"];
+const SCHEDULERS: [&str; 2] = ["scheduler-1", "scheduler-2"];
+const PROBE_EVERY_TICKS: u128 = 10;
+pub const RESERVE_BYTES: u64 = 200_000;
+
+pub fn replica_name(id: u64) -> String {
+    format!("registry-{id}")
+}
+
+/// What becomes of a stopped machine's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Loss {
+    /// Only what was not synced is lost.
+    Unsynced,
+    /// It goes back to what [`World::back_up`] last saw.
+    Rollback,
+    Wipe,
+}
+
+pub(crate) struct Machine {
+    pub role: Role,
+    pub disk: Arc<SimulatedDisk>,
+    backup: SimulatedDisk,
+    pub running: Option<Running>,
+    /// Whether its disk has been made to fail, so that its process may stop by itself.
+    pub doomed: bool,
+}
+
+pub(crate) struct Running {
+    process: Process,
+    /// Ends with the cause if the process stops by itself.
+    main: JoinHandle<String>,
+    started_ns: u64,
+    pub paused: bool,
+    /// Set once a replica has read its disk.
+    server: Rc<OnceCell<(Replica, Front<Service>)>>,
+}
+
+/// A simulated exchange. Its processes are `registry-N`, `scheduler-N` and `aN`.
+pub struct World {
+    pub random: ChaCha8Rng,
+    pub(crate) network: SharedNetwork,
+    pub(crate) machines: BTreeMap<String, Machine>,
+    pub(crate) sites: BTreeMap<String, BoxSite>,
+    /// The founding replicas are 1 to this. The next is a spare, which starts only when told to.
+    pub(crate) replicas: u64,
+    /// Stands for people and outside systems, and suffers no faults.
+    pub(crate) conductor: Process,
+    pub(crate) history: Arc<Mutex<String>>,
+    pub(crate) probes: Vec<Probe>,
+    /// What went wrong that no history shows.
+    pub(crate) failures: Vec<String>,
+    tuning: Tuning,
+}
+
+impl World {
+    /// Machines with empty disks, and nothing running.
+    pub fn new(seed: u64, replicas: u64) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let roles = (1..=replicas + 1)
+            .map(|id| (replica_name(id), Role::Replica))
+            .chain(SCHEDULERS.map(|name| (name.into(), Role::Scheduler)))
+            .chain(AREAS.map(|name| (name.into(), Role::Area)));
+        let machine = |(name, role)| {
+            let machine = Machine {
+                role,
+                disk: Arc::new(SimulatedDisk::new(random.random())),
+                backup: SimulatedDisk::new(random.random()),
+                running: None,
+                doomed: false,
+            };
+            (name, machine)
+        };
+        Self {
+            machines: roles.map(machine).collect(),
+            network: SharedNetwork::new(random.random()),
+            sites: AREAS.map(|area| (area.into(), BoxSite::new(area))).into(),
+            replicas,
+            conductor: Process::new("conductor", random.random(), Duration::ZERO),
+            history: Arc::default(),
+            probes: Vec::new(),
+            failures: Vec::new(),
+            tuning: Tuning {
+                snapshot_every: [10, 40, 5000][random.random_range(0..3)],
+                log_room_bytes: random.random_range(0..4000),
+                page_bytes: random.random_range(200..3000),
+                reserve_bytes: RESERVE_BYTES,
+            },
+            random,
+        }
+    }
+
+    pub fn now(&self) -> Duration {
+        self.network.lock().now
+    }
+
+    pub fn disk(&self, name: &str) -> &SimulatedDisk {
+        &self.machines[name].disk
+    }
+
+    /// A client whose calls go into the history. Use it within [`World::call`].
+    pub fn client(&mut self, role: Role, name: &str) -> Client {
+        let seed = self.random.random();
+        let (network, lines) = (self.network.clone(), self.history.clone());
+        let history = History::new(format!("{name}-{seed:x}"), move |mut line| {
+            line["at_ns"] = network.lock().stamp_ns().into();
+            *lines.lock().expect("a simulated task panicked") += &format!("{line}\n");
+            Ok(())
+        });
+        let socket = self
+            .network
+            .socket(Caller::simulated(Identity::new(role, name)));
+        let addresses = (1..=self.replicas + 1).map(replica_name).collect();
+        Client::new(socket, addresses, Some(history), seed)
+    }
+
+    /// Starts a machine's process, unless it is running.
+    pub fn start(&mut self, name: &str) {
+        let machine = &self.machines[name];
+        if machine.running.is_some() {
+            return;
+        }
+        let (role, disk) = (machine.role, machine.disk.clone());
+        let process = Process::new(name, self.random.random(), self.now());
+        let server = Rc::new(OnceCell::new());
+        let main = match role {
+            Role::Replica => process.spawn(serve(self.surroundings(name), server.clone())),
+            Role::Scheduler => process.spawn(scheduler::run(
+                self.client(role, name),
+                self.random.random(),
+            )),
+            _ => {
+                let (client, site) = (self.client(role, name), self.sites[name].clone());
+                let name = name.to_owned();
+                process.spawn(async move {
+                    let Err(error) = area::agent::run(&name, &client, disk, &site, true).await;
+                    error.to_string()
+                })
+            }
+        };
+        let started_ns = self.network.lock().stamp_ns();
+        self.machine(name).running = Some(Running {
+            process,
+            main,
+            started_ns,
+            paused: false,
+            server,
+        });
+    }
+
+    /// Cuts a machine's power.
+    pub fn kill(&mut self, name: &str, loss: Loss) {
+        let seed = self.random.random();
+        let machine = self.machine(name);
+        (machine.running, machine.doomed) = (None, false);
+        machine.disk = Arc::new(match loss {
+            Loss::Unsynced => machine.disk.after_power_cut(),
+            Loss::Rollback => machine.backup.after_power_cut(),
+            Loss::Wipe => SimulatedDisk::new(seed),
+        });
+        self.network.lock().reset_connections(name);
+    }
+
+    pub fn set_paused(&mut self, name: &str, paused: bool) {
+        if let Some(running) = &mut self.machine(name).running {
+            running.paused = paused;
+        }
+    }
+
+    /// Drops all traffic between one machine and the rest, or lets it pass again.
+    pub fn set_cut(&mut self, name: &str, cut: bool) {
+        let cuts = &mut self.network.lock().cuts;
+        cuts.retain(|(from, to)| from != name && to != name);
+        for other in self
+            .machines
+            .keys()
+            .map(|it| &**it)
+            .chain(["admin"])
+            .filter(|_| cut)
+        {
+            cuts.extend([(name.into(), other.into()), (other.into(), name.into())]);
+        }
+    }
+
+    /// Keeps a copy of a machine's disk, for [`Loss::Rollback`].
+    pub fn back_up(&mut self, name: &str) {
+        let machine = self.machine(name);
+        machine.backup = machine.disk.after_power_cut();
+    }
+
+    /// A running replica's handle.
+    pub fn replica(&self, name: &str) -> Option<&Replica> {
+        Some(&self.machines[name].running.as_ref()?.server.get()?.0)
+    }
+
+    /// What a running replica says of itself.
+    pub fn health(&self, name: &str) -> Option<Health> {
+        let (running, replica) = (self.machines[name].running.as_ref()?, self.replica(name)?);
+        Some(running.process.inside(|| replica.health()))
+    }
+
+    /// The replica that leads in the highest term.
+    pub fn leader(&self) -> Option<String> {
+        let healths = self.machines.keys().filter_map(|name| self.health(name));
+        let leading = healths.filter(|health| health.serving && health.leader == Some(health.id));
+        leading
+            .max_by_key(|health| health.term)
+            .map(|health| replica_name(health.id))
+    }
+
+    pub fn run_for(&mut self, time: Duration) {
+        self.run_until(time, |_| None::<()>);
+    }
+
+    /// Runs until `done` gives something, or else for `limit`.
+    pub fn run_until<T>(
+        &mut self,
+        limit: Duration,
+        mut done: impl FnMut(&Self) -> Option<T>,
+    ) -> Option<T> {
+        let deadline = self.now() + limit;
+        while self.now() < deadline {
+            if let Some(value) = done(self) {
+                return Some(value);
+            }
+            self.step();
+        }
+        None
+    }
+
+    /// Runs a future outside all the machines. `None` if it takes longer than `limit`.
+    pub fn call<T: 'static>(
+        &mut self,
+        limit: Duration,
+        future: impl Future<Output = T> + 'static,
+    ) -> Option<T> {
+        let mut task = self.conductor.spawn(future);
+        let result = self.run_until(limit, |_| result_of(&mut task));
+        task.abort();
+        result
+    }
+
+    pub(crate) fn machine(&mut self, name: &str) -> &mut Machine {
+        self.machines
+            .get_mut(name)
+            .expect("there is such a machine")
+    }
+
+    fn step(&mut self) {
+        let arrivals = self.network.lock().arrivals();
+        arrivals
+            .into_iter()
+            .for_each(|arrival| self.deliver(arrival));
+        let now = self.now();
+        let _span = tracing::error_span!("at", ?now).entered();
+        let mut stopped = Vec::new();
+        for (name, machine) in &mut self.machines {
+            if let Some(running) = machine.running.as_mut().filter(|it| !it.paused) {
+                running.process.step(now);
+                stopped.extend(result_of(&mut running.main).map(|cause| (name.clone(), cause)));
+            }
+        }
+        self.conductor.step(now);
+        for (name, cause) in stopped {
+            if !self.machines[&name].doomed {
+                self.failures
+                    .push(format!("{name} stopped by itself: {cause}"));
+            }
+            self.kill(&name, Loss::Unsynced);
+        }
+        if (now.as_millis() / TICK.as_millis()).is_multiple_of(PROBE_EVERY_TICKS) {
+            self.probe();
+            self.network.lock().cancel_abandoned();
+        }
+        self.network.lock().now += TICK;
+    }
+
+    fn deliver(
+        &self,
+        Arrival {
+            call,
+            to,
+            caller,
+            method,
+            body,
+        }: Arrival,
+    ) {
+        let running = self.machines[&to].running.as_ref();
+        let Some(running) = running.filter(|running| running.server.get().is_some()) else {
+            let refused = Error::Unavailable(format!("{to} refused the connection"));
+            return self.network.lock().reply(call, Err(refused));
+        };
+        let (server, network) = (running.server.clone(), self.network.clone());
+        let handler = running.process.spawn(async move {
+            let (_, front) = server.get().expect("it was checked on arrival");
+            let reply = match front.admit(&caller, method) {
+                Ok(_admission) => front.handle(&caller, method, body).await,
+                Err(error) => Err(error),
+            };
+            network.lock().reply(call, reply);
+        });
+        self.network.lock().handled_by(call, handler.abort_handle());
+    }
+
+    fn probe(&mut self) {
+        for (name, machine) in &self.machines {
+            if let (Some(running), Some(health)) = (&machine.running, self.health(name)) {
+                self.probes.push(Probe {
+                    replica: name.clone(),
+                    started_ns: running.started_ns,
+                    answered_ns: self.network.lock().stamp_ns(),
+                    serving: health.serving,
+                    last_index: health.last_log_index,
+                    committed_index: health.committed_index,
+                });
+            }
+        }
+    }
+
+    fn surroundings(&mut self, name: &str) -> Surroundings {
+        let id = (1..=self.replicas + 1).find(|&id| replica_name(id) == name);
+        let socket = self
+            .network
+            .socket(Caller::simulated(Identity::new(Role::Replica, name)));
+        Surroundings {
+            id: id.expect("it is a replica"),
+            // No config lists the spare, so its address must be learnt from the cluster.
+            addresses: (1..=self.replicas)
+                .map(|id| (id, replica_name(id)))
+                .collect(),
+            disk: self.machines[name].disk.clone(),
+            lanes: Lanes {
+                control: socket.clone(),
+                bulk: socket,
+            },
+            boot: self.random.random(),
+            tuning: self.tuning.clone(),
+        }
+    }
+}
+
+async fn serve(world: Surroundings, server: Rc<OnceCell<(Replica, Front<Service>)>>) -> String {
+    match Replica::open(world).await {
+        Ok((replica, running)) => {
+            let service = Service::new(replica.clone(), || Timestamp::UNIX_EPOCH);
+            server.get_or_init(|| (replica.clone(), Front::new(replica, service)));
+            running.await.to_string()
+        }
+        Err(error) => error.to_string(),
+    }
+}
