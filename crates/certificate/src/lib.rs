@@ -1,10 +1,32 @@
 //! Proves a region, and turns a setpoint into device outputs.
+//!
+//! The proof has three parts. [`physics`] proves that blends of witnesses keep the network's
+//! limits. The [`Sheet`] proves that those blends reach every point within the facets. The energy
+//! links prove that no series empties or overfills a store. Only the [`Checker`], which runs all
+//! three, can make a [`Certified`] summary, so a bug elsewhere can cost coverage but never safety.
 
+mod checker;
+mod dispatch;
+mod energy;
+mod evidence;
+mod flows;
 pub mod outer;
 pub mod physics;
+pub mod polygon;
+mod sheet;
+mod witness;
 
-use grid::{Complex, Day};
-use summary::{Digest, Summary};
+use grid::Day;
+use summary::Summary;
+
+pub use checker::{
+    Checker, Draft, FREE_NUDGE_MVA, Planned, ProvenPeriod, ProvenSheet, least_use, slice,
+};
+pub use dispatch::{Failure, Refusal, dispatch, verify};
+pub use energy::{Frame, Weights, headroom};
+pub use evidence::Evidence;
+pub use sheet::{Corner, Edge, Facet, Sheet};
+pub use witness::{Decoder, Ranges, Role, Witness, power_range};
 
 /// A summary that the checker has proved, with the evidence that the area keeps to itself.
 #[derive(Clone, Debug)]
@@ -27,57 +49,76 @@ impl Certified {
     }
 }
 
-/// What an area needs to prove its summary again, and to follow setpoints within it.
-#[derive(Clone, Debug)]
-pub struct Evidence {
-    summary: Digest,
-}
-
-impl Evidence {
-    /// The digest of the summary that this proves.
-    pub fn summary_digest(&self) -> Digest {
-        self.summary
-    }
-
-    pub fn to_bytes(&self) -> Vec<u8> {
-        Vec::new()
-    }
-
-    pub fn from_bytes(_bytes: &[u8]) -> Result<Self, Rejected> {
-        Err(Rejected::Unreadable("not built yet"))
-    }
-}
-
 /// Why the checker refuses a summary.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Rejected {
     #[error("the evidence can't be read: {0}")]
     Unreadable(&'static str),
+    #[error(transparent)]
+    Malformed(#[from] summary::Invalid),
+    #[error("nothing can be proved on this network: {0}")]
+    Network(#[from] physics::Unproven),
+    #[error("period {period} is not proved: {cause}")]
+    Period { period: usize, cause: String },
+    #[error("the summary doesn't keep store {0} within its energy limits")]
+    Energy(String),
+    #[error("the periods need more stored energy between them than there is")]
+    Overdrawn,
+    #[error("the summary is not the one that its evidence proves: {0}")]
+    Differs(&'static str),
 }
 
-/// Why an area can't follow its setpoints.
-#[derive(Clone, Debug, PartialEq, thiserror::Error)]
-#[error("period {period} can't be carried: {limit}")]
-pub struct Failure {
-    pub period: usize,
-    pub limit: String,
-    pub shortfall_mw: f64,
+impl Rejected {
+    fn period(period: usize, cause: impl ToString) -> Self {
+        Self::Period {
+            period,
+            cause: cause.to_string(),
+        }
+    }
 }
 
-/// Proves a summary again from its evidence.
-pub fn check(_day: &Day, _summary: Summary, _evidence: Evidence) -> Result<Certified, Rejected> {
-    Err(Rejected::Unreadable("not built yet"))
-}
-
-/// Works out every device's output, per unit, and checks each period by a full AC power flow.
-pub fn verify(
-    _day: &Day,
-    _evidence: &Evidence,
-    _setpoints: &[Vec<f64>],
-) -> Result<Vec<Vec<Complex>>, Failure> {
-    Err(Failure {
-        period: 0,
-        limit: "not built yet".into(),
-        shortfall_mw: 0.0,
-    })
+/// Proves a summary again, trusting nothing in it or in its evidence.
+pub fn check(day: &Day, summary: Summary, evidence: Evidence) -> Result<Certified, Rejected> {
+    summary.validate()?;
+    if [summary.periods.len(), evidence.pages.len()] != [day.periods; 2] {
+        return Err(Rejected::Differs("it covers other periods"));
+    }
+    let checker = Checker::new(day)?;
+    let mut prover = physics::Prover::new(checker.model());
+    let mut periods = Vec::new();
+    for (index, (claimed, page)) in summary.periods.iter().zip(&evidence.pages).enumerate() {
+        let draft = Draft {
+            frame: page.frame.clone(),
+            witnesses: page.witnesses.unpack(day.devices.len()).unwrap_or_default(),
+            triangles: page.sheet.triangles.clone(),
+            poles: page.sheet.poles.clone(),
+            hints: page.hints.clone(),
+        };
+        let proven = checker.prove(&mut prover, index, draft)?;
+        if *proven.sheet() != page.sheet {
+            let cause = "its witnesses no longer have the power flows on record, so the area's files or the evidence have changed";
+            return Err(Rejected::period(index, cause));
+        }
+        let facets = claimed.facets.iter().filter_map(Facet::from_row).collect();
+        periods.push(checker.bound(proven, facets)?);
+    }
+    let certified = checker.certify(summary.quality, &periods)?;
+    let proven = &certified.summary;
+    if proven.links != summary.links {
+        Err(Rejected::Differs(
+            "its links are not those that the stores need",
+        ))
+    } else if *proven != summary {
+        Err(Rejected::Differs(
+            "its area, band, times, plan, column limits or error bounds differ",
+        ))
+    } else if (certified.evidence.summary, &certified.evidence.devices)
+        != (evidence.summary, &evidence.devices)
+    {
+        Err(Rejected::Differs(
+            "the evidence names another summary or other devices",
+        ))
+    } else {
+        Ok(certified)
+    }
 }

@@ -2,6 +2,7 @@
 
 mod commands;
 mod config;
+mod saved;
 
 use std::io::IsTerminal;
 use std::process::ExitCode;

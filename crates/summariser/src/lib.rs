@@ -1,19 +1,46 @@
 //! Chooses an area's witnesses for a whole day and has them certified.
+//!
+//! Nothing here is trusted: the checker proves whatever this crate drafts. The steps are
+//!
+//! 1. a day of store outputs that the network can carry (`anchor`);
+//! 2. how far the stores may leave it (`allowances`), and cycle around it (`poles`);
+//! 3. in each period, rings of witnesses placed by error (`layout`), joined into a sheet
+//!    (`sketch`), proved (`walk`), and wrapped in facets (`facets`).
 
-pub mod outer;
+mod across;
+mod allowances;
+mod anchor;
+mod error;
+mod facets;
+mod hold;
+mod hull;
+mod layout;
+mod outer;
+mod poles;
+mod progress;
+mod sketch;
+mod walk;
 
-use std::ops::ControlFlow;
-
-use certificate::Certified;
-use grid::{Complex, Day};
+use certificate::{Certified, Checker, ProvenPeriod};
+use grid::Day;
 use summary::Quality;
+
+use across::{Across, Traced};
+pub use error::Error;
+pub use hold::{Held, hold};
+use progress::Meter;
+pub use progress::Progress;
+use walk::Job;
+
+/// A thread's first period starts cold, which a shorter walk wouldn't repay.
+const SHORTEST_WALK: usize = 6;
 
 /// How much work to spend on a summary.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Settings {
     pub quality: Quality,
     pub threads: usize,
-    /// The share of a period's region that a full summary may leave out.
+    /// The share of a period's region that a full summary may lose between its witnesses.
     pub tolerance: f64,
 }
 
@@ -27,54 +54,101 @@ impl Default for Settings {
     }
 }
 
+/// What a quality and a tolerance come to.
+#[derive(Clone, Copy, Debug)]
+struct Effort {
+    tolerance: f64,
+    /// The share of the stores' joint range of power that the outermost ring must reach.
+    reach: f64,
+    most_rings: usize,
+    most_batches: usize,
+    has_hints: bool,
+}
+
+impl Settings {
+    fn effort(&self) -> Effort {
+        let tolerance = self.tolerance;
+        match self.quality {
+            Quality::Coarse => Effort {
+                tolerance,
+                reach: 0.6,
+                most_rings: 2,
+                most_batches: 1,
+                has_hints: false,
+            },
+            Quality::Full => Effort {
+                tolerance,
+                reach: 0.998,
+                most_rings: 4,
+                most_batches: 8,
+                has_hints: true,
+            },
+        }
+    }
+}
+
 /// What one run leaves to speed up the next.
 #[derive(Clone, Debug, Default)]
 pub struct WarmStart {}
 
-/// Hears from every worker thread, several times a period. It may sleep, or end the work.
-pub trait Progress: Sync {
-    fn step(&self, periods_done: usize, periods: usize) -> ControlFlow<()>;
-}
-
-impl<F: Fn(usize, usize) -> ControlFlow<()> + Sync> Progress for F {
-    fn step(&self, periods_done: usize, periods: usize) -> ControlFlow<()> {
-        self(periods_done, periods)
-    }
-}
-
-/// Why there is no summary.
-#[derive(Clone, Debug, PartialEq, thiserror::Error)]
-pub enum Error {
-    #[error("no dispatch is feasible in {periods}: {limit} can't be kept")]
-    Infeasible { periods: String, limit: String },
-    #[error(transparent)]
-    Unproven(#[from] certificate::Rejected),
-    #[error("the work was cancelled")]
-    Cancelled,
-}
-
 /// Computes and proves the day's summary.
 pub fn summarise(
-    _day: &Day,
-    _settings: &Settings,
+    day: &Day,
+    settings: &Settings,
     _warm: &mut WarmStart,
-    _progress: &dyn Progress,
+    progress: &dyn Progress,
 ) -> Result<Certified, Error> {
-    Err(Error::Cancelled)
+    let (checker, model) = (Checker::new(day)?, tracer::Model::new(day));
+    let meter = Meter::new(progress, day.periods);
+    let anchor = anchor::find(day, &mut Across::new(&model, &meter))?;
+    let frames = allowances::frames(day, anchor.outputs);
+    let effort = settings.effort();
+    let job = Job {
+        day,
+        effort,
+        checker: &checker,
+        model: &model,
+        meter: &meter,
+        frames: &frames,
+        levels: allowances::levels(day, &frames, &effort),
+        has_poles: settings.quality == Quality::Full
+            && frames[0].pattern.iter().any(|energy| *energy > 0.0),
+        steps: sketch::steps(day),
+    };
+    let proven = share_out(
+        &job,
+        anchor.centres.into_iter().enumerate().collect(),
+        settings.threads,
+    )?;
+    let periods: Vec<ProvenPeriod> = proven.into_iter().map(|(_, proven)| proven).collect();
+    Ok(checker.certify(settings.quality, &periods)?)
 }
 
-/// What an area can do about its fallback in the first period.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Held {
-    /// Whether it holds the exchange asked for. If not, `exchange` is the nearest safe one.
-    pub exact: bool,
-    /// In MW and Mvar.
-    pub exchange: [f64; 2],
-    /// Of each of the day's flexible devices, per unit.
-    pub outputs: Vec<Complex>,
-}
-
-/// Finds outputs that make an exchange in the first period, with no need of a summary.
-pub fn hold(_day: &Day, _exchange: [f64; 2]) -> Result<Held, Error> {
-    Err(Error::Cancelled)
+/// Gives each thread a run of consecutive periods. The first failure stops them all.
+fn share_out(
+    job: &Job,
+    mut periods: Vec<(usize, Traced)>,
+    threads: usize,
+) -> Result<Vec<(usize, ProvenPeriod)>, Error> {
+    let length = periods.len().div_ceil(threads.max(1)).max(SHORTEST_WALK);
+    let walk = |run| job.walk(run).inspect_err(|_| job.meter.stop());
+    let walks = std::thread::scope(|scope| {
+        let mut others = Vec::new();
+        while periods.len() > length {
+            let run = periods.split_off(periods.len() - length);
+            others.push(scope.spawn(|| walk(run)));
+        }
+        let own = walk(periods);
+        let others = others.into_iter().rev().map(|other| {
+            other
+                .join()
+                .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        });
+        [own].into_iter().chain(others).collect::<Vec<_>>()
+    });
+    let mut failures = walks.iter().filter_map(|walk| walk.as_ref().err());
+    match failures.find(|failure| **failure != Error::Cancelled) {
+        Some(failure) => Err(failure.clone()),
+        None => Ok(walks.into_iter().collect::<Result<Vec<_>, _>>()?.concat()),
+    }
 }

@@ -14,7 +14,11 @@ pub fn hint(tracer: &Tracer, lane: usize, task: &Task, witness: &Witness) -> Opt
     let end = (witness.ends.iter()).position(|end| end.exchange == witness.exchange)?;
     let direction = match task.goal {
         Goal::Support(direction) => direction,
-        Goal::Tethered { direction, point, stiffness } => {
+        Goal::Tethered {
+            direction,
+            point,
+            stiffness,
+        } => {
             [0, 1].map(|axis| direction[axis] - stiffness * (witness.exchange[axis] - point[axis]))
         }
         _ => return None,
@@ -24,6 +28,8 @@ pub fn hint(tracer: &Tracer, lane: usize, task: &Task, witness: &Witness) -> Opt
     (length > 0.0).then(|| Hint {
         direction: direction.map(|part| (part / length) as f32),
         end,
-        prices: prices.map(|found| (found.limit, (found.price / length) as f32)).collect(),
+        prices: prices
+            .map(|found| (found.limit, (found.price / length) as f32))
+            .collect(),
     })
 }

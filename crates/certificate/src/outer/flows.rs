@@ -26,7 +26,8 @@ const TURN: Complex = Complex::new(0.923_879_532_511_286_7, 0.382_683_432_365_08
 const CORE_ROUNDS: usize = 3;
 
 /// The outward normals of every polygon, anticlockwise from the positive real axis.
-pub static NORMALS: LazyLock<[Complex; SIDES]> = LazyLock::new(|| from_fn(|side| TURN.powu(side as u32)));
+pub static NORMALS: LazyLock<[Complex; SIDES]> =
+    LazyLock::new(|| from_fn(|side| TURN.powu(side as u32)));
 
 /// Every feasible state has `|J|² - 2 centre · S <= bound`, for the current J and the power S that
 /// enter a link at its lower bus.
@@ -89,7 +90,10 @@ impl Polygon {
         let most = impedance.centre * current * current;
         let skew = (link.couplings[1] * impedance - Disc::ONE).most() + PADDING;
         let padding = skew * (power + abs(most));
-        self.add(#[inline(always)] |side| (-dot(normals[side], most)).max(0.0) + padding);
+        self.add(
+            #[inline(always)]
+            |side| (-dot(normals[side], most)).max(0.0) + padding,
+        );
     }
 }
 
@@ -111,9 +115,15 @@ impl Bounder<'_> {
             let rating = self.ratings[index][0];
             let mut flow = injected[link.high];
             let power = flow.radius(normals, Complex::ZERO).min(rating * most);
-            flow.0 = flow.0.map(#[inline(always)] |reach| reach.min(power));
+            flow.0 = flow.0.map(
+                #[inline(always)]
+                |reach| reach.min(power),
+            );
             flow.lose(normals, link, rating.min(power / least), power);
-            injected[link.low].add(#[inline(always)] |side| flow.0[side]);
+            injected[link.low].add(
+                #[inline(always)]
+                |side| flow.0[side],
+            );
 
             let Disc { centre, radius } = flow.disc(normals);
             let square = self.voltages[link.low][0].powi(2);
@@ -126,18 +136,28 @@ impl Bounder<'_> {
         injected.truncate(self.day.network.core);
         let powers: Vec<Disc> = injected.iter().map(|flow| flow.disc(normals)).collect();
         let (voltages, currents) = self.core_state(&powers);
-        let mut total = Polygon(from_fn(|side| injected.iter().map(|flow| flow.0[side]).sum()));
+        let mut total = Polygon(from_fn(|side| {
+            injected.iter().map(|flow| flow.0[side]).sum()
+        }));
         for (index, current) in currents.into_iter().enumerate() {
             let link = &links[index];
             let most = current.most().min(self.ratings[index][1]);
             cuts[index] = core_cut(voltages[link.low], current, most);
             let at_high = most * (link.couplings[0] * link.couplings[1].inv()).most();
-            total.lose(normals, link, at_high, at_high * self.voltages[link.high][1]);
+            total.lose(
+                normals,
+                link,
+                at_high,
+                at_high * self.voltages[link.high][1],
+            );
         }
 
         let idle = self.circuit.leaks[0].conj();
         let exchange = from_fn(|side| {
-            let [low, high] = self.day.band.map(|u| u * u * (dot(normals[side], idle.centre) + idle.radius));
+            let [low, high] = self
+                .day
+                .band
+                .map(|u| u * u * (dot(normals[side], idle.centre) + idle.radius));
             total.0[(side + SIDES / 2) % SIDES] + low.max(high)
         });
         Flows { cuts, exchange }
@@ -149,8 +169,12 @@ impl Bounder<'_> {
         let normals = &*NORMALS;
         let mut injected = Vec::with_capacity(period.fixed.len());
         for (&fixed, leaked) in period.fixed.iter().zip(&self.leaked) {
-            let mut polygon = Polygon([leaked + PADDING * (fixed.re.abs() + fixed.im.abs()); SIDES]);
-            polygon.add(#[inline(always)] |side| dot(normals[side], fixed));
+            let mut polygon =
+                Polygon([leaked + PADDING * (fixed.re.abs() + fixed.im.abs()); SIDES]);
+            polygon.add(
+                #[inline(always)]
+                |side| dot(normals[side], fixed),
+            );
             injected.push(polygon);
         }
         let half = C64s {
@@ -161,7 +185,10 @@ impl Bounder<'_> {
             let ahead = F64s::from(reach(simd, self.day, period, index, half.load(simd)));
             let behind = F64s::from(reach(simd, self.day, period, index, -half.load(simd)));
             let both = [ahead.0, behind.0];
-            injected[device.bus].add(#[inline(always)] |side| both.as_flattened()[side]);
+            injected[device.bus].add(
+                #[inline(always)]
+                |side| both.as_flattened()[side],
+            );
         }
         injected
     }
@@ -192,20 +219,30 @@ impl Bounder<'_> {
             }
             response = self.core_response(&injected);
         }
-        let voltages = response[..powers.len()].iter().map(|&drop| drop + interface);
+        let voltages = response[..powers.len()]
+            .iter()
+            .map(|&drop| drop + interface);
         let currents = &response[self.core.first_terminal..][..self.core_links];
         (voltages.collect(), currents.to_vec())
     }
 
     fn core_response(&self, injected: &[Disc]) -> Vec<Disc> {
         let rounding = 2.0 * self.core.rounding + PADDING;
-        let radii = injected.iter().map(|disc| (disc.radius + rounding * disc.most()) as f32);
-        let centres = self.core.solve_one(injected.iter().map(|disc| narrow(disc.centre)));
+        let radii = injected
+            .iter()
+            .map(|disc| (disc.radius + rounding * disc.most()) as f32);
+        let centres = self
+            .core
+            .solve_one(injected.iter().map(|disc| narrow(disc.centre)));
         let disc = |(centre, radius)| Disc {
             centre: widen(centre),
             radius: f64::from(radius),
         };
-        centres.into_iter().zip(self.core.bound_one(radii)).map(disc).collect()
+        centres
+            .into_iter()
+            .zip(self.core.bound_one(radii))
+            .map(disc)
+            .collect()
     }
 }
 

@@ -55,7 +55,9 @@ impl Bounder<'_> {
         let bound = self.constant(simd, period, cuts, prices) + rounding
             - form.diagonal[0].load(simd) * interface * interface;
         let infinity = F64::splat(simd, f64::INFINITY);
-        (definite & bound.is_finite()).select(bound, infinity).into()
+        (definite & bound.is_finite())
+            .select(bound, infinity)
+            .into()
     }
 
     /// Fills in A. Returns the sum of its terms' magnitudes.
@@ -82,7 +84,8 @@ impl Bounder<'_> {
             let (price, ends) = (price.load(simd).abs(), &self.circuit.links[link]);
             form.diagonal[ends.high].accumulate(price * high.norm_sqr());
             form.diagonal[ends.low].accumulate(price * low.norm_sqr());
-            form.entries[self.entry_of_link[link]].accumulate(C64::splat(simd, high * low.conj()) * price);
+            form.entries[self.entry_of_link[link]]
+                .accumulate(C64::splat(simd, high * low.conj()) * price);
             size += price * (abs(high) + abs(low)).powi(2);
         }
         size
@@ -111,7 +114,11 @@ impl Bounder<'_> {
     /// Leaves the interface's pivot in its diagonal. Returns whether all others were positive, and
     /// the sum of the factors' magnitudes.
     #[inline(always)]
-    fn eliminate<S: Simd>(&self, simd: S, form: &mut Form) -> (<F64<S> as SimdBase<S>>::Mask, F64<S>) {
+    fn eliminate<S: Simd>(
+        &self,
+        simd: S,
+        form: &mut Form,
+    ) -> (<F64<S> as SimdBase<S>>::Mask, F64<S>) {
         let mut size = F64::splat(simd, 0.0);
         let mut definite = size.simd_eq(size);
         for bus in (1..form.diagonal.len()).rev() {
@@ -139,7 +146,8 @@ impl Bounder<'_> {
     fn constant<S: Simd>(&self, simd: S, period: &Period, cuts: &[Cut], prices: &Prices) -> F64<S> {
         let mut sum = Sum::new(simd);
         for (bus, &fixed) in period.fixed.iter().enumerate() {
-            let (price, of_voltage) = (prices.power[bus].load(simd), prices.voltage[bus].load(simd));
+            let (price, of_voltage) =
+                (prices.power[bus].load(simd), prices.voltage[bus].load(simd));
             let [least, most] = self.voltages[bus];
             sum.add(price.dot(C64::splat(simd, fixed)));
             sum.add(taxicab(price) * self.leaked[bus]);
@@ -149,7 +157,9 @@ impl Bounder<'_> {
             let price = prices.power[device.bus].load(simd);
             sum.add(reach(simd, self.day, period, index, price));
         }
-        for ((cut, [of_cut, of_rating]), rating) in cuts.iter().zip(&prices.links).zip(&self.ratings) {
+        for ((cut, [of_cut, of_rating]), rating) in
+            cuts.iter().zip(&prices.links).zip(&self.ratings)
+        {
             sum.add(of_cut.load(simd).abs() * cut.bound);
             sum.add(of_rating.load(simd).abs() * rating[1].powi(2).min(f64::MAX));
         }
@@ -184,7 +194,10 @@ impl<S: Simd> Sum<S> {
     #[inline(always)]
     fn new(simd: S) -> Self {
         let zero = F64::splat(simd, 0.0);
-        Self { total: zero, size: zero }
+        Self {
+            total: zero,
+            size: zero,
+        }
     }
 
     #[inline(always)]

@@ -74,14 +74,25 @@ impl<'a> Bounder<'a> {
     pub fn new(day: &'a Day) -> Result<Self, Unproven> {
         let circuit = Circuit::new(day);
         let buses = 0..circuit.leaks.len();
-        let mut voltages: Vec<[f64; 2]> = buses.clone().map(|bus| circuit.voltage_limits(day, bus)).collect();
+        let mut voltages: Vec<[f64; 2]> = buses
+            .clone()
+            .map(|bus| circuit.voltage_limits(day, bus))
+            .collect();
         voltages[0] = day.band;
-        let leak = |bus: usize| if bus == 0 { circuit.leaks[0].radius } else { circuit.leaks[bus].most() };
+        let leak = |bus: usize| {
+            if bus == 0 {
+                circuit.leaks[0].radius
+            } else {
+                circuit.leaks[bus].most()
+            }
+        };
         let mut first_entries = vec![0];
         for pivot in &circuit.pivots {
             first_entries.push(first_entries[first_entries.len() - 1] + pivot.neighbours.len());
         }
-        let core_links = circuit.links.partition_point(|link| link.high < day.network.core);
+        let core_links = circuit
+            .links
+            .partition_point(|link| link.high < day.network.core);
         let core_terminals = circuit.links[..core_links].iter().map(|link| Terminal {
             near: link.low,
             far: link.high,
@@ -91,8 +102,13 @@ impl<'a> Bounder<'a> {
         let mut bounder = Self {
             day,
             core_links,
-            core: Sweep::new(&circuit.pivots[..day.network.core], &core_terminals.collect::<Vec<_>>())?,
-            leaked: buses.map(|bus| leak(bus) * voltages[bus][1].powi(2)).collect(),
+            core: Sweep::new(
+                &circuit.pivots[..day.network.core],
+                &core_terminals.collect::<Vec<_>>(),
+            )?,
+            leaked: buses
+                .map(|bus| leak(bus) * voltages[bus][1].powi(2))
+                .collect(),
             ratings: vec![[f64::INFINITY; 2]; circuit.links.len()],
             terminals: Vec::new(),
             first_entries,
@@ -101,7 +117,9 @@ impl<'a> Bounder<'a> {
             voltages,
             circuit,
         };
-        bounder.entry_of_link = (bounder.circuit.links.iter()).map(|link| bounder.entry(link.high, link.low)).collect();
+        bounder.entry_of_link = (bounder.circuit.links.iter())
+            .map(|link| bounder.entry(link.high, link.low))
+            .collect();
         let uncertainty = bounder.add_terminals();
         bounder.form_rounding = bounder.form_rounding(uncertainty);
         Ok(bounder)
@@ -111,18 +129,25 @@ impl<'a> Bounder<'a> {
     fn add_terminals(&mut self) -> f64 {
         let links = &self.circuit.links;
         let relative = |disc: Disc| disc.radius / abs(disc.centre);
-        let mut uncertainty = (links.iter().flat_map(|link| link.couplings).map(relative)).fold(0.0, f64::max);
+        let mut uncertainty =
+            (links.iter().flat_map(|link| link.couplings).map(relative)).fold(0.0, f64::max);
         for branch in &self.day.network.branches {
             let pair = (branch.from.max(branch.to), branch.from.min(branch.to));
             let link = links.partition_point(|link| (link.high, link.low) < pair);
-            for (end, limit) in terminals(branch, &self.circuit.no_load).into_iter().zip(branch.limits) {
+            for (end, limit) in terminals(branch, &self.circuit.no_load)
+                .into_iter()
+                .zip(branch.limits)
+            {
                 let mut factors = [end.through + end.idle, -end.through];
                 if end.near < end.far {
                     factors.reverse();
                 }
-                uncertainty = uncertainty.max((end.idle.radius + end.through.radius) / abs(end.through.centre));
-                self.terminals.push((link, factors.map(|factor| factor.centre)));
-                let drop = (limit + end.idle.most() * self.voltages[end.near][1]) * end.through.inv().most();
+                uncertainty = uncertainty
+                    .max((end.idle.radius + end.through.radius) / abs(end.through.centre));
+                self.terminals
+                    .push((link, factors.map(|factor| factor.centre)));
+                let drop = (limit + end.idle.most() * self.voltages[end.near][1])
+                    * end.through.inv().most();
                 for (rating, coupling) in self.ratings[link].iter_mut().zip(links[link].couplings) {
                     *rating = rating.min(drop * coupling.most());
                 }
@@ -141,7 +166,10 @@ impl<'a> Bounder<'a> {
             }
         }
         let most = terms.into_iter().max().unwrap_or_default() as f64;
-        let voltage = self.voltages.iter().fold(0.0, |most, limits| limits[1].max(most));
+        let voltage = self
+            .voltages
+            .iter()
+            .fold(0.0, |most, limits| limits[1].max(most));
         (2.0 * most * f64::EPSILON + 2.0 * uncertainty) * voltage * voltage
     }
 
@@ -158,7 +186,9 @@ impl<'a> Bounder<'a> {
         let base = self.day.network.base_mva;
         let sides = dispatch!(simd => self.sides(simd, period, hints));
         let needed = polygon::needed(sides).into_iter();
-        needed.map(|(normal, reach)| [normal.re, normal.im, reach * base]).collect()
+        needed
+            .map(|(normal, reach)| [normal.re, normal.im, reach * base])
+            .collect()
     }
 
     #[inline(always)]
@@ -180,8 +210,16 @@ impl<'a> Bounder<'a> {
             for firmness in ATTEMPTS {
                 search.settle(simd, self, &flows.cuts, firmness);
                 let interface = search.interface.load(simd);
-                let bounds = self.bound(simd, (&period, &flows.cuts), &search.prices, interface, &mut form);
-                if prices::knob("EXPLAIN", 0.0) > 0.0 { search.explain(simd, self, &period, &flows.cuts, bounds); }
+                let bounds = self.bound(
+                    simd,
+                    (&period, &flows.cuts),
+                    &search.prices,
+                    interface,
+                    &mut form,
+                );
+                if prices::knob("EXPLAIN", 0.0) > 0.0 {
+                    search.explain(simd, self, &period, &flows.cuts, bounds);
+                }
                 for (reach, bound) in reaches.iter_mut().zip(bounds.0) {
                     *reach = reach.min(bound);
                 }
@@ -190,7 +228,10 @@ impl<'a> Bounder<'a> {
                 }
             }
             // The normal is read back from the prices, which is what the bound is for.
-            let found = reaches.into_iter().enumerate().filter(|(_, reach)| reach.is_finite());
+            let found = reaches
+                .into_iter()
+                .enumerate()
+                .filter(|(_, reach)| reach.is_finite());
             sides.extend(found.map(|(lane, reach)| (-search.prices.power[0].lane(lane), reach)));
         }
         sides

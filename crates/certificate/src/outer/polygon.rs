@@ -17,7 +17,11 @@ pub fn needed(mut sides: Vec<Side>) -> Vec<Side> {
 /// Rises with the angle from 0 to 4, with no trigonometry, so that every system gets the same order.
 fn turn(normal: Complex) -> f64 {
     let leftwards = 1.0 - normal.re / normal.l1_norm();
-    if normal.im >= 0.0 { leftwards } else { 4.0 - leftwards }
+    if normal.im >= 0.0 {
+        leftwards
+    } else {
+        4.0 - leftwards
+    }
 }
 
 fn is_implied(sides: &[Side], index: usize) -> bool {

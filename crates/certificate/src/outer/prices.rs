@@ -12,7 +12,9 @@ use super::lagrangian::{Prices, link_entry, taxicab};
 use super::{Bounder, Hinted};
 use crate::physics::widen;
 
-pub fn knob(name: &str, default: f64) -> f64 { std::env::var(name).map_or(default, |v| v.parse().unwrap()) }
+pub fn knob(name: &str, default: f64) -> f64 {
+    std::env::var(name).map_or(default, |v| v.parse().unwrap())
+}
 
 /// Working space, with one hint in each lane.
 #[derive(Clone, Debug)]
@@ -43,7 +45,13 @@ impl Search {
 
     /// Takes up to eight hints: solves their states, and enters their limits' prices.
     #[inline(always)]
-    pub fn start<S: Simd>(&mut self, simd: S, bounder: &Bounder, period: &Period, hints: &[Hinted]) {
+    pub fn start<S: Simd>(
+        &mut self,
+        simd: S,
+        bounder: &Bounder,
+        period: &Period,
+        hints: &[Hinted],
+    ) {
         let day = bounder.day;
         for (power, &fixed) in self.powers.iter_mut().zip(&period.fixed) {
             *power = C64s::splat(fixed);
@@ -58,12 +66,18 @@ impl Search {
                 power.set_lane(lane, power.lane(lane) + widen(output));
             }
         }
-        self.voltages.fill(C64s { re: self.interface, im: F64s::ZERO });
+        self.voltages.fill(C64s {
+            re: self.interface,
+            im: F64s::ZERO,
+        });
         for _ in 0..knob("PF", 5.0) as usize {
             for (voltage, power) in self.voltages.iter_mut().zip(&self.powers) {
                 voltage.store((power.load(simd) / voltage.load(simd)).conj());
             }
-            let interface = C64s { re: self.interface, im: F64s::ZERO };
+            let interface = C64s {
+                re: self.interface,
+                im: F64s::ZERO,
+            };
             solve::<S, false>(simd, bounder, &mut self.voltages, interface);
         }
         self.prices.power.fill(prices);
@@ -82,15 +96,21 @@ impl Search {
         let network = &bounder.day.network;
         match limit {
             Limit::HighVoltage(bus) | Limit::LowVoltage(bus) if bus < network.buses.len() => {
-                let sign = if limit == Limit::HighVoltage(bus) { 1.0 } else { -1.0 };
-                self.prices.voltage[bus].0[lane] += sign * price * bounder.circuit.no_load[bus].norm_sqr();
+                let sign = if limit == Limit::HighVoltage(bus) {
+                    1.0
+                } else {
+                    -1.0
+                };
+                self.prices.voltage[bus].0[lane] +=
+                    sign * price * bounder.circuit.no_load[bus].norm_sqr();
             }
             Limit::Current(branch) if branch < network.branches.len() => {
                 let limits = network.branches[branch].limits;
                 let loading = |end: usize| {
                     let (link, [high, low]) = bounder.terminals[2 * branch + end];
                     let link = &bounder.circuit.links[link];
-                    let current = high * self.voltages[link.high].lane(lane) + low * self.voltages[link.low].lane(lane);
+                    let current = high * self.voltages[link.high].lane(lane)
+                        + low * self.voltages[link.low].lane(lane);
                     (current / limits[end]).norm_sqr()
                 };
                 let end = usize::from(loading(1) > loading(0));
@@ -122,20 +142,27 @@ impl Search {
         for (bus, slot) in gradient.iter_mut().enumerate() {
             let voltage = self.voltages[bus].load(simd);
             let current = (self.powers[bus].load(simd) / voltage).conj();
-            slot.store(prices.power[bus].load(simd) * current * 0.5 + voltage * prices.voltage[bus].load(simd));
+            slot.store(
+                prices.power[bus].load(simd) * current * 0.5
+                    + voltage * prices.voltage[bus].load(simd),
+            );
         }
-        for ((link, cut), [of_cut, of_rating]) in bounder.circuit.links.iter().zip(cuts).zip(&prices.links) {
+        for ((link, cut), [of_cut, of_rating]) in
+            bounder.circuit.links.iter().zip(cuts).zip(&prices.links)
+        {
             let (coupling, low) = (link.couplings[1].centre, self.voltages[link.low].load(simd));
             let current = (low - self.voltages[link.high].load(simd)) * coupling;
             let (of_cut, of_rating) = (of_cut.load(simd), of_rating.load(simd));
-            let across = (current * (of_cut + of_rating) - low * cut.centre.conj() * of_cut) * coupling.conj();
+            let across = (current * (of_cut + of_rating) - low * cut.centre.conj() * of_cut)
+                * coupling.conj();
             gradient[link.low].accumulate(across - current * cut.centre * of_cut);
             gradient[link.high].accumulate(-across);
         }
         for &(index, price) in &prices.terminals {
             let (link, [high, low]) = bounder.terminals[index];
             let link = &bounder.circuit.links[link];
-            let current = self.voltages[link.high].load(simd) * high + self.voltages[link.low].load(simd) * low;
+            let current = self.voltages[link.high].load(simd) * high
+                + self.voltages[link.low].load(simd) * low;
             gradient[link.high].accumulate(current * high.conj() * price.load(simd));
             gradient[link.low].accumulate(current * low.conj() * price.load(simd));
         }
@@ -145,7 +172,8 @@ impl Search {
         let at_interface = prices.power[0].load(simd) * self.interface.load(simd);
         solve::<S, true>(simd, bounder, gradient, at_interface.into());
         for bus in 1..gradient.len() {
-            prices.power[bus].store(gradient[bus].load(simd) / self.voltages[bus].load(simd).conj());
+            prices.power[bus]
+                .store(gradient[bus].load(simd) / self.voltages[bus].load(simd).conj());
         }
     }
 
@@ -162,66 +190,138 @@ impl Search {
         }
         let (tree, mesh) = (knob("D", 0.003) * firmness, knob("TWIST", 10.0) * firmness);
         for (index, (link, cut)) in bounder.circuit.links.iter().zip(cuts).enumerate() {
-            let (v_high, v_low) = (self.voltages[link.high].load(simd), self.voltages[link.low].load(simd));
+            let (v_high, v_low) = (
+                self.voltages[link.high].load(simd),
+                self.voltages[link.low].load(simd),
+            );
             let (high, low, stiffness) = bounder.link_terms(simd, index, cut, &self.prices);
             let entry = link_entry(high, low, stiffness) + limited[index].load(simd);
             let weight = -entry * v_high.mul_conj(v_low);
             let coupling: Complex = link.couplings[1].centre;
-            let twist = if index < bounder.core_links { mesh } else { 0.0 };
-            let wanted = (taxicab(high) + 0.3 * coupling.l1_norm()) * tree + weight.im.abs() * twist;
+            let twist = if index < bounder.core_links {
+                mesh
+            } else {
+                0.0
+            };
+            let wanted =
+                (taxicab(high) + 0.3 * coupling.l1_norm()) * tree + weight.im.abs() * twist;
             let missing = (wanted - weight.re) / v_high.dot(v_low);
             let price = ((stiffness + missing) * coupling.norm_sqr().recip()).max(0.0);
 
             let current = (v_low - v_high) * coupling;
-            let allowed = v_low.mul_conj(current).dot(C64::splat(simd, cut.centre * 2.0)) + cut.bound;
+            let allowed = v_low
+                .mul_conj(current)
+                .dot(C64::splat(simd, cut.centre * 2.0))
+                + cut.bound;
             let by_cut = allowed.simd_lt(bounder.ratings[index][1].powi(2));
             let zero = F64::splat(simd, 0.0);
-            self.prices.links[index] = [by_cut.select(price, zero).into(), by_cut.select(zero, price).into()];
+            self.prices.links[index] = [
+                by_cut.select(price, zero).into(),
+                by_cut.select(zero, price).into(),
+            ];
         }
         limited.truncate(self.voltages.len());
     }
 
-    pub fn explain<S: Simd>(&self, simd: S, bounder: &Bounder, period: &Period, cuts: &[Cut], bounds: F64s) {
+    pub fn explain<S: Simd>(
+        &self,
+        simd: S,
+        bounder: &Bounder,
+        period: &Period,
+        cuts: &[Cut],
+        bounds: F64s,
+    ) {
         let z = F64::splat(simd, 0.0);
         let (mut root, mut core, mut rest, mut dev, mut lim) = (z, z, z, z, z);
         let mut supplied = self.voltages[0].load(simd) * bounder.circuit.leaks[0].centre;
         for (index, (link, cut)) in bounder.circuit.links.iter().zip(cuts).enumerate() {
-            let (v_high, v_low) = (self.voltages[link.high].load(simd), self.voltages[link.low].load(simd));
+            let (v_high, v_low) = (
+                self.voltages[link.high].load(simd),
+                self.voltages[link.low].load(simd),
+            );
             let current = (v_low - v_high) * link.couplings[1].centre;
-            if link.low == 0 { supplied += current; }
-            let allowed = v_low.mul_conj(current).dot(C64::splat(simd, cut.centre * 2.0)) + cut.bound;
-            let gap = self.prices.links[index][0].load(simd) * (allowed - current.norm_sqr()) + self.prices.links[index][1].load(simd) * (-current.norm_sqr() + bounder.ratings[index][1].powi(2).min(1e300));
-            if link.low == 0 { root += gap } else if index < bounder.core_links { core += gap } else { rest += gap }
+            if link.low == 0 {
+                supplied += current;
+            }
+            let allowed = v_low
+                .mul_conj(current)
+                .dot(C64::splat(simd, cut.centre * 2.0))
+                + cut.bound;
+            let gap = self.prices.links[index][0].load(simd) * (allowed - current.norm_sqr())
+                + self.prices.links[index][1].load(simd)
+                    * (-current.norm_sqr() + bounder.ratings[index][1].powi(2).min(1e300));
+            if link.low == 0 {
+                root += gap
+            } else if index < bounder.core_links {
+                core += gap
+            } else {
+                rest += gap
+            }
         }
         for (bus, &fixed) in period.fixed.iter().enumerate() {
-            dev -= self.prices.power[bus].load(simd).dot(self.powers[bus].load(simd) - C64::splat(simd, fixed));
-            let p = self.prices.voltage[bus].load(simd); let [l, m] = bounder.voltages[bus];
+            dev -= self.prices.power[bus]
+                .load(simd)
+                .dot(self.powers[bus].load(simd) - C64::splat(simd, fixed));
+            let p = self.prices.voltage[bus].load(simd);
+            let [l, m] = bounder.voltages[bus];
             lim += (p * (l * l)).max(p * (m * m)) - p * self.voltages[bus].load(simd).norm_sqr();
         }
         for &(index, price) in &self.prices.terminals {
             let (link, [high, low]) = bounder.terminals[index];
             let link = &bounder.circuit.links[link];
-            let current = self.voltages[link.high].load(simd) * high + self.voltages[link.low].load(simd) * low;
-            lim += price.load(simd) * (-current.norm_sqr() + bounder.day.network.branches[index / 2].limits[index % 2].powi(2));
+            let current = self.voltages[link.high].load(simd) * high
+                + self.voltages[link.low].load(simd) * low;
+            lim += price.load(simd)
+                * (-current.norm_sqr()
+                    + bounder.day.network.branches[index / 2].limits[index % 2].powi(2));
         }
         for (index, device) in bounder.day.devices.iter().enumerate() {
-            dev += super::reach::reach(simd, bounder.day, period, index, self.prices.power[device.bus].load(simd));
+            dev += super::reach::reach(
+                simd,
+                bounder.day,
+                period,
+                index,
+                self.prices.power[device.bus].load(simd),
+            );
         }
-        let own = -(self.voltages[0].load(simd).mul_conj(supplied) - self.powers[0].load(simd)).dot(self.prices.power[0].load(simd));
+        let own = -(self.voltages[0].load(simd).mul_conj(supplied) - self.powers[0].load(simd))
+            .dot(self.prices.power[0].load(simd));
         let b = bounder.day.network.base_mva;
-        for l in 0..8 { let gap = bounds.0[l] - own[l];
-            eprintln!("  dir {:5.2} own {:7.3} gap {:6.3} = root {:6.3} core {:6.3} tree {:6.3} dev {:6.3} lim {:6.3} other {:6.3}", -self.prices.power[0].lane(l), own[l]*b, gap*b, root[l]*b, core[l]*b, rest[l]*b, dev[l]*b, lim[l]*b, (gap-root[l]-core[l]-rest[l]-dev[l]-lim[l])*b); }
+        for l in 0..8 {
+            let gap = bounds.0[l] - own[l];
+            eprintln!(
+                "  dir {:5.2} own {:7.3} gap {:6.3} = root {:6.3} core {:6.3} tree {:6.3} dev {:6.3} lim {:6.3} other {:6.3}",
+                -self.prices.power[0].lane(l),
+                own[l] * b,
+                gap * b,
+                root[l] * b,
+                core[l] * b,
+                rest[l] * b,
+                dev[l] * b,
+                lim[l] * b,
+                (gap - root[l] - core[l] - rest[l] - dev[l] - lim[l]) * b
+            );
+        }
     }
 }
 
 /// Replaces currents by voltages, in the network or its transpose.
 #[inline(always)]
-fn solve<S: Simd, const TRANSPOSED: bool>(simd: S, bounder: &Bounder, x: &mut [C64s], interface: C64s) {
+fn solve<S: Simd, const TRANSPOSED: bool>(
+    simd: S,
+    bounder: &Bounder,
+    x: &mut [C64s],
+    interface: C64s,
+) {
     let pivots = &bounder.circuit.pivots;
     for bus in (1..x.len()).rev() {
         let current = x[bus].load(simd);
         for next in &pivots[bus].neighbours {
-            let share = if TRANSPOSED { next.backward } else { next.forward };
+            let share = if TRANSPOSED {
+                next.backward
+            } else {
+                next.forward
+            };
             x[next.bus].accumulate(current * share.centre);
         }
     }
@@ -229,7 +329,11 @@ fn solve<S: Simd, const TRANSPOSED: bool>(simd: S, bounder: &Bounder, x: &mut [C
     for bus in 1..x.len() {
         let mut voltage = x[bus].load(simd) * pivots[bus].impedance.centre;
         for next in &pivots[bus].neighbours {
-            let weight = if TRANSPOSED { next.forward } else { next.backward };
+            let weight = if TRANSPOSED {
+                next.forward
+            } else {
+                next.backward
+            };
             voltage = x[next.bus].load(simd).mul_add(weight.centre, voltage);
         }
         x[bus].store(voltage);

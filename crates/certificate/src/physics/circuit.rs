@@ -116,7 +116,13 @@ impl Circuit {
         }
 
         let links = (couplings.0.iter().enumerate())
-            .flat_map(|(high, lower)| lower.iter().map(move |(&low, &couplings)| Link { high, low, couplings }))
+            .flat_map(|(high, lower)| {
+                lower.iter().map(move |(&low, &couplings)| Link {
+                    high,
+                    low,
+                    couplings,
+                })
+            })
             .collect();
 
         let mut pivots = vec![Pivot::default(); leaks.len()];
@@ -139,7 +145,12 @@ impl Circuit {
                 neighbours: neighbours.collect(),
             };
         }
-        Self { no_load, leaks, links, pivots }
+        Self {
+            no_load,
+            leaks,
+            links,
+            pivots,
+        }
     }
 
     /// A bus's least and greatest voltage, scaled.

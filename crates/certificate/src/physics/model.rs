@@ -155,7 +155,10 @@ fn capacities(day: &Day) -> Vec<f64> {
 #[inline(always)]
 pub fn corner(day: &Day, period: &Period, index: usize) -> Complex {
     let device = &day.devices[index];
-    Complex::new(period.p_max[index].max(-period.p_min[index]), device.q_max.max(-device.q_min))
+    Complex::new(
+        period.p_max[index].max(-period.p_min[index]),
+        device.q_max.max(-device.q_min),
+    )
 }
 
 /// The tests that together keep every branch within its limits.

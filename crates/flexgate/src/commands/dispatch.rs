@@ -1,8 +1,88 @@
 //! `flexgate dispatch`.
 
-#[derive(clap::Args)]
-pub struct Args {}
+use std::fs::File;
+use std::path::{Path, PathBuf};
 
-pub fn run(_args: Args) -> anyhow::Result<()> {
-    anyhow::bail!("not built yet")
+use anyhow::{Context, ensure};
+use grid::table::{Cell, Table, Writer};
+use grid::{Complex, Day};
+
+use crate::saved::{self, Saved};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// An area's folder
+    area: PathBuf,
+    /// The folder that summarize wrote
+    #[arg(long, value_name = "DIR")]
+    summary: PathBuf,
+    /// A table of time,p_mw,q_mvar with one row for each period
+    #[arg(long, value_name = "FILE")]
+    setpoints: PathBuf,
+    /// Where to write time,id,p_mw,q_mvar, positive when the device gives power
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    /// [default: the middle of the band]
+    #[arg(long, value_name = "PU")]
+    interface_voltage: Option<f64>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let Saved {
+        day,
+        summary,
+        evidence,
+    } = saved::read(&args.area, &args.summary)?;
+    let exchanges = read_setpoints(&args.setpoints, &day)?;
+    let voltage = args.interface_voltage.unwrap_or(day.middle_voltage());
+    let outputs = certificate::dispatch(&day, &summary, &evidence, &exchanges, voltage)?;
+    write_outputs(&args.out, &day, &outputs)
+        .with_context(|| format!("can't write {}", args.out.display()))
+}
+
+fn read_setpoints(path: &Path, day: &Day) -> anyhow::Result<Vec<[f64; 2]>> {
+    let file = path.display().to_string();
+    let table = Table::parse(&file, &grid::read_file(path)?, &["time", "p_mw", "q_mvar"])?;
+    let mut exchanges = vec![None; day.periods];
+    for row in table.rows() {
+        let time = row.time("time")?;
+        let Some(period) = (0..day.periods).find(|&period| day.time(period) == time) else {
+            return Err(row
+                .error(format!("no period of the summary starts at {time}"))
+                .into());
+        };
+        if exchanges[period]
+            .replace([row.number("p_mw")?, row.number("q_mvar")?])
+            .is_some()
+        {
+            return Err(row
+                .error(format!("an earlier row is also for {time}"))
+                .into());
+        }
+    }
+    let missing = exchanges.iter().position(Option::is_none);
+    ensure!(
+        missing.is_none(),
+        "{file} has no row for {}",
+        day.time(missing.unwrap_or(0))
+    );
+    Ok(exchanges.into_iter().flatten().collect())
+}
+
+fn write_outputs(path: &Path, day: &Day, outputs: &[Vec<Complex>]) -> anyhow::Result<()> {
+    let mut writer = Writer::new(File::create(path)?, &["time", "id", "p_mw", "q_mvar"])?;
+    for (period, outputs) in outputs.iter().enumerate() {
+        let time = day.time(period).to_string();
+        for (device, output) in day.devices.iter().zip(outputs) {
+            let output = output * day.network.base_mva;
+            writer.row([
+                Cell::Text(&time),
+                Cell::Text(&device.id),
+                Cell::Number(output.re),
+                Cell::Number(output.im),
+            ])?;
+        }
+    }
+    writer.finish()?;
+    Ok(())
 }

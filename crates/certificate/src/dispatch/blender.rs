@@ -1,0 +1,138 @@
+//! Blends one period's witnesses into device outputs.
+
+use std::collections::HashMap;
+
+use grid::{Complex, Day, Period};
+use num_complex::Complex32;
+
+use super::search::Spot;
+use crate::evidence::Page;
+use crate::{Decoder, Evidence, Frame, Sheet, Witness};
+
+/// The witnesses of one period, read against the devices and the forecast as they are now.
+pub struct Opened {
+    pub figures: Period,
+    frame: Frame,
+    witnesses: Vec<Witness>,
+}
+
+impl Opened {
+    /// `None` if the page is damaged.
+    pub fn new(day: &Day, evidence: &Evidence, page: &Page, period: usize) -> Option<Self> {
+        let mut opened = Self {
+            figures: day.period(period),
+            frame: page.frame.clone(),
+            witnesses: page.witnesses.unpack(evidence.devices.len())?,
+        };
+        let now = day.devices.iter().map(|device| (&device.id, &device.store));
+        if !now.eq(evidence.devices.iter().map(|(id, store)| (id, store))) {
+            opened.match_devices(day, evidence);
+        }
+        Some(opened)
+    }
+
+    /// Drops the devices that have gone since the proof, and holds new ones on their plan.
+    fn match_devices(&mut self, day: &Day, evidence: &Evidence) {
+        let places = evidence.devices.iter().enumerate();
+        let places: HashMap<_, _> = places
+            .map(|(index, (id, store))| (id, (index, *store)))
+            .collect();
+        let before: Vec<_> = day
+            .devices
+            .iter()
+            .map(|device| places.get(&device.id))
+            .collect();
+        for end in self
+            .witnesses
+            .iter_mut()
+            .flat_map(|witness| &mut witness.ends)
+        {
+            let (in_p, in_q) = end.split_at(evidence.devices.len());
+            let in_p = before
+                .iter()
+                .map(|place| place.map_or(i16::MAX, |place| in_p[place.0]));
+            let in_q = before
+                .iter()
+                .map(|place| place.map_or(0, |place| in_q[place.0]));
+            *end = in_p.chain(in_q).collect();
+        }
+        let old = std::mem::take(&mut self.frame);
+        for store in &day.stores {
+            let index = before[store.device].and_then(|place| place.1);
+            let allowance = |list: &[f32]| index.map_or(0.0, |index| list[index]);
+            let planned = self.figures.plan[store.device].re;
+            self.frame
+                .anchor
+                .push(index.map_or(planned, |index| old.anchor[index]));
+            self.frame.up.push(allowance(&old.up));
+            self.frame.down.push(allowance(&old.down));
+            self.frame.pattern.push(allowance(&old.pattern));
+        }
+    }
+}
+
+/// Blends at one voltage and one pair of pole weights, decoding each witness when first needed.
+pub struct Blender<'a> {
+    sheet: &'a Sheet,
+    witnesses: &'a [Witness],
+    decoder: Decoder<'a>,
+    decoded: Vec<Option<[Vec<Complex32>; 2]>>,
+    along_band: f64,
+    poles: [f64; 2],
+}
+
+impl<'a> Blender<'a> {
+    pub fn new(
+        day: &'a Day,
+        opened: &'a Opened,
+        sheet: &'a Sheet,
+        along_band: f64,
+        poles: [f64; 2],
+    ) -> Self {
+        Self {
+            sheet,
+            witnesses: &opened.witnesses,
+            decoder: Decoder::new(day, &opened.figures, &opened.frame),
+            decoded: vec![None; opened.witnesses.len()],
+            along_band,
+            poles,
+        }
+    }
+
+    /// The outputs at a spot, per unit, and what the imaginary device adds, in MVA.
+    pub fn at(&mut self, spot: Spot) -> (Vec<Complex>, Complex) {
+        let own = 1.0 - self.poles[0] - self.poles[1];
+        let corners = self.sheet.triangles[spot.triangle]
+            .iter()
+            .zip(spot.weights.map(|weight| own * weight));
+        let (mut parts, mut centre, mut nudge) = (Vec::new(), 0.0, Complex::ZERO);
+        for (&corner, weight) in corners.chain(self.sheet.poles.iter().zip(self.poles)) {
+            let index = usize::from(corner);
+            let pull = self.sheet.corners[index].pull;
+            parts.push((index, weight * (1.0 - pull)));
+            centre += weight * pull;
+            nudge += self.witnesses[index].nudge_mva() * weight;
+        }
+        parts.push((0, centre));
+        (self.blend(&parts), nudge)
+    }
+
+    /// The centre's outputs.
+    pub fn centre(&mut self) -> Vec<Complex> {
+        self.blend(&[(0, 1.0)])
+    }
+
+    fn blend(&mut self, parts: &[(usize, f64)]) -> Vec<Complex> {
+        let mut outputs = vec![Complex::ZERO; self.witnesses[0].ends[0].len() / 2];
+        for &(index, weight) in parts.iter().filter(|(_, weight)| *weight > 0.0) {
+            let ends = self.decoded[index]
+                .get_or_insert_with(|| self.decoder.outputs(&self.witnesses[index]));
+            for (end, share) in ends.iter().zip([1.0 - self.along_band, self.along_band]) {
+                for (sum, output) in outputs.iter_mut().zip(end) {
+                    *sum += Complex::new(output.re.into(), output.im.into()) * (weight * share);
+                }
+            }
+        }
+        outputs
+    }
+}

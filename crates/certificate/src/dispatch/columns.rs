@@ -1,0 +1,127 @@
+//! Finds values for a summary's further columns, given only a series of exchanges.
+
+use clarabel::algebra::CscMatrix;
+use clarabel::solver::{DefaultSettings, DefaultSolver, IPSolver, NonnegativeConeT};
+use summary::Summary;
+
+use crate::energy::USE;
+
+/// Among equally near series, prefer the one that moves the stores least.
+const THRIFT: f64 = 1e-7;
+
+/// The series of setpoints in the set whose exchanges are nearest to `exchanges`.
+/// `None` if the search fails.
+pub fn complete(summary: &Summary, exchanges: &[[f64; 2]]) -> Option<Vec<Vec<f64>>> {
+    let simple = without_poles(summary, exchanges);
+    if summary.contains(&simple).is_ok() {
+        return Some(simple);
+    }
+    nearest(summary, exchanges)
+}
+
+/// Each period at its least energy use, with nothing banked.
+fn without_poles(summary: &Summary, exchanges: &[[f64; 2]]) -> Vec<Vec<f64>> {
+    let setpoint = |(period, &[p, q]): (&summary::Period, &[f64; 2])| {
+        let floors = period.facets.iter().filter(|(row, _)| row[USE] < 0.0);
+        let needs = floors.map(|(row, bound)| (bound - row[0] * p - row[1] * q) / row[USE]);
+        let mut setpoint = vec![p, q, needs.fold(0.0, f64::max)];
+        setpoint.resize(period.columns.len(), 0.0);
+        setpoint
+    };
+    let mut setpoints: Vec<_> = summary
+        .periods
+        .iter()
+        .zip(exchanges)
+        .map(setpoint)
+        .collect();
+    // A link with a negative first term sets the least value of that column from the others.
+    for link in &summary.links {
+        if let [(period, column, -1.0), ref others @ ..] = link.terms[..] {
+            let terms = others
+                .iter()
+                .map(|&(period, column, weight)| weight * setpoints[period][column]);
+            setpoints[period][column] = terms.sum();
+        }
+    }
+    setpoints
+}
+
+/// A linear program in the changes to P and Q, the further columns, and the largest change.
+fn nearest(summary: &Summary, exchanges: &[[f64; 2]]) -> Option<Vec<Vec<f64>>> {
+    let width = summary.periods[0].columns.len();
+    let largest = width * exchanges.len();
+    let mut rows = Rows::default();
+    for (index, (period, [p, q])) in summary.periods.iter().zip(exchanges).enumerate() {
+        let first = width * index;
+        for (row, bound) in period.facets.iter() {
+            rows.push(
+                (first..).zip(row.iter().copied()),
+                bound - row[0] * p - row[1] * q,
+            );
+        }
+        for (column, sign) in [(0, 1.0), (0, -1.0), (1, 1.0), (1, -1.0)] {
+            rows.push([(first + column, sign), (largest, -1.0)], 0.0);
+        }
+    }
+    for link in &summary.links {
+        let terms = link
+            .terms
+            .iter()
+            .map(|&(period, column, weight)| (width * period + column, weight));
+        rows.push(terms, link.max);
+    }
+    let costs = (0..largest).map(|column| if column % width < USE { 0.0 } else { THRIFT });
+    let solution = rows.minimise(&costs.chain([1.0]).collect::<Vec<_>>())?;
+    let setpoint = |(changes, [p, q]): (&[f64], &[f64; 2])| {
+        [&[p + changes[0], q + changes[1]], &changes[USE..]].concat()
+    };
+    Some(
+        solution
+            .chunks_exact(width)
+            .zip(exchanges)
+            .map(setpoint)
+            .collect(),
+    )
+}
+
+/// The constraints `A x <= b` of a sparse linear program.
+#[derive(Default)]
+struct Rows {
+    rows: Vec<usize>,
+    columns: Vec<usize>,
+    values: Vec<f64>,
+    bounds: Vec<f64>,
+}
+
+impl Rows {
+    fn push(&mut self, terms: impl IntoIterator<Item = (usize, f64)>, bound: f64) {
+        for (column, value) in terms.into_iter().filter(|(_, value)| *value != 0.0) {
+            self.rows.push(self.bounds.len());
+            self.columns.push(column);
+            self.values.push(value);
+        }
+        self.bounds.push(bound);
+    }
+
+    /// The solver's last iterate, which the caller must check.
+    fn minimise(self, costs: &[f64]) -> Option<Vec<f64>> {
+        let (height, width) = (self.bounds.len(), costs.len());
+        let matrix =
+            CscMatrix::new_from_triplets(height, width, self.rows, self.columns, self.values);
+        let settings = DefaultSettings {
+            verbose: false,
+            tol_feas: 1e-10,
+            tol_gap_abs: 1e-7,
+            ..DefaultSettings::default()
+        };
+        let (quadratic, cones) = (CscMatrix::zeros((width, width)), [NonnegativeConeT(height)]);
+        let mut solver =
+            DefaultSolver::new(&quadratic, costs, &matrix, &self.bounds, &cones, settings).ok()?;
+        solver.solve();
+        let solution = solver.solution.x;
+        solution
+            .iter()
+            .all(|value| value.is_finite())
+            .then_some(solution)
+    }
+}

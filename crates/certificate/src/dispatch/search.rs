@@ -1,0 +1,207 @@
+//! Finds the spot on a sheet whose blend makes a given exchange.
+
+use grid::Complex;
+
+use crate::Sheet;
+use crate::polygon::{cross, nearest_along};
+
+/// Weights on one triangle's corners.
+pub type Weights = [f64; 3];
+
+const CORNERS: [Weights; 3] = [[1.0, 0.0, 0.0], [0.0, 1.0, 0.0], [0.0, 0.0, 1.0]];
+/// A miss, in MVA, that is not worth another step.
+const EXACT: f64 = 1e-9;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Spot {
+    pub triangle: usize,
+    pub weights: Weights,
+}
+
+/// The proof's model of the exchange over one triangle, with the poles' weights fixed.
+struct Patch {
+    corners: [Complex; 3],
+    /// Of the edge that faces each corner.
+    bends: [Complex; 3],
+}
+
+impl Patch {
+    fn at(&self, [a, b, c]: Weights) -> Complex {
+        let [bc, ca, ab] = self.bends;
+        blend(self.corners, [a, b, c]) + bc * (b * c) + ca * (c * a) + ab * (a * b)
+    }
+
+    /// Newton's method, kept within the triangle. Returns the weights and their miss.
+    fn nearest(&self, aim: Complex) -> (Weights, f64) {
+        let mut weights = nearest_in_flat(self.corners, aim).0;
+        let mut best = (weights, f64::INFINITY);
+        for _ in 0..8 {
+            let miss = (self.at(weights) - aim).norm_sqr().sqrt();
+            if miss >= best.1 - EXACT {
+                break;
+            }
+            best = (weights, miss);
+            let ([a, b, c], [bc, ca, ab]) = (weights, self.bends);
+            let bent = bc * (b * c) + ca * (c * a) + ab * (a * b);
+            let slopes = [ab * b + ca * c, ab * a + bc * c, ca * a + bc * b];
+            weights = nearest_in_flat([0, 1, 2].map(|k| self.corners[k] + slopes[k] - bent), aim).0;
+        }
+        best
+    }
+}
+
+/// The model of a whole sheet, at one voltage and one pair of pole weights.
+pub struct Surface(Vec<Patch>);
+
+impl Surface {
+    /// `along_band` runs from 0 at the band's low end to 1 at its high end.
+    pub fn new(sheet: &Sheet, along_band: f64, poles: [f64; 2]) -> Self {
+        let exchange = |corner: u8| {
+            let [low, high] = sheet.corners[usize::from(corner)].exchange;
+            low + (high - low) * along_band
+        };
+        let own = 1.0 - poles[0] - poles[1];
+        let joined = |corner: u8| {
+            let mut joined = exchange(corner) * own;
+            for (&pole, weight) in sheet.poles.iter().zip(poles) {
+                joined += (exchange(pole) + sheet.edge(corner, pole).bend() * own) * weight;
+            }
+            if let [charge, release] = sheet.poles[..] {
+                joined += sheet.edge(charge, release).bend() * (poles[0] * poles[1]);
+            }
+            joined
+        };
+        let patch = |&[a, b, c]: &[u8; 3]| Patch {
+            corners: [a, b, c].map(joined),
+            bends: [[b, c], [c, a], [a, b]].map(|[j, k]| sheet.edge(j, k).bend() * (own * own)),
+        };
+        Self(sheet.triangles.iter().map(patch).collect())
+    }
+
+    pub fn at(&self, spot: Spot) -> Complex {
+        self.0[spot.triangle].at(spot.weights)
+    }
+
+    /// The spot that the model puts nearest to `aim`. Where the sheet folds, it stays with `last`.
+    pub fn locate(&self, aim: Complex, last: Spot) -> Spot {
+        let mut best = (last, f64::INFINITY);
+        for triangle in [last.triangle].into_iter().chain(0..self.0.len()) {
+            let (weights, miss) = self.0[triangle].nearest(aim);
+            if miss < best.1 {
+                best = (Spot { triangle, weights }, miss);
+            }
+            if miss <= 100.0 * EXACT {
+                break;
+            }
+        }
+        best.0
+    }
+}
+
+/// A part of a triangle, with the true exchanges at its corners.
+#[derive(Clone, Copy)]
+struct Piece {
+    triangle: usize,
+    corners: [(Weights, Complex); 3],
+}
+
+impl Piece {
+    fn nearest(&self, target: Complex) -> (Spot, f64) {
+        let (local, miss) = nearest_in_flat(self.corners.map(|corner| corner.1), target);
+        let weight = |k: usize| {
+            self.corners
+                .iter()
+                .zip(local)
+                .map(|(corner, share)| corner.0[k] * share)
+                .sum()
+        };
+        (
+            Spot {
+                triangle: self.triangle,
+                weights: [0, 1, 2].map(weight),
+            },
+            miss,
+        )
+    }
+}
+
+/// The slow, sure search for thin or folded sheets: quarters the triangles again and again by true
+/// power flows, keeping the `beam` pieces nearest to the target. Returns the best spot and its miss.
+pub fn quarter(
+    triangles: usize,
+    target: Complex,
+    beam: usize,
+    enough: f64,
+    mut exchanges: impl FnMut(&[Spot]) -> Vec<Complex>,
+) -> (Spot, f64) {
+    let mut measure = |spots: Vec<Spot>| {
+        let made = exchanges(&spots);
+        let piece = |(spots, made): (&[Spot], &[Complex])| Piece {
+            triangle: spots[0].triangle,
+            corners: [0, 1, 2].map(|k| (spots[k].weights, made[k])),
+        };
+        spots
+            .chunks(3)
+            .zip(made.chunks(3))
+            .map(piece)
+            .collect::<Vec<_>>()
+    };
+    let whole = |triangle| CORNERS.map(|weights| Spot { triangle, weights });
+    let mut pieces = measure((0..triangles).flat_map(whole).collect());
+    let mut best = (Spot::default(), f64::INFINITY);
+    for _ in 0..16 {
+        pieces.sort_by(|a, b| a.nearest(target).1.total_cmp(&b.nearest(target).1));
+        pieces.truncate(beam);
+        let guess = pieces[0].nearest(target).0;
+        let middles = pieces.iter().flat_map(|piece| {
+            [[1, 2], [2, 0], [0, 1]].map(|[j, k]| Spot {
+                triangle: piece.triangle,
+                weights: [0, 1, 2].map(|i| piece.corners[j].0[i].midpoint(piece.corners[k].0[i])),
+            })
+        });
+        let middles = measure(middles.chain([guess; 3]).collect());
+        let miss = (middles[pieces.len()].corners[0].1 - target).norm();
+        if miss < best.1 {
+            best = (guess, miss);
+        }
+        if miss <= enough {
+            break;
+        }
+        let quarters = pieces.iter().zip(middles).flat_map(|(piece, middle)| {
+            let ([a, b, c], [bc, ca, ab]) = (piece.corners, middle.corners);
+            [[a, ab, ca], [ab, b, bc], [ca, bc, c], [bc, ca, ab]]
+                .map(|corners| Piece { corners, ..*piece })
+        });
+        pieces = quarters.collect();
+    }
+    best
+}
+
+fn blend(corners: [Complex; 3], weights: Weights) -> Complex {
+    corners
+        .iter()
+        .zip(weights)
+        .map(|(corner, weight)| corner * weight)
+        .sum()
+}
+
+/// The point of a flat triangle nearest to `aim`, and its distance. The triangle may be a line.
+fn nearest_in_flat(corners: [Complex; 3], aim: Complex) -> (Weights, f64) {
+    let [a, b, c] = corners.map(|corner| corner - aim);
+    let areas = [cross(b, c), cross(c, a), cross(a, b)];
+    let inside = areas.map(|area| area / areas.iter().sum::<f64>());
+    let miss = |weights| (weights, blend([a, b, c], weights).norm_sqr().sqrt());
+    if inside.iter().all(|weight| (0.0..=1.0).contains(weight)) && miss(inside).1 <= EXACT {
+        return (inside, 0.0);
+    }
+    let on_edges = [[0, 1], [1, 2], [2, 0]].map(|[j, k]| {
+        let mut weights = [0.0; 3];
+        weights[k] = nearest_along(corners[j], corners[k], aim);
+        weights[j] = 1.0 - weights[k];
+        miss(weights)
+    });
+    on_edges
+        .into_iter()
+        .reduce(|best, next| if next.1 < best.1 { next } else { best })
+        .expect("there are three")
+}

@@ -1,0 +1,245 @@
+//! The links that keep every store within its energy limits, whatever series is followed.
+//!
+//! Each store has an anchor: one lawful day of outputs. Its *stock* and *room* in a period are the
+//! least distances from the anchor's energy to its lower and upper limit, in that period or later,
+//! so neither ever shrinks. Drain is convex in power: a blend of witnesses drains at most the blend
+//! of their drains, and at least what the tangent at the anchor says.
+//!
+//! - One unit of `energy_use` z takes at most `up` out of a store, or puts at most `down` in.
+//! - The poles, `charge` y and `release` x, move every store by a share of one fixed pattern.
+//!
+//! With shares of stock, room and pattern taken at their worst over the stores:
+//!
+//! ```text
+//! sum of use_t z_t <= 1                                      z never spends more than the stock
+//! 0 <= banked_t <= banked_(t-1) + gain_t y_t - loss_t x_t    x releases only what y has banked
+//! 1 >= filled_t >= filled_(t-1) + fill_t z_t + in_t y_t - out_t x_t    and all of it has room
+//! ```
+
+use grid::{Day, PERIOD_HOURS, Period, Store};
+use serde::{Deserialize, Serialize};
+use summary::Link;
+
+use crate::witness::power_range;
+use crate::{Rejected, Role};
+
+pub const COLUMNS: [&str; 7] = [
+    "p_mw",
+    "q_mvar",
+    "energy_use",
+    "charge",
+    "release",
+    "banked",
+    "filled",
+];
+pub const USE: usize = 2;
+pub const CHARGE: usize = 3;
+pub const RELEASE: usize = 4;
+pub const BANKED: usize = 5;
+pub const FILLED: usize = 6;
+
+/// What the links keep back, as a share, for setpoints that pass them by the solver's tolerance.
+const RESERVE: f64 = 1e-4;
+/// How far rounding may take an anchor past an energy limit, in per-unit hours.
+const ROUNDING: f64 = 1e-9;
+
+/// What the stores may do in one period. Each list has one entry a store, per unit.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Frame {
+    /// Its output when no energy is used.
+    pub anchor: Vec<f64>,
+    /// The energy that a whole share may take out of it.
+    pub up: Vec<f32>,
+    /// The energy that a whole share may put into it.
+    pub down: Vec<f32>,
+    /// The energy that the poles cycle through it. It is the same in every period.
+    pub pattern: Vec<f32>,
+}
+
+/// The slope of a store's drain at its anchor.
+fn tangent(store: &Store, anchor: f64) -> f64 {
+    PERIOD_HOURS
+        * if anchor > 0.0 {
+            store.efficiency.recip()
+        } else {
+            store.efficiency
+        }
+}
+
+impl Frame {
+    /// A store's range of power under a role, within its `own` range.
+    pub fn power(&self, day: &Day, index: usize, role: Role, own: [f64; 2]) -> [f64; 2] {
+        let (store, anchor) = (&day.stores[index], self.anchor[index]);
+        let after = |drained: f64| match drained {
+            0.0 => anchor,
+            _ => store.output_for(store.drain(anchor) + drained),
+        };
+        let times = |share: f32, energy: f32| f64::from(share) * f64::from(energy);
+        let range = match role {
+            Role::Share(share) => [
+                anchor - times(share, self.down[index]) / tangent(store, anchor),
+                after(times(share, self.up[index])),
+            ],
+            Role::Pole(share) => [after(-times(share, self.pattern[index])); 2],
+        };
+        range.map(|power| power.max(own[0]).min(own[1]))
+    }
+
+    /// Every store's range of power under a role.
+    pub fn powers(&self, day: &Day, period: &Period, role: Role) -> Vec<[f64; 2]> {
+        let stores = day.stores.iter().enumerate();
+        stores
+            .map(|(index, store)| {
+                self.power(day, index, role, power_range(day, period, store.device))
+            })
+            .collect()
+    }
+
+    /// Whether it has a lawful anchor and allowances for each of the day's stores.
+    pub(crate) fn fits(&self, day: &Day, period: &Period) -> bool {
+        let count = day.stores.len();
+        let is_allowance = |list: &Vec<f32>| {
+            list.len() == count && list.iter().all(|energy| (0.0..f32::MAX).contains(energy))
+        };
+        let is_lawful = |(store, anchor): (&Store, &f64)| {
+            let [low, high] = power_range(day, period, store.device);
+            (low..=high).contains(anchor)
+        };
+        [&self.up, &self.down, &self.pattern]
+            .into_iter()
+            .all(is_allowance)
+            && self.anchor.len() == count
+            && day.stores.iter().zip(&self.anchor).all(is_lawful)
+    }
+
+    /// The least and the most of its pattern that any store gains at a pole, under any blending.
+    pub(crate) fn gains(&self, day: &Day, period: &Period, pole: Role) -> [f64; 2] {
+        let (mut least, mut most) = (f64::INFINITY, f64::NEG_INFINITY);
+        for (index, [power, _]) in self.powers(day, period, pole).into_iter().enumerate() {
+            let (store, anchor) = (&day.stores[index], self.anchor[index]);
+            let pattern = f64::from(self.pattern[index]);
+            if pattern > 0.0 {
+                least = least.min((store.drain(anchor) - store.drain(power)) / pattern);
+                most = most.max(tangent(store, anchor) * (anchor - power) / pattern);
+            }
+        }
+        if least.is_finite() {
+            [least, most]
+        } else {
+            [0.0; 2]
+        }
+    }
+}
+
+/// A store's stock and room in each period, given its anchor.
+pub fn headroom(store: &Store, anchor: impl Iterator<Item = f64>) -> Vec<[f64; 2]> {
+    let mut energy = store.energy;
+    let limits = store.energy_min.iter().zip(&store.energy_max);
+    let mut headroom: Vec<[f64; 2]> = anchor
+        .zip(limits)
+        .map(|(power, (least, most))| {
+            energy -= store.drain(power);
+            [energy - least, most - energy]
+        })
+        .collect();
+    let mut later = [f64::INFINITY; 2];
+    for now in headroom.iter_mut().rev() {
+        later = [later[0].min(now[0]), later[1].min(now[1])];
+        *now = later;
+    }
+    headroom
+}
+
+/// The largest shares of any store's headroom that the frames' allowances amount to.
+#[derive(Clone, Debug)]
+pub struct Weights {
+    /// For each period, `up` over stock and `down` over room.
+    pub shares: Vec<[f64; 2]>,
+    /// The pattern over the first period's room.
+    pub pattern: f64,
+}
+
+impl Weights {
+    /// Replays each store's anchor. The frames must each fit the day.
+    pub fn new(day: &Day, frames: &[&Frame]) -> Result<Self, Rejected> {
+        let mut weights = Self {
+            shares: vec![[0.0; 2]; frames.len()],
+            pattern: 0.0,
+        };
+        let raise = |weight: &mut f64, allowance: f32, headroom: f64| {
+            if allowance > 0.0 {
+                *weight = weight.max(f64::from(allowance) / headroom.max(0.0));
+            }
+        };
+        for (index, store) in day.stores.iter().enumerate() {
+            let headroom = headroom(store, frames.iter().map(|frame| frame.anchor[index]));
+            let pattern = frames[0].pattern[index];
+            if headroom[0].iter().any(|side| *side < -ROUNDING)
+                || frames.iter().any(|frame| frame.pattern[index] != pattern)
+            {
+                return Err(Rejected::Energy(day.devices[store.device].id.clone()));
+            }
+            raise(&mut weights.pattern, pattern, headroom[0][1]);
+            for ((shares, frame), [stock, room]) in
+                weights.shares.iter_mut().zip(frames).zip(headroom)
+            {
+                raise(&mut shares[0], frame.up[index], stock);
+                raise(&mut shares[1], frame.down[index], room);
+            }
+        }
+        Ok(weights)
+    }
+
+    /// The most that a period's `energy_use` can be, when the others stay at their `least`.
+    /// `None` if even those are too much.
+    pub(crate) fn most_use(&self, period: usize, least: &[f64]) -> Option<f64> {
+        let mut most = 1.0_f64;
+        for side in 0..2 {
+            let shares = self.shares.iter().map(|shares| round_up(shares[side]));
+            let spent: f64 = shares.zip(least).map(|(share, least)| share * least).sum();
+            let spare = (spent < 1.0).then_some(1.0 - spent)?;
+            most = most.min(least[period] + spare / round_up(self.shares[period][side]));
+        }
+        Some(most)
+    }
+
+    /// The links of a summary. `poles` has each period's gains at its two poles, or is empty.
+    pub(crate) fn links(&self, poles: &[[[f64; 2]; 2]]) -> Vec<Link> {
+        let total = |side: usize| {
+            let shares = self.shares.iter().enumerate();
+            let terms = shares.map(|(period, shares)| (period, USE, round_up(shares[side])));
+            Link {
+                terms: terms.collect(),
+                max: 1.0,
+            }
+        };
+        if poles.is_empty() {
+            return vec![total(0), total(1)];
+        }
+        let mut links = vec![total(0)];
+        for (period, ([charge, release], shares)) in poles.iter().zip(&self.shares).enumerate() {
+            let mut banked = vec![
+                (period, BANKED, 1.0),
+                (period, CHARGE, round_up(-charge[0])),
+                (period, RELEASE, round_up(-release[0])),
+            ];
+            let mut filled = vec![
+                (period, FILLED, -1.0),
+                (period, USE, round_up(shares[1])),
+                (period, CHARGE, round_up(self.pattern * charge[1])),
+                (period, RELEASE, round_up(self.pattern * release[1])),
+            ];
+            if let Some(before) = period.checked_sub(1) {
+                banked.push((before, BANKED, -1.0));
+                filled.push((before, FILLED, 1.0));
+            }
+            links.extend([banked, filled].map(|terms| Link { terms, max: 0.0 }));
+        }
+        links
+    }
+}
+
+/// A coefficient with the reserve added, as an `f32`. No column that a link weighs is negative.
+fn round_up(coefficient: f64) -> f64 {
+    f64::from((coefficient + RESERVE * coefficient.abs()) as f32)
+}

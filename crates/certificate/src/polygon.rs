@@ -1,0 +1,73 @@
+//! Convex polygons in the (P, Q) plane.
+
+use grid::Complex;
+
+/// Half the side of the square from which polygons are cut, in MVA: beyond any area's exchange.
+const FAR: f64 = 1e6;
+
+pub fn dot(a: Complex, b: Complex) -> f64 {
+    a.re * b.re + a.im * b.im
+}
+
+/// Positive when `b` lies anticlockwise of `a`.
+pub fn cross(a: Complex, b: Complex) -> f64 {
+    a.re * b.im - a.im * b.re
+}
+
+/// How far along the segment from `tail` to `head` the point nearest to `point` lies, from 0 to 1.
+pub fn nearest_along(tail: Complex, head: Complex, point: Complex) -> f64 {
+    let along = head - tail;
+    (dot(point - tail, along) / along.norm_sqr().max(f64::MIN_POSITIVE)).clamp(0.0, 1.0)
+}
+
+/// Its corners run anticlockwise. It may have none.
+#[derive(Clone, Debug)]
+pub struct Polygon(pub Vec<Complex>);
+
+impl Polygon {
+    /// The points with `normal · point <= bound` for every side.
+    pub fn within(sides: impl IntoIterator<Item = (Complex, f64)>) -> Self {
+        let square = [(-FAR, -FAR), (FAR, -FAR), (FAR, FAR), (-FAR, FAR)];
+        let mut polygon = Self(square.map(|(p, q)| Complex::new(p, q)).to_vec());
+        for (normal, bound) in sides {
+            if polygon.0.iter().any(|&corner| dot(normal, corner) > bound) {
+                polygon = polygon.cut(normal, bound);
+            }
+        }
+        polygon
+    }
+
+    fn cut(&self, normal: Complex, bound: f64) -> Self {
+        let mut corners = Vec::with_capacity(self.0.len() + 1);
+        for (tail, head) in self.sides() {
+            let [before, after] = [tail, head].map(|corner| dot(normal, corner) - bound);
+            if before <= 0.0 {
+                corners.push(tail);
+            }
+            if (before <= 0.0) != (after <= 0.0) {
+                corners.push(tail + (head - tail) * (before / (before - after)));
+            }
+        }
+        Self(corners)
+    }
+
+    fn sides(&self) -> impl Iterator<Item = (Complex, Complex)> {
+        let corners = self.0.iter().copied();
+        corners.clone().zip(corners.cycle().skip(1))
+    }
+
+    pub fn area(&self) -> f64 {
+        self.sides()
+            .map(|(tail, head)| cross(tail, head))
+            .sum::<f64>()
+            / 2.0
+    }
+
+    /// The distance from a point to the polygon's boundary.
+    pub fn distance(&self, point: Complex) -> f64 {
+        let gap = |(tail, head): (Complex, Complex)| {
+            (tail + (head - tail) * nearest_along(tail, head, point) - point).norm_sqr()
+        };
+        self.sides().map(gap).fold(f64::INFINITY, f64::min).sqrt()
+    }
+}

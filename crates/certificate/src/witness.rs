@@ -1,0 +1,283 @@
+//! Witnesses: dispatches written so that they can't break a device's limits.
+//!
+//! A witness holds positions, not powers. Each says where a device stands within the range that the
+//! period and the witness's [`Role`] leave it, so every pattern of bits decodes to lawful outputs.
+
+use grid::lanes::dispatch;
+use grid::{Complex, Day, Period};
+use num_complex::Complex32;
+use serde::{Deserialize, Serialize};
+
+use crate::Frame;
+
+/// The position at the top of a range. Its low byte is zero, so coarse positions compress well.
+const TOP: f32 = 127.0 * 256.0;
+/// Keeps single-precision rounding from leaving an inverter's circle.
+const CIRCLE_SHARE: f64 = 1.0 - 1e-6;
+
+/// What a witness may do with the stores.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Role {
+    /// Each store may leave its anchor by this share of its allowance, either way.
+    Share(f32),
+    /// Each store gains this share of its pattern. A negative share releases it.
+    Pole(f32),
+}
+
+impl Role {
+    /// The `energy_use` that it stands for. The poles have columns of their own.
+    pub fn energy_use(self) -> f64 {
+        match self {
+            Self::Share(share) => share.into(),
+            Self::Pole(_) => 0.0,
+        }
+    }
+}
+
+/// One dispatch of every flexible device, for each end of the voltage band.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Witness {
+    pub role: Role,
+    /// For one end or both: every device's position in P, then every device's position in Q.
+    pub ends: Vec<Vec<i16>>,
+    /// MVA that an imaginary device at the interface adds. It becomes the period's tolerance.
+    pub nudge: [f32; 2],
+}
+
+impl Witness {
+    pub fn nudge_mva(&self) -> Complex {
+        Complex::new(self.nudge[0].into(), self.nudge[1].into())
+    }
+}
+
+/// The limits of every flexible device in one period, under one role.
+#[derive(Clone, Debug, Default)]
+pub struct Ranges {
+    p_min: Vec<f32>,
+    p_max: Vec<f32>,
+    q_min: Vec<f32>,
+    q_max: Vec<f32>,
+    s_squared: Vec<f32>,
+}
+
+/// A device's range of active power, less the part at which its circle leaves it no lawful Q.
+pub fn power_range(day: &Day, period: &Period, index: usize) -> [f64; 2] {
+    let device = &day.devices[index];
+    let (low, high) = (period.p_min[index], period.p_max[index]);
+    let least_q = device.q_min.max(0.0) + device.q_max.min(0.0);
+    if least_q == 0.0 {
+        return [low, high];
+    }
+    let most = (device.s_max.powi(2) - least_q.powi(2)).max(0.0).sqrt();
+    [low.clamp(-most, most), high.clamp(-most, most)]
+}
+
+impl Ranges {
+    pub fn new(day: &Day, period: &Period, frame: &Frame, role: Role) -> Self {
+        let mut ranges = Self::default();
+        for (index, device) in day.devices.iter().enumerate() {
+            let own = power_range(day, period, index);
+            let [low, high] = match device.store {
+                Some(store) => frame.power(day, store, role, own),
+                None => own,
+            };
+            ranges.p_min.push(low as f32);
+            ranges.p_max.push(high as f32);
+            ranges.q_min.push(device.q_min as f32);
+            ranges.q_max.push(device.q_max as f32);
+            let radius = device.s_max * CIRCLE_SHARE;
+            ranges.s_squared.push((radius * radius) as f32);
+        }
+        ranges
+    }
+
+    /// The outputs at one end's positions, per unit.
+    pub fn decode(&self, positions: &[i16]) -> Vec<Complex32> {
+        let count = self.p_min.len();
+        let (in_p, in_q) = (&positions[..count], &positions[count..][..count]);
+        let mut outputs = vec![Complex32::ZERO; count];
+        dispatch!(_simd => {
+            let view = self.view(count);
+            for index in 0..count {
+                let p = place(view.p_range(index), in_p[index]);
+                outputs[index] = Complex32::new(p, place(view.q_range(index, p), in_q[index]));
+            }
+        });
+        outputs
+    }
+
+    /// The positions nearest to `outputs`. Each device's are multiples of its step, a power of two.
+    pub fn encode(&self, outputs: &[[f32; 2]], steps: &[f32]) -> Vec<i16> {
+        let count = self.p_min.len();
+        let (outputs, steps) = (&outputs[..count], &steps[..count]);
+        let mut positions = vec![0; 2 * count];
+        let (in_p, in_q) = positions.split_at_mut(count);
+        let in_q = &mut in_q[..count];
+        dispatch!(_simd => {
+            let view = self.view(count);
+            for index in 0..count {
+                let ([p, q], step) = (outputs[index], steps[index]);
+                in_p[index] = position(view.p_range(index), p, step);
+                let p = place(view.p_range(index), in_p[index]);
+                in_q[index] = position(view.q_range(index, p), q, step);
+            }
+        });
+        positions
+    }
+
+    /// Slices of a known length, which let the compiler drop its bounds checks and vectorise.
+    #[inline(always)]
+    fn view(&self, count: usize) -> View<'_> {
+        View {
+            p_min: &self.p_min[..count],
+            p_max: &self.p_max[..count],
+            q_min: &self.q_min[..count],
+            q_max: &self.q_max[..count],
+            s_squared: &self.s_squared[..count],
+        }
+    }
+}
+
+struct View<'a> {
+    p_min: &'a [f32],
+    p_max: &'a [f32],
+    q_min: &'a [f32],
+    q_max: &'a [f32],
+    s_squared: &'a [f32],
+}
+
+impl View<'_> {
+    #[inline(always)]
+    fn p_range(&self, index: usize) -> [f32; 2] {
+        [self.p_min[index], self.p_max[index]]
+    }
+
+    #[inline(always)]
+    fn q_range(&self, index: usize, p: f32) -> [f32; 2] {
+        let most = (self.s_squared[index] - p * p).max(0.0).sqrt();
+        let (low, high) = (self.q_min[index], self.q_max[index]);
+        [(-most).max(low).min(high), most.max(low).min(high)]
+    }
+}
+
+#[inline(always)]
+fn place([low, high]: [f32; 2], position: i16) -> f32 {
+    let share = 0.5 + f32::from(position) / (2.0 * TOP);
+    (low + (high - low) * share).max(low).min(high)
+}
+
+#[inline(always)]
+fn position([low, high]: [f32; 2], value: f32, step: f32) -> i16 {
+    /// Adding this leaves a small whole number in the low bits, where a cast would not vectorise.
+    const SHIFT: f32 = 12_582_912.0;
+    let centred = (2.0 * value - low - high) / (high - low).max(f32::MIN_POSITIVE);
+    let exact = if high > low {
+        centred.clamp(-1.0, 1.0) * TOP
+    } else {
+        0.0
+    };
+    ((exact / step).round_ties_even() * step + SHIFT).to_bits() as i16
+}
+
+/// One period's witnesses, compressed: they are nearly all of an area's memory and private file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Packed {
+    /// Each witness's role, number of ends and nudge.
+    heads: Vec<(Role, u8, [f32; 2])>,
+    /// The high bytes of each end's differences from the end before, then all the low bytes.
+    #[serde(with = "serde_bytes")]
+    bytes: Vec<u8>,
+}
+
+impl Packed {
+    pub fn new(witnesses: &[Witness]) -> Self {
+        let ends = || witnesses.iter().flat_map(|witness| &witness.ends);
+        let total = ends().map(Vec::len).sum();
+        let mut planes = vec![0; 2 * total];
+        let (highs, lows) = planes.split_at_mut(total);
+        let width = ends().next().map_or(0, Vec::len).max(1);
+        let zeros = vec![0; width];
+        let befores = std::iter::once(&zeros).chain(ends());
+        let rows = highs.chunks_mut(width).zip(lows.chunks_mut(width));
+        for ((highs, lows), (end, before)) in rows.zip(ends().zip(befores)) {
+            for ((high, low), (new, old)) in highs.iter_mut().zip(lows).zip(end.iter().zip(before))
+            {
+                [*low, *high] = new.wrapping_sub(*old).to_le_bytes();
+            }
+        }
+        let head = |witness: &Witness| (witness.role, witness.ends.len() as u8, witness.nudge);
+        Self {
+            heads: witnesses.iter().map(head).collect(),
+            bytes: zstd::bulk::compress(&planes, 1).expect("compressing in memory can't fail"),
+        }
+    }
+
+    /// `None` if the bytes are not the witnesses of this many devices.
+    pub fn unpack(&self, devices: usize) -> Option<Vec<Witness>> {
+        let width = 2 * devices;
+        let total = width
+            * self
+                .heads
+                .iter()
+                .map(|head| usize::from(head.1))
+                .sum::<usize>();
+        let planes = zstd::bulk::decompress(&self.bytes, 2 * total).ok()?;
+        let (mut highs, mut lows) = planes.split_at_checked(total)?;
+        let mut end = vec![0_i16; width];
+        let mut next_end = || {
+            let bytes = lows
+                .split_off(..width)?
+                .iter()
+                .zip(highs.split_off(..width)?);
+            for (position, (&low, &high)) in end.iter_mut().zip(bytes) {
+                *position = position.wrapping_add(i16::from_le_bytes([low, high]));
+            }
+            Some(end.clone())
+        };
+        let witness = |&(role, ends, nudge): &(Role, u8, [f32; 2])| {
+            let ends = (0..ends).map(|_| next_end()).collect::<Option<_>>()?;
+            Some(Witness { role, ends, nudge })
+        };
+        self.heads.iter().map(witness).collect()
+    }
+}
+
+/// Decodes witnesses of one period, working out each role's ranges once.
+pub struct Decoder<'a> {
+    day: &'a Day,
+    period: &'a Period,
+    frame: &'a Frame,
+    known: Vec<(Role, Ranges)>,
+}
+
+impl<'a> Decoder<'a> {
+    pub fn new(day: &'a Day, period: &'a Period, frame: &'a Frame) -> Self {
+        Self {
+            day,
+            period,
+            frame,
+            known: Vec::new(),
+        }
+    }
+
+    pub fn ranges(&mut self, role: Role) -> &Ranges {
+        let found = self.known.iter().position(|(known, _)| *known == role);
+        let index = found.unwrap_or_else(|| {
+            let ranges = Ranges::new(self.day, self.period, self.frame, role);
+            self.known.push((role, ranges));
+            self.known.len() - 1
+        });
+        &self.known[index].1
+    }
+
+    /// The outputs at the low and the high end of the band.
+    pub fn outputs(&mut self, witness: &Witness) -> [Vec<Complex32>; 2] {
+        let ranges = self.ranges(witness.role);
+        let low = ranges.decode(&witness.ends[0]);
+        let high = witness
+            .ends
+            .get(1)
+            .map_or_else(|| low.clone(), |end| ranges.decode(end));
+        [low, high]
+    }
+}

@@ -1,0 +1,67 @@
+//! The folder that `summarize` writes, and `check` and `dispatch` read.
+
+use std::path::Path;
+
+use anyhow::Context;
+use certificate::{Certified, Evidence};
+use grid::{Area, Conditions, Day};
+use summary::Summary;
+
+const SUMMARY: &str = "summary.json";
+const EVIDENCE: &str = "evidence.bin";
+
+/// A saved summary, with its area over the same periods. Nothing in it has been proved yet.
+pub struct Saved {
+    pub day: Day,
+    pub summary: Summary,
+    pub evidence: Evidence,
+}
+
+/// The evidence goes first, so that a new summary never stands without its proof.
+pub fn write(folder: &Path, certified: &Certified) -> anyhow::Result<()> {
+    let write = || {
+        let disk = disk::RealDisk::open(folder)?;
+        disk::replace(&disk, EVIDENCE, &certified.evidence().to_bytes())?;
+        disk::replace(&disk, SUMMARY, &serde_json::to_vec(certified.summary())?)
+    };
+    write().with_context(|| format!("can't write to {}", folder.display()))
+}
+
+pub fn read(area: &Path, folder: &Path) -> anyhow::Result<Saved> {
+    let summary = read_with(&folder.join(SUMMARY), |bytes| {
+        let summary: Summary = serde_json::from_slice(bytes)?;
+        summary.validate()?;
+        Ok(summary)
+    })?;
+    let evidence = read_with(&folder.join(EVIDENCE), |bytes| {
+        Ok(Evidence::from_bytes(bytes)?)
+    })?;
+    let conditions = Conditions::new(summary.periods[0].start, summary.periods.len());
+    let day = Area::read(area)?.day(&conditions)?;
+    Ok(Saved {
+        day,
+        summary,
+        evidence,
+    })
+}
+
+fn read_with<T>(path: &Path, parse: impl Fn(&[u8]) -> anyhow::Result<T>) -> anyhow::Result<T> {
+    let parsed = std::fs::read(path)
+        .map_err(Into::into)
+        .and_then(|bytes| parse(&bytes));
+    parsed.with_context(|| path.display().to_string())
+}
+
+/// A summary in one line.
+pub fn describe(summary: &Summary) -> String {
+    let periods = &summary.periods;
+    let facets: usize = periods.iter().map(|period| period.facets.len()).sum();
+    let error = periods
+        .iter()
+        .map(|period| period.error_mva)
+        .fold(0.0, f64::max);
+    let (quality, area, count) = (summary.quality, &summary.area, periods.len());
+    format!(
+        "the {quality} summary of {area}: {count} periods, {facets} facets, and at most {error:.3} MVA left out"
+    )
+}

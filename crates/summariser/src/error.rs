@@ -1,0 +1,34 @@
+//! Why an area gets no summary.
+
+use certificate::Rejected;
+use grid::{Day, Limit};
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum Error {
+    #[error("no dispatch keeps {limit} in {periods}")]
+    Infeasible { periods: String, limit: String },
+    #[error(
+        "period {period} has too little flexibility to hold an exchange across the voltage band, \
+         even to within 1% of the largest planned exchange"
+    )]
+    TooRigid { period: usize },
+    #[error(transparent)]
+    Unproven(#[from] Rejected),
+    #[error("the work was cancelled")]
+    Cancelled,
+}
+
+impl Error {
+    /// Names the periods in runs: "periods 72 to 79 (from 2027-06-01T18:00:00Z), period 84 (…)".
+    pub(crate) fn infeasible(day: &Day, periods: &[usize], limit: Limit) -> Self {
+        let name = |run: &[usize]| match *run {
+            [first, .., last] => format!("periods {first} to {last} (from {})", day.time(first)),
+            _ => format!("period {} ({})", run[0], day.time(run[0])),
+        };
+        let runs: Vec<String> = periods.chunk_by(|a, b| a + 1 == *b).map(name).collect();
+        Self::Infeasible {
+            periods: runs.join(", "),
+            limit: day.network.describe(limit),
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! Fallbacks: holding one exchange through the first period, with no need of a summary.
+
+use certificate::polygon::nearest_along;
+use certificate::power_range;
+use grid::{Complex, Day, Limit, Period};
+use tracer::{Goal, Model, Pull, Ring, Task, Tracer, Witness};
+
+use crate::Error;
+
+/// How far the exchange may miss and still count as held, in MVA.
+const ALLOWED_MISS: f64 = 1e-3;
+/// Helpers aim this far round the exchange, as a share of the devices' range, to trim the last miss.
+const HELPER_REACH: f64 = 3e-3;
+const HELPERS: usize = 12;
+
+/// What an area can do about its fallback in the first period.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Held {
+    /// Whether it holds the exchange asked for. If not, `exchange` is the nearest safe one.
+    pub exact: bool,
+    /// In MW and Mvar.
+    pub exchange: [f64; 2],
+    /// Of each of the day's flexible devices, per unit.
+    pub outputs: Vec<Complex>,
+}
+
+/// Outputs that a full power flow at the middle of the band has found to keep every limit.
+struct Safe {
+    outputs: Vec<Complex>,
+    exchange: Complex,
+}
+
+/// Finds outputs that make an exchange in the first period, moving the stores as little as it can.
+pub fn hold(day: &Day, exchange: [f64; 2]) -> Result<Held, Error> {
+    let figures = day.period(0);
+    let target = Complex::new(exchange[0], exchange[1]);
+    let miss = |safe: &Safe| (safe.exchange - target).norm();
+    let on_plan =
+        try_out(day, &figures, figures.plan.clone()).filter(|safe| miss(safe) <= ALLOWED_MISS);
+    let best = match on_plan {
+        Some(safe) => safe,
+        None => trim(day, &figures, target, &candidates(day, &figures, target)?),
+    };
+    Ok(Held {
+        exact: miss(&best) <= ALLOWED_MISS,
+        exchange: [best.exchange.re, best.exchange.im],
+        outputs: best.outputs,
+    })
+}
+
+/// The dispatch nearest to the target, then those nearest to some points around it.
+fn candidates(day: &Day, figures: &Period, target: Complex) -> Result<Vec<Safe>, Error> {
+    let power = |store: &grid::Store| {
+        let [low, high] = power_range(day, figures, store.device);
+        [store.energy_max[0], store.energy_min[0]]
+            .map(|limit| store.output_for(store.energy - limit).clamp(low, high))
+    };
+    let powers: Vec<[f64; 2]> = day.stores.iter().map(power).collect();
+    let planned: Vec<f64> = day.stores.iter().map(|store| store.plan[0]).collect();
+    let spans = day
+        .devices
+        .iter()
+        .zip(figures.p_min.iter().zip(&figures.p_max));
+    let range: f64 = spans
+        .map(|(device, (low, high))| (high - low).max(device.q_max - device.q_min))
+        .sum();
+    let task = |helper: usize| {
+        let turn = Complex::cis(std::f64::consts::TAU * helper as f64 / HELPERS as f64);
+        let aim = target / day.network.base_mva
+            + turn
+                * if helper == 0 {
+                    0.0
+                } else {
+                    HELPER_REACH * range
+                };
+        Task {
+            store_power: &powers,
+            store_pull: Some(Pull {
+                outputs: &planned,
+                weight: 1e-3,
+            }),
+            ..Task::new(0, Goal::Nearest([aim.re, aim.im]))
+        }
+    };
+    let model = Model::new(day);
+    let mut tracer = Tracer::new(&model);
+    let witnesses = tracer.trace(
+        &mut Ring::default(),
+        &(0..=HELPERS).map(task).collect::<Vec<_>>(),
+    );
+    let safe = |witness: &Witness| try_out(day, figures, lawful(day, figures, &powers, witness));
+    let found: Vec<Safe> = witnesses.iter().filter_map(safe).collect();
+    if found.is_empty() {
+        return Err(Error::infeasible(
+            day,
+            &[0],
+            tracer.tightest(0).unwrap_or(Limit::LowVoltage(0)),
+        ));
+    }
+    Ok(found)
+}
+
+/// The mean of a witness's ends, held to the devices' exact limits.
+fn lawful(day: &Day, figures: &Period, powers: &[[f64; 2]], witness: &Witness) -> Vec<Complex> {
+    let output = |(index, device): (usize, &grid::Flexible)| {
+        let mean = |part: usize| {
+            witness
+                .ends
+                .iter()
+                .map(|end| f64::from(end.outputs[index][part]))
+                .sum::<f64>()
+                / witness.ends.len() as f64
+        };
+        let [low, high] = device
+            .store
+            .map_or_else(|| power_range(day, figures, index), |store| powers[store]);
+        let p = mean(0).max(low).min(high);
+        let most_q = (device.s_max.powi(2) - p * p).max(0.0).sqrt();
+        Complex::new(
+            p,
+            mean(1)
+                .clamp(-most_q, most_q)
+                .clamp(device.q_min, device.q_max),
+        )
+    };
+    day.devices.iter().enumerate().map(output).collect()
+}
+
+/// Starts from the first candidate, and blends in whichever other brings it nearest to the target.
+fn trim(day: &Day, figures: &Period, target: Complex, candidates: &[Safe]) -> Safe {
+    let mut best = Safe {
+        outputs: candidates[0].outputs.clone(),
+        exchange: candidates[0].exchange,
+    };
+    for _ in 0..HELPERS {
+        let toward = |other: &Safe| {
+            let share = nearest_along(best.exchange, other.exchange, target);
+            (
+                share,
+                (best.exchange + (other.exchange - best.exchange) * share - target).norm(),
+            )
+        };
+        let other = candidates
+            .iter()
+            .min_by(|a, b| toward(a).1.total_cmp(&toward(b).1))
+            .expect("there is one");
+        let (share, _) = toward(other);
+        let blend = best
+            .outputs
+            .iter()
+            .zip(&other.outputs)
+            .map(|(own, other)| own + (other - own) * share);
+        match try_out(day, figures, blend.collect()) {
+            Some(next) if (next.exchange - target).norm() < (best.exchange - target).norm() => {
+                best = next
+            }
+            _ => break,
+        }
+    }
+    best
+}
+
+fn try_out(day: &Day, figures: &Period, outputs: Vec<Complex>) -> Option<Safe> {
+    let mut voltages = day.flow.cold_start();
+    let exchange = day.flow.solve(
+        &day.injections(figures, &outputs),
+        day.middle_voltage(),
+        &mut voltages,
+    )?;
+    (day.network.worst_limit(&voltages).amount <= 0.0).then(|| Safe {
+        outputs,
+        exchange: exchange * day.network.base_mva,
+    })
+}

@@ -1,0 +1,66 @@
+//! Tells the caller how the work goes, and lets it end the work.
+
+use std::ops::ControlFlow;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+
+use crate::Error;
+
+/// Hears from every worker thread, several times a period. It may sleep, or end the work.
+pub trait Progress: Sync {
+    fn step(&self, periods_done: usize, periods: usize) -> ControlFlow<()>;
+}
+
+impl<F: Fn(usize, usize) -> ControlFlow<()> + Sync> Progress for F {
+    fn step(&self, periods_done: usize, periods: usize) -> ControlFlow<()> {
+        self(periods_done, periods)
+    }
+}
+
+/// Hears nothing, and never ends the work.
+impl Progress for () {
+    fn step(&self, _: usize, _: usize) -> ControlFlow<()> {
+        ControlFlow::Continue(())
+    }
+}
+
+/// Counts the finished periods of all threads.
+pub struct Meter<'a> {
+    progress: &'a dyn Progress,
+    periods: usize,
+    done: AtomicUsize,
+    stopped: AtomicBool,
+}
+
+impl<'a> Meter<'a> {
+    pub fn new(progress: &'a dyn Progress, periods: usize) -> Self {
+        Self {
+            progress,
+            periods,
+            done: 0.into(),
+            stopped: false.into(),
+        }
+    }
+
+    pub fn pulse(&self) -> Result<(), Error> {
+        if self.stopped.load(Relaxed)
+            || self
+                .progress
+                .step(self.done.load(Relaxed), self.periods)
+                .is_break()
+        {
+            self.stop();
+            return Err(Error::Cancelled);
+        }
+        Ok(())
+    }
+
+    pub fn finish(&self, periods: usize) -> Result<(), Error> {
+        self.done.fetch_add(periods, Relaxed);
+        self.pulse()
+    }
+
+    /// Makes every thread's next pulse fail.
+    pub fn stop(&self) {
+        self.stopped.store(true, Relaxed);
+    }
+}
