@@ -155,6 +155,17 @@ impl Standing {
     }
 }
 
+impl std::fmt::Display for Standing {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.pad(match self {
+            Self::Active => "active",
+            Self::Held => "held on fallback",
+            Self::Revoked => "revoked",
+            Self::Retired => "retired",
+        })
+    }
+}
+
 /// Revokes one certificate.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Revoke {

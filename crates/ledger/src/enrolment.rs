@@ -56,13 +56,7 @@ impl Ledger {
             // Whoever held its key may have written the summary, so reinstating doesn't revive it.
             area.stale = Some(FallbackReason::Revoked);
         }
-        let what = match change.standing {
-            Standing::Active => "made it active",
-            Standing::Held => "put it on fallback",
-            Standing::Revoked => "revoked it",
-            Standing::Retired => "retired it",
-        };
-        let detail = format!("an administrator {what}: {}", change.note);
+        let detail = format!("{} by an administrator: {}", change.standing, change.note);
         area.tell(id, step, EventKind::Standing, detail);
         Ok(Reply::Done)
     }

@@ -128,7 +128,8 @@ impl Step<'_> {
             cycle: self.cycle,
             area,
             kind,
-            detail,
+            // Callers' text ends up on terminals.
+            detail: detail.replace(char::is_control, " "),
         }));
         self.revision
     }

@@ -48,7 +48,7 @@ impl Authority {
         let key = KeyPair::generate()?;
         let certificate = params.self_signed(&key)?.pem();
         write(&folder.join("ca.pem"), &certificate, PUBLIC)?;
-        write(&key_path, &key.serialize_pem(), PRIVATE)?;
+        write(&key_path, key.serialize_pem(), PRIVATE)?;
         Self::open(folder)
     }
 
@@ -110,7 +110,7 @@ impl Authority {
         let certificate = params.signed_by(key, &self.issuer)?;
         let serial = Caller::from_certificate(certificate.der())?.serial;
         let copy = self.folder.join(format!("issued/{serial}.pem"));
-        write(&copy, &certificate.pem(), PUBLIC)?;
+        write(&copy, certificate.pem(), PUBLIC)?;
         Ok(certificate.pem())
     }
 }
@@ -121,7 +121,7 @@ pub fn request(credentials: &Credentials, identity: &Identity) -> Result<String>
     let mut params = subject(identity, DEFAULT_VALID_DAYS)?;
     params.serial_number = None;
     let request = params.serialize_request(&key)?.pem()?;
-    write(&pending_key(credentials), &key.serialize_pem(), PRIVATE)?;
+    write(&pending_key(credentials), key.serialize_pem(), PRIVATE)?;
     Ok(request)
 }
 
@@ -172,7 +172,7 @@ fn pending_key(credentials: &Credentials) -> PathBuf {
 }
 
 fn install(to: &Credentials, key: &KeyPair, certificate: &str, authority: &str) -> Result<()> {
-    write(&to.authority(), &format!("{}\n", authority.trim()), PUBLIC)?;
+    write(&to.authority(), format!("{}\n", authority.trim()), PUBLIC)?;
     let identity = format!("{}{}\n", key.serialize_pem(), certificate.trim());
     write(&to.identity(), &identity, PRIVATE)
 }
@@ -215,17 +215,23 @@ fn read_key(path: &Path) -> Result<KeyPair> {
     KeyPair::from_pem(&read_private(path)?).with_context(|| path.display().to_string())
 }
 
+/// Replaces a file whole, with one that only its owner can read.
+pub fn write_private(path: &Path, bytes: &[u8]) -> Result<()> {
+    write(path, bytes, PRIVATE)
+}
+
 /// Replaces a file whole. It is never readable by others before its mode is set.
-fn write(path: &Path, text: &str, mode: u32) -> Result<()> {
+fn write(path: &Path, bytes: impl AsRef<[u8]>, mode: u32) -> Result<()> {
     let save = || -> Result<()> {
+        let path = std::path::absolute(path)?;
         let folder = path.parent().context("it has no folder")?;
         let mut folders = fs::DirBuilder::new();
         folders.recursive(true).mode(0o700).create(folder)?;
         let mut draft = tempfile::NamedTempFile::new_in(folder)?;
-        draft.write_all(text.as_bytes())?;
+        draft.write_all(bytes.as_ref())?;
         fs::set_permissions(draft.path(), fs::Permissions::from_mode(mode))?;
         draft.as_file().sync_all()?;
-        draft.persist(path)?;
+        draft.persist(&path)?;
         Ok(fs::File::open(folder)?.sync_all()?)
     };
     save().with_context(|| format!("can't write {}", path.display()))

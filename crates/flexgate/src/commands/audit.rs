@@ -1,8 +1,153 @@
 //! `flexgate audit`.
 
-#[derive(clap::Args)]
-pub struct Args {}
+use std::fs;
+use std::path::{Path, PathBuf};
 
-pub fn run(_args: Args) -> anyhow::Result<()> {
-    anyhow::bail!("not built yet")
+use anyhow::{Context, Result, ensure};
+use disk::Format;
+use ledger::Frozen;
+use protocol::{Client, Error};
+use serde::{Deserialize, Serialize};
+use summary::{Basis, Digest, Part, Schedule, ScheduleId};
+
+use super::cluster::Cluster;
+
+#[derive(clap::Args)]
+pub struct Args {
+    schedule_id: ScheduleId,
+    /// Check this file from an earlier --save, with no cluster
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["config", "save"])]
+    evidence: Option<PathBuf>,
+    /// Keep what was read from the cluster in this file
+    #[arg(long, value_name = "FILE")]
+    save: Option<PathBuf>,
+    /// A `cycle-N.proof` file from an area's archive, to prove its summary again from its inputs
+    #[arg(long, value_name = "FILE")]
+    proof: Vec<PathBuf>,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+/// A schedule, with as much of what it rests on as one identity may read.
+#[derive(Serialize, Deserialize)]
+struct Evidence {
+    schedule: Vec<u8>,
+    /// `None` for an operator or an area.
+    frozen: Option<Frozen>,
+    summaries: Vec<(String, Vec<u8>)>,
+}
+
+const EVIDENCE: Format = Format {
+    name: "audit evidence",
+    version: 1,
+};
+
+pub fn run(args: Args) -> Result<()> {
+    let id = args.schedule_id;
+    let evidence: Evidence = match &args.evidence {
+        Some(file) => {
+            let name = file.display().to_string();
+            EVIDENCE.decode(&name, &fs::read(file).context(name.clone())?)?
+        }
+        None => args.cluster.run(async |client| gather(&client, id).await)?,
+    };
+    if let Some(file) = &args.save {
+        protocol::pki::write_private(file, &EVIDENCE.encode(&evidence)?)?;
+    }
+    let schedule = evidence.check(id)?;
+    for proof in &args.proof {
+        let area = prove_again(&schedule, proof)?;
+        println!("ok  the summary of {area} is proved again from its archived inputs");
+    }
+    Ok(())
+}
+
+async fn gather(client: &Client, id: ScheduleId) -> Result<Evidence> {
+    let cycle = client.find_schedule(id).await?.cycle.number;
+    let schedule = client.schedule(cycle).await?;
+    let frozen = match client.frozen(cycle).await {
+        Err(Error::Denied(_)) => None,
+        frozen => Some(frozen?),
+    };
+    let readable = client.overview().await?.areas.into_iter();
+    let (areas, digests): (Vec<_>, Vec<_>) = readable
+        .filter_map(|it| named(schedule.part(&it.area)?).map(|digest| (it.area, digest)))
+        .unzip();
+    let payloads = client.fetch(&digests).await?.into_iter().map(Vec::from);
+    Ok(Evidence {
+        schedule: schedule.encode(),
+        frozen,
+        summaries: areas.into_iter().zip(payloads).collect(),
+    })
+}
+
+impl Evidence {
+    /// Prints each finding, and stops at the first fault.
+    fn check(&self, id: ScheduleId) -> Result<Schedule> {
+        let schedule = Schedule::decode(&self.schedule)?;
+        let (found, header, parts) = (schedule.id(), schedule.header(), schedule.parts());
+        ensure!(found == id, "the evidence is of schedule {found}");
+        let under_version = parts.iter().filter_map(named).count();
+        println!(
+            "Cycle {}, from {}: {under_version} areas under a version, {} on fallback",
+            header.cycle,
+            header.start,
+            parts.len() - under_version
+        );
+        println!("ok  its contents give its ID");
+
+        for part in parts {
+            for (tie, feeder) in &part.ties {
+                let agrees = |other: &Part| other.ties.get(tie).is_none_or(|it| it == feeder);
+                ensure!(parts.iter().all(agrees), "it mixes two states of tie {tie}");
+            }
+        }
+        println!("ok  neighbours agree on every tie");
+
+        match &self.frozen {
+            Some(frozen) => {
+                frozen.check(&schedule)?;
+                println!("ok  every area has the version or the fallback that the gate froze");
+            }
+            None => println!("--  not compared with the gate, which this identity may not read"),
+        }
+
+        let mut checked = 0;
+        for part in parts {
+            let payload = self.summaries.iter().find(|(area, _)| *area == part.area);
+            if let Some((digest, (area, payload))) = named(part).zip(payload) {
+                ensure!(
+                    Digest::of(payload) == digest,
+                    "the summary of {area} is not the one that the schedule names"
+                );
+                ledger::check_setpoints(part, payload)?;
+                checked += 1;
+            }
+        }
+        println!("ok  the setpoints of {checked} areas meet every facet and link");
+        if checked < under_version {
+            ensure!(self.frozen.is_none(), "the evidence lacks some summaries");
+            let others = under_version - checked;
+            println!("--  {others} other areas not checked: this identity may not read them");
+        }
+        Ok(schedule)
+    }
+}
+
+/// Returns the area whose summary it proved.
+fn prove_again(schedule: &Schedule, proof: &Path) -> Result<String> {
+    let (summary, _) = area::reprove(proof)?.into_parts();
+    ensure!(
+        schedule.part(&summary.area).and_then(named) == Some(Digest::of(&summary.encode())),
+        "{} proves a summary that this schedule doesn't name",
+        proof.display()
+    );
+    Ok(summary.area)
+}
+
+fn named(part: &Part) -> Option<Digest> {
+    match part.basis {
+        Basis::Summary { digest, .. } => Some(digest),
+        Basis::Fallback(_) => None,
+    }
 }

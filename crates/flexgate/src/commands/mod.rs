@@ -4,6 +4,7 @@ mod admin;
 mod area;
 mod audit;
 mod check;
+mod cluster;
 mod dispatch;
 mod drill;
 mod generate;

@@ -1,8 +1,194 @@
 //! `flexgate status`.
 
-#[derive(clap::Args)]
-pub struct Args {}
+use std::time::Duration;
 
-pub fn run(_args: Args) -> anyhow::Result<()> {
-    anyhow::bail!("not built yet")
+use anyhow::{Result, bail};
+use ledger::{AreaStatus, Ended, Overview, Verdict};
+use protocol::{Health, Survey};
+use serde::Serialize;
+use summary::{Basis, Quality};
+
+use super::cluster::Cluster;
+
+const PING_LIMIT: Duration = Duration::from_secs(2);
+/// How long to wait for a read when no replica says that it serves.
+const LAST_CHANCE: Duration = Duration::from_secs(2);
+const AREAS_LISTED: usize = 20;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: Cluster,
+    /// Print one JSON object, with every area that this identity may read
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Serialize)]
+struct Status<'a> {
+    format: u32,
+    leader: Option<u64>,
+    replicas: Vec<Replica<'a>>,
+    /// The live ones.
+    schedulers: &'a [String],
+    active_scheduler: Option<&'a String>,
+    /// Absent if the registry doesn't answer.
+    exchange: Option<&'a Overview>,
+}
+
+#[derive(Serialize)]
+struct Replica<'a> {
+    address: &'a str,
+    health: Option<&'a Health>,
+    error: Option<String>,
+}
+
+/// Exits non-zero if the registry doesn't answer, after showing what each replica says.
+pub fn run(args: Args) -> Result<()> {
+    let (survey, overview) = args.cluster.run(async |mut client| {
+        let survey = client.survey(PING_LIMIT).await;
+        if survey.best().is_none() {
+            client = client.giving_up_after(LAST_CHANCE);
+        }
+        Ok((survey, client.overview().await))
+    })?;
+    let status = Status::new(&survey, overview.as_ref().ok());
+    match args.json {
+        true => println!("{}", serde_json::to_string_pretty(&status)?),
+        false => status.print(),
+    }
+    if let Err(error) = overview {
+        bail!(error);
+    }
+    Ok(())
+}
+
+impl<'a> Status<'a> {
+    fn new(survey: &'a Survey, exchange: Option<&'a Overview>) -> Self {
+        let replicas = survey.0.iter().map(|(address, answer)| Replica {
+            address,
+            health: answer.as_ref().ok(),
+            error: answer.as_ref().err().map(ToString::to_string),
+        });
+        Self {
+            format: 1,
+            leader: survey.leader(),
+            replicas: replicas.collect(),
+            schedulers: survey.schedulers(),
+            active_scheduler: survey.schedulers().first(),
+            exchange,
+        }
+    }
+
+    fn print(&self) {
+        if let Some(exchange) = self.exchange {
+            print_cycle(exchange);
+            print_areas(&exchange.areas);
+            match self.schedulers {
+                [] => println!("Schedulers: none is alive"),
+                [active] => println!("Schedulers: {active} is active, with no standby"),
+                [active, rest @ ..] => {
+                    println!(
+                        "Schedulers: {active} is active; on standby: {}",
+                        rest.join(", ")
+                    );
+                }
+            }
+        }
+        println!("Replicas:");
+        for replica in &self.replicas {
+            let state = replica.health.map(describe).or(replica.error.clone());
+            println!("  {}  {}", replica.address, state.unwrap_or_default());
+        }
+        let healths = || self.replicas.iter().filter_map(|replica| replica.health);
+        let leader = healths().find(|health| Some(health.id) == self.leader);
+        for member in leader.map_or(&[][..], |leader| &leader.members) {
+            let listed = self.replicas.iter().any(|it| it.address == member.address);
+            if !listed && healths().all(|health| health.id != member.id) {
+                let (address, id) = (&member.address, member.id);
+                println!("  {address}  replica {id} is a member, but not in this config file");
+            }
+        }
+    }
+}
+
+fn describe(health: &Health) -> String {
+    let role = match (health.serving, health.leader == Some(health.id)) {
+        (true, true) => "leads",
+        (true, false) => "follows",
+        (false, _) => "is not serving: it is recovering, or has no leader",
+    };
+    let mut line = format!(
+        "replica {} {role}, at entry {}",
+        health.id, health.last_log_index
+    );
+    if health.serving && health.payloads_missing > 0 {
+        line += &format!(", and lacks {} payloads", health.payloads_missing);
+    }
+    line
+}
+
+fn print_cycle(exchange: &Overview) {
+    let cycle = &exchange.cycle;
+    let gate = match (cycle.closed_at, cycle.delay_s) {
+        (Some(at), _) => format!("its gate closed at {at:.0}"),
+        (None, 0) => "its gate is open".to_owned(),
+        (None, delay) => format!("its gate is open, and delayed by {delay} s"),
+    };
+    println!(
+        "Cycle {} starts at {}, and {gate}",
+        cycle.number, cycle.start
+    );
+    let Some(Ended {
+        cycle,
+        at,
+        schedule,
+    }) = &exchange.last_ended
+    else {
+        return;
+    };
+    match schedule {
+        None => println!("Cycle {} was skipped at {at:.0}", cycle.number),
+        Some(schedule) => println!(
+            "Cycle {} was published at {at:.0}, with {} of {} areas on fallback\n  schedule {}",
+            cycle.number, schedule.on_fallback, schedule.areas, schedule.id
+        ),
+    }
+}
+
+fn print_areas(areas: &[AreaStatus]) {
+    let count = |wanted| {
+        let has = |area: &&AreaStatus| matches!(area.basis, Basis::Summary { quality, .. } if quality == wanted);
+        areas.iter().filter(has).count()
+    };
+    let without = areas.iter().filter(|area| area.basis.reason().is_some());
+    let (held, mw) = without.fold((0, 0.0), |(n, mw), it| (n + 1, mw + it.fallback[0].abs()));
+    let owed: u64 = areas.iter().map(|area| area.results_owed).sum();
+    println!(
+        "Areas: {} full, {} coarse, {held} on fallback if the gate closed now ({mw:.1} MW); \
+         {owed} results owed",
+        count(Quality::Full),
+        count(Quality::Coarse)
+    );
+    let failures = areas.iter().filter_map(|area| {
+        let report = area.last_report.as_ref()?;
+        let (verdict, detail) = (report.verification.verdict, &report.verification.detail);
+        let line = format!(
+            "cycle {} {verdict}: {}",
+            report.cycle,
+            detail.escape_debug()
+        );
+        (verdict != Verdict::Passed).then_some((&area.area, line))
+    });
+    let fallbacks = areas
+        .iter()
+        .filter_map(|area| Some((&area.area, area.basis.reason()?.to_string())));
+    let mut concerns = failures.chain(fallbacks);
+    for (area, concern) in concerns.by_ref().take(AREAS_LISTED) {
+        println!("  {area}  {concern}");
+    }
+    match concerns.count() {
+        0 => {}
+        more => println!("  and {more} more; --json lists them all"),
+    }
 }

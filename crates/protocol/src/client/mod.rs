@@ -9,11 +9,11 @@ mod retry;
 mod session;
 mod survey;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use ledger::{Close, Frozen, Rule, Switch};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -40,6 +40,28 @@ pub struct Connection {
     /// A file to record calls in.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub history: Option<PathBuf>,
+}
+
+impl Connection {
+    /// Reads the `[registry]` table of a TOML file. Its paths are relative to the file.
+    pub fn read(path: &Path) -> anyhow::Result<Self> {
+        #[derive(Deserialize)]
+        struct File {
+            registry: Connection,
+        }
+        let file = toml::from_str::<File>(&crate::pki::read(path)?);
+        let connection = file.with_context(|| path.display().to_string())?.registry;
+        Ok(connection.within(path.parent().unwrap_or(path)))
+    }
+
+    /// Takes its relative paths as starting from `folder`.
+    pub fn within(self, folder: &Path) -> Self {
+        Self {
+            replicas: self.replicas,
+            identity: Credentials(folder.join(self.identity.0)),
+            history: self.history.map(|file| folder.join(file)),
+        }
+    }
 }
 
 /// Cheap to clone. Clones share their connections.

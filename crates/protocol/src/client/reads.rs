@@ -21,7 +21,8 @@ impl Client {
         self.watch(area, 0).await
     }
 
-    /// Waits until the area's view has a revision above `after`.
+    /// Waits until the area's view has another revision than `after`. It is a lower one only
+    /// if the registry has been restored from a backup.
     pub async fn watch(&self, area: &str, after: u64) -> Result<AreaView, Error> {
         loop {
             let (area, wait_ms) = (area.to_owned(), WAIT_MS);
@@ -31,7 +32,7 @@ impl Client {
                 wait_ms,
             };
             let view = self.call(watch).await?;
-            if view.revision > after {
+            if view.revision != after {
                 return Ok(view);
             }
         }
@@ -45,7 +46,7 @@ impl Client {
     /// Waits for any change after this [`Overview::revision`]. Pause between calls: in a storm
     /// there are hundreds of changes a second.
     pub async fn watch_fleet(&self, after: u64) -> Result<Overview, Error> {
-        self.watch_until(after, false, |now| now.revision > after)
+        self.watch_until(after, false, |now| now.revision != after)
             .await
     }
 
@@ -72,7 +73,7 @@ impl Client {
             if done(&overview) {
                 return Ok(overview);
             }
-            after = after.max(overview.revision);
+            after = overview.revision;
         }
     }
 

@@ -1,0 +1,189 @@
+//! Making, signing and revoking certificates.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use ledger::{Revoke, SetStanding, Standing};
+use protocol::pki::{self, Authority};
+use protocol::{Caller, Credentials, Identity, Role};
+
+use crate::commands::cluster::Cluster;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make the exchange's certificate authority in a new folder
+    CreateCa { folder: PathBuf },
+    /// Make a key, and a request for its certificate. The key never leaves its folder
+    Request {
+        /// ROLE:NAME. The roles are admin, replica, scheduler, area, operator and viewer
+        identity: Identity,
+        /// The identity's folder. A key in use there keeps working until `accept`
+        #[arg(long, value_name = "DIR")]
+        keys: PathBuf,
+        /// Where to write the request
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Sign a request, if it asks for exactly this identity
+    Sign {
+        identity: Identity,
+        request: PathBuf,
+        /// The authority's folder
+        #[arg(long, value_name = "DIR")]
+        ca: PathBuf,
+        /// Where to write the certificate
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+        /// How long it is valid
+        #[arg(long, default_value_t = pki::DEFAULT_VALID_DAYS)]
+        days: u32,
+    },
+    /// Install a signed certificate. A running process starts using it by itself
+    Accept {
+        certificate: PathBuf,
+        /// The folder in which the request was made
+        #[arg(long, value_name = "DIR")]
+        keys: PathBuf,
+    },
+    /// Request, sign and accept at once, on the authority's own machine
+    Issue {
+        identity: Identity,
+        /// The authority's folder
+        #[arg(long, value_name = "DIR")]
+        ca: PathBuf,
+        /// The identity's folder
+        #[arg(long, value_name = "DIR")]
+        keys: PathBuf,
+    },
+    /// List every certificate that the authority has signed
+    Certificates {
+        /// The authority's folder
+        #[arg(long, value_name = "DIR")]
+        ca: PathBuf,
+    },
+    /// Revoke an identity's certificates, with effect from the next call
+    Revoke(Revocation),
+}
+
+#[derive(clap::Args)]
+pub struct Revocation {
+    identity: Identity,
+    /// The authority's folder
+    #[arg(long, value_name = "DIR")]
+    ca: PathBuf,
+    /// Spare this certificate, to end a rotation. Without it, an area also goes on fallback
+    #[arg(long, value_name = "FILE")]
+    keep: Option<PathBuf>,
+    /// Why, for the timeline, which every party can read
+    #[arg(long)]
+    note: String,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Self::CreateCa { folder } => {
+                Authority::create(&folder)?;
+                println!("made an authority in {}", folder.display());
+            }
+            Self::Request {
+                identity,
+                keys,
+                out,
+            } => {
+                save(&out, &pki::request(&Credentials(keys), &identity)?)?;
+                println!("send {} to the exchange's administrator", out.display());
+            }
+            Self::Sign {
+                identity,
+                request,
+                ca,
+                out,
+                days,
+            } => {
+                let authority = Authority::open(&ca)?;
+                let signed = with_text(&request, |text| authority.sign(text, &identity, days))?;
+                save(&out, &signed)?;
+                show(&pki::read_certificate(&out)?);
+            }
+            Self::Accept { certificate, keys } => {
+                let keys = Credentials(keys);
+                show(&with_text(&certificate, |text| pki::accept(&keys, text))?);
+            }
+            Self::Issue { identity, ca, keys } => {
+                show(&Authority::open(&ca)?.issue(&identity, &keys)?.holder()?);
+            }
+            Self::Certificates { ca } => Authority::open(&ca)?.issued()?.iter().for_each(show),
+            Self::Revoke(revocation) => revocation.run()?,
+        }
+        Ok(())
+    }
+}
+
+impl Revocation {
+    fn run(self) -> Result<()> {
+        let identity = &self.identity;
+        let mut doomed = Authority::open(&self.ca)?.issued()?;
+        doomed.retain(|holder| holder.identity == *identity);
+        ensure!(!doomed.is_empty(), "{identity} has no certificate");
+        if let Some(file) = &self.keep {
+            let kept = pki::read_certificate(file)?;
+            let foreign = || format!("{} is not a certificate of {identity}", file.display());
+            ensure!(doomed.contains(&kept), foreign());
+            doomed.retain(|holder| *holder != kept);
+        }
+        ensure!(
+            !doomed.contains(&self.cluster.connection()?.identity.holder()?),
+            "this would revoke the certificate that {} uses; revoke it as another administrator",
+            self.cluster.config().display()
+        );
+        self.cluster.run(async |client| {
+            for holder in doomed {
+                let revoke = Revoke {
+                    serial: holder.serial.clone(),
+                    expires: holder.expires,
+                    note: format!("{identity}, {}", self.note),
+                };
+                client.call(revoke).await?;
+                println!("revoked certificate {}", holder.serial);
+            }
+            if identity.role != Role::Area || self.keep.is_some() {
+                return Ok(());
+            }
+            let lock_out = SetStanding {
+                area: identity.name.clone(),
+                standing: Standing::Revoked,
+                note: self.note.clone(),
+            };
+            match client.call(lock_out).await {
+                Ok(_) => println!("{} is on fallback until `admin release`", identity.name),
+                Err(error) if error.rule() == Some(ledger::Rule::NotEnrolled) => {}
+                Err(error) => return Err(error.into()),
+            }
+            Ok(())
+        })
+    }
+}
+
+fn show(holder: &Caller) {
+    let Caller {
+        identity,
+        serial,
+        expires,
+    } = holder;
+    println!("{identity}: certificate {serial}, valid until {expires}");
+}
+
+/// Reads a file and works on its text, naming the file in any error.
+pub fn with_text<T>(path: &Path, work: impl FnOnce(&str) -> Result<T>) -> Result<T> {
+    let text = fs::read_to_string(path).map_err(anyhow::Error::from);
+    text.and_then(|text| work(&text))
+        .with_context(|| path.display().to_string())
+}
+
+pub fn save(path: &Path, text: &str) -> Result<()> {
+    fs::write(path, text).with_context(|| format!("can't write {}", path.display()))
+}

@@ -1,0 +1,187 @@
+//! Bringing areas and ties into the exchange, and an area's standing in it.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use ledger::{AddTie, Enrol, Fallback, SetStanding, Standing};
+use serde::{Deserialize, Serialize};
+
+use super::certificates::{save, with_text};
+use crate::commands::cluster::Cluster;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Write an area's application to enrol. It holds nothing of the network
+    Apply {
+        /// The area folder
+        area: PathBuf,
+        /// The metered exchange without any tie section. It is the fallback until the area runs
+        #[arg(long, value_name = "MW,MVAR", value_parser = exchange, allow_hyphen_values = true)]
+        base: [f64; 2],
+        /// A tie section's load, once for each tie
+        #[arg(long, value_name = "TIE=MW,MVAR", value_parser = section)]
+        section: Vec<(String, [f64; 2])>,
+        /// Where to write the application
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Enrol areas from their applications
+    Enrol {
+        #[arg(required = true)]
+        applications: Vec<PathBuf>,
+        /// The operator that sent them. An application that names another is refused
+        #[arg(long)]
+        operator: String,
+        #[command(flatten)]
+        cluster: Cluster,
+    },
+    /// Add a feeder section that either of two areas can feed
+    AddTie {
+        tie: String,
+        /// The area that feeds it now
+        #[arg(long, value_name = "AREA")]
+        feeder: String,
+        /// The area that could feed it instead
+        #[arg(long, value_name = "AREA")]
+        neighbour: String,
+        #[command(flatten)]
+        cluster: Cluster,
+    },
+    /// Put an area on fallback at every gate, until it is released
+    Hold(Order),
+    /// Make a held, revoked or retired area active again
+    Release(Order),
+    /// Lock an area out, and leave it out of later schedules
+    Retire(Order),
+}
+
+#[derive(clap::Args)]
+pub struct Order {
+    area: String,
+    /// Why, for the area's timeline
+    #[arg(long)]
+    note: String,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+/// What an operator sends to the exchange's administrator.
+#[derive(Serialize, Deserialize)]
+struct Application {
+    format: u32,
+    #[serde(flatten)]
+    enrol: Enrol,
+}
+
+const FORMAT: u32 = 1;
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Self::Apply {
+                area,
+                base,
+                section,
+                out,
+            } => {
+                let area = grid::Area::read(&area)?;
+                let enrol = Enrol {
+                    terms: area::terms(&area),
+                    area: area.id,
+                    operator: area.operator,
+                    fallback: Fallback {
+                        base,
+                        sections: section.into_iter().collect(),
+                        metered_at: protocol::clock::now(),
+                    },
+                };
+                let format = FORMAT;
+                save(&out, &toml::to_string(&Application { format, enrol })?)?;
+                println!("send {} to the exchange's administrator", out.display());
+                Ok(())
+            }
+            Self::Enrol {
+                applications,
+                operator,
+                cluster,
+            } => enrol(&applications, &operator, &cluster),
+            Self::AddTie {
+                tie,
+                feeder,
+                neighbour,
+                cluster,
+            } => cluster.run(async |client| {
+                let done = format!("tie {tie} joins {feeder} and {neighbour}");
+                let add = AddTie {
+                    tie,
+                    feeder,
+                    neighbour,
+                };
+                client.call(add).await?;
+                println!("{done}");
+                Ok(())
+            }),
+            Self::Hold(order) => order.give(Standing::Held),
+            Self::Release(order) => order.give(Standing::Active),
+            Self::Retire(order) => order.give(Standing::Retired),
+        }
+    }
+}
+
+fn enrol(files: &[PathBuf], operator: &str, cluster: &Cluster) -> Result<()> {
+    let read = |text: &str| {
+        let Application { format, enrol } = toml::from_str(text)?;
+        ensure!(format == FORMAT, "format {format} needs a newer flexgate");
+        ensure!(
+            enrol.operator == operator,
+            "it names operator {:?}",
+            enrol.operator
+        );
+        Ok(enrol)
+    };
+    let applications = files.iter().map(|file| with_text(file, read));
+    let applications = applications.collect::<Result<Vec<_>>>()?;
+    cluster.run(async |client| {
+        let enrolled = client.overview().await?.areas;
+        for (file, enrol) in files.iter().zip(applications) {
+            let (file, area) = (file.display(), enrol.area.clone());
+            // Otherwise one operator could apply for another's area, and then read its summaries.
+            let owner = enrolled.iter().find(|it| it.area == area);
+            if let Some(owner) = owner.filter(|it| it.operator != operator) {
+                ensure!(
+                    owner.standing == Standing::Retired,
+                    "{file}: {area} belongs to {}; to hand it over, retire it first",
+                    owner.operator
+                );
+            }
+            client.call(enrol).await.with_context(|| file.to_string())?;
+            println!("enrolled {area}");
+        }
+        Ok(())
+    })
+}
+
+impl Order {
+    fn give(self, standing: Standing) -> Result<()> {
+        let done = format!("{} is now {standing}", self.area);
+        let change = SetStanding {
+            area: self.area,
+            standing,
+            note: self.note,
+        };
+        self.cluster
+            .run(async |client| Ok(client.call(change).await?))?;
+        println!("{done}");
+        Ok(())
+    }
+}
+
+fn exchange(text: &str) -> Result<[f64; 2]> {
+    let (p, q) = text.split_once(',').context("give MW,MVAR")?;
+    Ok([p.trim().parse()?, q.trim().parse()?])
+}
+
+fn section(text: &str) -> Result<(String, [f64; 2])> {
+    let (tie, load) = text.rsplit_once('=').context("give TIE=MW,MVAR")?;
+    Ok((tie.to_owned(), exchange(load)?))
+}

@@ -1,0 +1,83 @@
+//! Working the gate by hand. Schedulers do all of this by the clock.
+
+use anyhow::Result;
+use ledger::{Delay, Skip};
+
+use crate::commands::cluster::Cluster;
+
+// Each names its cycle, so that an order given a moment too late can't hit the next one.
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Close an open gate later than it is due, within the exchange's limit
+    Delay {
+        cycle: u64,
+        /// The whole delay
+        #[arg(long)]
+        seconds: u32,
+        /// Why, for the timeline, which every party can read
+        #[arg(long)]
+        note: String,
+        #[command(flatten)]
+        cluster: Cluster,
+    },
+    /// Close a gate now
+    Close {
+        cycle: u64,
+        #[command(flatten)]
+        cluster: Cluster,
+    },
+    /// End a closed cycle with no schedule. Every area holds its exchange
+    Skip {
+        cycle: u64,
+        /// How many periods later the next cycle starts
+        #[arg(long, default_value_t = 1)]
+        advance: u32,
+        /// Why, for the timeline, which every party can read
+        #[arg(long)]
+        note: String,
+        #[command(flatten)]
+        cluster: Cluster,
+    },
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Self::Delay {
+                cycle,
+                seconds,
+                note: cause,
+                cluster,
+            } => {
+                let delay = Delay {
+                    cycle,
+                    seconds,
+                    cause,
+                };
+                cluster.run(async |client| Ok(client.call(delay).await?))?;
+                println!("the gate of cycle {cycle} is delayed by at least {seconds} s");
+            }
+            Self::Close { cycle, cluster } => {
+                let frozen = cluster.run(async |client| Ok(client.close(cycle).await?))?;
+                let areas = frozen.areas.values();
+                let held = areas.filter(|area| area.basis.reason().is_some()).count();
+                println!("the gate of cycle {cycle} is closed, with {held} areas on fallback");
+            }
+            Self::Skip {
+                cycle,
+                advance,
+                note: cause,
+                cluster,
+            } => {
+                let skip = Skip {
+                    cycle,
+                    advance,
+                    cause,
+                };
+                cluster.run(async |client| Ok(client.call(skip).await?))?;
+                println!("cycle {cycle} is skipped");
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,33 @@
+//! `flexgate admin`.
+
+mod certificates;
+mod enrolment;
+mod gates;
+mod replicas;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    #[command(flatten)]
+    Certificates(certificates::Command),
+    #[command(flatten)]
+    Replicas(replicas::Command),
+    #[command(flatten)]
+    Enrolment(enrolment::Command),
+    #[command(flatten)]
+    Gates(gates::Command),
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    match args.command {
+        Command::Certificates(command) => command.run(),
+        Command::Replicas(command) => command.run(),
+        Command::Enrolment(command) => command.run(),
+        Command::Gates(command) => command.run(),
+    }
+}

@@ -1,0 +1,170 @@
+//! Forming the cluster, changing its replicas, and backups.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use jiff::{RoundMode, Timestamp, TimestampRound, Unit};
+use ledger::{Begin, Settings};
+use protocol::calls::{AddReplica, ForceJoin, Form, RemoveReplica};
+use protocol::{Client, Error, Member};
+
+use crate::commands::cluster::Cluster;
+
+/// How long `form` waits for replicas that are still starting.
+const STARTING: Duration = Duration::from_secs(10);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Form a new cluster of the replicas in the config file, and open its first cycle
+    Form(Founding),
+    /// Add a running replica. It votes once it has copied the history
+    AddReplica {
+        id: u64,
+        /// HOST:PORT, as the other replicas reach it
+        address: String,
+        #[command(flatten)]
+        cluster: Cluster,
+    },
+    /// Remove a replica, dead or alive
+    RemoveReplica {
+        id: u64,
+        #[command(flatten)]
+        cluster: Cluster,
+    },
+    /// Make a starting replica stop waiting for the others. Acknowledged writes may be lost
+    ForceJoin {
+        /// HOST:PORT of that replica
+        address: String,
+        /// Why, for the replica's log and the timeline
+        #[arg(long)]
+        note: String,
+        #[command(flatten)]
+        cluster: Cluster,
+    },
+    /// Copy a replica's state folder, even while it runs. Repeating it copies only what is new
+    BackUp { state: PathBuf, backup: PathBuf },
+    /// Copy a backup into a stopped replica's empty state folder, checking every byte
+    Restore { backup: PathBuf, state: PathBuf },
+}
+
+#[derive(clap::Args)]
+pub struct Founding {
+    /// When the first cycle's first period starts. Default: the quarter-hour after next
+    #[arg(long, value_name = "TIME")]
+    start: Option<Timestamp>,
+    /// How many periods each cycle covers
+    #[arg(long, default_value_t = Settings::default().periods)]
+    periods: u32,
+    /// The longest that one gate may be delayed
+    #[arg(long, default_value_t = Settings::default().max_delay_s)]
+    max_delay_s: u32,
+    /// For studies only: take areas that state no voltage band or forecast error
+    #[arg(long)]
+    study: bool,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Self::Form(founding) => founding.cluster.run(async |it| founding.form(it).await)?,
+            Self::AddReplica {
+                id,
+                address,
+                cluster,
+            } => {
+                cluster.run(async |client| Ok(client.call(AddReplica { id, address }).await?))?;
+                println!("replica {id} holds the history, and votes");
+            }
+            Self::RemoveReplica { id, cluster } => {
+                cluster.run(async |client| Ok(client.call(RemoveReplica { id }).await?))?;
+                println!("replica {id} is no longer a member");
+            }
+            Self::ForceJoin {
+                address,
+                note,
+                cluster,
+            } => {
+                let order = ForceJoin { note };
+                cluster.run(async |client| Ok(client.call_at(&address, order).await?))?;
+                println!("the replica at {address} has joined");
+            }
+            Self::BackUp { state, backup } => copy(state, backup)?,
+            Self::Restore { backup, state } => {
+                let used = state.join(registry::LOG_FILE).exists();
+                ensure!(!used, "{} holds a log; move it away", state.display());
+                copy(backup, state)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Founding {
+    async fn form(&self, client: Client) -> Result<()> {
+        let start = self.start.map_or_else(quarter_hour_after_next, Ok)?;
+        ensure!(
+            self.study || start.as_nanosecond() % summary::PERIOD.as_nanos() == 0,
+            "--start must be on a quarter-hour"
+        );
+        let members = roll_call(&client).await?;
+        let (count, first) = (members.len(), members[0].address.clone());
+        client.call_at(&first, Form { members }).await?;
+        match client.overview().await {
+            // An earlier run may have stopped at either step.
+            Ok(overview) if self.start.is_none() && overview.settings == self.settings() => {}
+            Ok(_) | Err(Error::NotFound(_)) => {
+                let settings = self.settings();
+                client.call(Begin { start, settings }).await?;
+            }
+            Err(error) => return Err(error.into()),
+        }
+        let cycle = client.overview().await?.cycle;
+        let (number, start) = (cycle.number, cycle.start);
+        println!("{count} replicas serve; cycle {number} covers the periods from {start}");
+        Ok(())
+    }
+
+    fn settings(&self) -> Settings {
+        Settings {
+            periods: self.periods,
+            live: !self.study,
+            max_delay_s: self.max_delay_s,
+        }
+    }
+}
+
+/// Asks each configured replica for its number.
+async fn roll_call(client: &Client) -> Result<Vec<Member>> {
+    let deadline = tokio::time::Instant::now() + STARTING;
+    loop {
+        let answers = client.survey(STARTING).await.0.into_iter();
+        let members = answers.map(|(address, health)| {
+            let silent = || format!("the replica at {address} must be running");
+            let id = health.with_context(silent)?.id;
+            Ok(Member { id, address })
+        });
+        let members: Result<Vec<_>> = members.collect();
+        if members.is_ok() || tokio::time::Instant::now() > deadline {
+            return members;
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+fn quarter_hour_after_next() -> Result<Timestamp> {
+    let quarter = TimestampRound::new().smallest(Unit::Minute).increment(15);
+    let next = protocol::clock::now().round(quarter.mode(RoundMode::Ceil))?;
+    Ok(next + summary::PERIOD)
+}
+
+fn copy(from: PathBuf, to: PathBuf) -> Result<()> {
+    let copy = registry::back_up(&from, &to)?;
+    println!(
+        "copied the log as far as entry {}, and {} payloads",
+        copy.last_log_index, copy.payloads_copied
+    );
+    Ok(())
+}

@@ -1,0 +1,34 @@
+//! How a command that calls a running cluster finds it.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use protocol::{Client, Connection};
+
+#[derive(clap::Args)]
+pub struct Cluster {
+    /// A TOML file with a [registry] table. Any role's config file will do
+    #[arg(long, default_value = "flexgate.toml", value_name = "FILE")]
+    config: PathBuf,
+    /// Give up on a call after this many seconds
+    #[arg(long, default_value_t = 15, value_name = "SECONDS")]
+    timeout: u64,
+}
+
+impl Cluster {
+    pub fn config(&self) -> &Path {
+        &self.config
+    }
+
+    pub fn connection(&self) -> anyhow::Result<Connection> {
+        Connection::read(&self.config)
+    }
+
+    /// Runs `work` with a client.
+    pub fn run<T>(&self, work: impl AsyncFnOnce(Client) -> anyhow::Result<T>) -> anyhow::Result<T> {
+        let client = Client::connect(&self.connection()?)?;
+        let client = client.giving_up_after(Duration::from_secs(self.timeout));
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        runtime.enable_all().build()?.block_on(work(client))
+    }
+}
