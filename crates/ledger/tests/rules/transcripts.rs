@@ -1,0 +1,232 @@
+//! Plays each file in `transcripts/` against a new ledger.
+//!
+//! A line is `command -> what it must come to`. A command is a verb, names, and `key=value` options.
+//! An option that is left out takes the value that a well-behaved, up-to-date caller would send.
+
+use std::collections::BTreeMap;
+use std::str::FromStr;
+
+use crate::commands::{START, begun, enrol, fallback, publish, report, version};
+use flexgate_ledger::*;
+use summary::{Basis, Digest};
+
+macro_rules! transcripts {
+    ($($name:ident),*) => {$(
+        #[test]
+        fn $name() {
+            play(include_str!(concat!("transcripts/", stringify!($name), ".txt")));
+        }
+    )*};
+}
+
+transcripts! {
+    promise_1_versions_only_increase,
+    promise_2_schedules_name_frozen_versions,
+    promise_3_stale_means_fallback,
+    promise_4_one_schedule_a_cycle,
+    promise_5_results,
+    promise_6_ties,
+    late_writes_and_twins,
+    refreezing,
+    administration
+}
+
+fn play(transcript: &str) {
+    let mut player = Player {
+        ledger: begun(Settings::default()),
+        records: Vec::new(),
+        writes: 0,
+    };
+    for (line, number) in transcript.lines().zip(1..) {
+        if !line.is_empty() && !line.starts_with('#') {
+            let (command, expected) = line.split_once(" -> ").expect("a line has an arrow");
+            let found = player.run(&Words::parse(command));
+            assert_eq!(found, expected, "line {number}: {command}");
+        }
+    }
+}
+
+struct Words<'a> {
+    plain: Vec<&'a str>,
+    options: BTreeMap<&'a str, &'a str>,
+}
+
+impl<'a> Words<'a> {
+    fn parse(command: &'a str) -> Self {
+        let words = command.split_whitespace();
+        Self {
+            plain: words.clone().filter(|word| !word.contains('=')).collect(),
+            options: words.filter_map(|word| word.split_once('=')).collect(),
+        }
+    }
+
+    fn get<T: FromStr>(&self, key: &str, default: T) -> T {
+        let parse = |text: &&str| text.parse().ok().expect("a valid option");
+        self.options.get(key).map_or(default, parse)
+    }
+
+    /// The options that name a tie: `t1`, `t2` and so on.
+    fn ties<T: FromStr + Default>(&self) -> BTreeMap<String, T> {
+        let keys = self.options.keys().filter(|key| key.len() == 2);
+        keys.map(|key| (key.to_string(), self.get(key, T::default())))
+            .collect()
+    }
+
+    fn fallback(&self) -> Fallback {
+        fallback(self.get("base", 0.0), self.ties())
+    }
+}
+
+struct Player {
+    ledger: Ledger,
+    records: Vec<Record>,
+    writes: u64,
+}
+
+impl Player {
+    fn run(&mut self, words: &Words) -> String {
+        self.writes += 1;
+        let cycle = self.ledger.overview(|_| false).unwrap().cycle;
+        let view = |area| self.ledger.view(area).unwrap();
+        match words.plain[..] {
+            ["cycle"] => format!("{} from {}", cycle.number, cycle.start),
+            ["show", area] => describe(view(area).status.basis, view(area).status.fallback),
+            ["owed", area] => format!("{:?}", view(area).owed),
+            ["frozen"] => {
+                let areas = self.ledger.frozen(cycle.number).unwrap().areas.iter();
+                join(areas.map(|(id, it)| format!("{id}: {}", describe(it.basis, it.fallback))))
+            }
+            ["archived", shelf] => join(self.records.iter().filter_map(|it| archived(shelf, it))),
+            _ => {
+                let entry = Entry {
+                    at: START,
+                    certificate: words.options.get("certificate").map(|it| it.to_string()),
+                    command: self.command(words, words.get("cycle", cycle.number)),
+                };
+                match self.ledger.apply(entry, &mut self.records) {
+                    Ok(Reply::Done) => "ok".into(),
+                    Ok(Reply::Repeat) => "repeat".into(),
+                    Err(refusal) => format!("refused: {:?}", refusal.rule),
+                }
+            }
+        }
+    }
+
+    fn command(&self, words: &Words, cycle: u64) -> Command {
+        let incarnation = |area| self.ledger.view(area).map_or(0, |it| it.status.incarnation);
+        let stamp = |area| Stamp {
+            area: String::from(area),
+            incarnation: words.get("incarnation", incarnation(area)),
+            counter: words.get("write", self.writes),
+        };
+        match words.plain[..] {
+            ["enrol", area] => enrol(area, words.fallback()),
+            ["tie", tie, feeder, neighbour] => Command::AddTie(AddTie {
+                tie: tie.into(),
+                feeder: feeder.into(),
+                neighbour: neighbour.into(),
+            }),
+            ["start", area] => Command::Start(Start {
+                area: area.into(),
+                previous: words.get("previous", incarnation(area)),
+                token: words.get("token", self.writes),
+            }),
+            ["declare", area] => Command::Declare(Declare {
+                stamp: stamp(area),
+                fallback: words.fallback(),
+            }),
+            [verb @ ("withdraw" | "give-up"), area] => Command::Withdraw(Withdraw {
+                stamp: stamp(area),
+                uncertified: verb == "give-up",
+                cause: "new input".into(),
+            }),
+            ["submit", area, number] => {
+                let mut version = version(number.parse().unwrap(), cycle, words.ties());
+                version.digest = Digest::of(words.get("bytes", number.to_owned()).as_bytes());
+                version.periods = words.get("periods", version.periods);
+                let stamp = stamp(area);
+                Command::Submit(Submit { stamp, version })
+            }
+            ["switch", tie, feeder] => Command::Switch(Switch {
+                tie: tie.into(),
+                feeder: feeder.into(),
+                revision: words.get("revision", self.ledger.tie(tie).unwrap().revision),
+                token: words.get("token", self.writes),
+            }),
+            ["report", area, verdict] => {
+                let verdicts = [Verdict::Passed, Verdict::Failed, Verdict::Unverifiable];
+                let verdict = verdicts.into_iter().find(|it| it.to_string() == verdict);
+                report(area, stamp(area).incarnation, cycle, verdict.unwrap())
+            }
+            ["close"] => Command::Close(Close { cycle }),
+            ["publish", name] => {
+                let refreezes = self.ledger.frozen(cycle).map_or(0, |it| it.refreezes);
+                let areas = words.options.iter().filter(|(key, _)| key.len() == 1);
+                let versions = areas.map(|(&area, version)| (area, version.parse().ok()));
+                publish(name, cycle, words.get("refreezes", refreezes), versions)
+            }
+            ["skip"] => Command::Skip(Skip {
+                cycle,
+                advance: words.get("advance", 1),
+                cause: "too late".into(),
+            }),
+            ["delay", seconds] => Command::Delay(Delay {
+                cycle,
+                seconds: seconds.parse().unwrap(),
+                cause: "stragglers".into(),
+            }),
+            ["revoke-certificate", serial] => Command::Revoke(Revoke {
+                serial: serial.into(),
+                expires: jiff::Timestamp::MAX,
+                note: "lost".into(),
+            }),
+            [order, area] => Command::SetStanding(SetStanding {
+                area: area.into(),
+                standing: match order {
+                    "release" => Standing::Active,
+                    "hold" => Standing::Held,
+                    "revoke" => Standing::Revoked,
+                    "retire" => Standing::Retired,
+                    _ => panic!("unknown command {order}"),
+                },
+                note: "as agreed".into(),
+            }),
+            _ => panic!("unknown command {:?}", words.plain),
+        }
+    }
+}
+
+fn describe(basis: Basis, [p_mw, _]: [f64; 2]) -> String {
+    match basis {
+        Basis::Summary { version, .. } => format!("version {version}"),
+        Basis::Fallback(reason) => format!("{p_mw} MW, {reason:?}"),
+    }
+}
+
+/// `shelf` is a kind of record, `exchange` for the exchange's events, or an area for its events.
+fn archived(shelf: &str, record: &Record) -> Option<String> {
+    match (shelf, record) {
+        ("versions", Record::Version { area, version }) => {
+            Some(format!("{area} {}", version.number))
+        }
+        ("results", Record::Report(it)) => Some(format!(
+            "{} {} {}",
+            it.area, it.cycle, it.verification.verdict
+        )),
+        ("cycles", Record::Ended(ended)) => {
+            let by = ended
+                .schedule
+                .as_ref()
+                .map_or("skipped", |it| &it.scheduler);
+            Some(format!("{} {by}", ended.cycle.number))
+        }
+        (_, Record::Event(event)) if event.area.as_deref().unwrap_or("exchange") == shelf => {
+            Some(format!("{:?}", event.kind))
+        }
+        _ => None,
+    }
+}
+
+fn join(items: impl Iterator<Item = String>) -> String {
+    items.collect::<Vec<_>>().join("; ")
+}
