@@ -81,6 +81,10 @@ impl Branch {
         TwoPort::new(self.impedance, self.tap, self.shunts)
     }
 
+    pub fn is_rated(&self) -> bool {
+        self.limits != [f64::INFINITY; 2]
+    }
+
     /// The larger of its two ends' currents, as a share of the limit.
     pub fn loading(&self, voltages: &[Complex]) -> f64 {
         let [from, to] = self

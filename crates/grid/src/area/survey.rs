@@ -181,10 +181,7 @@ impl Survey {
             };
             lowest.offer(sizes().map(|(size, name)| (-size, name)), time);
             highest.offer(sizes(), time);
-            let rated = network
-                .branches
-                .iter()
-                .filter(|it| it.limits.iter().any(|limit| limit.is_finite()));
+            let rated = network.branches.iter().filter(|it| it.is_rated());
             loading.offer(
                 rated.map(|branch| (100.0 * branch.loading(&voltages), &branch.name)),
                 time,
@@ -236,10 +233,7 @@ impl Survey {
 
     fn warn_of_network(&mut self, area: &Area, day: &Day) {
         let (file, network) = (&area.circuit.file, &day.network);
-        let unrated = network
-            .branches
-            .iter()
-            .filter(|branch| branch.limits == [f64::INFINITY; 2]);
+        let unrated = network.branches.iter().filter(|branch| !branch.is_rated());
         self.warn_of(
             file,
             "unrated branches, which may carry any current",

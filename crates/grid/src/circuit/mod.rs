@@ -221,7 +221,7 @@ fn is_coupler(branch: &Branch) -> bool {
 
 /// Whether its ends can be one bus with nothing lost.
 fn merges(branch: &Branch) -> bool {
-    is_coupler(branch) && branch.tap == Complex::ONE && branch.limits == [f64::INFINITY; 2]
+    is_coupler(branch) && branch.tap == Complex::ONE && !branch.is_rated()
 }
 
 fn placed(branch: &Branch, from: usize, to: usize) -> Branch {

@@ -6,11 +6,13 @@
 //! drop, so a state within its limits gains a digit or more each time.
 
 mod factor;
+mod limits;
 
 pub use factor::{Entry, Factor};
 
 use crate::lanes::{C64, C64s, F64, F64s, Simd, dispatch, prelude::*};
-use crate::{Complex, Network};
+use crate::{Complex, Excess, Network};
+use limits::Limits;
 
 /// A case that hasn't settled by now is at or beyond voltage collapse.
 const MOST_ROUNDS: usize = 200;
@@ -19,6 +21,7 @@ const MOST_ROUNDS: usize = 200;
 #[derive(Clone, Debug)]
 pub struct PowerFlow {
     pub factor: Factor,
+    limits: Limits,
 }
 
 impl PowerFlow {
@@ -29,6 +32,7 @@ impl PowerFlow {
     pub fn new(network: &Network) -> Result<Self, usize> {
         Ok(Self {
             factor: Factor::new(network)?,
+            limits: Limits::new(network),
         })
     }
 
@@ -114,6 +118,11 @@ impl PowerFlow {
             }
         }
         exchanges
+    }
+
+    /// [`Network::worst_limit`] for eight cases at once.
+    pub fn worst_limits(&self, voltages: &[C64s]) -> [Excess; C64s::LANES] {
+        dispatch!(simd => self.limits.worst(simd, voltages))
     }
 
     /// One round. Returns the current that the grid supplies, and the largest squared step.
