@@ -85,7 +85,7 @@ fn main() -> Result<()> {
         });
         println!("  eight at a time:      {batched}");
         let checked = rate(|| {
-            (0..PERIODS / C64s::LANES).for_each(|_| drop(black_box(flow.worst_limits(&voltages))))
+            (0..PERIODS / C64s::LANES).for_each(|_| _ = black_box(flow.worst_limits(&voltages)))
         });
         println!("  limit checks:         {checked}");
     }

@@ -201,7 +201,7 @@ impl Circuit {
                 index == self.interface || (node.v_min <= band[0] && band[1] <= node.v_max)
             } else {
                 (bus.v_min, bus.v_max) = (bus.v_min.max(node.v_min), bus.v_max.min(node.v_max));
-                bus.v_min < bus.v_max
+                bus.v_min <= bus.v_max
             };
             if !fits {
                 let (low, high) = (node.v_min, node.v_max);

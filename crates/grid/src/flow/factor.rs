@@ -10,7 +10,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::lanes::{C64s, Simd};
+use crate::lanes::{C64, C64s, Simd};
 use crate::{Complex, Network};
 
 /// What joins an eliminated bus to one neighbour with a lower index.
@@ -119,25 +119,47 @@ impl Factor {
     /// [`Factor::solve`] for eight cases at once.
     #[inline(always)]
     pub fn solve_lanes<S: Simd>(&self, simd: S, values: &mut [C64s], interface: C64s) -> C64s {
-        for bus in (1..values.len()).rev() {
-            let current = values[bus].load(simd);
+        let supplied = self.eliminate(simd, values, interface);
+        values[0] = interface;
+        for bus in 1..values.len() {
+            values[bus] = self.substitute(bus, values[bus].load(simd), values).into();
+        }
+        supplied
+    }
+
+    /// Steps 1 and 2.
+    #[inline(always)]
+    pub(super) fn eliminate<S: Simd>(
+        &self,
+        simd: S,
+        currents: &mut [C64s],
+        interface: C64s,
+    ) -> C64s {
+        for bus in (1..currents.len()).rev() {
+            let current = currents[bus].load(simd);
             for entry in self.entries_of(bus) {
-                let sum = &mut values[entry.bus];
+                let sum = &mut currents[entry.bus];
                 sum.store(current.mul_add(entry.forward, sum.load(simd)));
             }
         }
-        let supplied = interface.load(simd) * self.interface_admittance - values[0].load(simd);
-        values[0] = interface;
-        for bus in 1..values.len() {
-            let mut voltage = values[bus].load(simd) * self.inverse_pivots[bus];
-            for entry in self.entries_of(bus) {
-                voltage = values[entry.bus]
-                    .load(simd)
-                    .mul_add(entry.backward, voltage);
-            }
-            values[bus].store(voltage);
+        (interface.load(simd) * self.interface_admittance - currents[0].load(simd)).into()
+    }
+
+    /// Step 3 for one bus, from the voltages of the buses before it.
+    #[inline(always)]
+    pub(super) fn substitute<S: Simd>(
+        &self,
+        bus: usize,
+        current: C64<S>,
+        voltages: &[C64s],
+    ) -> C64<S> {
+        let mut voltage = current * self.inverse_pivots[bus];
+        for entry in self.entries_of(bus) {
+            voltage = voltages[entry.bus]
+                .load(current.re.simd)
+                .mul_add(entry.backward, voltage);
         }
-        supplied.into()
+        voltage
     }
 }
 

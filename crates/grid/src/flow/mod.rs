@@ -97,6 +97,7 @@ impl PowerFlow {
             re: interface_voltages,
             im: F64s::ZERO,
         };
+        dispatch!(simd => currents(simd, injections, voltages, scratch));
         let mut exchanges = [None; C64s::LANES];
         for _ in 0..MOST_ROUNDS {
             let (supplied, steps) =
@@ -125,30 +126,38 @@ impl PowerFlow {
         dispatch!(simd => self.limits.worst(simd, voltages))
     }
 
-    /// One round. Returns the current that the grid supplies, and the largest squared step.
+    /// One round, which leaves the next one's currents in place of its own while each bus is in
+    /// the cache. Returns the current that the grid supplies, and the largest squared step.
     #[inline(always)]
     fn round<S: Simd>(
         &self,
         simd: S,
         injections: &[C64s],
         voltages: &mut [C64s],
-        next: &mut [C64s],
+        currents: &mut [C64s],
     ) -> (C64s, F64s) {
-        for ((current, power), voltage) in next.iter_mut().zip(injections).zip(&*voltages) {
-            current.store(drawn(power.load(simd), voltage.load(simd)));
-        }
-        let supplied = self.factor.solve_lanes(simd, next, voltages[0]);
+        let supplied = self.factor.eliminate(simd, currents, voltages[0]);
+        currents[0].store(injected(injections[0].load(simd), voltages[0].load(simd)));
         let mut step = F64::splat(simd, 0.0);
-        for (voltage, new) in voltages.iter_mut().zip(&*next) {
-            step = step.max((new.load(simd) - voltage.load(simd)).norm_sqr());
-            *voltage = *new;
+        for (bus, (current, power)) in currents.iter_mut().zip(injections).enumerate().skip(1) {
+            let voltage = self.factor.substitute(bus, current.load(simd), voltages);
+            step = step.max((voltage - voltages[bus].load(simd)).norm_sqr());
+            voltages[bus].store(voltage);
+            current.store(injected(power.load(simd), voltage));
         }
         (supplied, step.into())
     }
 }
 
+#[inline(always)]
+fn currents<S: Simd>(simd: S, injections: &[C64s], voltages: &[C64s], currents: &mut [C64s]) {
+    for ((current, power), voltage) in currents.iter_mut().zip(injections).zip(voltages) {
+        current.store(injected(power.load(simd), voltage.load(simd)));
+    }
+}
+
 /// The current `conj(power / voltage)`.
 #[inline(always)]
-fn drawn<S: Simd>(power: C64<S>, voltage: C64<S>) -> C64<S> {
+fn injected<S: Simd>(power: C64<S>, voltage: C64<S>) -> C64<S> {
     voltage.mul_conj(power) * voltage.norm_sqr().recip()
 }
