@@ -8,17 +8,13 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 
-use crate::control::Control;
 use crate::enrolment::Enrolment;
 use crate::events::{Blow, Node, Target};
-use crate::faults::Faults;
 use crate::fleet::Fleet;
 use crate::host::Host;
 use crate::layout::{self, Addresses, Layout};
 use crate::links::{Flow, Links, Port};
-use crate::patience::Patience;
 use crate::player::Stage;
-use crate::probes::Probes;
 use crate::readiness::State;
 use crate::{Options, os};
 
@@ -88,21 +84,16 @@ impl Cluster {
         let links = Links::default();
         let routes = Routes::new(&fleet, &links).await?;
         let layout = Arc::new(Layout::new(root, fleet)?);
-        layout.write(&routes, options.tuning(layout.fleet.areas.len()))?;
-        let host = Arc::new(Host::new(
-            layout.clone(),
-            &options.program,
-            layout.fleet.nodes(),
-        ));
-        let stage = Stage {
-            control: Control::connect(host.clone(), routes.replicas(None))?,
-            patience: Patience::new(options.patience),
-            faults: Faults {
-                probes: Probes::new(layout.fleet.replicas),
-                host,
-                links,
-            },
+        let cores = std::thread::available_parallelism()?.get();
+        let share = cores.div_ceil(layout.fleet.areas.len());
+        let options = Options {
+            area_threads: options.area_threads.or(Some(share)),
+            ..options.clone()
         };
+        layout.write_configs(&routes, &options)?;
+        layout.copy_inputs(layout.fleet.nodes())?;
+        let host = Host::new(layout.clone(), &options.program, layout.fleet.nodes());
+        let stage = Stage::new(host, routes.replicas(None), links, options.patience)?;
         Ok(Self {
             stage: stage.into(),
             enrolment,

@@ -4,18 +4,19 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use promises::{Folder, Op, Outcome, Violation};
+use anyhow::Result;
+use jiff::Timestamp;
+use promises::{Folder, Op, Outcome};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::Cluster;
-use crate::events::{Blow, Damage, Fault, Node};
+use crate::events::{Blow, Damage, Fault, Milestone, Node};
 use crate::fleet::Fleet;
 use crate::host::Host;
-use crate::player::play;
+use crate::player::{Stage, play};
 use crate::readback::read_back;
 use crate::report::{Notes, Report};
-use crate::{Options, POLL, files, unix_ns};
+use crate::{Options, POLL, files};
 
 /// How long areas get to note an acknowledgement that the registry has already given.
 const NOTING_LIMIT: Duration = Duration::from_secs(3);
@@ -33,52 +34,62 @@ pub async fn drill(fleet: &Path, out: &Path, export: bool, options: &Options) ->
             host.keep_state(node)?;
         }
         tracing::info!("every area has answered: playing the events");
-        let began_ns = unix_ns();
-        let stalled = play(stage.clone(), Instant::now()).await.err();
+        let (began, origin) = (Timestamp::now(), Instant::now());
+        let stalled = play(stage.clone(), origin, Milestone::Healed).await.err();
         await_last_lines(host).await;
         // Nothing is acknowledged from here on, so what is read back covers the whole history.
         host.stop(|node| !matches!(node, Node::Replica(_))).await?;
-        let roles = host.usage().await;
-        let read = read_back(&stage.control.client, &folder, export);
-        let read = match stage.patience.wait("reading back", read).await {
-            Ok(read) => read,
-            Err(error) => return Err(stalled.unwrap_or(error)),
-        };
-        let notes = Notes {
-            began_ns,
-            totals: read.totals,
-            roles,
-            stalled: stalled.map(|error| format!("{error:#}")),
-        };
-        Ok((notes, read.outside))
+        take_notes(stage, began, stalled, export).await
     };
-    let (notes, outside) = cluster.run(work).await?;
-    files::write_json(&folder.0.join(Notes::FILE), &notes)?;
-    let report = judge(&folder, notes, |_| Ok(outside))?;
+    cluster.run(work).await?;
+    let report = judge(&folder, false)?;
     report.save(&folder)?;
     Ok(report)
+}
+
+/// Reads the registry back, and leaves everything that [`judge`] needs beside the history.
+pub(crate) async fn take_notes(
+    stage: &Stage,
+    began: Timestamp,
+    stalled: Option<anyhow::Error>,
+    export: bool,
+) -> Result<()> {
+    let host = &stage.control.host;
+    let (folder, roles) = (host.layout.evidence(), host.usage().await);
+    let read = read_back(&stage.control.client, &folder, export);
+    let (totals, outside) = match stage.patience.wait("reading back", read).await {
+        Ok(read) => read,
+        Err(error) => return Err(stalled.unwrap_or(error)),
+    };
+    let notes = Notes {
+        format: Notes::FORMAT,
+        began,
+        totals,
+        outside,
+        roles,
+        stalled: stalled.map(|error| format!("{error:#}")),
+    };
+    files::write_json(&folder.0.join(Notes::FILE), &notes)
 }
 
 /// Judges a drill again from the files that it left.
 pub fn recheck(folder: &Path) -> Result<Report> {
     let folder = Folder(folder.into());
-    let file = folder.0.join(Notes::FILE);
-    let notes =
-        serde_json::from_slice(&grid::read_file(&file)?).with_context(files::name(&file))?;
-    if !folder.summaries().exists() {
-        tracing::warn!("the drill ran without --export, so its setpoints are not checked again");
+    let exported = folder.summaries().exists();
+    if !exported {
+        tracing::warn!("with no exported summaries, the drill's own check of the setpoints stands");
     }
-    judge(&folder, notes, |end| Ok(folder.check_setpoints(end)?))
+    judge(&folder, exported)
 }
 
-fn judge(
-    folder: &Folder,
-    notes: Notes,
-    outside: impl FnOnce(&promises::Final) -> Result<Vec<Violation>>,
-) -> Result<Report> {
+fn judge(folder: &Folder, check_setpoints: bool) -> Result<Report> {
+    let notes = Notes::read(folder)?;
     let record = folder.read()?;
     let mut violations = promises::check(&record);
-    violations.extend(outside(&record.end)?);
+    violations.extend(match check_setpoints {
+        true => folder.check_setpoints(&record.end)?,
+        false => notes.outside.clone(),
+    });
     Ok(Report::new(&record, notes, &violations))
 }
 

@@ -4,7 +4,7 @@
 //! paths, so the whole can be copied to other machines.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::File;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
@@ -14,8 +14,8 @@ use protocol::{Connection, Credentials, Identity, Role};
 use rayon::prelude::*;
 
 use crate::events::Node;
-use crate::files;
 use crate::fleet::Fleet;
+use crate::{Options, files};
 
 pub const CONFIG: &str = "config.toml";
 pub const KEYS: &str = "keys";
@@ -24,6 +24,12 @@ pub const INPUT: &str = "input";
 pub const SLOW: &str = "slow";
 pub const CLOCK: &str = "clock";
 
+const TRANSMISSION_FILES: [&str; 4] = [
+    "transmission.m",
+    "interfaces.csv",
+    "profiles.csv",
+    "outages.csv",
+];
 const ADMIN: &str = "admin";
 /// What a drill writes, and so what the next one in the same folder replaces.
 const WRITTEN: [&str; 7] = [
@@ -41,14 +47,6 @@ pub trait Addresses: Sync {
     fn listen(&self, replica: usize) -> SocketAddr;
     /// Every replica's address, as a process dials it, or with `None` the administrator.
     fn replicas(&self, from: Option<Node>) -> Vec<String>;
-}
-
-/// The areas' settings that experiments vary.
-#[derive(Clone, Copy, Debug)]
-pub struct Tuning {
-    /// None for every core.
-    pub area_threads: Option<usize>,
-    pub coarse: bool,
 }
 
 pub struct Layout {
@@ -78,7 +76,7 @@ pub fn claim(root: &Path) -> Result<File> {
 
 impl Layout {
     pub fn new(root: &Path, fleet: Fleet) -> Result<Self> {
-        let root = root.canonicalize().with_context(files::name(root))?;
+        let root = std::path::absolute(root).with_context(files::name(root))?;
         Ok(Self { root, fleet })
     }
 
@@ -134,9 +132,10 @@ impl Layout {
         }
     }
 
-    /// Writes every process's keys, config and inputs.
-    pub fn write(&self, addresses: &dyn Addresses, tuning: Tuning) -> Result<()> {
+    /// Writes every process's keys and config.
+    pub fn write_configs(&self, addresses: &dyn Addresses, options: &Options) -> Result<()> {
         files::create_folder(&self.evidence().history())?;
+        files::append(&self.own_history())?;
         let authority = Authority::create(&self.admin_folder().join("authority"))?;
         let admin = Identity::new(Role::Admin, ADMIN);
         authority.issue(&admin, &self.admin_folder().join(KEYS))?;
@@ -157,11 +156,15 @@ impl Layout {
                     (Role::Replica, toml::to_string(&config)?)
                 }
                 Node::Scheduler(_) => {
-                    let config = self.scheduler(&folder, self.connection(node, replicas))?;
+                    let config = scheduler::Config::new(
+                        INPUT.into(),
+                        STATE.into(),
+                        self.connection(node, replicas),
+                    );
                     (Role::Scheduler, toml::to_string(&config)?)
                 }
                 Node::Area(index) => {
-                    let config = self.area(index, self.connection(node, replicas), tuning)?;
+                    let config = self.area(index, self.connection(node, replicas), options);
                     (Role::Area, toml::to_string(&config)?)
                 }
             };
@@ -179,40 +182,39 @@ impl Layout {
         }
     }
 
-    fn scheduler(&self, folder: &Path, connection: Connection) -> Result<scheduler::Config> {
-        let input = folder.join(INPUT);
-        files::create_folder(&input)?;
-        for name in [
-            "transmission.m",
-            "interfaces.csv",
-            "profiles.csv",
-            "outages.csv",
-        ] {
-            let file = self.fleet.folder.join(name);
-            if file.exists() {
-                fs::copy(&file, input.join(name)).with_context(files::name(&file))?;
-            }
-        }
-        Ok(scheduler::Config::new(
-            INPUT.into(),
-            STATE.into(),
-            connection,
-        ))
-    }
-
-    fn area(&self, index: usize, connection: Connection, tuning: Tuning) -> Result<area::Config> {
-        let input = self.folder(Node::Area(index)).join(INPUT);
-        let area_files = grid::AreaFiles::read(&self.fleet.areas[index].folder)?;
-        area_files.write(&input).with_context(files::name(&input))?;
-        Ok(area::Config {
-            threads: tuning.area_threads,
-            coarse: tuning.coarse,
+    fn area(&self, index: usize, connection: Connection, options: &Options) -> area::Config {
+        area::Config {
+            threads: options.area_threads,
+            coarse: options.coarse,
             ties: self.fleet.ties_of(index),
             simulation: Some(area::Simulation {
                 plant: "../plant".into(),
                 slow_file: SLOW.into(),
             }),
             ..area::Config::new(INPUT.into(), STATE.into(), connection)
+        }
+    }
+
+    /// Gives each process that has none its own copy of its part of the fleet, for events to change.
+    pub fn copy_inputs(&self, nodes: impl Iterator<Item = Node> + Send) -> Result<()> {
+        nodes.par_bridge().try_for_each(|node| {
+            let input = self.folder(node).join(INPUT);
+            match node {
+                _ if input.exists() => Ok(()),
+                Node::Replica(_) => Ok(()),
+                Node::Scheduler(_) => {
+                    files::create_folder(&input)?;
+                    let files = TRANSMISSION_FILES.map(|name| (self.fleet.folder.join(name), name));
+                    for (file, name) in files.into_iter().filter(|(file, _)| file.exists()) {
+                        files::replace(&input.join(name), grid::read_file(&file)?)?;
+                    }
+                    Ok(())
+                }
+                Node::Area(index) => {
+                    let area_files = grid::AreaFiles::read(&self.fleet.areas[index].folder)?;
+                    area_files.write(&input).with_context(files::name(&input))
+                }
+            }
         })
     }
 }

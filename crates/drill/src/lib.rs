@@ -23,6 +23,7 @@ mod progress;
 mod readback;
 mod readiness;
 mod report;
+mod spread;
 mod timing;
 mod up;
 
@@ -31,6 +32,7 @@ use std::time::Duration;
 
 pub use drill::{drill, recheck};
 pub use report::Report;
+pub use spread::Spread;
 pub use up::up;
 
 /// How often a wait looks again.
@@ -43,20 +45,10 @@ pub struct Options {
     pub replicas: usize,
     /// How long a `ready` gate waits, and how long any other wait may last with no fault in force.
     pub patience: Duration,
-    /// None shares this machine's cores among the areas.
+    /// By default, areas on one machine share its cores, and those of a [`Spread`] use all theirs.
     pub area_threads: Option<usize>,
     /// Whether areas save a coarse summary first.
     pub coarse: bool,
-}
-
-impl Options {
-    fn tuning(&self, areas: usize) -> layout::Tuning {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        layout::Tuning {
-            area_threads: Some(self.area_threads.unwrap_or(cores.div_ceil(areas))),
-            coarse: self.coarse,
-        }
-    }
 }
 
 fn unix_ns() -> u64 {

@@ -19,7 +19,10 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use crate::control::Control;
 use crate::events::{Action, Event, Milestone};
 use crate::faults::Faults;
+use crate::host::Host;
+use crate::links::Links;
 use crate::patience::Patience;
+use crate::probes::Probes;
 
 /// How long past its time a switch or an immediate gate holds back the rows after it. That keeps
 /// rows with equal times in order, without stopping the drill when the registry is down.
@@ -33,6 +36,28 @@ pub struct Stage {
     pub control: Control,
     pub faults: Faults,
     pub patience: Patience,
+}
+
+impl Stage {
+    /// `replicas` has the addresses at which the drill itself calls the registry.
+    pub fn new(
+        host: Host,
+        replicas: Vec<String>,
+        links: Links,
+        patience: Duration,
+    ) -> Result<Self> {
+        let host = Arc::new(host);
+        let probes = Probes::new(replicas.len());
+        Ok(Self {
+            control: Control::connect(host.clone(), replicas)?,
+            faults: Faults {
+                host,
+                links,
+                probes,
+            },
+            patience: Patience::new(patience),
+        })
+    }
 }
 
 struct Player {
@@ -51,8 +76,8 @@ struct Player {
     heals: Vec<(Instant, Done)>,
 }
 
-/// Returns once every row is played, and the cluster has reached [`Milestone::Healed`].
-pub async fn play(stage: Arc<Stage>, origin: Instant) -> Result<()> {
+/// Returns once every row is played, and the cluster has reached the `last` milestone.
+pub async fn play(stage: Arc<Stage>, origin: Instant, last: Milestone) -> Result<()> {
     let layout = stage.control.host.layout.clone();
     let open = stage.control.client.overview().await?.cycle.number;
     let (failures, mut failed) = mpsc::unbounded_channel();
@@ -70,7 +95,7 @@ pub async fn play(stage: Arc<Stage>, origin: Instant) -> Result<()> {
         for event in &layout.fleet.events {
             player.play(event).await?;
         }
-        player.wait(Milestone::Healed).await
+        player.wait(last).await
     };
     tokio::select! {
         played = play_all => played,

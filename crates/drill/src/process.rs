@@ -128,6 +128,7 @@ impl Process {
     }
 
     fn spawn(&mut self) -> Result<()> {
+        self.trim_history()?;
         let launch = &self.launch;
         let mut command = Command::new(&launch.program);
         command
@@ -164,7 +165,6 @@ impl Process {
             tracing::warn!("a process ended by itself with {status}: see {log}");
         }
         self.child = None;
-        self.trim_history()?;
         self.obey()
     }
 

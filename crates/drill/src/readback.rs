@@ -1,5 +1,7 @@
 //! Reads everything back from the registry, and writes `final.json` and the exported summaries.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use promises::{CertifiedSet, Entry, Final, Folder, Verdict, Violation};
@@ -15,13 +17,12 @@ const AREAS_AT_ONCE: usize = 16;
 /// Stands for the digest of bytes that the registry could not return.
 const LOST: &str = "lost";
 
-pub struct ReadBack {
-    pub totals: Vec<Totals>,
-    /// Setpoints that lie outside the sets that their schedules name.
-    pub outside: Vec<Violation>,
-}
-
-pub async fn read_back(client: &Client, folder: &Folder, export: bool) -> Result<ReadBack> {
+/// Returns each schedule's totals, and any setpoints that lie outside the sets that they name.
+pub async fn read_back(
+    client: &Client,
+    folder: &Folder,
+    export: bool,
+) -> Result<(Vec<Totals>, Vec<Violation>)> {
     let areas = client.overview().await?.areas;
     let mut end = Final::default();
     let mut progress = Progress::new("areas read back", areas.len());
@@ -56,7 +57,7 @@ pub async fn read_back(client: &Client, folder: &Folder, export: bool) -> Result
         progress.set(totals.len());
     }
     files::write_json(&folder.end(), &end)?;
-    Ok(ReadBack { totals, outside })
+    Ok((totals, outside))
 }
 
 /// None if no replica has the bytes, or they are not the ones asked for.
@@ -81,7 +82,7 @@ async fn with_results(client: &Client, schedule: &Schedule) -> Result<promises::
     let (id, cycle) = (schedule.id(), schedule.header().cycle);
     let reports = client.reports(None, Span::cycles(cycle, cycle)).await?;
     let reports = reports.iter().filter(|report| report.schedule_id == id);
-    let verdicts: std::collections::BTreeMap<_, _> = reports
+    let verdicts: BTreeMap<_, _> = reports
         .map(|report| (&report.area, report.verification.verdict))
         .collect();
     let areas = schedule.parts().iter().map(|part| {

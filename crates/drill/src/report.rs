@@ -3,25 +3,44 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use jiff::Timestamp;
 use promises::{Entry, Folder, Record, Schedule, Verdict, Violation};
 use serde::{Deserialize, Serialize};
 
+use crate::files;
 use crate::timing::{Timing, time_cycles};
 
 /// What the report needs beyond the history and `final.json`: `notes.json`.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Notes {
+    pub format: u32,
     /// When the drill's clock started.
-    pub began_ns: u64,
+    pub began: Timestamp,
     /// For each schedule.
     pub totals: Vec<Totals>,
+    /// Setpoints outside their sets, which only exported summaries could show again.
+    pub outside: Vec<Violation>,
     pub roles: BTreeMap<String, Role>,
     pub stalled: Option<String>,
 }
 
 impl Notes {
     pub const FILE: &str = "notes.json";
+    /// The version of a drill's whole folder.
+    pub const FORMAT: u32 = 1;
+
+    pub fn read(folder: &Folder) -> Result<Self> {
+        let file = folder.0.join(Self::FILE);
+        let notes: Self =
+            serde_json::from_slice(&grid::read_file(&file)?).with_context(files::name(&file))?;
+        ensure!(
+            notes.format == Self::FORMAT,
+            "{} needs a newer flexgate",
+            file.display()
+        );
+        Ok(notes)
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -76,7 +95,7 @@ pub struct Role {
 impl Report {
     pub fn new(record: &Record, notes: Notes, violations: &[Violation]) -> Self {
         let broken: BTreeSet<_> = violations.iter().map(|found| found.promise).collect();
-        let timings = time_cycles(record, notes.began_ns);
+        let timings = time_cycles(record, notes.began.as_nanosecond() as u64);
         let cycles = record.end.schedules.iter().zip(timings).zip(notes.totals);
         Self {
             promises_broken: broken.len(),
@@ -91,7 +110,7 @@ impl Report {
 
     pub fn save(&self, folder: &Folder) -> Result<()> {
         let json = serde_json::to_string_pretty(self)? + "\n";
-        crate::files::replace(&folder.0.join("report.json"), json)
+        files::replace(&folder.0.join("report.json"), json)
     }
 
     /// Fails if a promise was broken, or the drill stalled.

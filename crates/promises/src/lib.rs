@@ -16,6 +16,8 @@ mod timeline;
 
 use std::fmt;
 
+use serde::{Deserialize, Serialize};
+
 pub use folder::{Folder, ReadError};
 pub use history::{Call, Op, Outcome, parse_history};
 pub use record::{CertifiedSet, Entry, Final, Link, Period, Probe, Record, Schedule, Verdict};
@@ -23,7 +25,7 @@ pub use record::{CertifiedSet, Entry, Final, Link, Period, Probe, Record, Schedu
 use timeline::Timeline;
 
 /// The promises, numbered as in the documentation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Promise {
     /// An acknowledged version is never lost, and an area's versions only increase.
     Saved = 1,
@@ -42,7 +44,7 @@ pub enum Promise {
 }
 
 /// One piece of evidence that a promise was broken.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Violation {
     pub promise: Promise,
     pub evidence: String,

@@ -11,6 +11,7 @@ mod generate;
 mod registry;
 mod reprove;
 mod scheduler;
+mod spread;
 mod status;
 mod summarize;
 mod up;
@@ -32,6 +33,8 @@ pub enum Command {
     Drill(drill::Args),
     /// Check the promises again from the files that a drill left
     Recheck(drill::RecheckArgs),
+    /// Run a drill on several machines, step by step
+    Spread(spread::Args),
     /// Start a whole cluster and leave it running
     Up(up::Args),
     /// Run one registry replica
@@ -60,6 +63,7 @@ impl Command {
             Self::Generate(args) => generate::run(args),
             Self::Drill(args) => drill::run(args),
             Self::Recheck(args) => drill::recheck(args),
+            Self::Spread(args) => spread::run(args),
             Self::Up(args) => up::run(args),
             Self::Registry(args) => registry::run(args),
             Self::Scheduler(args) => scheduler::run(args),
