@@ -15,6 +15,8 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use disk::RealDisk;
+use grid::Day;
+use ledger::AreaView;
 use protocol::{Client, Role};
 
 pub use archive::reprove;
@@ -41,6 +43,13 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     let stopped = runtime.block_on(serve(&identity.name, &config));
     runtime.shutdown_background();
     stopped
+}
+
+/// The day that the area would certify now, with its live inputs and the registry's ties.
+pub fn present_day(config: &Config, view: &AreaView) -> anyhow::Result<Arc<Day>> {
+    let station = Station::open(&view.status.area, config)?;
+    let case = station.case(&station.inbox.snapshot(), &agent::Setting::of(view));
+    Ok(case.map_err(anyhow::Error::msg)?.day)
 }
 
 async fn serve(area: &str, config: &Config) -> anyhow::Result<()> {

@@ -30,6 +30,7 @@ pub fn token(state: &Path) -> io::Result<String> {
         _ => {}
     }
     let token = format!("{:032x}", rand::random::<u128>());
+    std::fs::create_dir_all(state)?;
     let mut options = OpenOptions::new();
     let mut file = options.write(true).create(true).mode(0o600).open(&path)?;
     writeln!(file, "{token}")?;
@@ -43,15 +44,19 @@ pub async fn serve<R: Reader>(
     inbox: Arc<Inbox<R>>,
     routes: Router,
 ) -> io::Result<()> {
-    // Comparing hashes takes the same time however much of a guess is right.
-    let expected = blake3::hash(format!("Bearer {token}").as_bytes());
     let router = Router::new()
         .route("/inputs/{name}", put(deliver))
         .with_state(inbox)
         .merge(routes)
-        .layer(DefaultBodyLimit::max(grid::limits::FILE_BYTES))
-        .layer(middleware::from_fn_with_state(expected, authorise));
-    axum::serve(listener, router).await
+        .layer(DefaultBodyLimit::max(grid::limits::FILE_BYTES));
+    axum::serve(listener, guard(router, token)).await
+}
+
+/// Refuses every request to these routes that lacks the token.
+pub fn guard(routes: Router, token: &str) -> Router {
+    // Comparing hashes takes the same time however much of a guess is right.
+    let expected = blake3::hash(format!("Bearer {token}").as_bytes());
+    routes.route_layer(middleware::from_fn_with_state(expected, authorise))
 }
 
 async fn authorise(

@@ -122,7 +122,8 @@ impl Clock {
         }
     }
 
-    fn due(&self, cycle: &Cycle) -> Timestamp {
+    /// When the gate closes, unless it is delayed.
+    pub fn due(&self, cycle: &Cycle) -> Timestamp {
         match self.cycle_s {
             Some(cycle_s) => cycle.opened_at + SignedDuration::from_secs_f64(cycle_s),
             None => cycle.start - seconds(self.lead_s),

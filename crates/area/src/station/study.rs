@@ -47,7 +47,7 @@ impl Station {
     }
 
     /// It blocks, unless nothing has changed since the last call.
-    pub(super) fn case(
+    pub fn case(
         &self,
         snapshot: &Arc<Snapshot<Inputs>>,
         setting: &Setting,

@@ -5,9 +5,12 @@ mod area;
 mod audit;
 mod check;
 mod cluster;
+mod console;
 mod dispatch;
 mod drill;
+mod explain;
 mod generate;
+mod plot;
 mod registry;
 mod reprove;
 mod scheduler;
@@ -27,6 +30,10 @@ pub enum Command {
     Check(check::Args),
     /// Turn setpoints into device outputs
     Dispatch(dispatch::Args),
+    /// Draw a summary as SVG
+    Plot(plot::Args),
+    /// Say why an area was on fallback, and what limits its set
+    Explain(explain::Args),
     /// Write a synthetic fleet, with a drill
     Generate(generate::Args),
     /// Start a whole cluster, play a fleet's events and check the promises
@@ -43,6 +50,8 @@ pub enum Command {
     Scheduler(scheduler::Args),
     /// Run one area
     Area(area::Args),
+    /// Serve the web console
+    Console(console::Args),
     /// Form a cluster, enrol, revoke and do upkeep
     Admin(admin::Args),
     /// Show the state of a running cluster
@@ -60,6 +69,8 @@ impl Command {
             Self::Summarize(args) => summarize::run(args),
             Self::Check(args) => check::run(args),
             Self::Dispatch(args) => dispatch::run(args),
+            Self::Plot(args) => plot::run(args),
+            Self::Explain(args) => explain::run(args),
             Self::Generate(args) => generate::run(args),
             Self::Drill(args) => drill::run(args),
             Self::Recheck(args) => drill::recheck(args),
@@ -68,6 +79,7 @@ impl Command {
             Self::Registry(args) => registry::run(args),
             Self::Scheduler(args) => scheduler::run(args),
             Self::Area(args) => area::run(args),
+            Self::Console(args) => console::run(args),
             Self::Admin(args) => admin::run(args),
             Self::Status(args) => status::run(args),
             Self::Audit(args) => audit::run(args),

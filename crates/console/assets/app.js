@@ -1,0 +1,95 @@
+// Logs in, picks the view from the address, and keeps it up to date.
+
+import { area } from "./area.js";
+import { now } from "./now.js";
+import { LoggedOut, clock, el, section } from "./page.js";
+import { schedule, schedules } from "./schedules.js";
+
+// Each view, with the milliseconds between its updates.
+const VIEWS = new Map([
+  ["now", [now, 1000]],
+  ["area", [area, 5000]],
+  ["schedules", [schedules, 5000]],
+  ["schedule", [schedule, 5000]],
+]);
+// How far past its update the data may be before it is called old.
+const GRACE_MS = 4000;
+
+const main = document.querySelector("main");
+const trouble = document.querySelector("#trouble");
+let visit = {};
+
+function route() {
+  if (location.hash.startsWith("#token=")) {
+    sessionStorage.setItem("token", location.hash.slice("#token=".length));
+    history.replaceState(null, "", "#now");
+  }
+  const [name, query] = location.hash.slice(1).split("?");
+  const [view, interval] = VIEWS.get(name) ?? VIEWS.get("now");
+  clearTimeout(visit.timer);
+  visit = { view, interval, query: new URLSearchParams(query), memory: {} };
+  main.replaceChildren(el("p", {}, "Loading…"));
+  main.focus();
+  update(visit);
+}
+
+async function update(own) {
+  try {
+    const { nodes, error } = await own.view(own.query, own.memory);
+    if (own !== visit) return;
+    merge(main, nodes);
+    own.error = error;
+    if (!error) own.updated = Date.now();
+  } catch (error) {
+    if (own !== visit) return;
+    if (error instanceof LoggedOut) return login();
+    own.error = error.message;
+  }
+  showAge();
+  own.timer = setTimeout(update, own.interval, own);
+}
+
+// Changes only what differs, so that focus, selection and scrolling survive an update.
+function merge(parent, nodes) {
+  const old = [...parent.childNodes];
+  old.slice(nodes.length).forEach((node) => node.remove());
+  nodes.forEach((node, index) => {
+    const same = old[index];
+    if (!same) parent.append(node);
+    else if (same.isEqualNode(node)) return;
+    else if (same.nodeName !== node.nodeName || !(node instanceof Element)) same.replaceWith(node);
+    else {
+      for (const name of same.getAttributeNames()) if (!node.hasAttribute(name)) same.removeAttribute(name);
+      for (const { name, value } of node.attributes) same.setAttribute(name, value);
+      merge(same, [...node.childNodes]);
+    }
+  });
+}
+
+function showAge() {
+  const { updated, interval, error } = visit;
+  const age = Date.now() - updated;
+  const old = updated && (error || age > interval + GRACE_MS);
+  const warning = old && `This data is old: it was last updated ${Math.round(age / 1000)} s ago.`;
+  trouble.hidden = !old && !error;
+  trouble.textContent = [warning, error].filter(Boolean).join(" ");
+  document.querySelector("#freshness").textContent = updated ? `Updated ${clock(updated)} UTC` : "";
+}
+
+function login() {
+  const refused = sessionStorage.getItem("token") && el("p", { class: "bad" }, "That token was refused.");
+  const input = el("input", { type: "password", required: "", autocomplete: "off" });
+  const onsubmit = (event) => {
+    event.preventDefault();
+    sessionStorage.setItem("token", encodeURIComponent(input.value.trim()));
+    route();
+  };
+  const form = el("form", { onsubmit }, el("label", {}, "Login token", input, el("button", {}, "Log in")));
+  visit = {};
+  main.replaceChildren(section("Log in", form, refused));
+  input.focus();
+}
+
+addEventListener("hashchange", route);
+setInterval(showAge, 1000);
+route();

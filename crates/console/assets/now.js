@@ -1,0 +1,77 @@
+// The overview.
+
+import { CONDITIONS, areaLink, clock, cycleLink, el, figures, link, list, minute, number, read, section, table } from "./page.js";
+
+export async function now(_, memory) {
+  const data = await read("now");
+  // While the registry is silent, the last picture stays up under the warning.
+  const exchange = (memory.exchange = data.exchange ?? memory.exchange);
+  const areas = exchange?.areas ?? [];
+  const side = [alarms(data.alarms), stragglers(areas), health(data)];
+  const nodes = [
+    el("h1", {}, exchange ? `Cycle ${exchange.cycle.number}, from ${minute(exchange.cycle.start)} UTC` : "No data yet"),
+    exchange ? headline(exchange, data.now) : el("p", {}),
+    el("div", { class: "beside" }, operators(areas, data.identity), el("div", { class: "stack" }, side)),
+  ];
+  return { nodes, error: data.error };
+}
+
+function countdown({ cycle, gate }, time) {
+  if (cycle.closed_at) return "closed";
+  const left = Math.ceil((new Date(gate) - new Date(time)) / 1000);
+  return left > 0 ? `${Math.floor(left / 60)}:${`${left % 60}`.padStart(2, "0")}` : "due";
+}
+
+function headline(exchange, time) {
+  const count = ([condition, [symbol, name]]) => [
+    `${symbol} ${name}`,
+    `${exchange.areas.filter((area) => area.condition === condition).length}`,
+  ];
+  const mw = exchange.areas.reduce((sum, area) => sum + Math.abs(area.fallback_mw ?? 0), 0);
+  const last = exchange.last_ended;
+  return figures([
+    ["Gate", countdown(exchange, time)],
+    ...Object.entries(CONDITIONS).map(count),
+    [exchange.cycle.closed_at ? "MW on fallback" : "MW on fallback if it closed now", number(mw, 1)],
+    ["Last schedule", last?.schedule ? cycleLink(last.cycle.number) : last ? "skipped" : "none"],
+  ]);
+}
+
+function tile({ id, condition, reason }) {
+  const [symbol, name] = CONDITIONS[condition];
+  const title = `${id}: ${name}${reason ? `, as ${reason}` : ""}`;
+  const attributes = { class: `tile ${condition}`, href: link("area", { id }), title, "aria-label": title };
+  return el("a", attributes, `${symbol} ${id}`);
+}
+
+function operators(areas, identity) {
+  const groups = [...Map.groupBy(areas, (area) => area.operator)];
+  groups.sort(([a], [b]) => a.localeCompare(b));
+  const group = ([name, own]) =>
+    el("div", { class: "operator" }, el("h3", {}, name), el("div", { class: "tiles" }, own.map(tile)));
+  return section(`${areas.length} areas, as ${identity} sees them`, el("div", { class: "operators" }, groups.map(group)));
+}
+
+function alarms(all) {
+  const item = ({ at, area, text }) => [
+    at ? `${clock(at)} ` : "⚠ ",
+    ...(area ? [areaLink(area), ": "] : []),
+    text,
+  ];
+  return section("Alarms", list(all.map(item), "None"));
+}
+
+function stragglers(areas) {
+  const slow = areas.filter((area) => area.straggling_s).sort((a, b) => b.straggling_s - a.straggling_s);
+  const item = (area) => [areaLink(area.id), `: ${area.condition} for ${area.straggling_s} s`];
+  return section("Stragglers", list(slow.map(item), "None"));
+}
+
+function health({ replicas, schedulers }) {
+  const state = (text) => el("span", { class: ["leader", "follower"].includes(text) ? null : "bad" }, text);
+  const rows = [
+    ...replicas.map((replica) => [`Replica ${replica.address}`, state(replica.state)]),
+    ...schedulers.map((name, index) => [name, index ? "standby" : "active"]),
+  ];
+  return section("Replicas and schedulers", table(["Process", "State"], rows));
+}

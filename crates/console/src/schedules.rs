@@ -1,0 +1,101 @@
+//! Past schedules, and their export.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use axum::http::header::{CONTENT_TYPE, HeaderName};
+use grid::table::{Cell, Writer};
+use protocol::Span;
+use serde::Deserialize;
+use serde_json::json;
+use summary::{PERIOD, Part, Schedule};
+
+use crate::{Answer, Console};
+
+const PAGE: u32 = 48;
+
+#[derive(Deserialize)]
+pub struct Page {
+    until: Option<u64>,
+}
+
+pub async fn list(State(console): State<Arc<Console>>, Query(page): Query<Page>) -> Answer {
+    let span = Span {
+        last_cycle: page.until,
+        ..Span::newest(PAGE)
+    };
+    Ok(Json(json!(console.client.cycles(span).await?)))
+}
+
+pub async fn show(State(console): State<Arc<Console>>, Path(cycle): Path<u64>) -> Answer {
+    let span = Span {
+        first_cycle: cycle,
+        last_cycle: Some(cycle),
+        ..Span::ALL
+    };
+    let client = &console.client;
+    let (schedule, reports) = tokio::try_join!(client.schedule(cycle), client.reports(None, span))?;
+    let results: BTreeMap<_, _> = reports
+        .iter()
+        .map(|it| (&it.area, &it.verification))
+        .collect();
+    let part = |part: &Part| {
+        json!({
+            "area": part.area,
+            "basis": part.basis,
+            "reason": part.basis.reason().map(|reason| reason.to_string()),
+            "first": part.setpoints[0][..2],
+            "result": results.get(&part.area),
+        })
+    };
+    Ok(Json(json!({
+        "id": schedule.id(),
+        "header": schedule.header(),
+        "parts": schedule.parts().iter().map(part).collect::<Vec<_>>(),
+    })))
+}
+
+pub async fn export(
+    State(console): State<Arc<Console>>,
+    Path(cycle): Path<u64>,
+) -> Answer<([(HeaderName, &'static str); 1], Vec<u8>)> {
+    let schedule = console.client.schedule(cycle).await?;
+    let csv = to_csv(&schedule).map_err(protocol::Error::invalid)?;
+    Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], csv))
+}
+
+fn to_csv(schedule: &Schedule) -> std::io::Result<Vec<u8>> {
+    let header = [
+        "area",
+        "version",
+        "fallback_reason",
+        "time",
+        "p_mw",
+        "q_mvar",
+    ];
+    let mut csv = Writer::new(Vec::new(), &header)?;
+    for part in schedule.parts() {
+        let version = part
+            .basis
+            .version()
+            .map_or(Cell::Text(""), |it| Cell::Number(it as f64));
+        let reason = part
+            .basis
+            .reason()
+            .map(|it| it.to_string())
+            .unwrap_or_default();
+        for (period, point) in part.setpoints.iter().enumerate() {
+            csv.row([
+                Cell::Text(&part.area),
+                version,
+                Cell::Text(&reason),
+                Cell::Time(schedule.header().start + PERIOD * period as i32),
+                Cell::Number(point[0]),
+                Cell::Number(point[1]),
+            ])?;
+        }
+    }
+    csv.finish()
+}

@@ -1,0 +1,18 @@
+//! `flexgate console`.
+
+use std::path::PathBuf;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The console's TOML config file
+    #[arg(long)]
+    config: PathBuf,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let config = crate::config::enter(&args.config)?;
+    tokio::runtime::Runtime::new()?.block_on(async {
+        println!("Console: {}", console::start(&config).await?);
+        std::future::pending().await
+    })
+}

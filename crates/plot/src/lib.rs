@@ -1,0 +1,7 @@
+//! Draws summaries and schedules as SVG.
+
+mod chart;
+mod figures;
+pub mod shape;
+
+pub use figures::{day, energy, region, sheet};

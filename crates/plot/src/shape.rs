@@ -1,0 +1,117 @@
+//! From facets to polygons in (P, Q). These are for looking at: nothing is certified by them.
+
+use microlp::{ComparisonOp, OptimizationDirection, Problem};
+use summary::{Facets, Period};
+
+pub type Point = [f64; 2];
+
+/// Stands in for infinity where facets leave a side open.
+const FAR: f64 = 1e6;
+/// Ends the search for corners on a set that is nearly round.
+const MOST_CORNERS: usize = 200;
+
+/// The polygon of the (P, Q) that meet every facet when the further columns have these values.
+pub fn slice(facets: &Facets, further: &[f64]) -> Vec<Point> {
+    let square = vec![[-FAR, -FAR], [FAR, -FAR], [FAR, FAR], [-FAR, FAR]];
+    facets.iter().fold(square, |polygon, (normal, bound)| {
+        let used: f64 = normal[2..].iter().zip(further).map(|(a, x)| a * x).sum();
+        let room = bound - used + summary::CONTAINMENT_TOLERANCE;
+        clip(&polygon, |[p, q]| normal[0] * p + normal[1] * q - room)
+    })
+}
+
+fn clip(polygon: &[Point], excess: impl Fn(Point) -> f64) -> Vec<Point> {
+    let mut kept = Vec::new();
+    for (&from, &to) in polygon.iter().zip(polygon.iter().cycle().skip(1)) {
+        let (a, b) = (excess(from), excess(to));
+        if a <= 0.0 {
+            kept.push(from);
+        }
+        if (a <= 0.0) != (b <= 0.0) {
+            kept.push([0, 1].map(|axis| from[axis] + (to[axis] - from[axis]) * a / (a - b)));
+        }
+    }
+    kept
+}
+
+/// The point that goes furthest in a direction, with the further columns free and links left aside.
+pub fn furthest(period: &Period, direction: Point) -> Option<Point> {
+    let mut problem = Problem::new(OptimizationDirection::Maximize);
+    let columns: Vec<_> = (0..period.columns.len())
+        .map(|column| problem.add_var(*direction.get(column).unwrap_or(&0.0), (-FAR, FAR)))
+        .collect();
+    for (normal, bound) in period.facets.iter() {
+        let terms = columns.iter().copied().zip(normal.iter().copied());
+        problem.add_constraint(terms.filter(|term| term.1 != 0.0), ComparisonOp::Le, bound);
+    }
+    let solution = problem.solve().ok()?.into_solution().ok()?;
+    Some([0, 1].map(|axis| solution.var_value(columns[axis])))
+}
+
+/// The polygon of every (P, Q) that meets the period's facets for some further columns.
+pub fn reach(period: &Period) -> Vec<Point> {
+    let compass = [[1.0, 0.0], [0.0, 1.0], [-1.0, 0.0], [0.0, -1.0]];
+    let mut corners: Vec<_> = compass
+        .iter()
+        .filter_map(|&d| furthest(period, d))
+        .collect();
+    let least_gain = 1e-4 * diameter(&corners);
+    let mut side = 0;
+    while side < corners.len() && corners.len() < MOST_CORNERS {
+        let (from, to) = (corners[side], corners[(side + 1) % corners.len()]);
+        let length = distance(from, to);
+        let outwards = [(to[1] - from[1]) / length, (from[0] - to[0]) / length];
+        let gain = |[p, q]: Point| outwards[0] * (p - from[0]) + outwards[1] * (q - from[1]);
+        match (length > least_gain).then(|| furthest(period, outwards)) {
+            Some(Some(corner)) if gain(corner) > least_gain => corners.insert(side + 1, corner),
+            _ => side += 1,
+        }
+    }
+    corners
+}
+
+pub fn diameter(polygon: &[Point]) -> f64 {
+    let pairs = polygon
+        .iter()
+        .flat_map(|a| polygon.iter().map(|b| distance(*a, *b)));
+    pairs.fold(0.0, f64::max)
+}
+
+fn distance(a: Point, b: Point) -> f64 {
+    (a[0] - b[0]).hypot(a[1] - b[1])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `|p| + |q| ≤ 1 + use`, with `use` from 0 to 2.
+    fn diamond() -> Period {
+        let mut facets = Facets::new(3);
+        for (p, q) in [(1.0, 1.0), (1.0, -1.0), (-1.0, 1.0), (-1.0, -1.0)] {
+            facets.push(&[p, q, -1.0], 1.0);
+        }
+        facets.push(&[0.0, 0.0, 1.0], 2.0);
+        facets.push(&[0.0, 0.0, -1.0], 0.0);
+        Period {
+            start: jiff::Timestamp::UNIX_EPOCH,
+            plan: [0.0; 2],
+            columns: ["p_mw", "q_mvar", "use"].map(String::from).into(),
+            facets,
+            outer: Facets::new(2),
+            error_mva: 0.0,
+            tolerance_mva: None,
+        }
+    }
+
+    #[test]
+    fn a_slice_grows_with_energy_up_to_the_reach() {
+        let period = diamond();
+        let across = |used| diameter(&slice(&period.facets, &[used]));
+        assert!((across(0.0) - 2.0).abs() < 1e-4 && (across(1.0) - 4.0).abs() < 1e-4);
+        assert!(slice(&period.facets, &[3.0]).is_empty());
+        let reach = reach(&period);
+        assert_eq!(reach.len(), 4);
+        assert!((diameter(&reach) - 6.0).abs() < 1e-6);
+    }
+}
