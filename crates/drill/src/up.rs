@@ -4,21 +4,24 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::sleep;
 
 use crate::Options;
 use crate::cluster::Cluster;
 use crate::fleet::Fleet;
 use crate::host::Interrupted;
 
-/// Runs until Ctrl-C, closing a gate as soon as the fleet is ready and then one `every` interval.
+/// Runs until Ctrl-C, closing a gate as soon as the fleet is ready and then `every` after each
+/// schedule.
 ///
-/// Each cycle starts one period after the last, whatever the interval. `tell` gets lines to show.
+/// Each cycle starts one period after the last, whatever the interval. `started` gets the
+/// administrator's config file, and `tell` gets lines to show.
 pub async fn up(
     fleet: &Path,
     root: &Path,
     every: Duration,
     options: &Options,
+    started: impl AsyncFnOnce(&Path) -> Result<()>,
     tell: impl Fn(String),
 ) -> Result<()> {
     let mut fleet = Fleet::read(fleet, options.replicas)?;
@@ -31,10 +34,8 @@ pub async fn up(
             "The cluster is up, and Ctrl-C stops it. To look at it:\n  flexgate status --config {}",
             admin.display()
         ));
-        let mut gates = interval(every);
-        gates.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        started(&admin).await?;
         for cycle in 1..=cluster.enrolment.cycles as u64 {
-            gates.tick().await;
             control.close(cycle).await?;
             control.published(cycle).await?;
             let schedule = control.client.schedule(cycle).await?;
@@ -47,6 +48,7 @@ pub async fn up(
                 on_fallback.count(),
                 schedule.header().costs.cost
             ));
+            sleep(every).await;
         }
         tell("The forecasts end here, so no more gates will close.".into());
         std::future::pending().await

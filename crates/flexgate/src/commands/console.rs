@@ -12,7 +12,13 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let config = crate::config::enter(&args.config)?;
     tokio::runtime::Runtime::new()?.block_on(async {
-        println!("Console: {}", console::start(&config).await?);
+        announce(&config).await?;
         std::future::pending().await
     })
+}
+
+/// Starts the console, and prints the address that logs in to it.
+pub async fn announce(config: &console::Config) -> anyhow::Result<()> {
+    println!("Console: {}", console::start(config).await?);
+    Ok(())
 }

@@ -1,6 +1,7 @@
 //! `flexgate up`.
 
-use std::path::PathBuf;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use super::drill::{ClusterArgs, small_fleet};
@@ -18,6 +19,14 @@ pub struct Args {
     /// The time between gates. Each moves the forecasts on by one period
     #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
     every: u32,
+    /// The console's address. Default: a free port on loopback
+    #[arg(
+        long,
+        value_name = "ADDRESS",
+        default_value = "127.0.0.1:0",
+        hide_default_value = true
+    )]
+    console: SocketAddr,
     #[command(flatten)]
     cluster: ClusterArgs,
 }
@@ -28,6 +37,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let out = args.out.unwrap_or_else(|| scratch.path().join("up"));
     let every = Duration::from_secs(args.every.into());
     let options = args.cluster.options()?;
-    let up = drill::up(&fleet, &out, every, &options, |line| println!("{line}"));
+    let started = async |admin: &Path| {
+        let config = console::Config {
+            state: admin.with_file_name("console"),
+            listen: Some(args.console),
+            clock: scheduler::Clock::shortened(args.every.into()),
+            registry: protocol::Connection::read(admin)?,
+        };
+        super::console::announce(&config).await
+    };
+    let up = drill::up(&fleet, &out, every, &options, started, |line| {
+        println!("{line}")
+    });
     tokio::runtime::Runtime::new()?.block_on(up)
 }
