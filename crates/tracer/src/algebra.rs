@@ -14,6 +14,12 @@ pub fn scale_add<S: Simd>(vector: C32<S>, scale: F32<S>, addend: C32<S>) -> C32<
     )
 }
 
+/// Multiplies P by P and Q by Q.
+#[inline(always)]
+pub fn by_parts<S: Simd>(left: C32<S>, right: C32<S>) -> C32<S> {
+    C32::new(left.re * right.re, left.im * right.im)
+}
+
 /// Lanes that all hold `value`.
 #[inline(always)]
 pub fn splat<S: Simd>(simd: S, value: f32) -> F32<S> {

@@ -38,6 +38,21 @@ impl Goal {
         }
     }
 
+    /// The goal for the second end of the band, once the first has made `exchange`. It has the same
+    /// price there, and a tether that keeps the two ends abreast.
+    pub(crate) fn follow(self, exchange: [f64; 2], size: f64) -> Self {
+        let (direction, point, stiffness) = self.terms();
+        if direction == [0.0; 2] {
+            return self;
+        }
+        Goal::Tethered {
+            direction: [0, 1]
+                .map(|axis| direction[axis] - stiffness * (exchange[axis] - point[axis])),
+            point: exchange,
+            stiffness: stiffness.max(f64::from(crate::tune::T.abreast) / size),
+        }
+    }
+
     /// How well an exchange serves the goal.
     pub(crate) fn merit(self, exchange: [f64; 2]) -> f64 {
         let (direction, point, stiffness) = self.terms();

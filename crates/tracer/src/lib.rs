@@ -22,6 +22,7 @@ mod task;
 mod tracer;
 mod tree;
 mod tune;
+mod walk;
 
 pub use model::Model;
 pub use ring::{Ring, Seed};

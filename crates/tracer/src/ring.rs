@@ -29,7 +29,7 @@ struct SeedEnd {
     tether: Complex32,
 }
 
-/// The numbers of devices, nodes and lines. A solution is of no use to a model with others.
+/// The numbers of slots, sections and current limits. A solution is of no use to a model with others.
 type Shape = [usize; 3];
 
 /// Where a multiplier belongs.
@@ -45,7 +45,7 @@ enum Site {
 pub(crate) struct Path {
     shape: Shape,
     pub warm: [bool; LANES],
-    /// Each device's P and Q, from −1 to 1 of their ranges.
+    /// For each slot, P and Q from −1 to 1 of their ranges.
     pub positions: Vec<C32s>,
     /// In order of site, and only where some lane has one.
     multipliers: Vec<(Site, F32s)>,
@@ -88,7 +88,11 @@ impl Path {
 
     /// Starts every lane cold unless its solution has this model's shape.
     pub fn fit(&mut self, model: &Model) {
-        self.reshape([model.devices.len(), model.nodes.len(), model.lines.len()]);
+        self.reshape([
+            model.sections.len() + model.devices.len(),
+            model.sections.len(),
+            model.current_limits(),
+        ]);
     }
 
     fn seed(&self, lane: usize) -> SeedEnd {
@@ -158,10 +162,14 @@ impl Path {
         let voltages = limits.voltages.iter().map(|voltage| {
             let signed =
                 std::array::from_fn(|lane| voltage.price.multiplier.0[lane] * voltage.side.0[lane]);
-            (Site::Voltage(voltage.node as u32), F32s(signed))
+            (Site::Voltage(voltage.section as u32), F32s(signed))
         });
-        let currents = (limits.currents.iter())
-            .map(|current| (Site::Current(current.line as u32), current.price.multiplier));
+        let currents = (limits.currents.iter()).map(|current| {
+            (
+                Site::Current(current.place as u32),
+                current.price.multiplier,
+            )
+        });
         self.multipliers.clear();
         self.multipliers.extend(
             voltages

@@ -7,14 +7,15 @@
 use grid::lanes::{C32, C32s, F32, F32s, Simd, dispatch, prelude::*};
 use num_complex::Complex32;
 
-use crate::algebra::{scale_add, splat};
+use crate::algebra::splat;
 use crate::devices::Devices;
 use crate::goal::Goals;
-use crate::limits::{Limits, VOLTAGE_SCALE, Verdict};
+use crate::limits::{Limits, Verdict};
 use crate::mesh::{flow::Flow, step::Step};
 use crate::model::Model;
 use crate::ring::Path;
 use crate::tree::{self, Cell};
+use crate::walk::{SetAside, Walker};
 use crate::{LANES, Task};
 
 /// Working space, which holds nothing of value between solves.
@@ -23,8 +24,7 @@ pub struct Search<'a> {
     pub devices: Devices,
     pub goals: Goals,
     pub cells: Vec<Cell>,
-    /// What each node's fixed loads draw.
-    demand: Vec<C32s>,
+    set_aside: Vec<SetAside>,
     exchange: C32s,
     core_flow: Flow,
     core_step: Step,
@@ -47,8 +47,8 @@ impl<'a> Search<'a> {
             model,
             devices: Devices::default(),
             goals: Goals::default(),
-            cells: vec![Cell::default(); model.nodes.len()],
-            demand: vec![C32s::ZERO; model.nodes.len()],
+            cells: vec![Cell::default(); model.sections.len()],
+            set_aside: Vec::new(),
             exchange: C32s::ZERO,
             core_flow: Flow::default(),
             core_step: Step::default(),
@@ -57,17 +57,7 @@ impl<'a> Search<'a> {
 
     /// Sets each lane's loads and device ranges.
     pub fn load(&mut self, tasks: &[Task; LANES]) {
-        let periods = tasks.map(|task| &self.model.periods[task.period].demand);
-        let uniform = tasks.iter().all(|task| task.period == tasks[0].period);
-        dispatch!(simd => {
-            for (node, demand) in self.demand.iter_mut().enumerate() {
-                *demand = C32s::splat(periods[0][node]);
-                for lane in (1..LANES).filter(|_| !uniform) {
-                    demand.set_lane(lane, periods[lane][node]);
-                }
-            }
-            self.devices.load(simd, self.model, tasks);
-        });
+        dispatch!(simd => self.devices.load(simd, self.model, tasks));
     }
 
     /// Starts from a flat profile at each lane's squared interface voltage.
@@ -78,7 +68,7 @@ impl<'a> Search<'a> {
                 cell.voltage = interface;
                 cell.price.store(price);
             }
-            self.devices.admit(simd, self.model, &mut path.positions);
+            self.devices.admit(simd, &mut path.positions);
         });
         if let Some(mesh) = &self.model.mesh {
             self.core_flow.start(mesh, &interface);
@@ -95,17 +85,20 @@ impl<'a> Search<'a> {
         }
     }
 
-    /// Improves the flows and prices, without preparing a step.
-    pub fn settle(&mut self, path: &Path, limits: &mut Limits) {
-        dispatch!(simd => { self.sweep(simd, path, limits); });
+    /// Finds the flows and prices. Returns the most that this moved any squared voltage.
+    pub fn sweep(&mut self, path: &Path, limits: &mut Limits) -> F32s {
+        dispatch!(simd => self.sweep_lanes(simd, path, limits).into())
     }
 
-    /// Finds the flows and prices, and linearises the devices and limits there.
+    /// Sweeps, and linearises the devices and limits there.
     pub fn evaluate(&mut self, path: &Path, limits: &mut Limits) -> Report {
+        let moved = self.sweep(path, limits);
         dispatch!(simd => {
-            let moved = self.sweep(simd, path, limits).into();
-            let gap = self.linearise(simd, path, limits).into();
-            Report { limits: limits.verdict, exchange: self.exchange, gap, moved }
+            let verdict = limits.judge(simd, self.model, &mut self.cells);
+            let devices = self.devices.respond(simd, &path.positions, &mut self.cells);
+            let goal = self.goals.gap(simd, self.exchange.load(simd), self.cells[0].price.load(simd));
+            let gap = (devices + goal + verdict.gap.load(simd)).into();
+            Report { limits: verdict, exchange: self.exchange, gap, moved }
         })
     }
 
@@ -115,67 +108,34 @@ impl<'a> Search<'a> {
     }
 
     #[inline(always)]
-    fn sweep<S: Simd>(&mut self, simd: S, path: &Path, limits: &mut Limits) -> F32<S> {
-        let (model, cells) = (self.model, &mut self.cells[..]);
+    fn sweep_lanes<S: Simd>(&mut self, simd: S, path: &Path, limits: &mut Limits) -> F32<S> {
+        let (model, cells, devices) = (self.model, &mut self.cells[..], &self.devices);
         cells[0]
             .price
             .store(path.tether.load(simd) - self.goals.direction.load(simd));
-        for ((cell, node), demand) in cells.iter_mut().zip(&model.nodes).zip(&self.demand) {
-            let shunt = C32::splat(simd, node.shunt);
-            cell.flow
-                .store(scale_add(shunt, cell.voltage.load(simd), demand.load(simd)));
-            cell.pressure.store(shunt.dot(cell.price.load(simd)));
+        for (cell, section) in cells.iter_mut().zip(&model.sections) {
+            cell.flow = C32s::ZERO;
+            cell.pressure
+                .store(C32::splat(simd, section.shunt).dot(cell.price.load(simd)));
         }
-        self.devices.inject(simd, model, &path.positions, cells);
-        for voltage in &limits.voltages {
-            let priced = voltage.price.multiplier.load(simd) * voltage.side.load(simd);
-            cells[voltage.node]
-                .pressure
-                .accumulate(priced * model.nodes[voltage.node].strength);
-        }
-        for current in &limits.currents {
-            if let Some(cell) = cells.get_mut(current.line) {
-                let priced =
-                    current.price.multiplier.load(simd) * (-0.5 * model.lines[current.line].rating);
-                cell.pressure.accumulate(priced / cell.voltage.load(simd));
-            }
-        }
-        tree::gather(simd, model, cells);
-
-        let screen = limits.begin(simd);
+        limits.press(simd, model, cells);
+        let walker = Walker {
+            model,
+            devices,
+            positions: &path.positions,
+            singles: devices.singles(),
+            set_aside: &mut self.set_aside,
+        };
+        tree::gather(simd, walker, cells, limits);
         let (exchange, moved) = match &model.mesh {
-            Some(mesh) => self
-                .core_flow
-                .evaluate(simd, model, mesh, cells, limits, screen),
+            Some(mesh) => self.core_flow.evaluate(simd, model, mesh, cells, limits),
             None => (cells[0].flow.load(simd), splat(simd, 0.0)),
         };
         self.exchange.store(exchange);
-        for (cell, node) in cells.iter_mut().zip(&model.nodes[..model.core]) {
-            cell.clear_response(node.shunt);
+        for (cell, section) in cells.iter_mut().zip(&model.sections[..model.core]) {
+            cell.clear_response(section.shunt);
         }
-        tree::spread(simd, model, cells, limits, screen).max(moved)
-    }
-
-    /// Returns the gap.
-    #[inline(always)]
-    fn linearise<S: Simd>(&mut self, simd: S, path: &Path, limits: &mut Limits) -> F32<S> {
-        for slot in 0..limits.voltages.len() {
-            let node = limits.voltages[slot].node;
-            let cell = &mut self.cells[node];
-            let (push, stiffness) =
-                limits.judge_voltage(slot, &self.model.nodes[node], cell.voltage.load(simd));
-            cell.response.push.store(push);
-            cell.response.stiffness.store(stiffness);
-        }
-        let devices = self
-            .devices
-            .respond(simd, self.model, &path.positions, &mut self.cells);
-        let goal = self.goals.gap(
-            simd,
-            self.exchange.load(simd),
-            self.cells[0].price.load(simd),
-        );
-        devices + goal + limits.verdict.gap.load(simd)
+        tree::spread(simd, model, cells, limits).max(moved)
     }
 
     #[inline(always)]
@@ -198,13 +158,7 @@ impl<'a> Search<'a> {
             self.core_step.substitute(share, model, mesh, cells, limits);
         }
         tree::substitute(share, model, cells, limits);
-        for voltage in &mut limits.voltages {
-            let change = cells[voltage.node].change(simd).1 * voltage.side.load(simd);
-            voltage.price.step(
-                change * (VOLTAGE_SCALE * model.nodes[voltage.node].ratio),
-                share,
-            );
-        }
-        self.devices.step(share, model, &mut path.positions, cells);
+        limits.step_voltages(share, model, cells);
+        self.devices.step(share, &mut path.positions, cells);
     }
 }

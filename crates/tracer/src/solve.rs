@@ -1,6 +1,6 @@
 //! Iterating until every lane has its answer at one end of the band.
 
-use grid::lanes::{C32s, F32s};
+use grid::lanes::{C32s, F32s, dispatch};
 use num_complex::Complex32;
 
 use crate::limits::Limits;
@@ -169,7 +169,7 @@ impl Solve<'_, '_> {
             limits.aim.barrier = F32s(lanes.map(|lane| lane.standard.limit_barrier * lane.heat));
             if std::mem::take(&mut fresh) {
                 search.start(interface, path);
-                search.settle(path, limits);
+                search.sweep(path, limits);
             }
             let report = search.evaluate(path, limits);
             let mut keep = [false; LANES];
@@ -186,7 +186,8 @@ impl Solve<'_, '_> {
                 }
             }
             if keep.contains(&true) {
-                copy_lanes(keep, &path.positions, kept);
+                let keep = F32s(keep.map(f32::from));
+                dispatch!(simd => search.devices.copy_lanes(keep.load(simd), &path.positions, kept));
             }
             if lanes.iter().all(|lane| lane.finished) {
                 break;
@@ -210,16 +211,4 @@ impl Solve<'_, '_> {
         }
         (lanes.map(|lane| lane.best), steps)
     }
-}
-
-fn copy_lanes(chosen: [bool; LANES], from: &[C32s], to: &mut [C32s]) {
-    use grid::lanes::{dispatch, prelude::*};
-    let chosen = F32s(chosen.map(f32::from));
-    dispatch!(simd => {
-        let chosen = chosen.load(simd).simd_gt(0.0);
-        for (from, to) in from.iter().zip(to) {
-            to.re.store(chosen.select(from.re.load(simd), to.re.load(simd)));
-            to.im.store(chosen.select(from.im.load(simd), to.im.load(simd)));
-        }
-    });
 }

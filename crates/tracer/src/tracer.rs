@@ -68,9 +68,23 @@ impl<'a> Tracer<'a> {
                 break;
             }
         }
-        (0..tasks.len())
-            .map(|lane| self.witness(lane, &tasks[lane]))
-            .collect()
+        let mut witnesses: Vec<Witness> = tasks
+            .iter()
+            .enumerate()
+            .map(|(lane, task)| self.witness(lane, task))
+            .collect();
+        for solved in self.ends.iter().rev() {
+            let outputs = dispatch!(simd => self.search.devices.outputs(simd, self.search.model, &solved.positions, tasks.len()));
+            for ((witness, outputs), answer) in
+                witnesses.iter_mut().zip(outputs).zip(&solved.answers)
+            {
+                witness.ends.push(End {
+                    outputs,
+                    exchange: pair(answer),
+                });
+            }
+        }
+        witnesses
     }
 
     /// About the diameter of each lane's region.
@@ -93,7 +107,7 @@ impl<'a> Tracer<'a> {
     ) {
         let (model, sizes) = (self.search.model, self.sizes());
         self.search.goals = Goals::new(&tasks.map(|task| task.goal), &sizes);
-        self.search.devices.cost_stores(model, tasks);
+        self.search.devices.cost_stores(tasks);
         let mut aim = Aim::default();
         let standards = std::array::from_fn(|lane| {
             set_aim(
@@ -112,6 +126,12 @@ impl<'a> Tracer<'a> {
                         second.copy_lane(lane, first);
                     }
                 }
+                let follow = |lane: usize| {
+                    tasks[lane]
+                        .goal
+                        .follow(pair(&self.ends[0].answers[lane]), sizes.0[lane].into())
+                };
+                self.search.goals = Goals::new(&std::array::from_fn(follow), &sizes);
                 let weight = F32s::splat(T.near);
                 dispatch!(simd => self.search.devices.draw_towards(weight.load(simd), &self.ends[0].positions));
             }
@@ -129,10 +149,17 @@ impl<'a> Tracer<'a> {
             self.steps += steps;
             solved.store_prices.clear();
             if tasks.iter().any(|task| task.goal == Goal::Centre) {
-                let stores = model.devices.iter().filter(|device| device.store.is_some());
-                solved
-                    .store_prices
-                    .extend(stores.map(|device| self.search.cells[device.node].price.re));
+                let mut stores: Vec<_> = model
+                    .devices
+                    .iter()
+                    .filter(|device| device.store.is_some())
+                    .collect();
+                stores.sort_by_key(|device| device.store);
+                solved.store_prices.extend(
+                    stores
+                        .iter()
+                        .map(|device| self.search.cells[device.section].price.re),
+                );
             }
         }
     }
@@ -175,11 +202,8 @@ impl<'a> Tracer<'a> {
             .unwrap_or_default()
     }
 
+    /// A lane's witness, with no dispatches yet.
     fn witness(&self, lane: usize, task: &Task) -> Witness {
-        let end = |solved: &Solved| End {
-            outputs: self.search.devices.outputs(&solved.positions, lane),
-            exchange: pair(&solved.answers[lane]),
-        };
         let slack = self
             .ends
             .iter()
@@ -192,7 +216,7 @@ impl<'a> Tracer<'a> {
         };
         Witness {
             status,
-            ends: self.ends.iter().rev().map(end).collect(),
+            ends: Vec::new(),
             exchange: self.exchange(lane, task.goal),
             slack,
         }
@@ -212,24 +236,25 @@ impl<'a> Tracer<'a> {
     ) -> impl Iterator<Item = (f32, Multiplier, f32)> {
         let model = self.search.model;
         let voltages = solved.limits.voltages.iter().map(move |voltage| {
-            let node = &model.nodes[voltage.node];
+            let section = &model.sections[voltage.section];
+            let bus = |side: usize| model.buses[voltage.members[side].0[lane] as usize];
             let limit = if voltage.side.0[lane] > 0.0 {
-                Limit::HighVoltage
+                Limit::HighVoltage(bus(1))
             } else {
-                Limit::LowVoltage
+                Limit::LowVoltage(bus(0))
             };
-            let price = voltage.price.multiplier.0[lane] * node.strength / node.ratio;
+            let price = voltage.price.multiplier.0[lane] * section.strength / section.ratio;
             (
                 voltage.price.slack.0[lane],
                 Multiplier {
-                    limit: limit(node.bus),
+                    limit,
                     price: price.into(),
                 },
                 price * VOLTAGE_SLACK,
             )
         });
         voltages.chain(solved.limits.currents.iter().map(move |current| {
-            let line = &model.lines[current.line];
+            let line = &model.lines[current.line.0[lane] as usize];
             let price = current.price.multiplier.0[lane] * line.rating / 2.0;
             (
                 current.price.slack.0[lane],
@@ -326,7 +351,7 @@ fn set_aim(aim: &mut Aim, lane: usize, task: &Task, size: f32, centre_slack: f32
             standard,
         )
     };
-    (aim.floor.0[lane], aim.ceiling.0[lane]) = (voltage, voltage);
+    aim.voltage.0[lane] = voltage;
     (aim.current.0[lane], aim.softness.0[lane]) = (current, softness);
     standard
 }

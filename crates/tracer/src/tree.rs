@@ -1,8 +1,7 @@
-//! The four sweeps of one iteration over the trees.
+//! The four sweeps of one iteration over the trees of sections.
 //!
-//! Node j has parent p, impedance z, arriving power S, squared voltage w and `ℓ = |S|² / w`. The
-//! parent sends `S + zℓ`, and `w_p = w + 2 z·S + |z|² ℓ`. The price of power λ and the price of
-//! voltage ν are the multipliers of those two equations, so
+//! A section has parent p, impedance z, arriving power S, squared voltage w and `ℓ = |S|² / w`. The
+//! price of power λ and the price of voltage ν are the multipliers of its two flow equations, so
 //!
 //! ```text
 //! m = 2 (λ_p·z − ν|z|²) / w
@@ -16,21 +15,24 @@
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
 use crate::algebra::{scale_add, splat};
-use crate::limits::{Limits, Screen};
-use crate::model::{Line, Model};
+use crate::limits::Limits;
+use crate::model::Model;
 use crate::response::Responses;
+use crate::walk::Walker;
 
 /// Iterates beyond voltage collapse are held at this squared voltage, so that they stay finite.
 pub const COLLAPSE: f32 = 0.3;
 
-/// A node's state.
+/// A section's state.
 #[derive(Clone, Copy, Default)]
 pub struct Cell {
-    /// What the node and its trees draw.
+    /// What the sections below it draw, and then what it draws with them.
     pub flow: C32s,
     pub voltage: F32s,
+    /// How far that is below the parent's.
+    fall: F32s,
     pub price: C32s,
-    /// ν on the way up. On the way down it becomes the curvature of the line's losses.
+    /// ν on the way up. On the way down it becomes the curvature of the section's losses.
     pub pressure: F32s,
     pub response: Responses,
 }
@@ -48,17 +50,16 @@ impl Cell {
     /// Records the step, and takes a share of it as the next evaluation's starting point.
     #[inline(always)]
     pub fn advance<S: Simd>(&mut self, price: C32<S>, voltage: F32<S>, share: F32<S>) {
-        let simd = share.simd;
         self.response.drift.store(price);
         self.response.push.store(voltage);
         let next = voltage
             .min(0.2)
             .max(-0.2)
-            .mul_add(share, self.voltage.load(simd));
+            .mul_add(share, self.voltage.load(share.simd));
         self.voltage.store(next.max(COLLAPSE));
     }
 
-    /// Starts the node's response with its shunt alone.
+    /// Starts the section's response with its shunts alone.
     #[inline(always)]
     pub fn clear_response(&mut self, shunt: num_complex::Complex32) {
         self.response = Responses {
@@ -68,105 +69,97 @@ impl Cell {
     }
 }
 
-/// `ℓ`, held where the line's own losses would run away.
+/// Sums S and ν into the core, and notes the limits that are near. Each cell starts with no flow
+/// and its own part of ν.
 #[inline(always)]
-fn squared_current<S: Simd>(line: &Line, flow: C32<S>, inverse_voltage: F32<S>) -> F32<S> {
-    (flow.norm_sqr() * inverse_voltage).min(line.most_current)
-}
-
-/// Sums S and ν into the core. Each cell starts with its own node's share.
-#[inline(always)]
-pub fn gather<S: Simd>(simd: S, model: &Model, cells: &mut [Cell]) {
-    for index in (model.core..cells.len()).rev() {
-        let (parent, line) = (model.nodes[index].parent, &model.lines[index]);
-        let (z, cell) = (C32::splat(simd, line.impedance), &cells[index]);
-        let (flow, inverse) = (cell.flow.load(simd), cell.voltage.load(simd).recip());
-        let current = squared_current(line, flow, inverse);
+pub fn gather<S: Simd>(simd: S, mut walker: Walker, cells: &mut [Cell], limits: &mut Limits) {
+    let (model, screen) = (walker.model, limits.screen(simd));
+    for (index, section) in model.sections.iter().enumerate().rev() {
+        let cell = &mut cells[index];
+        let voltage = cell.voltage.load(simd);
+        let inverse = voltage.recip();
+        let walked = walker.walk(index, section, cell.flow.load(simd), voltage, inverse);
+        cell.flow.store(walked.arriving);
+        limits.note_voltage(screen, index, walked.high, walked.low, voltage);
+        if index < model.core {
+            continue;
+        }
+        limits.note_current(screen, index, walked.heaviest, voltage);
+        cell.fall.store(walked.fall);
         let pressure = cell.pressure.load(simd);
-        let cost = pressure.mul_add(
-            -line.impedance.norm_sqr(),
-            cells[parent].price.load(simd).dot(z),
-        );
-        let pressure = pressure - cost * inverse * current;
+        let cost = cells[section.parent]
+            .price
+            .load(simd)
+            .dot(C32::splat(simd, section.impedance));
+        let cost = pressure.mul_add(-section.impedance.norm_sqr(), cost);
+        let pressure = pressure - cost * walked.arriving.norm_sqr() * (inverse * inverse);
         cells[index].pressure.store(pressure);
-        cells[parent].pressure.accumulate(pressure);
-        cells[parent].flow.accumulate(scale_add(z, current, flow));
+        cells[section.parent].pressure.accumulate(pressure);
+        cells[section.parent].flow.accumulate(walked.sent);
     }
 }
 
-/// Carries w and λ out from the core, and judges the lines. Returns the most that any w moved.
+/// Carries w and λ out from the core. Returns the most that any w moved.
 #[inline(always)]
-pub fn spread<S: Simd>(
-    simd: S,
-    model: &Model,
-    cells: &mut [Cell],
-    limits: &mut Limits,
-    screen: Screen<S>,
-) -> F32<S> {
+pub fn spread<S: Simd>(simd: S, model: &Model, cells: &mut [Cell], limits: &mut Limits) -> F32<S> {
     let mut moved = splat(simd, 0.0);
-    for index in model.core..cells.len() {
-        let (node, line) = (&model.nodes[index], &model.lines[index]);
-        let (z, size) = (C32::splat(simd, line.impedance), line.impedance.norm_sqr());
-        let (sent, price) = (
-            cells[node.parent].voltage.load(simd),
-            cells[node.parent].price.load(simd),
-        );
+    for (index, section) in model.sections.iter().enumerate().skip(model.core) {
+        let (z, parent) = (C32::splat(simd, section.impedance), &cells[section.parent]);
+        let (sent, price) = (parent.voltage.load(simd), parent.price.load(simd));
         let cell = &mut cells[index];
-        let (flow, old, pressure) = (
-            cell.flow.load(simd),
-            cell.voltage.load(simd),
+        let (voltage, pressure) = (
+            (sent - cell.fall.load(simd)).max(COLLAPSE),
             cell.pressure.load(simd),
         );
-        let inverse = old.recip();
-        let drop = squared_current(line, flow, inverse).mul_add(size, z.dot(flow) * 2.0);
-        let voltage = (sent - drop).max(COLLAPSE);
-        moved = moved.max((voltage - old).abs());
-        let curvature = pressure.mul_add(-size, price.dot(z)) * (inverse + inverse);
-        let mut price = scale_add(flow, curvature, scale_add(z, pressure * -2.0, price));
-        if let Some(toll) = limits.judge_current(screen, index, line, flow, voltage) {
-            price += toll;
+        moved = moved.max((voltage - cell.voltage.load(simd)).abs());
+        let curvature =
+            pressure.mul_add(-section.impedance.norm_sqr(), price.dot(z)) / (voltage * 0.5);
+        let mut price = scale_add(
+            cell.flow.load(simd),
+            curvature,
+            scale_add(z, pressure * -2.0, price),
+        );
+        if let Some(current) = limits.current(index) {
+            price += current.price_of_power(section.rating, voltage);
         }
-        limits.screen_voltage(screen, index, node, voltage);
         cell.voltage.store(voltage);
         cell.price.store(price);
         cell.pressure.store(curvature.max(0.0));
-        cell.clear_response(node.shunt);
+        cell.clear_response(section.shunt);
     }
     moved
 }
 
-/// Turns each node's response into its subtree's, seen from the parent, and sums them into the core.
+/// Turns each section's response into its subtree's, seen from the parent, and sums them into the core.
 #[inline(always)]
 pub fn eliminate<S: Simd>(simd: S, model: &Model, cells: &mut [Cell], limits: &mut Limits) {
-    for index in (model.core..cells.len()).rev() {
+    for (index, section) in model.sections.iter().enumerate().skip(model.core).rev() {
         let cell = &mut cells[index];
         let (response, losses) = (cell.response.load(simd), cell.pressure.load(simd));
         let response = match limits.current(index) {
             Some(current) => response.through(current.toll(losses)),
             None => response.through_losses(losses),
         };
-        let response = response.across(C32::splat(simd, model.lines[index].impedance * 2.0));
+        let response = response.across(C32::splat(simd, section.impedance * 2.0));
         cell.response.store(response);
-        cells[model.nodes[index].parent]
-            .response
-            .accumulate(response);
+        cells[section.parent].response.accumulate(response);
     }
 }
 
-/// Carries the step out from the core, and moves the lines' multipliers.
+/// Carries the step out from the core, and moves the currents' multipliers.
 #[inline(always)]
 pub fn substitute<S: Simd>(share: F32<S>, model: &Model, cells: &mut [Cell], limits: &mut Limits) {
     let simd = share.simd;
-    for index in model.core..cells.len() {
-        let (price, voltage) = cells[model.nodes[index].parent].change(simd);
-        let (cell, line) = (&mut cells[index], &model.lines[index]);
+    for (index, section) in model.sections.iter().enumerate().skip(model.core) {
+        let (price, voltage) = cells[section.parent].change(simd);
+        let cell = &mut cells[index];
         let (flow, pressure) = cell.response.load(simd).at(price, voltage);
-        let drop = C32::splat(simd, line.impedance * -2.0);
+        let drop = C32::splat(simd, section.impedance * -2.0);
         let (price, losses) = (scale_add(drop, pressure, price), cell.pressure.load(simd));
         let price = match limits.current(index) {
             Some(current) => {
                 let toll = current.toll(losses).at(flow);
-                current.step(line, flow, share);
+                current.step(section.rating, flow, share);
                 price + toll
             }
             None => scale_add(flow, losses, price),

@@ -18,6 +18,9 @@ pub struct Tune {
     pub slow: f32,
     pub slow_after: f32,
     pub moved: f32,
+    pub swing: f32,
+    pub share: f32,
+    pub abreast: f32,
 }
 
 pub const T: Tune = Tune {
@@ -38,4 +41,7 @@ pub const T: Tune = Tune {
     slow: 0.7,
     slow_after: 10.0,
     moved: 2e-3,
+    swing: 0.007,
+    share: 0.7,
+    abreast: 2.0,
 };

@@ -14,9 +14,10 @@ use grid::lanes::{C32, C32s, C64, C64s, F32, F32s, F64, F64s, Simd, prelude::*};
 
 use super::Mesh;
 use crate::algebra::splat;
-use crate::limits::{Limits, Screen};
+use crate::limits::Limits;
 use crate::model::Model;
 use crate::tree::{COLLAPSE, Cell};
+use crate::walk::Heaviest;
 
 const MOST_ROUNDS: usize = 5;
 /// A round that moves no voltage by more than this is the last.
@@ -75,7 +76,7 @@ impl Flow {
         self.work.resize(mesh.factor.no_load.len(), C64s::ZERO);
     }
 
-    /// Sets the core's voltages and prices, and judges its lines. Returns the exchange, and the
+    /// Sets the core's voltages and prices, and notes its lines. Returns the exchange, and the
     /// most that any squared voltage moved.
     #[inline(always)]
     pub fn evaluate<S: Simd>(
@@ -85,7 +86,6 @@ impl Flow {
         mesh: &Mesh,
         cells: &mut [Cell],
         limits: &mut Limits,
-        screen: Screen<S>,
     ) -> (C32<S>, F32<S>) {
         let mut supplied = C32s::ZERO;
         for half in 0..2 {
@@ -104,9 +104,8 @@ impl Flow {
             let voltage = low.norm_sqr().narrow(high.norm_sqr()).max(COLLAPSE);
             moved = moved.max((voltage - cell.voltage.load(simd)).abs());
             cell.voltage.store(voltage);
-            limits.screen_voltage(screen, index, &model.nodes[index], voltage);
         }
-        self.judge_lines(simd, model, mesh, cells, limits, screen);
+        self.note_lines(simd, model, mesh, cells, limits);
         for half in 0..2 {
             for _ in 0..2 {
                 self.improve_prices(simd, mesh, cells, half);
@@ -149,20 +148,20 @@ impl Flow {
     }
 
     #[inline(always)]
-    fn judge_lines<S: Simd>(
+    fn note_lines<S: Simd>(
         &mut self,
         simd: S,
         model: &Model,
         mesh: &Mesh,
         cells: &[Cell],
         limits: &mut Limits,
-        screen: Screen<S>,
     ) {
         for tolls in &mut self.tolls {
             tolls.clear();
             tolls.resize(model.core, C64s::ZERO);
         }
-        for (link, index) in mesh.links.iter().zip(model.nodes.len()..) {
+        let screen = limits.screen(simd);
+        for (link, place) in mesh.links.iter().zip(model.sections.len()..) {
             let mut flow = C32s::ZERO;
             for (half, voltages) in self.voltages.iter().enumerate() {
                 let (from, to) = (voltages[link.from].load(simd), voltages[link.to].load(simd));
@@ -173,11 +172,13 @@ impl Flow {
                 );
             }
             let voltage = cells[link.to].voltage.load(simd);
-            let Some(toll) =
-                limits.judge_current(screen, index, &model.lines[index], flow.load(simd), voltage)
-            else {
+            let (line, mut heaviest) = (&model.lines[link.line], Heaviest::none(simd));
+            heaviest.weigh(link.line, line, flow.load(simd), voltage, voltage.recip());
+            limits.note_current(screen, place, heaviest, voltage);
+            let Some(current) = limits.current(place) else {
                 continue;
             };
+            let toll = current.price_of_power(line.rating, voltage);
             for (half, tolls) in self.tolls.iter_mut().enumerate() {
                 let toll = widen(toll, half).mul_conj(self.voltages[half][link.to].load(simd));
                 tolls[link.from].accumulate(toll * -link.from_gain);

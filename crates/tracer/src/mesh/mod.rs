@@ -9,21 +9,22 @@ pub mod step;
 use grid::{Branch, Bus, Complex, Factor, Network, PowerFlow};
 use num_complex::Complex32;
 
-use crate::model::{Line, narrow};
+use crate::model::{Line, Nodes, narrow};
 
 /// The core's topology. Its nodes are in elimination order, from the last to the first.
 pub struct Mesh {
-    /// In the order of the model's last lines.
-    links: Vec<Link>,
+    pub links: Vec<Link>,
     /// The admittance matrix of the series impedances, and its transpose.
     factor: Factor,
     transposed: Factor,
 }
 
 /// A line of the core.
-struct Link {
+pub struct Link {
+    /// Among the model's lines.
+    pub line: usize,
     from: usize,
-    to: usize,
+    pub to: usize,
     /// The series current is `from_gain * v_from - admittance * v_to`.
     from_gain: Complex,
     admittance: Complex,
@@ -34,7 +35,14 @@ struct Link {
 }
 
 impl Mesh {
-    pub(crate) fn new(network: &Network, lines: &[Line], node_of: &[usize], core: usize) -> Self {
+    /// The core's lines are numbered from `first_line`.
+    pub fn new(network: &Network, nodes: &Nodes, first_line: usize) -> Self {
+        let Nodes {
+            core_lines,
+            node_of,
+            core,
+            ..
+        } = nodes;
         let series = |line: &Line| {
             let branch = &network.branches[line.branch];
             Branch {
@@ -52,9 +60,9 @@ impl Mesh {
         };
         let mut part = Network {
             base_mva: network.base_mva,
-            buses: vec![bus; core],
-            branches: lines.iter().map(series).collect(),
-            core,
+            buses: vec![bus; *core],
+            branches: core_lines.iter().map(series).collect(),
+            core: *core,
         };
         let factorise = |part: &Network| {
             PowerFlow::new(part)
@@ -65,7 +73,8 @@ impl Mesh {
         let links = part
             .branches
             .iter()
-            .map(|branch| Link::new(branch, &factor))
+            .zip(first_line..)
+            .map(|(branch, line)| Link::new(line, branch, &factor))
             .collect();
         for branch in &mut part.branches {
             branch.tap = branch.tap.conj();
@@ -79,10 +88,11 @@ impl Mesh {
 }
 
 impl Link {
-    fn new(branch: &Branch, factor: &Factor) -> Self {
+    fn new(line: usize, branch: &Branch, factor: &Factor) -> Self {
         let admittance = branch.impedance.inv();
         let level = (factor.no_load[branch.from] * factor.no_load[branch.to] / branch.tap).norm();
         Self {
+            line,
             from: branch.from,
             to: branch.to,
             from_gain: admittance / branch.tap,

@@ -104,15 +104,15 @@ fn toll<S: Simd>(
     simd: S,
     model: &Model,
     link: &Link,
-    index: usize,
+    place: usize,
     cells: &[Cell],
     limits: &mut Limits,
 ) -> Toll<S> {
     let price = cells[link.from].price.load(simd) + cells[link.to].price.load(simd);
     let losses = price
-        .dot(C32::splat(simd, model.lines[index].impedance))
+        .dot(C32::splat(simd, model.lines[link.line].impedance))
         .max(0.0);
-    match limits.current(index) {
+    match limits.current(place) {
         Some(current) => current.toll(losses),
         None => Toll {
             force: C32::zero(simd),
@@ -203,8 +203,8 @@ impl Step {
             source[0].store(C32::new(response.push * -level, splat(simd, 0.0)));
             source[1].store(-response.drift);
         }
-        for (link, index) in mesh.links.iter().zip(model.nodes.len()..) {
-            let toll = toll(simd, model, link, index, cells, limits);
+        for (link, place) in mesh.links.iter().zip(model.sections.len()..) {
+            let toll = toll(simd, model, link, place, cells, limits);
             let (forward, back) = (
                 Matrix::times(simd, link.conductance),
                 Matrix::times(simd, link.conductance.conj()),
@@ -246,11 +246,15 @@ impl Step {
                 share,
             );
         }
-        for (link, index) in mesh.links.iter().zip(model.nodes.len()..) {
-            if let Some(current) = limits.current(index) {
+        for (link, place) in mesh.links.iter().zip(model.sections.len()..) {
+            if let Some(current) = limits.current(place) {
                 let difference =
                     self.values[link.from][0].load(simd) - self.values[link.to][0].load(simd);
-                current.step(&model.lines[index], difference * link.conductance, share);
+                current.step(
+                    model.lines[link.line].rating,
+                    difference * link.conductance,
+                    share,
+                );
             }
         }
     }

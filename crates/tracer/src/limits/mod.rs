@@ -1,0 +1,300 @@
+//! The network limits that are near enough to matter.
+//!
+//! Each section has one voltage limit and one current limit: in each lane, the worst of its buses'
+//! and of its lines'. A current limit's `g` is the loading less 1, and a voltage limit's is ten
+//! times the excess of squared voltage. Each line of the core has a current limit of its own,
+//! numbered after the sections.
+
+mod price;
+
+use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
+
+use crate::algebra::{Symmetric, splat};
+use crate::model::Model;
+use crate::response::Toll;
+use crate::tree::Cell;
+use crate::walk::{Heaviest, Worst};
+pub use price::{Aim, Verdict};
+use price::{Price, REACH};
+
+/// `g` for each unit of squared voltage.
+pub const VOLTAGE_SCALE: f32 = 10.0;
+/// The squared voltage that counts as one unit of slack.
+pub const VOLTAGE_SLACK: f32 = 0.12;
+const UNWATCHED: u32 = u32::MAX;
+
+#[derive(Clone, Copy, Default)]
+pub struct Voltage {
+    pub section: usize,
+    pub price: Price,
+    /// 1 where the nearest limit is a ceiling, and −1 where it is a floor.
+    pub side: F32s,
+    /// The `w` at which the first bus would meet its floor, and its ceiling.
+    bounds: [F32s; 2],
+    /// Those buses, as members.
+    pub members: [F32s; 2],
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Current {
+    pub place: usize,
+    pub price: Price,
+    /// The most loaded line.
+    pub line: F32s,
+    /// Its squared loading, times `w`.
+    load: F32s,
+    /// Its flow, and then the gradient of its current with respect to that flow.
+    gradient: C32s,
+    /// The curvature is `across * I + along * gradient * gradientᵀ`.
+    across: F32s,
+    along: F32s,
+}
+
+/// The limits being watched at one end of the band.
+#[derive(Default)]
+pub struct Limits {
+    pub aim: Aim,
+    pub voltages: Vec<Voltage>,
+    pub currents: Vec<Current>,
+    /// Where each limit is in those lists.
+    voltage_slots: Vec<u32>,
+    current_slots: Vec<u32>,
+}
+
+/// How near a limit must be, in any lane, to be watched.
+#[derive(Clone, Copy)]
+pub struct Screen<S: Simd> {
+    voltage: F32<S>,
+    squared_loading: F32<S>,
+}
+
+impl Limits {
+    /// Stops watching anything.
+    pub fn clear(&mut self, model: &Model) {
+        self.voltage_slots.clear();
+        self.voltage_slots.resize(model.sections.len(), UNWATCHED);
+        self.current_slots.clear();
+        self.current_slots.resize(model.current_limits(), UNWATCHED);
+        self.voltages.clear();
+        self.currents.clear();
+    }
+
+    /// The section's voltage limit, which is watched from now on.
+    #[inline(always)]
+    pub fn watch_voltage(&mut self, section: usize) -> &mut Voltage {
+        if self.voltage_slots[section] == UNWATCHED {
+            self.voltage_slots[section] = self.voltages.len() as u32;
+            self.voltages.push(Voltage {
+                section,
+                ..Voltage::default()
+            });
+        }
+        &mut self.voltages[self.voltage_slots[section] as usize]
+    }
+
+    /// A current limit, which is watched from now on.
+    #[inline(always)]
+    pub fn watch_current(&mut self, place: usize) -> &mut Current {
+        if self.current_slots[place] == UNWATCHED {
+            self.current_slots[place] = self.currents.len() as u32;
+            self.currents.push(Current {
+                place,
+                ..Current::default()
+            });
+        }
+        &mut self.currents[self.current_slots[place] as usize]
+    }
+
+    /// A current limit, if it is watched.
+    #[inline(always)]
+    pub fn current(&mut self, place: usize) -> Option<&mut Current> {
+        self.currents.get_mut(self.current_slots[place] as usize)
+    }
+
+    pub fn prices(&mut self) -> impl Iterator<Item = &mut Price> {
+        let voltages = self.voltages.iter_mut().map(|voltage| &mut voltage.price);
+        voltages.chain(self.currents.iter_mut().map(|current| &mut current.price))
+    }
+
+    #[inline(always)]
+    pub fn screen<S: Simd>(&self, simd: S) -> Screen<S> {
+        let loading = splat(simd, 1.0 - REACH) - self.aim.current.load(simd);
+        Screen {
+            voltage: (self.aim.voltage.load(simd) + REACH) / VOLTAGE_SCALE,
+            squared_loading: loading * loading,
+        }
+    }
+
+    /// Records a section's worst voltages, if it is watched or has come within reach of a limit.
+    #[inline(always)]
+    pub fn note_voltage<S: Simd>(
+        &mut self,
+        screen: Screen<S>,
+        section: usize,
+        high: Worst<S>,
+        low: Worst<S>,
+        voltage: F32<S>,
+    ) {
+        let near = (voltage + high.value)
+            .max(low.value - voltage)
+            .simd_gt(-screen.voltage);
+        if self.voltage_slots[section] != UNWATCHED || near.any_true() {
+            let watched = self.watch_voltage(section);
+            watched.bounds = [low.value.into(), (-high.value).into()];
+            watched.members = [low.site.into(), high.site.into()];
+        }
+    }
+
+    /// Records the most loaded of some lines, if they are watched or have come within reach of a limit.
+    #[inline(always)]
+    pub fn note_current<S: Simd>(
+        &mut self,
+        screen: Screen<S>,
+        place: usize,
+        heaviest: Heaviest<S>,
+        voltage: F32<S>,
+    ) {
+        if self.current_slots[place] != UNWATCHED
+            || heaviest
+                .loading
+                .value
+                .simd_gt(screen.squared_loading)
+                .any_true()
+        {
+            let watched = self.watch_current(place);
+            watched.line.store(heaviest.loading.site);
+            watched.load.store(heaviest.loading.value * voltage);
+            watched.gradient.store(heaviest.flow);
+        }
+    }
+
+    /// Adds the limits' prices to the sections' prices of voltage.
+    #[inline(always)]
+    pub fn press<S: Simd>(&self, simd: S, model: &Model, cells: &mut [Cell]) {
+        for voltage in &self.voltages {
+            let priced = voltage.price.multiplier.load(simd) * voltage.side.load(simd);
+            cells[voltage.section]
+                .pressure
+                .accumulate(priced * model.sections[voltage.section].strength);
+        }
+        for current in &self.currents {
+            if let Some(cell) = cells.get_mut(current.place) {
+                let priced = current.price.multiplier.load(simd)
+                    * (-0.5 * model.sections[current.place].rating);
+                cell.pressure.accumulate(priced / cell.voltage.load(simd));
+            }
+        }
+    }
+
+    /// Judges and linearises every watched limit, and adds the voltages' to their sections' responses.
+    #[inline(always)]
+    pub fn judge<S: Simd>(&mut self, simd: S, model: &Model, cells: &mut [Cell]) -> Verdict {
+        let screen = self.screen(simd);
+        let slack = (screen.voltage / VOLTAGE_SLACK)
+            .min(-screen.squared_loading + 1.0)
+            .into();
+        let mut verdict = Verdict {
+            excess: F32s::splat(-REACH),
+            slack,
+            ..Verdict::default()
+        };
+        for watched in &mut self.voltages {
+            let (section, cell) = (
+                &model.sections[watched.section],
+                &mut cells[watched.section],
+            );
+            let (voltage, scale) = (cell.voltage.load(simd), VOLTAGE_SCALE * section.ratio);
+            let (low, high) = (
+                watched.bounds[0].load(simd) - voltage,
+                voltage - watched.bounds[1].load(simd),
+            );
+            let side = high
+                .simd_gt(low)
+                .select(splat(simd, 1.0), splat(simd, -1.0));
+            let priced = watched.price.multiplier.load(simd) * watched.side.load(simd);
+            watched.side.store(side);
+            watched.price.multiplier.store((priced * side).max(0.0));
+            let excess = high.max(low).mul_add(scale, self.aim.voltage.load(simd));
+            let slack = high.max(low) * (-section.ratio / VOLTAGE_SLACK);
+            let (target, stiffness) = watched.price.linearise(
+                &self.aim,
+                &mut verdict,
+                excess,
+                slack,
+                section.strength / scale,
+            );
+            cell.response
+                .push
+                .store(target.mul_sub(side, priced) * section.strength);
+            cell.response
+                .stiffness
+                .store(stiffness * (section.strength * scale));
+        }
+        for watched in &mut self.currents {
+            let (section, rating) = model.current_limit(watched.place);
+            let voltage = cells[section].voltage.load(simd);
+            let squared = watched.load.load(simd) / voltage;
+            let excess = squared.sqrt() - 1.0 + self.aim.current.load(simd);
+            let (_, stiffness) =
+                watched
+                    .price
+                    .linearise(&self.aim, &mut verdict, excess, -squared + 1.0, rating);
+            watched
+                .along
+                .store(stiffness * rating.recip() - watched.across.load(simd) * voltage);
+        }
+        verdict
+    }
+
+    /// Moves the voltages' multipliers by a share of their steps.
+    #[inline(always)]
+    pub fn step_voltages<S: Simd>(&mut self, share: F32<S>, model: &Model, cells: &[Cell]) {
+        for voltage in &mut self.voltages {
+            let change =
+                cells[voltage.section].change(share.simd).1 * voltage.side.load(share.simd);
+            voltage.price.step(
+                change * (VOLTAGE_SCALE * model.sections[voltage.section].ratio),
+                share,
+            );
+        }
+    }
+}
+
+impl Current {
+    /// What the limit adds to the price of power beyond it. Call it once after each note.
+    #[inline(always)]
+    pub fn price_of_power<S: Simd>(&mut self, rating: f32, voltage: F32<S>) -> C32<S> {
+        let (flow, multiplier) = (
+            self.gradient.load(voltage.simd),
+            self.price.multiplier.load(voltage.simd),
+        );
+        let scale = (flow.norm_sqr() * voltage)
+            .max(0.01 * rating * rating)
+            .sqrt()
+            .recip();
+        self.gradient.store(flow * scale);
+        self.across.store(multiplier * scale);
+        flow * (multiplier * scale)
+    }
+
+    /// The limit's cost on the line's flow, added to the curvature of its losses.
+    #[inline(always)]
+    pub fn toll<S: Simd>(&self, losses: F32<S>) -> Toll<S> {
+        let simd = losses.simd;
+        let gradient = self.gradient.load(simd);
+        Toll {
+            force: gradient * (self.price.target.load(simd) - self.price.multiplier.load(simd)),
+            curvature: Symmetric::uniform(losses + self.across.load(simd))
+                .plus_outer(gradient * self.along.load(simd), gradient),
+        }
+    }
+
+    /// Moves the multiplier, given the change in the line's flow.
+    #[inline(always)]
+    pub fn step<S: Simd>(&mut self, rating: f32, flow: C32<S>, share: F32<S>) {
+        self.price.step(
+            self.gradient.load(share.simd).dot(flow) * rating.recip(),
+            share,
+        );
+    }
+}

@@ -1,0 +1,212 @@
+//! The network and devices of a day, arranged for the search.
+//!
+//! Flows and voltages are worked out bus by bus, so limits are judged exactly. Prices, and the
+//! Newton step, are worked out on **sections** of several buses each, which is far cheaper.
+
+mod nodes;
+mod partition;
+mod sections;
+
+use grid::{Complex, Day};
+use num_complex::Complex32;
+
+use crate::mesh::Mesh;
+pub(crate) use nodes::{Line, Nodes};
+use partition::Bounds;
+use sections::Sections;
+pub(crate) use sections::{Member, Section};
+
+/// What the search knows of a [`Day`]. Threads share one.
+pub struct Model {
+    /// Each comes after its parent. The first `core` are the interface and the loops, a bus each.
+    pub(crate) sections: Vec<Section>,
+    pub(crate) core: usize,
+    pub(crate) members: Vec<Member>,
+    /// The bus of each member.
+    pub(crate) buses: Vec<usize>,
+    /// The trees' lines that could reach their ratings, then the core's lines.
+    pub(crate) lines: Vec<Line>,
+    pub(crate) mesh: Option<Mesh>,
+    /// In order of member.
+    pub(crate) devices: Vec<Device>,
+    pub(crate) periods: Vec<Period>,
+    /// The interface voltages to trace at, lowest first.
+    pub(crate) band: Vec<f64>,
+    /// The `w` at which each period's demand includes the shunts.
+    pub(crate) usual_voltage: f32,
+    /// The share of the devices' range that the lines could carry to the interface.
+    pub(crate) carried_share: f32,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Device {
+    /// Among the day's flexible devices.
+    pub index: usize,
+    pub member: usize,
+    pub section: usize,
+    pub store: Option<usize>,
+    pub q_range: [f32; 2],
+    pub s_max: f32,
+}
+
+pub(crate) struct Period {
+    /// What each member's fixed loads and shunts draw.
+    pub demand: Vec<Complex32>,
+    /// Each device's least and most P, in the day's order.
+    pub p_range: Vec<[f32; 2]>,
+}
+
+pub(crate) fn narrow(value: Complex) -> Complex32 {
+    Complex32::new(value.re as f32, value.im as f32)
+}
+
+impl Model {
+    /// Takes about as long as reading every period of the day once.
+    pub fn new(day: &Day) -> Self {
+        let nodes = Nodes::new(&day.network);
+        let usual_voltage = day.middle_voltage().powi(2) as f32;
+        let (mut periods, bounds) = read_periods(day, &nodes, usual_voltage);
+        let Sections {
+            sections,
+            members,
+            nodes: member_nodes,
+            loaded: mut lines,
+        } = Sections::new(&day.network, &nodes, &bounds);
+        let buses: Vec<usize> = member_nodes
+            .iter()
+            .map(|&node| nodes.nodes[node].bus)
+            .collect();
+        for period in &mut periods {
+            period.demand = member_nodes
+                .iter()
+                .map(|&node| period.demand[node])
+                .collect();
+        }
+        let mesh = (nodes.core > 1).then(|| Mesh::new(&day.network, &nodes, lines.len()));
+        lines.extend(&nodes.core_lines);
+        let mut band = day.band.to_vec();
+        band.dedup();
+        Self {
+            devices: place_devices(day, &sections, &buses),
+            carried_share: carried_share(&nodes, &bounds),
+            core: nodes.core,
+            sections,
+            members,
+            buses,
+            lines,
+            mesh,
+            periods,
+            band,
+            usual_voltage,
+        }
+    }
+
+    /// How many current limits there are: one for each section, then one for each line of the core.
+    pub(crate) fn current_limits(&self) -> usize {
+        self.sections.len() + self.mesh.as_ref().map_or(0, |mesh| mesh.links.len())
+    }
+
+    /// The section whose voltage a current limit is judged at, and its rating.
+    #[inline(always)]
+    pub(crate) fn current_limit(&self, place: usize) -> (usize, f32) {
+        match (place.checked_sub(self.sections.len()), &self.mesh) {
+            (Some(link), Some(mesh)) => (
+                mesh.links[link].to,
+                self.lines[mesh.links[link].line].rating,
+            ),
+            _ => (place, self.sections[place].rating),
+        }
+    }
+}
+
+/// The periods, with demand by node, and the bounds that they set.
+fn read_periods(day: &Day, nodes: &Nodes, usual_voltage: f32) -> (Vec<Period>, Bounds) {
+    let mut most_demand = vec![0.0_f32; nodes.nodes.len()];
+    let mut most_doubt = vec![0.0_f64; nodes.nodes.len()];
+    let mut widest = vec![[f32::INFINITY, f32::NEG_INFINITY]; day.devices.len()];
+    let read = |period: usize| {
+        let grid::Period {
+            fixed,
+            p_min,
+            p_max,
+            uncertainty,
+            ..
+        } = day.period(period);
+        let demand: Vec<Complex32> = nodes
+            .nodes
+            .iter()
+            .map(|node| node.shunt * usual_voltage - narrow(fixed[node.bus]))
+            .collect();
+        let p_range: Vec<[f32; 2]> = p_min
+            .iter()
+            .zip(&p_max)
+            .map(|(&least, &most)| [least as f32, most as f32])
+            .collect();
+        for (most, demand) in most_demand.iter_mut().zip(&demand) {
+            *most = most.max(demand.norm_sqr());
+        }
+        for (most, radius) in most_doubt.iter_mut().zip(uncertainty) {
+            *most = most.max(radius);
+        }
+        for (widest, range) in widest.iter_mut().zip(&p_range) {
+            *widest = [widest[0].min(range[0]), widest[1].max(range[1])];
+        }
+        Period { demand, p_range }
+    };
+    let periods = (0..day.periods).map(read).collect();
+
+    // Each node's power lies within a box, plus a disc.
+    let mut discs: Vec<f32> = (nodes.nodes.iter().zip(most_demand))
+        .map(|(node, most)| most.sqrt() + most_doubt[node.bus] as f32)
+        .collect();
+    let mut boxes = vec![[Complex32::ZERO; 2]; discs.len()];
+    for (device, [least, most]) in day.devices.iter().zip(widest) {
+        let [low, high] = &mut boxes[nodes.node_of[device.bus]];
+        *low += Complex32::new(least, device.q_min as f32);
+        *high += Complex32::new(most, device.q_max as f32);
+    }
+    for (index, node) in nodes.nodes.iter().enumerate().skip(nodes.core).rev() {
+        discs[node.parent] += discs[index];
+        boxes[node.parent] = [0, 1].map(|side| boxes[node.parent][side] + boxes[index][side]);
+    }
+    let corner = |[low, high]: &[Complex32; 2]| high.re.max(-low.re).hypot(high.im.max(-low.im));
+    let power = boxes
+        .iter()
+        .zip(discs)
+        .map(|(range, disc)| corner(range) + disc)
+        .collect();
+    let flexibility = boxes
+        .iter()
+        .map(|[low, high]| (high - low).norm() / 2.0)
+        .collect();
+    (periods, Bounds { power, flexibility })
+}
+
+fn place_devices(day: &Day, sections: &[Section], buses: &[usize]) -> Vec<Device> {
+    let mut places = vec![(0, 0); buses.len()];
+    for (index, section) in sections.iter().enumerate() {
+        for member in section.members.clone() {
+            places[buses[member]] = (member, index);
+        }
+    }
+    let place = |(index, device): (usize, &grid::Flexible)| Device {
+        index,
+        member: places[device.bus].0,
+        section: places[device.bus].1,
+        store: device.store,
+        q_range: [device.q_min as f32, device.q_max as f32],
+        s_max: device.s_max as f32,
+    };
+    let mut devices: Vec<Device> = day.devices.iter().enumerate().map(place).collect();
+    devices.sort_by_key(|device| device.member);
+    devices
+}
+
+fn carried_share(nodes: &Nodes, bounds: &Bounds) -> f32 {
+    let mut carried = bounds.flexibility.clone();
+    for (index, node) in nodes.nodes.iter().enumerate().skip(nodes.core).rev() {
+        carried[node.parent] -= bounds.flexibility[index] - carried[index].min(node.line.rating);
+    }
+    let of_core = |values: &[f32]| values[..nodes.core].iter().sum::<f32>();
+    (of_core(&carried) / of_core(&bounds.flexibility)).min(1.0)
+}

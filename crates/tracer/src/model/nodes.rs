@@ -1,0 +1,176 @@
+//! The buses as a core with trees hanging from it.
+//!
+//! Within a tree, taps are referred to the tree's top and phase shifts are dropped, which changes
+//! no power and no magnitude.
+
+use grid::{Branch, Complex, Network};
+use num_complex::Complex32;
+
+use super::narrow;
+
+/// Nodes `0..core` are the interface and the loops. Every later one hangs from an earlier one.
+pub struct Nodes {
+    pub nodes: Vec<Node>,
+    pub core: usize,
+    pub core_lines: Vec<Line>,
+    /// Each bus's node.
+    pub node_of: Vec<usize>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Node {
+    pub bus: usize,
+    pub parent: usize,
+    /// From the parent. A node of the core has one with no impedance and no limit.
+    pub line: Line,
+    /// The power that its shunts draw for each unit of `w`, the squared referred voltage.
+    pub shunt: Complex32,
+    /// The bus's squared voltage over `w`.
+    pub ratio: f32,
+    /// The impedance of the shortest path from the interface.
+    pub distance: f32,
+}
+
+/// A series impedance with a current limit at each end.
+#[derive(Clone, Copy)]
+pub struct Line {
+    pub branch: usize,
+    pub impedance: Complex32,
+    /// The ends carry the series flow plus these, times `w`.
+    pub charging: [Complex32; 2],
+    /// One over each end's squared limit. Zero means no limit.
+    pub inverse_limits: [f32; 2],
+    /// The series current that is sure to be within both limits. It may be infinite.
+    pub rating: f32,
+}
+
+impl Default for Line {
+    fn default() -> Self {
+        Self {
+            branch: 0,
+            impedance: Complex32::ZERO,
+            charging: [Complex32::ZERO; 2],
+            inverse_limits: [0.0; 2],
+            rating: f32::INFINITY,
+        }
+    }
+}
+
+impl Line {
+    /// `ratio` refers the branch's to bus. The series flow runs towards that bus if `forward`.
+    fn new(index: usize, branch: &Branch, ratio: f64, forward: bool) -> Self {
+        let sign = if forward { 1.0 } else { -1.0 };
+        let charging = [
+            branch.shunts[0].conj() * (sign * ratio),
+            branch.shunts[1].conj() * (-sign * ratio),
+        ];
+        let limits = [branch.limits[0] * branch.tap.norm(), branch.limits[1]]
+            .map(|limit| limit * ratio.sqrt());
+        let sure = |end: usize| (limits[end] - 1.2 * charging[end].norm()).max(0.1 * limits[end]);
+        Self {
+            branch: index,
+            impedance: narrow(branch.impedance / ratio),
+            charging: charging.map(narrow),
+            inverse_limits: limits.map(|limit| limit.powi(-2) as f32),
+            rating: sure(0).min(sure(1)) as f32,
+        }
+    }
+}
+
+impl Nodes {
+    pub fn new(network: &Network) -> Self {
+        let (order, core) = order(network);
+        let mut node_of = vec![0; order.len()];
+        for (node, &bus) in order.iter().enumerate() {
+            node_of[bus] = node;
+        }
+        let nodes = order
+            .iter()
+            .map(|&bus| Node {
+                bus,
+                ..Node::default()
+            })
+            .collect();
+        let mut nodes = Self {
+            nodes,
+            core,
+            core_lines: Vec::new(),
+            node_of,
+        };
+        nodes.refer(network);
+        nodes.measure_distances(network);
+        nodes
+    }
+
+    /// A branch's from and to nodes.
+    pub fn ends(&self, branch: &Branch) -> (usize, usize) {
+        (self.node_of[branch.from], self.node_of[branch.to])
+    }
+
+    fn refer(&mut self, network: &Network) {
+        let mut ratios = vec![1.0; self.nodes.len()];
+        let mut shunts: Vec<Complex> = self
+            .nodes
+            .iter()
+            .map(|node| network.buses[node.bus].shunt)
+            .collect();
+        for (index, branch) in network.branches.iter().enumerate() {
+            let ((from, to), turns) = (self.ends(branch), branch.tap.norm_sqr());
+            shunts[from] += branch.shunts[0] / turns;
+            shunts[to] += branch.shunts[1];
+            let child = from.max(to);
+            if child < self.core {
+                self.core_lines.push(Line::new(index, branch, 1.0, true));
+                continue;
+            }
+            ratios[child] = if child == to {
+                ratios[from] / turns
+            } else {
+                ratios[to] * turns
+            };
+            self.nodes[child].parent = from.min(to);
+            self.nodes[child].line = Line::new(index, branch, ratios[to], child == to);
+        }
+        for ((node, shunt), ratio) in self.nodes.iter_mut().zip(shunts).zip(ratios) {
+            (node.shunt, node.ratio) = (narrow(shunt.conj() * ratio), ratio as f32);
+        }
+    }
+
+    fn measure_distances(&mut self, network: &Network) {
+        for node in &mut self.nodes[1..] {
+            node.distance = f32::INFINITY;
+        }
+        let mut shortened = true;
+        while std::mem::take(&mut shortened) {
+            for line in &self.core_lines {
+                let (from, to) = self.ends(&network.branches[line.branch]);
+                for (near, far) in [(from, to), (to, from)] {
+                    let through = self.nodes[near].distance + line.impedance.norm();
+                    if through < self.nodes[far].distance {
+                        (self.nodes[far].distance, shortened) = (through, true);
+                    }
+                }
+            }
+        }
+        for index in self.core..self.nodes.len() {
+            let Node { parent, line, .. } = self.nodes[index];
+            self.nodes[index].distance = self.nodes[parent].distance + line.impedance.norm();
+        }
+    }
+}
+
+/// The bus of each node, and how many nodes the core has. Parallel branches count as a loop.
+fn order(network: &Network) -> (Vec<usize>, usize) {
+    let buses = network.buses.len();
+    let mut in_core: Vec<bool> = (0..buses).map(|bus| bus < network.core).collect();
+    let mut seen = vec![false; buses];
+    for branch in network.branches.iter().rev() {
+        let (high, low) = (branch.from.max(branch.to), branch.from.min(branch.to));
+        in_core[high] |= std::mem::replace(&mut seen[high], true);
+        in_core[low] |= in_core[high];
+    }
+    let (mut order, trees): (Vec<usize>, Vec<usize>) = (0..buses).partition(|&bus| in_core[bus]);
+    let core = order.len();
+    order.extend(trees);
+    (order, core)
+}

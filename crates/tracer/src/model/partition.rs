@@ -1,0 +1,96 @@
+//! Cuts the trees into sections, within which one price of power is near enough.
+//!
+//! A section is a **spine**, a path down from its top, with **stubs**, whole subtrees, hanging from
+//! it. Other sections hang only from the spine's bottom. A line that could reach its rating lies
+//! on a spine and carries nearly what the top does, so that one multiplier serves them all.
+
+use super::nodes::Nodes;
+use crate::tune::T;
+
+/// A line can't reach its rating if this much of all that its subtree could draw or give is within it.
+const HEADROOM: f32 = 1.25;
+
+/// For each node, bounds over the whole day on it and everything below it.
+pub struct Bounds {
+    /// On the size of the power drawn.
+    pub power: Vec<f32>,
+    /// On how far the devices can move it.
+    pub flexibility: Vec<f32>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Place {
+    /// Whether a section starts here.
+    pub top: bool,
+    /// The child that a spine would go on to.
+    pub next: Option<usize>,
+    /// Whether the node's line could reach its rating.
+    pub loaded: bool,
+    /// The most voltage that could drop between the node and the rest of its section below.
+    swing: f32,
+    /// Whether other sections hang from that part.
+    carries: bool,
+    /// The least rating and flexibility of the loaded lines in that part, the node's own included.
+    rating: f32,
+    flexibility: f32,
+}
+
+/// Each node's place, given the children of each.
+pub fn partition(nodes: &Nodes, children: &[Vec<usize>], bounds: &Bounds) -> Vec<Place> {
+    let alone = |(index, node): (usize, &super::nodes::Node)| {
+        let loaded = HEADROOM * bounds.power[index] > node.line.rating;
+        let when_loaded = |value: f32| if loaded { value } else { f32::INFINITY };
+        let (rating, flexibility) = (
+            when_loaded(node.line.rating),
+            when_loaded(bounds.flexibility[index]),
+        );
+        Place {
+            top: true,
+            next: None,
+            loaded,
+            swing: 0.0,
+            carries: false,
+            rating,
+            flexibility,
+        }
+    };
+    let mut places: Vec<Place> = nodes.nodes.iter().enumerate().map(alone).collect();
+    for index in (nodes.core..places.len()).rev() {
+        let swing = |child: usize| {
+            let line = &nodes.nodes[child].line;
+            places[child].swing + line.impedance.norm() * bounds.power[child].min(line.rating)
+        };
+        let fits = |child: usize| {
+            let (below, whole) = (&places[child], bounds.flexibility[index]);
+            let as_strong = below.rating >= 0.99 * nodes.nodes[index].line.rating;
+            swing(child) <= T.swing
+                && below.flexibility >= whole * if as_strong { T.share } else { 0.99 }
+        };
+        let (spines, stubs): (Vec<usize>, Vec<usize>) =
+            (children[index].iter().copied().filter(|&child| fits(child)))
+                .partition(|&child| places[child].carries || places[child].rating.is_finite());
+        let ends_here = spines.len() > 1 || spines.len() + stubs.len() < children[index].len();
+        let deepest = stubs
+            .iter()
+            .copied()
+            .max_by(|&a, &b| swing(a).total_cmp(&swing(b)));
+        let next = spines.first().copied().or(deepest).filter(|_| !ends_here);
+
+        let mut place = Place {
+            next,
+            carries: ends_here,
+            ..places[index]
+        };
+        for &child in stubs.iter().chain(&next) {
+            place.swing = place.swing.max(swing(child));
+            place.carries |= places[child].carries;
+            place.rating = place.rating.min(places[child].rating);
+            place.flexibility = place.flexibility.min(places[child].flexibility);
+        }
+        places[index] = place;
+        for &child in stubs.iter().chain(&next) {
+            places[child].top = false;
+        }
+    }
+    places
+}

@@ -1,0 +1,169 @@
+//! The sections as the search walks them.
+
+use std::ops::Range;
+
+use grid::Network;
+use num_complex::Complex32;
+
+use super::nodes::{Line, Nodes};
+use super::partition::{Bounds, Place, partition};
+
+/// Buses that share one price. Its voltage is that of its spine's bottom.
+#[derive(Clone, Default)]
+pub struct Section {
+    pub parent: usize,
+    pub members: Range<usize>,
+    /// From the middle of the parent's devices to the middle of its own.
+    pub impedance: Complex32,
+    /// The power that its shunts draw for each unit of `w`.
+    pub shunt: Complex32,
+    /// The bottom bus's squared voltage over `w`.
+    pub ratio: f32,
+    /// One over the impedance from the interface: the power that moves `w` by about 1.
+    pub strength: f32,
+    /// The least rating of its lines that could reach theirs. It is infinite if there is none.
+    pub rating: f32,
+}
+
+/// A bus and the line to it. A section's members come in the order of a walk up from its bottom,
+/// each after everything below it.
+#[derive(Clone, Copy)]
+pub struct Member {
+    pub impedance: Complex32,
+    /// The squared current at which the line would drop a third of the voltage.
+    pub most_current: f32,
+    /// The bounds on `w`.
+    pub floor: f32,
+    pub ceiling: f32,
+    /// 1 on the spine, and 0 on a stub.
+    pub on_spine: f32,
+    /// Whether it is the far end of a stub, where the walk sets aside what it has summed.
+    pub starts_stub: bool,
+    /// How many of the sums set aside belong to it.
+    pub joins: u32,
+    /// Its place among the loaded lines, if its line could reach its rating.
+    pub loaded: Option<u32>,
+}
+
+#[derive(Default)]
+pub struct Sections {
+    /// Each comes after its parent, and the core's nodes come first.
+    pub sections: Vec<Section>,
+    /// The last section's come first.
+    pub members: Vec<Member>,
+    /// The node of each member.
+    pub nodes: Vec<usize>,
+    /// The lines that could reach their ratings.
+    pub loaded: Vec<Line>,
+}
+
+/// What the sections are built from.
+struct Source<'a> {
+    network: &'a Network,
+    nodes: &'a Nodes,
+    children: Vec<Vec<usize>>,
+    places: Vec<Place>,
+}
+
+impl Sections {
+    pub fn new(network: &Network, nodes: &Nodes, bounds: &Bounds) -> Self {
+        let mut children = vec![Vec::new(); nodes.nodes.len()];
+        for (index, node) in nodes.nodes.iter().enumerate().skip(nodes.core) {
+            children[node.parent].push(index);
+        }
+        let source = Source {
+            network,
+            nodes,
+            places: partition(nodes, &children, bounds),
+            children,
+        };
+        let mut built = Self::default();
+        // Breadth-first, so that neighbours in the list seldom wait for each other's results.
+        let mut tops: Vec<(usize, usize, Complex32)> = (0..nodes.core)
+            .map(|node| (node, 0, Complex32::ZERO))
+            .collect();
+        while let Some(&(top, parent, above)) = tops.get(built.sections.len()) {
+            let mut section = Section {
+                parent,
+                impedance: above,
+                ..Section::default()
+            };
+            let (mut below, mut bottom) = (Complex32::ZERO, top);
+            for node in source.spine(top) {
+                let (impedance, whole) =
+                    (nodes.nodes[node].line.impedance, bounds.flexibility[top]);
+                let share = if whole > 0.0 {
+                    bounds.flexibility[node] / whole
+                } else {
+                    1.0
+                };
+                section.impedance += impedance * share;
+                below += impedance * (1.0 - share);
+                bottom = node;
+            }
+            (section.ratio, section.strength) = (
+                nodes.nodes[bottom].ratio,
+                nodes.nodes[bottom].distance.recip(),
+            );
+            let hanging = source.children[bottom]
+                .iter()
+                .filter(|&&child| source.places[child].top);
+            tops.extend(hanging.map(|&child| (child, built.sections.len(), below)));
+            built.sections.push(section);
+        }
+        for (index, &(top, ..)) in tops.iter().enumerate().rev() {
+            built.add_members(&source, index, top);
+        }
+        built
+    }
+
+    fn add_members(&mut self, source: &Source, section: usize, top: usize) {
+        let (first, first_loaded) = (self.members.len(), self.loaded.len());
+        // A walk down that takes each spine last is, reversed, the walk up that takes it first.
+        let (mut pending, mut walk) = (vec![(top, true)], Vec::new());
+        while let Some((node, on_spine)) = pending.pop() {
+            let next = source.places[node].next;
+            let stubs = source.children[node]
+                .iter()
+                .filter(|&&child| !source.places[child].top && Some(child) != next);
+            let joins = stubs.clone().count();
+            pending.extend(next.map(|next| (next, on_spine)));
+            pending.extend(stubs.map(|&stub| (stub, false)));
+            walk.push((node, on_spine, joins));
+        }
+        for &(index, on_spine, joins) in walk.iter().rev() {
+            let (node, place) = (&source.nodes.nodes[index], &source.places[index]);
+            let bus = &source.network.buses[node.bus];
+            let [floor, ceiling] = if index == 0 {
+                [-1e3, 1e3]
+            } else {
+                [bus.v_min, bus.v_max].map(|v| (v * v) as f32 / node.ratio)
+            };
+            self.members.push(Member {
+                impedance: node.line.impedance,
+                most_current: (0.1 / node.line.impedance.norm_sqr()).min(f32::MAX),
+                floor,
+                ceiling,
+                on_spine: f32::from(on_spine),
+                starts_stub: !on_spine && place.next.is_none(),
+                joins: joins as u32,
+                loaded: place.loaded.then_some(self.loaded.len() as u32),
+            });
+            self.nodes.push(index);
+            self.loaded.extend(place.loaded.then_some(node.line));
+            self.sections[section].shunt += node.shunt;
+        }
+        let section = &mut self.sections[section];
+        section.members = first..self.members.len();
+        section.rating = self.loaded[first_loaded..]
+            .iter()
+            .map(|line| line.rating)
+            .fold(f32::INFINITY, f32::min);
+    }
+}
+
+impl Source<'_> {
+    fn spine(&self, top: usize) -> impl Iterator<Item = usize> {
+        std::iter::successors(Some(top), |&node| self.places[node].next)
+    }
+}
