@@ -5,16 +5,15 @@
 //! melts a busy cluster. So while a call waits, the client pings its replica, and moves only when
 //! that one stays silent or stops serving *and* another answers that it is serving.
 
-use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::select_ok;
+use futures::future::select_all;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::calls::{Call, Message, Ping};
 use crate::{Error, Health, Transport};
@@ -23,6 +22,10 @@ use crate::{Error, Health, Transport};
 const PING_AFTER: Duration = Duration::from_millis(400);
 /// How long a ping waits before other replicas are asked. It doubles with each move of a call.
 const PATIENCE: Duration = Duration::from_millis(400);
+/// Sooner than the others are, so that after an election a client usually stays where it is.
+const ASK_HOME_AGAIN: Duration = Duration::from_millis(150);
+/// Pings can be lost too. This doubles for each one that goes unanswered, twice at most.
+const PING_LIMIT: Duration = Duration::from_secs(2);
 /// Other replicas are asked this far apart, so that usually only one is dialled.
 const STAGGER: Duration = Duration::from_millis(100);
 /// Repeats a call that a live replica never answers. It doubles too, so any upload gets through.
@@ -131,41 +134,34 @@ impl Replicas {
         }
     }
 
-    /// Waits until the home replica fails a ping while another passes one.
-    async fn find_better(&self, home: usize, patience: Duration) -> usize {
+    /// Waits until another replica says that it serves before the home replica does, though that
+    /// one has a head start. A cluster that is slow all over therefore moves no one.
+    async fn find_better(&self, home: usize, head_start: Duration) -> usize {
         loop {
             sleep(PING_AFTER).await;
-            let mut own = pin!(self.serves(home, Duration::ZERO));
-            let early = timeout(patience, &mut own).await;
-            if let Ok(Ok(_)) = early {
-                continue;
-            }
-            // Pings can be lost too, so the search starts afresh now and then.
-            let others = pin!(timeout(patience * 2, self.first_serving(home)));
-            tokio::select! {
-                biased;
-                Ok(_) = own, if early.is_err() => {}
-                found = others => if let Ok(Ok(next)) = found { return next },
+            let race = (0..self.order.len()).map(|step| {
+                Box::pin(async move {
+                    if step == 0 {
+                        return self.until_serving(home, ASK_HOME_AGAIN).await;
+                    }
+                    sleep(head_start + STAGGER * (step as u32 - 1)).await;
+                    self.until_serving(home + step, PING_AFTER).await;
+                })
+            });
+            if let ((), step @ 1.., _) = select_all(race).await {
+                return home + step;
             }
         }
     }
 
-    async fn first_serving(&self, except: usize) -> Result<usize, ()> {
-        if self.order.len() == 1 {
-            return Err(());
-        }
-        let pings = (1..self.order.len())
-            .map(|step| Box::pin(self.serves(except + step, STAGGER * (step as u32 - 1))));
-        Ok(select_ok(pings).await?.0)
-    }
-
-    async fn serves(&self, position: usize, delay: Duration) -> Result<usize, ()> {
-        if !delay.is_zero() {
-            sleep_until(Instant::now() + delay).await;
-        }
-        match self.call_at(self.address(position), Ping {}).await {
-            Ok(Health { serving: true, .. }) => Ok(position),
-            _ => Err(()),
+    async fn until_serving(&self, position: usize, pause: Duration) {
+        let mut limit = PING_LIMIT;
+        loop {
+            match timeout(limit, self.call_at(self.address(position), Ping {})).await {
+                Ok(Ok(Health { serving: true, .. })) => return,
+                Ok(_) => sleep(pause).await,
+                Err(_) => limit = (limit * 2).min(PING_LIMIT * 4),
+            }
         }
     }
 

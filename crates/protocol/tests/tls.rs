@@ -1,0 +1,188 @@
+//! Certificates and the gRPC transport, over loopback.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use flexgate_protocol::calls::Method;
+use flexgate_protocol::pki::{self, Authority};
+use flexgate_protocol::{
+    Admission, Caller, Credentials, Error, Grpc, Handler, Identity, Transport, serve,
+};
+use futures::future::BoxFuture;
+use tempfile::TempDir;
+use tokio::net::TcpListener;
+
+/// Answers with the caller's identity and serial number, and refuses any request but an empty one.
+struct Mirror;
+
+impl Handler for Mirror {
+    fn admit(&self, _: &Caller, _: &str) -> Result<Admission, Error> {
+        Ok(Admission {
+            max_bytes: 1000,
+            permit: None,
+        })
+    }
+
+    fn handle<'a>(
+        &'a self,
+        caller: &'a Caller,
+        _: &'a str,
+        request: Bytes,
+    ) -> BoxFuture<'a, Result<Bytes, Error>> {
+        Box::pin(async move {
+            match request.is_empty() {
+                true => Ok(name(caller).into()),
+                false => Err(ledger::Rule::Ties.refuse("nein, ü").into()),
+            }
+        })
+    }
+}
+
+fn name(caller: &Caller) -> String {
+    format!("{} {}", caller.identity, caller.serial)
+}
+
+struct Site {
+    folder: TempDir,
+    authority: Authority,
+}
+
+impl Site {
+    fn new() -> Self {
+        let folder = TempDir::new().unwrap();
+        let authority = Authority::create(&folder.path().join("ca")).unwrap();
+        Self { folder, authority }
+    }
+
+    fn issue(&self, identity: &str) -> Credentials {
+        let folder = self.folder.path().join(identity);
+        self.authority.issue(&who(identity), &folder).unwrap()
+    }
+
+    /// The three steps, as a company and the administrator take them.
+    fn renew(&self, keys: &Credentials, identity: &str) -> anyhow::Result<Caller> {
+        let request = pki::request(keys, &who(identity))?;
+        pki::accept(keys, &self.authority.sign(&request, &who(identity), 30)?)
+    }
+}
+
+fn who(identity: &str) -> Identity {
+    identity.parse().unwrap()
+}
+
+async fn listen(keys: Credentials) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move { serve(listener, &keys, Arc::new(Mirror)).await });
+    address
+}
+
+fn dial(keys: &Credentials) -> Grpc {
+    Grpc::new(keys, Duration::from_secs(60)).unwrap()
+}
+
+async fn ask(grpc: &Grpc, address: &str, bytes: usize) -> Result<Bytes, Error> {
+    grpc.call(address, "/test/Ask", vec![0; bytes].into()).await
+}
+
+#[tokio::test]
+async fn a_running_client_picks_up_a_rotated_certificate() {
+    let site = Site::new();
+    let address = listen(site.issue("replica:1")).await;
+    let keys = Credentials(site.folder.path().join("company"));
+    let identity = "area:<b>Nørth, 1</b>";
+    let first = site.renew(&keys, identity).unwrap();
+    let grpc = dial(&keys);
+    assert_eq!(ask(&grpc, &address, 0).await.unwrap(), name(&first));
+    let second = site.renew(&keys, identity).unwrap();
+    assert_ne!(first.serial, second.serial);
+    assert_eq!(ask(&grpc, &address, 0).await.unwrap(), name(&second));
+
+    fs::write(keys.identity(), "damaged").unwrap();
+    assert_eq!(ask(&grpc, &address, 0).await.unwrap(), name(&second));
+}
+
+#[tokio::test]
+async fn a_running_replica_picks_up_a_rotated_certificate() {
+    let (old, new) = (Site::new(), Site::new());
+    let keys = old.issue("replica:1");
+    let address = listen(keys.clone()).await;
+    ask(&dial(&old.issue("area:a")), &address, 0).await.unwrap();
+    // A client shows which certificate the replica has only by trusting it or not.
+    new.authority.issue(&who("replica:1"), &keys.0).unwrap();
+    ask(&dial(&new.issue("area:a")), &address, 0).await.unwrap();
+}
+
+#[tokio::test]
+async fn both_ends_must_have_the_authoritys_certificate() {
+    let (site, stranger) = (Site::new(), Site::new());
+    let address = listen(site.issue("replica:1")).await;
+    let forged = stranger.issue("admin:admin");
+    fs::copy(site.issue("area:a").authority(), forged.authority()).unwrap();
+    assert!(ask(&dial(&forged), &address, 0).await.is_err());
+
+    let grpc = dial(&site.issue("area:a"));
+    for impostor in [stranger.issue("replica:1"), site.issue("area:b")] {
+        let refusal = ask(&grpc, &listen(impostor).await, 0).await;
+        assert!(matches!(refusal, Err(Error::Unavailable(why)) if why.contains("certificate")));
+    }
+}
+
+#[tokio::test]
+async fn failures_cross_the_wire_whole() {
+    let site = Site::new();
+    let address = listen(site.issue("replica:1")).await;
+    let grpc = dial(&site.issue("area:a"));
+    let refusal = ledger::Rule::Ties.refuse("nein, ü");
+    assert_eq!(ask(&grpc, &address, 1000).await, Err(refusal.into()));
+    let too_large = ask(&grpc, &address, 20_000_000).await;
+    assert!(matches!(too_large, Err(Error::Invalid(_))), "{too_large:?}");
+}
+
+#[test]
+fn only_the_requested_identity_and_key_are_certified() {
+    let (site, stranger) = (Site::new(), Site::new());
+    let keys = site.issue("area:a");
+    let cause = |error: anyhow::Error| error.to_string();
+
+    let greedy = pki::request(&keys, &who("admin:a")).unwrap();
+    let refusal = site.authority.sign(&greedy, &who("area:a"), 30);
+    assert_eq!(
+        cause(refusal.unwrap_err()),
+        "it asks for admin:a, not area:a"
+    );
+
+    let answer = site.authority.sign(&greedy, &who("admin:a"), 30).unwrap();
+    pki::request(&keys, &who("area:a")).unwrap();
+    assert!(cause(pki::accept(&keys, &answer).unwrap_err()).contains("last request"));
+    assert!(cause(stranger.renew(&keys, "area:a").unwrap_err()).contains("another authority"));
+    assert!(Authority::create(&site.folder.path().join("ca")).is_err());
+}
+
+#[test]
+fn keys_are_readable_by_their_owner_only() {
+    let site = Site::new();
+    let keys = site.issue("area:a");
+    pki::request(&keys, &who("area:a")).unwrap();
+    let ca = site.folder.path().join("ca/ca.key");
+    for key in [keys.identity(), keys.0.join("requested.key"), ca] {
+        assert_eq!(key.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    }
+    fs::set_permissions(keys.identity(), fs::Permissions::from_mode(0o640)).unwrap();
+    let refusal = Grpc::new(&keys, Duration::MAX).err().unwrap();
+    assert!(format!("{refusal:#}").contains("chmod 600"));
+}
+
+#[test]
+fn the_published_service_lists_exactly_our_calls() {
+    let lines = include_str!("../proto/registry.proto").lines();
+    let published = lines.filter_map(|line| Some(line.strip_prefix("  rpc ")?.split_once('(')?.0));
+    let published: Vec<_> = published
+        .map(|name| format!("/flexgate.v1.Registry/{name}"))
+        .collect();
+    let ours: Vec<_> = Method::ALL.iter().map(|method| method.path()).collect();
+    assert_eq!(published, ours);
+}

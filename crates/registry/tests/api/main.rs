@@ -1,0 +1,6 @@
+//! The client-facing service, through the real client, mutual TLS and a cluster of one replica.
+
+mod access;
+mod cycle;
+mod exchange;
+mod limits;
