@@ -101,11 +101,24 @@ pub enum Milestone {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Action {
-    Change { area: usize, change: Change },
-    Switch { tie: usize, feeder: usize },
-    Strike { target: Target, blow: Blow },
-    Gate { ready: bool },
+    Change {
+        area: usize,
+        change: Change,
+    },
+    Switch {
+        tie: usize,
+        feeder: usize,
+    },
+    Strike {
+        target: Target,
+        blow: Blow,
+    },
+    Gate {
+        ready: bool,
+    },
     Wait(Milestone),
+    /// Ends every fault now.
+    Heal,
 }
 
 #[derive(Clone, Debug)]
@@ -160,6 +173,7 @@ fn action(row: Row, fleet: &Fleet) -> Result<Action> {
         ("wait", "results") => Ok(Action::Wait(Milestone::Results)),
         ("wait", "healed") => Ok(Action::Wait(Milestone::Healed)),
         ("wait", _) => Err(row.bad_cell("value", "but a wait's is published, results or healed")),
+        ("heal", _) => Ok(Action::Heal),
         _ => strike(row, fleet),
     }
 }

@@ -24,12 +24,17 @@ impl Patience {
         *healed = end.max(*healed);
     }
 
+    /// The faults have ended early.
+    pub fn revoke_excuses(&self) {
+        *self.healed.lock().expect("no holder panics") = Instant::now();
+    }
+
     pub async fn wait<T>(&self, what: &str, work: impl Future<Output = Result<T>>) -> Result<T> {
         let began = Instant::now();
         let deadline = || began.max(*self.healed.lock().expect("no holder panics")) + self.limit;
         let run_out = async {
             while Instant::now() < deadline() {
-                sleep_until(deadline()).await;
+                sleep_until(deadline().min(Instant::now() + self.limit)).await;
             }
         };
         tokio::select! {

@@ -13,8 +13,8 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, join_all, ready};
 use protocol::History;
 use serde_json::json;
-use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::control::Control;
 use crate::events::{Action, Event, Milestone};
@@ -74,6 +74,7 @@ struct Player {
     switches: BTreeMap<usize, Done>,
     /// Each fault's end, and when that is due.
     heals: Vec<(Instant, Done)>,
+    heal_now: watch::Sender<()>,
 }
 
 /// Returns once every row is played, and the cluster has reached the `last` milestone.
@@ -90,6 +91,7 @@ pub async fn play(stage: Arc<Stage>, origin: Instant, last: Milestone) -> Result
         gate: (open - 1, ready(()).boxed().shared()),
         switches: BTreeMap::new(),
         heals: Vec::new(),
+        heal_now: watch::Sender::new(()),
     };
     let play_all = async {
         for event in &layout.fleet.events {
@@ -120,6 +122,11 @@ impl Player {
                 self.wait(milestone).await?;
                 self.origin += due.elapsed();
             }
+            Action::Heal => {
+                self.heal_now.send_replace(());
+                self.stage.patience.revoke_excuses();
+                self.healed().await;
+            }
             Action::Change { area, ref change } => self.stage.control.give(area, change)?,
             Action::Strike { target, blow } => {
                 let strike = self.stage.faults.strike(target, blow).await?;
@@ -127,7 +134,11 @@ impl Player {
                 answer["hit"] = strike.hit.into();
                 if let Some((lasts, heal)) = strike.heal {
                     self.stage.patience.excuse_until(Instant::now() + lasts);
-                    let healed = self.spawn(sleep(lasts).then(|()| heal));
+                    let mut heal_now = self.heal_now.subscribe();
+                    let healed = self.spawn(async move {
+                        timeout(lasts, heal_now.changed()).await.ok();
+                        heal.await
+                    });
                     self.heals.push((due + lasts, healed));
                 }
             }
@@ -197,7 +208,11 @@ impl Player {
         }
     }
 
-    async fn wait(&mut self, milestone: Milestone) -> Result<()> {
+    async fn healed(&self) {
+        join_all(self.heals.iter().map(|(_, healed)| healed.clone())).await;
+    }
+
+    async fn wait(&self, milestone: Milestone) -> Result<()> {
         let Stage {
             control,
             faults,
@@ -209,7 +224,7 @@ impl Player {
             patience.wait("the results", control.results()).await?;
         }
         if milestone >= Milestone::Healed {
-            join_all(self.heals.drain(..).map(|(_, healed)| healed)).await;
+            self.healed().await;
             join_all(self.switches.values().cloned()).await;
             patience
                 .wait("the replicas' recovery", faults.probes.whole())

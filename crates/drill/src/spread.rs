@@ -87,7 +87,9 @@ impl Placement {
 
 impl Addresses for Placement {
     fn listen(&self, replica: usize) -> SocketAddr {
-        (Ipv4Addr::UNSPECIFIED, self.replicas[replica].1).into()
+        let (address, port) = &self.replicas[replica];
+        let every_interface = (Ipv4Addr::UNSPECIFIED, *port).into();
+        address.parse().unwrap_or(every_interface)
     }
 
     fn replicas(&self, _: Option<Node>) -> Vec<String> {

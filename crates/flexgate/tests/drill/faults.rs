@@ -1,0 +1,87 @@
+//! The registry and the schedulers under faults, and a quick share of the random campaign.
+
+use crate::rig::Rig;
+
+/// The gate must be passed while the faults are still in force.
+fn gate_despite(replicas: usize, faults: &[&str]) {
+    let after = [
+        "0,gate,,",
+        "0,wait,,results",
+        "0,heal,,",
+        "0,wait,,healed",
+        "0,gate,,ready",
+    ];
+    let left = Rig::playing(&[faults, &after].concat()).drill(replicas);
+    assert!(left.on_fallback(1).is_empty());
+    left.assert_recovered();
+}
+
+#[test]
+fn a_schedule_is_published_without_the_leader_and_the_active_scheduler() {
+    gate_despite(3, &["0,kill,active-scheduler,600", "0,wipe,leader,600"]);
+}
+
+#[test]
+fn a_schedule_is_published_across_one_way_cuts() {
+    gate_despite(
+        5,
+        &["0,cut-in,leader,600", "0,cut-out,active-scheduler,600"],
+    );
+}
+
+#[test]
+fn a_schedule_is_published_across_partial_cuts() {
+    gate_despite(
+        3,
+        &["0,cut,registry-1/registry-2,600", "0,cut,a001/leader,600"],
+    );
+}
+
+#[test]
+fn a_schedule_is_published_despite_a_full_disk_a_bad_payload_and_a_clock_jump() {
+    gate_despite(
+        5,
+        &[
+            "0,corrupt,registry-1,",
+            "0,clock,leader,-3600",
+            "0,full-disk,leader,600",
+        ],
+    );
+}
+
+#[test]
+fn a_whole_cluster_comes_back_from_a_power_cut_with_an_old_disk_and_a_torn_write() {
+    let rig = Rig::playing(&[
+        "0,gate,,",
+        "0,wait,,results",
+        "0,kill,*,600",
+        "0,rollback,registry-1,0",
+        "0,tear,registry-2,0",
+        "0,heal,,",
+        "0,gate,,ready",
+    ]);
+    let left = rig.drill(5);
+    assert_eq!(left.end["schedules"].as_array().unwrap().len(), 2);
+    left.assert_recovered();
+}
+
+fn random_drill(drill: &str, seed: u64, replicas: usize) {
+    let options =
+        format!("--areas 5 --cycles 3 --drill {drill} --seed {seed} --replicas {replicas}");
+    Rig::new(&options).drill(replicas).assert_recovered();
+}
+
+#[test]
+fn random_faults_with_five_replicas() {
+    random_drill("faults", 1, 5);
+}
+
+#[test]
+fn random_faults_with_three_replicas() {
+    random_drill("faults", 2, 3);
+}
+
+#[test]
+fn random_version_skew() {
+    random_drill("skew", 3, 3);
+}

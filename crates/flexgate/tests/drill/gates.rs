@@ -1,0 +1,90 @@
+//! Who is on fallback at a gate, and when a gate waits.
+
+use crate::rig::{Rig, THREE_AREAS, distance, exchange};
+
+#[test]
+fn a_section_that_moves_while_its_neighbours_are_paused_is_counted_once() {
+    let rig = Rig::playing(&[
+        "0,pause,a001,600",
+        "0,cut,a002,600",
+        "0,switch,t001,a002",
+        "0,gate,,",
+        "0,wait,,published",
+        "0,heal,,",
+        "0,gate,,ready",
+    ]);
+    let left = rig.drill(3);
+    assert_eq!(left.on_fallback(1), ["a001", "a002"]);
+    left.assert_recovered();
+
+    let fleet = |area| grid::Area::read(&rig.path("fleet/areas").join(area)).unwrap();
+    let moved = |area| {
+        let area = fleet(area);
+        let day = area
+            .day(&grid::Conditions::new(area.forecast.start, 1))
+            .unwrap();
+        exchange(&left.entry(1, &area.id)["setpoints"][0])[0] - day.plan_exchange(0).unwrap()[0]
+    };
+    // The two differ only by the losses on the way to the section.
+    let (lost, gained) = (-moved("a001"), moved("a002"));
+    assert!(
+        lost.abs() > 0.01 && (lost - gained).abs() < 0.25 * lost.abs(),
+        "{lost} {gained}"
+    );
+}
+
+#[test]
+fn an_area_with_no_feasible_day_falls_back_without_stalling_the_drill() {
+    let rig = Rig::playing(&["0,gate,,ready"]);
+    rig.write("fleet/areas/a003/network.m", &rig.weak_network("a003"));
+    let left = rig.drill(3);
+    assert_eq!(left.on_fallback(1), ["a003"]);
+    assert_eq!(left.cycle(1)["cannot_hold"], 1);
+    let setpoints = left.entry(1, "a003")["setpoints"].as_array().unwrap();
+    assert_eq!(setpoints.len(), 96);
+    assert_eq!(
+        distance(exchange(&setpoints[0]), exchange(&setpoints[95])),
+        0.0
+    );
+}
+
+#[test]
+fn a_ready_gate_waits_for_the_weather_that_a_dead_area_missed() {
+    let rig = Rig::new(THREE_AREAS);
+    let weather = std::fs::read_dir(rig.path("fleet/weather")).unwrap().next();
+    let file = weather.unwrap().unwrap().file_name().into_string().unwrap();
+    let area = &file[..4];
+    rig.write_events(&[
+        &format!("0,kill,{area},1"),
+        &format!("0,weather,{area},weather/{file}"),
+        "0,gate,,ready",
+    ]);
+    let left = rig.drill(3);
+    left.assert_recovered();
+    let history = rig.history(&format!("area-{area}"));
+    let named = &left.entry(1, area)["version"];
+    let submit = history
+        .iter()
+        .find(|line| line["op"] == "submit" && line["version"] == *named);
+    let weather = &rig.history("drill")[2];
+    assert_eq!(weather["event"], "weather");
+    assert!(submit.unwrap()["at_ns"].as_u64() > weather["at_ns"].as_u64());
+}
+
+#[test]
+fn with_no_majority_the_schedule_is_delayed() {
+    let rig = Rig::playing(&[
+        "0,kill,registry-1,600",
+        "0,pause,registry-2,600",
+        "0,cut,registry-3,600",
+        "0,gate,,",
+        "2,heal,,",
+    ]);
+    let left = rig.drill(5);
+    left.assert_recovered();
+    let history = rig.history("drill");
+    let position =
+        |wanted: &dyn Fn(&serde_json::Value) -> bool| history.iter().rposition(wanted).unwrap();
+    let close = &history[position(&|line| line["op"] == "close")]["call"];
+    assert!(position(&|line| line["event"] == "heal") < position(&|line| line["call"] == *close));
+}
