@@ -83,8 +83,8 @@ impl Proof {
         };
         let mut spokes = vec![EdgeProof::default(); odds.len()];
         for (edge, arriving) in skeleton.edges.iter().zip(arriving) {
-            if edge.ends[0] == CENTRE {
-                spokes[edge.ends[1]] = plain_edge(arriving);
+            if let [CENTRE, k] | [k, CENTRE] = edge.ends {
+                spokes[k] = plain_edge(arriving);
             }
         }
         let pull = |k: usize| odds[k].value / (1.0 + odds[k].value);

@@ -21,6 +21,8 @@ use super::{CENTRE, Unproven};
 
 /// The smallest step in a witness's odds.
 const FIRST_STEP: f64 = 1e-5;
+/// What an edge's end of lower rank takes of a step. It isn't zero, so that some step always passes.
+const LOWER_RANKS_PART: f64 = 1e-3;
 
 /// The parts of every limit's quadratic that can matter. Limits are in the model's blocks.
 #[derive(Clone, Debug, Default)]
@@ -62,8 +64,8 @@ impl Quadratics {
     pub fn record<S: Simd>(&mut self, simd: S, index: usize, edge: &Edge, block: usize, c: F32<S>) {
         let [j, k] = edge.ends;
         let twice = self.vertices[j][block].load(simd) + self.vertices[k][block].load(simd) + c;
-        if j == CENTRE {
-            return self.spokes[k][block].store(twice);
+        if j.min(k) == CENTRE {
+            return self.spokes[j.max(k)][block].store(twice);
         }
         for lane in failing(twice.simd_le(0.0).to_bitmask()) {
             self.positive
@@ -118,13 +120,18 @@ impl Quadratics {
                 share,
                 ..
             } = edges[index];
+            let part = if edges[index].joins_ranks() {
+                LOWER_RANKS_PART
+            } else {
+                1.0
+            };
             let step = least_step(|step| {
-                let (p_j, p_k) = (odds[j].value + step, odds[k].value + step);
+                let (p_j, p_k) = (odds[j].value + part * step, odds[k].value + step);
                 let entry = self.pulled(limit, 0.5 * f64::from(twice), [(j, p_j), (k, p_k)]);
                 let room = || self.diagonal(limit, j, p_j) * self.diagonal(limit, k, p_k);
                 entry <= 0.0 || entry * entry <= share * share * room()
             })?;
-            odds[j].raise(step, limit);
+            odds[j].raise(part * step, limit);
             odds[k].raise(step, limit);
         }
         Ok(odds)

@@ -1,75 +1,118 @@
-//! The vertices and edges of the cells.
+//! The vertices and edges of the cells, in order of rank.
 //!
-//! A cell is one face joined with every *hub*: the centre and the poles. Hubs are far from the
-//! faces, but have room at the limits. So an edge within a face leaves the hubs out of its own
-//! bounds, and the *spokes* from its ends to the hubs carry the difference.
+//! A cell is one face joined with the centre and every pole. An edge's bounds grow with its
+//! distance from the other vertices of its cells, and a pull shrinks whatever rests on that vertex.
+//! The rim sets the region's size, so it should pay for neither. Each edge therefore answers only
+//! for vertices up to its own rank, and the edges of a higher rank carry the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::CENTRE;
 
+/// Ranks change how tight a proof is, but any ranks give a valid one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rank {
+    /// On an edge that only one face has.
+    Rim,
+    Centre,
+    Inner,
+    Pole,
+}
+
 pub struct Skeleton {
-    /// The hubs, with the centre first, then the faces' other witnesses.
+    /// Each vertex's slot. The centre is first.
     pub vertices: Vec<usize>,
-    /// The edges within faces come first.
+    /// In order of rank.
     pub edges: Vec<Edge>,
 }
 
-/// Vertices are named by their position in [`Skeleton::vertices`], so a hub is the lower end.
+/// Vertices are named by their position in [`Skeleton::vertices`].
 pub struct Edge {
+    /// The end of lower rank is first.
     pub ends: [usize; 2],
-    /// The vertices, its own included, at which its terms are bounded.
+    /// That of its second end.
+    pub rank: Rank,
+    /// The vertices of its cells up to that rank, its own ends included.
     pub around: Vec<usize>,
-    /// The share of the room at its ends that it may use: one over the other vertices of its
-    /// largest face, and none for a spoke.
+    /// The share of the room at its ends that it may use. That is none if they differ in rank, and
+    /// otherwise one over the most other vertices of that rank in a cell.
     pub share: f64,
+}
+
+impl Edge {
+    pub fn joins_ranks(&self) -> bool {
+        self.share == 0.0
+    }
 }
 
 impl Skeleton {
     pub fn new(faces: &[impl AsRef<[usize]>], poles: &[usize]) -> Self {
         let mut vertices = vec![CENTRE];
-        let position = |vertices: &mut Vec<usize>, slot: usize| {
-            (vertices.iter().position(|&known| known == slot)).unwrap_or_else(|| {
-                vertices.push(slot);
+        let mut place = |slot: &usize| {
+            (vertices.iter().position(|known| known == slot)).unwrap_or_else(|| {
+                vertices.push(*slot);
                 vertices.len() - 1
             })
         };
-        for &pole in poles {
-            position(&mut vertices, pole);
-        }
-        let hubs = vertices.len();
+        let poles: Vec<usize> = poles.iter().map(&mut place).collect();
+        let faces: Vec<BTreeSet<usize>> = (faces.iter())
+            .map(|face| face.as_ref().iter().map(&mut place).collect())
+            .collect();
+        let ranks = ranks(vertices.len(), &faces, &poles);
 
-        // Keyed by the higher end first, so that neighbouring edges share witnesses in the cache.
-        let mut found = BTreeMap::<(bool, usize, usize), (BTreeSet<usize>, usize)>::new();
-        let no_face: &[usize] = &[];
-        for face in faces.iter().map(AsRef::as_ref).chain([no_face]) {
-            let mut cell: BTreeSet<usize> = (0..hubs).collect();
-            cell.extend(face.iter().map(|&slot| position(&mut vertices, slot)));
-            for &high in &cell {
-                for &low in cell.range(..high) {
-                    let spoke = low < hubs;
-                    let (around, size) = found.entry((spoke, high, low)).or_default();
-                    around.extend(cell.range(if spoke { 0 } else { hubs }..));
-                    *size = (cell.len() - hubs).max(*size);
+        // Sorting by the later vertex keeps each run of edges on few witnesses, which suits the cache.
+        let mut found = BTreeMap::<(Rank, usize, usize), Edge>::new();
+        for face in faces.iter().chain([&BTreeSet::new()]) {
+            let mut cell: Vec<usize> = face
+                .iter()
+                .chain(&poles)
+                .chain(&[CENTRE])
+                .copied()
+                .collect();
+            cell.sort_by_key(|&vertex| (ranks[vertex], vertex));
+            cell.dedup();
+            for (place, &second) in cell.iter().enumerate() {
+                let rank = ranks[second];
+                let lower = cell.partition_point(|&vertex| ranks[vertex] < rank);
+                let within = cell.partition_point(|&vertex| ranks[vertex] <= rank);
+                for &first in &cell[..place] {
+                    let key = (rank, first.max(second), first.min(second));
+                    let edge = found.entry(key).or_insert(Edge {
+                        ends: [first, second],
+                        rank,
+                        around: Vec::new(),
+                        share: f64::from(ranks[first] == rank),
+                    });
+                    edge.around.extend(&cell[..within]);
+                    edge.share = edge.share.min(1.0 / (within - lower - 1) as f64);
                 }
             }
         }
-        let edges = found
-            .into_iter()
-            .map(|((spoke, high, low), (around, size))| Edge {
-                ends: [low, high],
-                around: around.into_iter().collect(),
-                share: if spoke { 0.0 } else { 1.0 / (size - 1) as f64 },
-            });
-        Self {
-            vertices,
-            edges: edges.collect(),
+        let mut edges: Vec<Edge> = found.into_values().collect();
+        for edge in &mut edges {
+            edge.around.sort_unstable();
+            edge.around.dedup();
         }
+        Self { vertices, edges }
     }
 }
 
-impl Edge {
-    pub fn is_spoke(&self) -> bool {
-        self.share == 0.0
+fn ranks(vertices: usize, faces: &[BTreeSet<usize>], poles: &[usize]) -> Vec<Rank> {
+    let mut faces_of_edge = BTreeMap::<[usize; 2], usize>::new();
+    for face in faces {
+        for &high in face {
+            for &low in face.range(..high) {
+                *faces_of_edge.entry([low, high]).or_default() += 1;
+            }
+        }
     }
+    let mut ranks = vec![Rank::Inner; vertices];
+    for (ends, _) in faces_of_edge.into_iter().filter(|&(_, faces)| faces == 1) {
+        (ranks[ends[0]], ranks[ends[1]]) = (Rank::Rim, Rank::Rim);
+    }
+    for &pole in poles {
+        ranks[pole] = Rank::Pole;
+    }
+    ranks[CENTRE] = Rank::Centre;
+    ranks
 }

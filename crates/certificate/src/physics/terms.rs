@@ -13,7 +13,7 @@ use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
 use super::model::{FORMULA_ROUNDING, Model};
 use super::pull::Quadratics;
-use super::skeleton::Edge;
+use super::skeleton::{Edge, Rank};
 use super::tile::{LANES, turn, turn_complex};
 use super::tube::Tube;
 use super::widen;
@@ -43,9 +43,8 @@ pub struct Terms {
     radii: Vec<F32s>,
     /// For each block of limits and each edge, c without the tube's part.
     curvature: Vec<[F32s; LANES]>,
-    /// For each vertex, the largest |b| and |a| of its edges within faces, in the limits' blocks.
-    /// The lower limits' place holds |a|.
-    largest: Vec<Vec<F32s>>,
+    /// For each rank and vertex, its edges' largest |b| for each quantity, then |a| for each bus.
+    largest: [Vec<Vec<F32s>>; Rank::Pole as usize],
 }
 
 /// What an edge adds to the current that reaches the interface, and the tube's radius there.
@@ -60,7 +59,7 @@ impl Terms {
             response: vec![C32s::ZERO; model.sweep.slots],
             radii: vec![F32s::ZERO; model.sweep.slots],
             curvature: vec![[F32s::ZERO; LANES]; model.limit_blocks()],
-            largest: Vec::new(),
+            largest: Default::default(),
         }
     }
 
@@ -68,11 +67,9 @@ impl Terms {
     #[inline(always)]
     pub fn vertices<S: Simd>(&mut self, simd: S, scene: Scene, out: &mut Quadratics) -> Vec<f64> {
         let Scene { model, tube, .. } = scene;
-        super::refill(
-            &mut self.largest,
-            scene.witnesses.len(),
-            model.limit_blocks(),
-        );
+        for table in &mut self.largest {
+            super::refill(table, scene.witnesses.len(), model.limit_blocks());
+        }
         let mut at_interface = Vec::new();
         let mut tile = [F32s::ZERO; LANES];
         for (group, witnesses) in scene.witnesses.chunks(LANES).enumerate() {
@@ -108,8 +105,8 @@ impl Terms {
         at_interface
     }
 
-    /// Finds c for up to 16 edges, of which the first has the index `first`. All edges within
-    /// faces must be done before any spoke.
+    /// Finds c for up to 16 edges, of which the first has the index `first`. Edges must come
+    /// in order of rank.
     #[inline(always)]
     pub fn edges<S: Simd>(
         &mut self,
@@ -228,18 +225,24 @@ impl Terms {
         }
     }
 
-    /// An edge within a face leaves its size at both ends, and carries nothing. A spoke carries
-    /// the largest size that was left at its far end.
+    /// Leaves an edge's size at both its ends, and returns the largest that edges of a lower rank
+    /// left at its first end.
     #[inline(always)]
     fn carry<S: Simd>(&mut self, simd: S, edge: &Edge, block: usize, size: F32<S>) -> F32<S> {
-        if edge.is_spoke() {
-            return self.largest[edge.ends[1]][block].load(simd);
+        let (lower, rest) = self.largest.split_at_mut(edge.rank as usize);
+        if let Some(own) = rest.first_mut() {
+            for end in edge.ends {
+                let largest = &mut own[end][block];
+                largest.store(size.max(largest.load(simd)));
+            }
         }
-        for end in edge.ends {
-            let largest = &mut self.largest[end][block];
-            largest.store(size.max(largest.load(simd)));
+        let mut carried = F32::splat(simd, 0.0);
+        if edge.joins_ranks() {
+            for table in lower {
+                carried = carried.max(table[edge.ends[0]][block].load(simd));
+            }
         }
-        F32::splat(simd, 0.0)
+        carried
     }
 }
 
