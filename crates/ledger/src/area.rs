@@ -1,6 +1,7 @@
 //! The rules for what an area writes: start, declare, withdraw, submit and report.
 
 use jiff::Timestamp;
+use planted::Bug;
 use serde::{Deserialize, Serialize};
 use summary::{Basis, FallbackReason};
 
@@ -137,6 +138,9 @@ impl Ledger {
         );
         (area.incarnation, area.start_token) = (next, start.token);
         (area.summary_counter, area.fallback_counter) = (0, 0);
+        if Bug::ResultForgotten.is_planted() {
+            area.owed = Owed::default();
+        }
         // Its input may have changed while it was down.
         if area.last_version.is_some() {
             area.stale = Some(FallbackReason::Restarted);
@@ -173,7 +177,9 @@ impl Ledger {
             true => (FallbackReason::Uncertified, "has no summary"),
             false => (FallbackReason::Withdrawn, "withdrew its summary"),
         };
-        area.stale = Some(reason);
+        if !Bug::WithdrawalIgnored.is_planted() {
+            area.stale = Some(reason);
+        }
         let detail = format!("{what}: {}", withdraw.cause);
         area.tell(&withdraw.stamp.area, step, EventKind::Withdrew, detail);
         Ok(Reply::Done)
@@ -237,7 +243,7 @@ impl Ledger {
         );
         let feeders = self.feeders(id);
         require!(
-            version.ties == feeders,
+            version.ties == feeders || Bug::TiesUnchecked.is_planted(),
             Ties,
             "the summary assumes other ties than the registry's, which are {feeders:?}"
         );

@@ -7,7 +7,19 @@
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bug {
     /// 1: a replica acknowledges a payload that it hasn't synced.
-    AcknowledgeBeforeSync,
+    PayloadAcknowledgedBeforeSync,
+    /// 1: a replica acknowledges log entries that it hasn't synced.
+    EntryAcknowledgedBeforeSync,
+    /// 2: a schedule's setpoints are not checked against the sets.
+    SetsUnchecked,
+    /// 3: a withdrawal leaves the summary current.
+    WithdrawalIgnored,
+    /// 4: a second, different schedule for a cycle is acknowledged.
+    ScheduleChanged,
+    /// 5: an area's restart clears the results that it owes.
+    ResultForgotten,
+    /// 6: a summary's ties are not compared with the registry's.
+    TiesUnchecked,
     /// 7: a starting replica trusts its own disk.
     VoteAfterWipe,
 }

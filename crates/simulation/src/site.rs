@@ -154,7 +154,12 @@ impl Site for BoxSite {
         (verification, Some(()))
     }
 
-    async fn follow(&self, cycle: u64, setting: &Setting, checked: Option<()>) -> Result<(), String> {
+    async fn follow(
+        &self,
+        cycle: u64,
+        setting: &Setting,
+        checked: Option<()>,
+    ) -> Result<(), String> {
         let mut plant = self.plant();
         plant.settled.insert(setting.start);
         plant.followed.extend(checked.map(|()| cycle));

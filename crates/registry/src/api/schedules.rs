@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ledger::{Command, Publish, Published, check_setpoints};
+use planted::Bug;
 use protocol::calls::{
     Done, Encoded, ListCycles, Offer, ReadSchedule, ReadSetpoints, Receive, Setpoints,
 };
@@ -47,6 +48,7 @@ impl Visit<'_> {
             Err(refusal) => {
                 return match self.published(cycle).await {
                     Ok(published) if published.id == schedule_id => Ok(Done {}),
+                    Ok(_) if Bug::ScheduleChanged.is_planted() => Ok(Done {}),
                     Ok(_) | Err(Error::NotFound(_)) => Err(refusal.into()),
                     Err(error) => Err(error),
                 };
@@ -138,6 +140,9 @@ impl Visit<'_> {
 /// Checks every setpoint against its summary's facets and links. Each area is a task of its own,
 /// since this stands between the gate and the schedule.
 async fn check_every_set(replica: &Replica, schedule: &Arc<Schedule>) -> Result<(), Error> {
+    if Bug::SetsUnchecked.is_planted() {
+        return Ok(());
+    }
     let parts = schedule.parts().iter().enumerate();
     let named: Vec<(usize, Digest)> = parts
         .filter_map(|(index, part)| match part.basis {

@@ -12,6 +12,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use disk::{Disk, Log, offload};
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
+use planted::Bug;
 use tokio::sync::{mpsc, oneshot};
 
 use super::image::{Change, FORMAT};
@@ -246,6 +247,10 @@ impl RaftLogStorage<Types> for LogStore {
             memory.image.entries.extend_from_slice(&entries);
             Change::Append(entries)
         };
+        if Bug::EntryAcknowledgedBeforeSync.is_planted() {
+            flushed.io_completed(Ok(()));
+            return self.change(edit, || ());
+        }
         self.change(edit, move || flushed.io_completed(Ok(())))
     }
 

@@ -88,7 +88,7 @@ impl LocalPayloads {
             }
             let digest = Digest::of(&bytes);
             let saved = disk.write(&draft, 0, &bytes).and_then(|()| {
-                if !Bug::AcknowledgeBeforeSync.is_planted() {
+                if !Bug::PayloadAcknowledgedBeforeSync.is_planted() {
                     disk.sync(&draft)?;
                 }
                 disk.rename(&draft, &payload_path(digest))

@@ -1,0 +1,23 @@
+//! Random runs: the shipping code keeps every promise.
+
+use flexgate_simulation::simulate;
+use rayon::prelude::*;
+
+#[test]
+fn a_quick_share_of_seeds_breaks_no_promise() {
+    (0..64).into_par_iter().for_each(|seed| {
+        let verdict = simulate(seed);
+        assert!(verdict.is_clean(), "seed {seed}: {verdict}");
+        assert!(verdict.schedules >= 2 && verdict.versions >= 8);
+    });
+}
+
+#[test]
+#[cfg_attr(not(tokio_unstable), ignore = "needs the flags in .cargo/config.toml")]
+fn a_seed_replays_exactly() {
+    for seed in 0..4 {
+        let elsewhere = std::thread::spawn(move || simulate(seed).history);
+        assert_eq!(simulate(seed).history, elsewhere.join().unwrap());
+    }
+    assert_ne!(simulate(0).history, simulate(2).history);
+}
