@@ -6,6 +6,7 @@ use flexgate_simulation::{Loss, World, simulate};
 use planted::Bug;
 use promises::Promise;
 use protocol::{Error, Role, Submission};
+use summary::Summary;
 
 const REPLICAS: [&str; 3] = ["registry-1", "registry-2", "registry-3"];
 const LIMIT: Duration = Duration::from_secs(15);
@@ -120,7 +121,8 @@ fn unchecked_ties_are_caught() {
     assert_caught_in(submit_after_a_switch, Bug::TiesUnchecked, Promise::Ties);
 }
 
-/// The first area's last summary, under the next version.
+/// The first area's last summary, under the next version, and with bytes that the area's own
+/// process can't send again by chance.
 async fn summary_again(area: &protocol::Client) -> Result<Submission, Error> {
     let last = area
         .view("a1")
@@ -128,11 +130,13 @@ async fn summary_again(area: &protocol::Client) -> Result<Submission, Error> {
         .status
         .last_version
         .expect("it has saved one");
+    let mut summary = Summary::decode(&area.fetch(&[last.digest]).await?[0]).unwrap();
+    summary.periods[0].error_mva += 1.0;
     Ok(Submission {
         version: last.number + 1,
         cycle: last.cycle,
         ties: last.ties,
         terms: last.terms,
-        payload: area.fetch(&[last.digest]).await?.remove(0),
+        payload: summary.encode().into(),
     })
 }

@@ -1,0 +1,218 @@
+//! A fleet of clients, each with its own identity and connection, through one whole cycle.
+
+use std::f64::consts::TAU;
+use std::path::Path;
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use flexgate_registry::{Config, Peer};
+use futures::{StreamExt, TryStreamExt, stream};
+use jiff::Timestamp;
+use ledger::{Begin, Enrol, Frozen, Verdict, Verification};
+use protocol::calls::Form;
+use protocol::pki::Authority;
+use protocol::{Client, Connection, Identity, Member, Role, Session, Submission};
+use rand::Rng;
+use summary::{Facets, Header, PERIOD, Part, Period, Quality, Schedule, Summary};
+use tokio::process::Command;
+
+use crate::Figures;
+use crate::burst::{self, all, millis, timed};
+use crate::servers::{Servers, free_addresses};
+
+const PERIODS: usize = 96;
+/// The areas that take turns to make the small writes, each within its rate limit.
+const WITHDRAWERS: usize = 20;
+
+fn name(area: usize) -> String {
+    format!("a{area:04}")
+}
+
+/// Valid summaries of about this size: in each period, a polygon around the origin.
+pub fn summaries(areas: usize, bytes: usize) -> Vec<Bytes> {
+    let sides = (bytes / PERIODS).saturating_sub(80) / size_of::<[f64; 3]>();
+    let period = |index| {
+        let mut facets = Facets::new(2);
+        for side in 0..sides.max(3) {
+            let (sin, cos) = (TAU * side as f64 / sides as f64).sin_cos();
+            facets.push(&[cos, sin], rand::rng().random_range(5.0..5.001));
+        }
+        Period {
+            start: Timestamp::UNIX_EPOCH + PERIOD * index as i32,
+            plan: [0.0; 2],
+            columns: vec!["p_mw".into(), "q_mvar".into()],
+            facets,
+            outer: Facets::new(2),
+            error_mva: 0.0,
+            tolerance_mva: None,
+        }
+    };
+    let summary = |area| Summary {
+        format: Default::default(),
+        area: name(area),
+        quality: Quality::Full,
+        interface_voltage_pu: [1.0, 1.01],
+        periods: (0..PERIODS).map(period).collect(),
+        links: Vec::new(),
+    };
+    (0..areas)
+        .map(|area| summary(area).encode().into())
+        .collect()
+}
+
+pub async fn run(folder: &Path, replicas: usize, summaries: &[Bytes]) -> Result<Figures> {
+    let authority = Authority::create(&folder.join("authority"))?;
+    let issue = |role, name: &str| authority.issue(&Identity::new(role, name), &folder.join(name));
+    let addresses = free_addresses(replicas)?;
+    let peers = (1..).zip(&addresses).map(|(id, at)| Peer {
+        id,
+        address: at.to_string(),
+    });
+    let mut servers = Servers::default();
+    for (id, &listen) in (1..).zip(&addresses) {
+        let config = serde_json::to_string(&Config {
+            id,
+            listen,
+            state_dir: folder.join(format!("state-{id}")),
+            metrics_listen: None,
+            reserve_mb: None,
+            identity: issue(Role::Replica, &format!("registry-{id}"))?,
+            replicas: peers.clone().collect(),
+        })?;
+        servers.start(Command::new(std::env::current_exe()?).args(["--serve", &config]))?;
+    }
+    let connect = |role, name: &str| {
+        Client::connect(&Connection {
+            replicas: peers.clone().map(|peer| peer.address).collect(),
+            identity: issue(role, name)?,
+            history: None,
+        })
+    };
+    let (admin, scheduler) = (
+        connect(Role::Admin, "admin")?,
+        connect(Role::Scheduler, "scheduler")?,
+    );
+    let members = peers
+        .clone()
+        .map(|Peer { id, address }| Member { id, address });
+    admin
+        .call(Form {
+            members: members.collect(),
+        })
+        .await?;
+    let (start, settings) = (Timestamp::UNIX_EPOCH, Default::default());
+    admin.call(Begin { start, settings }).await?;
+    let names = (0..summaries.len() + WITHDRAWERS).map(name);
+    let join = async |area: String| enrol(&admin, connect(Role::Area, &area)?, area).await;
+    let areas: Vec<_> = stream::iter(names)
+        .map(join)
+        .buffered(16)
+        .try_collect()
+        .await?;
+
+    let mut figures = time_burst(&areas, summaries).await?;
+    figures.push(servers.peak_memory()?);
+    figures.extend(time_gate(&scheduler, areas, summaries.len()).await?);
+    figures.push(("the same after the gate, MB", servers.peak_memory()?.1));
+    servers.stop().await?;
+    Ok(figures)
+}
+
+struct Area {
+    name: String,
+    client: Client,
+    session: Session,
+}
+
+async fn enrol(admin: &Client, client: Client, name: String) -> Result<Area> {
+    let enrol = Enrol {
+        area: name.clone(),
+        operator: "operator".into(),
+        terms: Default::default(),
+        fallback: Default::default(),
+    };
+    admin.call(enrol).await?;
+    let session = client.start(&name).await?;
+    Ok(Area {
+        name,
+        client,
+        session,
+    })
+}
+
+async fn time_burst(areas: &[Area], summaries: &[Bytes]) -> Result<Figures> {
+    let upload = |(area, payload): (&Area, &Bytes)| {
+        let submission = Submission {
+            version: 1,
+            cycle: 1,
+            ties: Default::default(),
+            terms: Default::default(),
+            payload: payload.clone(),
+        };
+        let session = area.session.clone();
+        async move { Ok(session.submit(submission).await?) }
+    };
+    let withdraw = |turn: usize| {
+        let session = areas[summaries.len() + turn % WITHDRAWERS].session.clone();
+        async move {
+            match session.withdraw(false, "").await {
+                // The log has judged it, behind the same area's next withdrawal.
+                Err(error) if error.rule() == Some(ledger::Rule::Overtaken) => Ok(()),
+                outcome => Ok(outcome?),
+            }
+        }
+    };
+    burst::run(areas.iter().zip(summaries).map(upload), withdraw).await
+}
+
+/// The registry's share of the time from the gate to the last result. Nothing is optimised.
+async fn time_gate(scheduler: &Client, areas: Vec<Area>, saved: usize) -> Result<Figures> {
+    let mut lap_start = Instant::now();
+    let mut lap = || millis(std::mem::replace(&mut lap_start, Instant::now()).elapsed());
+    let frozen = scheduler.close(1).await?;
+    let closed = lap();
+    let named = frozen.areas.values().filter_map(|area| match area.basis {
+        summary::Basis::Summary { digest, .. } => Some(digest),
+        summary::Basis::Fallback(_) => None,
+    });
+    let fetched = scheduler.fetch(&named.collect::<Vec<_>>()).await?;
+    ensure!(fetched.len() == saved, "an acknowledged summary is missing");
+    let fetched = lap();
+    scheduler.publish(&frozen, &on_plan(&frozen)).await?;
+    let published = lap();
+    all(areas.into_iter().map(|area| timed(report(area))).collect()).await?;
+    Ok(vec![
+        ("then closing the gate, ms", closed),
+        ("fetching every summary, ms", fetched),
+        ("checking and publishing, ms", published),
+        ("every delivery and result, ms", lap()),
+    ])
+}
+
+fn on_plan(frozen: &Frozen) -> Schedule {
+    let header = Header {
+        cycle: frozen.cycle.number,
+        start: frozen.cycle.start,
+        costs: Default::default(),
+        congested: Vec::new(),
+    };
+    let parts = frozen.areas.iter().map(|(name, area)| Part {
+        area: name.clone(),
+        basis: area.basis,
+        ties: area.ties.clone(),
+        setpoints: vec![vec![0.0; 2]; PERIODS],
+    });
+    Schedule::new(header, parts.collect())
+}
+
+async fn report(area: Area) -> Result<()> {
+    let delivery = area.client.receive(&area.name, 1).await?;
+    let passed = Verification {
+        verdict: Verdict::Passed,
+        detail: String::new(),
+        nearest_safe: None,
+    };
+    area.session.report(1, delivery.id(), passed).await?;
+    Ok(())
+}

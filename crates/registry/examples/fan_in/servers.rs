@@ -1,0 +1,49 @@
+//! The server processes of one run.
+
+use std::net::{SocketAddr, TcpListener};
+
+use anyhow::{Context, Result};
+use tokio::process::{Child, Command};
+
+/// Dropping it ends them.
+#[derive(Default)]
+pub struct Servers(Vec<Child>);
+
+impl Servers {
+    pub fn start(&mut self, command: &mut Command) -> Result<()> {
+        self.0.push(command.kill_on_drop(true).spawn()?);
+        Ok(())
+    }
+
+    /// The most memory that any one of them has held, in MB.
+    pub fn peak_memory(&self) -> Result<(&'static str, f64)> {
+        let mut peak = 0.0_f64;
+        for id in self.0.iter().map(Child::id) {
+            let status =
+                std::fs::read_to_string(format!("/proc/{}/status", id.context("it died")?))?;
+            let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"));
+            let kibibytes: f64 = line
+                .context("no peak")?
+                .trim_end_matches("kB")
+                .trim()
+                .parse()?;
+            peak = peak.max(kibibytes * 1024.0 / 1e6);
+        }
+        Ok(("peak memory of a server, MB", peak))
+    }
+
+    pub async fn stop(self) -> Result<()> {
+        for mut server in self.0 {
+            server.kill().await?;
+        }
+        Ok(())
+    }
+}
+
+pub fn free_addresses(count: usize) -> Result<Vec<SocketAddr>> {
+    let held = (0..count).map(|_| TcpListener::bind("127.0.0.1:0"));
+    let held = held.collect::<Result<Vec<_>, _>>()?;
+    held.iter()
+        .map(|listener| Ok(listener.local_addr()?))
+        .collect()
+}
