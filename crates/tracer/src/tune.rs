@@ -21,6 +21,7 @@ pub struct Tune {
     pub swing: f32,
     pub share: f32,
     pub abreast: f32,
+    pub log: f32,
 }
 
 pub const T: Tune = Tune {
@@ -44,4 +45,5 @@ pub const T: Tune = Tune {
     swing: 0.007,
     share: 0.7,
     abreast: 2.0,
+    log: 0.0,
 };

@@ -1,0 +1,93 @@
+//! Generated areas, large enough for sections of many buses, walked along a day.
+
+use flexgate_tracer::{LANES, Model, Ring, Seed, Status, Tracer};
+use grid::{Area, Conditions, Day};
+use synthetic::AreaSpec;
+
+use crate::{assert_sound, compass, complex, diameter, direction, support, trace_cold};
+
+fn congested(seed: u64, buses: usize, meshed: bool) -> Day {
+    let mut spec = AreaSpec::new(seed, buses);
+    (spec.meshed, spec.congestion) = (meshed, 0.95);
+    let area = Area::parse(&spec.files(96)).unwrap();
+    area.day(&Conditions::new(area.forecast.start, 96)).unwrap()
+}
+
+#[test]
+fn a_ring_walks_the_day_in_a_few_steps_a_period() {
+    for meshed in [false, true] {
+        let day = congested(7, 800, meshed);
+        let model = Model::new(&day);
+        let (mut tracer, mut ring) = (Tracer::new(&model), Ring::default());
+        for period in 0..day.periods {
+            for witness in tracer.trace(&mut ring, &compass(period)) {
+                assert_sound(&day, period, &witness);
+            }
+        }
+        let steps = tracer.steps() as f64 / (2 * day.periods) as f64;
+        assert!(steps < 5.0, "{steps} steps for each period and end");
+    }
+}
+
+#[test]
+fn a_warm_lane_reaches_as_far_as_a_cold_one() {
+    let day = congested(8, 500, true);
+    let model = Model::new(&day);
+    let (mut tracer, mut ring) = (Tracer::new(&model), Ring::default());
+    for period in (0..day.periods).step_by(4) {
+        let (warm, cold) = (
+            tracer.trace(&mut ring, &compass(period)),
+            trace_cold(&day, &compass(period)),
+        );
+        for (lane, (warm, one)) in warm.iter().zip(&cold).enumerate() {
+            let lead = support(
+                direction(lane),
+                complex(one.exchange) - complex(warm.exchange),
+            );
+            assert!(
+                lead < 3e-3 * diameter(&cold),
+                "period {period}, lane {lane}"
+            );
+        }
+    }
+}
+
+#[test]
+fn seeds_carry_solutions_to_other_lanes_and_rings() {
+    let day = congested(9, 400, false);
+    let model = Model::new(&day);
+    let (mut tracer, mut first, mut second) =
+        (Tracer::new(&model), Ring::default(), Ring::default());
+    let mut tasks = compass(48);
+    tracer.trace(&mut first, &tasks);
+    let cold = tracer.steps();
+    for lane in 0..LANES {
+        second.set(LANES - 1 - lane, &first.seed(lane));
+    }
+    tasks.reverse();
+    let witnesses = tracer.trace(&mut second, &tasks);
+    assert!(
+        witnesses
+            .iter()
+            .all(|witness| witness.status == Status::Found)
+    );
+    assert!(
+        tracer.steps() - cold <= 2 && cold > 8,
+        "{cold} steps cold, {} in all",
+        tracer.steps()
+    );
+
+    second.set(3, &Seed::default());
+    assert_eq!(second.seed(3), Seed::default());
+}
+
+#[test]
+fn a_ring_from_another_network_starts_cold() {
+    let mut ring = Ring::default();
+    Tracer::new(&Model::new(&congested(10, 300, false))).trace(&mut ring, &compass(48));
+    let day = congested(11, 200, true);
+    let witnesses = Tracer::new(&Model::new(&day)).trace(&mut ring, &compass(48));
+    for (witness, cold) in witnesses.iter().zip(trace_cold(&day, &compass(48))) {
+        assert_eq!(witness.exchange, cold.exchange);
+    }
+}
