@@ -32,7 +32,7 @@ function headline(exchange, time) {
   return figures([
     ["Gate", countdown(exchange, time)],
     ...Object.entries(CONDITIONS).map(count),
-    [exchange.cycle.closed_at ? "MW on fallback" : "MW on fallback if it closed now", number(mw, 1)],
+    [exchange.cycle.closed_at ? "MW on fallback" : "MW facing fallback", number(mw, 1)],
     ["Last schedule", last?.schedule ? cycleLink(last.cycle.number) : last ? "skipped" : "none"],
   ]);
 }

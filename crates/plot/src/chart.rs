@@ -66,7 +66,7 @@ impl Chart {
             .set("width", WIDTH)
             .set("height", HEIGHT)
             .set("font-family", "system-ui, sans-serif")
-            .set("font-size", 12)
+            .set("font-size", 14)
             .add(Title::new(&self.title))
             .add(polygon(&[
                 [0.0, 0.0],

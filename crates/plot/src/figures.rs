@@ -32,7 +32,7 @@ pub fn region(summary: &Summary, index: usize, setpoints: &[Vec<f64>]) -> Docume
         ticks: Vec::new(),
     };
     chart.add(
-        "Certified, energy allowing",
+        "Certified, at most",
         CERTIFIED,
         shape::reach(period),
     );
@@ -43,7 +43,7 @@ pub fn region(summary: &Summary, index: usize, setpoints: &[Vec<f64>]) -> Docume
     if let Some(setpoint) = setpoints.get(index) {
         let slice = shape::slice(&period.facets, &setpoint[2..]);
         chart.add(
-            "At the scheduled energy",
+            "At scheduled energy",
             Style::Area { fill: "#9cc6ec" },
             slice,
         );
@@ -61,7 +61,7 @@ pub fn day(summary: &Summary, setpoints: &[Vec<f64>]) -> Document {
         steps(periods.map(|period| shape::furthest(period, [sign, 0.0]).map(|[p, _]| p)))
     };
     let band = side(1.0).into_iter().chain(side(-1.0).into_iter().rev());
-    chart.add("Certified, energy allowing", CERTIFIED, band.collect());
+    chart.add("Certified, at most", CERTIFIED, band.collect());
     let plan = summary.periods.iter().map(|period| Some(period.plan[0]));
     chart.add("Plan", line(1), steps(plan));
     chart.add(
