@@ -17,20 +17,21 @@ fn a_section_that_moves_while_its_neighbours_are_paused_is_counted_once() {
     assert_eq!(left.on_fallback(1), ["a001", "a002"]);
     left.assert_recovered();
 
-    let fleet = |area| grid::Area::read(&rig.path("fleet/areas").join(area)).unwrap();
-    let moved = |area| {
-        let area = fleet(area);
-        let day = area
-            .day(&grid::Conditions::new(area.forecast.start, 1))
-            .unwrap();
-        exchange(&left.entry(1, &area.id)["setpoints"][0])[0] - day.plan_exchange(0).unwrap()[0]
-    };
-    // The two differ only by the losses on the way to the section.
-    let (lost, gained) = (-moved("a001"), moved("a002"));
-    assert!(
-        lost.abs() > 0.01 && (lost - gained).abs() < 0.25 * lost.abs(),
-        "{lost} {gained}"
-    );
+    // Each fallback is the area's own plan with the tie as it now stands.
+    let ties = rig.read("fleet/ties.csv");
+    for row in ties.lines().skip(1) {
+        let cells: Vec<_> = row.split(',').collect();
+        let (id, branch) = (cells[1], cells[2].parse().unwrap());
+        let area = grid::Area::read(&rig.path("fleet/areas").join(id)).unwrap();
+        let plan = |feeds| {
+            let mut conditions = grid::Conditions::new(area.forecast.start, 1);
+            conditions.branches.insert(branch, feeds);
+            area.day(&conditions).unwrap().plan_exchange(0).unwrap()
+        };
+        let fallback = exchange(&left.entry(1, id)["setpoints"][0]);
+        assert!(distance(fallback, plan(id == "a002")) < 1e-6, "{id}");
+        assert!(distance(fallback, plan(id != "a002")) > 1e-2, "{id}");
+    }
 }
 
 #[test]
