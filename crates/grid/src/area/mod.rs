@@ -51,13 +51,7 @@ impl AreaFiles {
     pub fn read(folder: &Path) -> Result<Self> {
         let settings = read_file(&folder.join(SETTINGS))?;
         let network = read_file(&folder.join(settings::network_file(&settings)?))?;
-        let devices = folder.join(DEVICES);
-        // A link that leads nowhere is an error, not an area without devices.
-        let devices = devices
-            .symlink_metadata()
-            .is_ok()
-            .then(|| read_file(&devices))
-            .transpose()?;
+        let devices = read_devices(folder)?;
         Ok(Self {
             settings,
             network,
@@ -214,6 +208,30 @@ impl Area {
             .iter()
             .filter(|it| with[it.node] && !without[it.node]);
         Ok(behind.map(|device| device.id.clone()).collect())
+    }
+}
+
+/// An area may have no `devices.csv`, so a misnamed one would silently take its loads away.
+fn read_devices(folder: &Path) -> Result<Option<Vec<u8>>> {
+    let path = folder.join(DEVICES);
+    if path.symlink_metadata().is_ok() {
+        return read_file(&path).map(Some);
+    }
+    let entries = std::fs::read_dir(folder)
+        .map_err(|error| Error::new(&folder.display().to_string(), "", error))?;
+    let mut names = entries
+        .flatten()
+        .map(|entry| entry.file_name().to_string_lossy().into_owned());
+    match names.find(|name| name.to_lowercase().starts_with("device")) {
+        Some(name) => Err(Error::new(
+            DEVICES,
+            "",
+            format!(
+                "it is missing, but there is {}: rename or remove that",
+                quoted(&name)
+            ),
+        )),
+        None => Ok(None),
     }
 }
 

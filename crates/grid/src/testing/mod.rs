@@ -1,7 +1,10 @@
-//! Support for tests: small random areas, and a power flow that shares no code with the real one.
+//! Support for tests: damaged inputs, small random areas, and a power flow
+//! that shares no code with the real one.
 
+mod mutate;
 mod newton;
 mod random;
 
+pub use mutate::mutations;
 pub use newton::{Solution, newton};
 pub use random::{random_area, random_day};

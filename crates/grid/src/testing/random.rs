@@ -11,8 +11,8 @@ use crate::{Area, AreaFiles, Complex, Conditions, Day, PERIOD};
 
 const PERIODS: usize = 8;
 
-/// An area of 3 to 14 buses, with a forecast of eight periods. Its limits usually bind, and now
-/// and then it has no feasible dispatch at all.
+/// An area of 3 to 14 buses, with a forecast of eight periods. Its limits often bind at
+/// the ends of its devices' ranges.
 pub fn random_area(seed: u64) -> AreaFiles {
     let random = &mut ChaCha8Rng::seed_from_u64(seed);
     let size = random.random_range(3..=14);
