@@ -87,6 +87,11 @@ impl Problems {
         result.map_err(|error| self.add(error)).ok()
     }
 
+    /// Whether there is no use in looking for more.
+    pub fn is_full(&self) -> bool {
+        self.0.len() > Self::MOST
+    }
+
     pub fn into_error(self) -> Error {
         Error { problems: self.0 }
     }

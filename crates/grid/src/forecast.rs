@@ -181,6 +181,9 @@ fn first_time(file: &str, table: &Table) -> Result<Timestamp> {
             }
         }
         (first, before) = (first.or(time), time);
+        if problems.is_full() {
+            break;
+        }
     }
     problems
         .or(first)?

@@ -3,11 +3,13 @@
 use crate::Error;
 
 pub const FILE_BYTES: usize = 256 << 20;
-pub const BUSES: usize = 200_000;
-pub const BRANCHES: usize = 400_000;
-pub const DEVICES: usize = 500_000;
+pub const BUSES: usize = 100_000;
+pub const BRANCHES: usize = 200_000;
+pub const DEVICES: usize = 200_000;
 /// Columns of a CSV file.
 pub const COLUMNS: usize = 50_000;
+/// Columns of a pandapower table that is modelled.
+pub const ELEMENT_COLUMNS: usize = 500;
 /// Periods of one day: a week.
 pub const PERIODS: usize = 672;
 /// Brackets within brackets, in a MATPOWER case.

@@ -1,12 +1,12 @@
 //! What was understood of an area, in figures that its operator can recognise as right or wrong.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::fmt;
 
 use jiff::Timestamp;
 
 use super::{Area, Conditions, DEVICES, PROFILES, SETTINGS};
-use crate::{Day, Kind, Problem, Profile, Result, limits};
+use crate::{Complex, Day, Device, Kind, Problem, Profile, Result, limits};
 
 /// A list in a message names this many of its items.
 const EXAMPLES: usize = 3;
@@ -40,8 +40,9 @@ impl Area {
         let on = self.circuit.reached(&conditions.branches)?;
         let mut survey = Survey {
             findings: Vec::new(),
-            warnings: self.warnings.clone(),
+            warnings: Vec::new(),
         };
+        survey.gather(&self.warnings);
         survey.describe_network(self, &day, &on);
         survey.describe_devices(&day);
         survey.describe_plan(&day);
@@ -82,6 +83,23 @@ impl Survey {
         }
     }
 
+    /// Takes the readers' warnings, with one line for all the places that share a cause.
+    fn gather(&mut self, warnings: &[Problem]) {
+        let mut places = BTreeMap::<_, Vec<&String>>::new();
+        for warning in warnings {
+            match warning.place.as_str() {
+                "" => self.warnings.push(warning.clone()),
+                _ => places
+                    .entry((&warning.file, &warning.cause))
+                    .or_default()
+                    .push(&warning.place),
+            }
+        }
+        for ((file, cause), places) in places {
+            self.warn_of(file, cause, places.into_iter());
+        }
+    }
+
     fn describe_network(&mut self, area: &Area, day: &Day, on: &[bool]) {
         let nodes = area
             .circuit
@@ -118,37 +136,41 @@ impl Survey {
 
     fn describe_devices(&mut self, day: &Day) {
         let base = day.network.base_mva;
-        let periods: Vec<_> = (0..day.periods).map(|period| day.period(period)).collect();
-        let loads = || {
-            periods
+        let total = |kind: Kind, values: &[f64]| {
+            let of_kind = day
+                .devices
                 .iter()
-                .map(|period| -period.fixed.iter().sum::<crate::Complex>() * base)
+                .zip(values)
+                .filter(|(device, _)| device.kind == kind);
+            of_kind.map(|(_, value)| value * base).sum::<f64>()
         };
-        self.note(
-            "load",
-            format!(
-                "{} MW, {} Mvar",
-                range(loads().map(|it| it.re)),
-                range(loads().map(|it| it.im))
-            ),
-        );
-        for kind in Kind::ALL {
-            let devices: Vec<usize> = (0..day.devices.len())
-                .filter(|&at| day.devices[at].kind == kind)
-                .collect();
-            let total = |values: &[f64]| devices.iter().map(|&at| values[at]).sum::<f64>() * base;
-            let active = range(
-                periods
-                    .iter()
-                    .flat_map(|period| [total(&period.p_min), total(&period.p_max)]),
+        let (mut loads, mut extremes) = (Vec::new(), Vec::new());
+        for period in (0..day.periods).map(|period| day.period(period)) {
+            loads.push(-period.fixed.iter().sum::<Complex>() * base);
+            extremes.extend(
+                [period.p_min, period.p_max]
+                    .map(|values| Kind::ALL.map(|kind| total(kind, &values))),
             );
-            let (q_min, q_max): (Vec<f64>, Vec<f64>) =
-                day.devices.iter().map(|it| (it.q_min, it.q_max)).unzip();
-            let reactive = range([total(&q_min), total(&q_max)].into_iter());
-            if !devices.is_empty() {
+        }
+        let (active, reactive) = (
+            range(loads.iter().map(|it| it.re)),
+            range(loads.iter().map(|it| it.im)),
+        );
+        self.note("load", format!("{active} MW, {reactive} Mvar"));
+        let (q_min, q_max): (Vec<f64>, Vec<f64>) =
+            day.devices.iter().map(|it| (it.q_min, it.q_max)).unzip();
+        for (at, kind) in Kind::ALL.into_iter().enumerate() {
+            let count = day
+                .devices
+                .iter()
+                .filter(|device| device.kind == kind)
+                .count();
+            let active = range(extremes.iter().map(|totals| totals[at]));
+            let reactive = range([total(kind, &q_min), total(kind, &q_max)].into_iter());
+            if count > 0 {
                 self.note(
                     kind.name(),
-                    format!("{} on, giving {active} MW, {reactive} Mvar", devices.len()),
+                    format!("{count} on, giving {active} MW, {reactive} Mvar"),
                 );
             }
         }
@@ -269,7 +291,7 @@ impl Survey {
     }
 
     fn warn_of_devices(&mut self, area: &Area, on: &[bool]) {
-        let ids = |wanted: &dyn Fn(&crate::Device) -> bool| -> Vec<&String> {
+        let ids = |wanted: &dyn Fn(&Device) -> bool| -> Vec<&String> {
             area.devices
                 .iter()
                 .filter(|device| wanted(device))

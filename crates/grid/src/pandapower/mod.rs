@@ -75,7 +75,18 @@ pub(crate) fn read(file: &str, bytes: &[u8]) -> Result<Circuit> {
     problems.keep(check_options(&net));
     for (name, step) in TABLES {
         let mut indices = HashSet::new();
-        for row in net.table(name)?.rows() {
+        let table = net.table(name)?;
+        if table.columns().count() > limits::ELEMENT_COLUMNS {
+            return Err(limits::exceeded(
+                file,
+                limits::ELEMENT_COLUMNS,
+                "columns in a table",
+            ));
+        }
+        if table.rows().count() > limits::DEVICES {
+            return Err(limits::exceeded(file, limits::DEVICES, "rows in a table"));
+        }
+        for row in table.rows() {
             let is_new = row.index().map(|index| indices.insert(index));
             problems.keep(is_new.and_then(|is_new| {
                 if is_new {

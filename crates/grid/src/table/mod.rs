@@ -136,9 +136,10 @@ impl Table {
             line: 1,
         };
         let mut record = StringRecord::new();
-        while reader
-            .read_record(&mut record)
-            .map_err(|error| Error::new(file, "", error))?
+        while !problems.is_full()
+            && reader
+                .read_record(&mut record)
+                .map_err(|error| Error::new(file, "", error))?
         {
             let line = lines.of(record.position().map_or(0, |at| at.byte() as usize));
             problems.keep(table.push(&record, line));

@@ -140,8 +140,8 @@ fn input_past_a_limit_is_refused() {
         .then(&"x=1;".repeat(limits::STATEMENTS))
         .is_refused(&["statements"]);
     sample()
-        .then("mpc.bus = mpc.bus(0 * (0:2e5) + 1, :);")
-        .is_refused(&["limit of 200000 bus rows"]);
+        .then("mpc.bus = mpc.bus(0 * (0:1e5) + 1, :);")
+        .is_refused(&["limit of 100000 bus rows"]);
 }
 
 #[test]

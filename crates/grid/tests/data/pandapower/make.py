@@ -14,7 +14,7 @@ SEEDS = range(12)
 SETTINGS = ("format_version", "f_hz", "sn_mva", "user_pf_options")
 
 
-def tap(draw):
+def tap(draw: random.Random) -> dict[str, object]:
     return {
         "tap_changer_type": draw.choice(["Ratio", "Ratio", "Symmetrical", None]),
         "tap_step_percent": draw.uniform(0.5, 2),
@@ -24,11 +24,12 @@ def tap(draw):
     }
 
 
-def add_transformers(net, draw):
+def add_transformers(net: pp.pandapowerNet, draw: random.Random) -> None:
     pp.create_transformer3w_from_parameters(
         net, 0, 1, 2, 112, 20.5, 10.2, 40, 25, 16, 10.5, 6.5, 17, 0.3, 0.32, 0.35, 20, 0.3,
         shift_mv_degree=draw.choice([0, 150]), shift_lv_degree=150, tap_min=-9, tap_max=9,
-        tap_side=draw.choice(["hv", "mv", "lv"]), tap_at_star_point=draw.random() < 0.5, **tap(draw),
+        tap_side=draw.choice(["hv", "mv", "lv"]), tap_at_star_point=draw.random() < 0.5,
+        **tap(draw),
     )  # fmt: skip
     changer = tap(draw)
     if draw.random() < 0.3:
@@ -41,7 +42,7 @@ def add_transformers(net, draw):
     net.trafo["leakage_reactance_ratio_hv"] = draw.choice([0.5, 0.8])
 
 
-def add_switches(net, draw):
+def add_switches(net: pp.pandapowerNet, draw: random.Random) -> None:
     pp.create_switch(net, draw.choice([3, 6]), 1, "t", closed=draw.random() < 0.6)
     pp.create_switch(net, draw.choice([1, 4]), 2, "l", closed=draw.random() < 0.5)
     pp.create_switch(net, 2, 0, "t3", closed=draw.random() < 0.8)
@@ -52,7 +53,7 @@ def add_switches(net, draw):
         pp.create_switch(net, 4, 5, "b", z_ohm=draw.choice([0, 0.5]))
 
 
-def network(seed):
+def network(seed: int) -> pp.pandapowerNet:
     draw = random.Random(seed)
     net = pp.create_empty_network(sn_mva=draw.choice([1, 100]), f_hz=draw.choice([50, 60]))
     for kilovolts in (110, 20, 10, 20, 20, 20, 0.4, 10):
@@ -77,7 +78,7 @@ def network(seed):
     return net
 
 
-def compact(net):
+def compact(net: pp.pandapowerNet) -> str:
     """The saved network without its empty tables, results and type library."""
     saved = json.loads(pp.to_json(net))
     in_use = [name for name in net if hasattr(net[name], "columns") and len(net[name])]
@@ -89,7 +90,7 @@ def compact(net):
     return json.dumps(saved, separators=(",", ":")) + "\n"
 
 
-def answer(net):
+def answer(net: pp.pandapowerNet) -> dict[str, object]:
     pp.runpp(net, numba=False, tolerance_mva=1e-10)
     results = (net.res_line, net.res_trafo, net.res_trafo3w)
     return {
