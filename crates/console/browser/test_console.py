@@ -149,9 +149,11 @@ def test_a_killed_leader_is_replaced(cluster, page):
     leader = page.get_by_role("row").filter(has=page.get_by_text("leader", exact=True))
     address = re.search(r"Replica (\S+)", leader.inner_text())[1]
     pid = cluster.replica_at(address)
-    # `up` restarts a dead replica at once, and it may win the election. Without a config it can't.
+    # `up` restarts a dead replica at once, and it may win the election. A pipe in place of
+    # its config holds it back.
     config = Path(f"/proc/{pid}/cwd/config.toml").resolve()
     hidden = config.rename(config.with_suffix(".hidden"))
+    os.mkfifo(config)
     os.kill(pid, signal.SIGKILL)
     alarm = page.get_by_text(f"Replica {address} is not answering")
     expect(alarm).to_be_visible()
@@ -159,6 +161,7 @@ def test_a_killed_leader_is_replaced(cluster, page):
     heading = page.get_by_role("heading", level=1)
     expect(heading).not_to_have_text(heading.inner_text())
 
+    config.write_text(hidden.read_text())
     hidden.rename(config)
     expect(page.get_by_role("row").filter(has_text=address)).to_contain_text("follower")
     expect(alarm).to_be_hidden()

@@ -43,7 +43,9 @@ pub fn of_processes(survey: &Survey) -> Vec<Alarm> {
     for (address, health) in &survey.0 {
         match health {
             Ok(health) if health.serving => {}
-            Ok(_) => texts.push(format!("Replica {address} is catching up")),
+            Ok(_) => texts.push(format!(
+                "Replica {address} is catching up, or has no leader"
+            )),
             Err(_) => texts.push(format!("Replica {address} is not answering")),
         }
     }

@@ -76,7 +76,7 @@ pub async fn show(State(console): State<Arc<Console>>) -> Answer {
 fn replicas(survey: &Survey) -> Vec<Value> {
     let replica = |(address, health): &(String, Result<protocol::Health, _>)| {
         let state = match health {
-            Ok(health) if !health.serving => "catching up",
+            Ok(health) if !health.serving => "not serving",
             Ok(health) if Some(health.id) == survey.leader() => "leader",
             Ok(_) => "follower",
             Err(_) => "not answering",

@@ -5,8 +5,11 @@ mod freshness;
 mod inputs;
 mod outputs;
 mod plant;
+mod recheck;
 mod solver;
 mod study;
+#[cfg(test)]
+mod tests;
 mod upkeep;
 mod verify;
 
@@ -27,7 +30,7 @@ use followed::Followed;
 use plant::Plant;
 use solver::Solver;
 use study::Case;
-use verify::{Following, Passed};
+use verify::Passed;
 
 pub struct Station {
     pub inbox: Arc<Inbox<inputs::Reader>>,
@@ -44,7 +47,8 @@ pub struct Station {
     setting: watch::Sender<Option<Setting>>,
     last_case: Mutex<Option<Case>>,
     followed: Mutex<Followed>,
-    following: Mutex<Option<Following>>,
+    /// The [`grid::Day::digest`] that the schedule being followed was last verified again for.
+    rechecked: Mutex<Option<[u8; 32]>>,
 }
 
 /// Every value behind these locks is replaced whole, so a panic can't leave one half changed.
@@ -84,7 +88,7 @@ impl Station {
             setting: watch::Sender::new(None),
             last_case: Mutex::default(),
             followed: Mutex::new(Followed::load(&state)),
-            following: Mutex::default(),
+            rechecked: Mutex::default(),
             state,
         }))
     }

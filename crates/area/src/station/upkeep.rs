@@ -101,8 +101,10 @@ impl Station {
             let Some(setting) = settings.borrow_and_update().clone() else {
                 continue;
             };
-            self.blocking(move |station| station.check_again(&setting))
-                .await;
+            let rechecked = self.blocking(move |station| station.recheck(&setting));
+            if let Err(error) = rechecked.await {
+                tracing::warn!(%error, "the schedule could not be verified again");
+            }
         }
     }
 

@@ -11,7 +11,6 @@ use summary::Delivery;
 use super::followed::Energies;
 use super::outputs::Output;
 use super::{Station, lock};
-use crate::Alarm;
 use crate::agent::Setting;
 use crate::archive::Private;
 
@@ -23,14 +22,6 @@ pub struct Passed {
     outputs: Vec<Vec<Complex>>,
     /// `None` on fallback.
     evidence: Option<Evidence>,
-}
-
-/// What it takes to verify the schedule being followed again.
-pub struct Following {
-    delivery: Delivery,
-    evidence: Evidence,
-    /// The [`Day::digest`] that it last passed or failed for.
-    checked: [u8; 32],
 }
 
 fn verification(verdict: Verdict, detail: impl ToString) -> Verification {
@@ -156,59 +147,15 @@ impl Station {
             None => Output::hold(cycle, setting.start),
         };
         self.latest.send_replace(Some(output.write(folder)?));
-        self.status.send_modify(|status| status.alarm = None);
-        let mut followed = lock(&self.followed).clone();
         let gains = passed.as_ref().map(|it| gains(&it.day, after));
+        let following = passed.and_then(|it| Some((it.delivery, it.evidence?)));
+        self.keep_following(following)?;
+        // Last, since it marks the cycle as dealt with.
+        let mut followed = lock(&self.followed).clone();
         followed.add(setting.start, gains.unwrap_or_default());
         followed.save(&self.state)?;
         *lock(&self.followed) = followed;
-        *lock(&self.following) = passed.and_then(|it| {
-            Some(Following {
-                evidence: it.evidence?,
-                checked: it.day.digest(),
-                delivery: it.delivery,
-            })
-        });
         Ok(())
-    }
-
-    /// Verifies the schedule being followed if the input has changed, and sets or clears the alarm.
-    /// It blocks.
-    pub(super) fn check_again(&self, present: &Setting) {
-        let mut following = lock(&self.following);
-        let Some(following) = &mut *following else {
-            return;
-        };
-        let (header, setpoints) = (
-            &following.delivery.header,
-            &following.delivery.part.setpoints,
-        );
-        let setting = Setting {
-            start: header.start,
-            periods: setpoints.len(),
-            ..present.clone()
-        };
-        let day = match self.case(&self.inbox.snapshot(), &setting) {
-            Ok(case) => case.day,
-            Err(cause) => return tracing::warn!(cause, "the schedule can't be verified again"),
-        };
-        if std::mem::replace(&mut following.checked, day.digest()) == following.checked {
-            return;
-        }
-        let failure = certificate::verify(&day, &following.evidence, setpoints).err();
-        let alarm = failure.map(|failure| Alarm {
-            cycle: header.cycle,
-            period: day.time(failure.period),
-            limit: failure.limit,
-            shortfall_mw: failure.shortfall_mw,
-        });
-        if let Some(alarm) = &alarm {
-            tracing::error!(
-                ?alarm,
-                "the schedule being followed can no longer be carried"
-            );
-        }
-        self.status.send_modify(|status| status.alarm = alarm);
     }
 }
 
