@@ -11,10 +11,13 @@ use disk::{Disk, offload};
 use planted::Bug;
 use serde::{Deserialize, Serialize};
 use summary::Digest;
+use tokio::sync::Semaphore;
 
 /// The folder of payloads, within a replica's state folder.
 pub const PAYLOAD_FOLDER: &str = "payloads";
 const DRAFT_FOLDER: &str = "incoming";
+/// How many summaries go to the disk at once. A sync of the log waits behind all of them.
+const WRITES: usize = 4;
 
 /// What a payload is for, which decides how full a disk may be and still take it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +32,7 @@ pub struct LocalPayloads {
     pub disk: Arc<dyn Disk>,
     reserve_bytes: u64,
     drafts: AtomicU64,
+    writes: Semaphore,
     /// Archive pages that wait for the next snapshot, each before the page that links to it.
     pages: Mutex<Vec<(Digest, Bytes)>>,
 }
@@ -61,6 +65,7 @@ impl LocalPayloads {
             disk,
             reserve_bytes,
             drafts: AtomicU64::new(0),
+            writes: Semaphore::new(WRITES),
             pages: Mutex::default(),
         })
     }
@@ -73,9 +78,9 @@ impl LocalPayloads {
 
     /// Saves a payload durably under its own hash, and returns that.
     pub async fn put(&self, bytes: Bytes, purpose: Purpose) -> io::Result<Digest> {
-        let keep_free = match purpose {
-            Purpose::Summary => self.reserve_bytes,
-            Purpose::Schedule => self.reserve_bytes / 4,
+        let (keep_free, _turn) = match purpose {
+            Purpose::Summary => (self.reserve_bytes, self.writes.acquire().await.ok()),
+            Purpose::Schedule => (self.reserve_bytes / 4, None),
         };
         let draft = format!(
             "{DRAFT_FOLDER}/{}",
