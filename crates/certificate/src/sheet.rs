@@ -17,7 +17,7 @@
 //! 2 it winds round the point. The exchange is continuous on the sheet, so some blend makes exactly
 //! that point. By 3, that blend uses no more energy than the point declares.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use grid::Complex;
 use serde::{Deserialize, Serialize};
@@ -143,13 +143,18 @@ impl Sheet {
         self.edges[found.expect("every edge of a cell was proved")].1
     }
 
-    /// The directed edges that belong to one triangle only. `None` if two triangles overlap.
-    pub fn rim(&self) -> Option<Vec<[u8; 2]>> {
-        let directed = |&[a, b, c]: &[u8; 3]| [[a, b], [b, c], [c, a]];
-        let edges: BTreeSet<[u8; 2]> = self.triangles.iter().flat_map(directed).collect();
-        let is_alone = |[tail, head]: &[u8; 2]| !edges.contains(&[*head, *tail]);
-        (edges.len() == 3 * self.triangles.len())
-            .then(|| edges.iter().copied().filter(is_alone).collect())
+    /// The directed edges that are left once opposite ones have cancelled.
+    pub fn rim(&self) -> Vec<[u8; 2]> {
+        let mut counts = BTreeMap::new();
+        for &[a, b, c] in &self.triangles {
+            for (tail, head) in [(a, b), (b, c), (c, a)] {
+                *counts.entry([tail.min(head), tail.max(head)]).or_insert(0_isize) += if tail < head { 1 } else { -1 };
+            }
+        }
+        let left = |([low, high], count): ([u8; 2], isize)| {
+            std::iter::repeat_n(if count > 0 { [low, high] } else { [high, low] }, count.unsigned_abs())
+        };
+        counts.into_iter().flat_map(left).collect()
     }
 
     /// The least that `normal · exchange - slope × energy_use` can be at one corner.
@@ -222,7 +227,7 @@ impl Sheet {
         {
             return Err("its facets allow less energy use than a witness needs");
         }
-        let rim = self.rim().ok_or("its triangles overlap")?;
+        let rim = self.rim();
         let mut leaving = vec![None; self.corners.len()];
         let mut normals = Vec::new();
         for edge in &rim {

@@ -205,10 +205,11 @@ impl Packed {
                 [*low, *high] = new.wrapping_sub(*old).to_le_bytes();
             }
         }
-        let head = |witness: &Witness| (witness.role, witness.ends.len() as u8, witness.nudge);
+        let compressed = zstd::bulk::compress(&planes, 1).expect("compressing in memory can't fail");
+ let head = |witness: &Witness| (witness.role, witness.ends.len() as u8, witness.nudge);
         Self {
             heads: witnesses.iter().map(head).collect(),
-            bytes: zstd::bulk::compress(&planes, 1).expect("compressing in memory can't fail"),
+            bytes: compressed.as_slice().into(),
         }
     }
 

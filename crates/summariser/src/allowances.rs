@@ -2,7 +2,7 @@
 //! levels of energy use at which rings are traced.
 
 use certificate::{Frame, Role, headroom};
-use grid::{Day, Kind, PERIOD_HOURS, Period};
+use grid::{Day, Kind, Period};
 
 use crate::Effort;
 
@@ -12,8 +12,14 @@ const FILL_SHARE: f64 = 0.9;
 const RELEASE_PERIODS: f64 = 8.0;
 /// Headroom below this share of one period at full power isn't worth offering.
 const NEGLIGIBLE: f64 = 1e-3;
-/// The levels to choose from are 2^(-step/2). At the lowest, a day can't use up its energy.
-const LEVEL_STEPS: usize = 15;
+/// No allowance need exceed what a store's whole range of power moves in this many days.
+const AMPLE_DAYS: f64 = 1.2;
+/// The levels to choose from are this many quarter octaves, from 1 down.
+const LEVEL_STEPS: usize = 48;
+/// The steps below the top level at which the range matters: use that is spread over half a day, or less.
+const JUDGED_STEPS: usize = 22;
+/// How much even spacing counts against keeping the stores' range. Long edges cost coverage too.
+const SPACING_PRICE: f64 = 0.03;
 
 /// Each period's frame, given each period's anchor.
 pub fn frames(day: &Day, anchors: Vec<Vec<f64>>) -> Vec<Frame> {
@@ -25,11 +31,14 @@ pub fn frames(day: &Day, anchors: Vec<Vec<f64>>) -> Vec<Frame> {
         })
         .collect();
     let first = day.period(0);
+    let lower = |least: Vec<f64>, period| least.iter().zip(day.period(period).p_min).map(|(a, b)| a.min(b)).collect();
+    let least = (1..day.periods).fold(first.p_min.clone(), lower);
     for (index, store) in day.stores.iter().enumerate() {
         let anchor = || frames.iter().map(|frame| frame.anchor[index]);
         let (headroom, highest) = (headroom(store, anchor()), anchor().fold(0.0, f64::max));
-        let most = first.p_max[store.device];
-        let least_worthwhile = NEGLIGIBLE * PERIOD_HOURS * (most - first.p_min[store.device]);
+        let (least, most) = (least[store.device], first.p_max[store.device]);
+        let least_worthwhile = NEGLIGIBLE * store.drain(most - least);
+        let ample = AMPLE_DAYS * day.periods as f64 * store.drain(most - least);
         let allowance = |energy: f64| {
             if energy > least_worthwhile.max(1e-12) {
                 shorten(energy)
@@ -42,8 +51,8 @@ pub fn frames(day: &Day, anchors: Vec<Vec<f64>>) -> Vec<Frame> {
             _ => 0.0,
         };
         for (frame, [stock, room]) in frames.iter_mut().zip(headroom) {
-            frame.up.push(allowance(stock));
-            frame.down.push(allowance(FILL_SHARE * room));
+            frame.up.push(allowance(stock.min(ample)));
+            frame.down.push(allowance((FILL_SHARE * room).min(ample)));
             frame.pattern.push(allowance(pattern));
         }
     }
@@ -70,51 +79,38 @@ pub fn fastest_cycle(day: &Day, figures: &Period, frame: &Frame) -> [f64; 2] {
 /// The levels of energy use at which to trace rings, from 0 upwards.
 ///
 /// The stores' joint range of power is concave in the level, and slices between two rings follow
-/// the straight line. The levels are those that keep the most of that range, and a further one is
-/// added only while more than the tolerance of it is lost.
+/// the straight line. The levels are those that keep the most of that range. There are fewer where
+/// the stores are a small part of the area's flexibility.
 pub fn levels(day: &Day, frames: &[Frame], effort: &Effort) -> Vec<f32> {
-    let steps = (0..LEVEL_STEPS)
-        .rev()
-        .map(|step| 0.5_f32.powf(step as f32 / 2.0));
+    let steps = (0..LEVEL_STEPS).rev().map(|step| 0.5_f32.powf(step as f32 / 4.0));
     let shares: Vec<f32> = [0.0].into_iter().chain(steps).collect();
-    let mut ranges = vec![0.0; shares.len()];
-    for (period, frame) in frames.iter().enumerate().step_by(12) {
+    let (mut ranges, mut of_all) = (vec![0.0; shares.len()], 0.0);
+    for (period, frame) in frames.iter().enumerate().step_by(16) {
         let figures = day.period(period);
+        of_all += figures.p_max.iter().zip(&figures.p_min).map(|(high, low)| high - low).sum::<f64>();
         for (range, &share) in ranges.iter_mut().zip(&shares) {
             let powers = frame.powers(day, &figures, Role::Share(share));
             *range += powers.iter().map(|[low, high]| high - low).sum::<f64>();
         }
     }
-    let top = ranges
-        .iter()
-        .position(|range| *range >= effort.reach * ranges[LEVEL_STEPS])
-        .unwrap_or(0);
-    let lost = |chosen: &Vec<usize>| -> f64 {
-        let between = |pair: &[usize]| {
-            let (low, high) = (pair[0], pair[1]);
-            let slope = (ranges[high] - ranges[low]) / f64::from(shares[high] - shares[low]);
-            let line = |step: usize| ranges[low] + slope * f64::from(shares[step] - shares[low]);
-            (low + 1..high)
-                .map(|step| 1.0 - line(step) / ranges[step])
-                .sum::<f64>()
-        };
-        chosen.windows(2).map(between).sum::<f64>() / LEVEL_STEPS as f64
+    let whole = ranges[LEVEL_STEPS];
+    let top = ranges.iter().position(|range| *range >= effort.reach * whole).unwrap_or(0);
+    let cost = |low: usize, high: usize| {
+        let rise = ranges[high] - ranges[low];
+        let line = |step: usize| ranges[low] + rise * f64::from((shares[step] - shares[low]) / (shares[high] - shares[low]));
+        let lost: f64 = (low.max(top.saturating_sub(JUDGED_STEPS)) + 1..high).map(|step| 1.0 - line(step) / ranges[step]).sum();
+        lost / JUDGED_STEPS as f64 + crate::knob("SP", SPACING_PRICE) * (rise / whole).powi(2)
     };
-    let mut options = vec![vec![0, top]];
-    loop {
-        let best = options
-            .iter()
-            .min_by(|a, b| lost(a).total_cmp(&lost(b)))
-            .expect("there is an option");
-        if best.len() >= effort.most_rings || lost(best) <= effort.tolerance {
-            let mut levels: Vec<f32> = best.iter().map(|&step| shares[step]).collect();
-            levels.dedup();
-            return levels;
+    // The cheapest way to each step, with one ring more each time round.
+    let mut best = vec![(f64::INFINITY, vec![0.0]); top + 1];
+    best[0].0 = 0.0;
+    let rings = 2 + (8.0 * whole / of_all) as usize;
+    for _ in 1..rings.min(effort.most_rings) {
+        for high in (1..=top).rev() {
+            let ways = (0..high).map(|low| (best[low].0 + cost(low, high), low));
+            let (total, low) = ways.min_by(|a, b| a.0.total_cmp(&b.0)).expect("there is a lower step");
+            best[high] = (total, [&best[low].1[..], &[shares[high]]].concat());
         }
-        let with_one_more = |chosen: &Vec<usize>| {
-            let below = chosen[..chosen.len() - 1].to_vec();
-            (below[below.len() - 1] + 1..top).map(move |step| [&below[..], &[step, top]].concat())
-        };
-        options = options.iter().flat_map(with_one_more).collect();
     }
+    best.swap_remove(top).1
 }

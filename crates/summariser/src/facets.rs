@@ -3,7 +3,7 @@
 //! The candidates are the faces of the corners' convex hull. Each cell is charged to the candidate
 //! that has to move least to be cleared by it, and a candidate with no cell is left out.
 
-use certificate::polygon::cross;
+use certificate::polygon::{cross, dot};
 use certificate::{Facet, Sheet};
 use grid::Complex;
 
@@ -13,7 +13,9 @@ use crate::hull::lower_hull;
 struct Candidate {
     normal: Complex,
     slope: f64,
-    /// Its height on the hull.
+    /// Each corner's height.
+    corners: Vec<f64>,
+    /// The greatest of those, at which it cuts nothing off.
     start: f64,
     /// The least heights of its cells, and of the poles when joined to them.
     heights: [f64; 3],
@@ -22,62 +24,43 @@ struct Candidate {
 /// `None` if the sheet is flat.
 pub fn choose(sheet: &Sheet) -> Option<Vec<Facet>> {
     let mut candidates = candidates(sheet)?;
-    for edge in sheet.rim()? {
-        charge(
-            sheet,
-            &edge,
-            candidates
-                .iter_mut()
-                .filter(|candidate| candidate.slope == 0.0),
-        );
-    }
-    let uses_energy = |cell: &&[u8; 3]| {
-        cell.iter()
-            .any(|&k| sheet.corners[usize::from(k)].share > 0.0)
-    };
-    for triangle in sheet.triangles.iter().filter(uses_energy) {
-        charge(sheet, triangle, candidates.iter_mut());
-    }
-    let used = candidates
-        .iter()
-        .filter(|candidate| candidate.heights[0].is_finite());
+    let walls = candidates.iter().take_while(|candidate| candidate.slope == 0.0).count();
+    charge(sheet, sheet.rim().iter().map(|edge| &edge[..]), &mut candidates[..walls]);
+    let uses_energy = |cell: &&[u8; 3]| cell.iter().any(|&k| sheet.corners[usize::from(k)].share > 0.0);
+    charge(sheet, sheet.triangles.iter().filter(uses_energy).map(|cell| &cell[..]), &mut candidates);
+    let used = candidates.iter().filter(|candidate| candidate.heights[0].is_finite());
     Some(used.map(Candidate::facet).collect())
 }
 
 fn candidates(sheet: &Sheet) -> Option<Vec<Candidate>> {
-    let mut corners: Vec<u8> = sheet.triangles.concat();
-    corners.sort_unstable();
-    corners.dedup();
-    let centre = sheet.corners[0].exchange[0];
-    let point = |&corner: &u8| {
-        let corner = &sheet.corners[usize::from(corner)];
-        let [low, high] = corner.exchange;
-        let is_inner = (low - centre).norm_sqr() < (high - centre).norm_sqr();
-        (if is_inner { low } else { high }, corner.share)
+    let mut used: Vec<u8> = sheet.triangles.concat();
+    used.sort_unstable();
+    used.dedup();
+    let exchange = |corner: &u8| sheet.corners[usize::from(*corner)].exchange;
+    let middle = used.iter().map(|corner| exchange(corner)[0]).sum::<Complex>() / used.len() as f64;
+    let offsets = || used.iter().map(|corner| exchange(corner)[0] - middle);
+    let spread: Complex = offsets().map(|offset| Complex::new(offset.re.powi(2), offset.im.powi(2))).sum();
+    // Of a corner's two ends, the one that counts reaches less far along an ellipse's normal there.
+    let point = |corner: &u8| {
+        let [low, high] = exchange(corner);
+        let outward = Complex::new((low - middle).re * spread.im, (low - middle).im * spread.re);
+        (if dot(outward, high - low) > 0.0 { low } else { high }, sheet.corners[usize::from(*corner)].share)
     };
-    let points: Vec<_> = corners.iter().map(point).collect();
+    let points: Vec<_> = used.iter().map(point).collect();
     let hull = lower_hull(&points)?;
-    let candidate = |face: &[usize], normal: Complex, slope: f64| {
+    let candidate = |normal: Complex, slope: f64| {
         let length = normal.norm();
         let narrow = |value: f64| f64::from((value / length) as f32);
         let (normal, slope) = (
             Complex::new(narrow(normal.re), narrow(normal.im)),
             narrow(slope),
         );
-        let heights = face
-            .iter()
-            .map(|&point| sheet.height(corners[point], normal, slope));
-        let start = heights.fold(f64::NEG_INFINITY, f64::max);
-        (length > 0.0 && slope >= 0.0).then_some(Candidate {
-            normal,
-            slope,
-            start,
-            heights: [f64::INFINITY; 3],
-        })
+        let corners: Vec<f64> = (0..sheet.corners.len()).map(|k| sheet.height(k as u8, normal, slope)).collect();
+        let start = used.iter().map(|&k| corners[usize::from(k)]).fold(f64::NEG_INFINITY, f64::max);
+        (length > 0.0 && slope >= 0.0).then_some(Candidate { normal, slope, corners, start, heights: [f64::INFINITY; 3] })
     };
     let walls = hull.rim.iter().filter_map(|edge| {
         candidate(
-            edge,
             (points[edge[0]].0 - points[edge[1]].0) * Complex::I,
             0.0,
         )
@@ -86,41 +69,56 @@ fn candidates(sheet: &Sheet) -> Option<Vec<Candidate>> {
         let [a, b, c] = triangle.map(|point| points[point]);
         let (u, v) = (b.0 - a.0, c.0 - a.0);
         let uphill = (u * (c.1 - a.1) - v * (b.1 - a.1)) * Complex::I;
-        candidate(triangle, uphill, cross(u, v))
+        candidate(uphill, cross(u, v))
     });
     Some(walls.chain(floors).collect())
 }
 
-fn charge<'a>(sheet: &Sheet, cell: &[u8], candidates: impl Iterator<Item = &'a mut Candidate>) {
-    // The corners alone give a lower bound on the move, which rules out nearly every candidate.
-    let at_corners = |candidate: &'a mut Candidate| {
-        let heights = cell
-            .iter()
-            .map(|&corner| sheet.height(corner, candidate.normal, candidate.slope));
-        (
-            candidate.start - heights.fold(f64::INFINITY, f64::min),
-            candidate,
-        )
-    };
-    let mut ranked: Vec<_> = candidates.map(at_corners).collect();
-    ranked.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
-    let mut best: Option<(f64, [f64; 3], &mut Candidate)> = None;
-    for (at_least, candidate) in ranked {
-        if best.as_ref().is_some_and(|best| best.0 <= at_least) {
-            break;
-        }
-        let heights = sheet.heights(cell, candidate.normal, candidate.slope);
-        let moved = candidate.start - heights[0];
-        if best.as_ref().is_none_or(|best| moved < best.0) {
-            best = Some((moved, heights, candidate));
+/// Cells that need the largest moves go first, so that the rest can often share them.
+fn charge<'a>(sheet: &Sheet, cells: impl Iterator<Item = &'a [u8]>, candidates: &mut [Candidate]) {
+    let mut cells: Vec<_> = cells.filter_map(|cell| Some((cheapest(sheet, cell, candidates)?.0, cell))).collect();
+    cells.sort_by(|a, b| b.0.total_cmp(&a.0));
+    for (_, cell) in cells {
+        if let Some((_, index, heights)) = cheapest(sheet, cell, candidates) {
+            let candidate = &mut candidates[index];
+            candidate.heights = [0, 1, 2].map(|part| candidate.heights[part].min(heights[part]));
         }
     }
-    if let Some((_, heights, candidate)) = best {
-        candidate.heights = [0, 1, 2].map(|part| candidate.heights[part].min(heights[part]));
+}
+
+/// The candidate that loses least by taking a cell, with that loss and the cell's heights.
+fn cheapest(sheet: &Sheet, cell: &[u8], candidates: &[Candidate]) -> Option<(f64, usize, [f64; 3])> {
+    // The corners alone give a lower bound on the loss, which rules out nearly every candidate.
+    let at_corners = |candidate: &Candidate| {
+        let heights = cell.iter().map(|&corner| candidate.corners[usize::from(corner)]);
+        candidate.loss(heights.fold(f64::INFINITY, f64::min))
+    };
+    let mut at_least: Vec<f64> = candidates.iter().map(at_corners).collect();
+    let mut best: Option<(f64, usize, [f64; 3])> = None;
+    loop {
+        let index = (0..at_least.len()).min_by(|&a, &b| at_least[a].total_cmp(&at_least[b]))?;
+        if at_least[index] >= best.map_or(f64::INFINITY, |best| best.0) {
+            return best;
+        }
+        at_least[index] = f64::INFINITY;
+        let candidate = &candidates[index];
+        let heights = sheet.heights(cell, candidate.normal, candidate.slope);
+        if best.is_none_or(|best| candidate.loss(heights[0]) < best.0) {
+            best = Some((candidate.loss(heights[0]), index, heights));
+        }
     }
 }
 
 impl Candidate {
+    /// What the set loses if this face moves in to a height. The part cut off widens as it goes.
+    fn loss(&self, height: f64) -> f64 {
+        let cut = |height: f64| {
+            let depth = (self.start - height).max(0.0);
+            depth * depth.sqrt()
+        };
+        (cut(height) - cut(self.heights[0])).max(0.0)
+    }
+
     /// Rounded inwards to single precision.
     fn facet(&self) -> Facet {
         let [own, charge, release] = self.heights;

@@ -1,9 +1,12 @@
-//! Where the witnesses go: a ring of probes at each level of energy use, placed by error.
+//! Where the witnesses go: probes at each level of energy use, placed by error.
 //!
-//! Between two probes, the boundary lies within the triangle of their chord and their tangents. That
-//! bounds what a further probe could gain. From one period to the next, each probe turns towards
-//! its best place between its neighbours, and the least useful ones move to the largest gaps.
+//! A level's *ring* is the outline of its own probes and of those lower ones that reach as far, as
+//! they do wherever the network binds before the stores. Between two neighbours, the boundary lies
+//! within the triangle of their chord and their tangents, which bounds what another probe could
+//! gain. From one period to the next, each probe turns towards its best place between its
+//! neighbours, and the least useful ones move to the largest gaps.
 
+use std::collections::BTreeMap;
 use std::f64::consts::TAU;
 
 use certificate::polygon::{Polygon, cross, dot};
@@ -14,16 +17,17 @@ use tracer::{Goal, LANES, Ring};
 const INNER_TOLERANCE: f64 = 3.0;
 /// A ring that is thinner than this share of the outermost is judged as if it were not.
 const THIN_SHARE: f64 = 0.35;
-const FEWEST_PROBES: usize = 4;
+/// Each level keeps its directions at most this far apart, so it notices when a side opens up.
+const WIDEST_TURN: f64 = 0.33 * TAU;
 /// A probe moves only for this many times the area that it holds now.
-const WORTH_MOVING: f64 = 2.5;
+const WORTH_MOVING: f64 = 2.0;
 /// How many periods a side that a probe found flat is left alone.
-const FLAT_PERIODS: usize = 16;
+const FLAT_PERIODS: usize = 12;
 
 /// One lane's task, and where it last ended. Exchanges are per unit.
-#[derive(Clone, Debug)]
+#[derive(Clone, Copy, Debug)]
 pub struct Probe {
-    pub lane: usize,
+    pub level: usize,
     pub goal: Goal,
     direction: Complex,
     pub point: Complex,
@@ -32,14 +36,16 @@ pub struct Probe {
 }
 
 impl Probe {
+    fn new(level: usize, direction: Complex, point: Complex) -> Self {
+        Self { level, goal: Goal::Support([direction.re, direction.im]), direction, point, flat_for: 0 }
+    }
+
     /// The boundary's outward normal at its point.
     fn normal(&self) -> Complex {
         match self.goal {
-            Goal::Tethered {
-                point: [p, q],
-                stiffness,
-                ..
-            } => self.direction - (self.point - Complex::new(p, q)) * stiffness,
+            Goal::Tethered { point: [p, q], stiffness, .. } => {
+                self.direction - (self.point - Complex::new(p, q)) * stiffness
+            }
             _ => self.direction,
         }
     }
@@ -55,12 +61,13 @@ pub struct Pace {
 }
 
 pub struct Layout {
-    /// From the lowest level up, each anticlockwise.
-    pub rings: Vec<Vec<Probe>>,
-    /// The warm state of every lane.
+    /// One for each lane.
+    pub probes: Vec<Probe>,
+    /// The warm state of the lanes.
     pub batches: Vec<Ring>,
     /// Blending two exchanges that are d apart lowers them by up to `loss × |d|² / 4`.
     pub loss: Complex,
+    levels: usize,
     tolerance: f64,
     most_batches: usize,
 }
@@ -70,247 +77,226 @@ impl Layout {
     pub fn new(levels: usize, tolerance: f64, most_batches: usize) -> Self {
         let batches = levels.div_ceil(2).min(most_batches);
         let each = batches * LANES / levels;
-        let probe = |level: usize, place: usize| {
-            let direction = Complex::cis(TAU * (place as f64 + 0.5) / each as f64);
-            let goal = Goal::Support([direction.re, direction.im]);
-            Probe {
-                lane: level * each + place,
-                goal,
-                direction,
-                point: Complex::ZERO,
-                flat_for: 0,
-            }
+        let probe = |lane: usize| {
+            let direction = Complex::cis(TAU * (lane as f64 + 0.5) / each as f64);
+            Probe::new(lane / each, direction, Complex::ZERO)
         };
         Self {
-            rings: (0..levels)
-                .map(|level| (0..each).map(|place| probe(level, place)).collect())
-                .collect(),
+            probes: (0..levels * each).map(probe).collect(),
             batches: vec![Ring::default(); batches],
             loss: Complex::ZERO,
+            levels,
             tolerance,
             most_batches,
         }
     }
 
-    pub fn probes(&self) -> usize {
-        self.rings.iter().map(Vec::len).sum()
+    /// Each level's lanes, anticlockwise.
+    pub fn rings(&self) -> Vec<Vec<usize>> {
+        let mut rings: Vec<Vec<usize>> = Vec::new();
+        for level in 0..self.levels {
+            let below = rings.last().filter(|_| level + 1 < self.levels);
+ let mut ring = below.cloned().unwrap_or_default();
+            ring.extend((0..self.probes.len()).filter(|&lane| self.probes[lane].level == level));
+            self.sort_round(&mut ring);
+            while let Some(place) = self.most_sunken(&ring, level) {
+                ring.remove(place);
+            }
+            rings.push(ring);
+        }
+        rings
+    }
+
+    fn sort_round(&self, lanes: &mut [usize]) {
+        let points = || lanes.iter().map(|&lane| self.probes[lane].point);
+        let middle = points().sum::<Complex>() / lanes.len() as f64;
+        let spread = points().map(|point| (point - middle).l1_norm()).fold(1e-12, f64::max);
+        // Probes that share a corner keep the order of their directions.
+        lanes.sort_by_cached_key(|&lane| {
+            let Probe { point, direction, .. } = self.probes[lane];
+            ((point - middle + direction * (1e-3 * spread)).arg() * 1e15) as i64
+        });
+    }
+
+    /// The place of the lower level's probe that most takes away from the ring, if any does.
+    fn most_sunken(&self, ring: &[usize], level: usize) -> Option<usize> {
+        let lower = (0..ring.len()).filter(|&place| self.probes[ring[place]].level < level);
+        let held = lower.map(|place| (self.held(self.around(ring, place).map(|probe| probe.point)), place));
+        held.filter(|(held, _)| *held <= 0.0).min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, place)| place)
+    }
+
+    /// A probe between its neighbours.
+    fn around(&self, ring: &[usize], place: usize) -> [&Probe; 3] {
+        [ring.len() - 1, 0, 1].map(|step| &self.probes[ring[(place + step) % ring.len()]])
+    }
+
+    /// The area that a point adds between two others.
+    fn held(&self, [before, own, after]: [Complex; 3]) -> f64 {
+        let sags = self.sag_area(after - before) - self.sag_area(own - before) - self.sag_area(after - own);
+        cross(own - before, after - own) / 2.0 + sags
+    }
+
+    /// The area that blending loses along a chord. Where the exchange bulges outwards, so do the
+    /// voltages, and the margin that they need costs about as much.
+    fn sag_area(&self, chord: Complex) -> f64 {
+        dot(self.loss, chord * -Complex::I).abs() * chord.norm_sqr() / 4.0
+    }
+
+    /// The area likely lost between two neighbours of a ring.
+    fn gap(&self, [tail, head]: [usize; 2]) -> f64 {
+        let [tail, head] = [tail, head].map(|lane| &self.probes[lane]);
+        let chord = head.point - tail.point;
+        let outward = chord * -Complex::I;
+        let slope = |a: Complex, b: Complex| (cross(a, b) / dot(a, b).max(1e-30)).clamp(1e-9, 3.0);
+        let (mut before, mut after) = (slope(tail.normal(), outward), slope(outward, head.normal()));
+        // A lower level's tangent says nothing of this level's boundary.
+        match tail.level.cmp(&head.level) {
+            std::cmp::Ordering::Less => before = before.max(after / 2.0),
+            std::cmp::Ordering::Greater => after = after.max(before / 2.0),
+            std::cmp::Ordering::Equal => {}
+        }
+        let beyond = if tail.flat_for > 0 { 0.0 } else { before * after / (before + after) / 3.0 };
+        chord.norm_sqr() * beyond + self.sag_area(chord)
     }
 
     /// Adds, moves, drops and turns probes, given where they all last ended.
     pub fn adapt(&mut self, pace: Pace) {
-        let (weights, errors) = self.weigh();
-        let worst = errors.iter().copied().fold(0.0, f64::max);
-        let (count, batches) = (self.probes(), self.batches.len());
+        let (weights, error) = self.weigh(&self.rings());
+        let batches = self.batches.len();
         // The error falls with the square of the number of probes.
-        let fewer = (batches as f64 / (batches - 1) as f64).powi(2);
-        let wanted = match batches {
-            _ if worst > 1.0 && count == batches * LANES => (batches + 1).min(self.most_batches),
-            _ if worst * fewer < 0.7
-                && (batches - 1) * LANES > FEWEST_PROBES * self.rings.len() =>
-            {
-                batches - 1
-            }
+        let with_fewer = error * (batches as f64 / (batches - 1) as f64).powi(2);
+        let wanted = match self.probes.len() == batches * LANES {
+            true if error > 1.15 => (batches + 1).min(self.most_batches),
+            _ if with_fewer < 0.85 && batches > self.levels.div_ceil(2) => batches - 1,
             _ => batches,
         };
         self.batches.resize_with(wanted.max(batches), Ring::default);
-        while self.probes() > wanted * LANES && self.drop_least_useful(&weights, f64::INFINITY) {}
-
-        let mut gaps = self.gaps(&weights);
-        let mut added = Vec::new();
-        let mut moves = pace.moves;
-        while let Some((gain, level, probe)) = gaps.pop() {
-            if self.probes() + added.len() >= wanted * LANES {
-                if moves == 0 || !self.drop_least_useful(&weights, gain / WORTH_MOVING) {
-                    break;
-                }
-                moves -= 1;
+        while self.probes.len() > wanted * LANES && self.drop_least_useful(&weights, f64::INFINITY) {}
+        for (gain, ..) in self.gaps(&weights).into_iter().take(pace.moves).skip((wanted * LANES).saturating_sub(self.probes.len())) {
+            if !self.drop_least_useful(&weights, gain / WORTH_MOVING) {
+                break;
             }
-            added.push((level, probe));
         }
-        self.seat(added);
-        self.batches.truncate(wanted);
+        self.fill(&weights, wanted);
+        self.batches.truncate(self.probes.len().div_ceil(LANES).max(wanted));
         self.steer(pace.turn);
     }
 
-    /// What a unit of area is worth in each ring, and each ring's error over its tolerance.
-    fn weigh(&self) -> (Vec<f64>, Vec<f64>) {
-        let area =
-            |ring: &Vec<Probe>| Polygon(ring.iter().map(|probe| probe.point).collect()).area();
-        let top = self.rings.len() - 1;
-        let least = (THIN_SHARE * area(&self.rings[top])).max(1e-3 * self.diameter().powi(2));
-        let weigh = |(level, ring): (usize, &Vec<Probe>)| {
-            let tolerance = self.tolerance * if level == top { 1.0 } else { INNER_TOLERANCE };
+    /// What a unit of area is worth in each ring, and the worst ring's error over its tolerance.
+    fn weigh(&self, rings: &[Vec<usize>]) -> (Vec<f64>, f64) {
+        let area = |ring: &Vec<usize>| Polygon(ring.iter().map(|&lane| self.probes[lane].point).collect()).area();
+        let top = self.levels - 1;
+        let least = (THIN_SHARE * area(&rings[top])).max(0.01 * self.diameter().powi(2));
+        let mut worst = 0.0_f64;
+        let weigh = |(level, ring): (usize, &Vec<usize>)| {
+            let tolerance = self.tolerance * if level == top { 1.0 } else { crate::knob("IT", INNER_TOLERANCE) };
             let weight = (tolerance * area(ring).max(least)).recip();
-            let error = weight
-                * pairs(ring)
-                    .map(|(tail, head)| self.gap(tail, head))
-                    .sum::<f64>();
-            (weight * error.max(0.3), error)
+            let error = weight * sides(ring).map(|side| self.gap(side)).sum::<f64>();
+            worst = worst.max(error);
+            weight * error.max(0.3).powi(2)
         };
-        self.rings.iter().enumerate().map(weigh).unzip()
+        (rings.iter().enumerate().map(weigh).collect(), worst)
     }
 
-    /// The area likely lost between two probes: beyond their chord, and by the sag of their blend.
-    fn gap(&self, tail: &Probe, head: &Probe) -> f64 {
-        let chord = head.point - tail.point;
-        let outward = chord * -Complex::I;
-        let slope = |a: Complex, b: Complex| (a.conj() * b).arg().clamp(1e-9, 1.3).tan();
-        let (before, after) = (slope(tail.normal(), outward), slope(outward, head.normal()));
-        let beyond = if tail.flat_for > 0 {
-            0.0
-        } else {
-            before * after / (before + after) / 3.0
-        };
-        chord.norm_sqr() * beyond + self.sag_area(chord)
-    }
-
-    fn sag_area(&self, chord: Complex) -> f64 {
-        dot(self.loss, chord * -Complex::I).max(0.0) * chord.norm_sqr() / 4.0
-    }
-
-    /// A new probe for each gap, with its worth. The best is last. Its lane is the one to start from.
-    fn gaps(&self, weights: &[f64]) -> Vec<(f64, usize, Probe)> {
-        let mut gaps = Vec::new();
-        for (level, ring) in self.rings.iter().enumerate() {
-            for (tail, head) in pairs(ring) {
-                let gain = 0.75 * weights[level] * self.gap(tail, head);
-                let chord = head.point - tail.point;
-                let direction = chord * -Complex::I / chord.norm();
-                if gain > 0.0 && direction.is_finite() {
-                    let point = (tail.point + head.point) / 2.0;
-                    let nearer = if dot(tail.direction - head.direction, direction) > 0.0 {
-                        tail
-                    } else {
-                        head
-                    };
-                    gaps.push((
-                        gain,
-                        level,
-                        Probe {
-                            direction,
-                            point,
-                            flat_for: 0,
-                            ..*nearer
-                        },
-                    ));
-                }
+    /// Each side's worth to every ring that has it, and the lowest such level. The best is first.
+    fn gaps(&self, weights: &[f64]) -> Vec<(f64, usize, [usize; 2])> {
+        let mut gaps = BTreeMap::new();
+        for (level, ring) in self.rings().iter().enumerate() {
+            for side in sides(ring) {
+                gaps.entry(side).or_insert((0.0, level, side)).0 += 0.75 * weights[level] * self.gap(side);
             }
         }
-        gaps.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let mut gaps: Vec<_> = gaps.into_values().filter(|gap| gap.0 > 0.0).collect();
+        gaps.sort_by(|a, b| b.0.total_cmp(&a.0));
         gaps
+    }
+
+    /// Gives the free lanes to the best gaps. Each starts from the neighbour most like it.
+    fn fill(&mut self, weights: &[f64], batches: usize) {
+        let free = (batches * LANES).saturating_sub(self.probes.len());
+        for (_, level, side) in self.gaps(weights).into_iter().take(free) {
+            let [tail, head] = side.map(|lane| self.probes[lane]);
+            let chord = head.point - tail.point;
+            let direction = chord * -Complex::I / chord.norm();
+            let likeness = |probe: Probe| (probe.level, dot(probe.direction, direction));
+            self.copy_lane(side[usize::from(likeness(head) > likeness(tail))], self.probes.len());
+            self.probes.push(Probe::new(level, direction, (tail.point + head.point) / 2.0));
+        }
     }
 
     /// Drops the probe that holds least area, if that is worth less than `most`.
     fn drop_least_useful(&mut self, weights: &[f64], most: f64) -> bool {
-        let mut least = (most, None);
-        for (level, ring) in self
-            .rings
-            .iter()
-            .enumerate()
-            .filter(|(_, ring)| ring.len() > FEWEST_PROBES)
-        {
-            for place in 0..ring.len() {
-                let [before, own, after] = around(ring, place).map(|probe| probe.point);
-                let sags = self.sag_area(after - before)
-                    - self.sag_area(own - before)
-                    - self.sag_area(after - own);
-                let held = weights[level] * (cross(own - before, after - own) / 2.0 + sags);
-                if held < least.0 {
-                    least = (held, Some((level, place)));
-                }
+        let rings = self.rings();
+        let mut worths = vec![0.0; self.probes.len()];
+        for (level, ring) in rings.iter().enumerate() {
+            for (place, &lane) in ring.iter().enumerate() {
+                let [before, own, after] = self.around(ring, place).map(|probe| probe.point);
+                // A lower level's probe that this one hides would take its place.
+                let is_between = |point: &Complex| dot(point - before, after - before) > 0.0 && dot(point - after, after - before) < 0.0;
+                let hidden = rings[..level].last().filter(|_| level + 1 < self.levels).into_iter().flatten().filter(|lower| !ring.contains(lower));
+                let hidden = hidden.map(|&lower| self.probes[lower].point).filter(is_between);
+                let instead = hidden.map(|point| self.held([before, point, after])).fold(0.0, f64::max);
+                worths[lane] += weights[level] * (self.held([before, own, after]) - instead);
             }
         }
-        let Some((level, place)) = least.1 else {
-            return false;
-        };
-        let ring = &mut self.rings[level];
-        ring.remove(place);
-        let before = (place + ring.len() - 1) % ring.len();
-        ring[before].flat_for = FLAT_PERIODS;
+        let mut lanes: Vec<usize> = (0..worths.len()).filter(|&lane| worths[lane] < most).collect();
+        lanes.sort_by(|&a, &b| worths[a].total_cmp(&worths[b]));
+        let Some(lane) = lanes.into_iter().find(|&lane| self.is_spare(lane)) else { return false };
+        let ring = &rings[self.probes[lane].level];
+        if let Some([before, _]) = sides(ring).find(|side| side[1] == lane) {
+            self.probes[before].flat_for = FLAT_PERIODS;
+        }
+        self.probes.swap_remove(lane);
+        self.copy_lane(self.probes.len(), lane);
         true
     }
 
-    /// Gives the new probes lanes, and closes up the lanes so that none is left empty.
-    fn seat(&mut self, added: Vec<(usize, Probe)>) {
-        let count = self.probes() + added.len();
-        let mut homeless = added;
-        for (level, ring) in self.rings.iter_mut().enumerate() {
-            homeless.extend(
-                ring.extract_if(.., |probe| probe.lane >= count)
-                    .map(|probe| (level, probe)),
-            );
-        }
-        let seed =
-            |(_, probe): &(usize, Probe)| self.batches[probe.lane / LANES].seed(probe.lane % LANES);
-        let seeds: Vec<_> = homeless.iter().map(seed).collect();
-        let taken: Vec<usize> = self
-            .rings
-            .iter()
-            .flatten()
-            .map(|probe| probe.lane)
-            .collect();
-        let free = (0..count).filter(|lane| !taken.contains(lane));
-        for (((level, probe), seed), lane) in homeless.into_iter().zip(seeds).zip(free) {
-            self.batches[lane / LANES].set(lane % LANES, &seed);
-            self.rings[level].push(Probe { lane, ..probe });
-        }
-        for ring in &mut self.rings {
-            let middle = ring.iter().map(|probe| probe.point).sum::<Complex>() / ring.len() as f64;
-            // Probes that share a corner keep the order of their directions.
-            let spread = ring
-                .iter()
-                .map(|probe| (probe.point - middle).norm())
-                .fold(1e-12, f64::max);
-            let angle =
-                |probe: &Probe| (probe.point - middle + probe.direction * (0.2 * spread)).arg();
-            ring.sort_by(|a, b| angle(a).total_cmp(&angle(b)));
-        }
+    /// Whether its level's directions stay close enough together without it.
+    fn is_spare(&self, lane: usize) -> bool {
+        let own = self.probes[lane];
+        let others = self.probes.iter().enumerate().filter(|(other, probe)| *other != lane && probe.level == own.level);
+        let turns = others.map(|(_, probe)| (own.direction.conj() * probe.direction).arg().rem_euclid(TAU));
+        let (next, last) = turns.fold((TAU, 0.0_f64), |(next, last), turn| (next.min(turn), last.max(turn)));
+        next + TAU - last <= WIDEST_TURN
+    }
+
+    fn copy_lane(&mut self, from: usize, to: usize) {
+        let seed = self.batches[from / LANES].seed(from % LANES);
+        self.batches[to / LANES].set(to % LANES, &seed);
     }
 
     /// A probe holds most area where the boundary is parallel to its neighbours' chord. Where blends
     /// sag, a tether also draws it towards that chord's middle.
     fn steer(&mut self, most_turn: f64) {
         let diameter = self.diameter();
-        for ring in &mut self.rings {
-            let steered = |place: usize| {
-                let [before, own, after] = around(ring, place);
+        let mut steered = self.probes.clone();
+        for (level, ring) in self.rings().iter().enumerate() {
+            for (place, &lane) in ring.iter().enumerate().filter(|(_, lane)| self.probes[**lane].level == level) {
+                let ([before, _, after], probe) = (self.around(ring, place), &mut steered[lane]);
                 let chord = after.point - before.point;
-                let mut probe = Probe {
-                    flat_for: own.flat_for.saturating_sub(1),
-                    ..*own
-                };
                 if chord.norm() > 1e-3 * diameter {
-                    let turn = (own.direction.conj() * chord * -Complex::I).arg();
+                    let turn = (probe.direction.conj() * chord * -Complex::I).arg();
                     probe.direction *= Complex::cis((0.6 * turn).clamp(-most_turn, most_turn));
                 }
                 let along = probe.direction * Complex::I;
-                let point =
-                    own.point + along * dot(along, (before.point + after.point) / 2.0 - own.point);
+                let point = probe.point + along * dot(along, (before.point + after.point) / 2.0 - probe.point);
+                probe.flat_for = probe.flat_for.saturating_sub(1);
                 probe.goal = Goal::Tethered {
                     direction: [probe.direction.re, probe.direction.im],
                     point: [point.re, point.im],
-                    stiffness: 0.15 / diameter + 6.0 * dot(self.loss, probe.direction).max(0.0),
+                    stiffness: crate::knob("K0", 0.15) / diameter + crate::knob("K1", 6.0) * dot(self.loss, probe.direction).abs(),
                 };
-                probe
-            };
-            *ring = (0..ring.len()).map(steered).collect();
+            }
         }
+        self.probes = steered;
     }
 
     fn diameter(&self) -> f64 {
-        let outermost = &self.rings[self.rings.len() - 1];
-        let spans = outermost
-            .iter()
-            .flat_map(|a| outermost.iter().map(|b| (a.point - b.point).norm_sqr()));
+        let spans = self.probes.iter().flat_map(|a| self.probes.iter().map(|b| (a.point - b.point).norm_sqr()));
         spans.fold(1e-12, f64::max).sqrt()
     }
 }
 
-fn pairs(ring: &[Probe]) -> impl Iterator<Item = (&Probe, &Probe)> {
-    ring.iter().zip(ring.iter().cycle().skip(1))
-}
-
-/// A probe between its neighbours.
-fn around(ring: &[Probe], place: usize) -> [&Probe; 3] {
-    [ring.len() - 1, 0, 1].map(|step| &ring[(place + step) % ring.len()])
+fn sides(ring: &[usize]) -> impl Iterator<Item = [usize; 2]> {
+    ring.iter().zip(ring.iter().cycle().skip(1)).map(|(&tail, &head)| [tail, head])
 }

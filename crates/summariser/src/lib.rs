@@ -14,6 +14,7 @@ mod error;
 mod facets;
 mod hold;
 mod hull;
+mod join;
 mod layout;
 mod outer;
 mod poles;
@@ -62,6 +63,7 @@ struct Effort {
     reach: f64,
     most_rings: usize,
     most_batches: usize,
+    settling_rounds: usize,
     has_hints: bool,
 }
 
@@ -74,14 +76,14 @@ impl Settings {
                 reach: 0.6,
                 most_rings: 2,
                 most_batches: 1,
-                has_hints: false,
+                settling_rounds: 1, has_hints: false,
             },
             Quality::Full => Effort {
                 tolerance,
                 reach: 0.998,
                 most_rings: 4,
                 most_batches: 8,
-                has_hints: true,
+                settling_rounds: 5, has_hints: true,
             },
         }
     }
@@ -98,10 +100,13 @@ pub fn summarise(
     _warm: &mut WarmStart,
     progress: &dyn Progress,
 ) -> Result<Certified, Error> {
-    let (checker, model) = (Checker::new(day)?, tracer::Model::new(day));
+    certificate::tick("_"); //DBG
+let (checker, model) = (Checker::new(day)?, tracer::Model::new(day));
     let meter = Meter::new(progress, day.periods);
-    let anchor = anchor::find(day, &mut Across::new(&model, &meter))?;
-    let frames = allowances::frames(day, anchor.outputs);
+    certificate::tick("setup"); //DBG
+let anchor = anchor::find(day, &mut Across::new(&model, &meter))?;
+    certificate::tick("anchor"); //DBG
+let frames = allowances::frames(day, anchor.outputs);
     let effort = settings.effort();
     let job = Job {
         day,
@@ -111,11 +116,12 @@ pub fn summarise(
         meter: &meter,
         frames: &frames,
         levels: allowances::levels(day, &frames, &effort),
-        has_poles: settings.quality == Quality::Full
+        has_poles: knob("POLES", 1.0) > 0.0 && settings.quality == Quality::Full
             && frames[0].pattern.iter().any(|energy| *energy > 0.0),
         steps: sketch::steps(day),
     };
-    let proven = share_out(
+    certificate::tick("frames"); //DBG
+let proven = share_out(
         &job,
         anchor.centres.into_iter().enumerate().collect(),
         settings.threads,
@@ -152,3 +158,4 @@ fn share_out(
         None => Ok(walks.into_iter().collect::<Result<Vec<_>, _>>()?.concat()),
     }
 }
+pub(crate) fn knob(name: &str, default: f64) -> f64 { std::env::var(name).map_or(default, |v| v.parse().unwrap()) } //DBG

@@ -13,7 +13,7 @@ use crate::sketch::Point;
 const SHARES: [f64; 3] = [1.0, 0.5, 0.15];
 /// A pole is part of every cell, so it needs more room than a ring's witness.
 const MARGIN: Margin = Margin {
-    voltage: 1e-3,
+    voltage: 5e-3,
     current: 1e-2,
 };
 
@@ -41,7 +41,7 @@ pub fn trace(
             }
             let found = across.trace(&open, |period| Task {
                 store_power: &held[period].1,
-                margin: MARGIN,
+                margin: Margin { voltage: crate::knob("PV", MARGIN.voltage), current: crate::knob("PI", MARGIN.current) },
                 ..Task::new(period, Goal::Support([-1.0, 0.0]))
             })?;
             for (period, found) in open.into_iter().zip(found) {

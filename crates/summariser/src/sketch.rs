@@ -1,16 +1,20 @@
 //! Turns one period's traced points into a draft for the checker.
 
+use std::f64::consts::TAU;
+
 use certificate::outer::Hint;
-use certificate::polygon::dot;
+use certificate::polygon::{cross, dot, nearest_along};
 use certificate::{Decoder, Draft, Frame, Role, Witness};
 use grid::{Complex, Day, Period};
 
-use crate::hull::lower_hull;
+use crate::join;
 
 /// The steps between positions: 254 to a range, and for large devices 4,064.
 const STEPS: [f32; 2] = [256.0, 16.0];
 /// A device is large if it has this share of all devices' range.
 const LARGE_SHARE: f64 = 0.004;
+/// A plan this far within a side, as a share of its length, is in the set without being a witness.
+const WELL_INSIDE: f64 = 0.01;
 const NUDGE_DIRECTIONS: usize = 12;
 
 /// A dispatch on its way to becoming a witness.
@@ -37,10 +41,6 @@ impl Point {
         }
     }
 
-    fn share(&self) -> f64 {
-        self.role.energy_use()
-    }
-
     /// Keeps only a share of its distance from the centre.
     fn draw_in(&mut self, centre: &Self, keep: f32) {
         let (Role::Share(share) | Role::Pole(share)) = &mut self.role;
@@ -58,113 +58,88 @@ impl Point {
 /// All the points of one period.
 #[derive(Clone, Debug)]
 pub struct Sketch {
-    /// The centre, then the rings.
+    pub centre: Point,
     pub points: Vec<Point>,
+    /// The points of each level of energy use, from the lowest up, anticlockwise. Rings may share some.
+    pub rings: Vec<Vec<usize>>,
     pub poles: Vec<Point>,
 }
 
 impl Sketch {
+    /// Puts the plan in the lowest ring, unless it lies well inside already.
+    pub fn include(&mut self, plan: Point) {
+        let ring = &mut self.rings[0];
+        let side = |place: usize| {
+            let [tail, head] = [place, place + 1].map(|place| self.points[ring[place % ring.len()]].exchange);
+            let nearest = tail + (head - tail) * nearest_along(tail, head, plan.exchange);
+            let inside = cross(head - tail, plan.exchange - tail) > WELL_INSIDE * (head - tail).norm_sqr();
+            (place, (nearest - plan.exchange).norm(), inside)
+        };
+        let nearest = (0..ring.len()).map(side).min_by(|a, b| a.1.total_cmp(&b.1));
+        if let Some((place, _, false)) = nearest {
+            ring.insert(place + 1, self.points.len());
+            self.points.push(plan);
+        }
+    }
+
     /// Shrinks it towards its centre.
     pub fn draw_in(&mut self, keep: f32) {
-        let (centre, others) = self.points.split_first_mut().expect("there is a centre");
-        others
-            .iter_mut()
-            .chain(&mut self.poles)
-            .for_each(|point| point.draw_in(centre, keep));
+        for point in self.points.iter_mut().chain(&mut self.poles) {
+            point.draw_in(&self.centre, keep);
+        }
     }
 
     /// For a set with no inside: each ring's farthest points in even directions, pushed `mva` further.
     pub fn nudged(&self, mva: f64) -> Self {
-        let mut shares: Vec<f64> = self.points.iter().map(Point::share).collect();
-        shares.sort_by(f64::total_cmp);
-        shares.dedup();
-        let mut points = vec![self.points[0].clone()];
-        for share in shares {
+        let (mut points, mut rings) = (Vec::new(), Vec::new());
+        for ring in &self.rings {
+            rings.push((points.len()..).take(NUDGE_DIRECTIONS).collect());
             for turn in 0..NUDGE_DIRECTIONS {
-                let direction =
-                    Complex::cis(std::f64::consts::TAU * turn as f64 / NUDGE_DIRECTIONS as f64);
-                let ring = self.points.iter().filter(|point| point.share() == share);
-                let farthest =
-                    ring.max_by(|a, b| dot(direction, a.exchange - b.exchange).total_cmp(&0.0));
-                points.extend(farthest.map(|point| Point {
-                    nudge: direction * mva,
-                    ..point.clone()
-                }));
+                let direction = Complex::cis(TAU * turn as f64 / NUDGE_DIRECTIONS as f64);
+                let ring = ring.iter().map(|&index| &self.points[index]);
+                let farthest = ring.max_by(|a, b| dot(direction, a.exchange - b.exchange).total_cmp(&0.0));
+                points.push(Point { nudge: direction * mva, ..farthest.unwrap_or(&self.centre).clone() });
             }
         }
-        Self {
-            points,
-            poles: self.poles.clone(),
-        }
+        Self { centre: self.centre.clone(), points, rings, poles: self.poles.clone() }
     }
 
-    /// Joins the points by their lower hull in (P, Q, energy use). `None` if they lie on a line.
-    ///
-    /// Blends sag along `loss`, which is per MVA, so on that side a point is worth keeping even when
-    /// it is somewhat inside its neighbours' chord. The hull is taken with that side bent outwards.
-    pub fn draft(
-        &self,
-        day: &Day,
-        figures: &Period,
-        frame: &Frame,
-        steps: &[f32],
-        loss: Complex,
-    ) -> Option<Draft> {
-        let centre = self.points[0].exchange;
-        let lifted = |point: &Point| {
-            let offset = point.exchange + point.nudge - centre;
-            let across = dot(offset, loss * Complex::I) / loss.norm().max(f64::MIN_POSITIVE);
-            let bend = if dot(offset, loss) > 0.0 {
-                across * across
-            } else {
-                0.0
-            };
-            (offset - loss * bend, point.share())
+    /// Writes the points as witnesses, and joins the centre to the first ring and each ring to the next.
+    /// Neighbours get neighbouring slots, since their differences compress best.
+    pub fn draft(&self, day: &Day, figures: &Period, frame: &Frame, steps: &[f32]) -> Draft {
+        let (mut points, mut slots) = (vec![&self.centre], vec![0; self.points.len()]);
+        let mut corner = |&index: &usize| {
+            let point = &self.points[index];
+            if slots[index] == 0 {
+                slots[index] = points.len() as u8;
+                points.push(point);
+            }
+            (point.exchange + point.nudge, slots[index])
         };
-        let hull = lower_hull(&self.points.iter().map(lifted).collect::<Vec<_>>())?;
-        let is_needed = |&index: &usize| {
-            index == 0
-                || self.points[index].hint.is_some()
-                || hull.triangles.as_flattened().contains(&index)
-        };
-        let kept: Vec<usize> = (0..self.points.len()).filter(is_needed).collect();
-        let slot = |index: usize| kept.partition_point(|&other| other < index) as u8;
+        let rings: Vec<Vec<_>> = self.rings.iter().map(|ring| ring.iter().map(&mut corner).collect()).collect();
+        let mut triangles = join::fan(0, &rings[0]);
+        triangles.extend(rings.windows(2).flat_map(|pair| join::band(&pair[0], &pair[1])));
+        triangles.retain(|[a, b, c]| a != b && b != c && c != a);
+        let poles = (points.len() as u8..).take(self.poles.len()).collect();
+        points.extend(&self.poles);
 
         let mut decoder = Decoder::new(day, figures, frame);
-        let points = || {
-            kept.iter()
-                .map(|&index| &self.points[index])
-                .chain(&self.poles)
-        };
-        let witness = |point: &Point| {
+        let witness = |point: &&Point| {
             let ranges = decoder.ranges(point.role);
             Witness {
                 role: point.role,
-                ends: point
-                    .ends
-                    .iter()
-                    .map(|outputs| ranges.encode(outputs, steps))
-                    .collect(),
+                ends: point.ends.iter().map(|outputs| ranges.encode(outputs, steps)).collect(),
                 nudge: [point.nudge.re as f32, point.nudge.im as f32],
             }
         };
-        Some(Draft {
+        let hint = |&(_, slot): &(Complex, u8)| Some((slot, points[usize::from(slot)].hint.clone()?));
+        Draft {
             frame: frame.clone(),
-            witnesses: points().map(witness).collect(),
-            triangles: hull
-                .triangles
-                .iter()
-                .map(|triangle| triangle.map(slot))
-                .collect(),
-            poles: (kept.len()..)
-                .take(self.poles.len())
-                .map(|slot| slot as u8)
-                .collect(),
-            hints: (0..)
-                .zip(points())
-                .filter_map(|(slot, point)| Some((slot, point.hint.clone()?)))
-                .collect(),
-        })
+            witnesses: points.iter().map(witness).collect(),
+            triangles,
+            poles,
+            hints: rings[rings.len() - 1].iter().filter_map(hint).collect(),
+        }
     }
 }
 
@@ -181,6 +156,6 @@ pub fn steps(day: &Day) -> Vec<f32> {
     let large = LARGE_SHARE * sizes.iter().sum::<f64>();
     sizes
         .iter()
-        .map(|&size| STEPS[usize::from(size > large)])
+        .map(|&size| if size > large { STEPS[1] } else { crate::knob("ST", 256.0) as f32 })
         .collect()
 }
