@@ -22,7 +22,7 @@ use summary::Summary;
 pub use checker::{
     Checker, Draft, FREE_NUDGE_MVA, Planned, ProvenPeriod, ProvenSheet, least_use, slice,
 };
-pub use dispatch::{Failure, Refusal, dispatch, verify};
+pub use dispatch::{Failure, Refusal, complete, dispatch, verify};
 pub use energy::{Frame, Weights, headroom};
 pub use evidence::Evidence;
 pub use sheet::{Corner, Edge, Facet, Sheet};

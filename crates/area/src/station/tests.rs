@@ -26,7 +26,9 @@ fn start() -> Timestamp {
 }
 
 fn forecast(sun: [f64; 4]) -> String {
-    let rows = (0..).zip(sun).map(|(t, sun)| format!("{},{sun}\n", start() + PERIOD * t));
+    let rows = (0..)
+        .zip(sun)
+        .map(|(t, sun)| format!("{},{sun}\n", start() + PERIOD * t));
     format!("time,sun\n{}", rows.collect::<String>())
 }
 
@@ -107,7 +109,11 @@ fn delivery(basis: Basis, setpoints: Vec<Vec<f64>>) -> Delivery {
 #[test]
 fn only_input_that_changes_the_periods_changes_the_study() {
     let rig = Rig::new();
-    assert!(rig.digest().unwrap_err().contains("meter.csv has no reading"));
+    assert!(
+        rig.digest()
+            .unwrap_err()
+            .contains("meter.csv has no reading")
+    );
     rig.put("meter.csv", METER);
     assert!(rig.digest().unwrap_err().contains("battery shed"));
     rig.put("charge.csv", CHARGE);
@@ -129,7 +135,9 @@ fn only_input_that_changes_the_periods_changes_the_study() {
 fn an_old_input_leaves_nothing_to_certify() {
     let rig = Rig::with_readings();
     let meter = fs::File::open(rig.folder.path().join("meter.csv")).unwrap();
-    meter.set_modified(SystemTime::now() - Duration::from_hours(1)).unwrap();
+    meter
+        .set_modified(SystemTime::now() - Duration::from_hours(1))
+        .unwrap();
     rig.put("charge.csv", CHARGE);
     assert!(rig.digest().unwrap_err().contains("meter.csv is older"));
     rig.put("meter.csv", METER);
@@ -148,13 +156,20 @@ async fn a_pass_is_followed_archived_and_verified_again() {
     let summary = summary::Summary::decode(&proof.summary).unwrap();
     // Half a megawatt more export than the sun gives, so the battery must give the rest.
     let setpoints = certificate::complete(&summary, &[[-2.0, 0.0]; 2]).unwrap();
-    let basis = Basis::Summary { version: 1, digest, quality: Quality::Full };
+    let basis = Basis::Summary {
+        version: 1,
+        digest,
+        quality: Quality::Full,
+    };
     let delivery = delivery(basis, setpoints);
 
     let (result, passed) = station.verify(&now, &delivery, Some(proof.private)).await;
     assert_eq!(result.verdict, Verdict::Passed, "{}", result.detail);
     station.follow(1, &now, passed).await.unwrap();
-    assert!(rig.read("state/outputs/setpoints.csv").contains("12:15:00Z,-2"));
+    assert!(
+        rig.read("state/outputs/setpoints.csv")
+            .contains("12:15:00Z,-2")
+    );
     assert_eq!(rig.read("state/outputs/devices.csv").lines().count(), 5);
     let archived = crate::reprove(&rig.folder.path().join("archive/cycle-1.proof")).unwrap();
     assert_eq!(*archived.summary(), summary);
@@ -179,10 +194,19 @@ async fn a_pass_is_followed_archived_and_verified_again() {
 #[tokio::test]
 async fn a_fallback_that_cannot_be_held_gives_the_nearest_safe_exchange() {
     let rig = Rig::with_readings();
-    let fallback = delivery(Basis::Fallback(FallbackReason::Missing), vec![vec![-5.0, 0.0]; 2]);
+    let fallback = delivery(
+        Basis::Fallback(FallbackReason::Missing),
+        vec![vec![-5.0, 0.0]; 2],
+    );
     let (result, passed) = rig.station.verify(&setting(0), &fallback, None).await;
     assert_eq!(result.verdict, Verdict::Failed);
-    assert!((result.nearest_safe.unwrap()[0] + 2.5).abs() < 0.05, "{result:?}");
+    assert!(
+        (result.nearest_safe.unwrap()[0] + 2.5).abs() < 0.05,
+        "{result:?}"
+    );
     rig.station.follow(1, &setting(0), passed).await.unwrap();
-    assert!(rig.read("state/outputs/schedule.json").contains(r#""schedule_id":null"#));
+    assert!(
+        rig.read("state/outputs/schedule.json")
+            .contains(r#""schedule_id":null"#)
+    );
 }

@@ -4,6 +4,8 @@ mod blender;
 mod columns;
 mod search;
 
+pub use columns::complete;
+
 use grid::{Complex, Day, Period};
 use summary::{Digest, Summary};
 
