@@ -59,21 +59,14 @@ fn main() -> anyhow::Result<()> {
         .map(|load| Outlook::intact(load * args.load))
         .collect();
 
-    let started = Instant::now();
-    let sets = demands
-        .par_iter()
-        .enumerate()
+    let summaries = demands.par_iter().enumerate()
         .map(|(index, Demand { area, peak_mva })| {
             let seed = args.seed << 32 | index as u64;
-            AreaSet::new(synthetic::summaries::stand_in(
-                area,
-                *peak_mva,
-                start,
-                args.periods,
-                seed,
-            ))
+            synthetic::summaries::stand_in(area, *peak_mva, start, args.periods, seed)
         });
-    let sets: Vec<_> = sets.collect::<Result<_, _>>()?;
+    let summaries: Vec<_> = summaries.collect();
+let started = Instant::now();
+let sets: Vec<_> = summaries.par_iter().map(AreaSet::new).collect::<Result<_, _>>()?;
     let prepare_s = started.elapsed().as_secs_f64();
 
     let mut areas = Vec::new();
@@ -94,8 +87,8 @@ fn main() -> anyhow::Result<()> {
     let outcome = optimise(&grid, &outlooks, &areas, &|| false);
     let optimise_s = started.elapsed().as_secs_f64();
 
-    for (set, setpoints) in sets.iter().zip(&outcome.setpoints) {
-        set.summary().contains(setpoints)?;
+    for (summary, setpoints) in summaries.iter().zip(&outcome.setpoints) {
+        summary.contains(setpoints)?;
     }
     let costs = outcome.costs;
     let kept = (costs.cost_on_plan - costs.cost) / (costs.cost_on_plan - costs.cost_lower_bound);

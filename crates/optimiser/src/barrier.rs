@@ -4,7 +4,7 @@
 //! the multiplier after a step is `force + weight · Δg`, so callers only assemble weights and forces.
 
 /// How much of the way to a boundary one step may go.
-const BOUNDARY_SHARE: f64 = 0.995;
+static BOUNDARY_SHARE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| crate::knob("BS", 0.995));
 /// Caps a soft limit's weight, which would otherwise swamp the losses' curvature in rounding.
 static LEAST_COMPLIANCE: std::sync::LazyLock<f64> =
     std::sync::LazyLock::new(|| crate::knob("LC", 1e-4));
@@ -159,11 +159,9 @@ pub struct Step {
 #[derive(Clone, Copy, Default)]
 pub struct Reach {
     /// The largest share of any slack, and of any multiplier, that a full step would use up.
-    primal_use: f64,
-    dual_use: f64,
-    limits: usize,
+    pub primal_use: f64, pub dual_use: f64, pub limits: usize,
     /// Sums of `s·z`, `Δs·z`, `s·Δz` and `Δs·Δz`.
-    sums: [f64; 4],
+    pub sums: [f64; 4],
 }
 
 impl Reach {
@@ -189,8 +187,8 @@ impl Reach {
 
     pub fn step(&self) -> Step {
         Step {
-            primal: (BOUNDARY_SHARE / self.primal_use).min(1.0),
-            dual: (BOUNDARY_SHARE / self.dual_use).min(1.0),
+            primal: (*BOUNDARY_SHARE / self.primal_use).min(1.0),
+            dual: (*BOUNDARY_SHARE / self.dual_use).min(1.0),
         }
     }
 
@@ -209,7 +207,7 @@ impl Reach {
         let step = self.step();
         Aim {
             target,
-            correction: step.primal * step.dual,
+            correction: (step.primal * step.dual).powf(crate::knob("CP", 1.0)),
         }
     }
 }
@@ -233,7 +231,7 @@ impl Gap {
 
     /// Mehrotra's rule: the further the predictor got, the lower the corrector aims.
     pub fn target(&self, wanted_gap: f64) -> f64 {
-        let centring = (self.after / self.now).clamp(0.2, 1.0).powi(2);
+        let centring = (self.after / self.now).clamp(0.2, 1.0).powf(crate::knob("SP", 2.0));
         (centring * self.now).max(0.3 * wanted_gap) / self.limits as f64
     }
 }

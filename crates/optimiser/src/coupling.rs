@@ -81,9 +81,9 @@ impl Joint<'_> {
     fn across_periods(&self, rises: &Field) -> Field {
         let by_area: Vec<Vec<Complex>> = (self.areas.par_iter())
             .map(|area| {
-                let mut falls = vec![Complex::ZERO; rises.len()];
+                
                 let own: Vec<_> = rises.iter().map(|rises| rises[area.site]).collect();
-                area.iterate.fall(own.iter().copied(), &mut falls);
+                let mut falls = area.iterate.fall(&own);
                 for ((fall, &elasticity), rise) in falls.iter_mut().zip(&area.elasticities).zip(own)
                 {
                     *fall = stretch(elasticity, rise) - *fall;

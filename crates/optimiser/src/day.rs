@@ -4,7 +4,7 @@ use grid::{Complex, PERIOD_HOURS};
 use rayon::prelude::*;
 use summary::Costs;
 
-use crate::area::{AreaIterate, AreaSet};
+use crate::area::{AreaSet, Point};
 use crate::barrier::Newton;
 use crate::joint::{Joint, Member};
 use crate::network::{GridIterate, GridState, Model, Site, Violations};
@@ -100,7 +100,7 @@ pub fn optimise(
     let setpoints = areas.iter().filter_map(|area| match area.offer {
         Offer::Flexible { .. } => points
             .next()
-            .map(|(area, point)| area.set.shape.setpoints(point)),
+            .map(|(area, point)| area.set.setpoints(point)),
         Offer::Fixed(setpoints) => Some(setpoints.to_vec()),
     });
     Outcome {
@@ -156,7 +156,7 @@ fn model<'a>(grid: &'a Transmission, areas: &[Area]) -> (Model<'a>, Vec<usize>) 
 
 /// A point for each flexible area, and the grid that carries them. Costs are for an hour a period.
 struct Candidate {
-    points: Vec<Vec<f64>>,
+    points: Vec<Point>,
     periods: Vec<GridState>,
     cost: f64,
     is_balanced: bool,
@@ -214,17 +214,17 @@ impl<'a> Day<'a> {
         crate::knob("MUJ", 0.1) * self.model.grid.dearest_mwh()
     }
 
-    fn exchanges(&self, points: &[Vec<f64>], period: usize) -> Vec<Complex> {
+    fn exchanges(&self, points: &[Point], period: usize) -> Vec<Complex> {
         let areas = self.flexible.iter().zip(points);
         let flexible =
-            areas.map(|(area, point)| (area.site, area.set.shape.exchange(point, period)));
+            areas.map(|(area, point)| (area.site, point[period].exchange()));
         self.model
             .gather(flexible.chain(self.fixed[period].iter().copied().enumerate()))
     }
 
     /// Solves each period on its own, with the areas fixed. Also returns each period's iterate
     /// from part of the way there, which is a good start for the whole day.
-    fn dispatch(&self, points: Vec<Vec<f64>>) -> (Candidate, Vec<GridIterate<'a>>) {
+    fn dispatch(&self, points: Vec<Point>) -> (Candidate, Vec<GridIterate<'a>>) {
         let solve = |(index, outlook)| {
             let exchanges = self.exchanges(&points, index);
             let mut period = GridIterate::new(self.model, outlook, exchanges, self.first_barrier());
@@ -268,13 +268,7 @@ impl<'a> Day<'a> {
         let barrier = self.joint_barrier();
         let areas = self.flexible.par_iter().map(|area| Member {
             site: area.site,
-            iterate: AreaIterate::new(
-                &area.set.shape,
-                area.set.centre.clone(),
-                [area.price, 0.0],
-                0.0,
-                barrier,
-            ),
+            iterate: area.set.start(area.price, barrier),
             elasticities: Vec::new(),
         });
         let mut joint = Joint {
@@ -335,11 +329,12 @@ impl<'a> Day<'a> {
             let mut settled = period.clone();
             settled.elasticities.fill([0.0; 3]);
             settled.set_exchanges(self.exchanges(&points, index));
-            for _ in 0..MOST_SETTLING_STEPS {
+            for k in 0..MOST_SETTLING_STEPS {
                 if settled.is_balanced() {
                     break;
                 }
-                settled.centre(joint.barrier);
+                let st = settled.centre(joint.barrier);
+if k > 5 && crate::knob("TRACE", 0.0) > 1.0 { eprintln!("  t{index} k{k} p {:.3} d {:.3} mis {:.2e} damp {:.0e}", st.primal, st.dual, settled.mismatch(), settled.damping); }
             }
             (settled.cost() - period.lower_bound(), settled)
         };
@@ -349,10 +344,10 @@ impl<'a> Day<'a> {
     }
 
     /// An area that rounding has pushed out of its set goes back to its plan.
-    fn points(&self, joint: &Joint) -> Vec<Vec<f64>> {
+    fn points(&self, joint: &Joint) -> Vec<Point> {
         let areas = self.flexible.par_iter().zip(&joint.areas);
         let point = areas.map(|(Flexible { set, .. }, Member { iterate, .. })| {
-            let is_inside = set.shape.contains(&iterate.point);
+            let is_inside = set.contains(&iterate.point);
             if is_inside {
                 &iterate.point
             } else {
@@ -363,7 +358,7 @@ impl<'a> Day<'a> {
         point.collect()
     }
 
-    fn candidate(&self, points: Vec<Vec<f64>>, periods: &[GridIterate]) -> Candidate {
+    fn candidate(&self, points: Vec<Point>, periods: &[GridIterate]) -> Candidate {
         Candidate {
             cost: self.cost(points.iter(), periods),
             is_balanced: periods.par_iter().all(GridIterate::is_balanced),
@@ -372,12 +367,12 @@ impl<'a> Day<'a> {
         }
     }
 
-    fn cost<'p>(&self, points: impl Iterator<Item = &'p Vec<f64>>, periods: &[GridIterate]) -> f64 {
+    fn cost<'p>(&self, points: impl Iterator<Item = &'p Point>, periods: &[GridIterate]) -> f64 {
         let moves = self
             .flexible
             .iter()
             .zip(points)
-            .map(|(area, point)| area.price * area.set.shape.off_plan_mw(point));
+            .map(|(area, point)| area.price * area.set.off_plan_mw(point));
         let grid: Vec<f64> = periods.par_iter().map(GridIterate::cost).collect();
         moves.chain(grid).sum()
     }

@@ -51,7 +51,7 @@ impl Joint<'_> {
         self.barrier = total(&predictors).target(wanted_gap);
         let aims: Vec<Aim> = predictors
             .iter()
-            .map(|reach| reach.corrector(self.barrier))
+            .map(|reach| reach.corrector(self.barrier.max(crate::knob("OWN", 0.0) * reach.gap().target(0.0))))
             .collect();
         let reaches = self.direction(&aims, &mut extra, tol * self.barrier);
         let (of_areas, of_periods) = reaches.split_at(self.areas.len());
@@ -103,7 +103,7 @@ impl Joint<'_> {
             .for_each(|(index, period)| {
                 let flexible = areas
                     .iter()
-                    .map(|area| (area.site, area.iterate.exchange(index)));
+                    .map(|area| (area.site, area.iterate.point[index].exchange()));
                 period.set_exchanges(
                     model.gather(flexible.chain(fixed[index].iter().copied().enumerate())),
                 );
@@ -123,7 +123,7 @@ impl Joint<'_> {
         let areas = self.areas.par_iter_mut().map(|Member { iterate, .. }| {
             let prices = iterate.prices.iter().enumerate();
             let paid: f64 = prices
-                .map(|(period, price)| along(*price, iterate.exchange(period)))
+                .map(|(period, price)| along(*price, iterate.point[period].exchange()))
                 .sum();
             iterate.damping = 0.0;
             // A full step for the multipliers leaves no gradient.
@@ -173,12 +173,7 @@ impl Joint<'_> {
     fn direction(&mut self, aims: &[Aim], extra: &mut Field, tolerance: f64) -> Vec<Reach> {
         let (of_areas, of_periods) = aims.split_at(self.areas.len());
         let drifts: Vec<Vec<Complex>> = (self.areas.par_iter_mut().zip(of_areas))
-            .map(|(area, aim)| {
-                let mut drift = vec![Complex::ZERO; of_periods.len()];
-                area.iterate.take_aim(*aim);
-                area.iterate.drift(&mut drift);
-                drift
-            })
+            .map(|(area, aim)| area.iterate.take_aim(*aim))
             .collect();
         let drift = self.by_site(&drifts);
         (self.periods.par_iter_mut().zip(of_periods))

@@ -90,7 +90,7 @@ fn usable_set<'a>(
     inputs.bus(id).ok_or("interfaces.csv doesn't list it")?;
     let set = sets.get(&digest).ok_or("it was not fetched")?.as_ref();
     let set = set.map_err(String::as_str)?;
-    if set.summary().periods.len() != periods {
+    if set.periods() != periods {
         return Err("it doesn't cover the cycle's periods");
     }
     Ok(Some(set))

@@ -74,5 +74,5 @@ impl Cache {
 }
 
 fn prepare(payload: &[u8]) -> anyhow::Result<Arc<AreaSet>> {
-    Ok(Arc::new(AreaSet::new(Summary::decode(payload)?)?))
+    Ok(Arc::new(AreaSet::new(&Summary::decode(payload)?)?))
 }

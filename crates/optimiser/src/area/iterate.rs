@@ -3,13 +3,15 @@
 //! Each period has a small curvature matrix `D`. With the links' coefficients `A` and weights `W`,
 //! the Newton step solves `(D + AᵀWA) Δx = pull` through the links' own matrix `W⁻¹ + A D⁻¹ Aᵀ`.
 
-use std::ops::Range;
-
 use grid::Complex;
+use grid::lanes::{Simd, dispatch};
 
-use super::period::{PeriodIterate, add_scaled, dot};
-use super::{MARGIN, Shape};
-use crate::barrier::{Aim, Hard, Newton, Reach, Step};
+use super::Point;
+use super::columns::{Columns, Square};
+use super::facets::{Group, Tally};
+use super::shape::Shape;
+use crate::barrier::{Aim, Hard, Newton, Reach, Soft, Step};
+use crate::network::along;
 use crate::sparse::Matrix;
 
 /// How much P and Q fall for a unit rise in their prices: the entries `PP`, `PQ` and `QQ`.
@@ -17,15 +19,15 @@ pub type Elasticity = [f64; 3];
 
 pub struct AreaIterate<'a> {
     shape: &'a Shape,
-    periods: Vec<PeriodIterate<'a>>,
+    periods: Vec<PeriodState>,
     links: Vec<Hard>,
     matrix: Matrix<f64>,
+    /// For each period, the part of `D⁻¹` in P and Q.
+    free: Vec<Elasticity>,
     /// For each period and each of its links, the P and Q entries of `D⁻¹ a`.
     leverage: Vec<Complex>,
-    /// Every period's columns, end to end.
-    pub point: Vec<f64>,
-    direction: Vec<f64>,
-    pull: Vec<f64>,
+    pub point: Point,
+    direction: Point,
     link_pull: Vec<f64>,
     /// What the area pays for P and Q in each period.
     pub prices: Vec<Complex>,
@@ -35,58 +37,52 @@ pub struct AreaIterate<'a> {
     pub damping: f64,
 }
 
+struct PeriodState {
+    facets: Vec<Group>,
+    /// The cost of P, and of Q, away from the plan, where there is one.
+    deviations: [Option<Soft>; 2],
+    inverse: Square,
+    pull: Columns,
+}
+
 impl<'a> AreaIterate<'a> {
     /// `deviation_prices` are for P and Q. `point` must be strictly inside the relaxed set.
-    pub fn new(
-        shape: &'a Shape,
-        point: Vec<f64>,
-        deviation_prices: [f64; 2],
-        relaxation: f64,
-        barrier: f64,
-    ) -> Self {
-        let periods = shape.summary.periods.iter().zip(shape.spans());
-        let values = shape.link_values(&point);
-        let slacks =
-            (shape.links.bounds.iter().zip(values)).map(|(b, v)| b + MARGIN + relaxation - v);
+    pub fn new(shape: &'a Shape, point: Point, deviation_prices: [f64; 2], relaxation: f64, barrier: f64) -> Self {
+        let periods = shape.periods.iter().zip(&point).map(|(period, x)| {
+            let away = x.exchange() - period.plan;
+            let deviation = |away, price| (price > 0.0).then(|| Soft::absolute(away, price, barrier));
+            PeriodState {
+                facets: period.facets.start(x, relaxation, barrier),
+                deviations: [deviation(away.re, deviation_prices[0]), deviation(away.im, deviation_prices[1])],
+                inverse: Square::default(),
+                pull: Columns::default(),
+            }
+        });
         Self {
             shape,
-            periods: periods
-                .map(|(set, span)| {
-                    PeriodIterate::new(set, &point[span], deviation_prices, relaxation, barrier)
-                })
-                .collect(),
-            links: slacks.map(|slack| Hard::centred(slack, barrier)).collect(),
-            matrix: Matrix::zero(&shape.links.pattern),
+            periods: periods.collect(),
+            links: shape.link_slacks(&point).map(|slack| Hard::centred(slack + relaxation, barrier)).collect(),
+            matrix: Matrix::zero(&shape.pattern),
+            free: Vec::new(),
             leverage: Vec::new(),
-            direction: vec![0.0; point.len()],
-            pull: vec![0.0; point.len()],
+            direction: vec![Columns::default(); point.len()],
             link_pull: Vec::new(),
-            prices: vec![Complex::ZERO; shape.summary.periods.len()],
+            prices: vec![Complex::ZERO; point.len()],
             point,
             relaxation,
             damping: 0.0,
         }
     }
 
-    pub fn exchange(&self, period: usize) -> Complex {
-        self.shape.exchange(&self.point, period)
-    }
-
     /// Each period's response to its own prices, with the links counted.
     pub fn elasticities(&self) -> Vec<Elasticity> {
-        let links = &self.shape.links;
-        let inverse = self.matrix.partial_inverse(&links.pattern);
-        let mut leverage = &self.leverage[..];
-        let elasticity = |(period, terms): (usize, &super::links::Terms)| {
-            let own = leverage.split_off(..terms.links.len()).unwrap_or_default();
-            let [mut pp, mut pq, mut qq] = self.free_elasticity(period);
-            for (first, a) in own.iter().enumerate() {
-                let entries = links
-                    .pattern
-                    .positions(&terms.links[first..])
-                    .zip(&own[first..]);
+        let inverse = self.matrix.partial_inverse(&self.shape.pattern);
+        let elasticity = |((links, leverage), free): ((&[u32], &[Complex]), &Elasticity)| {
+let [mut pp, mut pq, mut qq] = *free;
+            for (first, a) in leverage.iter().enumerate() {
+                let entries = self.shape.pattern.positions(&links[first..]).zip(&leverage[first..]);
                 let whole: Complex = entries.map(|(at, b)| b * inverse[at]).sum();
-                let b = whole - a * (0.5 * inverse[terms.links[first] as usize]);
+                let b = whole - a * (0.5 * inverse[links[first] as usize]);
                 pp -= 2.0 * a.re * b.re;
                 pq -= a.re * b.im + a.im * b.re;
                 qq -= 2.0 * a.im * b.im;
@@ -96,57 +92,137 @@ impl<'a> AreaIterate<'a> {
             let most = (pp * qq).sqrt();
             [pp, pq.max(-most).min(most), qq]
         };
-        links.periods.iter().enumerate().map(elasticity).collect()
+        self.leverages().zip(&self.free).map(elasticity).collect()
     }
 
     /// How much each period's exchange falls when all periods' prices rise by `rises`.
-    pub fn fall(&self, rises: impl Iterator<Item = Complex>, falls: &mut [Complex]) {
-        let links = &self.shape.links;
+    pub fn fall(&self, rises: &[Complex]) -> Vec<Complex> {
         let mut link_rises = vec![0.0; self.links.len()];
-        let mut leverage = self.leverage.iter();
-        for (period, (rise, terms)) in rises.zip(&links.periods).enumerate() {
-            falls[period] = stretch(self.free_elasticity(period), rise);
-            for (&link, a) in terms.links.iter().zip(&mut leverage) {
-                link_rises[link as usize] += a.re * rise.re + a.im * rise.im;
+        for ((links, leverage), rise) in self.leverages().zip(rises) {
+            for (&link, a) in links.iter().zip(leverage) {
+                link_rises[link as usize] += along(*a, *rise);
             }
         }
-        self.matrix.solve(&links.pattern, &mut link_rises);
-        let mut leverage = self.leverage.iter();
-        for (fall, terms) in falls.iter_mut().zip(&links.periods) {
-            let through_links = terms.links.iter().zip(&mut leverage);
-            *fall -= through_links
-                .map(|(&link, a)| a * link_rises[link as usize])
-                .sum::<Complex>();
-        }
+        self.matrix.solve(&self.shape.pattern, &mut link_rises);
+        let fall = |(((links, leverage), &free), &rise): (((&[u32], &[Complex]), _), _)| {
+            let held_back = links.iter().zip(leverage).map(|(&link, a)| a * link_rises[link as usize]);
+            stretch(free, rise) - held_back.sum::<Complex>()
+        };
+        self.leverages().zip(&self.free).zip(rises).map(fall).collect()
     }
 
-    /// Sets up the right-hand side of a direction.
-    pub fn take_aim(&mut self, aim: Aim) {
-        self.pull = self.price_pull();
-        for (period, span) in self.periods.iter().zip(self.shape.spans()) {
-            period.pull(aim, self.relaxation, &mut self.pull[span]);
+    /// Sets up a direction, and returns its change in each exchange if prices stay as they are.
+    pub fn take_aim(&mut self, aim: Aim) -> Vec<Complex> {
+        dispatch!(simd => {
+            self.set_pull(simd, aim);
+            self.solve();
+        });
+        self.direction.iter().map(Columns::exchange).collect()
+    }
+
+    /// Completes the direction, given how prices will change.
+    pub fn respond(&mut self, rises: impl Iterator<Item = Complex>, aim: Aim) -> Reach {
+        for (state, rise) in self.periods.iter_mut().zip(rises) {
+            state.pull.add(-1.0, &Columns::of_exchange(rise));
+        }
+        dispatch!(simd => self.finish_direction(simd, aim))
+    }
+
+    /// No point of the set costs less at `prices`, by weak duality. What is left of the
+    /// Lagrangian's gradient is charged over a distance of `radius` in every column.
+    pub fn lower_bound(&self, radius: f64) -> f64 {
+        let links = self.links.iter().zip(self.shape.link_slacks(&self.point));
+        let mut bound = -links.map(|(link, slack)| link.dual * slack).sum::<f64>();
+        for (index, (period, state)) in self.shape.periods.iter().zip(&self.periods).enumerate() {
+            let (x, price) = (&self.point[index], self.prices[index]);
+            let [p, q] = state.deviations.map(|soft| soft.map_or(0.0, |soft| soft.signed_dual()));
+            let (facets, mut gradient) = period.facets.lagrangian(&state.facets, x);
+            gradient.add(1.0, &Columns::of_exchange(price + Complex::new(p, q)));
+            period.subtract_links(|link| -self.links[link].dual, &mut gradient);
+            bound += facets + along(price, x.exchange()) + along(Complex::new(p, q), x.exchange() - period.plan);
+            bound -= radius * gradient.0.iter().map(|left| left.abs()).sum::<f64>();
+        }
+        bound
+    }
+
+    #[inline(always)]
+    fn factor_with<S: Simd>(&mut self, simd: S) {
+        self.matrix.entries.fill(0.0);
+        for (entry, link) in self.matrix.entries.iter_mut().zip(&self.links) {
+            *entry = 1.0 / link.weight();
+        }
+        self.free.clear();
+        self.leverage.clear();
+        for ((period, state), x) in self.shape.periods.iter().zip(&mut self.periods).zip(&self.point) {
+            let mut curvature = period.facets.curvature(simd, &state.facets);
+            let away = Columns::of_exchange(x.exchange() - period.plan);
+            for (axis, deviation) in state.deviations.iter_mut().enumerate() {
+                curvature.0[axis].0[axis] += self.damping;
+                if let Some(soft) = deviation {
+                    soft.value = away.0[axis];
+                    curvature.0[axis].0[axis] += 1.0 / soft.compliance();
+                }
+            }
+            curvature.invert(period.width);
+            for (first, a) in period.coefficients.iter().enumerate() {
+                let divided = curvature.times(a);
+                self.leverage.push(divided.exchange());
+                let positions = self.shape.pattern.positions(&period.links[first..]);
+                for (at, b) in positions.zip(&period.coefficients[first..]) {
+                    self.matrix.entries[at] += divided.dot(b);
+                }
+            }
+            let [p, q, ..] = &curvature.0;
+            self.free.push([p.0[0], p.0[1], q.0[1]]);
+            state.inverse = curvature;
+        }
+        self.matrix.factor(&self.shape.pattern);
+    }
+
+    /// Minus the gradient that the Lagrangian would have if the point stayed put.
+    #[inline(always)]
+    fn set_pull<S: Simd>(&mut self, simd: S, aim: Aim) {
+        for ((period, state), price) in self.shape.periods.iter().zip(&mut self.periods).zip(&self.prices) {
+            let [p, q] = state.deviations.map(|soft| soft.map_or(0.0, |soft| soft.signed_dual() + soft.shift(aim)));
+            state.pull = Columns::of_exchange(-price - Complex::new(p, q));
+            state.pull.add(-1.0, &period.facets.push(simd, &state.facets, aim, self.relaxation));
+            period.subtract_links(|link| self.links[link].dual, &mut state.pull);
         }
         let strain = |link: &Hard| (link.force(aim) - link.dual) / link.weight() + self.relaxation;
         self.link_pull = self.links.iter().map(strain).collect();
     }
 
-    /// The change in each period's exchange if prices stay as they are.
-    pub fn drift(&mut self, changes: &mut [Complex]) {
-        self.solve();
-        for (change, span) in changes.iter_mut().zip(self.shape.spans()) {
-            *change = pair(&self.direction[span]);
+    /// Sets `direction`, and returns the change in each link's multiplier.
+    #[inline(always)]
+    fn solve(&mut self) -> Vec<f64> {
+        let periods = self.shape.periods.iter().zip(&self.periods);
+        let mut link_rises = self.link_pull.clone();
+        for (period, state) in periods.clone() {
+            period.add_to_links(&state.inverse.times(&state.pull), &mut link_rises);
         }
+        self.matrix.solve(&self.shape.pattern, &mut link_rises);
+        for ((period, state), direction) in periods.zip(&mut self.direction) {
+            let mut pull = state.pull;
+            period.subtract_links(|link| link_rises[link], &mut pull);
+            *direction = state.inverse.times(&pull);
+        }
+        link_rises
     }
 
-    /// Completes the direction, given how prices will change.
-    pub fn respond(&mut self, rises: impl Iterator<Item = Complex>, aim: Aim) -> Reach {
-        for (rise, span) in rises.zip(self.shape.spans()) {
-            add_scaled(&mut self.pull[span], -1.0, &[rise.re, rise.im]);
-        }
+    #[inline(always)]
+    fn finish_direction<S: Simd>(&mut self, simd: S, aim: Aim) -> Reach {
         let link_rises = self.solve();
-        let mut reach = Reach::default();
-        for (period, span) in self.periods.iter_mut().zip(self.shape.spans()) {
-            period.respond(&self.direction[span], aim, self.relaxation, &mut reach);
+        let mut tally = Tally::new(simd);
+        for ((period, state), direction) in self.shape.periods.iter().zip(&mut self.periods).zip(&self.direction) {
+            period.facets.respond(&mut state.facets, direction, aim, self.relaxation, &mut tally);
+        }
+        let mut reach = tally.reach();
+        for (state, direction) in self.periods.iter_mut().zip(&self.direction) {
+            for (deviation, change) in state.deviations.iter_mut().zip(direction.0) {
+                if let Some(soft) = deviation {
+                    soft.respond(change, aim, &mut reach);
+                }
+            }
         }
         let changes = self.shape.link_values(&self.direction);
         for ((link, change), rise) in self.links.iter_mut().zip(changes).zip(link_rises) {
@@ -155,119 +231,41 @@ impl<'a> AreaIterate<'a> {
         reach
     }
 
-    /// No point of the set costs less at `prices`, by weak duality. What is left of the
-    /// Lagrangian's gradient is charged over a distance of `radius` in every column.
-    pub fn lower_bound(&self, radius: f64) -> f64 {
-        let mut pull = self.price_pull();
-        let mut bound = 0.0;
-        for ((period, span), price) in self
-            .periods
-            .iter()
-            .zip(self.shape.spans())
-            .zip(&self.prices)
-        {
-            let point = &self.point[span.clone()];
-            bound += dot(point, &[price.re, price.im]) + period.lagrangian(point, &mut pull[span]);
-        }
-        let values = self.shape.link_values(&self.point);
-        for ((link, value), most) in self.links.iter().zip(values).zip(&self.shape.links.bounds) {
-            bound += link.dual * (value - most - MARGIN);
-        }
-        bound - radius * pull.iter().map(|left| left.abs()).sum::<f64>()
-    }
-
-    /// Minus the gradient of what the area pays and of its links' multipliers.
-    fn price_pull(&self) -> Vec<f64> {
-        let mut pull = vec![0.0; self.point.len()];
-        for (price, span) in self.prices.iter().zip(self.shape.spans()) {
-            add_scaled(&mut pull[span], -1.0, &[price.re, price.im]);
-        }
-        let duals: Vec<f64> = self.links.iter().map(|link| link.dual).collect();
-        self.shape.subtract_links(&duals, &mut pull);
-        pull
-    }
-
-    /// Sets `direction`, and returns the change in each link's multiplier.
-    fn solve(&mut self) -> Vec<f64> {
-        let mut link_rises = self.shape.link_values(&self.divide(&self.pull));
-        add_scaled(&mut link_rises, 1.0, &self.link_pull);
-        self.matrix
-            .solve(&self.shape.links.pattern, &mut link_rises);
-        let mut pull = self.pull.clone();
-        self.shape.subtract_links(&link_rises, &mut pull);
-        self.direction = self.divide(&pull);
-        link_rises
-    }
-
-    /// `D⁻¹ x`.
-    fn divide(&self, x: &[f64]) -> Vec<f64> {
-        let mut quotient = Vec::with_capacity(x.len());
-        for (period, span) in self.periods.iter().zip(self.shape.spans()) {
-            let rows = period.inverse().chunks_exact(span.len());
-            quotient.extend(rows.map(|row| dot(row, &x[span.clone()])));
-        }
-        quotient
-    }
-
-    fn free_elasticity(&self, period: usize) -> Elasticity {
-        let inverse = self.periods[period].inverse();
-        [inverse[0], inverse[1], inverse[self.span(period).len() + 1]]
-    }
-
-    fn span(&self, period: usize) -> Range<usize> {
-        self.shape.starts[period]..self.shape.starts[period + 1]
+    /// Each period's links, with their leverage.
+    fn leverages(&self) -> impl Iterator<Item = (&[u32], &[Complex])> {
+        self.shape.periods.iter().scan(&self.leverage[..], |rest, period| {
+            Some((&period.links[..], rest.split_off(..period.links.len())?))
+        })
     }
 }
 
 impl Newton for AreaIterate<'_> {
     fn factor(&mut self) {
-        let links = &self.shape.links;
-        self.matrix.entries.fill(0.0);
-        for (entry, link) in self.matrix.entries.iter_mut().zip(&self.links) {
-            *entry = 1.0 / link.weight();
-        }
-        self.leverage.clear();
-        let mut divided = Vec::new();
-        for ((period, span), terms) in self
-            .periods
-            .iter_mut()
-            .zip(self.shape.spans())
-            .zip(&links.periods)
-        {
-            let width = span.len();
-            period.factor(&self.point[span], self.damping);
-            for (first, a) in terms.coefficients.chunks_exact(width).enumerate() {
-                divided.clear();
-                divided.extend(period.inverse().chunks_exact(width).map(|row| dot(row, a)));
-                self.leverage.push(pair(&divided));
-                let others = terms.coefficients[first * width..].chunks_exact(width);
-                for (at, b) in links.pattern.positions(&terms.links[first..]).zip(others) {
-                    self.matrix.entries[at] += dot(&divided, b);
-                }
-            }
-        }
-        self.matrix.factor(&links.pattern);
+        dispatch!(simd => self.factor_with(simd));
     }
 
     fn direction(&mut self, aim: Aim) -> Reach {
-        self.take_aim(aim);
-        self.respond(std::iter::empty(), aim)
+        dispatch!(simd => {
+            self.set_pull(simd, aim);
+            self.finish_direction(simd, aim)
+        })
     }
 
     fn advance(&mut self, step: Step) {
-        add_scaled(&mut self.point, step.primal, &self.direction);
-        self.relaxation *= 1.0 - step.primal;
-        self.periods
-            .iter_mut()
-            .for_each(|period| period.advance(step));
+        dispatch!(simd => {
+            for ((state, x), direction) in self.periods.iter_mut().zip(&mut self.point).zip(&self.direction) {
+                x.add(step.primal, direction);
+                for group in &mut state.facets {
+                    group.advance(simd, step);
+                }
+                state.deviations.iter_mut().flatten().for_each(|soft| soft.advance(step));
+            }
+        });
         self.links.iter_mut().for_each(|link| link.advance(step));
+        self.relaxation *= 1.0 - step.primal;
     }
 }
 
 pub fn stretch([pp, pq, qq]: Elasticity, x: Complex) -> Complex {
     Complex::new(pp * x.re + pq * x.im, pq * x.re + qq * x.im)
-}
-
-fn pair(columns: &[f64]) -> Complex {
-    Complex::new(columns[0], columns[1])
 }

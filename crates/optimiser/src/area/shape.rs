@@ -1,0 +1,111 @@
+//! A summary's facets and links, rearranged for the Newton step.
+
+use grid::Complex;
+use summary::Summary;
+
+use super::columns::{Columns, WIDTH};
+use super::facets::Facets;
+use super::{MARGIN, Unusable};
+use crate::sparse::Pattern;
+
+/// A Newton step costs the square of the links that share a period.
+const MOST_LINKS: usize = 2_000;
+const MOST_LINK_PAIRS: usize = 4_000_000;
+
+pub struct Shape {
+    pub periods: Vec<Period>,
+    /// Sorted by their last period, which keeps a chain's factor banded.
+    pub link_bounds: Vec<f64>,
+    /// Two links are neighbours when they share a period.
+    pub pattern: Pattern,
+}
+
+pub struct Period {
+    pub plan: Complex,
+    pub width: usize,
+    pub facets: Facets,
+    /// The links that involve it, ascending, and their coefficients.
+    pub links: Vec<u32>,
+    pub coefficients: Vec<Columns>,
+}
+
+impl Shape {
+    pub fn new(summary: &Summary) -> Result<Self, Unusable> {
+        if summary.periods.iter().any(|period| period.columns.len() > WIDTH) {
+            return Err(Unusable::TooManyColumns);
+        }
+        let period = |period: &summary::Period| Period {
+            plan: Complex::new(period.plan[0], period.plan[1]),
+            width: period.columns.len(),
+            facets: Facets::new(&period.facets),
+            links: Vec::new(),
+            coefficients: Vec::new(),
+        };
+        let mut periods: Vec<_> = summary.periods.iter().map(period).collect();
+        let mut links: Vec<_> = summary.links.iter().collect();
+        links.sort_by_cached_key(|link| (link.terms.iter().map(|term| term.0).max(), link.terms.len()));
+        for (index, link) in (0..).zip(&links) {
+            for &(period, column, coefficient) in &link.terms {
+                let period = &mut periods[period];
+                if period.links.last() != Some(&index) {
+                    period.links.push(index);
+                    period.coefficients.push(Columns::default());
+                }
+                period.coefficients[period.links.len() - 1].0[column] += coefficient;
+            }
+        }
+        let pairs: usize = periods.iter().map(|period| period.links.len().pow(2)).sum();
+        if links.len() > MOST_LINKS || pairs > MOST_LINK_PAIRS {
+            return Err(Unusable::TooManyLinks);
+        }
+        // Eliminating a period's first link fills in the pairs among its others.
+        let pairs = periods.iter().flat_map(|period| {
+            let links = period.links.iter();
+            links.map(|&link| (period.links[0] as usize, link as usize))
+        });
+        Ok(Self {
+            link_bounds: links.iter().map(|link| link.max + MARGIN).collect(),
+            pattern: Pattern::new(links.len(), pairs),
+            periods,
+        })
+    }
+
+    /// How far the point is outside the worst facet or link. It is infinite for a broken point.
+    pub fn excess(&self, point: &[Columns]) -> f64 {
+        let facets = self.periods.iter().zip(point).flat_map(|(period, x)| period.facets.slacks(x)).flatten();
+        let worse = |most: f64, slack: f64| if slack.is_nan() { f64::INFINITY } else { most.max(-slack) };
+        facets.chain(self.link_slacks(point)).fold(0.0, worse)
+    }
+
+    pub fn link_slacks(&self, point: &[Columns]) -> impl Iterator<Item = f64> {
+        let values = self.link_values(point).into_iter();
+        values.zip(&self.link_bounds).map(|(value, bound)| bound - value)
+    }
+
+    /// `A x`.
+    #[inline(always)]
+    pub fn link_values(&self, x: &[Columns]) -> Vec<f64> {
+        let mut values = vec![0.0; self.link_bounds.len()];
+        for (period, x) in self.periods.iter().zip(x) {
+            period.add_to_links(x, &mut values);
+        }
+        values
+    }
+}
+
+impl Period {
+    #[inline(always)]
+    pub fn add_to_links(&self, x: &Columns, values: &mut [f64]) {
+        for (&link, a) in self.links.iter().zip(&self.coefficients) {
+            values[link as usize] += a.dot(x);
+        }
+    }
+
+    /// Subtracts this period's part of `Aᵀ y`.
+    #[inline(always)]
+    pub fn subtract_links(&self, y: impl Fn(usize) -> f64, sum: &mut Columns) {
+        for (&link, a) in self.links.iter().zip(&self.coefficients) {
+            sum.add(-y(link as usize), a);
+        }
+    }
+}
