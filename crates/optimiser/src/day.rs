@@ -10,8 +10,8 @@ use crate::joint::{Joint, Member};
 use crate::network::{GridIterate, GridState, Model, Site, Violations};
 use crate::{Bus, Outlook, Transmission};
 
-const MOST_STEPS: usize = 100;
-const MOST_SETTLING_STEPS: usize = 10;
+const MOST_STEPS: usize = 50;
+const MOST_SETTLING_STEPS: usize = 4;
 /// The share of the possible savings that the optimiser may leave unproven.
 const SAVINGS_LEFT: f64 = 1e-3;
 /// Below this share of the whole cost, differences are rounding.
@@ -83,7 +83,7 @@ pub fn optimise(
     let mut joint = day.start(starts);
     let (found, converged) = day.descend(&mut joint, cost_on_plan, should_stop);
     let t2 = std::time::Instant::now();
-    let bound = joint.lower_bound();
+    let bound = joint.lower_bound(day.joint_barrier());
     if crate::knob("TRACE", 0.0) > 0.0 {
         eprintln!(
             "plan {:?} joint {:?} end {:?}",
@@ -225,50 +225,37 @@ impl<'a> Day<'a> {
     /// Solves each period on its own, with the areas fixed. Also returns each period's iterate
     /// from part of the way there, which is a good start for the whole day.
     fn dispatch(&self, points: Vec<Point>) -> (Candidate, Vec<GridIterate<'a>>) {
-        let solve = |(index, outlook)| {
-            let exchanges = self.exchanges(&points, index);
-            let mut period = GridIterate::new(self.model, outlook, exchanges, self.first_barrier());
-            let mut start = None;
-            let mut n = 0;
-            for _ in 0..MOST_STEPS {
-                n += 1;
-                let wanted_gap = COST_RESOLUTION * period.cost().abs().max(1.0);
-                let reach = period.improve(wanted_gap);
-                let gap = reach.gap();
-                if crate::knob("TRACE", 0.0) > 1.0 && index == crate::knob("T", 0.0) as usize {
-                    eprintln!(
-                        "  gap {:.2e} p {:.2} d {:.2} mis {:.1e} damp {:.0e} cost {:.2} cert {:.1e}",
-                        gap.now,
-                        reach.step().primal,
-                        reach.step().dual,
-                        period.mismatch(),
-                        period.damping,
-                        period.cost(),
-                        period.cost() - period.lower_bound()
-                    );
-                }
-                if start.is_none() && gap.after <= self.joint_barrier() * gap.limits as f64 {
-                    start = Some(period.clone());
-                }
-                if gap.after <= wanted_gap && period.is_balanced() {
-                    break;
-                }
-            }
-            if n > 35 && crate::knob("TRACE", 0.0) > 0.0 {
-                eprint!("{n} ");
-            }
-            (start.unwrap_or_else(|| period.clone()), period)
-        };
-        let (starts, periods): (Vec<_>, Vec<_>) =
-            self.outlooks.par_iter().enumerate().map(solve).unzip();
+        let solve = |index| self.dispatch_period(&points, index);
+        let (starts, periods): (Vec<_>, Vec<_>) = (0..self.outlooks.len()).into_par_iter().map(solve).unzip();
         (self.candidate(points, &periods), starts)
+    }
+
+    fn dispatch_period(&self, points: &[Point], index: usize) -> (GridIterate<'a>, GridIterate<'a>) {
+        let (outlook, exchanges) = (&self.outlooks[index], self.exchanges(points, index));
+        let mut period = GridIterate::new(self.model, outlook, exchanges, self.first_barrier());
+        let mut start = None;
+        let mut n = 0;
+        for _ in 0..MOST_STEPS {
+            n += 1;
+            let wanted_gap = COST_RESOLUTION * period.cost().abs().max(1.0);
+            let reach = period.improve(wanted_gap);
+            let gap = reach.gap();
+            if crate::knob("TRACE", 0.0) > 1.0 && index == crate::knob("T", 0.0) as usize { eprintln!("  gap {:.2e} p {:.2} d {:.2} mis {:.1e} damp {:.0e} cost {:.2} cert {:.1e}", gap.now, reach.step().primal, reach.step().dual, period.mismatch(), period.damping, period.cost(), period.cost() - period.lower_bound()); }
+            if start.is_none() && gap.after <= self.joint_barrier() * gap.limits as f64 {
+                start = Some(period.clone());
+            }
+            if gap.after <= wanted_gap && period.is_balanced() {
+                break;
+            }
+        }
+        if n > 35 && crate::knob("TRACE", 0.0) > 0.0 { eprint!("{n} "); }
+        (start.unwrap_or_else(|| period.clone()), period)
     }
 
     fn start(&self, periods: Vec<GridIterate<'a>>) -> Joint<'_> {
         let barrier = self.joint_barrier();
         let areas = self.flexible.par_iter().map(|area| Member {
-            site: area.site,
-            iterate: area.set.start(area.price, barrier),
+            site: area.site, set: area.set, price: area.price, iterate: area.set.start(area.price, barrier),
             elasticities: Vec::new(),
         });
         let mut joint = Joint {
@@ -285,9 +272,9 @@ impl<'a> Day<'a> {
     }
 
     /// Also says whether it reached the optimum.
-    fn descend(
-        &self,
-        joint: &mut Joint,
+    fn descend<'j>(
+        &'j self,
+        joint: &mut Joint<'j>,
         cost_on_plan: f64,
         should_stop: &dyn Fn() -> bool,
     ) -> (Candidate, bool) {
@@ -323,18 +310,20 @@ impl<'a> Day<'a> {
 
     /// Holds the areas where they are, and balances the grid around them. Also returns how much
     /// more the grid then costs than the joint iterate's bound on it.
-    fn settle<'j>(&self, joint: &Joint<'j>) -> (Candidate, f64) {
+    fn settle<'j>(&'j self, joint: &Joint<'j>) -> (Candidate, f64) {
         let points = self.points(joint);
         let settle = |(index, period): (usize, &GridIterate<'j>)| {
             let mut settled = period.clone();
             settled.elasticities.fill([0.0; 3]);
             settled.set_exchanges(self.exchanges(&points, index));
-            for k in 0..MOST_SETTLING_STEPS {
+            for _ in 0..MOST_SETTLING_STEPS {
                 if settled.is_balanced() {
                     break;
                 }
-                let st = settled.centre(joint.barrier);
-if k > 5 && crate::knob("TRACE", 0.0) > 1.0 { eprintln!("  t{index} k{k} p {:.3} d {:.3} mis {:.2e} damp {:.0e}", st.primal, st.dual, settled.mismatch(), settled.damping); }
+                settled.centre(joint.barrier);
+            }
+            if !settled.is_balanced() {
+                settled = self.dispatch_period(&points, index).1;
             }
             (settled.cost() - period.lower_bound(), settled)
         };

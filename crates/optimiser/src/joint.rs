@@ -6,17 +6,20 @@
 use grid::Complex;
 use rayon::prelude::*;
 
-use crate::area::{AreaIterate, Elasticity};
+use crate::area::{AreaIterate, AreaSet, Elasticity};
 use crate::barrier::{Aim, Gap, Newton, Reach};
 use crate::coupling::Field;
 use crate::network::{GridIterate, Model, along};
 
 /// An area's bound holds over this distance in each column, even if rounding left a gradient.
 const AREA_RADIUS: f64 = 1e3;
-const MOST_BOUNDING_STEPS: usize = 30;
+const MOST_RESTART_STEPS: usize = 60;
+const MOST_POLISHING_STEPS: usize = 5;
 
 pub struct Member<'a> {
     pub site: usize,
+    pub set: &'a AreaSet,
+    pub price: f64,
     pub iterate: AreaIterate<'a>,
     /// For each period.
     pub elasticities: Vec<Elasticity>,
@@ -51,7 +54,7 @@ impl Joint<'_> {
         self.barrier = total(&predictors).target(wanted_gap);
         let aims: Vec<Aim> = predictors
             .iter()
-            .map(|reach| reach.corrector(self.barrier.max(crate::knob("OWN", 0.0) * reach.gap().target(0.0))))
+            .map(|reach| reach.corrector(self.barrier.max(crate::knob("OWN", 1.0) * reach.gap().target(0.0))))
             .collect();
         let reaches = self.direction(&aims, &mut extra, tol * self.barrier);
         let (of_areas, of_periods) = reaches.split_at(self.areas.len());
@@ -118,16 +121,30 @@ impl Joint<'_> {
     }
 
     /// The Lagrangian bound at the grid's present prices. It moves the areas' points.
-    pub fn lower_bound(&mut self) -> f64 {
+    pub fn lower_bound(&mut self, first_barrier: f64) -> f64 {
         let barrier = self.barrier;
-        let areas = self.areas.par_iter_mut().map(|Member { iterate, .. }| {
+        let areas = self.areas.par_iter_mut().map(|Member { iterate, set, price, .. }| {
             let prices = iterate.prices.iter().enumerate();
             let paid: f64 = prices
                 .map(|(period, price)| along(*price, iterate.point[period].exchange()))
                 .sum();
             iterate.damping = 0.0;
             // A full step for the multipliers leaves no gradient.
-            (0..MOST_BOUNDING_STEPS).find(|_| iterate.centre(barrier).dual == 1.0);
+            if !(0..MOST_POLISHING_STEPS).any(|_| iterate.centre(barrier).dual == 1.0) {
+                if crate::knob("TRACE", 0.0) > 0.0 { eprint!("r"); }
+                let prices = std::mem::take(&mut iterate.prices);
+                *iterate = set.start(*price, first_barrier);
+                iterate.prices = prices;
+                let (mut limits, mut gradient_left) = (0, 1.0);
+                for _ in 0..MOST_RESTART_STEPS {
+                    let reach = iterate.improve(barrier * limits as f64);
+                    limits = reach.limits;
+                    gradient_left *= 1.0 - reach.step().dual;
+                    if gradient_left == 0.0 && reach.gap().after <= barrier * limits as f64 {
+                        break;
+                    }
+                }
+            }
             iterate.lower_bound(AREA_RADIUS) - paid
         });
         let periods = self.periods.par_iter().map(GridIterate::lower_bound);
@@ -159,7 +176,7 @@ impl Joint<'_> {
             .par_iter_mut()
             .enumerate()
             .for_each(|(index, period)| {
-                period.elasticities.fill([0.0; 3]);
+                let k = crate::knob("KAP", 0.0); period.elasticities.fill([k, 0.0, k]);
                 for area in areas {
                     let sum = period.elasticities[area.site].iter_mut();
                     sum.zip(area.elasticities[index])
@@ -178,7 +195,7 @@ impl Joint<'_> {
         let drift = self.by_site(&drifts);
         (self.periods.par_iter_mut().zip(of_periods))
             .for_each(|(period, aim)| period.take_aim(*aim));
-        let allowed = if aims[0].target == 0.0 {
+        let allowed = if aims[0].target == 0.0 || crate::knob("ETA", 0.3) > 1.0 {
             f64::INFINITY
         } else {
             (crate::knob("ETA", 0.3).powi(2)
