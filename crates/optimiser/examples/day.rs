@@ -59,14 +59,19 @@ fn main() -> anyhow::Result<()> {
         .map(|load| Outlook::intact(load * args.load))
         .collect();
 
-    let summaries = demands.par_iter().enumerate()
+    let summaries = demands
+        .par_iter()
+        .enumerate()
         .map(|(index, Demand { area, peak_mva })| {
             let seed = args.seed << 32 | index as u64;
             synthetic::summaries::stand_in(area, *peak_mva, start, args.periods, seed)
         });
     let summaries: Vec<_> = summaries.collect();
-let started = Instant::now();
-let sets: Vec<_> = summaries.par_iter().map(AreaSet::new).collect::<Result<_, _>>()?;
+    let started = Instant::now();
+    let sets: Vec<_> = summaries
+        .par_iter()
+        .map(AreaSet::new)
+        .collect::<Result<_, _>>()?;
     let prepare_s = started.elapsed().as_secs_f64();
 
     let mut areas = Vec::new();
@@ -90,12 +95,6 @@ let sets: Vec<_> = summaries.par_iter().map(AreaSet::new).collect::<Result<_, _>
     for (summary, setpoints) in summaries.iter().zip(&outcome.setpoints) {
         summary.contains(setpoints)?;
     }
-    let costs = outcome.costs;
-    let kept = (costs.cost_on_plan - costs.cost) / (costs.cost_on_plan - costs.cost_lower_bound);
-    println!("{costs:?}\n{:?}", outcome.violations);
-    println!(
-        "{:?} after {} steps and {} rounds: savings kept {kept:.5}, prepare {prepare_s:.3} s, optimise {optimise_s:.3} s",
-        outcome.ending, outcome.steps, outcome.rounds
-    );
+    println!("{outcome}, prepare {prepare_s:.3} s, optimise {optimise_s:.3} s");
     Ok(())
 }

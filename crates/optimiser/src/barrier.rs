@@ -4,7 +4,8 @@
 //! the multiplier after a step is `force + weight · Δg`, so callers only assemble weights and forces.
 
 /// How much of the way to a boundary one step may go.
-static BOUNDARY_SHARE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| crate::knob("BS", 0.995));
+static BOUNDARY_SHARE: std::sync::LazyLock<f64> =
+    std::sync::LazyLock::new(|| crate::knob("BS", 0.995));
 /// Caps a soft limit's weight, which would otherwise swamp the losses' curvature in rounding.
 static LEAST_COMPLIANCE: std::sync::LazyLock<f64> =
     std::sync::LazyLock::new(|| crate::knob("LC", 1e-4));
@@ -159,7 +160,9 @@ pub struct Step {
 #[derive(Clone, Copy, Default)]
 pub struct Reach {
     /// The largest share of any slack, and of any multiplier, that a full step would use up.
-    pub primal_use: f64, pub dual_use: f64, pub limits: usize,
+    pub primal_use: f64,
+    pub dual_use: f64,
+    pub limits: usize,
     /// Sums of `s·z`, `Δs·z`, `s·Δz` and `Δs·Δz`.
     pub sums: [f64; 4],
 }
@@ -231,7 +234,9 @@ impl Gap {
 
     /// Mehrotra's rule: the further the predictor got, the lower the corrector aims.
     pub fn target(&self, wanted_gap: f64) -> f64 {
-        let centring = (self.after / self.now).clamp(0.2, 1.0).powf(crate::knob("SP", 2.0));
+        let centring = (self.after / self.now)
+            .clamp(0.2, 1.0)
+            .powf(crate::knob("SP", 2.0));
         (centring * self.now).max(0.3 * wanted_gap) / self.limits as f64
     }
 }

@@ -81,7 +81,6 @@ impl Joint<'_> {
     fn across_periods(&self, rises: &Field) -> Field {
         let by_area: Vec<Vec<Complex>> = (self.areas.par_iter())
             .map(|area| {
-                
                 let own: Vec<_> = rises.iter().map(|rises| rises[area.site]).collect();
                 let mut falls = area.iterate.fall(&own);
                 for ((fall, &elasticity), rise) in falls.iter_mut().zip(&area.elasticities).zip(own)

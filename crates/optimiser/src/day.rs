@@ -59,6 +59,28 @@ pub struct Outcome {
     pub rounds: usize,
 }
 
+impl std::fmt::Display for Outcome {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Costs {
+            cost,
+            cost_on_plan,
+            cost_lower_bound,
+            ..
+        } = self.costs;
+        writeln!(
+            out,
+            "cost {cost:.2}, on plan {cost_on_plan:.2}, lower bound {cost_lower_bound:.2}"
+        )?;
+        writeln!(out, "{:?}", self.violations)?;
+        let kept = (cost_on_plan - cost) / (cost_on_plan - cost_lower_bound);
+        write!(
+            out,
+            "{:?} after {} steps and {} rounds: savings kept {kept:.5}",
+            self.ending, self.steps, self.rounds
+        )
+    }
+}
+
 /// Minimises the cost of generation plus each area's price for leaving its plan.
 ///
 /// Work is spread over the current rayon pool. Soon after `should_stop` says so, it returns the
@@ -81,26 +103,15 @@ pub fn optimise(
     let t1 = std::time::Instant::now();
     let cost_on_plan = on_plan.cost;
     let mut joint = day.start(starts);
-    let (found, converged) = day.descend(&mut joint, cost_on_plan, should_stop);
-    let t2 = std::time::Instant::now();
-    let bound = joint.lower_bound(day.joint_barrier());
+    let (chosen, bound, converged) = day.descend(&mut joint, on_plan, should_stop);
     if crate::knob("TRACE", 0.0) > 0.0 {
-        eprintln!(
-            "plan {:?} joint {:?} end {:?}",
-            t1 - t0,
-            t2 - t1,
-            t2.elapsed()
-        );
+        eprintln!("plan {:?} joint {:?}", t1 - t0, t1.elapsed());
     }
-    let is_better = (!found.is_balanced, found.cost) < (!on_plan.is_balanced, on_plan.cost);
-    let chosen = if is_better { found } else { on_plan };
     let violations = chosen.periods.iter().map(|state| state.violations);
     let violations = violations.fold(Violations::default(), Violations::worst);
     let mut points = day.flexible.iter().zip(&chosen.points);
     let setpoints = areas.iter().filter_map(|area| match area.offer {
-        Offer::Flexible { .. } => points
-            .next()
-            .map(|(area, point)| area.set.setpoints(point)),
+        Offer::Flexible { .. } => points.next().map(|(area, point)| area.set.setpoints(point)),
         Offer::Fixed(setpoints) => Some(setpoints.to_vec()),
     });
     Outcome {
@@ -216,8 +227,7 @@ impl<'a> Day<'a> {
 
     fn exchanges(&self, points: &[Point], period: usize) -> Vec<Complex> {
         let areas = self.flexible.iter().zip(points);
-        let flexible =
-            areas.map(|(area, point)| (area.site, point[period].exchange()));
+        let flexible = areas.map(|(area, point)| (area.site, point[period].exchange()));
         self.model
             .gather(flexible.chain(self.fixed[period].iter().copied().enumerate()))
     }
@@ -226,11 +236,16 @@ impl<'a> Day<'a> {
     /// from part of the way there, which is a good start for the whole day.
     fn dispatch(&self, points: Vec<Point>) -> (Candidate, Vec<GridIterate<'a>>) {
         let solve = |index| self.dispatch_period(&points, index);
-        let (starts, periods): (Vec<_>, Vec<_>) = (0..self.outlooks.len()).into_par_iter().map(solve).unzip();
+        let (starts, periods): (Vec<_>, Vec<_>) =
+            (0..self.outlooks.len()).into_par_iter().map(solve).unzip();
         (self.candidate(points, &periods), starts)
     }
 
-    fn dispatch_period(&self, points: &[Point], index: usize) -> (GridIterate<'a>, GridIterate<'a>) {
+    fn dispatch_period(
+        &self,
+        points: &[Point],
+        index: usize,
+    ) -> (GridIterate<'a>, GridIterate<'a>) {
         let (outlook, exchanges) = (&self.outlooks[index], self.exchanges(points, index));
         let mut period = GridIterate::new(self.model, outlook, exchanges, self.first_barrier());
         let mut start = None;
@@ -240,7 +255,18 @@ impl<'a> Day<'a> {
             let wanted_gap = COST_RESOLUTION * period.cost().abs().max(1.0);
             let reach = period.improve(wanted_gap);
             let gap = reach.gap();
-            if crate::knob("TRACE", 0.0) > 1.0 && index == crate::knob("T", 0.0) as usize { eprintln!("  gap {:.2e} p {:.2} d {:.2} mis {:.1e} damp {:.0e} cost {:.2} cert {:.1e}", gap.now, reach.step().primal, reach.step().dual, period.mismatch(), period.damping, period.cost(), period.cost() - period.lower_bound()); }
+            if crate::knob("TRACE", 0.0) > 1.0 && index == crate::knob("T", 0.0) as usize {
+                eprintln!(
+                    "  gap {:.2e} p {:.2} d {:.2} mis {:.1e} damp {:.0e} cost {:.2} cert {:.1e}",
+                    gap.now,
+                    reach.step().primal,
+                    reach.step().dual,
+                    period.mismatch(),
+                    period.damping,
+                    period.cost(),
+                    period.cost() - period.lower_bound()
+                );
+            }
             if start.is_none() && gap.after <= self.joint_barrier() * gap.limits as f64 {
                 start = Some(period.clone());
             }
@@ -248,14 +274,26 @@ impl<'a> Day<'a> {
                 break;
             }
         }
-        if n > 35 && crate::knob("TRACE", 0.0) > 0.0 { eprint!("{n} "); }
+        if n > 35 && crate::knob("TRACE", 0.0) > 0.0 {
+            eprint!("{n} ");
+        }
         (start.unwrap_or_else(|| period.clone()), period)
     }
 
     fn start(&self, periods: Vec<GridIterate<'a>>) -> Joint<'_> {
         let barrier = self.joint_barrier();
         let areas = self.flexible.par_iter().map(|area| Member {
-            site: area.site, set: area.set, price: area.price, iterate: area.set.start(area.price, barrier),
+            site: area.site,
+            set: area.set,
+            price: area.price,
+            iterate: area.set.start(
+                area.price,
+                periods
+                    .iter()
+                    .map(|period| period.price(area.site))
+                    .collect(),
+                crate::knob("MUL", 1.0) * barrier,
+            ),
             elasticities: Vec::new(),
         });
         let mut joint = Joint {
@@ -271,46 +309,61 @@ impl<'a> Day<'a> {
         joint
     }
 
-    /// Also says whether it reached the optimum.
+    /// Returns the best candidate, the lower bound, and whether they prove it optimal.
     fn descend<'j>(
         &'j self,
         joint: &mut Joint<'j>,
-        cost_on_plan: f64,
+        mut best: Candidate,
         should_stop: &dyn Fn() -> bool,
-    ) -> (Candidate, bool) {
-        let resolution = COST_RESOLUTION * cost_on_plan.abs().max(1.0);
-        let mut wanted_gap = resolution;
-        while joint.steps < MOST_STEPS && !should_stop() {
-            let gap = joint.improve(wanted_gap).after;
-            if !gap.is_finite() {
-                break;
-            }
+    ) -> (Candidate, f64, bool) {
+        let cost_on_plan = best.cost;
+        let allowed = |cost: f64| {
+            (COST_RESOLUTION * cost.abs().max(1.0)).max(SAVINGS_LEFT * (cost_on_plan - cost))
+        };
+        let mut wanted_gap = allowed(cost_on_plan);
+        let mut next_proof = 0;
+        let mut gapx = crate::knob("GAPX", 2.0);
+        loop {
+            let is_last = joint.steps >= MOST_STEPS || should_stop();
+            let gap = if is_last {
+                0.0
+            } else {
+                joint.improve(wanted_gap).after
+            };
             let cost = self.cost(
                 joint.areas.iter().map(|area| &area.iterate.point),
                 &joint.periods,
             );
             // Limits that are far from binding make up most of the gap, but not of the bound.
-            let allowed = resolution.max(SAVINGS_LEFT * (cost_on_plan - cost));
-            wanted_gap = crate::knob("GAPX", 2.0) * allowed;
-            if gap <= wanted_gap {
-                let (settled, loss) = self.settle(joint);
+            wanted_gap = gapx * allowed(cost);
+            let is_last = is_last || !gap.is_finite();
+            if is_last || (gap <= wanted_gap && joint.steps >= next_proof) {
+                let t = std::time::Instant::now();
+                let (settled, bound) = (self.settle(joint), joint.lower_bound());
                 if crate::knob("TRACE", 0.0) > 0.0 {
                     eprintln!(
-                        "settle {} loss {loss} allowed {allowed}",
-                        settled.is_balanced
+                        "settle {} joint {cost:.1} cost {:.1} bound {bound:.1} allowed {} {:?}",
+                        settled.is_balanced,
+                        settled.cost,
+                        allowed(settled.cost),
+                        t.elapsed()
                     );
                 }
-                if settled.is_balanced && loss <= 0.5 * allowed {
-                    return (settled, true);
+                if (!settled.is_balanced, settled.cost) < (!best.is_balanced, best.cost) {
+                    best = settled;
                 }
+                let is_optimal = best.cost - bound <= allowed(best.cost);
+                if is_last || is_optimal {
+                    return (best, bound, is_optimal);
+                }
+                next_proof = joint.steps + crate::knob("NP", 3.0) as usize;
+                gapx *= crate::knob("GD", 0.7);
             }
         }
-        (self.dispatch(self.points(joint)).0, false)
     }
 
-    /// Holds the areas where they are, and balances the grid around them. Also returns how much
-    /// more the grid then costs than the joint iterate's bound on it.
-    fn settle<'j>(&'j self, joint: &Joint<'j>) -> (Candidate, f64) {
+    /// Holds the areas where they are, and balances the grid around them.
+    fn settle<'j>(&'j self, joint: &Joint<'j>) -> Candidate {
         let points = self.points(joint);
         let settle = |(index, period): (usize, &GridIterate<'j>)| {
             let mut settled = period.clone();
@@ -325,11 +378,10 @@ impl<'a> Day<'a> {
             if !settled.is_balanced() {
                 settled = self.dispatch_period(&points, index).1;
             }
-            (settled.cost() - period.lower_bound(), settled)
+            settled
         };
-        let (losses, periods): (Vec<_>, Vec<_>) =
-            joint.periods.par_iter().enumerate().map(settle).unzip();
-        (self.candidate(points, &periods), losses.iter().sum())
+        let periods: Vec<_> = joint.periods.par_iter().enumerate().map(settle).collect();
+        self.candidate(points, &periods)
     }
 
     /// An area that rounding has pushed out of its set goes back to its plan.

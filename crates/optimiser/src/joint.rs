@@ -25,6 +25,33 @@ pub struct Member<'a> {
     pub elasticities: Vec<Elasticity>,
 }
 
+impl Member<'_> {
+    /// At most how much less than its present payment for power the area could spend in all.
+    fn regret(&self, barrier: f64) -> f64 {
+        let mut iterate = self.iterate.clone();
+        let periods = iterate.prices.iter().zip(&iterate.point);
+        let paid: f64 = periods.map(|(price, x)| along(*price, x.exchange())).sum();
+        iterate.damping = 0.0;
+        // A full step for the multipliers leaves no gradient.
+        if !(0..MOST_POLISHING_STEPS).any(|_| iterate.centre(barrier).dual == 1.0) {
+            if crate::knob("TRACE", 0.0) > 0.0 {
+                eprint!("r");
+            }
+            iterate = self.set.start(self.price, iterate.prices, 0.0);
+            let (mut wanted_gap, mut has_gradient) = (0.0, true);
+            for _ in 0..MOST_RESTART_STEPS {
+                let reach = iterate.improve(wanted_gap);
+                wanted_gap = barrier * reach.limits as f64;
+                has_gradient &= reach.step().dual < 1.0;
+                if !has_gradient && reach.gap().after <= wanted_gap {
+                    break;
+                }
+            }
+        }
+        paid - iterate.lower_bound(AREA_RADIUS)
+    }
+}
+
 pub struct Joint<'a> {
     pub model: &'a Model<'a>,
     pub areas: Vec<Member<'a>>,
@@ -54,7 +81,12 @@ impl Joint<'_> {
         self.barrier = total(&predictors).target(wanted_gap);
         let aims: Vec<Aim> = predictors
             .iter()
-            .map(|reach| reach.corrector(self.barrier.max(crate::knob("OWN", 1.0) * reach.gap().target(0.0))))
+            .map(|reach| {
+                reach.corrector(
+                    self.barrier
+                        .max(crate::knob("OWN", 1.0) * reach.gap().target(0.0)),
+                )
+            })
             .collect();
         let reaches = self.direction(&aims, &mut extra, tol * self.barrier);
         let (of_areas, of_periods) = reaches.split_at(self.areas.len());
@@ -120,33 +152,9 @@ impl Joint<'_> {
         });
     }
 
-    /// The Lagrangian bound at the grid's present prices. It moves the areas' points.
-    pub fn lower_bound(&mut self, first_barrier: f64) -> f64 {
-        let barrier = self.barrier;
-        let areas = self.areas.par_iter_mut().map(|Member { iterate, set, price, .. }| {
-            let prices = iterate.prices.iter().enumerate();
-            let paid: f64 = prices
-                .map(|(period, price)| along(*price, iterate.point[period].exchange()))
-                .sum();
-            iterate.damping = 0.0;
-            // A full step for the multipliers leaves no gradient.
-            if !(0..MOST_POLISHING_STEPS).any(|_| iterate.centre(barrier).dual == 1.0) {
-                if crate::knob("TRACE", 0.0) > 0.0 { eprint!("r"); }
-                let prices = std::mem::take(&mut iterate.prices);
-                *iterate = set.start(*price, first_barrier);
-                iterate.prices = prices;
-                let (mut limits, mut gradient_left) = (0, 1.0);
-                for _ in 0..MOST_RESTART_STEPS {
-                    let reach = iterate.improve(barrier * limits as f64);
-                    limits = reach.limits;
-                    gradient_left *= 1.0 - reach.step().dual;
-                    if gradient_left == 0.0 && reach.gap().after <= barrier * limits as f64 {
-                        break;
-                    }
-                }
-            }
-            iterate.lower_bound(AREA_RADIUS) - paid
-        });
+    /// The Lagrangian bound at the grid's present prices.
+    pub fn lower_bound(&self) -> f64 {
+        let areas = self.areas.par_iter().map(|area| -area.regret(self.barrier));
         let periods = self.periods.par_iter().map(GridIterate::lower_bound);
         areas.chain(periods).collect::<Vec<_>>().iter().sum()
     }
@@ -176,7 +184,8 @@ impl Joint<'_> {
             .par_iter_mut()
             .enumerate()
             .for_each(|(index, period)| {
-                let k = crate::knob("KAP", 0.0); period.elasticities.fill([k, 0.0, k]);
+                let k = crate::knob("KAP", 1e-3);
+                period.elasticities.fill([k, 0.0, k]);
                 for area in areas {
                     let sum = period.elasticities[area.site].iter_mut();
                     sum.zip(area.elasticities[index])

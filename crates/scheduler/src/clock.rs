@@ -80,20 +80,24 @@ impl Clock {
     pub(crate) async fn close_gate(&self, client: &Client, cycle: &Cycle) -> Result<(), Error> {
         let due = self.due(cycle);
         sleep_until(due).await;
-        while let Some(delay) =
-            self.next_delay(&client.overview().await?, now().duration_since(due))
-        {
-            tracing::warn!(
-                delay.cycle,
-                delay.seconds,
-                delay.cause,
-                "the gate is delayed"
-            );
-            let until = due + seconds(delay.seconds);
-            client.call(delay).await?;
-            sleep_until(until).await;
+        loop {
+            // An administrator, or the other scheduler, may have delayed it too.
+            let overview = client.overview().await?;
+            let until = due + seconds(overview.cycle.delay_s);
+            if now() < until {
+                sleep_until(until).await;
+            } else if let Some(delay) = self.next_delay(&overview, now().duration_since(due)) {
+                tracing::warn!(delay.cycle, delay.seconds, delay.cause, "delaying the gate");
+                client
+                    .call(Delay {
+                        cycle: cycle.number,
+                        ..delay
+                    })
+                    .await?;
+            } else {
+                return client.close(cycle.number).await.map(drop);
+            }
         }
-        client.close(cycle.number).await.map(drop)
     }
 
     /// How long after its gate closed a cycle may still be published. It rests on the registry's

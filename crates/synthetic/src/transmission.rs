@@ -14,6 +14,8 @@ use jiff::Timestamp;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::rounded;
+
 const BASE_MVA: f64 = 100.0;
 const AREAS_PER_ZONE: usize = 8;
 const STATIONS_PER_RING: usize = 4;
@@ -213,11 +215,6 @@ impl Builder {
             ..Generator::default()
         });
     }
-}
-
-/// To four significant figures, so that the file is easy to read.
-fn rounded(value: f64) -> f64 {
-    format!("{value:.3e}").parse().unwrap_or(value)
 }
 
 /// A working day's load, lowest before dawn and highest in the evening, where it reaches `peak`.

@@ -63,7 +63,9 @@ impl Square {
         for (k, floor) in floors.into_iter().enumerate().take(width) {
             let pivot = self.0[k].0;
             let reciprocal = 1.0 / (pivot[k].max(0.0) + floor);
-            let scaled = Columns(from_fn(|j| reciprocal * if j == k { 1.0 } else { pivot[j] }));
+            let scaled = Columns(from_fn(|j| {
+                reciprocal * if j == k { 1.0 } else { pivot[j] }
+            }));
             for row in &mut self.0 {
                 let multiple = row.0[k];
                 row.0 = from_fn(|j| if j == k { 0.0 } else { row.0[j] });

@@ -30,7 +30,12 @@ pub struct Group {
 impl Facets {
     /// The last group is filled up with the facet `0 ≤ 1`.
     pub fn new(facets: &summary::Facets) -> Self {
-        let width = |normal: &[f64]| normal.iter().rposition(|&a| a != 0.0).map_or(0, |last| last + 1);
+        let width = |normal: &[f64]| {
+            normal
+                .iter()
+                .rposition(|&a| a != 0.0)
+                .map_or(0, |last| last + 1)
+        };
         let mut rows: Vec<_> = facets.iter().map(|(a, b)| (&a[..width(a)], b)).collect();
         rows.sort_by_key(|row| Reverse(row.0.len()));
         let groups = rows.chunks(F64s::LANES);
@@ -47,13 +52,19 @@ impl Facets {
                 }
             }
         }
-        Self { widths, normals, bounds }
+        Self {
+            widths,
+            normals,
+            bounds,
+        }
     }
 
     /// Each group's `b − a · point`.
     pub fn slacks(&self, point: &Columns) -> impl Iterator<Item = [f64; F64s::LANES]> {
         self.groups().zip(&self.bounds).map(|(normals, bounds)| {
-            let less = |left: [f64; 8], (a, x): (&F64s, f64)| std::array::from_fn(|i| left[i] - a.0[i] * x);
+            let less = |left: [f64; 8], (a, x): (&F64s, f64)| {
+                std::array::from_fn(|i| left[i] - a.0[i] * x)
+            };
             normals.iter().zip(point.0).fold(bounds.0, less)
         })
     }
@@ -99,7 +110,10 @@ impl Facets {
         }
         let mut sums = [F64s::ZERO; WIDTH];
         for (normals, group) in self.groups().zip(state) {
-            let product = group.dual.load(simd).mul_add(relaxation, group.product(simd, aim));
+            let product = group
+                .dual
+                .load(simd)
+                .mul_add(relaxation, group.product(simd, aim));
             let force = product / group.slack.load(simd);
             for (sum, a) in sums.iter_mut().zip(normals) {
                 sum.store(force.mul_add(a.load(simd), sum.load(simd)));
@@ -109,7 +123,14 @@ impl Facets {
     }
 
     #[inline(always)]
-    pub fn respond<S: Simd>(&self, state: &mut [Group], direction: &Columns, aim: Aim, relaxation: f64, tally: &mut Tally<S>) {
+    pub fn respond<S: Simd>(
+        &self,
+        state: &mut [Group],
+        direction: &Columns,
+        aim: Aim,
+        relaxation: f64,
+        tally: &mut Tally<S>,
+    ) {
         let simd = tally.sums[0].simd;
         tally.limits += state.len() * F64s::LANES;
         for (normals, group) in self.groups().zip(state) {
@@ -123,7 +144,11 @@ impl Facets {
             let d_dual = dual.mul_add(change, group.product(simd, aim)) * per_slack - dual;
             group.d_slack.store(-change);
             group.d_dual.store(d_dual);
-            let Tally { uses: [primal_use, dual_use], sums, .. } = tally;
+            let Tally {
+                uses: [primal_use, dual_use],
+                sums,
+                ..
+            } = tally;
             *primal_use = primal_use.max(change * per_slack);
             *dual_use = dual_use.max(-d_dual * reciprocal * slack);
             sums[0] += slack * dual;
@@ -149,7 +174,9 @@ impl Facets {
     #[inline(always)]
     fn groups(&self) -> impl Iterator<Item = &[F64s]> {
         let widths = self.widths.iter();
-        widths.scan(&self.normals[..], |rest, &width| rest.split_off(..usize::from(width)))
+        widths.scan(&self.normals[..], |rest, &width| {
+            rest.split_off(..usize::from(width))
+        })
     }
 }
 
@@ -177,7 +204,11 @@ impl<S: Simd> Tally<S> {
     #[inline(always)]
     pub fn new(simd: S) -> Self {
         let zero = F64::splat(simd, 0.0);
-        Self { uses: [zero; 2], sums: [zero; 4], limits: 0 }
+        Self {
+            uses: [zero; 2],
+            sums: [zero; 4],
+            limits: 0,
+        }
     }
 
     #[inline(always)]

@@ -17,6 +17,7 @@ use crate::sparse::Matrix;
 /// How much P and Q fall for a unit rise in their prices: the entries `PP`, `PQ` and `QQ`.
 pub type Elasticity = [f64; 3];
 
+#[derive(Clone)]
 pub struct AreaIterate<'a> {
     shape: &'a Shape,
     periods: Vec<PeriodState>,
@@ -37,6 +38,7 @@ pub struct AreaIterate<'a> {
     pub damping: f64,
 }
 
+#[derive(Clone)]
 struct PeriodState {
     facets: Vec<Group>,
     /// The cost of P, and of Q, away from the plan, where there is one.
@@ -47,13 +49,23 @@ struct PeriodState {
 
 impl<'a> AreaIterate<'a> {
     /// `deviation_prices` are for P and Q. `point` must be strictly inside the relaxed set.
-    pub fn new(shape: &'a Shape, point: Point, deviation_prices: [f64; 2], relaxation: f64, barrier: f64) -> Self {
+    pub fn new(
+        shape: &'a Shape,
+        point: Point,
+        deviation_prices: [f64; 2],
+        relaxation: f64,
+        barrier: f64,
+    ) -> Self {
         let periods = shape.periods.iter().zip(&point).map(|(period, x)| {
             let away = x.exchange() - period.plan;
-            let deviation = |away, price| (price > 0.0).then(|| Soft::absolute(away, price, barrier));
+            let deviation =
+                |away, price| (price > 0.0).then(|| Soft::absolute(away, price, barrier));
             PeriodState {
                 facets: period.facets.start(x, relaxation, barrier),
-                deviations: [deviation(away.re, deviation_prices[0]), deviation(away.im, deviation_prices[1])],
+                deviations: [
+                    deviation(away.re, deviation_prices[0]),
+                    deviation(away.im, deviation_prices[1]),
+                ],
                 inverse: Square::default(),
                 pull: Columns::default(),
             }
@@ -61,7 +73,10 @@ impl<'a> AreaIterate<'a> {
         Self {
             shape,
             periods: periods.collect(),
-            links: shape.link_slacks(&point).map(|slack| Hard::centred(slack + relaxation, barrier)).collect(),
+            links: shape
+                .link_slacks(&point)
+                .map(|slack| Hard::centred(slack + relaxation, barrier))
+                .collect(),
             matrix: Matrix::zero(&shape.pattern),
             free: Vec::new(),
             leverage: Vec::new(),
@@ -78,9 +93,13 @@ impl<'a> AreaIterate<'a> {
     pub fn elasticities(&self) -> Vec<Elasticity> {
         let inverse = self.matrix.partial_inverse(&self.shape.pattern);
         let elasticity = |((links, leverage), free): ((&[u32], &[Complex]), &Elasticity)| {
-let [mut pp, mut pq, mut qq] = *free;
+            let [mut pp, mut pq, mut qq] = *free;
             for (first, a) in leverage.iter().enumerate() {
-                let entries = self.shape.pattern.positions(&links[first..]).zip(&leverage[first..]);
+                let entries = self
+                    .shape
+                    .pattern
+                    .positions(&links[first..])
+                    .zip(&leverage[first..]);
                 let whole: Complex = entries.map(|(at, b)| b * inverse[at]).sum();
                 let b = whole - a * (0.5 * inverse[links[first] as usize]);
                 pp -= 2.0 * a.re * b.re;
@@ -105,10 +124,17 @@ let [mut pp, mut pq, mut qq] = *free;
         }
         self.matrix.solve(&self.shape.pattern, &mut link_rises);
         let fall = |(((links, leverage), &free), &rise): (((&[u32], &[Complex]), _), _)| {
-            let held_back = links.iter().zip(leverage).map(|(&link, a)| a * link_rises[link as usize]);
+            let held_back = links
+                .iter()
+                .zip(leverage)
+                .map(|(&link, a)| a * link_rises[link as usize]);
             stretch(free, rise) - held_back.sum::<Complex>()
         };
-        self.leverages().zip(&self.free).zip(rises).map(fall).collect()
+        self.leverages()
+            .zip(&self.free)
+            .zip(rises)
+            .map(fall)
+            .collect()
     }
 
     /// Sets up a direction, and returns its change in each exchange if prices stay as they are.
@@ -135,11 +161,15 @@ let [mut pp, mut pq, mut qq] = *free;
         let mut bound = -links.map(|(link, slack)| link.dual * slack).sum::<f64>();
         for (index, (period, state)) in self.shape.periods.iter().zip(&self.periods).enumerate() {
             let (x, price) = (&self.point[index], self.prices[index]);
-            let [p, q] = state.deviations.map(|soft| soft.map_or(0.0, |soft| soft.signed_dual()));
+            let [p, q] = state
+                .deviations
+                .map(|soft| soft.map_or(0.0, |soft| soft.signed_dual()));
             let (facets, mut gradient) = period.facets.lagrangian(&state.facets, x);
             gradient.add(1.0, &Columns::of_exchange(price + Complex::new(p, q)));
             period.subtract_links(|link| -self.links[link].dual, &mut gradient);
-            bound += facets + along(price, x.exchange()) + along(Complex::new(p, q), x.exchange() - period.plan);
+            bound += facets
+                + along(price, x.exchange())
+                + along(Complex::new(p, q), x.exchange() - period.plan);
             bound -= radius * gradient.0.iter().map(|left| left.abs()).sum::<f64>();
         }
         bound
@@ -153,7 +183,13 @@ let [mut pp, mut pq, mut qq] = *free;
         }
         self.free.clear();
         self.leverage.clear();
-        for ((period, state), x) in self.shape.periods.iter().zip(&mut self.periods).zip(&self.point) {
+        for ((period, state), x) in self
+            .shape
+            .periods
+            .iter()
+            .zip(&mut self.periods)
+            .zip(&self.point)
+        {
             let mut curvature = period.facets.curvature(simd, &state.facets);
             let away = Columns::of_exchange(x.exchange() - period.plan);
             for (axis, deviation) in state.deviations.iter_mut().enumerate() {
@@ -182,10 +218,23 @@ let [mut pp, mut pq, mut qq] = *free;
     /// Minus the gradient that the Lagrangian would have if the point stayed put.
     #[inline(always)]
     fn set_pull<S: Simd>(&mut self, simd: S, aim: Aim) {
-        for ((period, state), price) in self.shape.periods.iter().zip(&mut self.periods).zip(&self.prices) {
-            let [p, q] = state.deviations.map(|soft| soft.map_or(0.0, |soft| soft.signed_dual() + soft.shift(aim)));
+        for ((period, state), price) in self
+            .shape
+            .periods
+            .iter()
+            .zip(&mut self.periods)
+            .zip(&self.prices)
+        {
+            let [p, q] = state
+                .deviations
+                .map(|soft| soft.map_or(0.0, |soft| soft.signed_dual() + soft.shift(aim)));
             state.pull = Columns::of_exchange(-price - Complex::new(p, q));
-            state.pull.add(-1.0, &period.facets.push(simd, &state.facets, aim, self.relaxation));
+            state.pull.add(
+                -1.0,
+                &period
+                    .facets
+                    .push(simd, &state.facets, aim, self.relaxation),
+            );
             period.subtract_links(|link| self.links[link].dual, &mut state.pull);
         }
         let strain = |link: &Hard| (link.force(aim) - link.dual) / link.weight() + self.relaxation;
@@ -213,8 +262,20 @@ let [mut pp, mut pq, mut qq] = *free;
     fn finish_direction<S: Simd>(&mut self, simd: S, aim: Aim) -> Reach {
         let link_rises = self.solve();
         let mut tally = Tally::new(simd);
-        for ((period, state), direction) in self.shape.periods.iter().zip(&mut self.periods).zip(&self.direction) {
-            period.facets.respond(&mut state.facets, direction, aim, self.relaxation, &mut tally);
+        for ((period, state), direction) in self
+            .shape
+            .periods
+            .iter()
+            .zip(&mut self.periods)
+            .zip(&self.direction)
+        {
+            period.facets.respond(
+                &mut state.facets,
+                direction,
+                aim,
+                self.relaxation,
+                &mut tally,
+            );
         }
         let mut reach = tally.reach();
         for (state, direction) in self.periods.iter_mut().zip(&self.direction) {
@@ -233,9 +294,12 @@ let [mut pp, mut pq, mut qq] = *free;
 
     /// Each period's links, with their leverage.
     fn leverages(&self) -> impl Iterator<Item = (&[u32], &[Complex])> {
-        self.shape.periods.iter().scan(&self.leverage[..], |rest, period| {
-            Some((&period.links[..], rest.split_off(..period.links.len())?))
-        })
+        self.shape
+            .periods
+            .iter()
+            .scan(&self.leverage[..], |rest, period| {
+                Some((&period.links[..], rest.split_off(..period.links.len())?))
+            })
     }
 }
 

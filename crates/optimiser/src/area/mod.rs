@@ -5,6 +5,7 @@ mod facets;
 mod iterate;
 mod shape;
 
+use grid::Complex;
 use summary::Summary;
 
 pub(crate) use columns::Columns;
@@ -35,6 +36,8 @@ pub(crate) type Point = Vec<Columns>;
 /// A summary's set, with two points that are known to lie in it.
 pub struct AreaSet {
     shape: Shape,
+    /// The largest planned exchange, or 1 MVA if that is more.
+    size: f64,
     /// Well inside the set.
     centre: Point,
     /// As near the plan as the set allows.
@@ -45,7 +48,11 @@ impl AreaSet {
     /// Takes a summary that passes [`Summary::validate`].
     pub fn new(summary: &Summary) -> Result<Self, Unusable> {
         let shape = Shape::new(summary)?;
-        let size = shape.periods.iter().map(|period| period.plan.norm()).fold(1.0, f64::max);
+        let size = shape
+            .periods
+            .iter()
+            .map(|period| period.plan.norm())
+            .fold(1.0, f64::max);
         let mut iterate = find_inside(&shape, 0.05 * size).ok_or(Unusable::Empty)?;
         let centre = iterate.point.clone();
         let wanted_gap = NEARNESS * size * centre.len() as f64;
@@ -59,7 +66,12 @@ impl AreaSet {
                 break;
             }
         }
-        let mut set = Self { shape, centre, nearest };
+        let mut set = Self {
+            shape,
+            size,
+            centre,
+            nearest,
+        };
         if !set.contains(&set.nearest) {
             set.nearest.clone_from(&set.centre);
         }
@@ -70,8 +82,22 @@ impl AreaSet {
         self.shape.periods.len()
     }
 
-    pub(crate) fn start(&self, price: f64, barrier: f64) -> AreaIterate<'_> {
-        AreaIterate::new(&self.shape, self.centre.clone(), [price, 0.0], 0.0, barrier)
+    /// Starts at the centre, with a barrier strong enough to stand up to the prices.
+    pub(crate) fn start(
+        &self,
+        price: f64,
+        prices: Vec<Complex>,
+        least_barrier: f64,
+    ) -> AreaIterate<'_> {
+        let dearest = prices
+            .iter()
+            .map(|price| price.l1_norm())
+            .fold(price.max(1.0), f64::max);
+        let barrier = least_barrier.max(crate::knob("MUA", 1e-3) * dearest * self.size);
+        let mut iterate =
+            AreaIterate::new(&self.shape, self.centre.clone(), [price, 0.0], 0.0, barrier);
+        iterate.prices = prices;
+        iterate
     }
 
     pub(crate) fn contains(&self, point: &[Columns]) -> bool {
@@ -81,18 +107,26 @@ impl AreaSet {
     /// How far P is from the plan, summed over the periods.
     pub(crate) fn off_plan_mw(&self, point: &[Columns]) -> f64 {
         let periods = self.shape.periods.iter().zip(point);
-        periods.map(|(period, x)| (x.exchange() - period.plan).re.abs()).sum()
+        periods
+            .map(|(period, x)| (x.exchange() - period.plan).re.abs())
+            .sum()
     }
 
     pub(crate) fn setpoints(&self, point: &[Columns]) -> Vec<Vec<f64>> {
         let periods = self.shape.periods.iter().zip(point);
-        periods.map(|(period, x)| x.0[..period.width].to_vec()).collect()
+        periods
+            .map(|(period, x)| x.0[..period.width].to_vec())
+            .collect()
     }
 }
 
 /// Starts on the plan, in a set relaxed until it holds the plan, and centres as the set tightens.
 fn find_inside(shape: &Shape, barrier: f64) -> Option<AreaIterate<'_>> {
-    let plan: Point = shape.periods.iter().map(|period| Columns::of_exchange(period.plan)).collect();
+    let plan: Point = shape
+        .periods
+        .iter()
+        .map(|period| Columns::of_exchange(period.plan))
+        .collect();
     let relaxation = 2.0 * shape.excess(&plan) + barrier;
     let mut iterate = AreaIterate::new(shape, plan, [1.0; 2], relaxation, barrier);
     for _ in 0..MOST_STEPS {

@@ -31,7 +31,11 @@ pub struct Period {
 
 impl Shape {
     pub fn new(summary: &Summary) -> Result<Self, Unusable> {
-        if summary.periods.iter().any(|period| period.columns.len() > WIDTH) {
+        if summary
+            .periods
+            .iter()
+            .any(|period| period.columns.len() > WIDTH)
+        {
             return Err(Unusable::TooManyColumns);
         }
         let period = |period: &summary::Period| Period {
@@ -43,7 +47,9 @@ impl Shape {
         };
         let mut periods: Vec<_> = summary.periods.iter().map(period).collect();
         let mut links: Vec<_> = summary.links.iter().collect();
-        links.sort_by_cached_key(|link| (link.terms.iter().map(|term| term.0).max(), link.terms.len()));
+        links.sort_by_cached_key(|link| {
+            (link.terms.iter().map(|term| term.0).max(), link.terms.len())
+        });
         for (index, link) in (0..).zip(&links) {
             for &(period, column, coefficient) in &link.terms {
                 let period = &mut periods[period];
@@ -72,14 +78,27 @@ impl Shape {
 
     /// How far the point is outside the worst facet or link. It is infinite for a broken point.
     pub fn excess(&self, point: &[Columns]) -> f64 {
-        let facets = self.periods.iter().zip(point).flat_map(|(period, x)| period.facets.slacks(x)).flatten();
-        let worse = |most: f64, slack: f64| if slack.is_nan() { f64::INFINITY } else { most.max(-slack) };
+        let facets = self
+            .periods
+            .iter()
+            .zip(point)
+            .flat_map(|(period, x)| period.facets.slacks(x))
+            .flatten();
+        let worse = |most: f64, slack: f64| {
+            if slack.is_nan() {
+                f64::INFINITY
+            } else {
+                most.max(-slack)
+            }
+        };
         facets.chain(self.link_slacks(point)).fold(0.0, worse)
     }
 
     pub fn link_slacks(&self, point: &[Columns]) -> impl Iterator<Item = f64> {
         let values = self.link_values(point).into_iter();
-        values.zip(&self.link_bounds).map(|(value, bound)| bound - value)
+        values
+            .zip(&self.link_bounds)
+            .map(|(value, bound)| bound - value)
     }
 
     /// `A x`.

@@ -13,45 +13,19 @@ use grid::Complex;
 use grid::lanes::dispatch;
 
 use super::Model;
-use super::block::{ANGLE, Block, PRICE, VOLTAGE, Vector};
-use super::flow::{Flow, along};
+use super::block::{ANGLE, Block, PRICE, Vector};
+use super::flow::Flow;
+use super::node::Node;
 use super::output::Output;
 use crate::Outlook;
 use crate::area::Elasticity;
 use crate::barrier::{Aim, Newton, Reach, Soft, Step};
 use crate::sparse::Matrix;
 
-/// The most that one step may change a voltage, in per unit, and the angle across a branch.
-const MOST_VOLTAGE_STEP: f64 = 0.15;
+/// The most that one step may change the angle across a branch by.
 const MOST_ANGLE_STEP: f64 = 0.6;
-/// Holds one angle in each island. Nothing pulls against it, so its size hardly matters.
-const ANCHOR_WEIGHT: f64 = 1e12;
-/// Voltage limits count in thousandths of a per unit, which are worth about as much as a MW.
-pub(super) const PER_PU: f64 = 1e3;
 const LEAST_DAMPING: f64 = 1e-4;
 const MOST_DAMPING: f64 = 1e12;
-
-#[derive(Clone)]
-pub(super) struct Node {
-    pub angle: f64,
-    pub voltage: f64,
-    pub load: Complex,
-    /// What its shunt draws at 1 pu.
-    pub shunt: Complex,
-    pub is_anchor: bool,
-    /// The cost of any imbalance in P and in Q. Their multipliers are the bus's prices.
-    pub balance: [Soft; 2],
-    pub range: [f64; 2],
-    /// Below the range, and above it.
-    pub limits: [Soft; 2],
-}
-
-impl Node {
-    #[inline(always)]
-    pub fn price(&self) -> Complex {
-        Complex::new(self.balance[0].signed_dual(), self.balance[1].signed_dual())
-    }
-}
 
 #[derive(Clone)]
 pub struct GridIterate<'a> {
@@ -89,26 +63,12 @@ impl<'a> GridIterate<'a> {
             ranges[site.bus] = [low.max(site.supply_pu[0]), high.min(site.supply_pu[1])];
         }
         let price = 0.3 * grid.dearest_mwh();
-        let balance = |price: f64| {
-            let most = penalties.unserved_per_mw;
-            Soft::with_dual(0.0, most + price, 2.0 * most, barrier)
-        };
-        let nodes = (grid.buses.iter().zip(ranges).enumerate()).map(|(index, (bus, range))| Node {
-            angle: 0.0,
-            voltage: 1.0,
-            load: bus.load * outlook.load,
-            shunt: islands[index].map_or(Complex::ZERO, |_| bus.shunt.conj()),
-            is_anchor: islands[index].is_none_or(|root| root == index),
-            balance: [balance(price), balance(0.0)],
-            range,
-            limits: [range[0] - 1.0, 1.0 - range[1]].map(|value| {
-                Soft::new(
-                    value * PER_PU,
-                    0.05 * PER_PU,
-                    penalties.voltage_per_pu / PER_PU,
-                    barrier,
-                )
-            }),
+        let nodes = (grid.buses.iter().zip(ranges).enumerate()).map(|(index, (bus, range))| {
+            let mut node = Node::new(range, price, penalties, barrier);
+            node.load = bus.load * outlook.load;
+            node.shunt = islands[index].map_or(Complex::ZERO, |_| bus.shunt.conj());
+            node.is_anchor = islands[index].is_none_or(|root| root == index);
+            node
         });
         let nodes: Vec<Node> = nodes.collect();
         let live = grid
@@ -161,7 +121,7 @@ impl<'a> GridIterate<'a> {
 
     pub fn set_exchanges(&mut self, exchanges: Vec<Complex>) {
         for ((site, new), old) in self.model.sites.iter().zip(&exchanges).zip(&self.exchanges) {
-            add_to(&mut self.nodes[site.bus].balance, new - old);
+            self.nodes[site.bus].draw(new - old);
         }
         self.exchanges = exchanges;
     }
@@ -215,11 +175,7 @@ impl<'a> GridIterate<'a> {
             );
         }
         for (node, change) in self.nodes.iter_mut().zip(&self.direction) {
-            node.balance[0].respond_to_dual(change[PRICE], aim, &mut reach);
-            node.balance[1].respond_to_dual(change[PRICE + 1], aim, &mut reach);
-            node.limits[0].respond(-PER_PU * change[VOLTAGE], aim, &mut reach);
-            node.limits[1].respond(PER_PU * change[VOLTAGE], aim, &mut reach);
-            reach.restrict(change[VOLTAGE], MOST_VOLTAGE_STEP * node.voltage);
+            node.respond(change, aim, &mut reach);
         }
         for flow in &mut self.flows {
             let change = flow.change(&self.direction);
@@ -236,13 +192,7 @@ impl<'a> GridIterate<'a> {
     #[inline(always)]
     pub(super) fn gradient(&self, dual: impl Fn(&Soft) -> f64, pull: &mut [Vector]) {
         for (node, pull) in self.nodes.iter().zip(&mut *pull) {
-            let shunt = 2.0 * node.voltage * along(node.price(), node.shunt);
-            *pull = [
-                0.0,
-                PER_PU * (dual(&node.limits[0]) - dual(&node.limits[1])) - shunt,
-                0.0,
-                0.0,
-            ];
+            *pull = [0.0, node.pull(&dual), 0.0, 0.0];
         }
         for flow in &self.flows {
             flow.pull(
@@ -262,18 +212,13 @@ impl<'a> GridIterate<'a> {
             )
         };
         let phasors: Vec<_> = self.nodes.iter().map(phasor).collect();
-        for node in &mut self.nodes {
-            let drawn = node.load + node.shunt * node.voltage.powi(2);
-            (node.balance[0].value, node.balance[1].value) = (drawn.re, drawn.im);
-            node.limits[0].value = PER_PU * (node.range[0] - node.voltage);
-            node.limits[1].value = PER_PU * (node.voltage - node.range[1]);
-        }
+        self.nodes.iter_mut().for_each(Node::measure);
         for flow in &mut self.flows {
             flow.measure(phasors[flow.end.near], phasors[flow.end.far]);
-            add_to(&mut self.nodes[flow.end.near].balance, flow.power);
+            self.nodes[flow.end.near].draw(flow.power);
         }
         for (site, exchange) in self.model.sites.iter().zip(&self.exchanges) {
-            add_to(&mut self.nodes[site.bus].balance, *exchange);
+            self.nodes[site.bus].draw(*exchange);
         }
         for output in &self.outputs {
             self.nodes[output.bus].balance[output.axis].value -= output.value;
@@ -286,20 +231,7 @@ impl<'a> GridIterate<'a> {
         blocks[self.nodes.len()..].fill(Block::default());
         let damping = self.damping * self.model.grid.case().base_mva;
         for (node, block) in self.nodes.iter().zip(&mut *blocks) {
-            let limits = node.limits[0].compliance().recip() + node.limits[1].compliance().recip();
-            let bend = PER_PU * PER_PU * limits + 2.0 * along(node.price(), node.shunt) + damping;
-            let slope = node.shunt * (2.0 * node.voltage);
-            block.0 = [
-                [
-                    if node.is_anchor { ANCHOR_WEIGHT } else { 0.0 },
-                    0.0,
-                    0.0,
-                    0.0,
-                ],
-                [0.0, bend, slope.re, slope.im],
-                [0.0, slope.re, -node.balance[0].compliance(), 0.0],
-                [0.0, slope.im, 0.0, -node.balance[1].compliance()],
-            ];
+            *block = node.block(damping);
         }
         for flow in &self.flows {
             flow.assemble(self.nodes[flow.end.near].price(), self.damping, blocks);
@@ -357,12 +289,7 @@ impl Newton for GridIterate<'_> {
 
     fn advance(&mut self, step: Step) {
         for (node, change) in self.nodes.iter_mut().zip(&self.direction) {
-            node.angle += step.primal * change[ANGLE];
-            node.voltage += step.primal * change[VOLTAGE];
-            node.balance
-                .iter_mut()
-                .chain(&mut node.limits)
-                .for_each(|soft| soft.advance(step));
+            node.advance(change, step);
         }
         self.flows
             .iter_mut()
@@ -373,10 +300,4 @@ impl Newton for GridIterate<'_> {
             .for_each(|output| output.advance(step));
         self.measure();
     }
-}
-
-#[inline(always)]
-fn add_to(balance: &mut [Soft; 2], power: Complex) {
-    balance[0].value += power.re;
-    balance[1].value += power.im;
 }

@@ -3,6 +3,7 @@
 mod block;
 mod flow;
 mod iterate;
+mod node;
 mod output;
 mod state;
 

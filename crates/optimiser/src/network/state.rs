@@ -2,8 +2,9 @@
 
 use grid::Complex;
 
+use super::GridIterate;
 use super::block::{ANGLE, VOLTAGE};
-use super::iterate::{GridIterate, PER_PU};
+use super::node::PER_PU;
 use crate::barrier::Soft;
 
 /// The lower bound holds for angles, in radians, and voltages, in per unit, this near the iterate's.
@@ -151,8 +152,8 @@ impl GridIterate<'_> {
             violations.overload_mva = violations.overload_mva.max(overload);
         }
         for node in &self.nodes {
-            let outside =
-                beyond(node.limits[0].value.max(node.limits[1].value), TOLERANCE) / PER_PU;
+            let [below, above] = node.excesses();
+            let outside = beyond(below.max(above), TOLERANCE / PER_PU);
             violations.voltage_pu = violations.voltage_pu.max(outside);
             violations.unserved_mva += beyond(
                 node.balance[0].value.hypot(node.balance[1].value),

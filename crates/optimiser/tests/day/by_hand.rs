@@ -1,0 +1,221 @@
+//! Two buses and one lossless line, where the answers are known.
+
+use flexgate_optimiser::{Area, Ending, Offer, Outlook, Transmission, optimise};
+use grid::Complex;
+use grid::matpower::{Branch, Bus, Case, Cost, Generator};
+use summary::Link;
+
+use crate::fleet::{Fleet, Member, assert_near, rectangle, summary};
+
+fn plant(bus: usize, p_max: f64, price: f64) -> Generator {
+    Generator {
+        bus,
+        p_max,
+        q_min: f64::NEG_INFINITY,
+        q_max: f64::INFINITY,
+        in_service: true,
+        cost: Some(Cost::Polynomial(vec![0.0, price])),
+        ..Generator::default()
+    }
+}
+
+/// Power at 20 at the first bus. At the second, 60 MW of load and an area that plans to take 40 MW,
+/// and can take from 10 to 50 at a price of 30.
+fn pair(rate_mva: f64, loads: &[f64]) -> Fleet {
+    let bus = |id, load: f64| Bus {
+        id,
+        load: load.into(),
+        v_min: 0.9,
+        v_max: 1.1,
+        ..Bus::default()
+    };
+    let line = Branch {
+        to: 1,
+        impedance: Complex::new(0.0, 1e-3),
+        rate_mva,
+        in_service: true,
+        ..Branch::default()
+    };
+    Fleet {
+        case: Case {
+            base_mva: 100.0,
+            buses: vec![bus(7, 0.0), bus(3, 60.0)],
+            generators: vec![plant(0, 500.0, 20.0)],
+            branches: vec![line],
+        },
+        outlooks: loads.iter().copied().map(Outlook::intact).collect(),
+        members: vec![Member {
+            bus: 1,
+            summary: summary(
+                loads.len(),
+                [40.0, 0.0],
+                &rectangle([10.0, 50.0], [-20.0, 20.0]),
+                Vec::new(),
+            ),
+            price: 30.0,
+            supply_pu: None,
+        }],
+    }
+}
+
+#[test]
+fn on_an_unrated_line_the_area_stays_on_plan() {
+    let outcome = pair(0.0, &[1.0]).solve();
+    assert_eq!(outcome.ending, Ending::Optimal);
+    assert_near(outcome.setpoints[0][0][0], 40.0, 1e-3);
+    assert_near(outcome.costs.cost, 100.0 * 20.0 / 4.0, 0.01);
+    assert_near(outcome.costs.cost_lower_bound, 500.0, 0.01);
+}
+
+#[test]
+fn the_area_undercuts_a_dear_plant_behind_a_full_line() {
+    let mut fleet = pair(80.0, &[1.0]);
+    fleet.case.generators.push(plant(1, 100.0, 90.0));
+    let outcome = fleet.solve();
+    assert_near(outcome.setpoints[0][0][0], 20.0, 0.02);
+    assert_near(
+        outcome.costs.cost_on_plan,
+        (80.0 * 20.0 + 20.0 * 90.0) / 4.0,
+        0.01,
+    );
+    assert_near(outcome.costs.cost, (80.0 * 20.0 + 20.0 * 30.0) / 4.0, 0.3);
+    assert!(outcome.costs.cost_lower_bound <= 550.001);
+    assert_near(outcome.periods[0].prices[1], 30.0, 0.1);
+}
+
+#[test]
+fn a_budget_is_spent_in_the_dearest_period() {
+    let mut fleet = pair(80.0, &[1.0, 2.0, 1.0]);
+    fleet
+        .case
+        .generators
+        .extend([plant(1, 30.0, 60.0), plant(1, 100.0, 90.0)]);
+    let terms = (0..3).map(|t| (t, 0, -1.0)).collect();
+    fleet.members[0].summary.links = vec![Link { terms, max: -105.0 }];
+    let setpoints = &fleet.solve().setpoints[0];
+    for (setpoint, expected) in setpoints.iter().zip([40.0, 25.0, 40.0]) {
+        assert_near(setpoint[0], expected, 0.02);
+    }
+}
+
+#[test]
+fn an_overload_that_cannot_be_avoided_is_as_small_as_it_can_be() {
+    let outcome = pair(50.0, &[1.0]).solve();
+    assert_eq!(outcome.ending, Ending::Optimal);
+    assert_near(outcome.setpoints[0][0][0], 10.0, 0.05);
+    assert_near(outcome.costs.overload_mw, 20.0, 0.05);
+    assert_eq!(outcome.violations.unserved_mva, 0.0);
+}
+
+#[test]
+fn a_shortage_of_generation_is_reported() {
+    let mut fleet = pair(0.0, &[1.0]);
+    fleet.case.generators[0].p_max = 55.0;
+    let outcome = fleet.solve();
+    assert_near(outcome.violations.unserved_mva, 15.0, 0.05);
+    assert_near(outcome.costs.overload_mw, 15.0, 0.05);
+}
+
+#[test]
+fn a_load_that_no_power_flow_can_carry_still_gets_a_schedule() {
+    let mut fleet = pair(0.0, &[1.0, 5.0]);
+    fleet.case.branches[0].impedance = Complex::new(0.1, 0.6);
+    let outcome = fleet.solve();
+    assert_eq!(outcome.periods[0].violations, Default::default());
+    assert!(
+        outcome.periods[1].violations.unserved_mva > 50.0,
+        "{outcome}"
+    );
+    assert_near(outcome.setpoints[0][1][0], 10.0, 0.1);
+}
+
+#[test]
+fn reactive_power_holds_the_supply_voltage_before_any_is_paid_for() {
+    let mut fleet = pair(0.0, &[1.0]);
+    fleet.case.branches[0].impedance = Complex::new(0.0, 0.2);
+    fleet.case.buses[0].v_max = 1.0;
+    fleet.members[0].supply_pu = Some([1.01, 1.08]);
+    let outcome = fleet.solve();
+    assert_eq!(outcome.violations, Default::default());
+    assert_near(outcome.setpoints[0][0][0], 40.0, 0.05);
+    // At 1.01 pu the line delivers (√(1.01² − 0.2²) − 1.01²) / 0.2 per unit.
+    assert!(
+        outcome.setpoints[0][0][1] <= -15.04,
+        "{:?}",
+        outcome.setpoints
+    );
+
+    fleet.members[0].supply_pu = Some([1.06, 1.08]);
+    let outcome = fleet.solve();
+    assert!(outcome.violations.voltage_pu > 0.01, "{outcome}");
+}
+
+#[test]
+fn outages_apply_to_their_own_periods() {
+    let mut fleet = pair(0.0, &[1.0; 4]);
+    fleet.case.generators.push(plant(1, 200.0, 25.0));
+    fleet.outlooks[1].branches_out = vec![0];
+    fleet.outlooks[2].generators_out = vec![0];
+    fleet.outlooks[3] = Outlook {
+        load: 1.0,
+        branches_out: vec![0],
+        generators_out: vec![1],
+    };
+    fleet.members.clear();
+    let outcome = fleet.solve();
+    for (state, (local, unserved)) in
+        outcome
+            .periods
+            .iter()
+            .zip([(0.0, 0.0), (60.0, 0.0), (60.0, 0.0), (0.0, 60.0)])
+    {
+        assert_near(state.generation[1].re, local, 0.05);
+        assert_near(state.violations.unserved_mva, unserved, 0.05);
+    }
+}
+
+#[test]
+fn with_every_area_on_fallback_only_the_generators_move() {
+    let fleet = pair(0.0, &[1.0, 0.5]);
+    let grid = Transmission::new("case", fleet.case).unwrap();
+    let held = vec![vec![-5.0, 1.0]; 2];
+    let area = Area {
+        bus: grid.bus(3).unwrap(),
+        supply_pu: None,
+        offer: Offer::Fixed(&held),
+    };
+    let outcome = optimise(&grid, &fleet.outlooks, &[area], &|| false);
+    assert_eq!(
+        (outcome.ending, &outcome.setpoints[0]),
+        (Ending::Optimal, &held)
+    );
+    assert_near(outcome.costs.cost, (55.0 + 25.0) * 20.0 / 4.0, 0.01);
+    assert_near(outcome.costs.cost_lower_bound, 400.0, 0.01);
+}
+
+#[test]
+fn stopped_at_once_it_still_has_a_schedule() {
+    let outcome = Fleet::generated(4, 8, 1).solve_until(&|| true);
+    assert_eq!(
+        (outcome.ending, outcome.violations),
+        (Ending::Stopped, Default::default())
+    );
+}
+
+#[test]
+fn a_case_that_cannot_be_optimised_is_refused_with_its_rows() {
+    let mut case = pair(0.0, &[1.0]).case;
+    case.generators.extend([
+        Generator {
+            cost: None,
+            ..plant(0, 1.0, 1.0)
+        },
+        plant(0, -1.0, 1.0),
+    ]);
+    let message = Transmission::new("grid.m", case).err().unwrap().to_string();
+    assert!(
+        message.contains("grid.m, generator 2: it needs a linear or quadratic cost"),
+        "{message}"
+    );
+    assert!(message.contains("grid.m, generator 3: Pmin"), "{message}");
+}

@@ -1,0 +1,144 @@
+//! Problems to solve.
+
+use flexgate_optimiser::{Area, AreaSet, Offer, Outcome, Outlook, Transmission, optimise};
+use grid::matpower::Case;
+use jiff::Timestamp;
+use summary::{Facets, JsonFormat, Link, PERIOD, Period, Quality, Summary};
+use synthetic::transmission::{self, Demand};
+
+pub struct Fleet {
+    pub case: Case,
+    pub outlooks: Vec<Outlook>,
+    pub members: Vec<Member>,
+}
+
+pub struct Member {
+    /// An index into the case's buses.
+    pub bus: usize,
+    pub summary: Summary,
+    pub price: f64,
+    pub supply_pu: Option<[f64; 2]>,
+}
+
+pub fn start() -> Timestamp {
+    "2027-06-01T16:00:00Z".parse().unwrap()
+}
+
+impl Fleet {
+    /// Stand-in summaries on the generated grid.
+    pub fn generated(areas: usize, periods: usize, seed: u64) -> Self {
+        let demand = |index: usize| Demand {
+            area: format!("a{index}"),
+            peak_mva: 10.0 + 7.0 * ((index as u64 + seed) % 4) as f64,
+        };
+        let demands: Vec<_> = (0..areas).map(demand).collect();
+        let files = transmission::generate(&demands, &[], seed);
+        let member = |(index, (demand, row)): (u64, (&Demand, &str))| Member {
+            bus: row.split_once(',').unwrap().1.parse::<usize>().unwrap() - 1,
+            summary: synthetic::summaries::stand_in(
+                &demand.area,
+                demand.peak_mva,
+                start(),
+                periods,
+                seed + index,
+            ),
+            price: 5.0 + 9.0 * (index % 5) as f64,
+            supply_pu: Some([0.97, 1.05]),
+        };
+        let load = |period: usize| 0.8 + 0.2 * (period as f64).sin();
+        Self {
+            case: Case::parse("case", files.case.as_bytes()).unwrap(),
+            outlooks: (0..periods).map(load).map(Outlook::intact).collect(),
+            members: (0..)
+                .zip(demands.iter().zip(files.interfaces.lines().skip(1)))
+                .map(member)
+                .collect(),
+        }
+    }
+
+    pub fn solve(&self) -> Outcome {
+        self.solve_until(&|| false)
+    }
+
+    /// Whatever else happens, every setpoint must lie in its set and the costs must be in order.
+    pub fn solve_until(&self, should_stop: &(dyn Fn() -> bool + Sync)) -> Outcome {
+        let grid = Transmission::new("case", self.case.clone()).unwrap();
+        let sets: Vec<_> = self
+            .members
+            .iter()
+            .map(|member| AreaSet::new(&member.summary).unwrap())
+            .collect();
+        let area = |(member, set): (&Member, _)| Area {
+            bus: grid.bus(self.case.buses[member.bus].id).unwrap(),
+            supply_pu: member.supply_pu,
+            offer: Offer::Flexible {
+                set,
+                price_per_mwh: member.price,
+            },
+        };
+        let areas: Vec<_> = self.members.iter().zip(&sets).map(area).collect();
+        let outcome = optimise(&grid, &self.outlooks, &areas, should_stop);
+        for (member, setpoints) in self.members.iter().zip(&outcome.setpoints) {
+            member.summary.contains(setpoints).unwrap();
+        }
+        let costs = outcome.costs;
+        assert!(
+            costs.cost_lower_bound.is_finite() && costs.cost_on_plan.is_finite(),
+            "{outcome}"
+        );
+        assert!(
+            costs.cost_lower_bound <= costs.cost && costs.cost <= costs.cost_on_plan,
+            "{outcome}"
+        );
+        outcome
+    }
+}
+
+/// The same facets in every period, as rows `[a…, b]`.
+pub fn summary<const ROW: usize>(
+    periods: usize,
+    plan: [f64; 2],
+    rows: &[[f64; ROW]],
+    links: Vec<Link>,
+) -> Summary {
+    let period = |index: usize| Period {
+        start: start() + PERIOD * index as i32,
+        plan,
+        columns: ["p_mw", "q_mvar"]
+            .into_iter()
+            .chain(std::iter::repeat("more"))
+            .take(ROW - 1)
+            .map(String::from)
+            .collect(),
+        facets: Facets::from_values(ROW - 1, rows.concat()),
+        outer: Facets::new(2),
+        error_mva: 0.0,
+        tolerance_mva: None,
+    };
+    Summary {
+        format: JsonFormat,
+        area: "a".into(),
+        quality: Quality::Full,
+        interface_voltage_pu: [1.0, 1.0],
+        periods: (0..periods).map(period).collect(),
+        links,
+    }
+}
+
+/// The facets of a rectangle in P and Q.
+pub fn rectangle(p: [f64; 2], q: [f64; 2]) -> [[f64; 3]; 4] {
+    [
+        [-1.0, 0.0, -p[0]],
+        [1.0, 0.0, p[1]],
+        [0.0, -1.0, -q[0]],
+        [0.0, 1.0, q[1]],
+    ]
+}
+
+#[track_caller]
+pub fn assert_near(found: f64, expected: f64, tolerance: f64) {
+    assert!(
+        (found - expected).abs() <= tolerance,
+        "{found} is not within {tolerance} of {expected}"
+    );
+}

@@ -1,0 +1,7 @@
+//! The optimiser, judged from outside: by hand, by another solver and by another power flow.
+
+mod ac;
+mod by_hand;
+mod fleet;
+mod monolithic;
+mod sets;

@@ -1,0 +1,193 @@
+//! The whole day as one quadratic program for Clarabel, with the grid linearised at our answer.
+
+use clarabel::algebra::CscMatrix;
+use clarabel::solver::{
+    DefaultSettings, DefaultSolver, IPSolver, NonnegativeConeT, SolverStatus, ZeroConeT,
+};
+use flexgate_optimiser::Outcome;
+use grid::PERIOD_HOURS;
+use grid::matpower::Cost;
+
+use crate::ac::{branch_powers, drawn, jacobian};
+use crate::fleet::{Fleet, Member};
+
+/// The distance, in radians and per unit, over which the lower bound is promised.
+const RADIUS: f64 = 0.1;
+
+type Row = (Vec<(usize, f64)>, f64);
+
+#[derive(Default)]
+struct Program {
+    linear: Vec<f64>,
+    quadratic: Vec<f64>,
+    equal: Vec<Row>,
+    at_most: Vec<Row>,
+}
+
+impl Program {
+    fn variable(&mut self, linear: f64, quadratic: f64) -> usize {
+        self.linear.push(linear);
+        self.quadratic.push(2.0 * quadratic);
+        self.linear.len() - 1
+    }
+
+    fn bound(&mut self, variable: usize, least: f64, most: f64) -> usize {
+        self.at_most.extend([
+            (vec![(variable, 1.0)], most),
+            (vec![(variable, -1.0)], -least),
+        ]);
+        variable
+    }
+
+    /// Returns each period's variables.
+    fn add_area(&mut self, Member { summary, price, .. }: &Member) -> Vec<Vec<usize>> {
+        let mut periods = Vec::new();
+        for period in &summary.periods {
+            let x: Vec<_> = period
+                .columns
+                .iter()
+                .map(|_| self.variable(0.0, 0.0))
+                .collect();
+            let away = self.variable(*price, 0.0);
+            let sides =
+                [1.0, -1.0].map(|sign| (vec![(x[0], sign), (away, -1.0)], sign * period.plan[0]));
+            let facets = period
+                .facets
+                .iter()
+                .map(|(a, b)| (x.iter().copied().zip(a.to_vec()).collect(), b));
+            self.at_most.extend(facets.chain(sides));
+            periods.push(x);
+        }
+        for link in &summary.links {
+            let terms = link
+                .terms
+                .iter()
+                .map(|&(t, column, a)| (periods[t][column], a));
+            self.at_most.push((terms.collect(), link.max));
+        }
+        periods
+    }
+
+    fn add_period(
+        &mut self,
+        fleet: &Fleet,
+        outcome: &Outcome,
+        areas: &[Vec<Vec<usize>>],
+        t: usize,
+    ) {
+        let case = &fleet.case;
+        let x: Vec<f64> = outcome.periods[t]
+            .voltages
+            .iter()
+            .flat_map(|v| [v.arg(), v.norm()])
+            .collect();
+        let moves: Vec<usize> = x.iter().map(|_| self.variable(0.0, 0.0)).collect();
+        for &variable in &moves {
+            self.bound(variable, -RADIUS, RADIUS);
+        }
+        let own = case
+            .buses
+            .iter()
+            .map(|bus| [bus.v_min, bus.v_max])
+            .enumerate();
+        for (bus, [low, high]) in
+            own.chain(fleet.members.iter().map(|m| (m.bus, m.supply_pu.unwrap())))
+        {
+            self.bound(
+                moves[2 * bus + 1],
+                low - x[2 * bus + 1],
+                high - x[2 * bus + 1],
+            );
+        }
+        let linearised = |function: &dyn Fn(&[f64]) -> Vec<f64>| -> Vec<Row> {
+            let rows = jacobian(function, &x).into_iter().zip(function(&x));
+            rows.map(|(slopes, value)| (moves.iter().copied().zip(slopes).collect(), -value))
+                .collect()
+        };
+        self.at_most.extend(linearised(&|x| {
+            let excess = |b: &grid::matpower::Branch| {
+                branch_powers(case, b, x).map(|s| (s.norm_sqr() / b.rate_mva - b.rate_mva) / 2.0)
+            };
+            case.branches.iter().flat_map(excess).collect()
+        }));
+        let mut balances = linearised(&|x| drawn(case, fleet.outlooks[t].load, x));
+        for (member, variables) in fleet.members.iter().zip(areas) {
+            balances[2 * member.bus].0.push((variables[t][0], 1.0));
+            balances[2 * member.bus + 1].0.push((variables[t][1], 1.0));
+        }
+        for unit in &case.generators {
+            let Some(Cost::Polynomial(cost)) = &unit.cost else {
+                unreachable!()
+            };
+            let (p, q) = (self.variable(cost[1], cost[2]), self.variable(0.0, 0.0));
+            balances[2 * unit.bus]
+                .0
+                .push((self.bound(p, unit.p_min, unit.p_max), -1.0));
+            balances[2 * unit.bus + 1]
+                .0
+                .push((self.bound(q, unit.q_min, unit.q_max), -1.0));
+        }
+        self.equal.extend(balances);
+    }
+
+    fn minimum(self) -> f64 {
+        let (size, rows) = (self.linear.len(), [&self.equal[..], &self.at_most].concat());
+        let entries = rows
+            .iter()
+            .enumerate()
+            .flat_map(|(i, row)| row.0.iter().map(move |&(j, a)| (i, j, a)));
+        let (is, js, values) = entries.filter(|entry| entry.2 != 0.0).collect();
+        let a = CscMatrix::new_from_triplets(rows.len(), size, is, js, values);
+        let p = CscMatrix::new_from_triplets(
+            size,
+            size,
+            (0..size).collect(),
+            (0..size).collect(),
+            self.quadratic,
+        );
+        let b: Vec<f64> = rows.iter().map(|row| row.1).collect();
+        let cones = [
+            ZeroConeT(self.equal.len()),
+            NonnegativeConeT(self.at_most.len()),
+        ];
+        let settings = DefaultSettings {
+            verbose: false,
+            ..Default::default()
+        };
+        let mut solver = DefaultSolver::new(&p, &self.linear, &a, &b, &cones, settings).unwrap();
+        solver.solve();
+        assert_eq!(solver.solution.status, SolverStatus::Solved);
+        solver.solution.obj_val
+    }
+}
+
+#[test]
+fn the_monolithic_optimum_lies_between_the_bound_and_the_cost() {
+    for seed in 0..5 {
+        let fleet = Fleet::generated(3 + 3 * seed as usize, 12, seed);
+        let outcome = fleet.solve();
+        let mut program = Program::default();
+        let areas: Vec<_> = fleet
+            .members
+            .iter()
+            .map(|member| program.add_area(member))
+            .collect();
+        (0..fleet.outlooks.len()).for_each(|t| program.add_period(&fleet, &outcome, &areas, t));
+        let (optimum, costs) = (program.minimum() * PERIOD_HOURS, outcome.costs);
+
+        let savings = costs.cost_on_plan - optimum;
+        assert!(savings > 0.01 * optimum, "{outcome} against {optimum}");
+        assert!(
+            costs.cost_lower_bound <= optimum + 1e-6 * optimum,
+            "{outcome} against {optimum}"
+        );
+        assert!(
+            optimum <= costs.cost + 1e-6 * optimum,
+            "{outcome} against {optimum}"
+        );
+        assert!(
+            costs.cost - costs.cost_lower_bound <= 2e-3 * savings,
+            "{outcome} against {optimum}"
+        );
+    }
+}

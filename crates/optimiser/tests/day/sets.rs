@@ -1,0 +1,112 @@
+//! Awkward sets: flat, empty, unbounded, far from the plan, or with dense links.
+
+use flexgate_optimiser::{AreaSet, Ending, Unusable};
+use summary::{Link, Summary};
+
+use crate::fleet::{Fleet, assert_near, rectangle, summary};
+
+const PERIODS: usize = 8;
+
+/// The set's setpoints, as one area of a congested fleet.
+fn setpoints(summary: Summary, price: f64) -> Vec<Vec<f64>> {
+    let mut fleet = Fleet::generated(4, PERIODS, 3);
+    (fleet.members[3].summary, fleet.members[3].price) = (summary, price);
+    let mut outcome = fleet.solve();
+    let costs = outcome.costs;
+    assert_eq!(outcome.ending, Ending::Optimal);
+    assert!(
+        costs.cost - costs.cost_lower_bound < 0.01 * (costs.cost_on_plan - costs.cost),
+        "{outcome}"
+    );
+    outcome.setpoints.remove(3)
+}
+
+#[test]
+fn a_single_point_away_from_the_plan_is_found() {
+    for point in setpoints(
+        summary(
+            PERIODS,
+            [9.0, 0.0],
+            &rectangle([4.0; 2], [1.0; 2]),
+            Vec::new(),
+        ),
+        30.0,
+    ) {
+        assert_near(point[0], 4.0, 1e-6);
+    }
+}
+
+#[test]
+fn a_slanted_segment_is_followed_to_its_end() {
+    let segment = [
+        [0.6, -0.8, 2.0],
+        [-0.6, 0.8, -2.0],
+        [1.0, 0.0, 8.0],
+        [-1.0, 0.0, -2.0],
+    ];
+    for point in setpoints(summary(PERIODS, [6.0, 2.0], &segment, Vec::new()), 0.0) {
+        assert_near(point[0], 2.0, 0.05);
+    }
+}
+
+#[test]
+fn prefix_links_let_a_store_shift_energy() {
+    let prefix = |end: usize, sign: f64| Link {
+        terms: (0..end).map(|t| (t, 0, sign)).collect(),
+        max: sign * 5.0 * end as f64 + 2.0,
+    };
+    let links = (1..=PERIODS)
+        .flat_map(|end| [prefix(end, 1.0), prefix(end, -1.0)])
+        .collect();
+    let points = setpoints(
+        summary(
+            PERIODS,
+            [5.0, 0.0],
+            &rectangle([0.0, 10.0], [-1.0, 1.0]),
+            links,
+        ),
+        0.0,
+    );
+    assert_near(points.iter().map(|point| point[0] - 5.0).sum(), -2.0, 0.05);
+    assert!(points.iter().any(|point| point[0] > 6.0), "{points:?}");
+}
+
+#[test]
+fn a_column_that_only_a_link_bounds_is_no_trouble() {
+    let rows = [
+        [-1.0, 0.0, -3.0, -5.0],
+        [1.0, 0.0, 0.0, 6.0],
+        [0.0, 1.0, 0.0, 1.0],
+        [0.0, -1.0, 0.0, 1.0],
+        [0.0, 0.0, -1.0, 0.0],
+    ];
+    let links = vec![Link {
+        terms: (0..PERIODS).map(|t| (t, 2, 1.0)).collect(),
+        max: 1.0,
+    }];
+    let points = setpoints(summary(PERIODS, [5.0, 0.0], &rows, links), 1.0);
+    assert_near(points.iter().map(|point| 5.0 - point[0]).sum(), 3.0, 0.05);
+}
+
+#[test]
+fn sets_with_nothing_in_them_are_unusable() {
+    let refusal = |summary: Summary| AreaSet::new(&summary).err();
+    let crossed = rectangle([4.0, 3.999], [0.0, 1.0]);
+    assert_eq!(
+        refusal(summary(3, [4.0, 0.0], &crossed, Vec::new())),
+        Some(Unusable::Empty)
+    );
+    let link = Link {
+        terms: vec![(0, 0, 1.0), (2, 0, 1.0)],
+        max: 1.0,
+    };
+    let square = rectangle([1.0, 2.0], [0.0, 1.0]);
+    assert_eq!(
+        refusal(summary(3, [1.5, 0.0], &square, vec![link])),
+        Some(Unusable::Empty)
+    );
+    assert_eq!(
+        refusal(summary(1, [0.0; 2], &[[1.0; 10]], Vec::new())),
+        Some(Unusable::TooManyColumns)
+    );
+}
