@@ -1,0 +1,42 @@
+# The area process
+
+## The problem
+
+An area must withdraw on new input, work on the newest input only, verify and report every
+schedule, and survive losing its disk at any instant. The promises rest on that logic, so it had to
+run in the deterministic simulation, while the real process also polls files and runs threads.
+
+## Decisions
+
+**An agent over three traits.** `agent/` sees only the client, a `Disk` and a `Site`. Four loops
+share one task: watch the registry, report, publish and declare. Abandoning work is dropping a
+future, so a busy feed can't build a backlog and there is no queue to bound.
+
+**The registry's list of owed results is the record, not the area's disk.** A saved result is only
+preferred to a fresh one. So a full or wiped disk can delay nothing and lose no report.
+
+**The proof is synced before the submit.** Writing it afterwards would take it off the cycle's
+critical path, but a kill between the acknowledgement and the write would then turn a good
+schedule into `unverifiable`. Not built, for that reason.
+
+**Polling, not inotify.** Linux allows a user 128 inotify instances by default, and a drill runs 380
+areas. Polling adds 25 ms to an update on average, and works on network file systems.
+
+**A coarse summary races the full one.** Three rules were considered:
+
+| rule | why not |
+| --- | --- |
+| Always coarse first | Every cycle pays for it, though a cycle that has just opened has 15 minutes to spare |
+| Coarse only when the gate is near | An area isn't told when a drill's gate closes, and a real gate can't be trusted to be late |
+| Start the full one, and a coarse one beside it if the full one is slow | Chosen. A fast machine never pays, and on a shared one thread priorities finish every coarse summary first |
+
+**A drill's stores live outside the area.** Wiping a disk doesn't empty a battery, and a tie
+section's stores take their charge to the neighbour. Passing charges through the registry would have
+leaked an operator's devices. A shared `plant` folder stands for the hardware instead, and is read
+through the same projection as live readings.
+
+**A tie switch is a file that is consumed.** As a standing input, two neighbours whose files
+disagree would switch the tie back and forth for ever, and a restart would undo the neighbour's switch.
+
+**A bad network file withdraws, and a bad forecast doesn't.** The last good forecast is still roughly
+true until its age limit. A broken `switching.csv` says that something changed, and not what.

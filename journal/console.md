@@ -1,0 +1,24 @@
+# The console
+
+**No build step.** The pages are five plain JavaScript modules, embedded with `include_str!`. A
+framework would have put Node.js between `cargo install` and a working program.
+
+**Charts are drawn on the server**, by the same crate as `flexgate plot`, and shown as images, so
+nothing in an SVG can run. Projecting a period's facets takes a few dozen small linear programs.
+Applying the links as well needs the whole day in each program, so the charts leave them out, and
+show the slice at the scheduled energy beside the widest set.
+
+**Polling once a second, not a stream.** One overview of 380 areas is small, and a poll that fails is
+exactly what "this data is old" needs. A first draft would have rebuilt the page on each poll, which
+drops the keyboard's focus. The page now changes only the nodes that differ, and a test holds the
+focus across an update.
+
+**A bearer token in the address's fragment, not a cookie.** No request is authorised by default, so
+another site can't forge one, and the token reaches no log.
+
+## A wrong test
+
+The first test of a killed leader expected another replica to lead. `up` restarted the dead one in
+23 ms, it caught up, and it won the election half a second later, which is correct. Hiding its
+config made `up` give up on it. The test now holds the restart back with a pipe in place of the
+config, and also checks the alarm, the next cycle, and the replica's return as a follower.
