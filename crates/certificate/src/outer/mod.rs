@@ -11,7 +11,7 @@ mod prices;
 mod reach;
 
 use grid::lanes::{C64s, F64s, Simd, dispatch};
-use grid::{Complex, Day, Limit};
+use grid::{Complex, Day, Limit, Period};
 use num_complex::Complex32;
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +19,9 @@ use crate::physics::Unproven;
 use crate::physics::circuit::{Circuit, Terminal, terminals};
 use crate::physics::disc::{Disc, abs};
 use crate::physics::sweep::Sweep;
+use flows::Cut;
 use lagrangian::{Factors, Form};
+use polygon::Curve;
 use prices::Search;
 
 /// The firmness of each attempt at a facet. A later one runs only if an earlier one finds no bound.
@@ -55,6 +57,8 @@ pub struct Bounder<'a> {
     /// The links of the meshed core come first. Each later one joins a bus to its parent.
     core_links: usize,
     core: Sweep,
+    /// Whether the first link is all that can change the exchange.
+    has_one_feed: bool,
     /// For each bus, its least and greatest voltage.
     voltages: Vec<[f64; 2]>,
     /// For each bus, the most power that its leak may take, beyond the interface's known part.
@@ -102,6 +106,7 @@ impl<'a> Bounder<'a> {
         let mut bounder = Self {
             day,
             core_links,
+            has_one_feed: circuit.links.iter().filter(|link| link.low == 0).count() == 1 && day.devices.iter().all(|device| device.bus != 0),
             core: Sweep::new(
                 &circuit.pivots[..day.network.core],
                 &core_terminals.collect::<Vec<_>>(),
@@ -181,23 +186,31 @@ impl<'a> Bounder<'a> {
     }
 
     /// Facets `[a, b, c]`, which mean `a P + b Q <= c` in MVA, anticlockwise and with unit normals.
-    /// Each hint may add one. Eight hints cost the same as one.
+    /// Each hint tightens them near its own point. Eight hints cost the same as one.
     pub fn facets(&self, period: usize, hints: &[Hinted]) -> Vec<[f64; 3]> {
+        let period = self.day.period(period);
+        let mut flows = dispatch!(simd => self.flows(simd, &period));
+        if self.has_one_feed {
+            flows.cuts[0] = Cut::default();
+        }
+        let curves = dispatch!(simd => self.curves(simd, &period, &flows.cuts, hints));
+        let loose: Vec<_> = flows::NORMALS.iter().copied().zip(flows.exchange).collect();
         let base = self.day.network.base_mva;
-        let sides = dispatch!(simd => self.sides(simd, period, hints));
-        let needed = polygon::needed(sides).into_iter();
-        needed
-            .map(|(normal, reach)| [normal.re, normal.im, reach * base])
-            .collect()
+        let sides = polygon::sides(&loose, &curves).into_iter();
+        if prices::knob("OGAP", 0.0) > 0.0 && !hints.is_empty() { // DEBUG
+            let pts: Vec<Complex> = hints.iter().map(|(h, o)| { let o: Vec<Complex> = o.iter().map(|x| crate::physics::widen(*x)).collect(); let mut v = self.day.flow.cold_start(); self.day.flow.solve(&self.day.injections(&period, &o), self.day.band[h.end], &mut v).unwrap() }).collect(); // DEBUG
+            let diam = pts.iter().flat_map(|a| pts.iter().map(move |b| (a - b).norm())).fold(0.0, f64::max); // DEBUG
+            let poly = crate::polygon::Polygon::within(sides.clone()); // DEBUG
+            let far = poly.0.iter().map(|&c| (0..pts.len()).map(|k| { let (a, b) = (pts[k], pts[(k + 1) % pts.len()]); (a + (b - a) * crate::polygon::nearest_along(a, b, c) - c).norm() }).fold(f64::MAX, f64::min)).fold(0.0, f64::max); // DEBUG
+            eprintln!("OGAP {} {:.2} {} {} {}", self.day.area, 100.0 * far / diam, sides.len(), hints.len(), hints.len() - curves.len()); } // DEBUG
+        sides.map(|(normal, reach)| [normal.re, normal.im, reach * base]).collect()
     }
 
     #[inline(always)]
-    fn sides<S: Simd>(&self, simd: S, period: usize, hints: &[Hinted]) -> Vec<polygon::Side> {
-        let period = self.day.period(period);
-        let flows = self.flows(simd, &period);
-        let mut sides: Vec<_> = flows::NORMALS.iter().copied().zip(flows.exchange).collect();
+    fn curves<S: Simd>(&self, simd: S, period: &Period, cuts: &[Cut], hints: &[Hinted]) -> Vec<Curve> {
+        let mut curves = Vec::new();
         if hints.is_empty() {
-            return sides;
+            return curves;
         }
         let mut search = Search::new(self);
         let mut form = Form {
@@ -205,35 +218,37 @@ impl<'a> Bounder<'a> {
             entries: vec![C64s::ZERO; self.first_entries[self.voltages.len()]],
         };
         for group in hints.chunks(F64s::LANES) {
-            search.start(simd, self, &period, group);
-            let mut reaches = vec![f64::INFINITY; group.len()];
+            search.start(simd, self, period, group);
+            let mut open: Vec<usize> = (0..group.len()).collect();
             for firmness in ATTEMPTS {
-                search.settle(simd, self, &flows.cuts, firmness);
+                search.settle(simd, self, period, cuts, firmness);
                 let interface = search.interface.load(simd);
-                let bounds = self.bound(
-                    simd,
-                    (&period, &flows.cuts),
-                    &search.prices,
-                    interface,
-                    &mut form,
-                );
-                if prices::knob("EXPLAIN", 0.0) > 0.0 {
-                    search.explain(simd, self, &period, &flows.cuts, bounds);
+                let bounds = self.bound(simd, (period, cuts), &search.prices, interface, &mut form);
+                if prices::knob("EXPLAIN", 0.0) > 0.0 { search.explain(simd, self, period, cuts, bounds); }
+                for lane in open.extract_if(.., |&mut lane| bounds.0[lane].is_finite()) {
+                    curves.push(self.curve(period, &search, lane, bounds.0[lane]));
                 }
-                for (reach, bound) in reaches.iter_mut().zip(bounds.0) {
-                    *reach = reach.min(bound);
-                }
-                if reaches.iter().all(|reach| reach.is_finite()) {
+                if open.is_empty() {
                     break;
                 }
             }
-            // The normal is read back from the prices, which is what the bound is for.
-            let found = reaches
-                .into_iter()
-                .enumerate()
-                .filter(|(_, reach)| reach.is_finite());
-            sides.extend(found.map(|(lane, reach)| (-search.prices.power[0].lane(lane), reach)));
         }
-        sides
+        curves
+    }
+
+    /// What a lane's bound says about the exchange.
+    ///
+    /// Where one link feeds the whole area, its current follows from the exchange. Its cut is then
+    /// left empty, and the price of that "cut" becomes a curvature. So the largest of the losses
+    /// needs no ceiling at all.
+    fn curve(&self, period: &Period, search: &Search, lane: usize, bound: f64) -> Curve {
+        let square = search.interface.0[lane].powi(2);
+        let price = if self.has_one_feed { search.prices.links[0][0].0[lane].abs() } else { 0.0 };
+        Curve {
+            direction: -search.prices.power[0].lane(lane),
+            curvature: price / square,
+            origin: self.circuit.leaks[0].centre.conj() * square - period.fixed[0],
+            bound,
+        }
     }
 }

@@ -1,34 +1,104 @@
-//! Drops the sides that a polygon doesn't need. Any subset of valid sides is valid.
+//! Cuts a polygon down by proven bounds, and lists the sides worth publishing.
 
 use grid::Complex;
+
+use crate::physics::disc::abs;
+use crate::polygon::{Polygon, cross, dot};
+
+/// Covers the rounding of this file's arithmetic, as a share of the polygon's size.
+const ROUNDING: f64 = 1e-8;
+/// A side is dropped if that adds less than this share of the polygon's width.
+const NEGLIGIBLE: f64 = 5e-4;
+/// Each cut by a curved bound lets its neighbours cut a little deeper.
+const PASSES: usize = 4;
 
 /// A unit normal, and how far the polygon reaches along it.
 pub type Side = (Complex, f64);
 
-/// Sorts the sides anticlockwise, and removes each one that its two neighbours imply.
-pub fn needed(mut sides: Vec<Side>) -> Vec<Side> {
-    sides.sort_by(|one, other| turn(one.0).total_cmp(&turn(other.0)));
-    while let Some(index) = (0..sides.len()).find(|&index| is_implied(&sides, index)) {
-        sides.remove(index);
-    }
-    sides
+/// Every feasible exchange S has `direction · S - curvature |S - origin|² <= bound`.
+#[derive(Clone, Copy, Debug)]
+pub struct Curve {
+    pub direction: Complex,
+    pub curvature: f64,
+    pub origin: Complex,
+    pub bound: f64,
 }
 
-/// Rises with the angle from 0 to 4, with no trigonometry, so that every system gets the same order.
+impl Curve {
+    fn excess(&self, point: Complex) -> f64 {
+        dot(self.direction, point) - self.curvature * (point - self.origin).norm_sqr() - self.bound
+    }
+
+    /// Where a segment first breaks the bound, on its way from a point that keeps it to one that doesn't.
+    fn crossing(&self, kept: Complex, lost: Complex) -> Complex {
+        let (room, bend) = (-self.excess(kept), self.curvature * (lost - kept).norm_sqr());
+        let slope = self.excess(lost) + room + bend;
+        // The smaller root of `bend t² - slope t + room`, with the discriminant rounded down.
+        let root = (slope * slope * (1.0 - 1e-14) - 4.0 * bend * room).max(0.0).sqrt();
+        kept + (lost - kept) * (2.0 * room / (slope + root)).min(1.0)
+    }
+
+    /// The convex hull of a polygon's points that keep the bound. What it rules out is a disc or a
+    /// half-plane, so the hull's corners all lie on the polygon's sides.
+    fn cut(&self, corners: &[Complex]) -> Vec<Complex> {
+        let mut kept = Vec::with_capacity(corners.len() + 1);
+        for (&tail, &head) in corners.iter().zip(corners.iter().cycle().skip(1)) {
+            match (self.excess(tail) <= 0.0, self.excess(head) <= 0.0) {
+                (true, true) => kept.push(tail),
+                (true, false) => kept.extend([tail, self.crossing(tail, head)]),
+                (false, true) => kept.push(self.crossing(head, tail)),
+                (false, false) => {}
+            }
+        }
+        kept
+    }
+}
+
+/// Sides, anticlockwise, that hold every point which is within `loose` and keeps all the curves.
+pub fn sides(loose: &[Side], curves: &[Curve]) -> Vec<Side> {
+    let mut corners = Polygon::within(loose.iter().copied()).0;
+    if corners.is_empty() {
+        return loose.to_vec();
+    }
+    let size = loose.iter().map(|side| side.1.abs()).fold(1.0, f64::max);
+    for curve in curves.iter().cycle().take(PASSES * curves.len()) {
+        // With no feasible exchange at all, any polygon will do.
+        corners = Some(curve.cut(&corners)).filter(|kept| !kept.is_empty()).unwrap_or(corners);
+    }
+    let reach = |normal: Complex| corners.iter().map(|&corner| dot(normal, corner)).fold(f64::MIN, f64::max);
+    let chords = corners.iter().zip(corners.iter().cycle().skip(1)).map(|(tail, head)| head - tail);
+    let normals = chords.map(|chord| -Complex::I * chord / abs(chord)).filter(|normal| normal.is_finite());
+    let mut sides: Vec<Side> = (normals.chain(loose.iter().map(|side| side.0)))
+        .map(|normal| (normal, reach(normal) + ROUNDING * size))
+        .collect();
+    sides.sort_by(|one, other| turn(one.0).total_cmp(&turn(other.0)));
+
+    let width = reach(Complex::ONE) + reach(-Complex::ONE) + reach(Complex::I) + reach(-Complex::I);
+    loop {
+        let costs = (0..sides.len()).map(|index| (cost_of_dropping(&sides, index), index));
+        match costs.min_by(|one, other| one.0.total_cmp(&other.0)) {
+            Some((cost, index)) if cost <= 0.5 * NEGLIGIBLE * width => sides.remove(index),
+            _ => return sides,
+        };
+    }
+}
+
+/// Rises with the angle from 0 to 4. It needs no trigonometry, so every system gets the same order.
 fn turn(normal: Complex) -> f64 {
     let leftwards = 1.0 - normal.re / normal.l1_norm();
-    if normal.im >= 0.0 {
-        leftwards
-    } else {
-        4.0 - leftwards
-    }
+    if normal.im >= 0.0 { leftwards } else { 4.0 - leftwards }
 }
 
-fn is_implied(sides: &[Side], index: usize) -> bool {
+/// How far beyond a side its two neighbours meet.
+fn cost_of_dropping(sides: &[Side], index: usize) -> f64 {
     let count = sides.len();
     let [before, own, after] = [count - 1, 0, 1].map(|step| sides[(index + step) % count]);
-    let sine = |from: Side, to: Side| (from.0.conj() * to.0).im;
-    // Neighbours that are nearly opposite meet too far away.
-    let meet = sine(before, after) > 0.1 || (before.0.conj() * after.0).re > 0.0;
-    meet && own.1 * sine(before, after) >= before.1 * sine(own, after) + after.1 * sine(before, own)
+    let sine = |from: Side, to: Side| cross(from.0, to.0);
+    if sine(before, after) > 1e-6 && dot(before.0, after.0) > -0.7 {
+        (before.1 * sine(own, after) + after.1 * sine(before, own)) / sine(before, after) - own.1
+    } else if dot(before.0, after.0) > 0.0 {
+        0.0
+    } else {
+        f64::INFINITY
+    }
 }

@@ -24,6 +24,7 @@ pub struct Search {
     powers: Vec<C64s>,
     voltages: Vec<C64s>,
     scratch: Vec<C64s>,
+ weights: Vec<C64s>, target: C64s,
 }
 
 impl Search {
@@ -39,7 +40,7 @@ impl Search {
             interface: F64s::ZERO,
             powers: buses.clone(),
             voltages: buses.clone(),
-            scratch: buses,
+            scratch: buses, weights: vec![], target: C64s::ZERO,
         }
     }
 
@@ -127,12 +128,39 @@ impl Search {
     /// Settles the other prices. More `firmness` costs a little of the bound, but makes it surer
     /// that there is one.
     #[inline(always)]
-    pub fn settle<S: Simd>(&mut self, simd: S, bounder: &Bounder, cuts: &[Cut], firmness: f64) {
-        self.make_stationary(simd, bounder, cuts);
-        for _ in 0..knob("ROUNDS", 4.0) as usize {
-            self.make_concave(simd, bounder, cuts, firmness);
+    pub fn settle<S: Simd>(&mut self, simd: S, bounder: &Bounder, period: &Period, cuts: &[Cut], firmness: f64) {
+        if firmness == 1.0 {
+        for _ in 0..knob("FIRST", 3.0) as usize {
             self.make_stationary(simd, bounder, cuts);
         }
+        self.weights.clear();
+        let eps = knob("EPS", 1e3);
+        for (index, device) in bounder.day.devices.iter().enumerate() {
+            let p = self.prices.power[device.bus].load(simd);
+            let w = C64::new((p.re * p.re + eps * eps).recip() * (period.p_max[index] - period.p_min[index] + 1e-9), (p.im * p.im + eps * eps).recip() * (device.q_max - device.q_min + 1e-9));
+            self.weights.push(w.into());
+        }
+        self.target = self.mean(simd, bounder).into();
+        }
+        for round in 0..knob("ROUNDS", 4.0) as usize {
+            self.make_concave(simd, bounder, cuts, firmness);
+            self.make_stationary(simd, bounder, cuts);
+            if round < knob("SHIFTS", 3.0) as usize {
+            let shift = self.target.load(simd) - self.mean(simd, bounder);
+            for p in &mut self.prices.power { p.accumulate(shift); }
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn mean<S: Simd>(&self, simd: S, bounder: &Bounder) -> C64<S> {
+        let (mut sum, mut total) = (C64::zero(simd), C64::zero(simd));
+        for (device, w) in bounder.day.devices.iter().zip(&self.weights) {
+            let (p, w) = (self.prices.power[device.bus].load(simd), w.load(simd));
+            sum += C64::new(p.re * w.re, p.im * w.im);
+            total += w;
+        }
+        C64::new(sum.re / total.re, sum.im / total.im)
     }
 
     /// One round of the fixed point `Yᵀ (π v*) = -(π i)* - 2 (gradient of the limits' terms)*`.
