@@ -31,7 +31,13 @@ pub fn frames(day: &Day, anchors: Vec<Vec<f64>>) -> Vec<Frame> {
         })
         .collect();
     let first = day.period(0);
-    let lower = |least: Vec<f64>, period| least.iter().zip(day.period(period).p_min).map(|(a, b)| a.min(b)).collect();
+    let lower = |least: Vec<f64>, period| {
+        least
+            .iter()
+            .zip(day.period(period).p_min)
+            .map(|(a, b)| a.min(b))
+            .collect()
+    };
     let least = (1..day.periods).fold(first.p_min.clone(), lower);
     for (index, store) in day.stores.iter().enumerate() {
         let anchor = || frames.iter().map(|frame| frame.anchor[index]);
@@ -82,23 +88,38 @@ pub fn fastest_cycle(day: &Day, figures: &Period, frame: &Frame) -> [f64; 2] {
 /// the straight line. The levels are those that keep the most of that range. There are fewer where
 /// the stores are a small part of the area's flexibility.
 pub fn levels(day: &Day, frames: &[Frame], effort: &Effort) -> Vec<f32> {
-    let steps = (0..LEVEL_STEPS).rev().map(|step| 0.5_f32.powf(step as f32 / 4.0));
+    let steps = (0..LEVEL_STEPS)
+        .rev()
+        .map(|step| 0.5_f32.powf(step as f32 / 4.0));
     let shares: Vec<f32> = [0.0].into_iter().chain(steps).collect();
     let (mut ranges, mut of_all) = (vec![0.0; shares.len()], 0.0);
     for (period, frame) in frames.iter().enumerate().step_by(16) {
         let figures = day.period(period);
-        of_all += figures.p_max.iter().zip(&figures.p_min).map(|(high, low)| high - low).sum::<f64>();
+        of_all += figures
+            .p_max
+            .iter()
+            .zip(&figures.p_min)
+            .map(|(high, low)| high - low)
+            .sum::<f64>();
         for (range, &share) in ranges.iter_mut().zip(&shares) {
             let powers = frame.powers(day, &figures, Role::Share(share));
             *range += powers.iter().map(|[low, high]| high - low).sum::<f64>();
         }
     }
     let whole = ranges[LEVEL_STEPS];
-    let top = ranges.iter().position(|range| *range >= effort.reach * whole).unwrap_or(0);
+    let top = ranges
+        .iter()
+        .position(|range| *range >= effort.reach * whole)
+        .unwrap_or(0);
     let cost = |low: usize, high: usize| {
         let rise = ranges[high] - ranges[low];
-        let line = |step: usize| ranges[low] + rise * f64::from((shares[step] - shares[low]) / (shares[high] - shares[low]));
-        let lost: f64 = (low.max(top.saturating_sub(JUDGED_STEPS)) + 1..high).map(|step| 1.0 - line(step) / ranges[step]).sum();
+        let line = |step: usize| {
+            ranges[low]
+                + rise * f64::from((shares[step] - shares[low]) / (shares[high] - shares[low]))
+        };
+        let lost: f64 = (low.max(top.saturating_sub(JUDGED_STEPS)) + 1..high)
+            .map(|step| 1.0 - line(step) / ranges[step])
+            .sum();
         lost / JUDGED_STEPS as f64 + crate::knob("SP", SPACING_PRICE) * (rise / whole).powi(2)
     };
     // The cheapest way to each step, with one ring more each time round.
@@ -108,7 +129,9 @@ pub fn levels(day: &Day, frames: &[Frame], effort: &Effort) -> Vec<f32> {
     for _ in 1..rings.min(effort.most_rings) {
         for high in (1..=top).rev() {
             let ways = (0..high).map(|low| (best[low].0 + cost(low, high), low));
-            let (total, low) = ways.min_by(|a, b| a.0.total_cmp(&b.0)).expect("there is a lower step");
+            let (total, low) = ways
+                .min_by(|a, b| a.0.total_cmp(&b.0))
+                .expect("there is a lower step");
             best[high] = (total, [&best[low].1[..], &[shares[high]]].concat());
         }
     }

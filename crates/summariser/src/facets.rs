@@ -24,11 +24,31 @@ struct Candidate {
 /// `None` if the sheet is flat.
 pub fn choose(sheet: &Sheet) -> Option<Vec<Facet>> {
     let mut candidates = candidates(sheet)?;
-    let walls = candidates.iter().take_while(|candidate| candidate.slope == 0.0).count();
-    charge(sheet, sheet.rim().iter().map(|edge| &edge[..]), &mut candidates[..walls]);
-    let uses_energy = |cell: &&[u8; 3]| cell.iter().any(|&k| sheet.corners[usize::from(k)].share > 0.0);
-    charge(sheet, sheet.triangles.iter().filter(uses_energy).map(|cell| &cell[..]), &mut candidates);
-    let used = candidates.iter().filter(|candidate| candidate.heights[0].is_finite());
+    let walls = candidates
+        .iter()
+        .take_while(|candidate| candidate.slope == 0.0)
+        .count();
+    charge(
+        sheet,
+        sheet.rim().iter().map(|edge| &edge[..]),
+        &mut candidates[..walls],
+    );
+    let uses_energy = |cell: &&[u8; 3]| {
+        cell.iter()
+            .any(|&k| sheet.corners[usize::from(k)].share > 0.0)
+    };
+    charge(
+        sheet,
+        sheet
+            .triangles
+            .iter()
+            .filter(uses_energy)
+            .map(|cell| &cell[..]),
+        &mut candidates,
+    );
+    let used = candidates
+        .iter()
+        .filter(|candidate| candidate.heights[0].is_finite());
     Some(used.map(Candidate::facet).collect())
 }
 
@@ -37,14 +57,27 @@ fn candidates(sheet: &Sheet) -> Option<Vec<Candidate>> {
     used.sort_unstable();
     used.dedup();
     let exchange = |corner: &u8| sheet.corners[usize::from(*corner)].exchange;
-    let middle = used.iter().map(|corner| exchange(corner)[0]).sum::<Complex>() / used.len() as f64;
+    let middle = used
+        .iter()
+        .map(|corner| exchange(corner)[0])
+        .sum::<Complex>()
+        / used.len() as f64;
     let offsets = || used.iter().map(|corner| exchange(corner)[0] - middle);
-    let spread: Complex = offsets().map(|offset| Complex::new(offset.re.powi(2), offset.im.powi(2))).sum();
+    let spread: Complex = offsets()
+        .map(|offset| Complex::new(offset.re.powi(2), offset.im.powi(2)))
+        .sum();
     // Of a corner's two ends, the one that counts reaches less far along an ellipse's normal there.
     let point = |corner: &u8| {
         let [low, high] = exchange(corner);
         let outward = Complex::new((low - middle).re * spread.im, (low - middle).im * spread.re);
-        (if dot(outward, high - low) > 0.0 { low } else { high }, sheet.corners[usize::from(*corner)].share)
+        (
+            if dot(outward, high - low) > 0.0 {
+                low
+            } else {
+                high
+            },
+            sheet.corners[usize::from(*corner)].share,
+        )
     };
     let points: Vec<_> = used.iter().map(point).collect();
     let hull = lower_hull(&points)?;
@@ -55,16 +88,25 @@ fn candidates(sheet: &Sheet) -> Option<Vec<Candidate>> {
             Complex::new(narrow(normal.re), narrow(normal.im)),
             narrow(slope),
         );
-        let corners: Vec<f64> = (0..sheet.corners.len()).map(|k| sheet.height(k as u8, normal, slope)).collect();
-        let start = used.iter().map(|&k| corners[usize::from(k)]).fold(f64::NEG_INFINITY, f64::max);
-        (length > 0.0 && slope >= 0.0).then_some(Candidate { normal, slope, corners, start, heights: [f64::INFINITY; 3] })
+        let corners: Vec<f64> = (0..sheet.corners.len())
+            .map(|k| sheet.height(k as u8, normal, slope))
+            .collect();
+        let start = used
+            .iter()
+            .map(|&k| corners[usize::from(k)])
+            .fold(f64::NEG_INFINITY, f64::max);
+        (length > 0.0 && slope >= 0.0).then_some(Candidate {
+            normal,
+            slope,
+            corners,
+            start,
+            heights: [f64::INFINITY; 3],
+        })
     };
-    let walls = hull.rim.iter().filter_map(|edge| {
-        candidate(
-            (points[edge[0]].0 - points[edge[1]].0) * Complex::I,
-            0.0,
-        )
-    });
+    let walls = hull
+        .rim
+        .iter()
+        .filter_map(|edge| candidate((points[edge[0]].0 - points[edge[1]].0) * Complex::I, 0.0));
     let floors = hull.triangles.iter().filter_map(|triangle| {
         let [a, b, c] = triangle.map(|point| points[point]);
         let (u, v) = (b.0 - a.0, c.0 - a.0);
@@ -76,7 +118,9 @@ fn candidates(sheet: &Sheet) -> Option<Vec<Candidate>> {
 
 /// Cells that need the largest moves go first, so that the rest can often share them.
 fn charge<'a>(sheet: &Sheet, cells: impl Iterator<Item = &'a [u8]>, candidates: &mut [Candidate]) {
-    let mut cells: Vec<_> = cells.filter_map(|cell| Some((cheapest(sheet, cell, candidates)?.0, cell))).collect();
+    let mut cells: Vec<_> = cells
+        .filter_map(|cell| Some((cheapest(sheet, cell, candidates)?.0, cell)))
+        .collect();
     cells.sort_by(|a, b| b.0.total_cmp(&a.0));
     for (_, cell) in cells {
         if let Some((_, index, heights)) = cheapest(sheet, cell, candidates) {
@@ -87,10 +131,16 @@ fn charge<'a>(sheet: &Sheet, cells: impl Iterator<Item = &'a [u8]>, candidates: 
 }
 
 /// The candidate that loses least by taking a cell, with that loss and the cell's heights.
-fn cheapest(sheet: &Sheet, cell: &[u8], candidates: &[Candidate]) -> Option<(f64, usize, [f64; 3])> {
+fn cheapest(
+    sheet: &Sheet,
+    cell: &[u8],
+    candidates: &[Candidate],
+) -> Option<(f64, usize, [f64; 3])> {
     // The corners alone give a lower bound on the loss, which rules out nearly every candidate.
     let at_corners = |candidate: &Candidate| {
-        let heights = cell.iter().map(|&corner| candidate.corners[usize::from(corner)]);
+        let heights = cell
+            .iter()
+            .map(|&corner| candidate.corners[usize::from(corner)]);
         candidate.loss(heights.fold(f64::INFINITY, f64::min))
     };
     let mut at_least: Vec<f64> = candidates.iter().map(at_corners).collect();

@@ -21,7 +21,9 @@ pub fn fan(centre: u8, ring: &Ring) -> Vec<[u8; 3]> {
 /// corners. It starts and ends at the pair that exports most.
 pub fn band(inner: &Ring, outer: &Ring) -> Vec<[u8; 3]> {
     let [inner, outer] = [inner, outer].map(|ring| {
-        let first = (0..ring.len()).min_by(|&a, &b| ring[a].0.re.total_cmp(&ring[b].0.re)).unwrap_or(0);
+        let first = (0..ring.len())
+            .min_by(|&a, &b| ring[a].0.re.total_cmp(&ring[b].0.re))
+            .unwrap_or(0);
         [&ring[first..], &ring[..=first]].concat()
     });
     let (last_inner, last_outer) = (inner.len() - 1, outer.len() - 1);
@@ -29,10 +31,17 @@ pub fn band(inner: &Ring, outer: &Ring) -> Vec<[u8; 3]> {
     // For each pair, the least cost of reaching it, and whether its last step was on the inner ring.
     let mut best = vec![vec![(f64::INFINITY, false); outer.len()]; inner.len()];
     best[0][0].0 = 0.0;
-    for (i, o) in (0..inner.len()).flat_map(|i| (0..outer.len()).map(move |o| (i, o))).skip(1) {
+    for (i, o) in (0..inner.len())
+        .flat_map(|i| (0..outer.len()).map(move |o| (i, o)))
+        .skip(1)
+    {
         let (here, there) = (inner[i].0, outer[o].0);
-        let by_inner = i.checked_sub(1).map(|before| best[before][o].0 + area(inner[before].0, there, here) / 3.0);
-        let by_outer = o.checked_sub(1).map(|before| best[i][before].0 + area(here, outer[before].0, there) * 2.0 / 3.0);
+        let by_inner = i
+            .checked_sub(1)
+            .map(|before| best[before][o].0 + area(inner[before].0, there, here) / 3.0);
+        let by_outer = o
+            .checked_sub(1)
+            .map(|before| best[i][before].0 + area(here, outer[before].0, there) * 2.0 / 3.0);
         let [by_inner, by_outer] = [by_inner, by_outer].map(|cost| cost.unwrap_or(f64::INFINITY));
         let length = LENGTH_PRICE * (there - here).norm_sqr();
         best[i][o] = (by_inner.min(by_outer) + length, by_inner < by_outer);

@@ -37,15 +37,23 @@ pub struct Probe {
 
 impl Probe {
     fn new(level: usize, direction: Complex, point: Complex) -> Self {
-        Self { level, goal: Goal::Support([direction.re, direction.im]), direction, point, flat_for: 0 }
+        Self {
+            level,
+            goal: Goal::Support([direction.re, direction.im]),
+            direction,
+            point,
+            flat_for: 0,
+        }
     }
 
     /// The boundary's outward normal at its point.
     fn normal(&self) -> Complex {
         match self.goal {
-            Goal::Tethered { point: [p, q], stiffness, .. } => {
-                self.direction - (self.point - Complex::new(p, q)) * stiffness
-            }
+            Goal::Tethered {
+                point: [p, q],
+                stiffness,
+                ..
+            } => self.direction - (self.point - Complex::new(p, q)) * stiffness,
             _ => self.direction,
         }
     }
@@ -96,7 +104,7 @@ impl Layout {
         let mut rings: Vec<Vec<usize>> = Vec::new();
         for level in 0..self.levels {
             let below = rings.last().filter(|_| level + 1 < self.levels);
- let mut ring = below.cloned().unwrap_or_default();
+            let mut ring = below.cloned().unwrap_or_default();
             ring.extend((0..self.probes.len()).filter(|&lane| self.probes[lane].level == level));
             self.sort_round(&mut ring);
             while let Some(place) = self.most_sunken(&ring, level) {
@@ -110,10 +118,14 @@ impl Layout {
     fn sort_round(&self, lanes: &mut [usize]) {
         let points = || lanes.iter().map(|&lane| self.probes[lane].point);
         let middle = points().sum::<Complex>() / lanes.len() as f64;
-        let spread = points().map(|point| (point - middle).l1_norm()).fold(1e-12, f64::max);
+        let spread = points()
+            .map(|point| (point - middle).l1_norm())
+            .fold(1e-12, f64::max);
         // Probes that share a corner keep the order of their directions.
         lanes.sort_by_cached_key(|&lane| {
-            let Probe { point, direction, .. } = self.probes[lane];
+            let Probe {
+                point, direction, ..
+            } = self.probes[lane];
             ((point - middle + direction * (1e-3 * spread)).arg() * 1e15) as i64
         });
     }
@@ -121,8 +133,15 @@ impl Layout {
     /// The place of the lower level's probe that most takes away from the ring, if any does.
     fn most_sunken(&self, ring: &[usize], level: usize) -> Option<usize> {
         let lower = (0..ring.len()).filter(|&place| self.probes[ring[place]].level < level);
-        let held = lower.map(|place| (self.held(self.around(ring, place).map(|probe| probe.point)), place));
-        held.filter(|(held, _)| *held <= 0.0).min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, place)| place)
+        let held = lower.map(|place| {
+            (
+                self.held(self.around(ring, place).map(|probe| probe.point)),
+                place,
+            )
+        });
+        held.filter(|(held, _)| *held <= 0.0)
+            .min_by(|a, b| a.0.total_cmp(&b.0))
+            .map(|(_, place)| place)
     }
 
     /// A probe between its neighbours.
@@ -132,7 +151,9 @@ impl Layout {
 
     /// The area that a point adds between two others.
     fn held(&self, [before, own, after]: [Complex; 3]) -> f64 {
-        let sags = self.sag_area(after - before) - self.sag_area(own - before) - self.sag_area(after - own);
+        let sags = self.sag_area(after - before)
+            - self.sag_area(own - before)
+            - self.sag_area(after - own);
         cross(own - before, after - own) / 2.0 + sags
     }
 
@@ -148,14 +169,19 @@ impl Layout {
         let chord = head.point - tail.point;
         let outward = chord * -Complex::I;
         let slope = |a: Complex, b: Complex| (cross(a, b) / dot(a, b).max(1e-30)).clamp(1e-9, 3.0);
-        let (mut before, mut after) = (slope(tail.normal(), outward), slope(outward, head.normal()));
+        let (mut before, mut after) =
+            (slope(tail.normal(), outward), slope(outward, head.normal()));
         // A lower level's tangent says nothing of this level's boundary.
         match tail.level.cmp(&head.level) {
             std::cmp::Ordering::Less => before = before.max(after / 2.0),
             std::cmp::Ordering::Greater => after = after.max(before / 2.0),
             std::cmp::Ordering::Equal => {}
         }
-        let beyond = if tail.flat_for > 0 { 0.0 } else { before * after / (before + after) / 3.0 };
+        let beyond = if tail.flat_for > 0 {
+            0.0
+        } else {
+            before * after / (before + after) / 3.0
+        };
         chord.norm_sqr() * beyond + self.sag_area(chord)
     }
 
@@ -171,25 +197,40 @@ impl Layout {
             _ => batches,
         };
         self.batches.resize_with(wanted.max(batches), Ring::default);
-        while self.probes.len() > wanted * LANES && self.drop_least_useful(&weights, f64::INFINITY) {}
-        for (gain, ..) in self.gaps(&weights).into_iter().take(pace.moves).skip((wanted * LANES).saturating_sub(self.probes.len())) {
+        while self.probes.len() > wanted * LANES && self.drop_least_useful(&weights, f64::INFINITY)
+        {
+        }
+        for (gain, ..) in self
+            .gaps(&weights)
+            .into_iter()
+            .take(pace.moves)
+            .skip((wanted * LANES).saturating_sub(self.probes.len()))
+        {
             if !self.drop_least_useful(&weights, gain / WORTH_MOVING) {
                 break;
             }
         }
         self.fill(&weights, wanted);
-        self.batches.truncate(self.probes.len().div_ceil(LANES).max(wanted));
+        self.batches
+            .truncate(self.probes.len().div_ceil(LANES).max(wanted));
         self.steer(pace.turn);
     }
 
     /// What a unit of area is worth in each ring, and the worst ring's error over its tolerance.
     fn weigh(&self, rings: &[Vec<usize>]) -> (Vec<f64>, f64) {
-        let area = |ring: &Vec<usize>| Polygon(ring.iter().map(|&lane| self.probes[lane].point).collect()).area();
+        let area = |ring: &Vec<usize>| {
+            Polygon(ring.iter().map(|&lane| self.probes[lane].point).collect()).area()
+        };
         let top = self.levels - 1;
         let least = (THIN_SHARE * area(&rings[top])).max(0.01 * self.diameter().powi(2));
         let mut worst = 0.0_f64;
         let weigh = |(level, ring): (usize, &Vec<usize>)| {
-            let tolerance = self.tolerance * if level == top { 1.0 } else { crate::knob("IT", INNER_TOLERANCE) };
+            let tolerance = self.tolerance
+                * if level == top {
+                    1.0
+                } else {
+                    crate::knob("IT", INNER_TOLERANCE)
+                };
             let weight = (tolerance * area(ring).max(least)).recip();
             let error = weight * sides(ring).map(|side| self.gap(side)).sum::<f64>();
             worst = worst.max(error);
@@ -203,7 +244,8 @@ impl Layout {
         let mut gaps = BTreeMap::new();
         for (level, ring) in self.rings().iter().enumerate() {
             for side in sides(ring) {
-                gaps.entry(side).or_insert((0.0, level, side)).0 += 0.75 * weights[level] * self.gap(side);
+                gaps.entry(side).or_insert((0.0, level, side)).0 +=
+                    0.75 * weights[level] * self.gap(side);
             }
         }
         let mut gaps: Vec<_> = gaps.into_values().filter(|gap| gap.0 > 0.0).collect();
@@ -219,8 +261,15 @@ impl Layout {
             let chord = head.point - tail.point;
             let direction = chord * -Complex::I / chord.norm();
             let likeness = |probe: Probe| (probe.level, dot(probe.direction, direction));
-            self.copy_lane(side[usize::from(likeness(head) > likeness(tail))], self.probes.len());
-            self.probes.push(Probe::new(level, direction, (tail.point + head.point) / 2.0));
+            self.copy_lane(
+                side[usize::from(likeness(head) > likeness(tail))],
+                self.probes.len(),
+            );
+            self.probes.push(Probe::new(
+                level,
+                direction,
+                (tail.point + head.point) / 2.0,
+            ));
         }
     }
 
@@ -232,16 +281,32 @@ impl Layout {
             for (place, &lane) in ring.iter().enumerate() {
                 let [before, own, after] = self.around(ring, place).map(|probe| probe.point);
                 // A lower level's probe that this one hides would take its place.
-                let is_between = |point: &Complex| dot(point - before, after - before) > 0.0 && dot(point - after, after - before) < 0.0;
-                let hidden = rings[..level].last().filter(|_| level + 1 < self.levels).into_iter().flatten().filter(|lower| !ring.contains(lower));
-                let hidden = hidden.map(|&lower| self.probes[lower].point).filter(is_between);
-                let instead = hidden.map(|point| self.held([before, point, after])).fold(0.0, f64::max);
+                let is_between = |point: &Complex| {
+                    dot(point - before, after - before) > 0.0
+                        && dot(point - after, after - before) < 0.0
+                };
+                let hidden = rings[..level]
+                    .last()
+                    .filter(|_| level + 1 < self.levels)
+                    .into_iter()
+                    .flatten()
+                    .filter(|lower| !ring.contains(lower));
+                let hidden = hidden
+                    .map(|&lower| self.probes[lower].point)
+                    .filter(is_between);
+                let instead = hidden
+                    .map(|point| self.held([before, point, after]))
+                    .fold(0.0, f64::max);
                 worths[lane] += weights[level] * (self.held([before, own, after]) - instead);
             }
         }
-        let mut lanes: Vec<usize> = (0..worths.len()).filter(|&lane| worths[lane] < most).collect();
+        let mut lanes: Vec<usize> = (0..worths.len())
+            .filter(|&lane| worths[lane] < most)
+            .collect();
         lanes.sort_by(|&a, &b| worths[a].total_cmp(&worths[b]));
-        let Some(lane) = lanes.into_iter().find(|&lane| self.is_spare(lane)) else { return false };
+        let Some(lane) = lanes.into_iter().find(|&lane| self.is_spare(lane)) else {
+            return false;
+        };
         let ring = &rings[self.probes[lane].level];
         if let Some([before, _]) = sides(ring).find(|side| side[1] == lane) {
             self.probes[before].flat_for = FLAT_PERIODS;
@@ -254,9 +319,19 @@ impl Layout {
     /// Whether its level's directions stay close enough together without it.
     fn is_spare(&self, lane: usize) -> bool {
         let own = self.probes[lane];
-        let others = self.probes.iter().enumerate().filter(|(other, probe)| *other != lane && probe.level == own.level);
-        let turns = others.map(|(_, probe)| (own.direction.conj() * probe.direction).arg().rem_euclid(TAU));
-        let (next, last) = turns.fold((TAU, 0.0_f64), |(next, last), turn| (next.min(turn), last.max(turn)));
+        let others = self
+            .probes
+            .iter()
+            .enumerate()
+            .filter(|(other, probe)| *other != lane && probe.level == own.level);
+        let turns = others.map(|(_, probe)| {
+            (own.direction.conj() * probe.direction)
+                .arg()
+                .rem_euclid(TAU)
+        });
+        let (next, last) = turns.fold((TAU, 0.0_f64), |(next, last), turn| {
+            (next.min(turn), last.max(turn))
+        });
         next + TAU - last <= WIDEST_TURN
     }
 
@@ -271,7 +346,11 @@ impl Layout {
         let diameter = self.diameter();
         let mut steered = self.probes.clone();
         for (level, ring) in self.rings().iter().enumerate() {
-            for (place, &lane) in ring.iter().enumerate().filter(|(_, lane)| self.probes[**lane].level == level) {
+            for (place, &lane) in ring
+                .iter()
+                .enumerate()
+                .filter(|(_, lane)| self.probes[**lane].level == level)
+            {
                 let ([before, _, after], probe) = (self.around(ring, place), &mut steered[lane]);
                 let chord = after.point - before.point;
                 if chord.norm() > 1e-3 * diameter {
@@ -279,12 +358,14 @@ impl Layout {
                     probe.direction *= Complex::cis((0.6 * turn).clamp(-most_turn, most_turn));
                 }
                 let along = probe.direction * Complex::I;
-                let point = probe.point + along * dot(along, (before.point + after.point) / 2.0 - probe.point);
+                let point = probe.point
+                    + along * dot(along, (before.point + after.point) / 2.0 - probe.point);
                 probe.flat_for = probe.flat_for.saturating_sub(1);
                 probe.goal = Goal::Tethered {
                     direction: [probe.direction.re, probe.direction.im],
                     point: [point.re, point.im],
-                    stiffness: crate::knob("K0", 0.15) / diameter + crate::knob("K1", 6.0) * dot(self.loss, probe.direction).abs(),
+                    stiffness: crate::knob("K0", 0.15) / diameter
+                        + crate::knob("K1", 6.0) * dot(self.loss, probe.direction).abs(),
                 };
             }
         }
@@ -292,11 +373,16 @@ impl Layout {
     }
 
     fn diameter(&self) -> f64 {
-        let spans = self.probes.iter().flat_map(|a| self.probes.iter().map(|b| (a.point - b.point).norm_sqr()));
+        let spans = self
+            .probes
+            .iter()
+            .flat_map(|a| self.probes.iter().map(|b| (a.point - b.point).norm_sqr()));
         spans.fold(1e-12, f64::max).sqrt()
     }
 }
 
 fn sides(ring: &[usize]) -> impl Iterator<Item = [usize; 2]> {
-    ring.iter().zip(ring.iter().cycle().skip(1)).map(|(&tail, &head)| [tail, head])
+    ring.iter()
+        .zip(ring.iter().cycle().skip(1))
+        .map(|(&tail, &head)| [tail, head])
 }

@@ -76,14 +76,16 @@ impl Settings {
                 reach: 0.6,
                 most_rings: 2,
                 most_batches: 1,
-                settling_rounds: 1, has_hints: false,
+                settling_rounds: 1,
+                has_hints: false,
             },
             Quality::Full => Effort {
                 tolerance,
                 reach: 0.998,
                 most_rings: 4,
                 most_batches: 8,
-                settling_rounds: 5, has_hints: true,
+                settling_rounds: 5,
+                has_hints: true,
             },
         }
     }
@@ -101,12 +103,12 @@ pub fn summarise(
     progress: &dyn Progress,
 ) -> Result<Certified, Error> {
     certificate::tick("_"); //DBG
-let (checker, model) = (Checker::new(day)?, tracer::Model::new(day));
+    let (checker, model) = (Checker::new(day)?, tracer::Model::new(day));
     let meter = Meter::new(progress, day.periods);
     certificate::tick("setup"); //DBG
-let anchor = anchor::find(day, &mut Across::new(&model, &meter))?;
+    let anchor = anchor::find(day, &mut Across::new(&model, &meter))?;
     certificate::tick("anchor"); //DBG
-let frames = allowances::frames(day, anchor.outputs);
+    let frames = allowances::frames(day, anchor.outputs);
     let effort = settings.effort();
     let job = Job {
         day,
@@ -116,12 +118,13 @@ let frames = allowances::frames(day, anchor.outputs);
         meter: &meter,
         frames: &frames,
         levels: allowances::levels(day, &frames, &effort),
-        has_poles: knob("POLES", 1.0) > 0.0 && settings.quality == Quality::Full
+        has_poles: knob("POLES", 1.0) > 0.0
+            && settings.quality == Quality::Full
             && frames[0].pattern.iter().any(|energy| *energy > 0.0),
         steps: sketch::steps(day),
     };
     certificate::tick("frames"); //DBG
-let proven = share_out(
+    let proven = share_out(
         &job,
         anchor.centres.into_iter().enumerate().collect(),
         settings.threads,
@@ -158,4 +161,6 @@ fn share_out(
         None => Ok(walks.into_iter().collect::<Result<Vec<_>, _>>()?.concat()),
     }
 }
-pub(crate) fn knob(name: &str, default: f64) -> f64 { std::env::var(name).map_or(default, |v| v.parse().unwrap()) } //DBG
+pub(crate) fn knob(name: &str, default: f64) -> f64 {
+    std::env::var(name).map_or(default, |v| v.parse().unwrap())
+} //DBG

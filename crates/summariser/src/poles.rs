@@ -41,7 +41,10 @@ pub fn trace(
             }
             let found = across.trace(&open, |period| Task {
                 store_power: &held[period].1,
-                margin: Margin { voltage: crate::knob("PV", MARGIN.voltage), current: crate::knob("PI", MARGIN.current) },
+                margin: Margin {
+                    voltage: crate::knob("PV", MARGIN.voltage),
+                    current: crate::knob("PI", MARGIN.current),
+                },
                 ..Task::new(period, Goal::Support([-1.0, 0.0]))
             })?;
             for (period, found) in open.into_iter().zip(found) {

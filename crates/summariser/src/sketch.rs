@@ -70,9 +70,11 @@ impl Sketch {
     pub fn include(&mut self, plan: Point) {
         let ring = &mut self.rings[0];
         let side = |place: usize| {
-            let [tail, head] = [place, place + 1].map(|place| self.points[ring[place % ring.len()]].exchange);
+            let [tail, head] =
+                [place, place + 1].map(|place| self.points[ring[place % ring.len()]].exchange);
             let nearest = tail + (head - tail) * nearest_along(tail, head, plan.exchange);
-            let inside = cross(head - tail, plan.exchange - tail) > WELL_INSIDE * (head - tail).norm_sqr();
+            let inside =
+                cross(head - tail, plan.exchange - tail) > WELL_INSIDE * (head - tail).norm_sqr();
             (place, (nearest - plan.exchange).norm(), inside)
         };
         let nearest = (0..ring.len()).map(side).min_by(|a, b| a.1.total_cmp(&b.1));
@@ -97,11 +99,20 @@ impl Sketch {
             for turn in 0..NUDGE_DIRECTIONS {
                 let direction = Complex::cis(TAU * turn as f64 / NUDGE_DIRECTIONS as f64);
                 let ring = ring.iter().map(|&index| &self.points[index]);
-                let farthest = ring.max_by(|a, b| dot(direction, a.exchange - b.exchange).total_cmp(&0.0));
-                points.push(Point { nudge: direction * mva, ..farthest.unwrap_or(&self.centre).clone() });
+                let farthest =
+                    ring.max_by(|a, b| dot(direction, a.exchange - b.exchange).total_cmp(&0.0));
+                points.push(Point {
+                    nudge: direction * mva,
+                    ..farthest.unwrap_or(&self.centre).clone()
+                });
             }
         }
-        Self { centre: self.centre.clone(), points, rings, poles: self.poles.clone() }
+        Self {
+            centre: self.centre.clone(),
+            points,
+            rings,
+            poles: self.poles.clone(),
+        }
     }
 
     /// Writes the points as witnesses, and joins the centre to the first ring and each ring to the next.
@@ -116,9 +127,17 @@ impl Sketch {
             }
             (point.exchange + point.nudge, slots[index])
         };
-        let rings: Vec<Vec<_>> = self.rings.iter().map(|ring| ring.iter().map(&mut corner).collect()).collect();
+        let rings: Vec<Vec<_>> = self
+            .rings
+            .iter()
+            .map(|ring| ring.iter().map(&mut corner).collect())
+            .collect();
         let mut triangles = join::fan(0, &rings[0]);
-        triangles.extend(rings.windows(2).flat_map(|pair| join::band(&pair[0], &pair[1])));
+        triangles.extend(
+            rings
+                .windows(2)
+                .flat_map(|pair| join::band(&pair[0], &pair[1])),
+        );
         triangles.retain(|[a, b, c]| a != b && b != c && c != a);
         let poles = (points.len() as u8..).take(self.poles.len()).collect();
         points.extend(&self.poles);
@@ -128,11 +147,16 @@ impl Sketch {
             let ranges = decoder.ranges(point.role);
             Witness {
                 role: point.role,
-                ends: point.ends.iter().map(|outputs| ranges.encode(outputs, steps)).collect(),
+                ends: point
+                    .ends
+                    .iter()
+                    .map(|outputs| ranges.encode(outputs, steps))
+                    .collect(),
                 nudge: [point.nudge.re as f32, point.nudge.im as f32],
             }
         };
-        let hint = |&(_, slot): &(Complex, u8)| Some((slot, points[usize::from(slot)].hint.clone()?));
+        let hint =
+            |&(_, slot): &(Complex, u8)| Some((slot, points[usize::from(slot)].hint.clone()?));
         Draft {
             frame: frame.clone(),
             witnesses: points.iter().map(witness).collect(),
@@ -156,6 +180,12 @@ pub fn steps(day: &Day) -> Vec<f32> {
     let large = LARGE_SHARE * sizes.iter().sum::<f64>();
     sizes
         .iter()
-        .map(|&size| if size > large { STEPS[1] } else { crate::knob("ST", 256.0) as f32 })
+        .map(|&size| {
+            if size > large {
+                STEPS[1]
+            } else {
+                crate::knob("ST", 256.0) as f32
+            }
+        })
         .collect()
 }

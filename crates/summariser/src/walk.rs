@@ -12,9 +12,15 @@ use crate::sketch::{Point, Sketch};
 use crate::{Effort, Error, facets, outer, poles};
 
 /// While the first period's layout settles.
-const SETTLING: Pace = Pace { turn: 0.2, moves: 6 };
+const SETTLING: Pace = Pace {
+    turn: 0.2,
+    moves: 6,
+};
 /// From one period to the next, where every change costs the tracer iterations.
-const WALKING: Pace = Pace { turn: 0.04, moves: 2 };
+const WALKING: Pace = Pace {
+    turn: 0.04,
+    moves: 2,
+};
 /// The share of the day's energy that periods with thin sets may need between them.
 const STANDING_USE: f64 = 0.25;
 /// A probe that breaks a limit by more than this is not worth pulling back within it.
@@ -57,19 +63,36 @@ impl Job<'_> {
             job: self,
             across: Across::new(self.model, self.meter),
             prover: Prover::new(self.checker.model()),
-            layout: Layout::new(self.levels.len(), self.effort.tolerance, self.effort.most_batches),
+            layout: Layout::new(
+                self.levels.len(),
+                self.effort.tolerance,
+                self.effort.most_batches,
+            ),
         };
         let indices: Vec<usize> = periods.iter().map(|(period, _)| *period).collect();
         let poled = if self.has_poles { &indices[..] } else { &[] };
         let mut poles = poles::trace(self.day, self.frames, poled, &mut walker.across)?.into_iter();
         certificate::tick("poles"); //DBG
-let mut proven = Vec::new();
+        let mut proven = Vec::new();
         for (period, centre) in periods {
             let figures = self.day.period(period);
             let centre = Point::new(self.day, Role::Share(0.0), centre.witness);
-            let idle = || Point { role: Role::Pole(0.0), ..centre.clone() };
-            let poles = poles.next().into_iter().flatten().map(|pole| pole.unwrap_or_else(idle)).collect();
-            let mut sketch = Sketch { centre, points: Vec::new(), rings: Vec::new(), poles };
+            let idle = || Point {
+                role: Role::Pole(0.0),
+                ..centre.clone()
+            };
+            let poles = poles
+                .next()
+                .into_iter()
+                .flatten()
+                .map(|pole| pole.unwrap_or_else(idle))
+                .collect();
+            let mut sketch = Sketch {
+                centre,
+                points: Vec::new(),
+                rings: Vec::new(),
+                poles,
+            };
             if proven.is_empty() {
                 walker.settle(period, &figures, &mut sketch)?;
             }
@@ -80,7 +103,7 @@ let mut proven = Vec::new();
             proven.push((period, walker.prove(period, &figures, sketch)?));
             walker.layout.adapt(WALKING);
             certificate::tick("adapt"); //DBG
-self.meter.finish(1)?;
+            self.meter.finish(1)?;
         }
         Ok(proven)
     }
@@ -89,19 +112,32 @@ self.meter.finish(1)?;
     fn on_plan(&self, period: usize, figures: &Period) -> Option<Point> {
         let planned = self.checker.planned(period);
         let mut stores = self.day.stores.iter().zip(&self.frames[period].anchor);
-        (planned.is_feasible && stores.all(|(store, anchor)| store.plan[period] == *anchor)).then(|| Point {
-            role: Role::Share(0.0),
-            ends: vec![figures.plan.iter().map(|output| [output.re as f32, output.im as f32]).collect()],
-            exchange: planned.exchange,
-            nudge: Complex::ZERO,
-            hint: None,
-        })
+        (planned.is_feasible && stores.all(|(store, anchor)| store.plan[period] == *anchor)).then(
+            || Point {
+                role: Role::Share(0.0),
+                ends: vec![
+                    figures
+                        .plan
+                        .iter()
+                        .map(|output| [output.re as f32, output.im as f32])
+                        .collect(),
+                ],
+                exchange: planned.exchange,
+                nudge: Complex::ZERO,
+                hint: None,
+            },
+        )
     }
 }
 
 impl Walker<'_> {
     /// Refines the layout on the first period. One proof tells it how much blends sag.
-    fn settle(&mut self, period: usize, figures: &Period, sketch: &mut Sketch) -> Result<(), Error> {
+    fn settle(
+        &mut self,
+        period: usize,
+        figures: &Period,
+        sketch: &mut Sketch,
+    ) -> Result<(), Error> {
         for round in 0..self.job.effort.settling_rounds {
             self.trace(period, figures, sketch)?;
             if round == 0 {
@@ -114,22 +150,46 @@ impl Walker<'_> {
 
     /// Runs every probe, and makes the sketch's rings of where they end.
     fn trace(&mut self, period: usize, figures: &Period, sketch: &mut Sketch) -> Result<(), Error> {
-        let Job { day, levels, frames, effort, meter, .. } = self.job;
-        let powers = levels.iter().map(|&level| frames[period].powers(day, figures, Role::Share(level)));
+        let Job {
+            day,
+            levels,
+            frames,
+            effort,
+            meter,
+            ..
+        } = self.job;
+        let powers = levels
+            .iter()
+            .map(|&level| frames[period].powers(day, figures, Role::Share(level)));
         let powers: Vec<_> = powers.collect();
-        let Layout { probes, batches, .. } = &mut self.layout;
+        let Layout {
+            probes, batches, ..
+        } = &mut self.layout;
         sketch.points.clear();
         for (batch, probes) in batches.iter_mut().zip(probes.chunks_mut(LANES)) {
             meter.pulse()?;
-            let tasks = probes.iter().map(|probe| Task { store_power: &powers[probe.level],
-                margin: tracer::Margin { voltage: if probe.level == levels.len() - 1 { crate::knob("TV", 2e-4) } else { crate::knob("IV", 2e-4) }, current: crate::knob("TI", 2e-3) }, //DBG
-                ..Task::new(period, probe.goal) });
+            let tasks = probes.iter().map(|probe| Task {
+                store_power: &powers[probe.level],
+                margin: tracer::Margin {
+                    voltage: if probe.level == levels.len() - 1 {
+                        crate::knob("TV", 2e-4)
+                    } else {
+                        crate::knob("IV", 2e-4)
+                    },
+                    current: crate::knob("TI", 2e-3),
+                }, //DBG
+                ..Task::new(period, probe.goal)
+            });
             let tasks: Vec<Task> = tasks.collect();
             let witnesses = self.across.tracer.trace(batch, &tasks);
             for (lane, (probe, witness)) in probes.iter_mut().zip(witnesses).enumerate() {
-                let hint = (effort.has_hints && probe.level + 1 == levels.len()).then(|| outer::hint(&self.across.tracer, lane, &tasks[lane], &witness));
+                let hint = (effort.has_hints && probe.level + 1 == levels.len())
+                    .then(|| outer::hint(&self.across.tracer, lane, &witness));
                 let point = match witness.slack > HOPELESS_SLACK {
-                    true => Point { hint: hint.flatten(), ..Point::new(day, Role::Share(levels[probe.level]), witness) },
+                    true => Point {
+                        hint: hint.flatten(),
+                        ..Point::new(day, Role::Share(levels[probe.level]), witness)
+                    },
                     false => sketch.centre.clone(),
                 };
                 probe.point = point.exchange / day.network.base_mva;
@@ -137,12 +197,17 @@ impl Walker<'_> {
             }
         }
         certificate::tick("trace"); //DBG
-sketch.rings = self.layout.rings();
+        sketch.rings = self.layout.rings();
         Ok(())
     }
 
     /// Proves a sketch. One that can't be proved is shrunk, and one with no inside is nudged.
-    fn prove(&mut self, period: usize, figures: &Period, traced: Sketch) -> Result<ProvenPeriod, Error> {
+    fn prove(
+        &mut self,
+        period: usize,
+        figures: &Period,
+        traced: Sketch,
+    ) -> Result<ProvenPeriod, Error> {
         let (mut sketch, mut nudge, mut shrinks) = (traced, 0.0, 0);
         let mut unnudged = None;
         loop {
@@ -153,12 +218,19 @@ sketch.rings = self.layout.rings();
             };
             let most_nudge = 0.999 * self.job.checker.most_nudge_mva();
             match setback {
-                Setback::Thin(least_nudge) if nudge == 0.0 || (shrinks == MOST_SHRINKS && nudge < most_nudge) => {
-                    nudge = least_nudge.max(2.0 * nudge).max(0.999 * FREE_NUDGE_MVA).min(most_nudge);
+                Setback::Thin(least_nudge)
+                    if nudge == 0.0 || (shrinks == MOST_SHRINKS && nudge < most_nudge) =>
+                {
+                    nudge = least_nudge
+                        .max(2.0 * nudge)
+                        .max(0.999 * FREE_NUDGE_MVA)
+                        .min(most_nudge);
                     sketch = unnudged.get_or_insert(sketch).nudged(nudge);
                     shrinks = 0;
                 }
-                Setback::Thin(_) if shrinks == MOST_SHRINKS => return Err(Error::TooRigid { period }),
+                Setback::Thin(_) if shrinks == MOST_SHRINKS => {
+                    return Err(Error::TooRigid { period });
+                }
                 Setback::Rejected(cause) if shrinks == MOST_SHRINKS => return Err(cause.into()),
                 _ => {
                     sketch.draw_in(SHRINK);
@@ -168,23 +240,67 @@ sketch.rings = self.layout.rings();
         }
     }
 
-    fn attempt(&mut self, period: usize, figures: &Period, sketch: &Sketch) -> Result<ProvenPeriod, Setback> {
-        let Job { day, checker, frames, steps, .. } = self.job;
+    fn attempt(
+        &mut self,
+        period: usize,
+        figures: &Period,
+        sketch: &Sketch,
+    ) -> Result<ProvenPeriod, Setback> {
+        let Job {
+            day,
+            checker,
+            frames,
+            steps,
+            ..
+        } = self.job;
         let draft = sketch.draft(day, figures, &frames[period], steps);
         certificate::tick("draft"); //DBG
-let proven = checker.prove(&mut self.prover, period, draft).map_err(Setback::Rejected)?;
+        let proven = checker
+            .prove(&mut self.prover, period, draft)
+            .map_err(Setback::Rejected)?;
         let sheet = proven.sheet();
-        if std::env::var("DUMP").is_ok() { //DBG
-            eprintln!("{{\"period\":{period},\"steps\":{},\"levels\":{:?},\"rings\":{:?},\"traced\":{:?},\"corners\":{:?},\"triangles\":{:?},\"poles\":{:?}}}", self.across.tracer.steps(), self.job.levels, (0..self.job.levels.len()).map(|l| self.layout.probes.iter().filter(|p| p.level == l).count()).collect::<Vec<_>>(), sketch.points.iter().map(|p| [p.exchange.re, p.exchange.im, p.role.energy_use()]).collect::<Vec<_>>(), sheet.corners.iter().map(|c| [c.exchange[0].re, c.exchange[0].im, c.exchange[1].re, c.exchange[1].im, c.share, c.pull, c.error]).collect::<Vec<_>>(), sheet.triangles, sheet.poles); //DBG
+        if std::env::var("DUMP").is_ok() {
+            //DBG
+            eprintln!(
+                "{{\"period\":{period},\"steps\":{},\"levels\":{:?},\"rings\":{:?},\"traced\":{:?},\"corners\":{:?},\"triangles\":{:?},\"poles\":{:?}}}",
+                self.across.tracer.steps(),
+                self.job.levels,
+                (0..self.job.levels.len())
+                    .map(|l| self.layout.probes.iter().filter(|p| p.level == l).count())
+                    .collect::<Vec<_>>(),
+                sketch
+                    .points
+                    .iter()
+                    .map(|p| [p.exchange.re, p.exchange.im, p.role.energy_use()])
+                    .collect::<Vec<_>>(),
+                sheet
+                    .corners
+                    .iter()
+                    .map(|c| [
+                        c.exchange[0].re,
+                        c.exchange[0].im,
+                        c.exchange[1].re,
+                        c.exchange[1].im,
+                        c.share,
+                        c.pull,
+                        c.error
+                    ])
+                    .collect::<Vec<_>>(),
+                sheet.triangles,
+                sheet.poles
+            ); //DBG
         } //DBG
         certificate::tick("sheet"); //DBG
-self.layout.loss = loss_of(sheet) * day.network.base_mva;
+        self.layout.loss = loss_of(sheet) * day.network.base_mva;
         let [low, high] = sheet.corners[0].exchange;
         let swing = 1.25 * ((high - low).norm() / 2.0 + sheet.corners[0].error);
         let most_use = STANDING_USE / day.periods as f64;
-        let facets = facets::choose(sheet).filter(|facets| least_use(facets).is_some_and(|least| least <= most_use));
+        let facets = facets::choose(sheet)
+            .filter(|facets| least_use(facets).is_some_and(|least| least <= most_use));
         certificate::tick("facets"); //DBG
-facets.and_then(|facets| checker.bound(proven, facets).ok()).ok_or(Setback::Thin(swing))
+        facets
+            .and_then(|facets| checker.bound(proven, facets).ok())
+            .ok_or(Setback::Thin(swing))
     }
 }
 
@@ -196,5 +312,9 @@ fn loss_of(sheet: &Sheet) -> Complex {
         bends -= sheet.edge(tail, head).bend();
         squares += (to - from).norm_sqr();
     }
-    if squares > 0.0 { bends / squares } else { Complex::ZERO }
+    if squares > 0.0 {
+        bends / squares
+    } else {
+        Complex::ZERO
+    }
 }

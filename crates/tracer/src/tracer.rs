@@ -32,6 +32,7 @@ struct Solved {
     limits: Limits,
     positions: Vec<C32s>,
     answers: Vec<Answer>,
+    interface_price: C32s,
     /// The price of P at each store's bus. Only centres record it.
     store_prices: Vec<F32s>,
 }
@@ -146,6 +147,7 @@ impl<'a> Tracer<'a> {
             let (answers, steps) =
                 solve.run(used, F32s::splat((voltage * voltage) as f32), &standards);
             solved.answers = answers.to_vec();
+            solved.interface_price = self.search.cells[0].price;
             self.steps += steps;
             solved.store_prices.clear();
             if tasks.iter().any(|task| task.goal == Goal::Centre) {
@@ -276,6 +278,14 @@ impl<'a> Tracer<'a> {
         watched
             .min_by(|a, b| a.0.total_cmp(&b.0))
             .map(|(_, multiplier, _)| multiplier.limit)
+    }
+
+    /// The direction that [`Tracer::multipliers`] go with: what the goal gains for a unit of exchange.
+    pub fn direction(&self, lane: usize, end: usize) -> [f32; 2] {
+        let price = self.ends[self.ends.len() - 1 - end]
+            .interface_price
+            .lane(lane);
+        [-price.re, -price.im]
     }
 
     /// The limits that have a price in a lane of the last trace, with the one that costs the goal

@@ -106,7 +106,8 @@ impl<'a> Bounder<'a> {
         let mut bounder = Self {
             day,
             core_links,
-            has_one_feed: circuit.links.iter().filter(|link| link.low == 0).count() == 1 && day.devices.iter().all(|device| device.bus != 0),
+            has_one_feed: circuit.links.iter().filter(|link| link.low == 0).count() == 1
+                && day.devices.iter().all(|device| device.bus != 0),
             core: Sweep::new(
                 &circuit.pivots[..day.network.core],
                 &core_terminals.collect::<Vec<_>>(),
@@ -197,34 +198,35 @@ impl<'a> Bounder<'a> {
         let loose: Vec<_> = flows::NORMALS.iter().copied().zip(flows.exchange).collect();
         let base = self.day.network.base_mva;
         let sides = polygon::sides(&loose, &curves).into_iter();
-        if prices::knob("OGAP", 0.0) > 0.0 && !hints.is_empty() { // DEBUG
-            let pts: Vec<Complex> = hints.iter().map(|(h, o)| { let o: Vec<Complex> = o.iter().map(|x| crate::physics::widen(*x)).collect(); let mut v = self.day.flow.cold_start(); self.day.flow.solve(&self.day.injections(&period, &o), self.day.band[h.end], &mut v).unwrap() }).collect(); // DEBUG
-            let diam = pts.iter().flat_map(|a| pts.iter().map(move |b| (a - b).norm())).fold(0.0, f64::max); // DEBUG
-            let poly = crate::polygon::Polygon::within(sides.clone()); // DEBUG
-            let far = poly.0.iter().map(|&c| (0..pts.len()).map(|k| { let (a, b) = (pts[k], pts[(k + 1) % pts.len()]); (a + (b - a) * crate::polygon::nearest_along(a, b, c) - c).norm() }).fold(f64::MAX, f64::min)).fold(0.0, f64::max); // DEBUG
-            eprintln!("OGAP {} {:.2} {} {} {}", self.day.area, 100.0 * far / diam, sides.len(), hints.len(), hints.len() - curves.len()); } // DEBUG
-        sides.map(|(normal, reach)| [normal.re, normal.im, reach * base]).collect()
+        sides
+            .map(|(normal, reach)| [normal.re, normal.im, reach * base])
+            .collect()
     }
 
     #[inline(always)]
-    fn curves<S: Simd>(&self, simd: S, period: &Period, cuts: &[Cut], hints: &[Hinted]) -> Vec<Curve> {
+    fn curves<S: Simd>(
+        &self,
+        simd: S,
+        period: &Period,
+        cuts: &[Cut],
+        hints: &[Hinted],
+    ) -> Vec<Curve> {
         let mut curves = Vec::new();
         if hints.is_empty() {
             return curves;
         }
-        let mut search = Search::new(self);
+        let mut search = Search::new(self, period);
         let mut form = Form {
             diagonal: vec![F64s::ZERO; self.voltages.len()],
             entries: vec![C64s::ZERO; self.first_entries[self.voltages.len()]],
         };
         for group in hints.chunks(F64s::LANES) {
-            search.start(simd, self, period, group);
+            search.start(simd, self, (period, cuts), group);
             let mut open: Vec<usize> = (0..group.len()).collect();
             for firmness in ATTEMPTS {
-                search.settle(simd, self, period, cuts, firmness);
+                search.settle(simd, self, cuts, firmness);
                 let interface = search.interface.load(simd);
                 let bounds = self.bound(simd, (period, cuts), &search.prices, interface, &mut form);
-                if prices::knob("EXPLAIN", 0.0) > 0.0 { search.explain(simd, self, period, cuts, bounds); }
                 for lane in open.extract_if(.., |&mut lane| bounds.0[lane].is_finite()) {
                     curves.push(self.curve(period, &search, lane, bounds.0[lane]));
                 }
@@ -243,7 +245,11 @@ impl<'a> Bounder<'a> {
     /// needs no ceiling at all.
     fn curve(&self, period: &Period, search: &Search, lane: usize, bound: f64) -> Curve {
         let square = search.interface.0[lane].powi(2);
-        let price = if self.has_one_feed { search.prices.links[0][0].0[lane].abs() } else { 0.0 };
+        let price = if self.has_one_feed {
+            search.prices.links[0][0].0[lane].abs()
+        } else {
+            0.0
+        };
         Curve {
             direction: -search.prices.power[0].lane(lane),
             curvature: price / square,

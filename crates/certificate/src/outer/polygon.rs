@@ -31,10 +31,15 @@ impl Curve {
 
     /// Where a segment first breaks the bound, on its way from a point that keeps it to one that doesn't.
     fn crossing(&self, kept: Complex, lost: Complex) -> Complex {
-        let (room, bend) = (-self.excess(kept), self.curvature * (lost - kept).norm_sqr());
+        let (room, bend) = (
+            -self.excess(kept),
+            self.curvature * (lost - kept).norm_sqr(),
+        );
         let slope = self.excess(lost) + room + bend;
         // The smaller root of `bend t² - slope t + room`, with the discriminant rounded down.
-        let root = (slope * slope * (1.0 - 1e-14) - 4.0 * bend * room).max(0.0).sqrt();
+        let root = (slope * slope * (1.0 - 1e-14) - 4.0 * bend * room)
+            .max(0.0)
+            .sqrt();
         kept + (lost - kept) * (2.0 * room / (slope + root)).min(1.0)
     }
 
@@ -63,11 +68,23 @@ pub fn sides(loose: &[Side], curves: &[Curve]) -> Vec<Side> {
     let size = loose.iter().map(|side| side.1.abs()).fold(1.0, f64::max);
     for curve in curves.iter().cycle().take(PASSES * curves.len()) {
         // With no feasible exchange at all, any polygon will do.
-        corners = Some(curve.cut(&corners)).filter(|kept| !kept.is_empty()).unwrap_or(corners);
+        corners = Some(curve.cut(&corners))
+            .filter(|kept| !kept.is_empty())
+            .unwrap_or(corners);
     }
-    let reach = |normal: Complex| corners.iter().map(|&corner| dot(normal, corner)).fold(f64::MIN, f64::max);
-    let chords = corners.iter().zip(corners.iter().cycle().skip(1)).map(|(tail, head)| head - tail);
-    let normals = chords.map(|chord| -Complex::I * chord / abs(chord)).filter(|normal| normal.is_finite());
+    let reach = |normal: Complex| {
+        corners
+            .iter()
+            .map(|&corner| dot(normal, corner))
+            .fold(f64::MIN, f64::max)
+    };
+    let chords = corners
+        .iter()
+        .zip(corners.iter().cycle().skip(1))
+        .map(|(tail, head)| head - tail);
+    let normals = chords
+        .map(|chord| -Complex::I * chord / abs(chord))
+        .filter(|normal| normal.is_finite());
     let mut sides: Vec<Side> = (normals.chain(loose.iter().map(|side| side.0)))
         .map(|normal| (normal, reach(normal) + ROUNDING * size))
         .collect();
@@ -86,7 +103,11 @@ pub fn sides(loose: &[Side], curves: &[Curve]) -> Vec<Side> {
 /// Rises with the angle from 0 to 4. It needs no trigonometry, so every system gets the same order.
 fn turn(normal: Complex) -> f64 {
     let leftwards = 1.0 - normal.re / normal.l1_norm();
-    if normal.im >= 0.0 { leftwards } else { 4.0 - leftwards }
+    if normal.im >= 0.0 {
+        leftwards
+    } else {
+        4.0 - leftwards
+    }
 }
 
 /// How far beyond a side its two neighbours meet.

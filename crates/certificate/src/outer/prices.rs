@@ -10,11 +10,16 @@ use grid::{Complex, Limit, Period};
 use super::flows::Cut;
 use super::lagrangian::{Prices, link_entry, taxicab};
 use super::{Bounder, Hinted};
-use crate::physics::widen;
+use crate::physics::{corner, widen};
 
-pub fn knob(name: &str, default: f64) -> f64 {
-    std::env::var(name).map_or(default, |v| v.parse().unwrap())
-}
+const FLOW_ROUNDS: usize = 4;
+/// Rounds with the hints' prices alone, and rounds that also price the cuts.
+const FIRST_ROUNDS: usize = 2;
+const SETTLING_ROUNDS: usize = 3;
+/// The least real part of a link's weight, as a share of its price times its coupling.
+const LEAST_WEIGHT: f64 = 0.003;
+/// On loops, the real part is also this many times the imaginary part.
+const LOOP_WEIGHT: f64 = 10.0;
 
 /// Working space, with one hint in each lane.
 #[derive(Clone, Debug)]
@@ -24,11 +29,17 @@ pub struct Search {
     powers: Vec<C64s>,
     voltages: Vec<C64s>,
     scratch: Vec<C64s>,
- weights: Vec<C64s>, target: C64s,
+    /// Each device's share of their joint size.
+    shares: Vec<f64>,
+    /// The devices' mean price before any cut has a price.
+    hinted_price: C64s,
 }
 
 impl Search {
-    pub fn new(bounder: &Bounder) -> Self {
+    pub fn new(bounder: &Bounder, period: &Period) -> Self {
+        let sizes = (0..bounder.day.devices.len())
+            .map(|index| corner(bounder.day, period, index).l1_norm());
+        let total = sizes.clone().sum::<f64>().max(f64::MIN_POSITIVE);
         let buses = vec![C64s::ZERO; bounder.voltages.len()];
         Self {
             prices: Prices {
@@ -40,7 +51,9 @@ impl Search {
             interface: F64s::ZERO,
             powers: buses.clone(),
             voltages: buses.clone(),
-            scratch: buses, weights: vec![], target: C64s::ZERO,
+            scratch: buses,
+            shares: sizes.map(|size| size / total).collect(),
+            hinted_price: C64s::ZERO,
         }
     }
 
@@ -50,7 +63,7 @@ impl Search {
         &mut self,
         simd: S,
         bounder: &Bounder,
-        period: &Period,
+        (period, cuts): (&Period, &[Cut]),
         hints: &[Hinted],
     ) {
         let day = bounder.day;
@@ -71,7 +84,7 @@ impl Search {
             re: self.interface,
             im: F64s::ZERO,
         });
-        for _ in 0..knob("PF", 5.0) as usize {
+        for _ in 0..FLOW_ROUNDS {
             for (voltage, power) in self.voltages.iter_mut().zip(&self.powers) {
                 voltage.store((power.load(simd) / voltage.load(simd)).conj());
             }
@@ -90,6 +103,10 @@ impl Search {
                 self.enter(bounder, lane, limit, price.into());
             }
         }
+        for _ in 0..FIRST_ROUNDS {
+            self.make_stationary(simd, bounder, cuts);
+        }
+        self.hinted_price = self.mean_price(simd, bounder).into();
     }
 
     /// Ignores a limit that the network doesn't have.
@@ -128,39 +145,29 @@ impl Search {
     /// Settles the other prices. More `firmness` costs a little of the bound, but makes it surer
     /// that there is one.
     #[inline(always)]
-    pub fn settle<S: Simd>(&mut self, simd: S, bounder: &Bounder, period: &Period, cuts: &[Cut], firmness: f64) {
-        if firmness == 1.0 {
-        for _ in 0..knob("FIRST", 3.0) as usize {
-            self.make_stationary(simd, bounder, cuts);
-        }
-        self.weights.clear();
-        let eps = knob("EPS", 1e3);
-        for (index, device) in bounder.day.devices.iter().enumerate() {
-            let p = self.prices.power[device.bus].load(simd);
-            let w = C64::new((p.re * p.re + eps * eps).recip() * (period.p_max[index] - period.p_min[index] + 1e-9), (p.im * p.im + eps * eps).recip() * (device.q_max - device.q_min + 1e-9));
-            self.weights.push(w.into());
-        }
-        self.target = self.mean(simd, bounder).into();
-        }
-        for round in 0..knob("ROUNDS", 4.0) as usize {
+    pub fn settle<S: Simd>(&mut self, simd: S, bounder: &Bounder, cuts: &[Cut], firmness: f64) {
+        for round in 0..SETTLING_ROUNDS {
+            // Cuts shift the prices that devices see, which would move them off the hint's outputs.
+            // Any direction gives a valid bound, so turn it to cancel the mean shift.
+            if round > 0 {
+                let shift = self.hinted_price.load(simd) - self.mean_price(simd, bounder);
+                for price in &mut self.prices.power {
+                    price.accumulate(shift);
+                }
+            }
             self.make_concave(simd, bounder, cuts, firmness);
             self.make_stationary(simd, bounder, cuts);
-            if round < knob("SHIFTS", 3.0) as usize {
-            let shift = self.target.load(simd) - self.mean(simd, bounder);
-            for p in &mut self.prices.power { p.accumulate(shift); }
-            }
         }
     }
 
+    /// The mean price at the devices, by their size.
     #[inline(always)]
-    fn mean<S: Simd>(&self, simd: S, bounder: &Bounder) -> C64<S> {
-        let (mut sum, mut total) = (C64::zero(simd), C64::zero(simd));
-        for (device, w) in bounder.day.devices.iter().zip(&self.weights) {
-            let (p, w) = (self.prices.power[device.bus].load(simd), w.load(simd));
-            sum += C64::new(p.re * w.re, p.im * w.im);
-            total += w;
+    fn mean_price<S: Simd>(&self, simd: S, bounder: &Bounder) -> C64<S> {
+        let mut sum = C64::zero(simd);
+        for (device, &share) in bounder.day.devices.iter().zip(&self.shares) {
+            sum += self.prices.power[device.bus].load(simd) * share;
         }
-        C64::new(sum.re / total.re, sum.im / total.im)
+        sum
     }
 
     /// One round of the fixed point `Yᵀ (π v*) = -(π i)* - 2 (gradient of the limits' terms)*`.
@@ -216,7 +223,7 @@ impl Search {
             let (link, [high, low]) = bounder.terminals[index];
             limited[link].accumulate(C64::splat(simd, high * low.conj()) * price.load(simd));
         }
-        let (tree, mesh) = (knob("D", 0.003) * firmness, knob("TWIST", 10.0) * firmness);
+        let (tree, mesh) = (LEAST_WEIGHT * firmness, LOOP_WEIGHT * firmness);
         for (index, (link, cut)) in bounder.circuit.links.iter().zip(cuts).enumerate() {
             let (v_high, v_low) = (
                 self.voltages[link.high].load(simd),
@@ -249,87 +256,6 @@ impl Search {
             ];
         }
         limited.truncate(self.voltages.len());
-    }
-
-    pub fn explain<S: Simd>(
-        &self,
-        simd: S,
-        bounder: &Bounder,
-        period: &Period,
-        cuts: &[Cut],
-        bounds: F64s,
-    ) {
-        let z = F64::splat(simd, 0.0);
-        let (mut root, mut core, mut rest, mut dev, mut lim) = (z, z, z, z, z);
-        let mut supplied = self.voltages[0].load(simd) * bounder.circuit.leaks[0].centre;
-        for (index, (link, cut)) in bounder.circuit.links.iter().zip(cuts).enumerate() {
-            let (v_high, v_low) = (
-                self.voltages[link.high].load(simd),
-                self.voltages[link.low].load(simd),
-            );
-            let current = (v_low - v_high) * link.couplings[1].centre;
-            if link.low == 0 {
-                supplied += current;
-            }
-            let allowed = v_low
-                .mul_conj(current)
-                .dot(C64::splat(simd, cut.centre * 2.0))
-                + cut.bound;
-            let gap = self.prices.links[index][0].load(simd) * (allowed - current.norm_sqr())
-                + self.prices.links[index][1].load(simd)
-                    * (-current.norm_sqr() + bounder.ratings[index][1].powi(2).min(1e300));
-            if link.low == 0 {
-                root += gap
-            } else if index < bounder.core_links {
-                core += gap
-            } else {
-                rest += gap
-            }
-        }
-        for (bus, &fixed) in period.fixed.iter().enumerate() {
-            dev -= self.prices.power[bus]
-                .load(simd)
-                .dot(self.powers[bus].load(simd) - C64::splat(simd, fixed));
-            let p = self.prices.voltage[bus].load(simd);
-            let [l, m] = bounder.voltages[bus];
-            lim += (p * (l * l)).max(p * (m * m)) - p * self.voltages[bus].load(simd).norm_sqr();
-        }
-        for &(index, price) in &self.prices.terminals {
-            let (link, [high, low]) = bounder.terminals[index];
-            let link = &bounder.circuit.links[link];
-            let current = self.voltages[link.high].load(simd) * high
-                + self.voltages[link.low].load(simd) * low;
-            lim += price.load(simd)
-                * (-current.norm_sqr()
-                    + bounder.day.network.branches[index / 2].limits[index % 2].powi(2));
-        }
-        for (index, device) in bounder.day.devices.iter().enumerate() {
-            dev += super::reach::reach(
-                simd,
-                bounder.day,
-                period,
-                index,
-                self.prices.power[device.bus].load(simd),
-            );
-        }
-        let own = -(self.voltages[0].load(simd).mul_conj(supplied) - self.powers[0].load(simd))
-            .dot(self.prices.power[0].load(simd));
-        let b = bounder.day.network.base_mva;
-        for l in 0..8 {
-            let gap = bounds.0[l] - own[l];
-            eprintln!(
-                "  dir {:5.2} own {:7.3} gap {:6.3} = root {:6.3} core {:6.3} tree {:6.3} dev {:6.3} lim {:6.3} other {:6.3}",
-                -self.prices.power[0].lane(l),
-                own[l] * b,
-                gap * b,
-                root[l] * b,
-                core[l] * b,
-                rest[l] * b,
-                dev[l] * b,
-                lim[l] * b,
-                (gap - root[l] - core[l] - rest[l] - dev[l] - lim[l]) * b
-            );
-        }
     }
 }
 
