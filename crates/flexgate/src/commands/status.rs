@@ -1,10 +1,12 @@
 //! `flexgate status`.
 
+use std::fmt::{self, Display, Formatter};
+use std::io::{self, Write};
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use ledger::{AreaStatus, Ended, Overview, Verdict};
-use protocol::{Health, Survey};
+use protocol::{Health, Member, Survey};
 use serde::Serialize;
 use summary::{Basis, Quality};
 
@@ -53,14 +55,12 @@ pub fn run(args: Args) -> Result<()> {
         Ok((survey, client.overview().await))
     })?;
     let status = Status::new(&survey, overview.as_ref().ok());
-    match args.json {
-        true => println!("{}", serde_json::to_string_pretty(&status)?),
-        false => status.print(),
-    }
-    if let Err(error) = overview {
-        bail!(error);
-    }
-    Ok(())
+    let text = match args.json {
+        true => serde_json::to_string_pretty(&status)? + "\n",
+        false => status.to_string(),
+    };
+    io::stdout().write_all(text.as_bytes())?;
+    Ok(overview.map(drop)?)
 }
 
 impl<'a> Status<'a> {
@@ -79,36 +79,42 @@ impl<'a> Status<'a> {
             exchange,
         }
     }
+}
 
-    fn print(&self) {
+impl Display for Status<'_> {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
         if let Some(exchange) = self.exchange {
-            print_cycle(exchange);
-            print_areas(&exchange.areas);
+            write_cycle(f, exchange)?;
+            write_areas(f, &exchange.areas)?;
             match self.schedulers {
-                [] => println!("Schedulers: none is alive"),
-                [active] => println!("Schedulers: {active} is active, with no standby"),
+                [] => writeln!(f, "Schedulers: none is alive"),
+                [active] => writeln!(f, "Schedulers: {active} is active, with no standby"),
                 [active, rest @ ..] => {
-                    println!(
+                    writeln!(
+                        f,
                         "Schedulers: {active} is active; on standby: {}",
                         rest.join(", ")
-                    );
+                    )
                 }
-            }
+            }?;
         }
-        println!("Replicas:");
+        writeln!(f, "Replicas:")?;
         for replica in &self.replicas {
             let state = replica.health.map(describe).or(replica.error.clone());
-            println!("  {}  {}", replica.address, state.unwrap_or_default());
+            writeln!(f, "  {}  {}", replica.address, state.unwrap_or_default())?;
         }
         let healths = || self.replicas.iter().filter_map(|replica| replica.health);
         let leader = healths().find(|health| Some(health.id) == self.leader);
-        for member in leader.map_or(&[][..], |leader| &leader.members) {
-            let listed = self.replicas.iter().any(|it| it.address == member.address);
-            if !listed && healths().all(|health| health.id != member.id) {
-                let (address, id) = (&member.address, member.id);
-                println!("  {address}  replica {id} is a member, but not in this config file");
+        for Member { id, address } in leader.map_or(&[][..], |leader| &leader.members) {
+            let listed = self.replicas.iter().any(|it| it.address == address);
+            if !listed && healths().all(|health| health.id != *id) {
+                writeln!(
+                    f,
+                    "  {address}  replica {id} is a member, but not in this config file"
+                )?;
             }
         }
+        Ok(())
     }
 }
 
@@ -128,35 +134,37 @@ fn describe(health: &Health) -> String {
     line
 }
 
-fn print_cycle(exchange: &Overview) {
+fn write_cycle(f: &mut Formatter, exchange: &Overview) -> fmt::Result {
     let cycle = &exchange.cycle;
     let gate = match (cycle.closed_at, cycle.delay_s) {
         (Some(at), _) => format!("its gate closed at {at:.0}"),
         (None, 0) => "its gate is open".to_owned(),
         (None, delay) => format!("its gate is open, and delayed by {delay} s"),
     };
-    println!(
+    writeln!(
+        f,
         "Cycle {} starts at {}, and {gate}",
         cycle.number, cycle.start
-    );
+    )?;
     let Some(Ended {
         cycle,
         at,
         schedule,
     }) = &exchange.last_ended
     else {
-        return;
+        return Ok(());
     };
     match schedule {
-        None => println!("Cycle {} was skipped at {at:.0}", cycle.number),
-        Some(schedule) => println!(
+        None => writeln!(f, "Cycle {} was skipped at {at:.0}", cycle.number),
+        Some(schedule) => writeln!(
+            f,
             "Cycle {} was published at {at:.0}, with {} of {} areas on fallback\n  schedule {}",
             cycle.number, schedule.on_fallback, schedule.areas, schedule.id
         ),
     }
 }
 
-fn print_areas(areas: &[AreaStatus]) {
+fn write_areas(f: &mut Formatter, areas: &[AreaStatus]) -> fmt::Result {
     let count = |wanted| {
         let has = |area: &&AreaStatus| matches!(area.basis, Basis::Summary { quality, .. } if quality == wanted);
         areas.iter().filter(has).count()
@@ -164,12 +172,13 @@ fn print_areas(areas: &[AreaStatus]) {
     let without = areas.iter().filter(|area| area.basis.reason().is_some());
     let (held, mw) = without.fold((0, 0.0), |(n, mw), it| (n + 1, mw + it.fallback[0].abs()));
     let owed: u64 = areas.iter().map(|area| area.results_owed).sum();
-    println!(
+    writeln!(
+        f,
         "Areas: {} full, {} coarse, {held} on fallback if the gate closed now ({mw:.1} MW); \
          {owed} results owed",
         count(Quality::Full),
         count(Quality::Coarse)
-    );
+    )?;
     let failures = areas.iter().filter_map(|area| {
         let report = area.last_report.as_ref()?;
         let (verdict, detail) = (report.verification.verdict, &report.verification.detail);
@@ -185,10 +194,10 @@ fn print_areas(areas: &[AreaStatus]) {
         .filter_map(|area| Some((&area.area, area.basis.reason()?.to_string())));
     let mut concerns = failures.chain(fallbacks);
     for (area, concern) in concerns.by_ref().take(AREAS_LISTED) {
-        println!("  {area}  {concern}");
+        writeln!(f, "  {area}  {concern}")?;
     }
     match concerns.count() {
-        0 => {}
-        more => println!("  and {more} more; --json lists them all"),
+        0 => Ok(()),
+        more => writeln!(f, "  and {more} more; --json lists them all"),
     }
 }

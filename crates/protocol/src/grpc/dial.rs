@@ -52,8 +52,7 @@ impl Grpc {
         })
     }
 
-    fn sender(&self, address: &str) -> Dialling {
-        let tls = self.tls.current();
+    fn sender(&self, address: &str, tls: Arc<ClientConfig>) -> Dialling {
         let mut links = self.links.lock().expect("no holder panics");
         // After a rotation, calls under way finish on the old connection.
         let usable = |link: &&Link| {
@@ -86,7 +85,9 @@ impl Transport for Grpc {
         request: Bytes,
     ) -> BoxFuture<'a, Result<Bytes, Error>> {
         Box::pin(async move {
-            let mut sender = self.sender(address).await.map_err(Error::Unavailable)?;
+            let tls = self.tls.current();
+            let sender = self.sender(address, tls.clone());
+            let mut sender = sender.await.map_err(Error::Unavailable)?;
             let service = tower::service_fn(|request| sender.send_request(request));
             let origin = Uri::from_static("https://registry.flexgate");
             let path = PathAndQuery::from_static(method);
@@ -95,7 +96,13 @@ impl Transport for Grpc {
                 .unary(tonic::Request::new(request), path, Raw)
                 .await
                 .map(tonic::Response::into_inner)
-                .map_err(from_status)
+                .map_err(|status| match from_status(status) {
+                    // A poll can outlast its certificate, which is revoked after a rotation.
+                    Error::Denied(cause) if !Arc::ptr_eq(&tls, &self.tls.current()) => {
+                        Error::Unavailable(cause)
+                    }
+                    error => error,
+                })
         })
     }
 }

@@ -167,12 +167,7 @@ async fn revocation_reaches_open_connections_and_waiting_polls() {
     let session = old.start("c").await.unwrap();
     let revision = old.view("c").await.unwrap().revision;
     let (poll, ()) = tokio::join!(old.watch("c", revision), async {
-        let revoke = Revoke {
-            serial: holder.serial,
-            expires: holder.expires,
-            note: "stolen".into(),
-        };
-        admin.call(revoke).await.unwrap();
+        admin.call(revocation(holder)).await.unwrap();
         admin.close(1).await.unwrap();
     });
     assert!(is_denied(poll));
@@ -189,4 +184,28 @@ async fn revocation_reaches_open_connections_and_waiting_polls() {
     admin.call(lock_out).await.unwrap();
     assert!(is_denied(session.submit(submission("c", 1)).await));
     assert!(is_denied(new.overview().await));
+}
+
+#[tokio::test]
+async fn a_poll_outlives_the_rotation_of_its_certificate() {
+    let exchange = Exchange::new().await;
+    let (admin, keys) = (exchange.client("admin:admin"), exchange.keys("area:c"));
+    let old = keys.holder().unwrap();
+    let client = exchange.client_with(keys.clone());
+    let revision = client.view("c").await.unwrap().revision;
+    let (poll, ()) = tokio::join!(client.watch("c", revision), async {
+        admin.overview().await.unwrap();
+        std::fs::rename(exchange.keys("area:c").identity(), keys.identity()).unwrap();
+        admin.call(revocation(old)).await.unwrap();
+        admin.close(1).await.unwrap();
+    });
+    assert!(poll.unwrap().cycle.closed_at.is_some());
+}
+
+fn revocation(holder: protocol::Caller) -> Revoke {
+    Revoke {
+        serial: holder.serial,
+        expires: holder.expires,
+        note: String::new(),
+    }
 }

@@ -1,0 +1,139 @@
+//! Runs the shell blocks of the deployment and operations guides as they stand, on free ports, and
+//! then reads back what happened at every gate.
+
+use std::fs::{self, File};
+use std::net::TcpListener;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Child, Command};
+use std::time::{Duration, Instant};
+
+use ledger::{EventKind, Verdict};
+use protocol::{Client, Connection, Span};
+use summary::FallbackReason;
+
+const GUIDES: [&str; 2] = [
+    include_str!("../../../docs/deployment.md"),
+    include_str!("../../../docs/operations.md"),
+];
+/// Only so that a stuck script ends with its log.
+const STUCK: Duration = Duration::from_mins(10);
+
+fn script() -> String {
+    let blocks = GUIDES
+        .iter()
+        .flat_map(|guide| guide.split("```sh\n").skip(1));
+    let script: String = blocks.map(|it| it.split("```").next().unwrap()).collect();
+    // The guides use ports 7401 to 7406. These lie below the range that the kernel hands out.
+    let is_free =
+        |tens: &u16| (1..=6).all(|n| TcpListener::bind(("127.0.0.1", tens * 10 + n)).is_ok());
+    let first = 1000 + (std::process::id() % 1000) as u16;
+    let tens = (first..).find(is_free).unwrap();
+    script.replace("127.0.0.1:740", &format!("127.0.0.1:{tens}"))
+}
+
+/// The shell. Dropping it ends everything that it started.
+struct Session(Child);
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        let end_group = format!("kill -KILL -- -{}", self.0.id());
+        _ = Command::new("bash").args(["-c", &end_group]).status();
+        _ = self.0.wait();
+    }
+}
+
+fn follow_the_guides(top: &Path) -> Session {
+    let program = Path::new(env!("CARGO_BIN_EXE_flexgate"));
+    let folder = program.parent().unwrap().display();
+    let log = File::create(top.join("session")).unwrap();
+    let shell = Command::new("bash")
+        .args(["-euc", &script()])
+        .env(
+            "PATH",
+            format!("{folder}:{}", std::env::var("PATH").unwrap()),
+        )
+        .current_dir(top)
+        .stdout(log.try_clone().unwrap())
+        .stderr(log)
+        .process_group(0)
+        .spawn();
+    let mut session = Session(shell.unwrap());
+    let started = Instant::now();
+    while session.0.try_wait().unwrap().is_none() && started.elapsed() < STUCK {
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    // A test's output is shown only if it fails.
+    for log in [
+        "op01/log",
+        "op02/log",
+        "scheduler-1/log",
+        "registry-1/log",
+        "session",
+    ] {
+        let text = fs::read_to_string(top.join(log)).unwrap_or_default();
+        println!("--- {log}\n{text}");
+    }
+    let status = session.0.try_wait().unwrap();
+    assert!(status.is_some_and(|it| it.success()), "{status:?}");
+    session
+}
+
+#[tokio::test]
+async fn the_guides_work_as_written_and_no_gate_is_missed() {
+    let top = tempfile::tempdir().unwrap();
+    let top = top.path();
+    let _session = follow_the_guides(top);
+    let said = fs::read_to_string(top.join("session")).unwrap();
+    for line in [
+        "ok  the setpoints of 2 areas meet every facet and link",
+        "--  1 other areas not checked",
+        "ok  the summary of a001 is proved again",
+    ] {
+        assert!(said.contains(line), "the audits should say {line:?}");
+    }
+
+    // The guides end by restoring a backup, so this also shows that it held the whole history.
+    let admin = Connection::read(&top.join("northmark/flexgate.toml")).unwrap();
+    let admin = Client::connect(&admin).unwrap().giving_up_after(STUCK);
+    let cycles = admin.cycles(Span::ALL).await.unwrap();
+    let (mut held, mut withdrawn) = (0, 0);
+    for (ended, number) in cycles.iter().zip(1..) {
+        assert_eq!(ended.cycle.number, number);
+        assert!(ended.schedule.is_some(), "cycle {number} was skipped");
+        for part in admin.schedule(number).await.unwrap().parts() {
+            match (&*part.area, part.basis.reason()) {
+                (_, None) => {}
+                ("a002", Some(FallbackReason::Manual)) => held += 1,
+                // A reading can arrive just as a gate closes.
+                (_, Some(FallbackReason::Withdrawn)) => withdrawn += 1,
+                (area, reason) => panic!("{area} fell back in cycle {number}: {reason:?}"),
+            }
+        }
+    }
+    assert!(cycles.len() >= 8 && held > 0 && withdrawn <= 2);
+
+    // The last cycles' results may have come after the backup.
+    let settled = cycles.len() as u64 - 2;
+    let reports = admin.reports(Some("a001"), Span::cycles(1, settled)).await;
+    let reports = reports.unwrap();
+    let passed = reports
+        .iter()
+        .filter(|it| it.verification.verdict == Verdict::Passed);
+    assert_eq!(passed.count() as u64, settled, "{reports:#?}");
+
+    let events = admin.timeline(None, Span::ALL).await.unwrap();
+    let count = |kind| events.iter().filter(|event| event.kind == kind).count();
+    assert_eq!(
+        count(EventKind::Revoked),
+        4,
+        "three rotated, and replica 5's"
+    );
+    assert!(
+        count(EventKind::Upkeep) >= 2,
+        "a replica left, and one joined"
+    );
+    let survey = admin.survey(STUCK).await;
+    let members = survey.best().unwrap().members.iter().map(|it| it.id);
+    assert!(members.eq([1, 2, 3, 4, 6]));
+}
