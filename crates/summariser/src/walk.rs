@@ -184,7 +184,7 @@ impl Walker<'_> {
             let witnesses = self.across.tracer.trace(batch, &tasks);
             for (lane, (probe, witness)) in probes.iter_mut().zip(witnesses).enumerate() {
                 let hint = (effort.has_hints && probe.level + 1 == levels.len())
-                    .then(|| outer::hint(&self.across.tracer, lane, &witness));
+                    .then(|| outer::hint(self.across.tracer.prices(lane)));
                 let point = match witness.slack > HOPELESS_SLACK {
                     true => Point {
                         hint: hint.flatten(),

@@ -8,6 +8,7 @@ use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 use num_complex::Complex32;
 
 use crate::algebra::{Symmetric, splat};
+use crate::plan::Plan;
 use crate::response::Response;
 use crate::{Goal, LANES};
 
@@ -38,19 +39,12 @@ impl Goal {
         }
     }
 
-    /// The goal for the second end of the band, once the first has made `exchange`. It has the same
-    /// price there, and a tether that keeps the two ends abreast.
-    pub(crate) fn follow(self, exchange: [f64; 2], size: f64) -> Self {
+    /// The direction in which the goal pushes an exchange, if it seeks the boundary.
+    pub(crate) fn normal(self, exchange: [f64; 2]) -> Option<[f64; 2]> {
         let (direction, point, stiffness) = self.terms();
-        if direction == [0.0; 2] {
-            return self;
-        }
-        Goal::Tethered {
-            direction: [0, 1]
-                .map(|axis| direction[axis] - stiffness * (exchange[axis] - point[axis])),
-            point: exchange,
-            stiffness: stiffness.max(f64::from(crate::tune::T.abreast) / size),
-        }
+        (direction != [0.0; 2]).then(|| {
+            [0, 1].map(|axis| direction[axis] - stiffness * (exchange[axis] - point[axis]))
+        })
     }
 
     /// How well an exchange serves the goal.
@@ -63,17 +57,16 @@ impl Goal {
 }
 
 impl Goals {
-    /// `size` is about each lane's diameter.
-    pub fn new(goals: &[Goal; LANES], size: &F32s) -> Self {
+    pub fn new(plans: &[Plan; LANES]) -> Self {
         let complex = |[p, q]: [f64; 2]| Complex32::new(p as f32, q as f32);
         let mut lanes = Self::default();
-        for (lane, goal) in goals.iter().enumerate() {
+        for (lane, Plan { goal, size, .. }) in plans.iter().enumerate() {
             let (direction, point, stiffness) = goal.terms();
             lanes.direction.set_lane(lane, complex(direction));
             lanes.point.set_lane(lane, complex(point));
             lanes.stiffness.0[lane] = stiffness as f32;
             if matches!(goal, Goal::Nearest(_)) {
-                lanes.resolution.0[lane] = REACHED * size.0[lane];
+                lanes.resolution.0[lane] = REACHED * size;
             }
         }
         lanes

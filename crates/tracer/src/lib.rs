@@ -9,11 +9,13 @@
 //! cold one several times as many.
 
 mod algebra;
+mod binding;
 mod devices;
 mod goal;
 mod limits;
 mod mesh;
 mod model;
+mod plan;
 mod response;
 mod ring;
 mod search;
@@ -26,7 +28,7 @@ mod walk;
 
 pub use model::Model;
 pub use ring::{Ring, Seed};
-pub use task::{End, Goal, Margin, Multiplier, Pull, Status, Task, Witness};
+pub use task::{End, Goal, Margin, Multiplier, Prices, Pull, Status, Task, Witness};
 pub use tracer::Tracer;
 
 /// How many tasks one trace solves at once.

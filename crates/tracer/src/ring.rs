@@ -6,23 +6,27 @@ use num_complex::Complex32;
 use crate::LANES;
 use crate::limits::Limits;
 use crate::model::Model;
+use crate::plan::Order;
 
 /// Sixteen lanes' last solutions, from which their next solves start. A new lane starts cold.
 #[derive(Clone, Default)]
 pub struct Ring {
-    /// One for each end of the band, in the order they are solved.
-    pub(crate) paths: [Path; 2],
+    pub(crate) leader: Path,
+    /// Its positions are offsets from the leader's.
+    pub(crate) follower: Path,
+    pub(crate) orders: [Order; LANES],
 }
 
 /// One lane's solution, in about four bytes a device and end.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Seed {
-    /// None for a cold lane.
-    ends: Vec<SeedEnd>,
+    /// None for a path that is cold.
+    paths: [Option<SeedPath>; 2],
+    order: Order,
 }
 
 #[derive(Clone, Debug, PartialEq)]
-struct SeedEnd {
+struct SeedPath {
     shape: Shape,
     positions: Vec<[i16; 2]>,
     multipliers: Vec<(Site, f32)>,
@@ -53,25 +57,43 @@ pub(crate) struct Path {
     pub tether: C32s,
 }
 
-const POSITION_STEPS: f32 = 32_768.0;
+/// A seed's steps for each unit of position. An offset may be as large as 2.
+const POSITION_STEPS: f32 = 16_384.0;
 
 impl Ring {
     /// A lane's last solution.
     pub fn seed(&self, lane: usize) -> Seed {
-        let warm = self.paths.iter().take_while(|path| path.warm[lane]);
+        let paths =
+            [&self.leader, &self.follower].map(|path| path.warm[lane].then(|| path.seed(lane)));
         Seed {
-            ends: warm.map(|path| path.seed(lane)).collect(),
+            paths,
+            order: self.orders[lane],
         }
     }
 
     /// Makes a lane start from `seed`. The default seed makes it start cold.
     pub fn set(&mut self, lane: usize, seed: &Seed) {
-        for (end, path) in self.paths.iter_mut().enumerate() {
+        self.orders[lane] = seed.order;
+        for (path, seed) in [&mut self.leader, &mut self.follower]
+            .into_iter()
+            .zip(&seed.paths)
+        {
             path.warm[lane] = false;
-            if let Some(seed) = seed.ends.get(end) {
+            if let Some(seed) = seed {
                 path.set(lane, seed);
             }
         }
+    }
+
+    /// Starts every lane cold unless its solution has this model's shape.
+    pub(crate) fn fit(&mut self, model: &Model) {
+        let shape = [
+            model.sections.len() + model.devices.len(),
+            model.sections.len(),
+            model.current_limits(),
+        ];
+        self.leader.reshape(shape);
+        self.follower.reshape(shape);
     }
 }
 
@@ -86,23 +108,36 @@ impl Path {
         }
     }
 
-    /// Starts every lane cold unless its solution has this model's shape.
-    pub fn fit(&mut self, model: &Model) {
-        self.reshape([
-            model.sections.len() + model.devices.len(),
-            model.sections.len(),
-            model.current_limits(),
-        ]);
+    pub fn clear_positions(&mut self, lane: usize) {
+        for position in self.positions.iter_mut().chain([&mut self.tether]) {
+            position.set_lane(lane, Complex32::ZERO);
+        }
     }
 
-    fn seed(&self, lane: usize) -> SeedEnd {
-        let quantise = |position: f32| ((position * POSITION_STEPS) as i16).max(-i16::MAX);
+    fn clear_multipliers(&mut self, lane: usize) {
+        for (_, lanes) in &mut self.multipliers {
+            lanes.0[lane] = 0.0;
+        }
+    }
+
+    /// Starts a follower's cold lanes from the leader's positions, which is as good as warm.
+    pub fn warm_up(&mut self) {
+        for lane in 0..LANES {
+            if !std::mem::replace(&mut self.warm[lane], true) {
+                self.clear_positions(lane);
+                self.clear_multipliers(lane);
+            }
+        }
+    }
+
+    fn seed(&self, lane: usize) -> SeedPath {
+        let quantise = |position: f32| (position * POSITION_STEPS) as i16;
         let positions = self.positions.iter().map(|position| position.lane(lane));
         let multipliers = self
             .multipliers
             .iter()
             .map(|(site, lanes)| (*site, lanes.0[lane]));
-        SeedEnd {
+        SeedPath {
             shape: self.shape,
             positions: positions
                 .map(|position| [quantise(position.re), quantise(position.im)])
@@ -114,16 +149,14 @@ impl Path {
         }
     }
 
-    fn set(&mut self, lane: usize, seed: &SeedEnd) {
+    fn set(&mut self, lane: usize, seed: &SeedPath) {
         self.reshape(seed.shape);
         self.warm[lane] = true;
         self.tether.set_lane(lane, seed.tether);
         for (position, &[p, q]) in self.positions.iter_mut().zip(&seed.positions) {
             position.set_lane(lane, Complex32::new(p.into(), q.into()) / POSITION_STEPS);
         }
-        for (_, lanes) in &mut self.multipliers {
-            lanes.0[lane] = 0.0;
-        }
+        self.clear_multipliers(lane);
         for &(site, multiplier) in &seed.multipliers {
             let place = self
                 .multipliers
@@ -134,11 +167,6 @@ impl Path {
             });
             self.multipliers[place].1.0[lane] = multiplier;
         }
-    }
-
-    /// Starts a lane from the same lane of another path.
-    pub fn copy_lane(&mut self, lane: usize, other: &Self) {
-        self.set(lane, &other.seed(lane));
     }
 
     /// Watches the limits that have multipliers.

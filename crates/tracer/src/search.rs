@@ -5,7 +5,6 @@
 //! no line search: each unknown is clipped by itself.
 
 use grid::lanes::{C32, C32s, F32, F32s, Simd, dispatch, prelude::*};
-use num_complex::Complex32;
 
 use crate::algebra::splat;
 use crate::devices::Devices;
@@ -13,6 +12,7 @@ use crate::goal::Goals;
 use crate::limits::{Limits, Verdict};
 use crate::mesh::{flow::Flow, step::Step};
 use crate::model::Model;
+use crate::plan::Plan;
 use crate::ring::Path;
 use crate::tree::{self, Cell};
 use crate::walk::{SetAside, Walker};
@@ -60,8 +60,23 @@ impl<'a> Search<'a> {
         dispatch!(simd => self.devices.load(simd, self.model, tasks));
     }
 
-    /// Starts from a flat profile at each lane's squared interface voltage.
-    pub fn start(&mut self, interface: F32s, path: &mut Path) {
+    /// Returns the `cold` lanes to the middle of every range, with no multipliers. Then makes a
+    /// first estimate of every lane's flows and prices, from a flat profile.
+    pub fn start(
+        &mut self,
+        plans: &[Plan; LANES],
+        cold: [bool; LANES],
+        path: &mut Path,
+        limits: &mut Limits,
+    ) {
+        for lane in (0..LANES).filter(|&lane| cold[lane]) {
+            path.clear_positions(lane);
+            for price in limits.prices() {
+                price.multiplier.0[lane] = 0.0;
+            }
+        }
+        self.goals = Goals::new(plans);
+        let interface = F32s(plans.map(|plan| plan.interface));
         dispatch!(simd => {
             let price = path.tether.load(simd) - self.goals.direction.load(simd);
             for cell in &mut self.cells {
@@ -73,20 +88,11 @@ impl<'a> Search<'a> {
         if let Some(mesh) = &self.model.mesh {
             self.core_flow.start(mesh, &interface);
         }
-    }
-
-    /// Returns a lane to the middle of every range, with no multipliers.
-    pub fn reset(lane: usize, path: &mut Path, limits: &mut Limits) {
-        for position in path.positions.iter_mut().chain([&mut path.tether]) {
-            position.set_lane(lane, Complex32::ZERO);
-        }
-        for price in limits.prices() {
-            price.multiplier.0[lane] = 0.0;
-        }
+        self.sweep(path, limits);
     }
 
     /// Finds the flows and prices. Returns the most that this moved any squared voltage.
-    pub fn sweep(&mut self, path: &Path, limits: &mut Limits) -> F32s {
+    fn sweep(&mut self, path: &Path, limits: &mut Limits) -> F32s {
         dispatch!(simd => self.sweep_lanes(simd, path, limits).into())
     }
 

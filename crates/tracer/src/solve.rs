@@ -4,6 +4,7 @@ use grid::lanes::{C32s, F32s, dispatch};
 use num_complex::Complex32;
 
 use crate::limits::Limits;
+use crate::plan::Plan;
 use crate::ring::Path;
 use crate::search::{Report, Search};
 use crate::tune::T;
@@ -14,30 +15,37 @@ const HOPELESS: f32 = 200.0;
 /// A lane gives up after this many iterations at its final barrier.
 const MOST_ITERATIONS: u32 = 30;
 
-/// What a lane is to achieve.
-#[derive(Clone, Copy)]
-pub struct Standard {
-    /// The barriers' μ.
-    pub device_barrier: f32,
-    pub limit_barrier: f32,
-    /// How far past its aim a limit may end.
-    pub excess: f32,
-    /// How large a gap may remain.
-    pub gap: f32,
-}
-
 /// A lane's answer, apart from its positions.
 #[derive(Clone, Copy)]
 pub struct Answer {
     pub status: Status,
     pub exchange: Complex32,
     pub slack: f32,
-    excess: f32,
+}
+
+impl Default for Answer {
+    fn default() -> Self {
+        Self {
+            status: Status::Infeasible,
+            exchange: Complex32::ZERO,
+            slack: -1.0,
+        }
+    }
+}
+
+/// What a solve leaves.
+#[derive(Default)]
+pub struct Solved {
+    pub answers: [Answer; LANES],
+    /// By slot.
+    pub positions: Vec<C32s>,
+    /// As at the last iterate.
+    pub limits: Limits,
 }
 
 #[derive(Clone, Copy)]
 struct Lane {
-    standard: Standard,
+    plan: Plan,
     /// The barriers' multiple of their final size.
     heat: f32,
     /// Iterations since the heat reached 1.
@@ -48,68 +56,64 @@ struct Lane {
     best: Answer,
 }
 
-/// What an iterate means for its lane.
-#[derive(Default)]
-struct Decision {
-    keep: bool,
-    restart: bool,
+/// What to do with a lane's iterate.
+#[derive(Clone, Copy, PartialEq)]
+enum Decision {
+    Pass,
+    Keep,
+    Restart,
 }
 
 impl Lane {
-    fn new(standard: Standard, warm: bool) -> Self {
-        let best = Answer {
-            status: Status::Infeasible,
-            exchange: Complex32::ZERO,
-            slack: -1.0,
-            excess: f32::INFINITY,
+    /// A cold lane starts with barriers so large that its problem is nearly quadratic.
+    fn new(plan: Plan, warm: bool) -> Self {
+        let heat = if warm {
+            1.0
+        } else {
+            (T.heat / plan.device_barrier).max(1.0)
         };
-        let heat = if warm { 1.0 } else { cold_heat(standard) };
         Self {
-            standard,
+            plan,
             heat,
             age: 0,
             may_restart: warm,
-            finished: false,
-            best,
+            finished: !plan.active,
+            best: Answer::default(),
         }
     }
 
     fn decide(&mut self, report: &Report, lane: usize) -> Decision {
-        let (excess, gap) = (report.limits.excess.0[lane], report.gap.0[lane]);
-        let sound = gap.is_finite() && report.exchange.lane(lane).is_finite();
-        let feasible = sound && excess <= self.standard.excess && report.moved.0[lane] <= T.moved;
-        let found = feasible && self.heat == 1.0 && gap <= self.standard.gap;
+        let (excess, gap, exchange) = (
+            report.limits.excess.0[lane],
+            report.gap.0[lane],
+            report.exchange.lane(lane),
+        );
+        let sound = gap.is_finite() && exchange.is_finite();
+        let feasible = sound && excess <= self.plan.excess && report.moved.0[lane] <= T.moved;
+        let found = feasible && self.heat == 1.0 && gap <= self.plan.gap;
         let hopeless = !feasible && report.limits.largest_multiplier.0[lane] > HOPELESS;
-        let stuck = !found && (!sound || hopeless || self.age >= MOST_ITERATIONS);
-        let less_broken =
-            stuck && sound && self.best.status == Status::Infeasible && excess < self.best.excess;
-        let keep = found || less_broken || (feasible && self.age > 4);
-        if keep {
-            let status = match (found, feasible) {
-                (true, _) => Status::Found,
-                (false, true) => Status::Unsettled,
-                (false, false) => Status::Infeasible,
-            };
-            self.best = Answer {
-                status,
-                exchange: report.exchange.lane(lane),
-                slack: report.limits.slack.0[lane],
-                excess,
-            };
+        let stuck = !sound || hopeless || self.age >= MOST_ITERATIONS;
+        let has_nothing = self.best.status == Status::Infeasible;
+        if stuck && !hopeless && !feasible && has_nothing && self.may_restart {
+            *self = Self::new(self.plan, false);
+            return Decision::Restart;
         }
-        let restart =
-            stuck && !hopeless && self.may_restart && self.best.status == Status::Infeasible;
-        if restart {
-            *self = Self {
-                best: self.best,
-                ..Self::new(self.standard, false)
-            };
-        } else {
-            self.finished = found || stuck;
-            self.age += u32::from(self.heat == 1.0);
-            self.heat = (self.heat * T.cool).max(1.0);
-        }
-        Decision { keep, restart }
+        self.finished = found || stuck;
+        self.age += u32::from(self.heat == 1.0);
+        self.heat = (self.heat * T.cool).max(1.0);
+        let status = match (found, feasible) {
+            (true, _) => Status::Found,
+            // A quick lane needs no answer to fall back on.
+            (false, true) if stuck || self.age as f32 > T.slow_after => Status::Unsettled,
+            (false, false) if stuck && sound && has_nothing => Status::Infeasible,
+            _ => return Decision::Pass,
+        };
+        self.best = Answer {
+            status,
+            exchange,
+            slack: report.limits.slack.0[lane],
+        };
+        Decision::Keep
     }
 
     /// Shorter steps break the cycles that full ones can fall into.
@@ -120,95 +124,65 @@ impl Lane {
             _ => 1.0,
         }
     }
+
+    fn damping(&self) -> f32 {
+        T.damping * (1.0 + T.c * (self.age as f32 - T.slow_after).max(0.0))
+    }
 }
 
-/// A cold lane starts with barriers so large that its problem is nearly quadratic.
-fn cold_heat(standard: Standard) -> f32 {
-    (T.heat * 1e-3 / standard.device_barrier).max(1.0)
-}
-
-/// One end's solve.
-pub struct Solve<'a, 'm> {
-    pub search: &'a mut Search<'m>,
-    pub path: &'a mut Path,
-    pub limits: &'a mut Limits,
-    /// The positions of each lane's answer.
-    pub kept: &'a mut Vec<C32s>,
-}
-
-impl Solve<'_, '_> {
-    /// Solves the first `used` lanes at the given squared interface voltages. Returns their
-    /// answers, and the number of steps taken.
-    pub fn run(
-        self,
-        used: usize,
-        interface: F32s,
-        standards: &[Standard; LANES],
-    ) -> ([Answer; LANES], usize) {
+impl Solved {
+    /// Solves the active lanes, from where `path` stands. Returns the number of steps taken.
+    pub fn solve(&mut self, search: &mut Search, path: &mut Path, plans: &[Plan; LANES]) -> usize {
         let Self {
-            search,
-            path,
+            answers,
+            positions,
             limits,
-            kept,
         } = self;
-        limits.clear(search.model);
+        positions.resize(path.positions.len(), C32s::ZERO);
+        limits.prepare(search.model, plans);
         path.recall(limits);
-        kept.resize(path.positions.len(), C32s::ZERO);
         let mut lanes: [Lane; LANES] =
-            std::array::from_fn(|lane| Lane::new(standards[lane], path.warm[lane]));
-        for (index, lane) in lanes.iter_mut().enumerate() {
-            lane.finished = index >= used;
-            if !path.warm[index] {
-                Search::reset(index, path, limits);
-            }
-        }
-        let (mut steps, mut fresh) = (0, true);
+            std::array::from_fn(|lane| Lane::new(plans[lane], path.warm[lane]));
+        let mut cold = path.warm.map(|warm| !warm);
+        let mut steps = 0;
+        search.start(plans, cold, path, limits);
         loop {
-            search.devices.barrier =
-                F32s(lanes.map(|lane| lane.standard.device_barrier * lane.heat));
-            limits.aim.barrier = F32s(lanes.map(|lane| lane.standard.limit_barrier * lane.heat));
-            if std::mem::take(&mut fresh) {
-                search.start(interface, path);
-                search.sweep(path, limits);
-            }
+            let each = |value: &dyn Fn(&Lane) -> f32| F32s(lanes.each_ref().map(value));
+            search.devices.barrier = each(&|lane| lane.plan.device_barrier * lane.heat);
+            search.devices.damping = each(&Lane::damping);
+            limits.aim.barrier = each(&|lane| lane.plan.limit_barrier * lane.heat);
             let report = search.evaluate(path, limits);
-            let mut keep = [false; LANES];
-            for (index, lane) in lanes
-                .iter_mut()
-                .enumerate()
-                .filter(|(_, lane)| !lane.finished)
-            {
-                let decision = lane.decide(&report, index);
-                keep[index] = decision.keep;
-                if decision.restart {
-                    fresh = true;
-                    path.warm[index] = false;
+            let decide = |lane: usize| {
+                if lanes[lane].finished {
+                    Decision::Pass
+                } else {
+                    lanes[lane].decide(&report, lane)
                 }
+            };
+            let decisions: [Decision; LANES] = std::array::from_fn(decide);
+            if decisions.contains(&Decision::Keep) {
+                let keep = F32s(decisions.map(|decision| f32::from(decision == Decision::Keep)));
+                dispatch!(simd => search.devices.copy_lanes(keep.load(simd), &path.positions, positions));
             }
-            if keep.contains(&true) {
-                let keep = F32s(keep.map(f32::from));
-                dispatch!(simd => search.devices.copy_lanes(keep.load(simd), &path.positions, kept));
-            }
+            cold = decisions.map(|decision| decision == Decision::Restart);
             if lanes.iter().all(|lane| lane.finished) {
                 break;
+            } else if cold.contains(&true) {
+                search.start(plans, cold, path, limits);
+            } else {
+                search.step(&F32s(lanes.map(|lane| lane.share())), path, limits);
+                steps += 1;
             }
-            if fresh {
-                for index in (0..used).filter(|&index| {
-                    lanes[index].age == 0
-                        && !lanes[index].finished
-                        && lanes[index].heat == cold_heat(standards[index])
-                }) {
-                    Search::reset(index, path, limits);
-                }
-                continue;
-            }
-            search.step(&F32s(lanes.map(|lane| lane.share())), path, limits);
-            steps += 1;
         }
         path.remember(limits);
-        for (warm, lane) in path.warm.iter_mut().zip(&lanes[..used]) {
-            *warm = lane.best.status != Status::Infeasible;
+        for (index, lane) in lanes
+            .iter()
+            .enumerate()
+            .filter(|(_, lane)| lane.plan.active)
+        {
+            answers[index] = lane.best;
+            path.warm[index] = lane.best.status != Status::Infeasible;
         }
-        (lanes.map(|lane| lane.best), steps)
+        steps
     }
 }

@@ -15,13 +15,13 @@ pub struct Task<'a> {
     /// The least and most P of each of the day's stores, which narrow its own limits.
     /// Empty leaves every store its full power.
     pub store_power: &'a [[f64; 2]],
-    /// What one unit of each store's output costs, where one unit of exchange along the goal's
-    /// direction earns 1. Empty means no cost.
-    pub store_prices: &'a [f64],
     /// Draws the stores towards given outputs.
     pub store_pull: Option<Pull<'a>>,
     /// How far inside the network's limits the witness must stay.
     pub margin: Margin,
+    /// Finds one dispatch for the whole band. That takes about half the time, but where both a
+    /// voltage and a current bind it reaches up to a few percent less far.
+    pub one_dispatch: bool,
 }
 
 impl Task<'_> {
@@ -31,9 +31,10 @@ impl Task<'_> {
             period,
             goal,
             store_power: &[],
-            store_prices: &[],
+
             store_pull: None,
             margin: Margin::default(),
+            one_dispatch: false,
         }
     }
 }
@@ -43,7 +44,7 @@ impl Task<'_> {
 pub struct Pull<'a> {
     /// One for each of the day's stores.
     pub outputs: &'a [f64],
-    /// In the units of [`Task::store_prices`].
+    /// One unit of exchange along a goal's direction earns 1.
     pub weight: f64,
 }
 
@@ -75,9 +76,14 @@ pub struct Margin {
 }
 
 impl Margin {
-    /// The least [`Witness::slack`] that is sure to keep this margin.
-    pub(crate) fn slack(self) -> f64 {
-        (2.1 * self.voltage / f64::from(crate::limits::VOLTAGE_SLACK)).max(2.0 * self.current)
+    /// The least [`Witness::slack`] that is sure to keep the voltage margin.
+    pub(crate) fn voltage_slack(self) -> f32 {
+        2.1 * self.voltage as f32 / crate::limits::VOLTAGE_SLACK
+    }
+
+    /// The least that is sure to keep both.
+    pub(crate) fn slack(self) -> f32 {
+        self.voltage_slack().max(2.0 * self.current as f32)
     }
 }
 
@@ -106,7 +112,8 @@ pub enum Status {
 pub struct Witness {
     /// How the search ended.
     pub status: Status,
-    /// The dispatch at each end of the band, lowest voltage first. Without a band there is one.
+    /// The dispatch at each end of the band, lowest voltage first. Without a band, or with
+    /// [`Task::one_dispatch`], there is one, and its exchange is that at the lowest voltage.
     pub ends: Vec<End>,
     /// The exchange that counts: that of the end which does worse by the goal.
     pub exchange: [f64; 2],
@@ -122,6 +129,17 @@ pub struct End {
     pub outputs: Vec<[f32; 2]>,
     /// The exchange that these outputs make.
     pub exchange: [f64; 2],
+}
+
+/// The multipliers at a witness.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Prices {
+    /// The end of the band that they are for, as in [`Witness::ends`].
+    pub end: usize,
+    /// The witness is the support along this direction, whose length is the prices' unit.
+    pub direction: [f64; 2],
+    /// The limits that have a price, with the one that costs most first.
+    pub limits: Vec<Multiplier>,
 }
 
 /// The price of a limit that binds.

@@ -78,7 +78,8 @@ pub fn gather<S: Simd>(simd: S, mut walker: Walker, cells: &mut [Cell], limits: 
         let cell = &mut cells[index];
         let voltage = cell.voltage.load(simd);
         let inverse = voltage.recip();
-        let walked = walker.walk(index, section, cell.flow.load(simd), voltage, inverse);
+        let mut walked = walker.walk(index, section, cell.flow.load(simd), voltage, inverse);
+        walked.high.value += limits.aim.lift.load(simd) * section.lift;
         cell.flow.store(walked.arriving);
         limits.note_voltage(screen, index, walked.high, walked.low, voltage);
         if index < model.core {

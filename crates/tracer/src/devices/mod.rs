@@ -12,7 +12,7 @@ use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 use crate::algebra::{Symmetrics, splat};
 use crate::model::{Device, Model};
 use crate::{LANES, Task};
-use answer::Range;
+use answer::{Range, advance};
 
 /// Which limits a unit has in any lane.
 #[derive(Clone, Copy, PartialEq)]
@@ -78,14 +78,10 @@ pub struct Devices {
     costs: Costs,
     /// The barrier's μ.
     pub barrier: F32s,
+    /// Curvature added to every position, which shortens its steps.
+    pub damping: F32s,
     /// The sum of all half ranges.
     pub reach: F32s,
-}
-
-impl Task<'_> {
-    fn costs_stores(&self) -> bool {
-        !self.store_prices.is_empty() || self.store_pull.is_some()
-    }
 }
 
 impl Devices {
@@ -98,7 +94,7 @@ impl Devices {
     pub fn load<S: Simd>(&mut self, simd: S, model: &Model, tasks: &[Task; LANES]) {
         let sections = model.sections.len();
         let one_period = tasks.iter().all(|task| task.period == tasks[0].period);
-        let costed = tasks.iter().any(Task::costs_stores);
+        let costed = tasks.iter().any(|task| task.store_pull.is_some());
         self.load_demand(model, tasks, one_period);
         self.ranges
             .resize(sections + model.devices.len(), Range::default());
@@ -194,36 +190,43 @@ impl Devices {
         costs.weight = F32s::ZERO;
         costs.store_weight =
             F32s(tasks.map(|task| task.store_pull.map_or(0.0, |pull| pull.weight as f32)));
-        for (lane, task) in tasks
-            .iter()
-            .enumerate()
-            .filter(|(_, task)| task.costs_stores())
-        {
+        for (lane, task) in tasks.iter().enumerate() {
+            let Some(pull) = task.store_pull else {
+                continue;
+            };
             costs.slopes.resize(self.units.len(), C32s::ZERO);
             for (unit, slope) in self.units.iter().zip(&mut costs.slopes) {
                 let Some(store) = unit.store else { continue };
-                let pull = task.store_pull.map_or(0.0, |pull| {
-                    let Range { middle, half } = &self.ranges[unit.slot];
-                    let offset = (middle.re.0[lane] - pull.outputs[store] as f32)
-                        / half.re.0[lane].max(f32::MIN_POSITIVE);
-                    pull.weight as f32 * offset.clamp(-1.0, 1.0)
-                });
-                slope.re.0[lane] = pull
-                    + task
-                        .store_prices
-                        .get(store)
-                        .map_or(0.0, |&price| price as f32);
+                let Range { middle, half } = &self.ranges[unit.slot];
+                let offset = (middle.re.0[lane] - pull.outputs[store] as f32)
+                    / half.re.0[lane].max(f32::MIN_POSITIVE);
+                slope.re.0[lane] = pull.weight as f32 * offset.clamp(-1.0, 1.0);
             }
         }
     }
 
-    /// Adds a cost that draws every unit towards `anchors`.
+    /// Adds a cost that draws every unit towards the leader's position, and turns offsets from
+    /// that position into positions.
     #[inline(always)]
-    pub fn draw_towards<S: Simd>(&mut self, weight: F32<S>, anchors: &[C32s]) {
+    pub fn follow<S: Simd>(&mut self, simd: S, weight: f32, leader: &[C32s], offsets: &mut [C32s]) {
         self.costs.slopes.resize(self.units.len(), C32s::ZERO);
-        self.costs.weight.store(weight);
+        self.costs.weight = F32s::splat(weight);
+        let whole = splat(simd, 1.0);
         for (slope, unit) in self.costs.slopes.iter_mut().zip(&self.units) {
-            slope.accumulate(anchors[unit.slot].load(weight.simd) * -weight);
+            let (led, offset) = (leader[unit.slot].load(simd), offsets[unit.slot].load(simd));
+            slope.accumulate(led * -weight);
+            offsets[unit.slot].store(C32::new(
+                advance(led.re, offset.re, whole),
+                advance(led.im, offset.im, whole),
+            ));
+        }
+    }
+
+    /// Turns positions back into offsets from the leader's.
+    #[inline(always)]
+    pub fn subtract<S: Simd>(&self, simd: S, leader: &[C32s], positions: &mut [C32s]) {
+        for unit in &self.units {
+            positions[unit.slot].accumulate(-leader[unit.slot].load(simd));
         }
     }
 

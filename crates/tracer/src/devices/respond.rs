@@ -13,7 +13,7 @@ impl Devices {
     /// order, if every unit gave its best answer to the present prices.
     #[inline(always)]
     pub fn respond<S: Simd>(&mut self, simd: S, positions: &[C32s], cells: &mut [Cell]) -> F32<S> {
-        let barrier = self.barrier.load(simd);
+        let (barrier, damping) = (self.barrier.load(simd), self.damping.load(simd));
         let weight = self.costs.weight.load(simd);
         let store_weight = weight + self.costs.store_weight.load(simd);
         let mut gap = splat(simd, 0.0);
@@ -32,7 +32,7 @@ impl Devices {
             if let Some(slope) = self.costs.slopes.get(index) {
                 price -= by_parts(weights, position) + slope.load(simd);
             }
-            let damping = C32::new(weights.re + T.damping, weights.im + T.damping);
+            let damping = C32::new(weights.re + damping, weights.im + damping);
             let (half, response) = (range.half.load(simd), &mut cell.response);
             if let Shape::Rounded { s_max } = unit.shape {
                 let (residual, compliance) =

@@ -9,8 +9,10 @@ mod price;
 
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
+use crate::LANES;
 use crate::algebra::{Symmetric, splat};
 use crate::model::Model;
+use crate::plan::Plan;
 use crate::response::Toll;
 use crate::tree::Cell;
 use crate::walk::{Heaviest, Worst};
@@ -69,8 +71,16 @@ pub struct Screen<S: Simd> {
 }
 
 impl Limits {
-    /// Stops watching anything.
-    pub fn clear(&mut self, model: &Model) {
+    /// Takes each lane's aim, and stops watching anything.
+    pub fn prepare(&mut self, model: &Model, plans: &[Plan; LANES]) {
+        let each = |value: fn(&Plan) -> f32| F32s(plans.each_ref().map(value));
+        self.aim = Aim {
+            voltage: each(|plan| plan.voltage_aim),
+            current: each(|plan| plan.current_aim),
+            lift: each(|plan| plan.lift),
+            softness: each(|plan| plan.softness),
+            barrier: each(|plan| plan.limit_barrier),
+        };
         self.voltage_slots.clear();
         self.voltage_slots.resize(model.sections.len(), UNWATCHED);
         self.current_slots.clear();

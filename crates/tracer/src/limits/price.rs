@@ -19,6 +19,8 @@ pub struct Aim {
     /// How far inside each kind of limit to aim, in units of `g`.
     pub voltage: F32s,
     pub current: F32s,
+    /// How much higher the squared interface voltage may be.
+    pub lift: F32s,
     /// How far the aim gives way for each unit of a multiplier.
     pub softness: F32s,
     /// The barrier's μ.

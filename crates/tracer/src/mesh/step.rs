@@ -230,7 +230,7 @@ impl Step {
     ) {
         let (simd, factor) = (share.simd, &mesh.factor);
         self.values[0] = [C32s::ZERO, cells[0].change(simd).0.into()];
-        for node in 1..model.core {
+        for (node, cell) in cells[..model.core].iter_mut().enumerate().skip(1) {
             let mut value = self.values[node];
             for (neighbour, weight) in factor
                 .entries_of(node)
@@ -240,7 +240,7 @@ impl Step {
                 weight.apply(simd, false, self.values[neighbour.bus], &mut value);
             }
             self.values[node] = value;
-            cells[node].advance(
+            cell.advance(
                 value[1].load(simd),
                 value[0].re.load(simd) * level(mesh, node),
                 share,

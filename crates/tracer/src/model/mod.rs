@@ -30,8 +30,8 @@ pub struct Model {
     /// In order of member.
     pub(crate) devices: Vec<Device>,
     pub(crate) periods: Vec<Period>,
-    /// The interface voltages to trace at, lowest first.
-    pub(crate) band: Vec<f64>,
+    /// The lowest and highest squared interface voltage.
+    pub(crate) band: [f32; 2],
     /// The `w` at which each period's demand includes the shunts.
     pub(crate) usual_voltage: f32,
     /// The share of the devices' range that the lines could carry to the interface.
@@ -71,7 +71,7 @@ impl Model {
             members,
             nodes: member_nodes,
             loaded: mut lines,
-        } = Sections::new(&day.network, &nodes, &bounds);
+        } = Sections::new(day, &nodes, &bounds);
         let buses: Vec<usize> = member_nodes
             .iter()
             .map(|&node| nodes.nodes[node].bus)
@@ -84,8 +84,7 @@ impl Model {
         }
         let mesh = (nodes.core > 1).then(|| Mesh::new(&day.network, &nodes, lines.len()));
         lines.extend(&nodes.core_lines);
-        let mut band = day.band.to_vec();
-        band.dedup();
+
         Self {
             devices: place_devices(day, &sections, &buses),
             carried_share: carried_share(&nodes, &bounds),
@@ -96,7 +95,7 @@ impl Model {
             lines,
             mesh,
             periods,
-            band,
+            band: day.band.map(|voltage| (voltage * voltage) as f32),
             usual_voltage,
         }
     }

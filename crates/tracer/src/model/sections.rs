@@ -2,11 +2,14 @@
 
 use std::ops::Range;
 
-use grid::Network;
+use grid::{Day, Network};
 use num_complex::Complex32;
 
 use super::nodes::{Line, Nodes};
 use super::partition::{Bounds, Place, partition};
+
+/// Under load, a rise at the interface also lowers the losses, which adds a little to it.
+const LIFT_ALLOWANCE: f32 = 1.02;
 
 /// Buses that share one price. Its voltage is that of its spine's bottom.
 #[derive(Clone, Default)]
@@ -19,6 +22,8 @@ pub struct Section {
     pub shunt: Complex32,
     /// The bottom bus's squared voltage over `w`.
     pub ratio: f32,
+    /// How far its `w` can rise for each unit of the interface's.
+    pub lift: f32,
     /// One over the impedance from the interface: the power that moves `w` by about 1.
     pub strength: f32,
     /// The least rating of its lines that could reach theirs. It is infinite if there is none.
@@ -66,13 +71,13 @@ struct Source<'a> {
 }
 
 impl Sections {
-    pub fn new(network: &Network, nodes: &Nodes, bounds: &Bounds) -> Self {
+    pub fn new(day: &Day, nodes: &Nodes, bounds: &Bounds) -> Self {
         let mut children = vec![Vec::new(); nodes.nodes.len()];
         for (index, node) in nodes.nodes.iter().enumerate().skip(nodes.core) {
             children[node.parent].push(index);
         }
         let source = Source {
-            network,
+            network: &day.network,
             nodes,
             places: partition(nodes, &children, bounds),
             children,
@@ -105,6 +110,9 @@ impl Sections {
                 nodes.nodes[bottom].ratio,
                 nodes.nodes[bottom].distance.recip(),
             );
+            section.lift = LIFT_ALLOWANCE
+                * day.flow.factor.no_load[nodes.nodes[bottom].bus].norm_sqr() as f32
+                / section.ratio;
             let hanging = source.children[bottom]
                 .iter()
                 .filter(|&&child| source.places[child].top);

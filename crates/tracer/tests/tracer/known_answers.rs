@@ -153,7 +153,7 @@ fn the_multiplier_is_the_worth_of_the_limit() {
     let model = Model::new(&day);
     let mut tracer = Tracer::new(&model);
     tracer.trace(&mut Ring::default(), &[Task::new(0, EXPORT)]);
-    let [multiplier] = tracer.multipliers(0, 0)[..] else {
+    let [multiplier] = tracer.prices(0).limits[..] else {
         panic!("one limit binds")
     };
     assert_eq!(multiplier.limit, Limit::HighVoltage(1));
@@ -199,19 +199,18 @@ fn each_lane_keeps_its_own_margin_and_store_bounds() {
 }
 
 #[test]
-fn the_cheaper_store_fills_the_line() {
-    let day = day(
-        [1.0, 1.0],
-        &[line(0, 1, [1e-4, 0.0], 1.5)],
-        &[BATTERY, "c,2,battery,2,,,100,0.5,,,"],
-    );
+fn one_dispatch_keeps_the_limits_at_both_ends() {
+    // The ceiling binds at the high end, where the battery gives 1.05 × 0.04 / 0.05.
+    let day = day([0.99, 1.01], &[line(0, 1, [0.05, 0.0], 0.0)], &[BATTERY]);
     let task = Task {
-        store_power: &[[0.0, 2.0]; 2],
-        store_prices: &[0.6, 0.2],
+        one_dispatch: true,
+        margin: NO_MARGIN,
         ..Task::new(0, EXPORT)
     };
-    let outputs = &trace_cold(&day, &[task])[0].ends[0].outputs;
-    assert!(outputs[0][0] < 0.01 && outputs[1][0] > 1.48, "{outputs:?}");
+    let [end] = &trace_cold(&day, &[task])[0].ends[..] else {
+        panic!("there is one dispatch")
+    };
+    assert!((0.82..0.84).contains(&end.outputs[0][0]), "{end:?}");
 }
 
 #[test]
@@ -281,7 +280,7 @@ fn the_nearest_exchange_is_the_target_or_on_the_boundary() {
 }
 
 #[test]
-fn a_centre_says_which_store_would_give_it_slack() {
+fn a_centre_has_room_or_says_how_much_it_lacks() {
     let feeders = [line(0, 1, [1e-4, 0.0], 1.0), line(0, 2, [1e-4, 0.0], 1.0)];
     let day = day(
         [1.0, 1.0],
@@ -307,14 +306,8 @@ fn a_centre_says_which_store_would_give_it_slack() {
     );
     assert_eq!(witnesses[0].status, Status::Infeasible);
     assert!((witnesses[0].slack - (1.0 - 1.1 * 1.1)).abs() < 1e-3);
-    // The slack is 1 − (1.1 − p)².
-    let gradient = tracer.slack_gradient(0);
-    assert!(
-        (gradient[0] / 2.2 - 1.0).abs() < 0.1 && gradient[1].abs() < 1e-3,
-        "{gradient:?}"
-    );
     assert_sound(&day, 0, &witnesses[1]);
-    assert!(witnesses[1].slack > 0.18);
+    assert!(witnesses[1].slack > 0.45);
 }
 
 #[test]

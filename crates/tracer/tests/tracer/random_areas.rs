@@ -89,8 +89,11 @@ fn every_lane_of_a_feasible_period_finds_a_sound_witness() {
 fn a_period_is_called_infeasible_only_if_no_random_dispatch_is_feasible() {
     let random = &mut ChaCha8Rng::seed_from_u64(1);
     let mut infeasible = 0;
-    for seed in 0..3000 {
-        let day = random_day(seed, 1);
+    for seed in 0..300 {
+        let mut day = random_day(seed, 1);
+        for branch in &mut day.network.branches {
+            branch.limits = branch.limits.map(|limit| limit / 5.0);
+        }
         let centre = trace_cold(&day, &[Task::new(0, Goal::Centre)]).remove(0);
         if centre.status == Status::Infeasible {
             infeasible += 1;

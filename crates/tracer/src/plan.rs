@@ -1,0 +1,125 @@
+//! What one lane is to do in one solve.
+//!
+//! With a band, each task takes two solves. The **leader** is the end that reaches less far, and
+//! solves the task. The **follower** then looks for the dispatch nearest the leader's that makes
+//! about the same exchange at the other end. It has room to spare, so it converges quickly, and the
+//! proof's error across the band stays small.
+
+use crate::limits::{VOLTAGE_SCALE, VOLTAGE_SLACK};
+use crate::tune::T;
+use crate::{Goal, Task};
+
+#[derive(Clone, Copy)]
+pub struct Plan {
+    pub goal: Goal,
+    /// About the diameter of the region.
+    pub size: f32,
+    /// The squared interface voltage.
+    pub interface: f32,
+    /// How much higher that may be with the same dispatch.
+    pub lift: f32,
+    /// How far inside the limits to aim, in units of `g`.
+    pub voltage_aim: f32,
+    pub current_aim: f32,
+    /// How far the aim gives way for each unit of a multiplier.
+    pub softness: f32,
+    /// The barriers' μ.
+    pub device_barrier: f32,
+    pub limit_barrier: f32,
+    /// How far past its aim a limit may end.
+    pub excess: f32,
+    /// How large a gap may remain.
+    pub gap: f32,
+    /// Whether the lane is to be solved at all.
+    pub active: bool,
+}
+
+impl Plan {
+    /// For a task whose goal has a boundary to reach.
+    pub fn new(task: &Task, size: f32) -> Self {
+        Self {
+            goal: task.goal,
+            size,
+            interface: 1.0,
+            lift: 0.0,
+            voltage_aim: task.margin.voltage_slack() * VOLTAGE_SLACK * VOLTAGE_SCALE + T.aim,
+            current_aim: task.margin.current as f32 + T.aim,
+            softness: 0.0,
+            device_barrier: T.mu_dev,
+            limit_barrier: T.mu_lim,
+            excess: T.aim,
+            gap: T.tol * size,
+            active: true,
+        }
+    }
+
+    /// For a centre that wants this much slack. Its aim is a spring, which gives way where the
+    /// devices can do no more, and a large barrier keeps the others near the middle of their ranges.
+    pub fn centred(self, slack: f32) -> Self {
+        let softness = slack / 10.0;
+        Self {
+            voltage_aim: slack * VOLTAGE_SLACK * VOLTAGE_SCALE,
+            current_aim: slack / 2.0,
+            softness,
+            device_barrier: 0.05,
+            limit_barrier: 1e-3,
+            excess: softness,
+            gap: 3e-3 * self.size,
+            ..self
+        }
+    }
+
+    /// For the follower of a leader that made `exchange`. Its goal has the leader's price there,
+    /// and a stiff tether takes that price away within a short distance beyond.
+    pub fn following(self, exchange: [f64; 2]) -> Self {
+        let Some(direction) = self.goal.normal(exchange) else {
+            return self;
+        };
+        Self {
+            goal: Goal::Tethered {
+                direction,
+                point: exchange,
+                stiffness: f64::from(T.abreast / self.size),
+            },
+
+            ..self
+        }
+    }
+}
+
+/// Which end of the band leads in a lane.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Order {
+    /// 0 for the lowest voltage, or 1.
+    pub leading_end: usize,
+    /// A fading memory of how far the follower fell short in the other order.
+    other_shortfall: f32,
+}
+
+impl Order {
+    /// Exports raise the voltage, so the high end usually has less room for them.
+    pub fn guess(goal: Goal) -> Self {
+        let exports = goal.normal([0.0; 2]).is_none_or(|[p, q]| p + q < 0.0);
+        Self {
+            leading_end: exports.into(),
+            other_shortfall: 0.0,
+        }
+    }
+
+    /// Takes in how far the follower fell short of the leader, as a share of the region's size.
+    /// Returns whether the ends have changed places.
+    ///
+    /// Where the two ends' boundaries cross, either falls short of the other, and a change of places
+    /// costs several steps. So it must promise a clear gain.
+    pub fn reconsider(&mut self, shortfall: f32) -> bool {
+        let swaps = shortfall > T.a + self.other_shortfall;
+        if swaps {
+            *self = Self {
+                leading_end: 1 - self.leading_end,
+                other_shortfall: shortfall,
+            };
+        }
+        self.other_shortfall *= T.b;
+        swaps
+    }
+}
