@@ -15,7 +15,6 @@ from pathlib import Path
 
 from drills import DrillFailed, Flexgate, Report, arguments, read_events
 
-LARGE_FLEET = 380
 CYCLES = 4
 PATIENCE_S = 120
 NOT_PASSED = ["on_fallback", "coarse", "verification_failed", "unverifiable"]
@@ -27,10 +26,11 @@ class Case:
 
     seed: int
     small_fleet: int
+    large_fleet: int
 
     @property
     def areas(self) -> int:
-        return LARGE_FLEET if self.seed % 10 == 0 else self.small_fleet
+        return self.large_fleet if self.seed % 10 == 0 else self.small_fleet
 
     @property
     def replicas(self) -> int:
@@ -76,12 +76,14 @@ def run(flexgate: Flexgate, case: Case, buses: str, keep: Path) -> Counter[str]:
 
 def main() -> None:
     parser = arguments(__doc__, areas=16, buses="40-120")
-    parser.add_argument("--drills", type=int, default=100, help="every tenth seed has 380 areas")
+    parser.add_argument("--drills", type=int, default=100, help="how many seeds")
+    parser.add_argument("--large", type=int, default=380, help="areas for every tenth seed")
     parser.add_argument("--jobs", type=int, default=4, help="drills at once")
     args = parser.parse_args()
     flexgate = Flexgate(args.flexgate)
     keep = Path(tempfile.mkdtemp(prefix="flexgate-campaign-"))
-    cases = [Case(seed, args.areas) for seed in range(args.seed, args.seed + args.drills)]
+    seeds = range(args.seed, args.seed + args.drills)
+    cases = [Case(seed, args.areas, args.large) for seed in seeds]
     with ThreadPoolExecutor(args.jobs) as pool:
         runs = pool.map(lambda case: run(flexgate, case, args.buses, keep), cases)
         counts = sum(runs, Counter[str]())

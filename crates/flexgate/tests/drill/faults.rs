@@ -65,6 +65,24 @@ fn a_whole_cluster_comes_back_from_a_power_cut_with_an_old_disk_and_a_torn_write
     left.assert_recovered();
 }
 
+#[test]
+fn a_drill_fails_when_every_replica_is_rolled_back() {
+    let rig = Rig::playing(&[
+        "0,gate,,",
+        "0,wait,,healed",
+        "0,rollback,registry-1,600",
+        "0,rollback,registry-2,600",
+        "0,rollback,registry-3,600",
+        "0,heal,,",
+    ]);
+    rig.refuse(
+        "drill fleet --out out --replicas 3",
+        "was published, but is lost",
+    );
+    rig.refuse("recheck out", "promise 7: registry-1 served with");
+    assert!(rig.json("out/report.json")["promises_broken"].as_u64() >= Some(2));
+}
+
 fn random_drill(drill: &str, seed: u64, replicas: usize) {
     let options =
         format!("--areas 5 --cycles 3 --drill {drill} --seed {seed} --replicas {replicas}");
