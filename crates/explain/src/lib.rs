@@ -44,23 +44,14 @@ pub fn sides(day: &Day, index: usize) -> Vec<Side> {
     let witnesses = tracer.trace(&mut Ring::default(), &tasks);
     let side = |(lane, witness): (usize, &Witness)| {
         let (name, direction) = SIDES[lane];
-        let ends = 0..witness.ends.len();
-        let priced = ends.flat_map(|end| tracer.multipliers(lane, end).into_iter().enumerate());
-        let mut priced: Vec<_> = priced.collect();
-        priced.sort_by_key(|(rank, _)| *rank);
-        let mut limits = Vec::new();
-        for (_, multiplier) in priced {
-            let limit = day.network.describe(multiplier.limit);
-            if !limits.contains(&limit) {
-                limits.push(limit);
-            }
-        }
+        let priced = tracer.prices(lane).limits.into_iter();
+        let limits = priced.map(|multiplier| day.network.describe(multiplier.limit));
         let (stores, devices) = saturated(day, &period, &store_power, witness, direction);
         let exchange = witness.exchange.map(|x| x * day.network.base_mva);
         Side {
             name,
             exchange: (witness.status != Status::Infeasible).then_some(exchange),
-            limits,
+            limits: limits.collect(),
             stores,
             devices,
         }
