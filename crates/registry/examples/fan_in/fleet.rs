@@ -61,7 +61,15 @@ pub fn summaries(areas: usize, bytes: usize) -> Vec<Bytes> {
         .collect()
 }
 
-pub async fn run(folder: &Path, replicas: usize, summaries: &[Bytes]) -> Result<Figures> {
+/// A running cluster. It has a few more areas than were asked for, for the small writes.
+pub struct Fleet {
+    pub servers: Servers,
+    pub addresses: Vec<String>,
+    pub scheduler: Client,
+    pub areas: Vec<Area>,
+}
+
+pub async fn start(folder: &Path, replicas: usize, areas: usize) -> Result<Fleet> {
     let authority = Authority::create(&folder.join("authority"))?;
     let issue = |role, name: &str| authority.issue(&Identity::new(role, name), &folder.join(name));
     let addresses = free_addresses(replicas)?;
@@ -103,14 +111,28 @@ pub async fn run(folder: &Path, replicas: usize, summaries: &[Bytes]) -> Result<
         .await?;
     let (start, settings) = (Timestamp::UNIX_EPOCH, Default::default());
     admin.call(Begin { start, settings }).await?;
-    let names = (0..summaries.len() + WITHDRAWERS).map(name);
+    let names = (0..areas + WITHDRAWERS).map(name);
     let join = async |area: String| enrol(&admin, connect(Role::Area, &area)?, area).await;
     let areas: Vec<_> = stream::iter(names)
         .map(join)
         .buffered(16)
         .try_collect()
         .await?;
+    Ok(Fleet {
+        servers,
+        addresses: peers.map(|peer| peer.address).collect(),
+        scheduler,
+        areas,
+    })
+}
 
+pub async fn run(folder: &Path, replicas: usize, summaries: &[Bytes]) -> Result<Figures> {
+    let Fleet {
+        servers,
+        scheduler,
+        areas,
+        ..
+    } = start(folder, replicas, summaries.len()).await?;
     let mut figures = time_burst(&areas, summaries).await?;
     figures.push(servers.peak_memory()?);
     figures.extend(time_gate(&scheduler, areas, summaries.len()).await?);
@@ -119,9 +141,9 @@ pub async fn run(folder: &Path, replicas: usize, summaries: &[Bytes]) -> Result<
     Ok(figures)
 }
 
-struct Area {
-    name: String,
-    client: Client,
+pub struct Area {
+    pub name: String,
+    pub client: Client,
     session: Session,
 }
 
@@ -141,7 +163,7 @@ async fn enrol(admin: &Client, client: Client, name: String) -> Result<Area> {
     })
 }
 
-async fn time_burst(areas: &[Area], summaries: &[Bytes]) -> Result<Figures> {
+pub async fn time_burst(areas: &[Area], summaries: &[Bytes]) -> Result<Figures> {
     let upload = |(area, payload): (&Area, &Bytes)| {
         let submission = Submission {
             version: 1,

@@ -4,6 +4,7 @@
 //! the disk alone. With `--etcd PROGRAM`, etcd takes the same burst.
 
 mod burst;
+mod clients;
 mod etcd;
 mod fleet;
 mod servers;
@@ -33,6 +34,9 @@ struct Args {
     /// The etcd program
     #[arg(long)]
     etcd: Option<PathBuf>,
+    /// Time idle clients, a paused replica and a flooding area instead
+    #[arg(long)]
+    clients: bool,
     /// Runs as one of the replicas, with this config
     #[arg(long, hide = true)]
     serve: Option<String>,
@@ -65,6 +69,11 @@ fn main() -> Result<()> {
         );
         anyhow::Ok(())
     };
+    if args.clients {
+        return report("clients", &|folder| {
+            runtime.block_on(clients::run(folder, args.replicas, &summaries))
+        });
+    }
     report("the disk alone", &|folder| {
         raw_copies(folder, args.replicas, &summaries.concat())
     })?;

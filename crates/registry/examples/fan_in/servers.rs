@@ -15,6 +15,10 @@ impl Servers {
         Ok(())
     }
 
+    pub fn ids(&self) -> Vec<u32> {
+        self.0.iter().filter_map(Child::id).collect()
+    }
+
     /// The most memory that any one of them has held, in MB.
     pub fn peak_memory(&self) -> Result<(&'static str, f64)> {
         let mut peak = 0.0_f64;
