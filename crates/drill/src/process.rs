@@ -139,6 +139,8 @@ impl Process {
             .stdout(Stdio::null())
             // Through a pipe, the log goes on while the process's disk is full.
             .stderr(Stdio::piped())
+            // When a drill's shell exits, a paused member of its group would draw a SIGHUP.
+            .process_group(0)
             .kill_on_drop(true);
         os::bind_to_parent(command.as_std_mut(), launch.nice);
         let log = crate::files::append(&launch.log)?;

@@ -81,7 +81,9 @@ impl Round<'_> {
                 _ => self.replica(),
             };
             if event.starts_with("cut") && self.random.random_bool(0.4) {
-                target = format!("{target}/{}", self.replica());
+                let other =
+                    std::iter::repeat_with(|| self.replica()).find(|other| *other != target);
+                target = format!("{target}/{}", other.unwrap_or_default());
             }
             self.strike(event, &target);
         }
