@@ -2,7 +2,11 @@
 
 use crate::Error;
 
+/// Any file. pandapower's can be this large, since they may hold a year of profiles.
 pub const FILE_BYTES: usize = 256 << 20;
+pub const CSV_BYTES: usize = 64 << 20;
+pub const MATPOWER_BYTES: usize = 32 << 20;
+pub const TOML_BYTES: usize = 1 << 20;
 pub const BUSES: usize = 100_000;
 pub const BRANCHES: usize = 200_000;
 pub const DEVICES: usize = 200_000;
@@ -15,7 +19,7 @@ pub const PERIODS: usize = 672;
 /// Brackets within brackets, in a MATPOWER case.
 pub const NESTING: usize = 64;
 /// Numbers that a MATPOWER case's statements may compute or copy in all.
-pub const COMPUTED_NUMBERS: usize = 50_000_000;
+pub const COMPUTED_NUMBERS: usize = 20_000_000;
 /// Cells of one CSV file or pandapower table.
 pub const CELLS: usize = 20_000_000;
 /// Statements of a MATPOWER case.

@@ -12,31 +12,31 @@ pub fn read_file(path: &Path) -> Result<Vec<u8>> {
     let failed = |error| Error::new(&name, "", error);
     let file = std::fs::File::open(path).map_err(failed)?;
     let size = file.metadata().map_err(failed)?.len() as usize;
-    check_size(&name, size)?;
+    check_size(&name, size, limits::FILE_BYTES)?;
     let mut bytes = Vec::with_capacity(size);
     file.take(limits::FILE_BYTES as u64 + 1)
         .read_to_end(&mut bytes)
         .map_err(failed)?;
-    check_size(&name, bytes.len())?;
+    check_size(&name, bytes.len(), limits::FILE_BYTES)?;
     Ok(bytes)
 }
 
-fn check_size(file: &str, size: usize) -> Result<()> {
-    if size > limits::FILE_BYTES {
-        return Err(limits::exceeded(file, limits::FILE_BYTES >> 20, "MiB"));
+fn check_size(file: &str, size: usize, limit: usize) -> Result<()> {
+    if size > limit {
+        return Err(limits::exceeded(file, limit >> 20, "MiB"));
     }
     Ok(())
 }
 
 /// UTF-8, or whatever a byte-order mark says. Other bytes become replacement characters.
-pub(crate) fn decode_lossy<'a>(file: &str, bytes: &'a [u8]) -> Result<Cow<'a, str>> {
-    check_size(file, bytes.len())?;
+pub(crate) fn decode_lossy<'a>(file: &str, bytes: &'a [u8], limit: usize) -> Result<Cow<'a, str>> {
+    check_size(file, bytes.len(), limit)?;
     Ok(encoding_rs::UTF_8.decode(bytes).0)
 }
 
 /// UTF-8, or whatever a byte-order mark says. Other bytes are refused.
-pub(crate) fn decode<'a>(file: &str, bytes: &'a [u8]) -> Result<Cow<'a, str>> {
-    let text = decode_lossy(file, bytes)?;
+pub(crate) fn decode<'a>(file: &str, bytes: &'a [u8], limit: usize) -> Result<Cow<'a, str>> {
+    let text = decode_lossy(file, bytes, limit)?;
     match text.find([char::REPLACEMENT_CHARACTER, '\0']) {
         None => Ok(text),
         Some(at) => Err(Error::new(

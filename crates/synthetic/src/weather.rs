@@ -98,8 +98,9 @@ pub fn forecast(seed: u64, update: u64, periods: usize) -> Vec<u8> {
         });
     }
     // Batteries plan to charge at noon and to give it back at night, whatever the weather.
+    // The swing is small enough for the smallest store to follow it for a whole day.
     add(CYCLE, 0.0, &|_, hour, _| {
-        -BATTERY_PLAN * (TAU * (hour - 12.0) / 24.0).cos().powi(3)
+        -0.6 * BATTERY_PLAN * (TAU * (hour - 12.0) / 24.0).cos().powi(3)
     });
     for ([plan, plugged], (busiest, present)) in
         CHARGING.into_iter().zip([(20.5, 1.0), (10.0, 12.0)])

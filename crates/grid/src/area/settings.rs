@@ -32,7 +32,7 @@ struct Keys {
 
 impl Keys {
     fn parse(bytes: &[u8]) -> Result<Self> {
-        let text = text::decode(SETTINGS, bytes)?;
+        let text = text::decode(SETTINGS, bytes, limits::TOML_BYTES)?;
         let table = text.parse().map_err(|error: toml::de::Error| {
             let line = text::line_at(&text, error.span().map_or(0, |span| span.start));
             Error::new(SETTINGS, line, error.message())

@@ -9,7 +9,7 @@ mod scanner;
 mod tables;
 mod write;
 
-use crate::{Complex, Result, TwoPort, text};
+use crate::{Complex, Result, TwoPort, limits, text};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Case {
@@ -102,7 +102,10 @@ impl Case {
     /// Runs a case file. `file` names it in messages.
     pub fn parse(file: &str, bytes: &[u8]) -> Result<Self> {
         // Published cases have headers in many encodings, and only ASCII carries meaning.
-        let fields = program::run(file, &text::decode_lossy(file, bytes)?)?;
+        let fields = program::run(
+            file,
+            &text::decode_lossy(file, bytes, limits::MATPOWER_BYTES)?,
+        )?;
         tables::read(file, &fields)
     }
 }

@@ -52,7 +52,7 @@ struct Reader {
 }
 
 pub(crate) fn read(file: &str, bytes: &[u8]) -> Result<Circuit> {
-    let text = json::without_python_words(&text::decode(file, bytes)?);
+    let text = json::without_python_words(&text::decode(file, bytes, limits::FILE_BYTES)?);
     let net = Net::parse(file, &text)?;
     let positive = |name: &str| {
         let number = net

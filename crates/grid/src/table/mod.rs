@@ -104,7 +104,7 @@ fn unquoted(cell: &str) -> &str {
 impl Table {
     /// `file` names the table in messages. The `required` names are in lower case.
     pub fn parse(file: &str, bytes: &[u8], required: &[&str]) -> Result<Self> {
-        let text = text::decode(file, bytes)?;
+        let text = text::decode(file, bytes, limits::CSV_BYTES)?;
         // Every cell ends in a delimiter or a line end, so this bounds memory before it is spent.
         let ends_cell = |byte: &u8| DELIMITERS.contains(byte) || b"\r\n".contains(byte);
         if text.len() > limits::CELLS && text.bytes().filter(ends_cell).count() > limits::CELLS {

@@ -51,6 +51,9 @@ fn a_bad_setting_is_refused_by_name() {
         sample().setting(line).is_refused(&["area.toml", words]);
     }
     sample()
+        .setting(&"#".repeat(limits::TOML_BYTES))
+        .is_refused(&["area.toml", "limit of 1 MiB"]);
+    sample()
         .with("\"mill\"", "\"../mill\"")
         .is_refused(&["id", "slash"]);
     sample()
