@@ -186,3 +186,19 @@ fn the_published_service_lists_exactly_our_calls() {
     let ours: Vec<_> = Method::ALL.iter().map(|method| method.path()).collect();
     assert_eq!(published, ours);
 }
+
+#[tokio::test]
+async fn one_identity_cannot_take_up_every_connection() {
+    let site = Site::new();
+    let address = listen(site.issue("replica:1")).await;
+    let keys = site.issue("area:a");
+    let held: Vec<_> = (0..64).map(|_| dial(&keys)).collect();
+    for grpc in &held {
+        ask(grpc, &address, 0).await.unwrap();
+    }
+    let one_more = ask(&dial(&keys), &address, 0).await;
+    assert!(one_more.unwrap_err().is_transient());
+    ask(&dial(&site.issue("area:b")), &address, 0)
+        .await
+        .unwrap();
+}

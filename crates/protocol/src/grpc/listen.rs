@@ -1,7 +1,8 @@
 //! The answering end.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -11,13 +12,14 @@ use hyper::server::conn::http2::Builder;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use jiff::Timestamp;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tonic::body::Body;
 
 use super::tls::{Keys, Reloading};
 use super::{CONNECTION_WINDOW, FRAME_BYTES, Raw, STREAM_WINDOW, to_status};
-use crate::{Caller, Credentials, Error, Handler};
+use crate::{Caller, Credentials, Error, Handler, Identity};
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 /// Frees the connections of callers that vanished.
@@ -25,6 +27,14 @@ const KEEP_ALIVE: Duration = Duration::from_secs(20);
 /// Frees what a stalled upload holds.
 const CALL_LIMIT: Duration = Duration::from_mins(10);
 const MAX_STREAMS: u32 = 1024;
+/// A call that isn't admitted waits this long with its body unread. A flood then fills its own
+/// connection's window, and HTTP/2 holds it back at the sender.
+const TURN_AWAY_AFTER: Duration = Duration::from_millis(250);
+/// Each can hold a window's worth of memory.
+const CONNECTIONS_AN_IDENTITY: usize = 64;
+
+/// The connections that each identity has left.
+type Quotas = Arc<Mutex<BTreeMap<Identity, Arc<Semaphore>>>>;
 
 /// Answers calls until the future is dropped. It fails only if the credentials can't be read.
 pub async fn serve(
@@ -33,12 +43,18 @@ pub async fn serve(
     handler: Arc<dyn Handler>,
 ) -> anyhow::Result<Infallible> {
     let tls = Reloading::new(credentials, Keys::server)?;
+    let quotas = Quotas::default();
     let mut connections = tokio::task::JoinSet::new();
     loop {
         while connections.try_join_next().is_some() {}
         match listener.accept().await {
             Ok((socket, peer)) => {
-                let talk = converse(socket, tls.current().into(), handler.clone());
+                let talk = converse(
+                    socket,
+                    tls.current().into(),
+                    handler.clone(),
+                    quotas.clone(),
+                );
                 connections.spawn(async move {
                     if let Err(error) = talk.await {
                         tracing::debug!(%peer, "a connection ended: {error:#}");
@@ -57,12 +73,18 @@ async fn converse(
     socket: TcpStream,
     tls: TlsAcceptor,
     handler: Arc<dyn Handler>,
+    quotas: Quotas,
 ) -> anyhow::Result<()> {
     socket.set_nodelay(true)?;
     let stream = timeout(HANDSHAKE_LIMIT, tls.accept(socket)).await??;
     let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
     let certificate = chain.first().context("no certificate")?;
     let caller = Arc::new(Caller::from_certificate(certificate)?);
+    let quota = (quotas.lock().expect("no holder panics"))
+        .entry(caller.identity.clone())
+        .or_insert_with(|| Arc::new(Semaphore::new(CONNECTIONS_AN_IDENTITY)))
+        .clone();
+    let _place = quota.try_acquire().context("too many connections")?;
     let service = hyper::service::service_fn(move |request| {
         let (handler, caller) = (handler.clone(), caller.clone());
         async move {
@@ -88,12 +110,16 @@ async fn answer(
     caller: &Caller,
     request: http::Request<Incoming>,
 ) -> Result<http::Response<Body>, Error> {
-    // TLS checked this only when the connection began.
-    if caller.expires < Timestamp::now() {
-        return Err(Error::Denied("the certificate has expired".into()));
-    }
     let method = request.uri().path().to_owned();
-    let admission = handler.admit(caller, &method)?;
+    // TLS checked the date only when the connection began.
+    let admission = match caller.expires < Timestamp::now() {
+        true => Err(Error::Denied("the certificate has expired".into())),
+        false => handler.admit(caller, &method),
+    };
+    if admission.is_err() {
+        sleep(TURN_AWAY_AFTER).await;
+    }
+    let admission = admission?;
     let service = tower::service_fn(|request: tonic::Request<Bytes>| async {
         let reply = handler.handle(caller, &method, request.into_inner()).await;
         reply.map(tonic::Response::new).map_err(to_status)

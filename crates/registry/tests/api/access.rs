@@ -27,7 +27,7 @@ async fn each_role_may_make_exactly_the_documented_calls() {
         let grpc = Grpc::new(&keys, Duration::from_secs(60)).unwrap();
         // Bytes that don't decode, so that a call that is let in does nothing.
         let call = |path| grpc.call(&exchange.address, path, Bytes::from_static(&[0xff]));
-        for method in Method::ALL {
+        let check = async |method: &Method| {
             let row = |line: &&str| line.starts_with(&format!("| `{method:?}` |"));
             let roles = guide.lines().find(row).unwrap().split('|').nth(2).unwrap();
             let allowed = match roles.trim() {
@@ -40,6 +40,9 @@ async fn each_role_may_make_exactly_the_documented_calls() {
                 Err(Error::Denied(_)) if !allowed => {}
                 other => panic!("{role:?} calling {method:?} got {other:?}"),
             }
+        };
+        for batch in Method::ALL.chunks(16) {
+            futures::future::join_all(batch.iter().map(&check)).await;
         }
         let replicates = call("/flexgate.peer.v1.Replica/Call").await;
         assert_eq!(is_denied(replicates), role != Role::Replica);
