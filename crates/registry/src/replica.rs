@@ -76,7 +76,12 @@ impl Replica {
         let peers = Arc::new(Peers::new(id, boot, world.addresses, world.lanes));
         peers.learn_addresses(log.addresses());
         let local = LocalPayloads::open(disk, tuning.reserve_bytes).await?;
-        let payloads = Arc::new(Payloads::new(id, local, peers.clone()));
+        let payloads = Arc::new(Payloads::new(
+            id,
+            local,
+            peers.clone(),
+            tuning.spreading_bytes,
+        ));
         let machine = Machine::new(log.clone(), payloads.clone(), tuning.page_bytes);
         let (readers, waiting) = mpsc::unbounded_channel();
         let replica = Self(Arc::new(Shared {

@@ -16,8 +16,10 @@ use tokio::sync::Semaphore;
 /// The folder of payloads, within a replica's state folder.
 pub const PAYLOAD_FOLDER: &str = "payloads";
 const DRAFT_FOLDER: &str = "incoming";
-/// How many summaries go to the disk at once. A sync of the log waits behind all of them.
-const WRITES: usize = 4;
+/// How many bytes of summaries go to the disk at once. A sync of the log waits behind all of them.
+const WRITING_BYTES: usize = 4 << 20;
+/// What even the smallest write counts as, since it has a thread and syncs of its own.
+const LEAST_WRITE_BYTES: usize = WRITING_BYTES / 16;
 
 /// What a payload is for, which decides how full a disk may be and still take it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,7 +67,7 @@ impl LocalPayloads {
             disk,
             reserve_bytes,
             drafts: AtomicU64::new(0),
-            writes: Semaphore::new(WRITES),
+            writes: Semaphore::new(WRITING_BYTES),
             pages: Mutex::default(),
         })
     }
@@ -78,8 +80,12 @@ impl LocalPayloads {
 
     /// Saves a payload durably under its own hash, and returns that.
     pub async fn put(&self, bytes: Bytes, purpose: Purpose) -> io::Result<Digest> {
+        let weight = bytes.len().clamp(LEAST_WRITE_BYTES, WRITING_BYTES) as u32;
         let (keep_free, _turn) = match purpose {
-            Purpose::Summary => (self.reserve_bytes, self.writes.acquire().await.ok()),
+            Purpose::Summary => (
+                self.reserve_bytes,
+                self.writes.acquire_many(weight).await.ok(),
+            ),
             Purpose::Schedule => (self.reserve_bytes / 4, None),
         };
         let draft = format!(

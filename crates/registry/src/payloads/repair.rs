@@ -24,7 +24,7 @@ const WHOLE_FORMAT: Format = Format {
 
 /// The time that an upload has to arrive by itself before it is fetched.
 const GRACE: Duration = Duration::from_millis(500);
-const FETCHES: usize = 16;
+const FETCHES: usize = 8;
 const SCRUB_FIRST_AFTER: Duration = Duration::from_secs(3600);
 const SCRUB_EVERY: Duration = Duration::from_secs(24 * 3600);
 /// The rest after each payload, which keeps a scrub from crowding out real work.
@@ -174,6 +174,7 @@ impl Repair {
             return count;
         };
         let fetch = |digest| async move {
+            self.payloads.traffic.let_uploads_pass().await;
             let bytes = self.payloads.fetch(digest).await?;
             self.payloads.local.put(bytes, Purpose::Summary).await
         };

@@ -1,0 +1,142 @@
+//! Gets an uploaded payload onto the disks of a majority.
+//!
+//! A replica with time to spare sends it to every voter at once. In a burst it sends only as many
+//! copies as make a majority, to the least busy replicas, and repair makes the rest afterwards.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use summary::Digest;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use super::{Payloads, Purpose};
+use crate::peers::{Request, Response};
+use crate::recovery::rule::{ReplicaId, is_majority};
+
+/// How many bytes may still be on their way to slow replicas after a majority has them.
+const BACKLOG_BYTES: usize = 16 << 20;
+/// How long the chosen replicas have before the others are sent a copy after all.
+const PATIENCE: Duration = Duration::from_millis(200);
+
+/// What one replica has under way.
+pub struct Traffic {
+    spreading_bytes: usize,
+    spreading: Semaphore,
+    backlog: Arc<Semaphore>,
+    /// Each copy on its way to a replica holds a clone of that replica's token.
+    tokens: Mutex<BTreeMap<ReplicaId, Arc<()>>>,
+}
+
+impl Traffic {
+    pub fn new(spreading_bytes: usize) -> Self {
+        Self {
+            spreading_bytes,
+            spreading: Semaphore::new(spreading_bytes),
+            backlog: Arc::new(Semaphore::new(BACKLOG_BYTES)),
+            tokens: Mutex::default(),
+        }
+    }
+
+    /// Waits for the uploads that are queueing now to have their turn.
+    pub async fn let_uploads_pass(&self) {
+        _ = self.spreading.acquire().await;
+    }
+
+    fn token(&self, id: ReplicaId) -> Arc<()> {
+        let mut tokens = self.tokens.lock().unwrap_or_else(PoisonError::into_inner);
+        tokens.entry(id).or_default().clone()
+    }
+
+    /// Lets the remaining copies go on if there is room. If not, repair makes them later.
+    fn finish_later(&self, copies: impl Future<Output = usize> + Send + 'static, bytes: u32) {
+        if let Ok(room) = self.backlog.clone().try_acquire_many_owned(bytes) {
+            tokio::spawn(copies.map(|_| drop(room)));
+        }
+    }
+}
+
+impl Payloads {
+    /// Returns once a majority of the voters has synced the payload.
+    pub async fn spread(
+        self: &Arc<Self>,
+        voters: &[BTreeSet<ReplicaId>],
+        bytes: Bytes,
+        purpose: Purpose,
+    ) -> io::Result<Digest> {
+        let traffic = &self.traffic;
+        let size = bytes.len().min(traffic.spreading_bytes) as u32;
+        let (_turn, mut sparing) = match traffic.spreading.try_acquire_many(size) {
+            Err(_) if purpose == Purpose::Summary => {
+                (traffic.spreading.acquire_many(size).await.ok(), true)
+            }
+            turn => (turn.ok(), false),
+        };
+        let mut unsent = self.best_last(voters);
+        let (mut copies, mut failures) = (FuturesUnordered::new(), Vec::new());
+        let (mut hoped_for, mut holders) = (BTreeSet::new(), BTreeSet::new());
+        loop {
+            while !(sparing && is_majority(voters, |id| hoped_for.contains(&id)))
+                && let Some(id) = unsent.pop()
+            {
+                hoped_for.insert(id);
+                let token = traffic.token(id);
+                let copy = self.clone().put_on(id, bytes.clone(), purpose);
+                copies.push(copy.map(move |copied| (id, copied, token)));
+            }
+            match timeout(PATIENCE, copies.next()).await {
+                Ok(Some((id, Ok(digest), _))) => {
+                    holders.insert(id);
+                    if is_majority(voters, |id| holders.contains(&id)) {
+                        traffic.finish_later(copies.count(), size);
+                        return Ok(digest);
+                    }
+                }
+                Ok(Some((id, Err(error), _))) => {
+                    hoped_for.remove(&id);
+                    failures.push(format!("replica {id}: {error}"));
+                }
+                Ok(None) => {
+                    let message =
+                        format!("no majority saved the payload ({})", failures.join("; "));
+                    return Err(io::Error::other(message));
+                }
+                Err(_) => sparing = false,
+            }
+        }
+    }
+
+    /// The voters, ending with this replica and, before it, those with the fewest copies to take.
+    fn best_last(&self, voters: &[BTreeSet<ReplicaId>]) -> Vec<ReplicaId> {
+        let everyone: BTreeSet<_> = voters.iter().flatten().copied().collect();
+        let mut everyone = Vec::from_iter(everyone);
+        everyone.sort_by_cached_key(|&id| {
+            let busy = Arc::strong_count(&self.traffic.token(id));
+            // Ties go to the replicas that follow this one, so that no one is everyone's choice.
+            let distance = id.wrapping_sub(self.me);
+            Reverse((id != self.me, !self.peers.is_in_touch(id), busy, distance))
+        });
+        everyone
+    }
+
+    async fn put_on(
+        self: Arc<Self>,
+        id: ReplicaId,
+        bytes: Bytes,
+        purpose: Purpose,
+    ) -> io::Result<Digest> {
+        if id == self.me {
+            return self.local.put(bytes, purpose).await;
+        }
+        match self.peers.call(id, Request::Store(purpose, bytes)).await? {
+            Response::Stored(digest) => Ok(digest),
+            other => Err(other.unexpected()),
+        }
+    }
+}
