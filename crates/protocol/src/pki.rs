@@ -45,7 +45,7 @@ impl Authority {
         let mut params = parameters("flexgate authority", AUTHORITY_VALID_DAYS);
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let certificate = params.self_signed(&key)?.pem();
         write(&folder.join("ca.pem"), &certificate, PUBLIC)?;
         write(&key_path, key.serialize_pem(), PRIVATE)?;
@@ -77,7 +77,7 @@ impl Authority {
 
     /// All three steps at once, for an identity on the authority's own machine.
     pub fn issue(&self, identity: &Identity, folder: &Path) -> Result<Credentials> {
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let certificate = self.certify(&key, identity, DEFAULT_VALID_DAYS)?;
         let credentials = Credentials(folder.to_owned());
         install(&credentials, &key, &certificate, &self.certificate)?;
@@ -117,7 +117,7 @@ impl Authority {
 
 /// Makes a new key beside any that is in use, and returns the request to send to the authority.
 pub fn request(credentials: &Credentials, identity: &Identity) -> Result<String> {
-    let key = KeyPair::generate()?;
+    let key = new_key()?;
     let mut params = subject(identity, DEFAULT_VALID_DAYS)?;
     params.serial_number = None;
     let request = params.serialize_request(&key)?.pem()?;
@@ -161,6 +161,12 @@ pub fn read_certificate(path: &Path) -> Result<Caller> {
     decode(&text)
         .and_then(|der| Caller::from_certificate(&der))
         .with_context(|| path.display().to_string())
+}
+
+/// The library's default is P-384, whose handshakes cost several milliseconds each. When a replica
+/// fails, its areas all make one at once.
+fn new_key() -> Result<KeyPair> {
+    Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
 }
 
 fn decode(pem: &str) -> Result<CertificateDer<'static>> {
