@@ -1,5 +1,7 @@
 //! The rules for what an area writes: start, declare, withdraw, submit and report.
 
+use std::collections::BTreeSet;
+
 use jiff::Timestamp;
 use planted::Bug;
 use serde::{Deserialize, Serialize};
@@ -20,6 +22,8 @@ pub(crate) struct Area {
     pub standing: Standing,
     pub terms: Terms,
     pub fallback: Fallback,
+    /// The ties that join it, so that no rule has to search them all.
+    pub ties: BTreeSet<String>,
     pub incarnation: u64,
     start_token: u64,
     /// The highest counters applied. Declarations are ordered apart from withdrawals and submits,
@@ -44,6 +48,7 @@ impl Area {
             standing: Standing::Active,
             terms: enrol.terms,
             fallback: enrol.fallback,
+            ties: BTreeSet::new(),
             incarnation: 0,
             start_token: 0,
             summary_counter: 0,

@@ -102,6 +102,7 @@ impl Ledger {
     fn set_tie(&mut self, id: String, tie: Tie, step: &mut Step) -> Outcome {
         for name in [&tie.feeder, &tie.neighbour] {
             let area = self.area_mut(name)?;
+            area.ties.insert(id.clone());
             if area.last_version.is_some() {
                 area.stale = Some(FallbackReason::TieSwitched);
             }
@@ -113,7 +114,8 @@ impl Ledger {
     }
 
     pub(crate) fn ties_of(&self, area: &str) -> impl Iterator<Item = (&String, &Tie)> {
-        self.ties.iter().filter(move |(_, tie)| tie.joins(area))
+        let ids = self.areas.get(area).into_iter().flat_map(|area| &area.ties);
+        ids.map(|id| (id, &self.ties[id]))
     }
 
     /// The feeding area of each of an area's ties.
