@@ -13,10 +13,16 @@ use tokio::time::Instant;
 const SMALL_REQUEST_BYTES: usize = 256 << 10;
 const CALLS_AT_ONCE: usize = 16;
 
-// A token bucket: 100 reads, 10 writes or 1 MB of requests a second, and 20 s of that at once.
+// A token bucket, which holds 20 seconds' worth.
 const TOKENS_A_SECOND: f64 = 100.0;
 const BURST_TOKENS: f64 = 2000.0;
-const BYTES_A_TOKEN: f64 = 10_000.0;
+
+/// Work whose size is known only as it is done, and so counts against the next calls.
+pub enum Use {
+    RequestBytes(usize),
+    ReplyBytes(usize),
+    RecordsSearched(usize),
+}
 
 #[derive(Default)]
 pub struct Limits(Mutex<BTreeMap<Identity, Allowance>>);
@@ -46,9 +52,13 @@ impl Limits {
         Ok(Admission { max_bytes, permit })
     }
 
-    /// A request's size is known only once it is here, so it counts against the next ones.
-    pub fn charge_bytes(&self, identity: &Identity, bytes: usize) {
-        self.with_allowance(identity, |it| it.tokens -= bytes as f64 / BYTES_A_TOKEN);
+    pub fn charge(&self, identity: &Identity, used: Use) {
+        let tokens = match used {
+            Use::RequestBytes(count) => count as f64 / 10_000.0,
+            Use::ReplyBytes(count) => count as f64 / 200_000.0,
+            Use::RecordsSearched(count) => count as f64 / 2_000.0,
+        };
+        self.with_allowance(identity, |allowance| allowance.tokens -= tokens);
     }
 
     /// `None` for the roles that run the exchange, which must never be held back.

@@ -20,7 +20,7 @@ use protocol::calls::{Call, Message, Method};
 use protocol::{Admission, Caller, Error, Handler};
 
 use crate::{Replica, Unavailable};
-use limits::Limits;
+use limits::{Limits, Use};
 use schedulers::Schedulers;
 use schedules::Schedules;
 use waiters::Waiters;
@@ -75,11 +75,12 @@ impl Handler for Service {
             replica: &self.replica,
             caller,
         };
-        self.limits.charge_bytes(&caller.identity, body.len());
-        match permitted(caller, path) {
-            Ok(method) => visit.route(method, body),
-            Err(error) => Box::pin(async { Err(error) }),
-        }
+        Box::pin(async move {
+            visit.charge(Use::RequestBytes(body.len()));
+            let reply = visit.route(permitted(caller, path)?, body).await?;
+            visit.charge(Use::ReplyBytes(reply.len()));
+            Ok(reply)
+        })
     }
 }
 
@@ -90,6 +91,10 @@ fn permitted(caller: &Caller, path: &str) -> Result<Method, Error> {
 }
 
 impl<'a> Visit<'a> {
+    fn charge(self, used: Use) {
+        self.service.limits.charge(&self.caller.identity, used);
+    }
+
     fn route(self, method: Method, body: Bytes) -> BoxFuture<'a, Result<Bytes, Error>> {
         match method {
             Method::Start => run(body, move |call| self.start(call)),

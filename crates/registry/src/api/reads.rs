@@ -1,5 +1,7 @@
 //! Reads of the ledger, the archive and summaries.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use futures::future::try_join_all;
 use ledger::{AreaView, Frozen, Overview, Record, Rule, Shelf};
 use protocol::calls::{
@@ -10,7 +12,10 @@ use protocol::{Error, Health, Role, Span};
 use summary::Summary;
 
 use super::Visit;
+use super::limits::Use;
 use super::waiters::Topic;
+
+const CHARGE_EVERY: usize = 1000;
 
 impl Visit<'_> {
     pub async fn ping(self, _: Ping) -> Result<Health, Error> {
@@ -150,7 +155,14 @@ impl Visit<'_> {
             return Err(Error::Invalid(format!("limit must be 1 to {MAX_LISTED}")));
         }
         let cycles = span.first_cycle..=span.last_cycle.unwrap_or(u64::MAX);
-        let wanted = |record: &Record| pick(record).is_some();
+        // Charged as it goes, since the caller may abandon a search of years.
+        let searched = AtomicUsize::new(1);
+        let wanted = |record: &Record| {
+            if searched.fetch_add(1, Relaxed).is_multiple_of(CHARGE_EVERY) {
+                self.charge(Use::RecordsSearched(CHARGE_EVERY));
+            }
+            pick(record).is_some()
+        };
         let records = self
             .replica
             .history(shelf, cycles, span.limit as usize, wanted);

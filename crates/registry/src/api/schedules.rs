@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ledger::{Command, Publish, Published, check_setpoints};
+use ledger::{Command, Ledger, Publish, Published, check_setpoints};
 use planted::Bug;
 use protocol::calls::{
     Done, Encoded, ListCycles, Offer, ReadSchedule, ReadSetpoints, Receive, Setpoints,
@@ -40,9 +40,13 @@ impl Visit<'_> {
     pub async fn publish(self, Offer { refreezes, payload }: Offer) -> Result<Done, Error> {
         let schedule = Arc::new(Schedule::decode(&payload).map_err(Error::invalid)?);
         let (schedule_id, cycle) = (schedule.id(), schedule.header().cycle);
-        let frozen = self
-            .read(|ledger| Ok(ledger.frozen(cycle).cloned()))
-            .await?;
+        // The cycle and its refreezes name one frozen state, so this replica's own copy will do if
+        // it has that one. The ledger checks both again.
+        let look = |ledger: &Ledger| Ok(ledger.frozen(cycle).cloned());
+        let frozen = match self.peek(look)? {
+            Ok(frozen) if frozen.refreezes == refreezes => Ok(frozen),
+            _ => self.read(look).await?,
+        };
         let frozen = match frozen {
             Ok(frozen) => frozen,
             Err(refusal) => {
