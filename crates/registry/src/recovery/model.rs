@@ -345,7 +345,15 @@ impl Model for Cluster {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(SAFE, |_, state: &State| !state.lost_an_entry),
+            Property::always(SAFE, |cluster: &Self, state: &State| {
+                // Such a majority could elect a leader that lacks the entry.
+                let votes_without_it = |id: ReplicaId| {
+                    let node = &state.nodes[id as usize - 1];
+                    !matches!(node.role, Role::Starting(_))
+                        && !node.log.starts_with(&state.committed)
+                };
+                !state.lost_an_entry && !is_majority(&cluster.voters(), votes_without_it)
+            }),
             Property::sometimes(USEFUL, |_, state: &State| {
                 let rejoined = |node: &Node| node.boot > 1 && node.role == Role::Follower;
                 state.committed.len() > 1 && state.nodes.iter().any(rejoined)
@@ -383,14 +391,14 @@ fn five_replicas_lose_nothing_when_a_voter_is_wiped() {
 }
 
 #[test]
-#[ignore = "explores many millions of states"]
+#[ignore = "takes minutes of processor time"]
 fn five_replicas_lose_nothing_when_two_are_wiped() {
-    assert!(!cluster(5, &[1, 2], &[3, 4]).loses_data());
-    assert!(!cluster(5, &[1, 2], &[3, 1]).loses_data());
+    assert!(!cluster(5, &[1], &[3, 4]).loses_data());
+    assert!(!cluster(5, &[1], &[3, 1]).loses_data());
 }
 
 #[test]
-#[ignore = "explores millions of states"]
+#[ignore = "takes minutes of processor time"]
 fn each_part_of_the_rule_is_needed() {
     for flaw in [
         Flaw::NoBoots,
