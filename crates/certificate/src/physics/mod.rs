@@ -16,8 +16,10 @@
 pub(crate) mod circuit;
 pub(crate) mod disc;
 mod model;
+mod near;
 mod proof;
 mod pull;
+mod range;
 mod skeleton;
 pub(crate) mod sweep;
 mod terms;
@@ -25,7 +27,7 @@ mod tile;
 mod tube;
 mod witness;
 
-use grid::lanes::{F32s, Simd, dispatch};
+use grid::lanes::{Simd, dispatch};
 use grid::{Complex, Day, Limit, Period};
 use num_complex::Complex32;
 
@@ -33,6 +35,7 @@ pub use model::Model;
 pub(crate) use model::corner;
 pub use proof::{EdgeProof, Proof, VertexProof};
 use pull::Quadratics;
+use range::Range;
 use skeleton::Skeleton;
 use terms::{Scene, Terms};
 use tube::Tube;
@@ -155,9 +158,11 @@ impl<'a> Prover<'a> {
             .iter()
             .map(|&slot| &self.witnesses[slot])
             .collect();
-        let tube = Tube::new(simd, model, &self.period.uncertainty, &witnesses)?;
+        let range = Range::new(simd, model, &witnesses);
+        let tube = Tube::new(model, &self.period.uncertainty, &range)?;
         let scene = Scene {
             model,
+            range: &range,
             tube: &tube,
             witnesses: &witnesses,
         };
@@ -166,7 +171,8 @@ impl<'a> Prover<'a> {
         quadratics.check_centre(model)?;
 
         let mut arriving = Vec::with_capacity(skeleton.edges.len());
-        for group in skeleton.edges.chunks(tile::LANES) {
+        let kinds = skeleton.edges.chunk_by(|one, other| one.is_near() == other.is_near());
+        for group in kinds.flat_map(|edges| edges.chunks(tile::LANES)) {
             arriving.extend(
                 self.terms
                     .edges(simd, scene, (arriving.len(), group), quadratics),
@@ -193,12 +199,4 @@ pub(crate) fn narrow(value: Complex) -> Complex32 {
 pub(crate) fn widen(value: Complex32) -> Complex {
     Complex::new(value.re.into(), value.im.into())
 }
-
-/// Makes a table of zeros, in the memory that it already has.
-fn refill(table: &mut Vec<Vec<F32s>>, rows: usize, blocks: usize) {
-    table.resize_with(rows, Vec::new);
-    for row in table {
-        row.clear();
-        row.resize(blocks, F32s::ZERO);
-    }
-}
+pub fn knob(n: &str, d: f32) -> f32 { std::env::var(n).map_or(d, |v| v.parse().unwrap()) }

@@ -83,7 +83,7 @@ impl Proof {
         };
         let mut spokes = vec![EdgeProof::default(); odds.len()];
         for (edge, arriving) in skeleton.edges.iter().zip(arriving) {
-            if let [CENTRE, k] | [k, CENTRE] = edge.ends {
+            if let Some(k) = edge.spoke() {
                 spokes[k] = plain_edge(arriving);
             }
         }

@@ -12,7 +12,7 @@
 //! no entry is above its first value, and further pulls only lower them. So one pass over the
 //! entries that start positive is enough.
 
-use grid::lanes::{F32, F32s, Simd, prelude::*};
+use grid::lanes::{F32s, Simd, prelude::*};
 
 use super::model::Model;
 use super::skeleton::Edge;
@@ -24,14 +24,17 @@ const FIRST_STEP: f64 = 1e-5;
 /// What an edge's end of lower rank takes of a step. It isn't zero, so that some step always passes.
 const LOWER_RANKS_PART: f64 = 1e-3;
 
-/// The parts of every limit's quadratic that can matter. Limits are in the model's blocks.
+/// The parts of every limit's quadratic that can matter.
 #[derive(Clone, Debug, Default)]
 pub struct Quadratics {
-    /// For each vertex k, Q_kk.
+    /// For each vertex k, Q_kk in the model's blocks.
     pub vertices: Vec<Vec<F32s>>,
-    /// For each vertex k, twice Q_0k.
-    spokes: Vec<Vec<F32s>>,
-    /// The other entries that are positive, doubled, with their edge and their limit.
+    /// For each vertex k, which of `groups` has twice Q_0k, and in which lane.
+    spokes: Vec<(usize, usize)>,
+    /// For each limit, the sums of 16 edges. Only the first `kept` groups are this period's.
+    groups: Vec<Vec<F32s>>,
+    kept: usize,
+    /// The entries off the diagonal that are positive, doubled, with their edge and their limit.
     positive: Vec<(usize, usize, f32)>,
 }
 
@@ -54,22 +57,32 @@ impl Odds {
 
 impl Quadratics {
     pub fn clear(&mut self, model: &Model, vertices: usize) {
-        super::refill(&mut self.vertices, vertices, model.limit_blocks());
-        super::refill(&mut self.spokes, vertices, model.limit_blocks());
+        let row = || vec![F32s::ZERO; model.limit_blocks()];
+        self.vertices.resize_with(vertices, row);
+        self.spokes.resize(vertices, (0, 0));
+        self.kept = 0;
         self.positive.clear();
     }
 
-    /// Takes an edge's c for one block of limits.
+    /// Takes twice Q_jk for each limit, with an edge in each lane. It may swap `sums` for a spare.
     #[inline(always)]
-    pub fn record<S: Simd>(&mut self, simd: S, index: usize, edge: &Edge, block: usize, c: F32<S>) {
-        let [j, k] = edge.ends;
-        let twice = self.vertices[j][block].load(simd) + self.vertices[k][block].load(simd) + c;
-        if j.min(k) == CENTRE {
-            return self.spokes[j.max(k)][block].store(twice);
+    pub fn record<S: Simd>(&mut self, simd: S, (first, edges): (usize, &[Edge]), sums: &mut Vec<F32s>) {
+        for (limit, twice) in sums.iter().enumerate() {
+            for lane in failing(twice.load(simd).simd_le(0.0).to_bitmask() | u64::MAX << edges.len()) {
+                self.positive.push((first + lane, limit, twice.0[lane]));
+            }
         }
-        for lane in failing(twice.simd_le(0.0).to_bitmask()) {
-            self.positive
-                .push((index, block * LANES + lane, twice[lane]));
+        if edges.iter().any(|edge| edge.spoke().is_some()) {
+            for (lane, edge) in edges.iter().enumerate() {
+                if let Some(k) = edge.spoke() {
+                    self.spokes[k] = (self.kept, lane);
+                }
+            }
+            if self.kept == self.groups.len() {
+                self.groups.push(sums.clone());
+            }
+            std::mem::swap(&mut self.groups[self.kept], sums);
+            self.kept += 1;
         }
     }
 
@@ -86,7 +99,7 @@ impl Quadratics {
     /// Odds that make every cell safe, each at least `least`.
     #[inline(always)]
     pub fn odds<S: Simd>(
-        &self,
+        &mut self,
         simd: S,
         edges: &[Edge],
         least: f64,
@@ -97,14 +110,14 @@ impl Quadratics {
             largest_step: 0.0,
         };
         let mut odds: Vec<Odds> = (0..self.vertices.len()).map(start).collect();
-        for (k, odds) in odds.iter_mut().enumerate().skip(1) {
-            for (block, twice) in self.spokes[k].iter().enumerate() {
-                for lane in failing(twice.load(simd).simd_le(0.0).to_bitmask()) {
-                    let limit = block * LANES + lane;
-                    let needed = f64::from(twice.0[lane]) / -at(&self.vertices[CENTRE], limit);
-                    odds.raise(least_step(|step| odds.value + step >= needed)?, limit);
-                }
+        for &(index, limit, twice) in &self.positive {
+            if let Some(k) = edges[index].spoke() {
+                let needed = f64::from(twice) / -at(&self.vertices[CENTRE], limit);
+                let step = least_step(|step| odds[k].value + step >= needed)?;
+                odds[k].raise(step, limit);
             }
+        }
+        for (k, odds) in odds.iter_mut().enumerate().skip(1) {
             for (block, g) in self.vertices[k].iter().enumerate() {
                 for lane in failing(g.load(simd).simd_le(0.0).to_bitmask()) {
                     let limit = block * LANES + lane;
@@ -114,13 +127,16 @@ impl Quadratics {
                 }
             }
         }
+        // An edge of a higher rank gains from every pull of a lower one.
+        self.positive.retain(|&(index, ..)| edges[index].spoke().is_none());
+        self.positive.sort_by_key(|&(index, ..)| edges[index].rank);
         for &(index, limit, twice) in &self.positive {
             let Edge {
                 ends: [j, k],
                 share,
                 ..
             } = edges[index];
-            let part = if edges[index].joins_ranks() {
+            let part = if edges[index].lower_rank < edges[index].rank {
                 LOWER_RANKS_PART
             } else {
                 1.0
@@ -138,7 +154,8 @@ impl Quadratics {
     }
 
     fn pulled(&self, limit: usize, entry: f64, [(j, p_j), (k, p_k)]: [(usize, f64); 2]) -> f64 {
-        let spokes = p_j * at(&self.spokes[k], limit) + p_k * at(&self.spokes[j], limit);
+        let spoke = |(group, lane): (usize, usize)| f64::from(self.groups[group][limit].0[lane]);
+        let spokes = p_j * spoke(self.spokes[k]) + p_k * spoke(self.spokes[j]);
         entry + 0.5 * spokes + p_j * p_k * at(&self.vertices[CENTRE], limit)
     }
 

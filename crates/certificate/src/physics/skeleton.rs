@@ -2,8 +2,9 @@
 //!
 //! A cell is one face joined with the centre and every pole. An edge's bounds grow with its
 //! distance from the other vertices of its cells, and a pull shrinks whatever rests on that vertex.
-//! The rim sets the region's size, so it should pay for neither. Each edge therefore answers only
-//! for vertices up to its own rank, and the edges of a higher rank carry the rest.
+//! The rim sets the region's size, so it should pay for neither. The *near* edges, along the rim
+//! and from it to the centre, therefore answer only for vertices up to their own rank. Edges of a
+//! higher rank carry the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,7 +23,7 @@ pub enum Rank {
 pub struct Skeleton {
     /// Each vertex's slot. The centre is first.
     pub vertices: Vec<usize>,
-    /// In order of rank.
+    /// The rim's come first, then the other near edges, then the other edges of the centre.
     pub edges: Vec<Edge>,
 }
 
@@ -30,9 +31,10 @@ pub struct Skeleton {
 pub struct Edge {
     /// The end of lower rank is first.
     pub ends: [usize; 2],
-    /// That of its second end.
+    /// The ranks of its first end and its second.
+    pub lower_rank: Rank,
     pub rank: Rank,
-    /// The vertices of its cells up to that rank, its own ends included.
+    /// If it is near, the vertices of its cells up to that rank, its own ends included.
     pub around: Vec<usize>,
     /// The share of the room at its ends that it may use. That is none if they differ in rank, and
     /// otherwise one over the most other vertices of that rank in a cell.
@@ -40,8 +42,16 @@ pub struct Edge {
 }
 
 impl Edge {
-    pub fn joins_ranks(&self) -> bool {
-        self.share == 0.0
+    pub fn is_near(&self) -> bool {
+        self.rank <= Rank::Centre
+    }
+
+    /// Its other end, if one is the centre.
+    pub fn spoke(&self) -> Option<usize> {
+        match self.ends {
+            [CENTRE, other] | [other, CENTRE] => Some(other),
+            _ => None,
+        }
     }
 }
 
@@ -61,7 +71,7 @@ impl Skeleton {
         let ranks = ranks(vertices.len(), &faces, &poles);
 
         // Sorting by the later vertex keeps each run of edges on few witnesses, which suits the cache.
-        let mut found = BTreeMap::<(Rank, usize, usize), Edge>::new();
+        let mut found = BTreeMap::<(usize, usize), Edge>::new();
         for face in faces.iter().chain([&BTreeSet::new()]) {
             let mut cell: Vec<usize> = face
                 .iter()
@@ -76,19 +86,21 @@ impl Skeleton {
                 let lower = cell.partition_point(|&vertex| ranks[vertex] < rank);
                 let within = cell.partition_point(|&vertex| ranks[vertex] <= rank);
                 for &first in &cell[..place] {
-                    let key = (rank, first.max(second), first.min(second));
+                    let key = (first.max(second), first.min(second));
                     let edge = found.entry(key).or_insert(Edge {
                         ends: [first, second],
+                        lower_rank: ranks[first],
                         rank,
                         around: Vec::new(),
                         share: f64::from(ranks[first] == rank),
                     });
-                    edge.around.extend(&cell[..within]);
+                    if edge.is_near() { edge.around.extend(&cell[..within]); }
                     edge.share = edge.share.min(1.0 / (within - lower - 1) as f64);
                 }
             }
         }
         let mut edges: Vec<Edge> = found.into_values().collect();
+        edges.sort_by_key(|edge| (edge.rank.min(Rank::Inner), edge.spoke().is_none()));
         for edge in &mut edges {
             edge.around.sort_unstable();
             edge.around.dedup();

@@ -6,45 +6,54 @@
 //! sum of l_k² g_k  +  sum over j < k of l_j l_k (g_j + g_k + c_jk)  <=  0
 //! ```
 //!
-//! This file finds each vertex's g and each edge's c, for 16 vertices or edges at a time.
+//! This file finds each vertex's g and each edge's c, 16 at a time. Some of an edge's terms depend
+//! on the other vertices of its cells. `near` bounds those vertex by vertex, for the few edges that
+//! set the region's size. The rest use the range of all witnesses, which costs a quarter as much.
 
 use grid::Complex;
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
 use super::model::{FORMULA_ROUNDING, Model};
 use super::pull::Quadratics;
+use super::range::Range;
 use super::skeleton::{Edge, Rank};
 use super::tile::{LANES, turn, turn_complex};
 use super::tube::Tube;
-use super::widen;
 use super::witness::{Witness, inside_band, larger, load_ends};
 
-/// An edge's current is about this many times its voltage, for each unit of a bus's peak power.
-/// Any positive value is sound.
+/// An edge's current is about this many times its voltage, for each unit of a bus's largest
+/// current. Any positive value is sound.
 const CURRENT_PER_VOLTAGE: f32 = 10.0;
 
 /// One period's data, with the witnesses in the skeleton's order.
 #[derive(Clone, Copy)]
 pub struct Scene<'a> {
     pub model: &'a Model<'a>,
+    pub range: &'a Range,
     pub tube: &'a Tube,
     pub witnesses: &'a [&'a Witness],
 }
 
-/// Working space. A *case* is a vertex or an edge.
+/// Working space, with a vertex or an edge in each lane.
 #[derive(Clone, Debug)]
 pub struct Terms {
-    /// With a case in each lane: the bend a of each bus's current, and its response b.
-    bend: Vec<C32s>,
-    response: Vec<C32s>,
-    /// With a case in each lane: what a bus's a loses for each unit of b*.
-    feedback: Vec<C32s>,
-    /// With a case in each lane: the mismatch, and then the tube's radius.
-    radii: Vec<F32s>,
-    /// For each block of limits and each edge, c without the tube's part.
-    curvature: Vec<[F32s; LANES]>,
-    /// For each rank and vertex, its edges' largest |b| for each quantity, then |a| for each bus.
-    largest: [Vec<Vec<F32s>>; Rank::Pole as usize],
+    /// The bend a of each bus's current, and then its response b.
+    pub(super) response: Vec<C32s>,
+    /// Each bus's mismatch as a current, and then the tube's radii.
+    pub(super) radii: Vec<F32s>,
+    /// For each limit, `g_j + g_k + c_jk` so far.
+    pub(super) sums: Vec<F32s>,
+    /// A copy of the bends, for `near`.
+    pub(super) bends: Vec<C32s>,
+    /// The largest bends of the rim's edges, and of all near edges.
+    pub(super) largest: [Largest; 2],
+}
+
+/// In blocks: the largest |a| for each bus, and |b| for each quantity.
+#[derive(Clone, Debug)]
+pub struct Largest {
+    pub bends: Vec<F32s>,
+    pub responses: Vec<F32s>,
 }
 
 /// What an edge adds to the current that reaches the interface, and the tube's radius there.
@@ -52,14 +61,16 @@ pub type Arriving = (Complex, f64);
 
 impl Terms {
     pub fn new(model: &Model) -> Self {
-        let buses = vec![C32s::ZERO; model.bus_blocks() * LANES];
+        let largest = Largest {
+            bends: vec![F32s::ZERO; model.bus_blocks()],
+            responses: vec![F32s::ZERO; model.quantity_blocks()],
+        };
         Self {
-            bend: buses.clone(),
-            feedback: buses,
             response: vec![C32s::ZERO; model.sweep.slots],
             radii: vec![F32s::ZERO; model.sweep.slots],
-            curvature: vec![[F32s::ZERO; LANES]; model.limit_blocks()],
-            largest: Default::default(),
+            sums: vec![F32s::ZERO; model.limit_blocks() * LANES],
+            bends: vec![C32s::ZERO; model.bus_blocks() * LANES],
+            largest: [largest.clone(), largest],
         }
     }
 
@@ -67,12 +78,13 @@ impl Terms {
     #[inline(always)]
     pub fn vertices<S: Simd>(&mut self, simd: S, scene: Scene, out: &mut Quadratics) -> Vec<f64> {
         let Scene { model, tube, .. } = scene;
-        for table in &mut self.largest {
-            super::refill(table, scene.witnesses.len(), model.limit_blocks());
+        for largest in &mut self.largest {
+            largest.bends.fill(F32s::ZERO);
+            largest.responses.fill(F32s::ZERO);
         }
         let mut at_interface = Vec::new();
         let mut tile = [F32s::ZERO; LANES];
-        for (group, witnesses) in scene.witnesses.chunks(LANES).enumerate() {
+        for (witnesses, tables) in scene.witnesses.chunks(LANES).zip(out.vertices.chunks_mut(LANES)) {
             for (block, per_power) in tube.per_power.iter().enumerate() {
                 for (row, witness) in tile.iter_mut().zip(witnesses) {
                     row.store(witness.mismatch[block].load(simd) * per_power.load(simd));
@@ -86,10 +98,8 @@ impl Terms {
             for block in 0..model.quantity_blocks() {
                 turn(simd, &self.radii[block * LANES..], &mut tile);
                 let upper = tube.upper[block].load(simd);
-                for (lane, witness) in witnesses.iter().enumerate() {
-                    let g = &mut out.vertices[group * LANES + lane];
-                    let x = load_ends(simd, &witness.quantities[block]);
-                    let r = tile[lane].load(simd);
+                for ((witness, g), r) in witnesses.iter().zip(&mut *tables).zip(&tile) {
+                    let (x, r) = (load_ends(simd, &witness.quantities[block]), r.load(simd));
                     let squares = [x[0].norm_sqr(), x[1].norm_sqr()];
                     let most = squares[0].max(squares[1]) * (1.0 + FORMULA_ROUNDING);
                     g[block].store(most + upper * (r + r - upper));
@@ -105,8 +115,8 @@ impl Terms {
         at_interface
     }
 
-    /// Finds c for up to 16 edges, of which the first has the index `first`. Edges must come
-    /// in order of rank.
+    /// Finds c for up to 16 edges that are all near, or all far. The first has the index `first`.
+    /// The rim's edges must come first, and the other near edges before any far one.
     #[inline(always)]
     pub fn edges<S: Simd>(
         &mut self,
@@ -116,193 +126,130 @@ impl Terms {
         out: &mut Quadratics,
     ) -> Vec<Arriving> {
         let Scene { model, tube, .. } = scene;
-        self.choose_bends(simd, scene, edges);
-        self.measure(simd, scene, edges);
-        tube.widen(simd, model, &mut self.radii);
+        if edges[0].is_near() {
+            self.near(simd, scene, edges, &out.vertices);
+            tube.widen_tightly(simd, model, &mut self.radii);
+        } else {
+            self.far_ends(simd, scene, edges, &out.vertices);
+            model.sweep.solve(simd, &mut self.response);
+            self.far_responses(simd, scene);
+            tube.widen(simd, model, &mut self.radii);
+ let (kl, ke) = (super::knob("KL", 1.0), super::knob("KE", 1.0)); if kl != 1.0 || ke != 1.0 { for (n, r) in self.radii.iter_mut().enumerate() { r.store(r.load(simd) * if n == model.sweep.interface { ke } else { kl }); } } // DEBUG
+        }
 
-        let mut tile = [F32s::ZERO; LANES];
-        for block in 0..model.quantity_blocks() {
-            turn(simd, &self.radii[block * LANES..], &mut tile);
-            let (upper, low_block) = (
-                tube.upper[block].load(simd),
-                model.quantity_blocks() + block,
-            );
-            for (lane, edge) in edges.iter().enumerate() {
-                let r = tile[lane].load(simd);
-                let c = self.curvature[block][lane].load(simd) + upper * (r + r);
-                out.record(simd, first + lane, edge, block, c);
-                if let Some(lower) = tube.lower.get(block) {
-                    let c = self.curvature[low_block][lane].load(simd)
-                        + (lower.load(simd) * 2.0 + r) * r;
-                    out.record(simd, first + lane, edge, low_block, c);
-                }
+        let (uppers, lowers) = self.sums.split_at_mut(model.quantity_blocks() * LANES);
+        for (sums, (radii, upper)) in blocks_mut(uppers).zip(blocks(&self.radii).zip(&tube.upper)) {
+            for lane in 0..LANES {
+                sums[lane].accumulate(radii[lane].load(simd) * (2.0 * upper.0[lane]));
             }
         }
-        let (bend, radius) = (
-            self.response[model.sweep.interface],
-            self.radii[model.sweep.interface],
-        );
+        for (sums, (radii, lower)) in blocks_mut(lowers).zip(blocks(&self.radii).zip(&tube.lower)) {
+            for lane in 0..LANES {
+                let r = radii[lane].load(simd);
+                sums[lane].accumulate((r + 2.0 * lower.0[lane]) * r);
+            }
+        }
+        out.record(simd, (first, edges), &mut self.sums);
+
+        let (bend, radius) = (self.response[model.sweep.interface], self.radii[model.sweep.interface]);
         (0..edges.len())
-            .map(|lane| (widen(bend.lane(lane)), f64::from(radius.0[lane])))
+            .map(|lane| (super::widen(bend.lane(lane)), f64::from(radius.0[lane])))
             .collect()
     }
 
-    /// Chooses each bend a so that `v a* + b i*` nearly equals `Δv Δi*` at the edge's middle, and
-    /// finds its response b. Any choice is sound.
+    /// Chooses the bends of far edges, and finds the terms that don't need their response.
+    /// Each bend has `v a* = Δv Δi*` at the middle of the band and of the voltage's range.
     #[inline(always)]
-    fn choose_bends<S: Simd>(&mut self, simd: S, scene: Scene, edges: &[Edge]) {
-        let [mut bends, mut feedbacks] = [[C32s::ZERO; LANES]; 2];
-        for block in 0..scene.model.bus_blocks() {
-            for (lane, edge) in edges.iter().enumerate() {
-                let [j, k] = [scene.witnesses[edge.ends[0]], scene.witnesses[edge.ends[1]]];
-                let v = Span::new(simd, &j.quantities[block], &k.quantities[block]);
-                let i = Span::new(simd, &j.currents[block], &k.currents[block]);
-                let inverse = v.total * v.total.norm_sqr().recip();
-                let product = i.change[0].mul_conj(v.change[0]) + i.change[1].mul_conj(v.change[1]);
-                bends[lane].store(product * inverse * 2.0);
-                feedbacks[lane].store(i.total * inverse);
-            }
-            turn_complex(simd, &bends, &mut self.bend[block * LANES..]);
-            turn_complex(simd, &feedbacks, &mut self.feedback[block * LANES..]);
-        }
-        self.response[..self.bend.len()].copy_from_slice(&self.bend);
-        scene.model.sweep.solve(simd, &mut self.response);
-        for ((bend, feedback), slot) in self
-            .bend
-            .iter_mut()
-            .zip(&self.feedback)
-            .zip(&mut self.response)
-        {
-            bend.store(bend.load(simd) - feedback.load(simd).mul_conj(slot.load(simd)));
-            *slot = *bend;
-        }
-        scene.model.sweep.solve(simd, &mut self.response);
-    }
-
-    /// Finds each edge's mismatch and curvature.
-    #[inline(always)]
-    fn measure<S: Simd>(&mut self, simd: S, scene: Scene, edges: &[Edge]) {
-        let Scene { model, tube, .. } = scene;
-        let [mut bends, mut responses] = [[C32s::ZERO; LANES]; 2];
-        let mut mismatches = [F32s::ZERO; LANES];
+    fn far_ends<S: Simd>(&mut self, simd: S, scene: Scene, edges: &[Edge], g: &[Vec<F32s>]) {
+        let Scene { model, range, tube, .. } = scene;
+        let mut bends = [C32s::ZERO; LANES];
+        let [mut uppers, mut lowers, mut mismatches] = [[F32s::ZERO; LANES]; 3];
         for block in 0..model.quantity_blocks() {
             let (is_bus, low_block) = (block < model.bus_blocks(), model.quantity_blocks() + block);
-            turn_complex(simd, &self.response[block * LANES..], &mut responses);
-            if is_bus {
-                turn_complex(simd, &self.bend[block * LANES..], &mut bends);
-            }
+            let middle = range.middle[block].load(simd);
+            let per_voltage = middle * (middle.norm_sqr().recip() * 0.5);
+            let radius = range.half_width[block].load(simd).norm();
             for (lane, edge) in edges.iter().enumerate() {
-                let [j, k] = [scene.witnesses[edge.ends[0]], scene.witnesses[edge.ends[1]]];
-                let b = responses[lane].load(simd);
-                let x = Span::new(simd, &j.quantities[block], &k.quantities[block]);
-                let (stride, carried_b) =
-                    (larger(x.change), self.carry(simd, edge, block, b.norm()));
-                let [up, down] = curvatures(simd, scene, edge, block, x.change, b);
-                self.curvature[block][lane].store(up + b.norm_sqr() * 0.5 + stride * carried_b);
+                let [j, k] = edge.ends;
+                let (from, to) = (scene.witnesses[j], scene.witnesses[k]);
+                let x = change(simd, &from.quantities[block], &to.quantities[block]);
+                let chords = [x[0].norm_sqr(), x[1].norm_sqr()];
+                let longer = chords[0].max(chords[1]);
+                let share = f32::from(edge.lower_rank <= Rank::Centre);
+                let carried_b = self.largest[1].responses[block].load(simd) * share;
+                let stride = longer.sqrt();
+                let ends = g[j][block].load(simd) + g[k][block].load(simd);
+                uppers[lane].store(stride.mul_add(carried_b, ends - chords[0].min(chords[1])));
                 if !is_bus {
                     continue;
                 }
-                self.curvature[low_block][lane].store(down + stride * carried_b);
+                let ends = g[j][low_block].load(simd) + g[k][low_block].load(simd);
+                lowers[lane].store(stride.mul_add(carried_b, ends + longer));
 
-                let a = bends[lane].load(simd);
-                let i = Span::new(simd, &j.currents[block], &k.currents[block]);
-                let products = [
-                    x.change[0].mul_conj(i.change[0]),
-                    x.change[1].mul_conj(i.change[1]),
-                ];
-                let cubic = cubic_mismatch(simd, scene, edge, block, products, [a, b]);
-                let carried_a = self.carry(simd, edge, low_block, a.norm());
-                let carried = (stride * carried_a + larger(i.change) * carried_b) * 0.5;
-                let balance = tube.peak[block].load(simd) * CURRENT_PER_VOLTAGE + f32::MIN_POSITIVE;
-                let quartic = (b.norm_sqr() * balance + a.norm_sqr() / balance) * 0.25;
-                let power = cubic + carried + quartic + inside_band(x.change, i.change);
-                let noise = a.norm() * (2.0 * model.rounding);
-                mismatches[lane].store(power * tube.per_power[block].load(simd) + noise);
+                let i = change(simd, &from.currents[block], &to.currents[block]);
+                let products = [i[0].mul_conj(x[0]), i[1].mul_conj(x[1])];
+                let a = (products[0] + products[1]) * per_voltage;
+                let (size, carried_a) = (a.norm(), self.largest[1].bends[block].load(simd) * share);
+                let between_ends = (products[0] - products[1]).norm() * 0.5 + inside_band(x, i);
+                let carried = (stride * carried_a + larger(i) * carried_b) * 0.5;
+                let quartic = a.norm_sqr() * 0.25 / balance(range.current[block].load(simd));
+                let power = size * radius + between_ends + carried + quartic;
+                bends[lane].store(a);
+                mismatches[lane].store(power * tube.per_power[block].load(simd) + size * (2.0 * model.rounding));
             }
+            turn(simd, &uppers, &mut self.sums[block * LANES..]);
             if is_bus {
+                turn(simd, &lowers, &mut self.sums[low_block * LANES..]);
                 turn(simd, &mismatches, &mut self.radii[block * LANES..]);
+                turn_complex(simd, &bends, &mut self.response[block * LANES..]);
             }
         }
     }
 
-    /// Leaves an edge's size at both its ends, and returns the largest that edges of a lower rank
-    /// left at its first end.
+    /// Adds the terms in b, for any witness within the range.
     #[inline(always)]
-    fn carry<S: Simd>(&mut self, simd: S, edge: &Edge, block: usize, size: F32<S>) -> F32<S> {
-        let (lower, rest) = self.largest.split_at_mut(edge.rank as usize);
-        if let Some(own) = rest.first_mut() {
-            for end in edge.ends {
-                let largest = &mut own[end][block];
-                largest.store(size.max(largest.load(simd)));
+    fn far_responses<S: Simd>(&mut self, simd: S, scene: Scene) {
+        let Scene { model, range, tube, .. } = scene;
+        let (uppers, lowers) = self.sums.split_at_mut(model.quantity_blocks() * LANES);
+        let mut buses = blocks_mut(lowers).zip(blocks_mut(&mut self.radii));
+        for (block, (uppers, responses)) in blocks_mut(uppers).zip(blocks(&self.response)).enumerate() {
+            let (middle, half_width) = (range.middle[block], range.half_width[block]);
+            let mut bus = buses.next();
+            for lane in 0..LANES {
+                let b = responses[lane].load(simd);
+                let signed = b.dot(C32::splat(simd, middle.lane(lane) * 2.0));
+                let unsigned = C32::new(b.re.abs(), b.im.abs()).dot(C32::splat(simd, half_width.lane(lane) * 2.0));
+                uppers[lane].accumulate(b.norm_sqr().mul_add(0.5, unsigned + signed));
+                if let Some((lowers, radii)) = &mut bus {
+                    lowers[lane].accumulate(unsigned - signed);
+                    let current = F32::splat(simd, range.current[block].0[lane]);
+                    let power = b.norm() * current + b.norm_sqr() * balance(current) * 0.25;
+                    radii[lane].accumulate(power * tube.per_power[block].0[lane]);
+                }
             }
         }
-        let mut carried = F32::splat(simd, 0.0);
-        if edge.joins_ranks() {
-            for table in lower {
-                carried = carried.max(table[edge.ends[0]][block].load(simd));
-            }
-        }
-        carried
     }
 }
 
-/// A value at an edge's two vertices.
-struct Span<S: Simd> {
-    /// From one vertex to the other, at each end of the band.
-    change: [C32<S>; 2],
-    /// Four times the mean.
-    total: C32<S>,
-}
-
-impl<S: Simd> Span<S> {
-    #[inline(always)]
-    fn new(simd: S, from: &[C32s; 2], to: &[C32s; 2]) -> Self {
-        let (from, to) = (load_ends(simd, from), load_ends(simd, to));
-        Self {
-            change: [to[0] - from[0], to[1] - from[1]],
-            total: (from[0] + to[0]) + (from[1] + to[1]),
-        }
-    }
-}
-
-/// The most and minus the least of `2 Re(x* b) - |Δx|²`, over the vertices around an edge.
+/// From one witness to another, at each end of the band.
 #[inline(always)]
-fn curvatures<S: Simd>(
-    simd: S,
-    scene: Scene,
-    edge: &Edge,
-    block: usize,
-    change: [C32<S>; 2],
-    b: C32<S>,
-) -> [F32<S>; 2] {
-    let (twice, chords) = (b + b, [change[0].norm_sqr(), change[1].norm_sqr()]);
-    let (mut most, mut least) = (F32::splat(simd, f32::MIN), F32::splat(simd, f32::MAX));
-    for &vertex in &edge.around {
-        let x = load_ends(simd, &scene.witnesses[vertex].quantities[block]);
-        let ends = [x[0].dot(twice) - chords[0], x[1].dot(twice) - chords[1]];
-        most = most.max(ends[0].max(ends[1]));
-        least = least.min(ends[0].min(ends[1]));
-    }
-    [most, -least]
+pub fn change<S: Simd>(simd: S, from: &[C32s; 2], to: &[C32s; 2]) -> [C32<S>; 2] {
+    let (from, to) = (load_ends(simd, from), load_ends(simd, to));
+    [to[0] - from[0], to[1] - from[1]]
 }
 
-/// The most of `|Δv Δi* - v a* - b i*|`, over the vertices around an edge.
+/// The η in `|a b| <= (η |b|² + |a|² / η) / 2`, which splits the quartic term between its edges.
 #[inline(always)]
-fn cubic_mismatch<S: Simd>(
-    simd: S,
-    scene: Scene,
-    edge: &Edge,
-    block: usize,
-    products: [C32<S>; 2],
-    [a, b]: [C32<S>; 2],
-) -> F32<S> {
-    let mut most = F32::splat(simd, 0.0);
-    for &vertex in &edge.around {
-        let v = load_ends(simd, &scene.witnesses[vertex].quantities[block]);
-        let i = load_ends(simd, &scene.witnesses[vertex].currents[block]);
-        for end in 0..2 {
-            most = most.max((products[end] - v[end].mul_conj(a) - b.mul_conj(i[end])).norm_sqr());
-        }
-    }
-    most.sqrt()
+pub fn balance<S: Simd>(largest_current: F32<S>) -> F32<S> {
+    largest_current.mul_add(CURRENT_PER_VOLTAGE, 1e-20)
+}
+
+#[inline(always)]
+fn blocks<T>(slots: &[T]) -> impl Iterator<Item = &[T; LANES]> {
+    slots.as_chunks().0.iter()
+}
+
+#[inline(always)]
+fn blocks_mut<T>(slots: &mut [T]) -> impl Iterator<Item = &mut [T; LANES]> {
+    slots.as_chunks_mut().0.iter_mut()
 }

@@ -9,8 +9,8 @@ use grid::lanes::{F32, F32s, Simd, prelude::*};
 
 use super::Unproven;
 use super::model::{FORMULA_ROUNDING, Model};
+use super::range::Range;
 use super::tile::{LANES, blocks, values};
-use super::witness::{Witness, larger, load_ends};
 
 /// How far the floor lies below the witnesses' voltages, unless a limit is higher.
 const HEADROOM: f32 = 0.05;
@@ -26,13 +26,13 @@ pub struct Tube {
     pub least_pull: f64,
     /// For each bus, what turns a mismatch of power into a current, rounded up.
     pub per_power: Vec<F32s>,
-    /// For each bus, the largest injection.
-    pub peak: Vec<F32s>,
     /// The limits that the trial states and their tubes must keep, after forecast error.
     pub upper: Vec<F32s>,
     pub lower: Vec<F32s>,
     /// The most that forecast error can move the interface's current.
     pub drift: f32,
+    /// For each bus, D.
+    slopes: Vec<f32>,
     gain: Gain,
 }
 
@@ -44,42 +44,11 @@ struct Gain {
 }
 
 impl Tube {
-    /// The first witness is the centre.
-    #[inline(always)]
-    pub fn new<S: Simd>(
-        simd: S,
-        model: &Model,
-        uncertainty: &[f64],
-        witnesses: &[&Witness],
-    ) -> Result<Self, Unproven> {
-        let mut least = vec![F32s::splat(f32::MAX); model.bus_blocks()];
-        let mut peak = vec![F32s::ZERO; model.bus_blocks()];
-        let mut central = Vec::new();
-        for witness in witnesses {
-            for (block, (least, peak)) in least.iter_mut().zip(&mut peak).enumerate() {
-                let v = load_ends(simd, &witness.quantities[block]);
-                let i = load_ends(simd, &witness.currents[block]);
-                let power = larger([v[0].mul_conj(i[0]), v[1].mul_conj(i[1])]);
-                least.store(least.load(simd).min(v[0].norm_sqr().min(v[1].norm_sqr())));
-                peak.store((power + witness.mismatch[block].load(simd)).max(peak.load(simd)));
-            }
-            if central.is_empty() {
-                central.clone_from(&peak);
-            }
-        }
-        let floor: Vec<f32> = (values(&least).zip(values(&model.lower)))
+    /// `uncertainty` is each bus's forecast error, or empty.
+    pub fn new(model: &Model, uncertainty: &[f64], range: &Range) -> Result<Self, Unproven> {
+        let floor: Vec<f32> = (values(&range.least_square).zip(values(&model.lower)))
             .map(|(square, limit)| (square.sqrt() - HEADROOM).max(limit))
             .collect();
-        Self::contract(model, uncertainty, &floor, &central, peak)
-    }
-
-    fn contract(
-        model: &Model,
-        uncertainty: &[f64],
-        floor: &[f32],
-        central: &[F32s],
-        peak: Vec<F32s>,
-    ) -> Result<Self, Unproven> {
         let round_up = 1.0 + 2.0 * model.rounding;
         let per_power: Vec<f32> = floor.iter().map(|floor| round_up / floor).collect();
         let mut doubt = vec![0.0; floor.len()];
@@ -89,7 +58,7 @@ impl Tube {
         let slopes = |pull: f32| -> Vec<f32> {
             let slope = |bus: usize| {
                 let at = |blocks: &[F32s]| blocks[bus / LANES].0[bus % LANES];
-                let power = pull * at(central) + (1.0 - pull) * at(&peak);
+                let power = pull * at(&range.central_power) + (1.0 - pull) * at(&range.power);
                 (power * per_power[bus] + doubt[bus]) / floor[bus] + at(&model.leak) * round_up
             };
             (0..floor.len()).map(slope).collect()
@@ -114,10 +83,10 @@ impl Tube {
         Ok(Self {
             least_pull: pull.into(),
             per_power: blocks(&per_power, 0.0),
-            peak,
             upper: blocks(&upper, 0.0),
             lower: blocks(&lower, 0.0),
             drift: spent[model.sweep.interface],
+            slopes,
             gain,
         })
     }
@@ -135,6 +104,19 @@ impl Tube {
             .zip(&self.gain.response)
         {
             slot.store(alpha.mul_add(response, slot.load(simd)));
+        }
+    }
+
+    /// [`Tube::widen`], and then rounds of `r = M(f + D r)`, which keep the radii valid.
+    #[inline(always)]
+    pub fn widen_tightly<S: Simd>(&self, simd: S, model: &Model, slots: &mut [F32s]) {
+        let currents = slots[..self.slopes.len()].to_vec();
+        self.widen(simd, model, slots);
+        for _ in 0..crate::physics::knob("TR", 1.0) as usize {
+            for ((slot, current), &slope) in slots.iter_mut().zip(&currents).zip(&self.slopes) {
+                slot.store(slot.load(simd).mul_add(slope, current.load(simd)));
+            }
+            model.sweep.bound(simd, slots);
         }
     }
 }
