@@ -184,14 +184,14 @@ impl<'a> Checker<'a> {
             .map(|&slot| (slot, outputs[slot].each_ref().map(|end| &end[..])))
             .collect();
         crate::tick("decode"); //DBG
-prover.begin(period);
+        prover.begin(period);
         let proof = prover
             .solve(&slots)
             .and_then(|()| prover.prove(&faces, &poles));
         let proof = proof.map_err(|cause| Rejected::period(period, cause))?;
 
         crate::tick("prove"); //DBG
-let mut corners = vec![Corner::default(); draft.witnesses.len()];
+        let mut corners = vec![Corner::default(); draft.witnesses.len()];
         for slot in used {
             let (witness, vertex) = (&draft.witnesses[slot], proof.vertex(slot));
             corners[slot] = Corner {
@@ -249,15 +249,15 @@ let mut corners = vec![Corner::default(); draft.witnesses.len()];
             .map(|witness| witness.nudge_mva().norm());
         let nudge_mva = nudges.fold(0.0, f64::max);
         crate::tick("supports"); //DBG
-let hinted = draft
+        let hinted = draft
             .hints
             .iter()
             .map(|(slot, hint)| (hint, &outputs[usize::from(*slot)][hint.end][..]));
         let outer = self.bounder.facets(period, &hinted.collect::<Vec<_>>());
         crate::tick("outer"); //DBG
-let witnesses = Packed::new(&draft.witnesses);
+        let witnesses = Packed::new(&draft.witnesses);
         crate::tick("pack"); //DBG
-let page = Arc::new(Page {
+        let page = Arc::new(Page {
             frame: draft.frame,
             witnesses,
             sheet,

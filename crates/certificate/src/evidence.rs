@@ -38,8 +38,18 @@ impl Evidence {
 
     /// A header with the format's version, the body, and a checksum of both.
     pub fn to_bytes(&self) -> Vec<u8> {
-        if std::env::var("TM").is_ok() { let f = |g: &dyn Fn(&Page) -> usize| self.pages.iter().map(|p| g(p)).sum::<usize>() / 1000; println!("frame {} wit {} sheet {} hints {}", f(&|p| postcard::to_stdvec(&p.frame).unwrap().len()), f(&|p| postcard::to_stdvec(&p.witnesses).unwrap().len()), f(&|p| postcard::to_stdvec(&p.sheet).unwrap().len()), f(&|p| postcard::to_stdvec(&p.hints).unwrap().len())); } //DBG
-let header = [&MAGIC[..], &[VERSION]].concat();
+        if std::env::var("TM").is_ok() {
+            let f =
+                |g: &dyn Fn(&Page) -> usize| self.pages.iter().map(|p| g(p)).sum::<usize>() / 1000;
+            println!(
+                "frame {} wit {} sheet {} hints {}",
+                f(&|p| postcard::to_stdvec(&p.frame).unwrap().len()),
+                f(&|p| postcard::to_stdvec(&p.witnesses).unwrap().len()),
+                f(&|p| postcard::to_stdvec(&p.sheet).unwrap().len()),
+                f(&|p| postcard::to_stdvec(&p.hints).unwrap().len())
+            );
+        } //DBG
+        let header = [&MAGIC[..], &[VERSION]].concat();
         let mut bytes = postcard::to_extend(self, header).expect("a vector accepts any bytes");
         bytes.extend(Digest::of(&bytes).0);
         bytes

@@ -123,4 +123,9 @@ pub fn check(day: &Day, summary: Summary, evidence: Evidence) -> Result<Certifie
     }
 }
 thread_local! { pub static TM: std::cell::RefCell<(std::time::Instant, std::collections::BTreeMap<&'static str, f64>)> = std::cell::RefCell::new((std::time::Instant::now(), Default::default())); } //DBG
-pub fn tick(name: &'static str) { TM.with_borrow_mut(|t| { *t.1.entry(name).or_default() += t.0.elapsed().as_secs_f64(); t.0 = std::time::Instant::now(); }) } //DBG
+pub fn tick(name: &'static str) {
+    TM.with_borrow_mut(|t| {
+        *t.1.entry(name).or_default() += t.0.elapsed().as_secs_f64();
+        t.0 = std::time::Instant::now();
+    })
+} //DBG

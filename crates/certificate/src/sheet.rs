@@ -148,11 +148,16 @@ impl Sheet {
         let mut counts = BTreeMap::new();
         for &[a, b, c] in &self.triangles {
             for (tail, head) in [(a, b), (b, c), (c, a)] {
-                *counts.entry([tail.min(head), tail.max(head)]).or_insert(0_isize) += if tail < head { 1 } else { -1 };
+                *counts
+                    .entry([tail.min(head), tail.max(head)])
+                    .or_insert(0_isize) += if tail < head { 1 } else { -1 };
             }
         }
         let left = |([low, high], count): ([u8; 2], isize)| {
-            std::iter::repeat_n(if count > 0 { [low, high] } else { [high, low] }, count.unsigned_abs())
+            std::iter::repeat_n(
+                if count > 0 { [low, high] } else { [high, low] },
+                count.unsigned_abs(),
+            )
         };
         counts.into_iter().flat_map(left).collect()
     }

@@ -205,8 +205,9 @@ impl Packed {
                 [*low, *high] = new.wrapping_sub(*old).to_le_bytes();
             }
         }
-        let compressed = zstd::bulk::compress(&planes, 1).expect("compressing in memory can't fail");
- let head = |witness: &Witness| (witness.role, witness.ends.len() as u8, witness.nudge);
+        let compressed =
+            zstd::bulk::compress(&planes, 1).expect("compressing in memory can't fail");
+        let head = |witness: &Witness| (witness.role, witness.ends.len() as u8, witness.nudge);
         Self {
             heads: witnesses.iter().map(head).collect(),
             bytes: compressed.as_slice().into(),

@@ -171,7 +171,9 @@ impl<'a> Prover<'a> {
         quadratics.check_centre(model)?;
 
         let mut arriving = Vec::with_capacity(skeleton.edges.len());
-        let kinds = skeleton.edges.chunk_by(|one, other| one.is_near() == other.is_near());
+        let kinds = skeleton
+            .edges
+            .chunk_by(|one, other| one.is_near() == other.is_near());
         for group in kinds.flat_map(|edges| edges.chunks(tile::LANES)) {
             arriving.extend(
                 self.terms
@@ -199,4 +201,3 @@ pub(crate) fn narrow(value: Complex) -> Complex32 {
 pub(crate) fn widen(value: Complex32) -> Complex {
     Complex::new(value.re.into(), value.im.into())
 }
-pub fn knob(n: &str, d: f32) -> f32 { std::env::var(n).map_or(d, |v| v.parse().unwrap()) }

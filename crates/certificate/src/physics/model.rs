@@ -12,8 +12,8 @@ use super::tile::{LANES, blocks};
 
 /// Covers the roundings in evaluating any one formula of the proof, relative to its terms.
 pub const FORMULA_ROUNDING: f32 = 64.0 * UNIT as f32;
-/// One test stands for both ends of a branch if that gives up less than this share of a limit.
-const NEGLIGIBLE: f64 = 2e-4;
+/// A current below this share of a limit is taken off the limit, which saves following it.
+const NEGLIGIBLE: f64 = 1e-4;
 
 /// A day's network, ready for proofs. Build it once and share it between threads.
 ///
@@ -171,11 +171,15 @@ fn gauges(network: &Network, no_load: &[Complex]) -> Vec<Gauge> {
                 let scale = Disc::exact(limit.recip().into());
                 terminal.through = terminal.through * scale;
                 terminal.idle = terminal.idle * scale;
-                let doubt = terminal.idle.radius + 4.0 * UNIT * terminal.idle.most();
+                let mut doubt = terminal.idle.radius + 4.0 * UNIT * terminal.idle.most();
+                if terminal.idle.most() < NEGLIGIBLE {
+                    doubt = std::mem::take(&mut terminal.idle).most();
+                }
+                let voltage = network.buses[terminal.near].v_max / abs(no_load[terminal.near]);
                 gauges.push(Gauge {
                     branch: index,
                     terminal,
-                    limit: 1.0 - 1.5 * doubt,
+                    limit: 1.0 - voltage * doubt,
                 });
             }
         }

@@ -2,54 +2,61 @@
 
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
-use super::skeleton::{Edge, Rank};
-use super::terms::{Scene, Terms, balance, change};
+use super::skeleton::Edge;
+use super::terms::{Largest, Scene, Terms, balance, change};
 use super::tile::{LANES, turn, turn_complex};
 use super::witness::{inside_band, larger, load_ends};
-
-/// Each round leaves about a tenth of the mismatch at an edge's middle.
-const BEND_ROUNDS: usize = 2;
 
 impl Terms {
     /// Finds the edges' responses, their mismatches, and their sums without the tube.
     #[inline(always)]
     pub(super) fn near<S: Simd>(&mut self, simd: S, scene: Scene, edges: &[Edge], g: &[Vec<F32s>]) {
-        self.response.fill(C32s::ZERO);
-        for _ in 0..crate::physics::knob("BR", BEND_ROUNDS as f32) as usize {
-            self.improve_bends(simd, scene, edges);
-            self.response[..self.bends.len()].copy_from_slice(&self.bends);
-            scene.model.sweep.solve(simd, &mut self.response);
-        }
+        self.choose_bends(simd, scene, edges);
         self.measure(simd, scene, edges, g);
     }
 
-    /// Solves `v a* + b i* = Δv Δi*` for a at each edge's middle, with the last b. Any a is sound.
+    /// Makes `v a* + b i*` nearly equal `Δv Δi*` at each edge's middle. Any a is sound.
     #[inline(always)]
-    fn improve_bends<S: Simd>(&mut self, simd: S, scene: Scene, edges: &[Edge]) {
-        let mut tile = [C32s::ZERO; LANES];
+    fn choose_bends<S: Simd>(&mut self, simd: S, scene: Scene, edges: &[Edge]) {
+        let [mut bends, mut feedbacks] = [[C32s::ZERO; LANES]; 2];
         for block in 0..scene.model.bus_blocks() {
-            turn_complex(simd, &self.response[block * LANES..], &mut tile);
-            for (slot, edge) in tile.iter_mut().zip(edges) {
+            for (lane, edge) in edges.iter().enumerate() {
                 let (from, to) = (scene.witnesses[edge.ends[0]], scene.witnesses[edge.ends[1]]);
-                let (voltages, currents) = (
-                    [&from.quantities[block], &to.quantities[block]],
-                    [&from.currents[block], &to.currents[block]],
+                let voltages = [&from.quantities[block], &to.quantities[block]];
+                let currents = [&from.currents[block], &to.currents[block]];
+                let (v, i) = (
+                    change(simd, voltages[0], voltages[1]),
+                    change(simd, currents[0], currents[1]),
                 );
-                let (v, i) = (change(simd, voltages[0], voltages[1]), change(simd, currents[0], currents[1]));
-                let product = (i[0].mul_conj(v[0]) + i[1].mul_conj(v[1])) * 0.5;
-                let left = product - mean(simd, currents).mul_conj(slot.load(simd));
-                slot.store(left / mean(simd, voltages).conj());
+                let total = total(simd, voltages);
+                let inverse = total * total.norm_sqr().recip();
+                bends[lane].store((i[0].mul_conj(v[0]) + i[1].mul_conj(v[1])) * inverse * 2.0);
+                feedbacks[lane].store(self::total(simd, currents) * inverse);
             }
-            turn_complex(simd, &tile, &mut self.bends[block * LANES..]);
+            turn_complex(simd, &bends, &mut self.bends[block * LANES..]);
+            turn_complex(simd, &feedbacks, &mut self.feedback[block * LANES..]);
         }
+        self.response[..self.bends.len()].copy_from_slice(&self.bends);
+        scene.model.sweep.solve(simd, &mut self.response);
+        for ((bend, feedback), slot) in self
+            .bends
+            .iter_mut()
+            .zip(&self.feedback)
+            .zip(&mut self.response)
+        {
+            bend.store(bend.load(simd) - feedback.load(simd).mul_conj(slot.load(simd)));
+            *slot = *bend;
+        }
+        scene.model.sweep.solve(simd, &mut self.response);
     }
 
     #[inline(always)]
     fn measure<S: Simd>(&mut self, simd: S, scene: Scene, edges: &[Edge], g: &[Vec<F32s>]) {
-        let Scene { model, range, tube, .. } = scene;
+        let Scene {
+            model, range, tube, ..
+        } = scene;
         let [mut bends, mut responses] = [[C32s::ZERO; LANES]; 2];
         let [mut uppers, mut lowers, mut mismatches] = [[F32s::ZERO; LANES]; 3];
-        let [of_rim, of_near] = &mut self.largest;
         for block in 0..model.quantity_blocks() {
             let (is_bus, low_block) = (block < model.bus_blocks(), model.quantity_blocks() + block);
             turn_complex(simd, &self.response[block * LANES..], &mut responses);
@@ -59,9 +66,17 @@ impl Terms {
             for (lane, edge) in edges.iter().enumerate() {
                 let [j, k] = edge.ends;
                 let (from, to) = (scene.witnesses[j], scene.witnesses[k]);
-                let (x, b) = (change(simd, &from.quantities[block], &to.quantities[block]), responses[lane].load(simd));
+                let (x, b) = (
+                    change(simd, &from.quantities[block], &to.quantities[block]),
+                    responses[lane].load(simd),
+                );
                 let stride = larger(x);
-                let carried_b = carry(edge, b.norm(), &mut of_rim.responses[block], &mut of_near.responses[block]);
+                let carried_b = self.carry(
+                    edge,
+                    b.norm(),
+                    #[inline(always)]
+                    |largest| &mut largest.responses[block],
+                );
                 let [up, down] = curvatures(simd, scene, edge, block, x, b);
                 let ends = g[j][block].load(simd) + g[k][block].load(simd);
                 uppers[lane].store(ends + up + b.norm_sqr() * 0.5 + stride * carried_b);
@@ -71,10 +86,18 @@ impl Terms {
                 let ends = g[j][low_block].load(simd) + g[k][low_block].load(simd);
                 lowers[lane].store(ends + down + stride * carried_b);
 
-                let (i, a) = (change(simd, &from.currents[block], &to.currents[block]), bends[lane].load(simd));
+                let (i, a) = (
+                    change(simd, &from.currents[block], &to.currents[block]),
+                    bends[lane].load(simd),
+                );
                 let products = [x[0].mul_conj(i[0]), x[1].mul_conj(i[1])];
                 let cubic = cubic_mismatch(simd, scene, edge, block, products, [a, b]);
-                let carried_a = carry(edge, a.norm(), &mut of_rim.bends[block], &mut of_near.bends[block]);
+                let carried_a = self.carry(
+                    edge,
+                    a.norm(),
+                    #[inline(always)]
+                    |largest| &mut largest.bends[block],
+                );
                 let carried = (stride * carried_a + larger(i) * carried_b) * 0.5;
                 let balance = balance(range.current[block].load(simd));
                 let quartic = (b.norm_sqr() * balance + a.norm_sqr() / balance) * 0.25;
@@ -89,25 +112,41 @@ impl Terms {
             }
         }
     }
+
+    /// Enters an edge's size among the largest. Returns the largest that edges of a lower rank have
+    /// at its first end, which it carries.
+    #[inline(always)]
+    fn carry<S: Simd>(
+        &mut self,
+        edge: &Edge,
+        size: F32<S>,
+        entry: impl Fn(&mut Largest) -> &mut F32s,
+    ) -> F32<S> {
+        let simd = size.simd;
+        raise(entry(&mut self.largest), size);
+        let (lower, rest) = self.at_vertices.split_at_mut(edge.rank as usize);
+        if let Some(own) = rest.first_mut() {
+            raise(entry(&mut own[edge.ends[0]]), size);
+            raise(entry(&mut own[edge.ends[1]]), size);
+        }
+        let mut carried = F32::splat(simd, 0.0);
+        for table in lower.iter_mut().skip(edge.lower_rank as usize) {
+            carried = carried.max(entry(&mut table[edge.ends[0]]).load(simd));
+        }
+        carried
+    }
 }
 
-/// Enters an edge's size among the largest. Returns what it carries for the rim's edges.
 #[inline(always)]
-fn carry<S: Simd>(edge: &Edge, size: F32<S>, of_rim: &mut F32s, of_near: &mut F32s) -> F32<S> {
-    let simd = size.simd;
-    of_near.store(size.max(of_near.load(simd)));
-    if edge.rank == Rank::Rim {
-        of_rim.store(size.max(of_rim.load(simd)));
-        return F32::splat(simd, 0.0);
-    }
-    of_rim.load(simd)
+fn raise<S: Simd>(most: &mut F32s, value: F32<S>) {
+    most.store(value.max(most.load(value.simd)));
 }
 
 /// Over two witnesses and both ends of the band.
 #[inline(always)]
-fn mean<S: Simd>(simd: S, [one, other]: [&[C32s; 2]; 2]) -> C32<S> {
+fn total<S: Simd>(simd: S, [one, other]: [&[C32s; 2]; 2]) -> C32<S> {
     let (one, other) = (load_ends(simd, one), load_ends(simd, other));
-    (one[0] + one[1] + other[0] + other[1]) * 0.25
+    (one[0] + one[1]) + (other[0] + other[1])
 }
 
 /// The most and minus the least of `2 Re(x* b) - |Δx|²`, over the vertices around an edge.

@@ -66,9 +66,16 @@ impl Quadratics {
 
     /// Takes twice Q_jk for each limit, with an edge in each lane. It may swap `sums` for a spare.
     #[inline(always)]
-    pub fn record<S: Simd>(&mut self, simd: S, (first, edges): (usize, &[Edge]), sums: &mut Vec<F32s>) {
+    pub fn record<S: Simd>(
+        &mut self,
+        simd: S,
+        (first, edges): (usize, &[Edge]),
+        sums: &mut Vec<F32s>,
+    ) {
         for (limit, twice) in sums.iter().enumerate() {
-            for lane in failing(twice.load(simd).simd_le(0.0).to_bitmask() | u64::MAX << edges.len()) {
+            for lane in
+                failing(twice.load(simd).simd_le(0.0).to_bitmask() | u64::MAX << edges.len())
+            {
                 self.positive.push((first + lane, limit, twice.0[lane]));
             }
         }
@@ -128,7 +135,8 @@ impl Quadratics {
             }
         }
         // An edge of a higher rank gains from every pull of a lower one.
-        self.positive.retain(|&(index, ..)| edges[index].spoke().is_none());
+        self.positive
+            .retain(|&(index, ..)| edges[index].spoke().is_none());
         self.positive.sort_by_key(|&(index, ..)| edges[index].rank);
         for &(index, limit, twice) in &self.positive {
             let Edge {

@@ -31,14 +31,28 @@ impl Range {
         let (mut power, mut central_power) = (current.clone(), Vec::new());
         for witness in witnesses {
             for (block, ends) in witness.quantities.iter().enumerate() {
-                let (x, low, high) = (load_ends(simd, ends), lows[block].load(simd), highs[block].load(simd));
-                lows[block].store(C32::new(x[0].re.min(x[1].re).min(low.re), x[0].im.min(x[1].im).min(low.im)));
-                highs[block].store(C32::new(x[0].re.max(x[1].re).max(high.re), x[0].im.max(x[1].im).max(high.im)));
+                let (x, low, high) = (
+                    load_ends(simd, ends),
+                    lows[block].load(simd),
+                    highs[block].load(simd),
+                );
+                lows[block].store(C32::new(
+                    x[0].re.min(x[1].re).min(low.re),
+                    x[0].im.min(x[1].im).min(low.im),
+                ));
+                highs[block].store(C32::new(
+                    x[0].re.max(x[1].re).max(high.re),
+                    x[0].im.max(x[1].im).max(high.im),
+                ));
                 if let Some(ends) = witness.currents.get(block) {
                     let (i, least) = (load_ends(simd, ends), least_square[block].load(simd));
                     least_square[block].store(x[0].norm_sqr().min(x[1].norm_sqr()).min(least));
-                    let made = larger([x[0].mul_conj(i[0]), x[1].mul_conj(i[1])]) + witness.mismatch[block].load(simd);
-                    let (made, sent) = (made.max(power[block].load(simd)), larger(i).max(current[block].load(simd)));
+                    let made = larger([x[0].mul_conj(i[0]), x[1].mul_conj(i[1])])
+                        + witness.mismatch[block].load(simd);
+                    let (made, sent) = (
+                        made.max(power[block].load(simd)),
+                        larger(i).max(current[block].load(simd)),
+                    );
                     power[block].store(made);
                     current[block].store(sent);
                 }
@@ -48,11 +62,21 @@ impl Range {
             }
         }
         for (low, high) in lows.iter_mut().zip(&mut highs) {
-            let (middle, width) = ((high.load(simd) + low.load(simd)) * 0.5, high.load(simd) - low.load(simd));
+            let (middle, width) = (
+                (high.load(simd) + low.load(simd)) * 0.5,
+                high.load(simd) - low.load(simd),
+            );
             let rounding = (middle.norm() + width.norm()) * FORMULA_ROUNDING;
             low.store(middle);
             high.store(width * 0.5 + C32::new(rounding, rounding));
         }
-        Self { middle: lows, half_width: highs, least_square, current, power, central_power }
+        Self {
+            middle: lows,
+            half_width: highs,
+            least_square,
+            current,
+            power,
+            central_power,
+        }
     }
 }

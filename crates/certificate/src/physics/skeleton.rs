@@ -2,9 +2,8 @@
 //!
 //! A cell is one face joined with the centre and every pole. An edge's bounds grow with its
 //! distance from the other vertices of its cells, and a pull shrinks whatever rests on that vertex.
-//! The rim sets the region's size, so it should pay for neither. The *near* edges, along the rim
-//! and from it to the centre, therefore answer only for vertices up to their own rank. Edges of a
-//! higher rank carry the rest.
+//! The rim sets the region's size, and the faces its shape. So each edge answers only for vertices
+//! up to its own rank, and edges of a higher rank carry the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,15 +14,15 @@ use super::CENTRE;
 pub enum Rank {
     /// On an edge that only one face has.
     Rim,
-    Centre,
     Inner,
+    Centre,
     Pole,
 }
 
 pub struct Skeleton {
     /// Each vertex's slot. The centre is first.
     pub vertices: Vec<usize>,
-    /// The rim's come first, then the other near edges, then the other edges of the centre.
+    /// In order of rank.
     pub edges: Vec<Edge>,
 }
 
@@ -94,13 +93,15 @@ impl Skeleton {
                         around: Vec::new(),
                         share: f64::from(ranks[first] == rank),
                     });
-                    if edge.is_near() { edge.around.extend(&cell[..within]); }
+                    if edge.is_near() {
+                        edge.around.extend(&cell[..within]);
+                    }
                     edge.share = edge.share.min(1.0 / (within - lower - 1) as f64);
                 }
             }
         }
         let mut edges: Vec<Edge> = found.into_values().collect();
-        edges.sort_by_key(|edge| (edge.rank.min(Rank::Inner), edge.spoke().is_none()));
+        edges.sort_by_key(|edge| (edge.rank, edge.spoke().is_none()));
         for edge in &mut edges {
             edge.around.sort_unstable();
             edge.around.dedup();

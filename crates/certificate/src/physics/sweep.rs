@@ -64,20 +64,41 @@ impl Sweep {
         }
         writer.step(interface, 0, Disc::default(), zero);
         writer.step(0, zero, Disc::default(), zero);
-        // The difference from the interface overwrites the bus's current, so it comes last.
-        for (bus, others) in wanted_differences(pivots, terminals)
-            .iter()
-            .enumerate()
-            .skip(1)
-        {
+        // A bus with one neighbour drops its voltage by its own current, before that is overwritten.
+        let hangs =
+            |terminal: &Terminal| pivots[terminal.near.max(terminal.far)].neighbours.len() == 1;
+        let (hanging, meshed): (Vec<_>, Vec<_>) = (first_terminal..)
+            .zip(terminals)
+            .partition(|(_, terminal)| hangs(terminal));
+        for &(slot, terminal) in &hanging {
+            let bus = terminal.near.max(terminal.far);
+            let factor = terminal.through * pivots[bus].impedance;
+            writer.step(
+                slot,
+                zero,
+                if bus == terminal.near {
+                    factor
+                } else {
+                    -factor
+                },
+                bus,
+            );
+        }
+        let wanted = wanted_differences(pivots, meshed.iter().map(|&(_, terminal)| terminal));
+        for (bus, others) in wanted.iter().enumerate().skip(1) {
             for &other in others.iter().chain(&[0]) {
                 writer.find_difference(bus, other);
             }
         }
-        for (slot, terminal) in (first_terminal..).zip(terminals) {
+        for &(slot, terminal) in &meshed {
             let (across, through) =
                 writer.difference(terminal.near, terminal.far, terminal.through);
             writer.step(slot, zero, through, across);
+        }
+        for (slot, terminal) in (first_terminal..)
+            .zip(terminals)
+            .filter(|(_, terminal)| terminal.idle.most() != 0.0)
+        {
             writer.step(slot, slot, terminal.idle, terminal.near);
         }
 
@@ -137,7 +158,10 @@ impl Sweep {
 }
 
 /// For each bus, the lower buses other than the interface from which its difference is needed.
-fn wanted_differences(pivots: &[Pivot], terminals: &[Terminal]) -> Vec<BTreeSet<usize>> {
+fn wanted_differences<'a>(
+    pivots: &[Pivot],
+    terminals: impl Iterator<Item = &'a Terminal>,
+) -> Vec<BTreeSet<usize>> {
     let mut wanted = vec![BTreeSet::new(); pivots.len()];
     let want = |wanted: &mut [BTreeSet<usize>], one: usize, other: usize| {
         if one != other && one.min(other) != 0 {

@@ -7,8 +7,8 @@
 //! ```
 //!
 //! This file finds each vertex's g and each edge's c, 16 at a time. Some of an edge's terms depend
-//! on the other vertices of its cells. `near` bounds those vertex by vertex, for the few edges that
-//! set the region's size. The rest use the range of all witnesses, which costs a quarter as much.
+//! on the other vertices of its cells. `near` bounds those vertex by vertex, for the edges that
+//! shape the region. The poles' *far* edges use the range of all witnesses, at a third of the cost.
 
 use grid::Complex;
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
@@ -43,10 +43,13 @@ pub struct Terms {
     pub(super) radii: Vec<F32s>,
     /// For each limit, `g_j + g_k + c_jk` so far.
     pub(super) sums: Vec<F32s>,
-    /// A copy of the bends, for `near`.
+    /// For `near`: a copy of the bends, and what each loses for a unit of b*.
     pub(super) bends: Vec<C32s>,
-    /// The largest bends of the rim's edges, and of all near edges.
-    pub(super) largest: [Largest; 2],
+    pub(super) feedback: Vec<C32s>,
+    /// For each vertex, the largest bends of its edges on the rim, and of its other edges in faces.
+    pub(super) at_vertices: [Vec<Largest>; 2],
+    /// The largest bends of all near edges.
+    pub(super) largest: Largest,
 }
 
 /// In blocks: the largest |a| for each bus, and |b| for each quantity.
@@ -56,21 +59,33 @@ pub struct Largest {
     pub responses: Vec<F32s>,
 }
 
+impl Largest {
+    fn new(model: &Model) -> Self {
+        Self {
+            bends: vec![F32s::ZERO; model.bus_blocks()],
+            responses: vec![F32s::ZERO; model.quantity_blocks()],
+        }
+    }
+
+    fn clear(&mut self) {
+        self.bends.fill(F32s::ZERO);
+        self.responses.fill(F32s::ZERO);
+    }
+}
+
 /// What an edge adds to the current that reaches the interface, and the tube's radius there.
 pub type Arriving = (Complex, f64);
 
 impl Terms {
     pub fn new(model: &Model) -> Self {
-        let largest = Largest {
-            bends: vec![F32s::ZERO; model.bus_blocks()],
-            responses: vec![F32s::ZERO; model.quantity_blocks()],
-        };
         Self {
             response: vec![C32s::ZERO; model.sweep.slots],
             radii: vec![F32s::ZERO; model.sweep.slots],
             sums: vec![F32s::ZERO; model.limit_blocks() * LANES],
             bends: vec![C32s::ZERO; model.bus_blocks() * LANES],
-            largest: [largest.clone(), largest],
+            feedback: vec![C32s::ZERO; model.bus_blocks() * LANES],
+            at_vertices: Default::default(),
+            largest: Largest::new(model),
         }
     }
 
@@ -78,13 +93,18 @@ impl Terms {
     #[inline(always)]
     pub fn vertices<S: Simd>(&mut self, simd: S, scene: Scene, out: &mut Quadratics) -> Vec<f64> {
         let Scene { model, tube, .. } = scene;
-        for largest in &mut self.largest {
-            largest.bends.fill(F32s::ZERO);
-            largest.responses.fill(F32s::ZERO);
+        self.largest.clear();
+        for table in &mut self.at_vertices {
+            table.resize_with(scene.witnesses.len(), || Largest::new(model));
+            table.iter_mut().for_each(Largest::clear);
         }
         let mut at_interface = Vec::new();
         let mut tile = [F32s::ZERO; LANES];
-        for (witnesses, tables) in scene.witnesses.chunks(LANES).zip(out.vertices.chunks_mut(LANES)) {
+        for (witnesses, tables) in scene
+            .witnesses
+            .chunks(LANES)
+            .zip(out.vertices.chunks_mut(LANES))
+        {
             for (block, per_power) in tube.per_power.iter().enumerate() {
                 for (row, witness) in tile.iter_mut().zip(witnesses) {
                     row.store(witness.mismatch[block].load(simd) * per_power.load(simd));
@@ -116,7 +136,7 @@ impl Terms {
     }
 
     /// Finds c for up to 16 edges that are all near, or all far. The first has the index `first`.
-    /// The rim's edges must come first, and the other near edges before any far one.
+    /// Edges must come in order of rank.
     #[inline(always)]
     pub fn edges<S: Simd>(
         &mut self,
@@ -134,7 +154,6 @@ impl Terms {
             model.sweep.solve(simd, &mut self.response);
             self.far_responses(simd, scene);
             tube.widen(simd, model, &mut self.radii);
- let (kl, ke) = (super::knob("KL", 1.0), super::knob("KE", 1.0)); if kl != 1.0 || ke != 1.0 { for (n, r) in self.radii.iter_mut().enumerate() { r.store(r.load(simd) * if n == model.sweep.interface { ke } else { kl }); } } // DEBUG
         }
 
         let (uppers, lowers) = self.sums.split_at_mut(model.quantity_blocks() * LANES);
@@ -151,7 +170,10 @@ impl Terms {
         }
         out.record(simd, (first, edges), &mut self.sums);
 
-        let (bend, radius) = (self.response[model.sweep.interface], self.radii[model.sweep.interface]);
+        let (bend, radius) = (
+            self.response[model.sweep.interface],
+            self.radii[model.sweep.interface],
+        );
         (0..edges.len())
             .map(|lane| (super::widen(bend.lane(lane)), f64::from(radius.0[lane])))
             .collect()
@@ -161,7 +183,9 @@ impl Terms {
     /// Each bend has `v a* = Δv Δi*` at the middle of the band and of the voltage's range.
     #[inline(always)]
     fn far_ends<S: Simd>(&mut self, simd: S, scene: Scene, edges: &[Edge], g: &[Vec<F32s>]) {
-        let Scene { model, range, tube, .. } = scene;
+        let Scene {
+            model, range, tube, ..
+        } = scene;
         let mut bends = [C32s::ZERO; LANES];
         let [mut uppers, mut lowers, mut mismatches] = [[F32s::ZERO; LANES]; 3];
         for block in 0..model.quantity_blocks() {
@@ -175,8 +199,8 @@ impl Terms {
                 let x = change(simd, &from.quantities[block], &to.quantities[block]);
                 let chords = [x[0].norm_sqr(), x[1].norm_sqr()];
                 let longer = chords[0].max(chords[1]);
-                let share = f32::from(edge.lower_rank <= Rank::Centre);
-                let carried_b = self.largest[1].responses[block].load(simd) * share;
+                let share = f32::from(edge.lower_rank < Rank::Pole);
+                let carried_b = self.largest.responses[block].load(simd) * share;
                 let stride = longer.sqrt();
                 let ends = g[j][block].load(simd) + g[k][block].load(simd);
                 uppers[lane].store(stride.mul_add(carried_b, ends - chords[0].min(chords[1])));
@@ -189,13 +213,15 @@ impl Terms {
                 let i = change(simd, &from.currents[block], &to.currents[block]);
                 let products = [i[0].mul_conj(x[0]), i[1].mul_conj(x[1])];
                 let a = (products[0] + products[1]) * per_voltage;
-                let (size, carried_a) = (a.norm(), self.largest[1].bends[block].load(simd) * share);
+                let (size, carried_a) = (a.norm(), self.largest.bends[block].load(simd) * share);
                 let between_ends = (products[0] - products[1]).norm() * 0.5 + inside_band(x, i);
                 let carried = (stride * carried_a + larger(i) * carried_b) * 0.5;
                 let quartic = a.norm_sqr() * 0.25 / balance(range.current[block].load(simd));
                 let power = size * radius + between_ends + carried + quartic;
                 bends[lane].store(a);
-                mismatches[lane].store(power * tube.per_power[block].load(simd) + size * (2.0 * model.rounding));
+                mismatches[lane].store(
+                    power * tube.per_power[block].load(simd) + size * (2.0 * model.rounding),
+                );
             }
             turn(simd, &uppers, &mut self.sums[block * LANES..]);
             if is_bus {
@@ -209,16 +235,21 @@ impl Terms {
     /// Adds the terms in b, for any witness within the range.
     #[inline(always)]
     fn far_responses<S: Simd>(&mut self, simd: S, scene: Scene) {
-        let Scene { model, range, tube, .. } = scene;
+        let Scene {
+            model, range, tube, ..
+        } = scene;
         let (uppers, lowers) = self.sums.split_at_mut(model.quantity_blocks() * LANES);
         let mut buses = blocks_mut(lowers).zip(blocks_mut(&mut self.radii));
-        for (block, (uppers, responses)) in blocks_mut(uppers).zip(blocks(&self.response)).enumerate() {
+        for (block, (uppers, responses)) in
+            blocks_mut(uppers).zip(blocks(&self.response)).enumerate()
+        {
             let (middle, half_width) = (range.middle[block], range.half_width[block]);
             let mut bus = buses.next();
             for lane in 0..LANES {
                 let b = responses[lane].load(simd);
                 let signed = b.dot(C32::splat(simd, middle.lane(lane) * 2.0));
-                let unsigned = C32::new(b.re.abs(), b.im.abs()).dot(C32::splat(simd, half_width.lane(lane) * 2.0));
+                let unsigned = C32::new(b.re.abs(), b.im.abs())
+                    .dot(C32::splat(simd, half_width.lane(lane) * 2.0));
                 uppers[lane].accumulate(b.norm_sqr().mul_add(0.5, unsigned + signed));
                 if let Some((lowers, radii)) = &mut bus {
                     lowers[lane].accumulate(unsigned - signed);

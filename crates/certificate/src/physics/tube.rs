@@ -107,17 +107,15 @@ impl Tube {
         }
     }
 
-    /// [`Tube::widen`], and then rounds of `r = M(f + D r)`, which keep the radii valid.
+    /// [`Tube::widen`], and then a round of `r = M(f + D r)`, which keeps the radii valid.
     #[inline(always)]
     pub fn widen_tightly<S: Simd>(&self, simd: S, model: &Model, slots: &mut [F32s]) {
         let currents = slots[..self.slopes.len()].to_vec();
         self.widen(simd, model, slots);
-        for _ in 0..crate::physics::knob("TR", 1.0) as usize {
-            for ((slot, current), &slope) in slots.iter_mut().zip(&currents).zip(&self.slopes) {
-                slot.store(slot.load(simd).mul_add(slope, current.load(simd)));
-            }
-            model.sweep.bound(simd, slots);
+        for ((slot, current), &slope) in slots.iter_mut().zip(&currents).zip(&self.slopes) {
+            slot.store(slot.load(simd).mul_add(slope, current.load(simd)));
         }
+        model.sweep.bound(simd, slots);
     }
 }
 
