@@ -9,7 +9,8 @@ use crate::table::{Row, Table};
 use crate::text::key;
 use crate::{Complex, Device, Error, Kind, Profile, Result, limits};
 
-const COLUMNS: [&str; 11] = [
+/// The header of `devices.csv`.
+pub const COLUMNS: [&str; 11] = [
     "id",
     "bus",
     "kind",

@@ -18,6 +18,7 @@ use crate::{
     Device, Error, Forecast, Kind, Problem, Profile, Result, limits, matpower, pandapower,
     read_file,
 };
+pub use devices::COLUMNS as DEVICE_COLUMNS;
 use settings::Settings;
 pub use survey::Survey;
 

@@ -148,20 +148,7 @@ impl<R: Rng> Customers<'_, R> {
 
 /// The `devices.csv`, with each device's ratings multiplied by its `scale`.
 pub fn table(devices: &[Device], scale: impl Fn(&Device) -> f64) -> Vec<u8> {
-    let header = [
-        "id",
-        "bus",
-        "kind",
-        "p_mw",
-        "q_mvar",
-        "s_mva",
-        "e_mwh",
-        "soc",
-        "efficiency",
-        "profile",
-        "limit_profile",
-    ];
-    csv(&header, |writer| {
+    csv(&grid::DEVICE_COLUMNS, |writer| {
         devices.iter().try_for_each(|device| {
             let scaled = Device {
                 mw: device.mw * scale(device),

@@ -1,0 +1,54 @@
+//! `generate` and `validate`, as a user runs them.
+
+use std::path::Path;
+use std::process::Command;
+
+/// Whether it succeeded, and everything that it printed.
+fn flexgate(folder: &Path, arguments: &str) -> (bool, String) {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_flexgate"));
+    let output = command
+        .current_dir(folder)
+        .args(arguments.split(' '))
+        .output()
+        .unwrap();
+    (
+        output.status.success(),
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap(),
+    )
+}
+
+#[test]
+fn a_generated_area_is_valid_until_its_files_are_damaged() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    assert!(flexgate(folder, "generate --areas 1 --buses 40 --out fleet").0);
+    let (is_valid, report) = flexgate(folder, "validate fleet/areas/a001");
+    assert!(is_valid && report.contains("40 on, 0 off"), "{report}");
+
+    let area = folder.join("fleet/areas/a001");
+    std::fs::write(
+        area.join("devices.csv"),
+        "id;bus;kind;p_mw\npump;41;load;0,5\n",
+    )
+    .unwrap();
+    std::fs::write(area.join("profiles.csv"), "time\n2027-06-01 10:00\n").unwrap();
+    let (is_valid, report) = flexgate(folder, "validate fleet/areas/a001");
+    assert!(
+        !is_valid && report.contains("devices.csv, row 2: bus"),
+        "{report}"
+    );
+    assert!(report.contains("profiles.csv, row 2: time"), "{report}");
+}
+
+#[test]
+fn a_size_that_cannot_be_generated_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    for (option, words) in [
+        ("--areas 0", "1 to 20000 areas"),
+        ("--buses 60-40", "30 to 30000 buses"),
+    ] {
+        let (succeeded, message) =
+            flexgate(folder.path(), &format!("generate --out fleet {option}"));
+        assert!(!succeeded && message.contains(words), "{message}");
+    }
+}

@@ -1,0 +1,53 @@
+# The readers
+
+## The problem
+
+A misread network gives a proof about the wrong grid. Most of MATPOWER's distribution cases hold kW and
+ohms, and convert them in closing code, so a reader that only scans the tables is wrong by a factor
+of a thousand. In an earlier trial the `powerio` crate returned 14,052 MW for `case141` and left
+pandapower's open switches closed, with only a warning in both cases.
+
+## Choices
+
+**Run the case, don't match patterns.** Matching the known closing lines would misread the first file
+that words them differently. A small interpreter, which evaluates as it parses, runs them all and
+refuses what it doesn't know.
+
+**One circuit for both formats.** Each reader gives nodes and links as filed. Switching, islands,
+couplers and ordering are then written once, and run again for each cycle's switching.
+
+**Couplers.** Merging a zero impedance is exact, but loses the branch's rating. Giving every coupler a tiny
+impedance keeps the rating, but each one adds a rounding error of about 1e-9 pu to a pivot, and a grid
+with its switches modelled has many. So unrated couplers merge, and rated ones get 1e-7 pu.
+
+**A branch open at one end becomes a shunt.** pandapower adds a bus there. The shunt draws exactly the same, and
+spares the numerics a bus with no limits.
+
+**Unknown pandapower tables are judged by their shape**: a bus column and a row in service. A list of
+known tables would let through whatever a later version adds.
+
+**`1,234` is settled by the rest of the file, or refused.** Taking the mark from the delimiter would
+read a German `1.234` as a fraction.
+
+**A charger whose limit clips its plan** can be measured against the plan before or after clipping.
+The bounds satisfy both readings as long as the clipped energy is within `e_mwh`.
+
+**A day keeps ratings and profiles, not their products.** Multiplied out, 96 periods at 3,000 buses take
+8 MB, or 13 MB with forecast error, and an area may hold two days. `Day::period` multiplies one on demand.
+
+## Checks against other programs
+
+| input | reference | result |
+| --- | --- | --- |
+| MATPOWER 8.1's 78 cases | its `runpf` under Octave | 25 of the 26 that are areas agree within 7e-9 MVA. `case16am` loads, but the reference gave no answer at our tolerance of 1e-9 |
+| the other 52 | | refused by name: 47 control a voltage, two have several reference buses, two have DC lines, and one has an `if` |
+| 8 SimBench grids, up to 10,450 buses | pandapower 3.5.6 | within 6e-7 MVA |
+| 149 random networks with every modelled element | the same | within 6e-7 MVA, and 0.001 points of the highest loading |
+| 142 other spellings of three sample files | the clean files | none misread |
+| 1.5 million mutations for each of five readers and the summary decoder | | no panic or hang |
+
+## Wrong guesses
+
+- One size limit for every file seemed enough. At 64 MiB it was too near a SimBench grid with its
+  profiles (45 MB). At 256 MiB, a 100 MB TOML file took 36 s and 9 GB to refuse. Each format now has its own.
+- A bus whose `Vmin` equals its `Vmax` was refused at first, but `case28da` is published that way.
