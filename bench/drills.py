@@ -52,6 +52,10 @@ class Flexgate:
         return report
 
 
+def read_lines(file: Path) -> list[dict[str, Any]]:
+    return [json.loads(line) for line in file.read_text().splitlines()]
+
+
 def read_events(fleet: Path) -> list[Event]:
     with (fleet / "events.csv").open(newline="") as file:
         return list(csv.reader(file))[1:]

@@ -4,13 +4,12 @@
 It also times the storm's other areas while a few are updated five times a second.
 """
 
-import json
 import statistics
 import tempfile
 from collections import Counter
 from pathlib import Path
 
-from drills import Flexgate, arguments, read_events, write_events
+from drills import Flexgate, arguments, read_events, read_lines, write_events
 
 # Seconds from the storm's last update to the gate. The first of each is the target's.
 GATES_S: dict[str, list[float]] = {"stragglers": [15, 2, 0.5], "heavy-tails": [5, 10, 3, 2, 1]}
@@ -32,11 +31,10 @@ def move_gate(flexgate: Flexgate, fleet: Path, out: Path, gates_s: list[float]) 
 
 def seconds_to_save(out: Path, areas: set[str]) -> list[float]:
     """From the start of the storm to each area's last version for the first cycle."""
-    start_ns = json.loads((out / "history/drill.jsonl").read_text().splitlines()[0])["at_ns"]
+    start_ns = read_lines(out / "history/drill.jsonl")[0]["at_ns"]
     seconds = []
     for area in areas:
-        text = (out / f"history/area-{area}.jsonl").read_text()
-        lines = [json.loads(line) for line in text.splitlines()]
+        lines = read_lines(out / f"history/area-{area}.jsonl")
         calls = {
             line["call"] for line in lines if line.get("op") == "submit" and line["cycle"] == 1
         }

@@ -30,6 +30,7 @@ const TRANSMISSION_FILES: [&str; 4] = [
     "profiles.csv",
     "outages.csv",
 ];
+const OUTPUTS: &str = "outputs";
 const ADMIN: &str = "admin";
 /// What a drill writes, and so what the next one in the same folder replaces.
 const WRITTEN: [&str; 7] = [
@@ -156,11 +157,11 @@ impl Layout {
                     (Role::Replica, toml::to_string(&config)?)
                 }
                 Node::Scheduler(_) => {
-                    let config = scheduler::Config::new(
-                        INPUT.into(),
-                        STATE.into(),
-                        self.connection(node, replicas),
-                    );
+                    let connection = self.connection(node, replicas);
+                    let config = scheduler::Config {
+                        outputs: options.outputs.then(|| OUTPUTS.into()),
+                        ..scheduler::Config::new(INPUT.into(), STATE.into(), connection)
+                    };
                     (Role::Scheduler, toml::to_string(&config)?)
                 }
                 Node::Area(index) => {
@@ -186,6 +187,7 @@ impl Layout {
         area::Config {
             threads: options.area_threads,
             coarse: options.coarse,
+            outputs: options.outputs.then(|| OUTPUTS.into()),
             ties: self.fleet.ties_of(index),
             simulation: Some(area::Simulation {
                 plant: "../plant".into(),

@@ -49,6 +49,8 @@ pub struct Options {
     pub area_threads: Option<usize>,
     /// Whether areas save a coarse summary first.
     pub coarse: bool,
+    /// Whether each area and scheduler writes its outputs, to `outputs` in its folder.
+    pub outputs: bool,
 }
 
 fn unix_ns() -> u64 {

@@ -33,6 +33,9 @@ pub struct ClusterArgs {
     /// Areas save only full summaries
     #[arg(long)]
     no_coarse: bool,
+    /// Areas and schedulers write their outputs, as they would for control systems
+    #[arg(long)]
+    outputs: bool,
     /// How long a `ready` gate waits, and a stalled cluster is given
     #[arg(long, value_name = "SECONDS", default_value_t = 600)]
     patience: u32,
@@ -46,6 +49,7 @@ impl ClusterArgs {
             patience: Duration::from_secs(self.patience.into()),
             area_threads: self.area_threads.map(usize::from),
             coarse: !self.no_coarse,
+            outputs: self.outputs,
         })
     }
 }
