@@ -41,7 +41,7 @@ The bounds satisfy both readings as long as the clipped energy is within `e_mwh`
 | --- | --- | --- |
 | MATPOWER 8.1's 78 cases | its `runpf` under Octave | 25 of the 26 that are areas agree within 7e-9 MVA. `case16am` loads, but the reference gave no answer at our tolerance of 1e-9 |
 | the other 52 | | refused by name: 47 control a voltage, two have several reference buses, two have DC lines, and one has an `if` |
-| 8 SimBench grids, up to 10,450 buses | pandapower 3.5.6 | within 6e-7 MVA |
+| 8 SimBench grids, up to 10,458 buses | pandapower 3.5.6 | within 6e-7 MVA |
 | 149 random networks with every modelled element | the same | within 6e-7 MVA, and 0.001 points of the highest loading |
 | 142 other spellings of three sample files | the clean files | none misread |
 | 1.5 million mutations for each of five readers and the summary decoder | | no panic or hang |
