@@ -39,21 +39,30 @@ struct Shelf {
 
 /// Names a page, and the cycles of the records beneath it.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Link {
-    pub digest: Digest,
+struct Link {
+    digest: Digest,
     cycles: RangeInclusive<u64>,
 }
 
 /// Links and then records, oldest first. A stored page has one or the other.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Page {
-    pub links: Vec<Link>,
-    pub records: Vec<Record>,
+    links: Vec<Link>,
+    records: Vec<Record>,
 }
 
 impl Page {
     pub fn decode(digest: Digest, bytes: &[u8]) -> io::Result<Self> {
         FORMAT.decode(&format!("archive page {digest}"), bytes)
+    }
+
+    /// The pages and the payloads that it names.
+    pub fn contents(&self) -> (Vec<Digest>, Vec<Digest>) {
+        let payloads = self.records.iter().filter_map(Record::payload);
+        (
+            self.links.iter().map(|link| link.digest).collect(),
+            payloads.collect(),
+        )
     }
 
     fn seal(&self) -> io::Result<(Link, Bytes)> {

@@ -1,13 +1,21 @@
 //! Copies a replica's state, even while it runs. The copy is itself a state folder.
 
 use std::path::Path;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, Result, ensure};
 use disk::{Disk, RealDisk};
+use ledger::Record;
+use openraft::EntryPayload;
 use summary::Digest;
 
-use crate::consensus::{Image, LOG_FILE};
-use crate::payloads::{self, PAYLOAD_FOLDER};
+use crate::archive::Page;
+use crate::consensus::{Image, LOG_FILE, State};
+use crate::payloads::{self, payload_path};
+
+/// How long a running replica gets to fetch a payload that its log already names.
+const ARRIVAL_LIMIT: Duration = Duration::from_secs(5);
+const POLL: Duration = Duration::from_millis(100);
 
 /// What a backup did.
 #[derive(Debug, PartialEq, Eq)]
@@ -18,34 +26,80 @@ pub struct Backup {
 }
 
 /// Brings the backup in the folder `to` up to date with the state folder `from`.
-pub fn back_up(from: &Path, to: &Path) -> anyhow::Result<Backup> {
-    let no_log = || format!("{} holds no registry log", from.display());
-    ensure!(from.join(LOG_FILE).is_file(), no_log());
+///
+/// It fails unless it can copy everything that the log names, and an earlier backup then stands.
+pub fn back_up(from: &Path, to: &Path) -> Result<Backup> {
+    let has_log = from.join(LOG_FILE).is_file();
+    ensure!(has_log, "{} holds no registry log", from.display());
     let (source, target) = (RealDisk::open(from)?, RealDisk::open(to)?);
     let folder = std::fs::File::open(to)?;
     let in_use = || format!("a replica or another backup is using {}", to.display());
     folder.try_lock().with_context(in_use)?;
-    // The log is read first and saved last, so the copy never names a payload that came too late.
-    let image = Image::load(&source)?;
-    let last_log_index = image.last().with_context(no_log)?.index;
-    let mut payloads_copied = 0;
-    for shard in 0..=u8::MAX {
-        for name in source.list(&format!("{PAYLOAD_FOLDER}/{shard:02x}"))? {
-            let digest: Digest = name
-                .parse()
-                .with_context(|| format!("{name} is no payload"))?;
-            let path = payloads::payload_path(digest);
-            if !target.exists(&path)? {
-                let damaged = || format!("{path} is damaged: back up another replica");
-                let bytes = payloads::read(&source, digest)?.with_context(damaged)?;
-                disk::replace(&target, &path, &bytes)?;
-                payloads_copied += 1;
-            }
+    copy_state(&source, &target).with_context(|| from.display().to_string())
+}
+
+/// [`back_up`], between any two disks.
+pub fn copy_state(source: &dyn Disk, target: &dyn Disk) -> Result<Backup> {
+    let mut copier = Copier {
+        source,
+        target,
+        copied: 0,
+    };
+    let image = Image::load(source)?;
+    let last_log_index = image.last().context("its log is empty or damaged")?.index;
+
+    let snapshot = image.snapshot.as_ref().map(|it| State::decode(&it.state));
+    let mut state = snapshot.transpose()?.unwrap_or_default();
+    // Only the ledger knows which of the later entries were accepted.
+    let mut records = Vec::new();
+    for entry in &image.entries {
+        if let EntryPayload::Normal(proposal) = &entry.payload {
+            _ = state.ledger.apply(proposal.0.clone(), &mut records);
         }
     }
-    image.save(&target)?;
+    state
+        .archive
+        .pages()
+        .try_for_each(|page| copier.copy(page, true))?;
+    let logged = records.iter().filter_map(Record::payload);
+    let mut payloads = state.archive.recent_payloads().chain(logged);
+    payloads.try_for_each(|payload| copier.copy(payload, false))?;
+    image.save(target)?;
     Ok(Backup {
         last_log_index,
-        payloads_copied,
+        payloads_copied: copier.copied,
     })
+}
+
+struct Copier<'a> {
+    source: &'a dyn Disk,
+    target: &'a dyn Disk,
+    copied: u64,
+}
+
+impl Copier<'_> {
+    /// A page is copied after all that is beneath it, so one that is there ends the search.
+    fn copy(&mut self, digest: Digest, is_page: bool) -> Result<()> {
+        let path = payload_path(digest);
+        if self.target.exists(&path)? {
+            return Ok(());
+        }
+        let deadline = Instant::now() + ARRIVAL_LIMIT;
+        while !self.source.exists(&path)? && Instant::now() < deadline {
+            std::thread::sleep(POLL);
+        }
+        let lacking = || format!("{path} is missing or damaged: back up another replica");
+        let bytes = payloads::read(self.source, digest)?.with_context(lacking)?;
+        if is_page {
+            let (pages, payloads) = Page::decode(digest, &bytes)?.contents();
+            pages
+                .into_iter()
+                .try_for_each(|page| self.copy(page, true))?;
+            payloads
+                .into_iter()
+                .try_for_each(|payload| self.copy(payload, false))?;
+        }
+        self.copied += u64::from(!is_page);
+        Ok(disk::replace(self.target, &path, &bytes)?)
+    }
 }

@@ -8,7 +8,7 @@ use prometheus_client::registry::Registry;
 use protocol::{Health, Member};
 
 use crate::Replica;
-use crate::consensus::is_led;
+use crate::consensus::{addresses_of, is_led};
 
 type Reading = fn(&Replica, &Health) -> u64;
 
@@ -54,7 +54,8 @@ const GAUGES: [(&str, &str, Reading); 9] = [
 impl Replica {
     /// This replica's own account of itself. It knows nothing of schedulers.
     pub fn health(&self) -> Health {
-        let members = self.log.addresses().into_iter();
+        let members = self.membership().map(|it| addresses_of(&it));
+        let members = members.unwrap_or_else(|_| self.log.addresses()).into_iter();
         let mut health = Health {
             id: self.id,
             // Until it has looked, a replica counts as lacking something.

@@ -18,7 +18,7 @@ mod recovery;
 mod replica;
 mod server;
 
-pub use backup::{Backup, back_up};
+pub use backup::{Backup, back_up, copy_state};
 pub use config::{Config, Peer, Tuning};
 pub use consensus::LOG_FILE;
 pub use leader::Unavailable;

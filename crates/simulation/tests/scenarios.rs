@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use disk::Disk;
+use disk::{Disk, SimulatedDisk};
 use flexgate_simulation::{Loss, World};
 use protocol::calls::{ForceJoin, Form, RemoveReplica};
 use protocol::{Member, Span};
-use registry::{LOG_FILE, PAYLOAD_FOLDER};
+use registry::{LOG_FILE, PAYLOAD_FOLDER, copy_state};
 use summary::Digest;
 
 const REPLICAS: [&str; 5] = [
@@ -249,6 +249,36 @@ fn a_damaged_log_counts_as_an_old_disk() {
         assert!(serves_within(&mut world, name, LONG));
     }
     assert_clean(world);
+}
+
+#[test]
+fn a_backup_made_in_steps_restores_a_cluster_that_lost_every_disk() {
+    let (mut world, backup) = (world(0, 3), SimulatedDisk::new(0));
+    let mut copied = 0;
+    for _ in 0..10 {
+        world.run_cycle().unwrap();
+        world.run_for(Duration::from_secs(2));
+        copied = copy_state(world.disk(REPLICAS[0]), &backup)
+            .unwrap()
+            .payloads_copied;
+    }
+    assert_eq!(copied, 5, "one schedule and four summaries are new");
+    REPLICAS[..3]
+        .iter()
+        .for_each(|name| world.kill(name, Loss::Wipe));
+    copy_state(&backup, world.disk(REPLICAS[1])).unwrap();
+    REPLICAS[..3].iter().for_each(|name| world.start(name));
+    assert_clean(world);
+}
+
+#[test]
+fn a_backup_that_meets_a_damaged_payload_fails() {
+    let (mut world, backup) = (world(13, 3), SimulatedDisk::new(0));
+    world.run_for(Duration::from_secs(2));
+    let path = world.disk(REPLICAS[0]).corrupt(PAYLOAD_FOLDER).unwrap();
+    let error = copy_state(world.disk(REPLICAS[0]), &backup).unwrap_err();
+    assert!(error.to_string().contains(&path));
+    assert!(!backup.exists(LOG_FILE).unwrap());
 }
 
 #[test]

@@ -42,21 +42,15 @@ impl Payloads {
     async fn fetch_pages(&self, pages: Vec<Digest>) -> io::Result<()> {
         for digest in self.local.absent(pages).await? {
             let bytes = self.fetch(digest).await?;
-            let links = Page::decode(digest, &bytes)?.links;
-            Box::pin(self.fetch_pages(links.iter().map(|link| link.digest).collect())).await?;
+            let (linked, _) = Page::decode(digest, &bytes)?.contents();
+            Box::pin(self.fetch_pages(linked)).await?;
             self.local.put(bytes, Purpose::Schedule).await?;
         }
         Ok(())
     }
 
-    /// The pages and the payloads that a page names.
     async fn contents(&self, page: Digest) -> io::Result<(Vec<Digest>, Vec<Digest>)> {
-        let Page { links, records } = Page::decode(page, &self.get(page).await?)?;
-        let pages = links.iter().map(|link| link.digest).collect();
-        Ok((
-            pages,
-            records.iter().filter_map(|it| it.payload()).collect(),
-        ))
+        Ok(Page::decode(page, &self.get(page).await?)?.contents())
     }
 }
 
