@@ -11,6 +11,7 @@ use crate::{Goal, Task};
 
 #[derive(Clone, Copy)]
 pub struct Plan {
+    pub period: usize,
     pub goal: Goal,
     /// About the diameter of the region.
     pub size: f32,
@@ -38,6 +39,7 @@ impl Plan {
     /// For a task whose goal has a boundary to reach.
     pub fn new(task: &Task, size: f32) -> Self {
         Self {
+            period: task.period,
             goal: task.goal,
             size,
             interface: 1.0,
@@ -56,14 +58,14 @@ impl Plan {
     /// For a centre that wants this much slack. Its aim is a spring, which gives way where the
     /// devices can do no more, and a large barrier keeps the others near the middle of their ranges.
     pub fn centred(self, slack: f32) -> Self {
-        let softness = slack / 10.0;
+        let softness = slack * slack / 5.0;
         Self {
             voltage_aim: slack * VOLTAGE_SLACK * VOLTAGE_SCALE,
             current_aim: slack / 2.0,
             softness,
-            device_barrier: 0.05,
+            device_barrier: slack / 10.0,
             limit_barrier: 1e-3,
-            excess: softness,
+            excess: slack / 10.0,
             gap: 3e-3 * self.size,
             ..self
         }

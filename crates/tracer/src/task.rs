@@ -117,7 +117,7 @@ pub struct Witness {
     pub ends: Vec<End>,
     /// The exchange that counts: that of the end which does worse by the goal.
     pub exchange: [f64; 2],
-    /// The least slack `m` of any limit at any end, margins aside: squared voltages stay `0.12 m`
+    /// The least slack `m` of any limit at any end, after its reserve but before margins: squared voltages stay `0.12 m`
     /// inside theirs, and squared currents a share `m`. Negative when a limit is broken.
     pub slack: f64,
 }

@@ -8,6 +8,7 @@ use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 use crate::algebra::{by_parts, scale_add, splat};
 use crate::devices::{Devices, Unit};
 use crate::model::{Line, Model, Section};
+use crate::tune::T;
 
 /// The worst of some limits, and which one it is.
 #[derive(Clone, Copy)]
@@ -43,6 +44,8 @@ impl<S: Simd> Worst<S> {
 pub struct Heaviest<S: Simd> {
     /// Its squared loading, and its place among the model's lines.
     pub loading: Worst<S>,
+    /// Its flow, blended with those that are nearly as heavy. A jump from one to another would make
+    /// the search cycle.
     pub flow: C32<S>,
 }
 
@@ -69,11 +72,11 @@ impl<S: Simd> Heaviest<S> {
         for (charging, inverse_limit) in line.charging.into_iter().zip(line.inverse_limits) {
             let flow = scale_add(C32::splat(simd, charging), voltage, series);
             let value = flow.norm_sqr() * (inverse * inverse_limit);
-            let heavier = value.simd_gt(self.loading.value);
-            self.flow = C32::new(
-                heavier.select(flow.re, self.flow.re),
-                heavier.select(flow.im, self.flow.im),
-            );
+            let weight = (value - self.loading.value)
+                .mul_add(1.0 / T.e, 0.5)
+                .min(1.0)
+                .max(0.0);
+            self.flow = scale_add(flow - self.flow, weight, self.flow);
             self.loading = self.loading.or(Worst {
                 value,
                 site: splat(simd, index as f32),

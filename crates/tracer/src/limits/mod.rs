@@ -56,6 +56,8 @@ pub struct Current {
 #[derive(Default)]
 pub struct Limits {
     pub aim: Aim,
+    /// As in the model's periods, for each lane's own.
+    reserves: Vec<[F32s; 2]>,
     pub voltages: Vec<Voltage>,
     pub currents: Vec<Current>,
     /// Where each limit is in those lists.
@@ -85,6 +87,15 @@ impl Limits {
         self.voltage_slots.resize(model.sections.len(), UNWATCHED);
         self.current_slots.clear();
         self.current_slots.resize(model.current_limits(), UNWATCHED);
+        self.reserves.clear();
+        for (lane, plan) in plans.iter().enumerate() {
+            let reserves = &model.periods[plan.period].reserves;
+            self.reserves
+                .resize(reserves.len().max(self.reserves.len()), Default::default());
+            for (lanes, reserve) in self.reserves.iter_mut().zip(reserves) {
+                [lanes[0].0[lane], lanes[1].0[lane]] = *reserve;
+            }
+        }
         self.voltages.clear();
         self.currents.clear();
     }
@@ -141,10 +152,14 @@ impl Limits {
         &mut self,
         screen: Screen<S>,
         section: usize,
-        high: Worst<S>,
-        low: Worst<S>,
+        mut high: Worst<S>,
+        mut low: Worst<S>,
         voltage: F32<S>,
     ) {
+        if let Some([reserve, _]) = self.reserves.get(section) {
+            high.value += reserve.load(voltage.simd);
+            low.value += reserve.load(voltage.simd);
+        }
         let near = (voltage + high.value)
             .max(low.value - voltage)
             .simd_gt(-screen.voltage);
@@ -161,9 +176,13 @@ impl Limits {
         &mut self,
         screen: Screen<S>,
         place: usize,
-        heaviest: Heaviest<S>,
+        mut heaviest: Heaviest<S>,
         voltage: F32<S>,
     ) {
+        if let Some([_, reserve]) = self.reserves.get(place) {
+            let loading = heaviest.loading.value.sqrt() + reserve.load(voltage.simd);
+            heaviest.loading.value = loading * loading;
+        }
         if self.current_slots[place] != UNWATCHED
             || heaviest
                 .loading

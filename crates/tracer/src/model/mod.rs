@@ -7,7 +7,7 @@ mod nodes;
 mod partition;
 mod sections;
 
-use grid::{Complex, Day};
+use grid::{Complex, Day, Limit};
 use num_complex::Complex32;
 
 use crate::mesh::Mesh;
@@ -54,6 +54,9 @@ pub(crate) struct Period {
     pub demand: Vec<Complex32>,
     /// Each device's least and most P, in the day's order.
     pub p_range: Vec<[f32; 2]>,
+    /// For each current limit's place, the squared voltage and the loading to keep free there.
+    /// Empty if there is nothing to keep.
+    pub reserves: Vec<[f32; 2]>,
 }
 
 pub(crate) fn narrow(value: Complex) -> Complex32 {
@@ -98,6 +101,31 @@ impl Model {
             band: day.band.map(|voltage| (voltage * voltage) as f32),
             usual_voltage,
         }
+    }
+
+    /// Makes the witnesses of a period leave room at each limit, beyond their margins. `room` gives
+    /// it in per unit for a voltage, and as a share of the rating for a current.
+    pub fn reserve(&mut self, period: usize, room: impl Fn(Limit) -> f64) {
+        let of_line = |line: usize| room(Limit::Current(self.lines[line].branch)) as f32;
+        let of_section = |section: &Section| {
+            let voltage = |member: usize| {
+                let at_ceiling = 2.0 * (self.members[member].ceiling / section.ratio).sqrt();
+                at_ceiling * room(Limit::HighVoltage(self.buses[member])) as f32
+            };
+            let lines = self.members[section.members.clone()]
+                .iter()
+                .filter_map(|member| member.loaded);
+            [
+                section.members.clone().map(voltage).fold(0.0, f32::max),
+                lines.map(|line| of_line(line as usize)).fold(0.0, f32::max),
+            ]
+        };
+        let links = self
+            .mesh
+            .iter()
+            .flat_map(|mesh| &mesh.links)
+            .map(|link| [0.0, of_line(link.line)]);
+        self.periods[period].reserves = self.sections.iter().map(of_section).chain(links).collect();
     }
 
     /// How many current limits there are: one for each section, then one for each line of the core.
@@ -150,7 +178,11 @@ fn read_periods(day: &Day, nodes: &Nodes, usual_voltage: f32) -> (Vec<Period>, B
         for (widest, range) in widest.iter_mut().zip(&p_range) {
             *widest = [widest[0].min(range[0]), widest[1].max(range[1])];
         }
-        Period { demand, p_range }
+        Period {
+            demand,
+            p_range,
+            reserves: Vec::new(),
+        }
     };
     let periods = (0..day.periods).map(read).collect();
 
@@ -171,14 +203,21 @@ fn read_periods(day: &Day, nodes: &Nodes, usual_voltage: f32) -> (Vec<Period>, B
     let corner = |[low, high]: &[Complex32; 2]| high.re.max(-low.re).hypot(high.im.max(-low.im));
     let power = boxes
         .iter()
-        .zip(discs)
+        .zip(&discs)
         .map(|(range, disc)| corner(range) + disc)
         .collect();
     let flexibility = boxes
         .iter()
         .map(|[low, high]| (high - low).norm() / 2.0)
         .collect();
-    (periods, Bounds { power, flexibility })
+    (
+        periods,
+        Bounds {
+            power,
+            flexibility,
+            fixed: discs,
+        },
+    )
 }
 
 fn place_devices(day: &Day, sections: &[Section], buses: &[usize]) -> Vec<Device> {

@@ -16,6 +16,8 @@ pub struct Bounds {
     pub power: Vec<f32>,
     /// On how far the devices can move it.
     pub flexibility: Vec<f32>,
+    /// On the size of the part that they can't move.
+    pub fixed: Vec<f32>,
 }
 
 #[derive(Clone, Copy)]
@@ -30,9 +32,10 @@ pub struct Place {
     swing: f32,
     /// Whether other sections hang from that part.
     carries: bool,
-    /// The least rating and flexibility of the loaded lines in that part, the node's own included.
+    /// The least rating and bounds of the loaded lines in that part, the node's own included.
     rating: f32,
     flexibility: f32,
+    fixed: f32,
 }
 
 /// Each node's place, given the children of each.
@@ -52,6 +55,7 @@ pub fn partition(nodes: &Nodes, children: &[Vec<usize>], bounds: &Bounds) -> Vec
             carries: false,
             rating,
             flexibility,
+            fixed: when_loaded(bounds.fixed[index]),
         }
     };
     let mut places: Vec<Place> = nodes.nodes.iter().enumerate().map(alone).collect();
@@ -63,7 +67,9 @@ pub fn partition(nodes: &Nodes, children: &[Vec<usize>], bounds: &Bounds) -> Vec
         let fits = |child: usize| {
             let (below, whole) = (&places[child], bounds.flexibility[index]);
             let as_strong = below.rating >= 0.99 * nodes.nodes[index].line.rating;
+            let alike = bounds.fixed[index] - below.fixed <= T.g * below.rating;
             swing(child) <= T.swing
+                && alike
                 && below.flexibility >= whole * if as_strong { T.share } else { 0.99 }
         };
         let (spines, stubs): (Vec<usize>, Vec<usize>) =
@@ -84,6 +90,7 @@ pub fn partition(nodes: &Nodes, children: &[Vec<usize>], bounds: &Bounds) -> Vec
         for &child in stubs.iter().chain(&next) {
             place.swing = place.swing.max(swing(child));
             place.carries |= places[child].carries;
+            place.fixed = place.fixed.min(places[child].fixed);
             place.rating = place.rating.min(places[child].rating);
             place.flexibility = place.flexibility.min(places[child].flexibility);
         }

@@ -214,6 +214,32 @@ fn one_dispatch_keeps_the_limits_at_both_ends() {
 }
 
 #[test]
+fn a_reserve_leaves_room_at_its_own_limit() {
+    let feeders = [line(0, 1, [0.05, 0.0], 0.0), line(0, 2, [0.01, 0.0], 1.0)];
+    let day = day(
+        [1.0, 1.0],
+        &feeders,
+        &[BATTERY, "c,3,battery,2,,,100,0.5,,,"],
+    );
+    let mut model = Model::new(&day);
+    model.reserve(0, |limit| {
+        if matches!(limit, Limit::Current(_)) {
+            0.1
+        } else {
+            0.01
+        }
+    });
+    let task = Task {
+        margin: NO_MARGIN,
+        ..Task::new(0, EXPORT)
+    };
+    let witness = Tracer::new(&model)
+        .trace(&mut Ring::default(), &[task])
+        .remove(0);
+    assert_just_below(-witness.exchange[0], (1.04 - 1.0) / 0.05 + 0.9);
+}
+
+#[test]
 fn a_pulled_store_moves_only_as_far_as_the_limit_needs() {
     let day = day(
         [1.0, 1.0],

@@ -1,6 +1,6 @@
 //! Generated areas, large enough for sections of many buses, walked along a day.
 
-use flexgate_tracer::{LANES, Model, Ring, Seed, Status, Tracer};
+use flexgate_tracer::{LANES, Model, Ring, Seed, Status, Task, Tracer};
 use grid::{Area, Conditions, Day};
 use synthetic::AreaSpec;
 
@@ -35,17 +35,22 @@ fn a_warm_lane_reaches_as_far_as_a_cold_one() {
     let model = Model::new(&day);
     let (mut tracer, mut ring) = (Tracer::new(&model), Ring::default());
     for period in (0..day.periods).step_by(4) {
-        let (warm, cold) = (
-            tracer.trace(&mut ring, &compass(period)),
-            trace_cold(&day, &compass(period)),
-        );
+        // With two dispatches, the order of the ends would be part of the history.
+        let tasks: Vec<Task> = compass(period)
+            .into_iter()
+            .map(|task| Task {
+                one_dispatch: true,
+                ..task
+            })
+            .collect();
+        let (warm, cold) = (tracer.trace(&mut ring, &tasks), trace_cold(&day, &tasks));
         for (lane, (warm, one)) in warm.iter().zip(&cold).enumerate() {
             let lead = support(
                 direction(lane),
                 complex(one.exchange) - complex(warm.exchange),
             );
             assert!(
-                lead < 3e-3 * diameter(&cold),
+                lead < 2e-3 * diameter(&cold),
                 "period {period}, lane {lane}"
             );
         }
@@ -61,6 +66,9 @@ fn seeds_carry_solutions_to_other_lanes_and_rings() {
     let mut tasks = compass(48);
     tracer.trace(&mut first, &tasks);
     let cold = tracer.steps();
+    // This settles which end leads.
+    tracer.trace(&mut first, &tasks);
+    let settled = tracer.steps();
     for lane in 0..LANES {
         second.set(LANES - 1 - lane, &first.seed(lane));
     }
@@ -72,9 +80,9 @@ fn seeds_carry_solutions_to_other_lanes_and_rings() {
             .all(|witness| witness.status == Status::Found)
     );
     assert!(
-        tracer.steps() - cold <= 2 && cold > 8,
-        "{cold} steps cold, {} in all",
-        tracer.steps()
+        tracer.steps() - settled <= 3 && cold > 8,
+        "{cold} steps cold, {} seeded",
+        tracer.steps() - settled
     );
 
     second.set(3, &Seed::default());

@@ -9,6 +9,14 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::{assert_sound, compass, complex, diameter, direction, outputs, support, trace_cold};
 
+/// Lines with a fifth of their ratings, so that most devices are far too large for them.
+fn with_thin_lines(mut day: Day) -> Day {
+    for branch in &mut day.network.branches {
+        branch.limits = branch.limits.map(|limit| limit / 5.0);
+    }
+    day
+}
+
 /// The exchange, if the dispatch keeps a little more than the default margin.
 fn feasible_exchange(
     day: &Day,
@@ -63,8 +71,10 @@ fn shaken(
 #[test]
 fn every_lane_of_a_feasible_period_finds_a_sound_witness() {
     let mut feasible = 0;
-    for seed in 0..600 {
-        let day = random_day(seed, 8);
+    for day in (0..400)
+        .map(|seed| random_day(seed, 8))
+        .chain((0..200).map(|seed| with_thin_lines(random_day(seed, 8))))
+    {
         let model = Model::new(&day);
         let (mut tracer, mut ring) = (Tracer::new(&model), Ring::default());
         let centres: Vec<Task> = (0..8)
@@ -90,10 +100,7 @@ fn a_period_is_called_infeasible_only_if_no_random_dispatch_is_feasible() {
     let random = &mut ChaCha8Rng::seed_from_u64(1);
     let mut infeasible = 0;
     for seed in 0..300 {
-        let mut day = random_day(seed, 1);
-        for branch in &mut day.network.branches {
-            branch.limits = branch.limits.map(|limit| limit / 5.0);
-        }
+        let day = with_thin_lines(random_day(seed, 1));
         let centre = trace_cold(&day, &[Task::new(0, Goal::Centre)]).remove(0);
         if centre.status == Status::Infeasible {
             infeasible += 1;
@@ -114,18 +121,16 @@ fn no_nearby_dispatch_reaches_further() {
     let random = &mut ChaCha8Rng::seed_from_u64(2);
     for seed in 0..100 {
         let day = random_day(seed, 1);
-        let (figures, witnesses) = (day.period(0), trace_cold(&day, &compass(0)));
+        let (figures, model) = (day.period(0), Model::new(&day));
+        let mut tracer = Tracer::new(&model);
+        let witnesses = tracer.trace(&mut Ring::default(), &compass(0));
         let found = witnesses
             .iter()
             .enumerate()
             .filter(|(_, witness)| witness.status != Status::Infeasible);
         for (lane, witness) in found {
-            let end = witness
-                .ends
-                .iter()
-                .rposition(|end| end.exchange == witness.exchange)
-                .unwrap();
-            let traced = support(direction(lane), complex(witness.exchange));
+            let end = tracer.prices(lane).end;
+            let traced = support(direction(lane), complex(witness.ends[end].exchange));
             let (mut best, mut furthest) = (outputs(&witness.ends[end]), traced);
             for _ in 0..300 {
                 let trial = shaken(&day, &figures, &best, 0.02, random);
