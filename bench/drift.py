@@ -19,7 +19,7 @@ from typing import Any
 from drills import Event, Flexgate, arguments, read_events, read_lines, write_events
 
 STRETCH = 12
-AREAS_FOLLOWED = 4
+FOLLOWED = ["a001", "a002", "a003", "a004"]
 RESTART = [
     ["0", "kill", "registry-1", "0"],
     ["0", "kill", "a001", "0"],
@@ -30,16 +30,11 @@ RESTART = [
 class Watcher:
     """Looks at a running drill from outside."""
 
-    def __init__(self, fleet: Path, out: Path) -> None:
-        with (fleet / "ties.csv").open() as file:
-            tied = {row["area"] for row in csv.DictReader(file)}
-        untied = sorted(area.name for area in (fleet / "areas").iterdir() if area.name not in tied)
+    def __init__(self, out: Path) -> None:
         self.out = out
         self.cycle = 0
         # By area and cycle: what each device gives in the period that is followed.
-        self.followed: dict[str, dict[int, dict[str, float]]] = {
-            area: {} for area in untied[:AREAS_FOLLOWED]
-        }
+        self.followed: dict[str, dict[int, dict[str, float]]] = {area: {} for area in FOLLOWED}
         # By stretch and role: the most that any process held.
         self.memory_mb: dict[tuple[int, str], float] = defaultdict(float)
 
@@ -85,7 +80,8 @@ def charges(devices: Path, cycles: dict[int, dict[str, float]]) -> list[float]:
     shares = []
     with devices.open() as file:
         batteries = [row for row in csv.DictReader(file) if row["kind"] == "battery"]
-    for battery in batteries:
+    # One behind an open tie belongs to the neighbour.
+    for battery in (row for row in batteries if row["id"] in cycles[1]):
         share, efficiency = float(battery["soc"]), float(battery["efficiency"] or 1)
         for cycle in range(1, len(cycles) + 1):
             given = cycles[cycle][battery["id"]]
@@ -111,7 +107,7 @@ def main() -> None:
             drill="day",
         )
         write_events(fleet, with_restarts(read_events(fleet)))
-        watcher = Watcher(fleet, out)
+        watcher = Watcher(out)
         drill = pool.submit(flexgate.drill, fleet, out, "--outputs")
         while not drill.done():
             watcher.look()
