@@ -23,7 +23,7 @@ const SETTLE: Duration = Duration::from_secs(1);
 const FLOOD: usize = 64;
 
 pub async fn run(folder: &Path, replicas: usize, summaries: &[Bytes]) -> Result<Figures> {
-    let mut fleet = fleet::start(folder, replicas, summaries.len() + 1).await?;
+    let mut fleet = fleet::start(folder, replicas, summaries.len() + 1, fleet::START).await?;
     let flooder = fleet.areas.pop().context("no area")?;
     let mut figures = Vec::new();
 

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use flexgate_registry::{Config, Peer};
 use futures::{StreamExt, TryStreamExt, stream};
 use jiff::Timestamp;
-use ledger::{Begin, Enrol, Frozen, Verdict, Verification};
+use ledger::{Begin, Enrol, Frozen, Terms, Verdict, Verification};
 use protocol::calls::Form;
 use protocol::pki::Authority;
 use protocol::{Client, Connection, Identity, Member, Role, Session, Submission};
@@ -21,11 +21,12 @@ use crate::Figures;
 use crate::burst::{self, all, millis, timed};
 use crate::servers::{Servers, free_addresses};
 
+pub const START: Timestamp = Timestamp::UNIX_EPOCH;
 const PERIODS: usize = 96;
 /// The areas that take turns to make the small writes, each within its rate limit.
-const WITHDRAWERS: usize = 20;
+pub const WITHDRAWERS: usize = 20;
 
-fn name(area: usize) -> String {
+pub fn name(area: usize) -> String {
     format!("a{area:04}")
 }
 
@@ -39,7 +40,7 @@ pub fn summaries(areas: usize, bytes: usize) -> Vec<Bytes> {
             facets.push(&[cos, sin], rand::rng().random_range(5.0..5.001));
         }
         Period {
-            start: Timestamp::UNIX_EPOCH + PERIOD * index as i32,
+            start: START + PERIOD * index as i32,
             plan: [0.0; 2],
             columns: vec!["p_mw".into(), "q_mvar".into()],
             facets,
@@ -69,7 +70,12 @@ pub struct Fleet {
     pub areas: Vec<Area>,
 }
 
-pub async fn start(folder: &Path, replicas: usize, areas: usize) -> Result<Fleet> {
+pub async fn start(
+    folder: &Path,
+    replicas: usize,
+    areas: usize,
+    start: Timestamp,
+) -> Result<Fleet> {
     let authority = Authority::create(&folder.join("authority"))?;
     let issue = |role, name: &str| authority.issue(&Identity::new(role, name), &folder.join(name));
     let addresses = free_addresses(replicas)?;
@@ -109,7 +115,7 @@ pub async fn start(folder: &Path, replicas: usize, areas: usize) -> Result<Fleet
             members: members.collect(),
         })
         .await?;
-    let (start, settings) = (Timestamp::UNIX_EPOCH, Default::default());
+    let settings = Default::default();
     admin.call(Begin { start, settings }).await?;
     let names = (0..areas + WITHDRAWERS).map(name);
     let join = async |area: String| enrol(&admin, connect(Role::Area, &area)?, area).await;
@@ -132,7 +138,7 @@ pub async fn run(folder: &Path, replicas: usize, summaries: &[Bytes]) -> Result<
         scheduler,
         areas,
         ..
-    } = start(folder, replicas, summaries.len()).await?;
+    } = start(folder, replicas, summaries.len(), START).await?;
     let mut figures = time_burst(&areas, summaries).await?;
     figures.push(servers.peak_memory()?);
     figures.extend(time_gate(&scheduler, areas, summaries.len()).await?);
@@ -169,7 +175,10 @@ pub async fn time_burst(areas: &[Area], summaries: &[Bytes]) -> Result<Figures> 
             version: 1,
             cycle: 1,
             ties: Default::default(),
-            terms: Default::default(),
+            terms: Terms {
+                price_per_mwh: 50.0,
+                ..Terms::default()
+            },
             payload: payload.clone(),
         };
         let session = area.session.clone();
@@ -203,7 +212,7 @@ async fn time_gate(scheduler: &Client, areas: Vec<Area>, saved: usize) -> Result
     let fetched = lap();
     scheduler.publish(&frozen, &on_plan(&frozen)).await?;
     let published = lap();
-    all(areas.into_iter().map(|area| timed(report(area))).collect()).await?;
+    report_all(areas).await?;
     Ok(vec![
         ("then closing the gate, ms", closed),
         ("fetching every summary, ms", fetched),
@@ -226,6 +235,12 @@ fn on_plan(frozen: &Frozen) -> Schedule {
         setpoints: vec![vec![0.0; 2]; PERIODS],
     });
     Schedule::new(header, parts.collect())
+}
+
+pub async fn report_all(areas: Vec<Area>) -> Result<()> {
+    all(areas.into_iter().map(|area| timed(report(area))).collect())
+        .await
+        .map(drop)
 }
 
 async fn report(area: Area) -> Result<()> {

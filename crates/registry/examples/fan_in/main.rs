@@ -7,6 +7,7 @@ mod burst;
 mod clients;
 mod etcd;
 mod fleet;
+mod replay;
 mod servers;
 
 use std::path::{Path, PathBuf};
@@ -40,6 +41,14 @@ struct Args {
     /// Runs as one of the replicas, with this config
     #[arg(long, hide = true)]
     serve: Option<String>,
+    #[command(subcommand)]
+    mode: Option<Mode>,
+}
+
+#[derive(clap::Subcommand)]
+enum Mode {
+    /// Replay a drill's summaries from many more clients, with a real scheduler
+    Replay(replay::Replay),
 }
 
 /// Named measurements, in the order to print them.
@@ -51,11 +60,17 @@ fn main() -> Result<()> {
         return flexgate_registry::run(serde_json::from_str(config)?);
     }
     let runtime = tokio::runtime::Runtime::new()?;
-    let summaries = fleet::summaries(args.areas, args.kilobytes * 1000);
+    let (summaries, interfaces) = match &args.mode {
+        Some(Mode::Replay(replay)) => replay.load()?,
+        None => (
+            fleet::summaries(args.areas, args.kilobytes * 1000),
+            String::new(),
+        ),
+    };
     let bytes: usize = summaries.iter().map(|summary| summary.len()).sum();
     println!(
         "{} summaries, {} MB, {} replicas",
-        args.areas,
+        summaries.len(),
         bytes / 1_000_000,
         args.replicas
     );
@@ -69,6 +84,11 @@ fn main() -> Result<()> {
         );
         anyhow::Ok(())
     };
+    if let Some(Mode::Replay(replay)) = &args.mode {
+        return report("replay", &|folder| {
+            runtime.block_on(replay.run(folder, args.replicas, &summaries, &interfaces))
+        });
+    }
     if args.clients {
         return report("clients", &|folder| {
             runtime.block_on(clients::run(folder, args.replicas, &summaries))
