@@ -137,3 +137,15 @@ pub fn levels(day: &Day, frames: &[Frame], effort: &Effort) -> Vec<f32> {
     }
     best.swap_remove(top).1
 }
+
+/// Where the top level needs only a small share of the allowances, halves them until it doesn't.
+/// The set stays the same, and its facets are far better scaled for a solver.
+pub fn rescale(frames: &mut [Frame], levels: &mut [f32]) {
+    let top = levels[levels.len() - 1];
+    if 0.0 < top && top < 0.25 {
+        let scale = (2.0 * top).log2().ceil().exp2();
+        let allowances = frames.iter_mut().flat_map(|frame| frame.up.iter_mut().chain(&mut frame.down));
+        allowances.for_each(|energy| *energy *= scale);
+        levels.iter_mut().for_each(|level| *level /= scale);
+    }
+}

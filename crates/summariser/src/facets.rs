@@ -9,6 +9,11 @@ use grid::Complex;
 
 use crate::hull::lower_hull;
 
+/// How far a face must save the set from moving in to be worth publishing, as a share of its radius.
+const WALL_WORTH: f64 = 5e-4;
+/// The same for a face that only says how much energy some distance from the anchor takes.
+const FLOOR_WORTH: f64 = 1e-2;
+
 /// A face of the hull, and how far in its cells have pushed it.
 struct Candidate {
     normal: Complex,
@@ -17,6 +22,8 @@ struct Candidate {
     corners: Vec<f64>,
     /// The greatest of those, at which it cuts nothing off.
     start: f64,
+    /// It is used only to save moving another face in by this much.
+    worth: f64,
     /// The least heights of its cells, and of the poles when joined to them.
     heights: [f64; 3],
 }
@@ -66,6 +73,7 @@ fn candidates(sheet: &Sheet) -> Option<Vec<Candidate>> {
     let spread: Complex = offsets()
         .map(|offset| Complex::new(offset.re.powi(2), offset.im.powi(2)))
         .sum();
+    let size = (spread.l1_norm() / used.len() as f64).sqrt();
     // Of a corner's two ends, the one that counts reaches less far along an ellipse's normal there.
     let point = |corner: &u8| {
         let [low, high] = exchange(corner);
@@ -81,7 +89,7 @@ fn candidates(sheet: &Sheet) -> Option<Vec<Candidate>> {
     };
     let points: Vec<_> = used.iter().map(point).collect();
     let hull = lower_hull(&points)?;
-    let candidate = |normal: Complex, slope: f64| {
+    let candidate = |normal: Complex, slope: f64, worth: f64| {
         let length = normal.norm();
         let narrow = |value: f64| f64::from((value / length) as f32);
         let (normal, slope) = (
@@ -98,20 +106,19 @@ fn candidates(sheet: &Sheet) -> Option<Vec<Candidate>> {
         (length > 0.0 && slope >= 0.0).then_some(Candidate {
             normal,
             slope,
-            corners,
-            start,
-            heights: [f64::INFINITY; 3],
+            corners, start, worth: worth * size, heights: [f64::INFINITY; 3],
         })
     };
     let walls = hull
         .rim
         .iter()
-        .filter_map(|edge| candidate((points[edge[0]].0 - points[edge[1]].0) * Complex::I, 0.0));
+        .filter_map(|edge| candidate((points[edge[0]].0 - points[edge[1]].0) * Complex::I, 0.0, crate::knob("WW", WALL_WORTH)));
     let floors = hull.triangles.iter().filter_map(|triangle| {
         let [a, b, c] = triangle.map(|point| points[point]);
         let (u, v) = (b.0 - a.0, c.0 - a.0);
         let uphill = (u * (c.1 - a.1) - v * (b.1 - a.1)) * Complex::I;
-        candidate(uphill, cross(u, v))
+        let is_grounded = a.1.min(b.1).min(c.1) == 0.0;
+ candidate(uphill, cross(u, v), if is_grounded { WALL_WORTH } else { crate::knob("FW", FLOOR_WORTH) })
     });
     Some(walls.chain(floors).collect())
 }
@@ -166,7 +173,8 @@ impl Candidate {
             let depth = (self.start - height).max(0.0);
             depth * depth.sqrt()
         };
-        (cut(height) - cut(self.heights[0])).max(0.0)
+        let opening = if self.heights[0].is_finite() { 0.0 } else { cut(self.start - self.worth) };
+ opening + (cut(height) - cut(self.heights[0])).max(0.0)
     }
 
     /// Rounded inwards to single precision.

@@ -14,13 +14,14 @@ use grid::Complex;
 use tracer::{Goal, LANES, Ring};
 
 /// Inner rings may leave out this many times the share that the outermost may.
-const INNER_TOLERANCE: f64 = 3.0;
+const INNER_TOLERANCE: f64 = 7.0;
 /// A ring that is thinner than this share of the outermost is judged as if it were not.
 const THIN_SHARE: f64 = 0.35;
 /// Each level keeps its directions at most this far apart, so it notices when a side opens up.
 const WIDEST_TURN: f64 = 0.33 * TAU;
-/// A probe moves only for this many times the area that it holds now.
-const WORTH_MOVING: f64 = 2.0;
+/// The share of a ring's tolerance that a new probe must gain, and that an old one must hold.
+const WORTH_ADDING: f64 = 0.07;
+const WORTH_KEEPING: f64 = 0.03;
 /// How many periods a side that a probe found flat is left alone.
 const FLAT_PERIODS: usize = 12;
 
@@ -33,6 +34,8 @@ pub struct Probe {
     pub point: Complex,
     /// For how many more periods the side to the next probe is known to have nothing to gain.
     flat_for: usize,
+    /// How deep the proof found the side to the next probe to sag, for its squared length.
+    dent: f64,
 }
 
 impl Probe {
@@ -41,9 +44,7 @@ impl Probe {
             level,
             goal: Goal::Support([direction.re, direction.im]),
             direction,
-            point,
-            flat_for: 0,
-        }
+            point, flat_for: 0, dent: 0.0 }
     }
 
     /// The boundary's outward normal at its point.
@@ -64,7 +65,7 @@ impl Probe {
 pub struct Pace {
     /// The most that a probe turns, in radians.
     pub turn: f64,
-    /// The most probes that move to another gap.
+    /// The most probes that come, and the most that go.
     pub moves: usize,
 }
 
@@ -77,25 +78,28 @@ pub struct Layout {
     pub loss: Complex,
     levels: usize,
     tolerance: f64,
-    most_batches: usize,
+    most_probes: usize,
 }
 
 impl Layout {
-    /// Evenly spread directions, as many as the fewest batches hold.
-    pub fn new(levels: usize, tolerance: f64, most_batches: usize) -> Self {
-        let batches = levels.div_ceil(2).min(most_batches);
-        let each = batches * LANES / levels;
-        let probe = |lane: usize| {
-            let direction = Complex::cis(TAU * (lane as f64 + 0.5) / each as f64);
-            Probe::new(lane / each, direction, Complex::ZERO)
+    /// A few evenly spread directions at each level, and twice as many at the top.
+    pub fn new(levels: usize, tolerance: f64, most_probes: usize) -> Self {
+        let each = (most_probes / (levels + 1)).min(8);
+        let ring = |level: usize| {
+            let count = if level + 1 == levels { 2 * each } else { each };
+            let direction = move |place: usize| Complex::cis(TAU * (place as f64 + 0.5) / count as f64);
+            (0..count).map(move |place| Probe::new(level, direction(place), Complex::ZERO))
         };
-        Self {
-            probes: (0..levels * each).map(probe).collect(),
-            batches: vec![Ring::default(); batches],
-            loss: Complex::ZERO,
-            levels,
-            tolerance,
-            most_batches,
+        let probes: Vec<Probe> = (0..levels).flat_map(ring).collect();
+        let batches = vec![Ring::default(); most_probes.div_ceil(LANES)];
+        Self { probes, batches, loss: Complex::ZERO, levels, tolerance, most_probes }
+    }
+
+    /// Notes how deep the proof's side from one probe to the next lies within their chord.
+    pub fn note_dent(&mut self, [tail, head]: [usize; 2], depth: f64) {
+        let Some(head) = self.probes.get(head).map(|head| head.point) else { return };
+        if let Some(tail) = self.probes.get_mut(tail) {
+            tail.dent = (depth / (head - tail.point).norm_sqr().max(1e-12)).max(0.7 * tail.dent);
         }
     }
 
@@ -135,7 +139,7 @@ impl Layout {
         let lower = (0..ring.len()).filter(|&place| self.probes[ring[place]].level < level);
         let held = lower.map(|place| {
             (
-                self.held(self.around(ring, place).map(|probe| probe.point)),
+                self.held(self.around(ring, place)),
                 place,
             )
         });
@@ -149,18 +153,18 @@ impl Layout {
         [ring.len() - 1, 0, 1].map(|step| &self.probes[ring[(place + step) % ring.len()]])
     }
 
-    /// The area that a point adds between two others.
-    fn held(&self, [before, own, after]: [Complex; 3]) -> f64 {
-        let sags = self.sag_area(after - before)
-            - self.sag_area(own - before)
-            - self.sag_area(after - own);
-        cross(own - before, after - own) / 2.0 + sags
+    /// The area that a probe adds between two others.
+    fn held(&self, probes: [&Probe; 3]) -> f64 {
+        let [before, own, after] = probes.map(|probe| probe.point);
+        let sag = |chord| self.sag_area(chord, probes[0].dent.min(probes[1].dent));
+        cross(own - before, after - own) / 2.0 + sag(after - before) - sag(own - before) - sag(after - own)
     }
 
-    /// The area that blending loses along a chord. Where the exchange bulges outwards, so do the
-    /// voltages, and the margin that they need costs about as much.
-    fn sag_area(&self, chord: Complex) -> f64 {
-        dot(self.loss, chord * -Complex::I).abs() * chord.norm_sqr() / 4.0
+    /// The area that blending loses along a chord.
+    fn sag_area(&self, chord: Complex, dent: f64) -> f64 {
+        let outward = chord * -Complex::I;
+        let typical = dot(self.loss, outward).max(-crate::knob("NS", 0.5) * dot(self.loss, outward)) / 4.0;
+        typical.max(crate::knob("DENT", 1.0) * dent * chord.norm_sqr().sqrt()) * chord.norm_sqr()
     }
 
     /// The area likely lost between two neighbours of a ring.
@@ -182,48 +186,37 @@ impl Layout {
         } else {
             before * after / (before + after) / 3.0
         };
-        chord.norm_sqr() * beyond + self.sag_area(chord)
+        chord.norm_sqr() * beyond + self.sag_area(chord, tail.dent)
     }
 
-    /// Adds, moves, drops and turns probes, given where they all last ended.
+    /// Adds, drops and turns probes, given where they all last ended.
     pub fn adapt(&mut self, pace: Pace) {
-        let (weights, error) = self.weigh(&self.rings());
-        let batches = self.batches.len();
-        // The error falls with the square of the number of probes.
-        let with_fewer = error * (batches as f64 / (batches - 1) as f64).powi(2);
-        let wanted = match self.probes.len() == batches * LANES {
-            true if error > 1.15 => (batches + 1).min(self.most_batches),
-            _ if with_fewer < 0.85 && batches > self.levels.div_ceil(2) => batches - 1,
-            _ => batches,
-        };
-        self.batches.resize_with(wanted.max(batches), Ring::default);
-        while self.probes.len() > wanted * LANES && self.drop_least_useful(&weights, f64::INFINITY)
-        {
-        }
-        for (gain, ..) in self
-            .gaps(&weights)
-            .into_iter()
-            .take(pace.moves)
-            .skip((wanted * LANES).saturating_sub(self.probes.len()))
-        {
-            if !self.drop_least_useful(&weights, gain / WORTH_MOVING) {
-                break;
+        let mut rings = self.rings();
+        let weights = self.weigh(&rings);
+        for _ in 0..pace.moves {
+            let Some(lane) = self.least_useful(&rings, &weights) else { break };
+            if let Some([before, _]) = sides(&rings[self.probes[lane].level]).find(|side| side[1] == lane) {
+                self.probes[before].flat_for = FLAT_PERIODS;
             }
+            self.probes.swap_remove(lane);
+            self.copy_lane(self.probes.len(), lane);
+            rings = self.rings();
         }
-        self.fill(&weights, wanted);
-        self.batches
-            .truncate(self.probes.len().div_ceil(LANES).max(wanted));
+        let free = (self.most_probes - self.probes.len()).min(pace.moves);
+        for (level, side) in self.best_gaps(&rings, &weights).take(free) {
+            self.split(level, side);
+        }
         self.steer(pace.turn);
+        self.group_lanes();
     }
 
-    /// What a unit of area is worth in each ring, and the worst ring's error over its tolerance.
-    fn weigh(&self, rings: &[Vec<usize>]) -> (Vec<f64>, f64) {
+    /// What a unit of area is worth in each ring: more while the ring is beyond its tolerance.
+    fn weigh(&self, rings: &[Vec<usize>]) -> Vec<f64> {
         let area = |ring: &Vec<usize>| {
             Polygon(ring.iter().map(|&lane| self.probes[lane].point).collect()).area()
         };
         let top = self.levels - 1;
         let least = (THIN_SHARE * area(&rings[top])).max(0.01 * self.diameter().powi(2));
-        let mut worst = 0.0_f64;
         let weigh = |(level, ring): (usize, &Vec<usize>)| {
             let tolerance = self.tolerance
                 * if level == top {
@@ -233,87 +226,65 @@ impl Layout {
                 };
             let weight = (tolerance * area(ring).max(least)).recip();
             let error = weight * sides(ring).map(|side| self.gap(side)).sum::<f64>();
-            worst = worst.max(error);
-            weight * error.max(0.3).powi(2)
+            weight * error.clamp(0.5, 2.0).powi(2)
         };
-        (rings.iter().enumerate().map(weigh).collect(), worst)
+        rings.iter().enumerate().map(weigh).collect()
     }
 
-    /// Each side's worth to every ring that has it, and the lowest such level. The best is first.
-    fn gaps(&self, weights: &[f64]) -> Vec<(f64, usize, [usize; 2])> {
+    /// The sides worth a new probe, best first, each with the lowest level whose ring has it.
+    fn best_gaps(&self, rings: &[Vec<usize>], weights: &[f64]) -> impl Iterator<Item = (usize, [usize; 2])> + use<> {
         let mut gaps = BTreeMap::new();
-        for (level, ring) in self.rings().iter().enumerate() {
+        for (level, ring) in rings.iter().enumerate() {
             for side in sides(ring) {
-                gaps.entry(side).or_insert((0.0, level, side)).0 +=
-                    0.75 * weights[level] * self.gap(side);
+                gaps.entry(side).or_insert((0.0, level, side)).0 += 0.75 * weights[level] * self.gap(side);
             }
         }
-        let mut gaps: Vec<_> = gaps.into_values().filter(|gap| gap.0 > 0.0).collect();
+        let mut gaps: Vec<_> = gaps.into_values().filter(|gap| gap.0 > WORTH_ADDING).collect();
         gaps.sort_by(|a, b| b.0.total_cmp(&a.0));
-        gaps
+        gaps.into_iter().map(|(_, level, side)| (level, side))
     }
 
-    /// Gives the free lanes to the best gaps. Each starts from the neighbour most like it.
-    fn fill(&mut self, weights: &[f64], batches: usize) {
-        let free = (batches * LANES).saturating_sub(self.probes.len());
-        for (_, level, side) in self.gaps(weights).into_iter().take(free) {
-            let [tail, head] = side.map(|lane| self.probes[lane]);
-            let chord = head.point - tail.point;
-            let direction = chord * -Complex::I / chord.norm();
-            let likeness = |probe: Probe| (probe.level, dot(probe.direction, direction));
-            self.copy_lane(
-                side[usize::from(likeness(head) > likeness(tail))],
-                self.probes.len(),
-            );
-            self.probes.push(Probe::new(
-                level,
-                direction,
-                (tail.point + head.point) / 2.0,
-            ));
-        }
+    /// Adds a probe across a side. It starts from the neighbour most like it.
+    fn split(&mut self, level: usize, side: [usize; 2]) {
+        let [tail, head] = side.map(|lane| self.probes[lane]);
+        let chord = head.point - tail.point;
+        let direction = chord * -Complex::I / chord.norm();
+        let likeness = |probe: Probe| (probe.level, dot(probe.direction, direction));
+        self.copy_lane(side[usize::from(likeness(head) > likeness(tail))], self.probes.len());
+        self.probes.push(Probe { dent: tail.dent, ..Probe::new(level, direction, (tail.point + head.point) / 2.0) });
     }
 
-    /// Drops the probe that holds least area, if that is worth less than `most`.
-    fn drop_least_useful(&mut self, weights: &[f64], most: f64) -> bool {
-        let rings = self.rings();
+    /// The probe that holds least area, if that isn't worth its lane.
+    fn least_useful(&self, rings: &[Vec<usize>], weights: &[f64]) -> Option<usize> {
         let mut worths = vec![0.0; self.probes.len()];
         for (level, ring) in rings.iter().enumerate() {
+            let below = rings[..level].last().filter(|_| level + 1 < self.levels).into_iter().flatten();
+            let hidden: Vec<&Probe> = below.filter(|lane| !ring.contains(lane)).map(|&lane| &self.probes[lane]).collect();
             for (place, &lane) in ring.iter().enumerate() {
-                let [before, own, after] = self.around(ring, place).map(|probe| probe.point);
                 // A lower level's probe that this one hides would take its place.
-                let is_between = |point: &Complex| {
-                    dot(point - before, after - before) > 0.0
-                        && dot(point - after, after - before) < 0.0
-                };
-                let hidden = rings[..level]
-                    .last()
-                    .filter(|_| level + 1 < self.levels)
-                    .into_iter()
-                    .flatten()
-                    .filter(|lower| !ring.contains(lower));
-                let hidden = hidden
-                    .map(|&lower| self.probes[lower].point)
-                    .filter(is_between);
-                let instead = hidden
-                    .map(|point| self.held([before, point, after]))
-                    .fold(0.0, f64::max);
+                let [before, own, after] = self.around(ring, place);
+                let along = |probe: &Probe| dot(probe.point, after.point - before.point);
+                let between = hidden.iter().filter(|probe| (along(before)..along(after)).contains(&along(probe)));
+                let instead = between.map(|probe| self.held([before, probe, after])).fold(0.0, f64::max);
                 worths[lane] += weights[level] * (self.held([before, own, after]) - instead);
             }
         }
-        let mut lanes: Vec<usize> = (0..worths.len())
-            .filter(|&lane| worths[lane] < most)
-            .collect();
-        lanes.sort_by(|&a, &b| worths[a].total_cmp(&worths[b]));
-        let Some(lane) = lanes.into_iter().find(|&lane| self.is_spare(lane)) else {
-            return false;
-        };
-        let ring = &rings[self.probes[lane].level];
-        if let Some([before, _]) = sides(ring).find(|side| side[1] == lane) {
-            self.probes[before].flat_for = FLAT_PERIODS;
+        let spare = (0..worths.len()).filter(|&lane| worths[lane] < WORTH_KEEPING && self.is_spare(lane));
+        spare.min_by(|&a, &b| worths[a].total_cmp(&worths[b]))
+    }
+
+    /// Keeps the top level's probes in the last lanes, since inner ones are cheaper in batches of their own.
+    fn group_lanes(&mut self) {
+        let is_top = |probe: &Probe| probe.level + 1 == self.levels;
+        while let (Some(top), Some(inner)) = (self.probes.iter().position(is_top), self.probes.iter().rposition(|probe| !is_top(probe)))
+            && top < inner
+        {
+            let seeds = [top, inner].map(|lane| self.batches[lane / LANES].seed(lane % LANES));
+            for (lane, seed) in [inner, top].into_iter().zip(&seeds) {
+                self.batches[lane / LANES].set(lane % LANES, seed);
+            }
+            self.probes.swap(top, inner);
         }
-        self.probes.swap_remove(lane);
-        self.copy_lane(self.probes.len(), lane);
-        true
     }
 
     /// Whether its level's directions stay close enough together without it.
@@ -364,8 +335,7 @@ impl Layout {
                 probe.goal = Goal::Tethered {
                     direction: [probe.direction.re, probe.direction.im],
                     point: [point.re, point.im],
-                    stiffness: crate::knob("K0", 0.15) / diameter
-                        + crate::knob("K1", 6.0) * dot(self.loss, probe.direction).abs(),
+                    stiffness: 0.15 / diameter + 6.0 * dot(self.loss, probe.direction).abs(),
                 };
             }
         }

@@ -50,7 +50,7 @@ impl Default for Settings {
         Self {
             quality: Quality::Full,
             threads: 1,
-            tolerance: 0.015,
+            tolerance: 0.008,
         }
     }
 }
@@ -62,7 +62,7 @@ struct Effort {
     /// The share of the stores' joint range of power that the outermost ring must reach.
     reach: f64,
     most_rings: usize,
-    most_batches: usize,
+    most_probes: usize,
     settling_rounds: usize,
     has_hints: bool,
 }
@@ -75,7 +75,7 @@ impl Settings {
                 tolerance,
                 reach: 0.6,
                 most_rings: 2,
-                most_batches: 1,
+                most_probes: tracer::LANES,
                 settling_rounds: 1,
                 has_hints: false,
             },
@@ -83,7 +83,7 @@ impl Settings {
                 tolerance,
                 reach: 0.998,
                 most_rings: 4,
-                most_batches: 8,
+                most_probes: 10 * tracer::LANES,
                 settling_rounds: 5,
                 has_hints: true,
             },
@@ -108,16 +108,18 @@ pub fn summarise(
     certificate::tick("setup"); //DBG
     let anchor = anchor::find(day, &mut Across::new(&model, &meter))?;
     certificate::tick("anchor"); //DBG
-    let frames = allowances::frames(day, anchor.outputs);
+    let mut frames = allowances::frames(day, anchor.outputs);
     let effort = settings.effort();
-    let job = Job {
+    let mut levels = allowances::levels(day, &frames, &effort);
+allowances::rescale(&mut frames, &mut levels);
+let job = Job {
         day,
         effort,
         checker: &checker,
         model: &model,
         meter: &meter,
         frames: &frames,
-        levels: allowances::levels(day, &frames, &effort),
+        levels,
         has_poles: knob("POLES", 1.0) > 0.0
             && settings.quality == Quality::Full
             && frames[0].pattern.iter().any(|energy| *energy > 0.0),

@@ -1,5 +1,6 @@
 //! One thread's walk along its periods: trace, draft, prove, and carry the lanes forward.
 
+use certificate::polygon::dot;
 use certificate::physics::Prover;
 use certificate::{Checker, FREE_NUDGE_MVA, Frame, ProvenPeriod, Rejected, Role, Sheet, least_use};
 use grid::{Complex, Day, Period};
@@ -13,8 +14,7 @@ use crate::{Effort, Error, facets, outer, poles};
 
 /// While the first period's layout settles.
 const SETTLING: Pace = Pace {
-    turn: 0.2,
-    moves: 6,
+    turn: 0.2, moves: 10,
 };
 /// From one period to the next, where every change costs the tracer iterations.
 const WALKING: Pace = Pace {
@@ -66,7 +66,7 @@ impl Job<'_> {
             layout: Layout::new(
                 self.levels.len(),
                 self.effort.tolerance,
-                self.effort.most_batches,
+                self.effort.most_probes,
             ),
         };
         let indices: Vec<usize> = periods.iter().map(|(period, _)| *period).collect();
@@ -140,7 +140,7 @@ impl Walker<'_> {
     ) -> Result<(), Error> {
         for round in 0..self.job.effort.settling_rounds {
             self.trace(period, figures, sketch)?;
-            if round == 0 {
+            if round % 2 == 0 && self.job.effort.has_hints {
                 self.attempt(period, figures, sketch).ok();
             }
             self.layout.adapt(SETTLING);
@@ -178,7 +178,7 @@ impl Walker<'_> {
                     },
                     current: crate::knob("TI", 2e-3),
                 }, //DBG
-                ..Task::new(period, probe.goal)
+                one_dispatch: crate::knob("ONE", 0.5) > if probe.level == levels.len() - 1 { 0.7 } else { 0.2 }, ..Task::new(period, probe.goal)
             });
             let tasks: Vec<Task> = tasks.collect();
             let witnesses = self.across.tracer.trace(batch, &tasks);
@@ -291,7 +291,7 @@ impl Walker<'_> {
             ); //DBG
         } //DBG
         certificate::tick("sheet"); //DBG
-        self.layout.loss = loss_of(sheet) * day.network.base_mva;
+        self.learn(sketch, sheet);
         let [low, high] = sheet.corners[0].exchange;
         let swing = 1.25 * ((high - low).norm() / 2.0 + sheet.corners[0].error);
         let most_use = STANDING_USE / day.periods as f64;
@@ -304,17 +304,28 @@ impl Walker<'_> {
     }
 }
 
-/// How much the rim's blends sag for their length, per MVA.
-fn loss_of(sheet: &Sheet) -> Complex {
-    let (mut bends, mut squares) = (Complex::ZERO, 0.0);
-    for [tail, head] in sheet.rim() {
-        let [from, to] = [tail, head].map(|corner| sheet.corners[usize::from(corner)].exchange[0]);
-        bends -= sheet.edge(tail, head).bend();
-        squares += (to - from).norm_sqr();
-    }
-    if squares > 0.0 {
-        bends / squares
-    } else {
-        Complex::ZERO
+impl Walker<'_> {
+    /// Tells the layout how much the proof's blends sag along the outermost ring.
+    fn learn(&mut self, sketch: &Sketch, sheet: &Sheet) {
+        let (base, ring) = (self.job.day.network.base_mva, &sketch.rings[sketch.rings.len() - 1]);
+        let first_slot = sheet.corners.len() - sheet.poles.len() - ring.len();
+        let (mut bends, mut squares) = (Complex::ZERO, f64::MIN_POSITIVE);
+        for place in 0..ring.len() {
+            let places = [place, (place + 1) % ring.len()];
+            let slots = places.map(|place| (first_slot + place) as u8);
+            let [tail, head] = places.map(|place| &sketch.points[ring[place]]);
+            let chord = head.exchange - tail.exchange;
+            if tail.nudge != Complex::ZERO || chord == Complex::ZERO {
+                continue;
+            }
+            bends -= sheet.edge(slots[0], slots[1]).bend();
+            squares += chord.norm_sqr();
+            let normal = chord * -Complex::I / chord.norm();
+            let sag = sheet.edge(slots[0], slots[1]).sag(normal, 1.0) / 4.0;
+            let pulled = slots.map(|slot| sheet.corners[usize::from(slot)].pull);
+            let depth = sag + pulled[0].min(pulled[1]) * dot(normal, tail.exchange - sketch.centre.exchange);
+            self.layout.note_dent(places.map(|place| ring[place]), depth / base);
+        }
+        self.layout.loss = bends / squares * base;
     }
 }
