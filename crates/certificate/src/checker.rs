@@ -108,11 +108,11 @@ impl<'a> Checker<'a> {
                 flows.load(lane, period, &period.plan);
                 inputs.push(fingerprint(lasting, period));
             }
-            for (lane, (period, exchange)) in batch.iter().zip(flows.solve()).enumerate() {
+            for ((period, exchange), worst) in batch.iter().zip(flows.solve()).zip(flows.worst_limits()) {
                 let lossless = -period.fixed.iter().chain(&period.plan).sum::<Complex>();
                 plans.push(Planned {
                     exchange: exchange.unwrap_or(lossless * day.network.base_mva),
-                    is_feasible: exchange.is_some() && flows.worst_limit(lane).amount < 0.0,
+                    is_feasible: exchange.is_some() && worst.amount < 0.0,
                 });
             }
         }

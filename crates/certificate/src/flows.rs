@@ -52,9 +52,8 @@ impl<'a> Flows<'a> {
         exchanges.map(|exchange| Some(exchange? * day.network.base_mva))
     }
 
-    /// The limit that a solved lane keeps worst.
-    pub fn worst_limit(&self, lane: usize) -> Excess {
-        let voltages: Vec<Complex> = self.voltages.iter().map(|lanes| lanes.lane(lane)).collect();
-        self.day.network.worst_limit(&voltages)
+    /// The limit that each solved lane keeps worst.
+    pub fn worst_limits(&self) -> [Excess; LANES] {
+        self.day.flow.worst_limits(&self.voltages)
     }
 }

@@ -89,7 +89,7 @@ pub fn check(day: &Day, summary: Summary, evidence: Evidence) -> Result<Certifie
     for (index, (claimed, page)) in summary.periods.iter().zip(&evidence.pages).enumerate() {
         let draft = Draft {
             frame: page.frame.clone(),
-            witnesses: page.witnesses.unpack(day.devices.len()).unwrap_or_default(),
+            witnesses: page.witnesses.unpack(day.devices.len()).map_or(Vec::new(), |all| all.witnesses()),
             triangles: page.sheet.triangles.clone(),
             poles: page.sheet.poles.clone(),
             hints: page.hints.clone(),

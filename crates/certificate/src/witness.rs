@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Frame;
 
-/// The position at the top of a range. Its low byte is zero, so coarse positions compress well.
-const TOP: f32 = 127.0 * 256.0;
+/// The position at the top of a range. Its low bits are zero, so coarse positions compress well.
+const TOP: f32 = 31.0 * 1024.0;
 /// Keeps single-precision rounding from leaving an inverter's circle.
 const CIRCLE_SHARE: f64 = 1.0 - 1e-6;
 
@@ -184,63 +184,60 @@ fn position([low, high]: [f32; 2], value: f32, step: f32) -> i16 {
 pub(crate) struct Packed {
     /// Each witness's role, number of ends and nudge.
     heads: Vec<(Role, u8, [f32; 2])>,
-    /// The high bytes of each end's differences from the end before, then all the low bytes.
+    /// The high bytes of all positions, then the low bytes. Each device's lie together, since
+    /// they take few values and neighbouring devices often repeat them.
     #[serde(with = "serde_bytes")]
-    bytes: Vec<u8>,
+    bytes: Box<[u8]>,
 }
 
 impl Packed {
     pub fn new(witnesses: &[Witness]) -> Self {
-        let ends = || witnesses.iter().flat_map(|witness| &witness.ends);
-        let total = ends().map(Vec::len).sum();
+        let ends: Vec<&[i16]> = witnesses.iter().flat_map(|witness| &witness.ends).map(|end| &end[..]).collect();
+        let total = ends.iter().map(|end| end.len()).sum();
         let mut planes = vec![0; 2 * total];
         let (highs, lows) = planes.split_at_mut(total);
-        let width = ends().next().map_or(0, Vec::len).max(1);
-        let zeros = vec![0; width];
-        let befores = std::iter::once(&zeros).chain(ends());
-        let rows = highs.chunks_mut(width).zip(lows.chunks_mut(width));
-        for ((highs, lows), (end, before)) in rows.zip(ends().zip(befores)) {
-            for ((high, low), (new, old)) in highs.iter_mut().zip(lows).zip(end.iter().zip(before))
-            {
-                [*low, *high] = new.wrapping_sub(*old).to_le_bytes();
+        for (place, (highs, lows)) in highs.chunks_mut(ends.len()).zip(lows.chunks_mut(ends.len())).enumerate() {
+            for ((high, low), end) in highs.iter_mut().zip(lows).zip(&ends) {
+                [*low, *high] = end[place].to_le_bytes();
             }
         }
-        let compressed =
-            zstd::bulk::compress(&planes, 1).expect("compressing in memory can't fail");
+        let compressed = zstd::bulk::compress(&planes, 1).expect("compressing in memory can't fail");
         let head = |witness: &Witness| (witness.role, witness.ends.len() as u8, witness.nudge);
-        Self {
-            heads: witnesses.iter().map(head).collect(),
-            bytes: compressed.as_slice().into(),
-        }
+        Self { heads: witnesses.iter().map(head).collect(), bytes: compressed.as_slice().into() }
     }
 
     /// `None` if the bytes are not the witnesses of this many devices.
-    pub fn unpack(&self, devices: usize) -> Option<Vec<Witness>> {
-        let width = 2 * devices;
-        let total = width
-            * self
-                .heads
-                .iter()
-                .map(|head| usize::from(head.1))
-                .sum::<usize>();
-        let planes = zstd::bulk::decompress(&self.bytes, 2 * total).ok()?;
-        let (mut highs, mut lows) = planes.split_at_checked(total)?;
-        let mut end = vec![0_i16; width];
-        let mut next_end = || {
-            let bytes = lows
-                .split_off(..width)?
-                .iter()
-                .zip(highs.split_off(..width)?);
-            for (position, (&low, &high)) in end.iter_mut().zip(bytes) {
-                *position = position.wrapping_add(i16::from_le_bytes([low, high]));
-            }
-            Some(end.clone())
+    pub fn unpack(&self, devices: usize) -> Option<Unpacked<'_>> {
+        let ends = count_ends(&self.heads);
+        let planes = zstd::bulk::decompress(&self.bytes, 4 * devices * ends).ok()?;
+        (planes.len() == 4 * devices * ends).then_some(Unpacked { heads: &self.heads, planes })
+    }
+}
+
+fn count_ends(heads: &[(Role, u8, [f32; 2])]) -> usize {
+    heads.iter().map(|head| usize::from(head.1)).sum()
+}
+
+/// A dispatch needs only a few witnesses, so each is read when asked for.
+pub(crate) struct Unpacked<'a> {
+    heads: &'a [(Role, u8, [f32; 2])],
+    planes: Vec<u8>,
+}
+
+impl Unpacked<'_> {
+    pub fn witness(&self, slot: usize) -> Witness {
+        let (role, ends, nudge) = self.heads[slot];
+        let (first, stride) = (count_ends(&self.heads[..slot]), count_ends(self.heads));
+        let (highs, lows) = self.planes.split_at(self.planes.len() / 2);
+        let end = |end: usize| {
+            let rows = highs.chunks_exact(stride).zip(lows.chunks_exact(stride));
+            rows.map(|(highs, lows)| i16::from_le_bytes([lows[end], highs[end]])).collect()
         };
-        let witness = |&(role, ends, nudge): &(Role, u8, [f32; 2])| {
-            let ends = (0..ends).map(|_| next_end()).collect::<Option<_>>()?;
-            Some(Witness { role, ends, nudge })
-        };
-        self.heads.iter().map(witness).collect()
+        Witness { role, ends: (first..first + usize::from(ends)).map(end).collect(), nudge }
+    }
+
+    pub fn witnesses(&self) -> Vec<Witness> {
+        (0..self.heads.len()).map(|slot| self.witness(slot)).collect()
     }
 }
 

@@ -111,6 +111,8 @@ pub fn levels(day: &Day, frames: &[Frame], effort: &Effort) -> Vec<f32> {
         .iter()
         .position(|range| *range >= effort.reach * whole)
         .unwrap_or(0);
+    // Markets trade blocks of one, two and four hours most.
+    let importance = |share: f32| if [0.25, 0.125, 0.0625].contains(&share) { crate::knob("IMP", 12.0) } else { 1.0 };
     let cost = |low: usize, high: usize| {
         let rise = ranges[high] - ranges[low];
         let line = |step: usize| {
@@ -118,7 +120,7 @@ pub fn levels(day: &Day, frames: &[Frame], effort: &Effort) -> Vec<f32> {
                 + rise * f64::from((shares[step] - shares[low]) / (shares[high] - shares[low]))
         };
         let lost: f64 = (low.max(top.saturating_sub(JUDGED_STEPS)) + 1..high)
-            .map(|step| 1.0 - line(step) / ranges[step])
+            .map(|step| importance(shares[step]) * (1.0 - line(step) / ranges[step]))
             .sum();
         lost / JUDGED_STEPS as f64 + crate::knob("SP", SPACING_PRICE) * (rise / whole).powi(2)
     };
@@ -135,7 +137,12 @@ pub fn levels(day: &Day, frames: &[Frame], effort: &Effort) -> Vec<f32> {
             best[high] = (total, [&best[low].1[..], &[shares[high]]].concat());
         }
     }
-    best.swap_remove(top).1
+    let mut levels = best.swap_remove(top).1;
+    // Where the network binds before the stores do, the lowest level already wastes energy.
+    if levels.len() > 3 {
+        levels.insert(1, levels[1] / 2.0);
+    }
+    levels
 }
 
 /// Where the top level needs only a small share of the allowances, halves them until it doesn't.

@@ -80,7 +80,7 @@ pub fn centres(
         held[period] = outputs[period].iter().map(|&power| [power; 2]).collect();
     }
     across.trace(periods, |period| Task {
-        store_power: &held[period],
+        store_power: &held[period], one_dispatch: crate::knob("OC", 1.0) > 0.0,
         ..Task::new(period, Goal::Centre)
     })
 }

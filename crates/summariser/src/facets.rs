@@ -12,7 +12,7 @@ use crate::hull::lower_hull;
 /// How far a face must save the set from moving in to be worth publishing, as a share of its radius.
 const WALL_WORTH: f64 = 5e-4;
 /// The same for a face that only says how much energy some distance from the anchor takes.
-const FLOOR_WORTH: f64 = 1e-2;
+const FLOOR_WORTH: f64 = 6e-3;
 
 /// A face of the hull, and how far in its cells have pushed it.
 struct Candidate {

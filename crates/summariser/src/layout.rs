@@ -22,6 +22,10 @@ const WIDEST_TURN: f64 = 0.33 * TAU;
 /// The share of a ring's tolerance that a new probe must gain, and that an old one must hold.
 const WORTH_ADDING: f64 = 0.07;
 const WORTH_KEEPING: f64 = 0.03;
+/// A side may sag by this share of the diameter more than its length explains.
+const DEEPEST_DENT: f64 = 0.005;
+/// A side shorter than this share of the diameter won't sag less for being split.
+const SHORTEST_SIDE: f64 = 0.06;
 /// How many periods a side that a probe found flat is left alone.
 const FLAT_PERIODS: usize = 12;
 
@@ -76,6 +80,8 @@ pub struct Layout {
     pub batches: Vec<Ring>,
     /// Blending two exchanges that are d apart lowers them by up to `loss × |d|² / 4`.
     pub loss: Complex,
+    /// The largest distance between two probes, when last adapted.
+    diameter: f64,
     levels: usize,
     tolerance: f64,
     most_probes: usize,
@@ -92,7 +98,7 @@ impl Layout {
         };
         let probes: Vec<Probe> = (0..levels).flat_map(ring).collect();
         let batches = vec![Ring::default(); most_probes.div_ceil(LANES)];
-        Self { probes, batches, loss: Complex::ZERO, levels, tolerance, most_probes }
+        Self { probes, batches, loss: Complex::ZERO, diameter: 0.0, levels, tolerance, most_probes }
     }
 
     /// Notes how deep the proof's side from one probe to the next lies within their chord.
@@ -163,8 +169,10 @@ impl Layout {
     /// The area that blending loses along a chord.
     fn sag_area(&self, chord: Complex, dent: f64) -> f64 {
         let outward = chord * -Complex::I;
-        let typical = dot(self.loss, outward).max(-crate::knob("NS", 0.5) * dot(self.loss, outward)) / 4.0;
-        typical.max(crate::knob("DENT", 1.0) * dent * chord.norm_sqr().sqrt()) * chord.norm_sqr()
+        let typical = dot(self.loss, outward).max(-0.5 * dot(self.loss, outward)) / 4.0;
+        let length = chord.norm_sqr().sqrt();
+ let found = if length > crate::knob("SS", SHORTEST_SIDE) * self.diameter { dent * length } else { 0.0 };
+ typical.max(found) * chord.norm_sqr()
     }
 
     /// The area likely lost between two neighbours of a ring.
@@ -191,8 +199,10 @@ impl Layout {
 
     /// Adds, drops and turns probes, given where they all last ended.
     pub fn adapt(&mut self, pace: Pace) {
+        self.diameter = self.measure_diameter();
         let mut rings = self.rings();
         let weights = self.weigh(&rings);
+        self.reconcile(&rings[self.levels - 1]);
         for _ in 0..pace.moves {
             let Some(lane) = self.least_useful(&rings, &weights) else { break };
             if let Some([before, _]) = sides(&rings[self.probes[lane].level]).find(|side| side[1] == lane) {
@@ -210,13 +220,29 @@ impl Layout {
         self.group_lanes();
     }
 
+    /// Where losses are to be large, lanes can settle on different local optima, and their blend sags
+    /// however near they are. Starting one from the other brings them back on one path.
+    fn reconcile(&mut self, ring: &[usize]) {
+        let deepest = crate::knob("RC", DEEPEST_DENT) * self.diameter;
+        let mut has_moved = None;
+        for [tail, head] in sides(ring) {
+            let chord = self.probes[head].point - self.probes[tail].point;
+            let typical = self.sag_area(chord, 0.0) / chord.norm();
+            let is_dented = self.probes[tail].dent * chord.norm_sqr() > deepest + typical;
+            if is_dented && has_moved != Some(tail) {
+                self.copy_lane(tail, head);
+                has_moved = Some(head);
+            }
+        }
+    }
+
     /// What a unit of area is worth in each ring: more while the ring is beyond its tolerance.
     fn weigh(&self, rings: &[Vec<usize>]) -> Vec<f64> {
         let area = |ring: &Vec<usize>| {
             Polygon(ring.iter().map(|&lane| self.probes[lane].point).collect()).area()
         };
         let top = self.levels - 1;
-        let least = (THIN_SHARE * area(&rings[top])).max(0.01 * self.diameter().powi(2));
+        let least = (THIN_SHARE * area(&rings[top])).max(0.01 * self.diameter.powi(2));
         let weigh = |(level, ring): (usize, &Vec<usize>)| {
             let tolerance = self.tolerance
                 * if level == top {
@@ -226,7 +252,7 @@ impl Layout {
                 };
             let weight = (tolerance * area(ring).max(least)).recip();
             let error = weight * sides(ring).map(|side| self.gap(side)).sum::<f64>();
-            weight * error.clamp(0.5, 2.0).powi(2)
+            weight * error.clamp(0.5, 1.4).powi(2)
         };
         rings.iter().enumerate().map(weigh).collect()
     }
@@ -314,7 +340,7 @@ impl Layout {
     /// A probe holds most area where the boundary is parallel to its neighbours' chord. Where blends
     /// sag, a tether also draws it towards that chord's middle.
     fn steer(&mut self, most_turn: f64) {
-        let diameter = self.diameter();
+        let diameter = self.diameter;
         let mut steered = self.probes.clone();
         for (level, ring) in self.rings().iter().enumerate() {
             for (place, &lane) in ring
@@ -342,7 +368,7 @@ impl Layout {
         self.probes = steered;
     }
 
-    fn diameter(&self) -> f64 {
+    fn measure_diameter(&self) -> f64 {
         let spans = self
             .probes
             .iter()

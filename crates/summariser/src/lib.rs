@@ -19,6 +19,7 @@ mod layout;
 mod outer;
 mod poles;
 mod progress;
+mod reuse;
 mod sketch;
 mod walk;
 
@@ -31,6 +32,7 @@ pub use error::Error;
 pub use hold::{Held, hold};
 use progress::Meter;
 pub use progress::Progress;
+pub use reuse::WarmStart;
 use walk::Job;
 
 /// A thread's first period starts cold, which a shorter walk wouldn't repay.
@@ -64,7 +66,8 @@ struct Effort {
     most_rings: usize,
     most_probes: usize,
     settling_rounds: usize,
-    has_hints: bool,
+    /// Whether to offer the poles, and to tighten the outer bound.
+    is_full: bool,
 }
 
 impl Settings {
@@ -77,7 +80,7 @@ impl Settings {
                 most_rings: 2,
                 most_probes: tracer::LANES,
                 settling_rounds: 1,
-                has_hints: false,
+                is_full: false,
             },
             Quality::Full => Effort {
                 tolerance,
@@ -85,34 +88,31 @@ impl Settings {
                 most_rings: 4,
                 most_probes: 10 * tracer::LANES,
                 settling_rounds: 5,
-                has_hints: true,
+                is_full: true,
             },
         }
     }
 }
 
-/// What one run leaves to speed up the next.
-#[derive(Clone, Debug, Default)]
-pub struct WarmStart {}
-
-/// Computes and proves the day's summary.
-pub fn summarise(
-    day: &Day,
-    settings: &Settings,
-    _warm: &mut WarmStart,
-    progress: &dyn Progress,
-) -> Result<Certified, Error> {
+/// Computes and proves the day's summary. A coarse run neither uses nor changes `warm`.
+pub fn summarise(day: &Day, settings: &Settings, warm: &mut WarmStart, progress: &dyn Progress) -> Result<Certified, Error> {
     certificate::tick("_"); //DBG
     let (checker, model) = (Checker::new(day)?, tracer::Model::new(day));
-    let meter = Meter::new(progress, day.periods);
+    let (meter, effort) = (Meter::new(progress, day.periods), settings.effort());
     certificate::tick("setup"); //DBG
     let anchor = anchor::find(day, &mut Across::new(&model, &meter))?;
-    certificate::tick("anchor"); //DBG
     let mut frames = allowances::frames(day, anchor.outputs);
-    let effort = settings.effort();
     let mut levels = allowances::levels(day, &frames, &effort);
-allowances::rescale(&mut frames, &mut levels);
-let job = Job {
+    allowances::rescale(&mut frames, &mut levels);
+    certificate::tick("anchor"); //DBG
+
+    let mut cold = WarmStart::default();
+    let warm = if effort.is_full { warm } else { &mut cold };
+    let proven = warm.carry(day, settings.tolerance, &checker, &mut frames);
+    let open = anchor.centres.into_iter().enumerate().filter(|(period, _)| proven[*period].is_none());
+    let open: Vec<_> = open.collect();
+    meter.finish(day.periods - open.len())?;
+    let job = Job {
         day,
         effort,
         checker: &checker,
@@ -120,18 +120,13 @@ let job = Job {
         meter: &meter,
         frames: &frames,
         levels,
-        has_poles: knob("POLES", 1.0) > 0.0
-            && settings.quality == Quality::Full
-            && frames[0].pattern.iter().any(|energy| *energy > 0.0),
+        has_poles: effort.is_full && frames[0].pattern.iter().any(|energy| *energy > 0.0),
         steps: sketch::steps(day),
     };
-    certificate::tick("frames"); //DBG
-    let proven = share_out(
-        &job,
-        anchor.centres.into_iter().enumerate().collect(),
-        settings.threads,
-    )?;
-    let periods: Vec<ProvenPeriod> = proven.into_iter().map(|(_, proven)| proven).collect();
+    for (period, fresh) in share_out(&job, open, settings.threads)? {
+        proven[period] = Some(fresh);
+    }
+    let periods: Vec<ProvenPeriod> = proven.iter().flatten().cloned().collect();
     Ok(checker.certify(settings.quality, &periods)?)
 }
 

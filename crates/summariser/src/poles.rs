@@ -10,11 +10,10 @@ use crate::allowances::fastest_cycle;
 use crate::sketch::Point;
 
 /// The shares of the stores' fastest rate to try, until the network carries one.
-const SHARES: [f64; 3] = [1.0, 0.5, 0.15];
+const SHARES: [f64; 3] = [1.0, 0.7, 0.3];
 /// A pole is part of every cell, so it needs more room than a ring's witness.
 const MARGIN: Margin = Margin {
-    voltage: 5e-3,
-    current: 1e-2,
+    voltage: 0.03, current: 0.05,
 };
 
 /// For each of `periods`, its charging and its releasing pole, where the network can carry one.
@@ -41,10 +40,8 @@ pub fn trace(
             }
             let found = across.trace(&open, |period| Task {
                 store_power: &held[period].1,
-                margin: Margin {
-                    voltage: crate::knob("PV", MARGIN.voltage),
-                    current: crate::knob("PI", MARGIN.current),
-                },
+one_dispatch: true,
+                margin: MARGIN,
                 ..Task::new(period, Goal::Support([-1.0, 0.0]))
             })?;
             for (period, found) in open.into_iter().zip(found) {

@@ -9,12 +9,14 @@ use grid::{Complex, Day, Period};
 
 use crate::join;
 
-/// The steps between positions: 254 to a range, and for large devices 4,064.
-const STEPS: [f32; 2] = [256.0, 16.0];
+/// The steps between positions: 62 to a range, and for large devices 992.
+const STEPS: [f32; 2] = [1024.0, 64.0];
 /// A device is large if it has this share of all devices' range.
 const LARGE_SHARE: f64 = 0.004;
 /// A plan this far within a side, as a share of its length, is in the set without being a witness.
 const WELL_INSIDE: f64 = 0.01;
+/// The outer bound costs the same for any eight hints.
+const MOST_HINTS: usize = 16;
 const NUDGE_DIRECTIONS: usize = 12;
 
 /// A dispatch on its way to becoming a witness.
@@ -156,15 +158,35 @@ impl Sketch {
             }
         };
         let hint =
-            |&(_, slot): &(Complex, u8)| Some((slot, points[usize::from(slot)].hint.clone()?));
+            |&(_, slot): &(Complex, u8)| Some((points[usize::from(slot)].exchange, slot, points[usize::from(slot)].hint.as_ref()?));
         Draft {
             frame: frame.clone(),
             witnesses: points.iter().map(witness).collect(),
             triangles,
             poles,
-            hints: rings[rings.len() - 1].iter().filter_map(hint).collect(),
+            hints: spread(rings[rings.len() - 1].iter().filter_map(hint).collect()),
         }
     }
+}
+
+/// Thins a ring's hints, dropping first the one whose neighbours' tangents meet nearest to it.
+fn spread(mut hints: Vec<(Complex, u8, &Hint)>) -> Vec<(u8, Hint)> {
+    while hints.len() > crate::knob("MH", MOST_HINTS as f64) as usize {
+        let overshoot = |place: usize| {
+            let around = [hints.len() - 1, 0, 1].map(|step| hints[(place + step) % hints.len()]);
+            let normals = around.map(|(.., hint)| Complex::new(hint.direction[0].into(), hint.direction[1].into()));
+            let turn = cross(normals[0], normals[2]);
+            let along = dot(normals[2], around[2].0 - around[0].0) / turn;
+            match (turn > 1e-3, dot(normals[0], normals[2]) > 0.0) {
+                (true, _) => dot(normals[1], around[0].0 + normals[0] * Complex::I * along - around[1].0),
+                (false, true) => 0.0,
+                (false, false) => f64::INFINITY,
+            }
+        };
+        let overshoots = (0..hints.len()).map(overshoot).enumerate();
+        hints.remove(overshoots.min_by(|a, b| a.1.total_cmp(&b.1)).map_or(0, |least| least.0));
+    }
+    hints.into_iter().map(|(_, slot, hint)| (slot, hint.clone())).collect()
 }
 
 /// Each device's step between positions. Small devices' rounding errors average out.
@@ -177,14 +199,14 @@ pub fn steps(day: &Day) -> Vec<f32> {
                 .max(*size);
         }
     }
-    let large = LARGE_SHARE * sizes.iter().sum::<f64>();
+    let large = crate::knob("LS", LARGE_SHARE) * sizes.iter().sum::<f64>();
     sizes
         .iter()
         .map(|&size| {
             if size > large {
                 STEPS[1]
             } else {
-                crate::knob("ST", 256.0) as f32
+                crate::knob("ST", 1024.0) as f32
             }
         })
         .collect()

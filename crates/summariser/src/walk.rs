@@ -140,7 +140,7 @@ impl Walker<'_> {
     ) -> Result<(), Error> {
         for round in 0..self.job.effort.settling_rounds {
             self.trace(period, figures, sketch)?;
-            if round % 2 == 0 && self.job.effort.has_hints {
+            if round % 2 == 0 && self.job.effort.is_full {
                 self.attempt(period, figures, sketch).ok();
             }
             self.layout.adapt(SETTLING);
@@ -172,18 +172,18 @@ impl Walker<'_> {
                 store_power: &powers[probe.level],
                 margin: tracer::Margin {
                     voltage: if probe.level == levels.len() - 1 {
-                        crate::knob("TV", 2e-4)
+                        crate::knob("TV", 5e-5)
                     } else {
                         crate::knob("IV", 2e-4)
                     },
-                    current: crate::knob("TI", 2e-3),
+                    current: crate::knob("TI", 5e-4),
                 }, //DBG
                 one_dispatch: crate::knob("ONE", 0.5) > if probe.level == levels.len() - 1 { 0.7 } else { 0.2 }, ..Task::new(period, probe.goal)
             });
             let tasks: Vec<Task> = tasks.collect();
             let witnesses = self.across.tracer.trace(batch, &tasks);
             for (lane, (probe, witness)) in probes.iter_mut().zip(witnesses).enumerate() {
-                let hint = (effort.has_hints && probe.level + 1 == levels.len())
+                let hint = (effort.is_full && probe.level + 1 == levels.len())
                     .then(|| outer::hint(self.across.tracer.prices(lane)));
                 let point = match witness.slack > HOPELESS_SLACK {
                     true => Point {
@@ -255,8 +255,8 @@ impl Walker<'_> {
         } = self.job;
         let draft = sketch.draft(day, figures, &frames[period], steps);
         certificate::tick("draft"); //DBG
-        let proven = checker
-            .prove(&mut self.prover, period, draft)
+        if std::env::var("RAW").is_ok() && period % 24 == 12 { std::fs::write(format!("/tmp/summariser/raw{period}.json"), format!("{{\"kind\":{:?},\"bus\":{:?},\"steps\":{:?},\"w\":{:?}}}", day.devices.iter().map(|d| d.kind as u8).collect::<Vec<_>>(), day.devices.iter().map(|d| d.bus).collect::<Vec<_>>(), steps, draft.witnesses.iter().map(|w| &w.ends).collect::<Vec<_>>())).unwrap(); } //DBG
+let proven = checker.prove(&mut self.prover, period, draft)
             .map_err(Setback::Rejected)?;
         let sheet = proven.sheet();
         if std::env::var("DUMP").is_ok() {

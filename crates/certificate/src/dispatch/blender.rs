@@ -6,23 +6,27 @@ use grid::{Complex, Day, Period};
 use num_complex::Complex32;
 
 use super::search::Spot;
-use crate::evidence::Page;
+use crate::witness::Unpacked;
 use crate::{Decoder, Evidence, Frame, Sheet, Witness};
 
 /// The witnesses of one period, read against the devices and the forecast as they are now.
-pub struct Opened {
+pub struct Opened<'a> {
     pub figures: Period,
     frame: Frame,
-    witnesses: Vec<Witness>,
+    witnesses: Unpacked<'a>,
+    /// Where the devices have changed since the proof: each one's place among the old.
+    places: Option<Vec<Option<usize>>>,
 }
 
-impl Opened {
+impl<'a> Opened<'a> {
     /// `None` if the page is damaged.
-    pub fn new(day: &Day, evidence: &Evidence, page: &Page, period: usize) -> Option<Self> {
+    pub fn new(day: &Day, evidence: &'a Evidence, period: usize) -> Option<Self> {
+        let page = &evidence.pages[period];
         let mut opened = Self {
             figures: day.period(period),
             frame: page.frame.clone(),
             witnesses: page.witnesses.unpack(evidence.devices.len())?,
+            places: None,
         };
         let now = day.devices.iter().map(|device| (&device.id, &device.store));
         if !now.eq(evidence.devices.iter().map(|(id, store)| (id, store))) {
@@ -31,31 +35,23 @@ impl Opened {
         Some(opened)
     }
 
-    /// Drops the devices that have gone since the proof, and holds new ones on their plan.
-    fn match_devices(&mut self, day: &Day, evidence: &Evidence) {
-        let places = evidence.devices.iter().enumerate();
-        let places: HashMap<_, _> = places
-            .map(|(index, (id, store))| (id, (index, *store)))
-            .collect();
-        let before: Vec<_> = day
-            .devices
-            .iter()
-            .map(|device| places.get(&device.id))
-            .collect();
-        for end in self
-            .witnesses
-            .iter_mut()
-            .flat_map(|witness| &mut witness.ends)
-        {
-            let (in_p, in_q) = end.split_at(evidence.devices.len());
-            let in_p = before
-                .iter()
-                .map(|place| place.map_or(i16::MAX, |place| in_p[place.0]));
-            let in_q = before
-                .iter()
-                .map(|place| place.map_or(0, |place| in_q[place.0]));
+    /// Devices that have gone since the proof are dropped, and new ones stay on their plan.
+    fn witness(&self, slot: usize) -> Witness {
+        let mut witness = self.witnesses.witness(slot);
+        for (end, places) in witness.ends.iter_mut().zip(self.places.iter().cycle()) {
+            let (in_p, in_q) = end.split_at(end.len() / 2);
+            let in_p = places.iter().map(|place| place.map_or(i16::MAX, |place| in_p[place]));
+            let in_q = places.iter().map(|place| place.map_or(0, |place| in_q[place]));
             *end = in_p.chain(in_q).collect();
         }
+        witness
+    }
+
+    fn match_devices(&mut self, day: &Day, evidence: &Evidence) {
+        let places = evidence.devices.iter().enumerate();
+        let places: HashMap<_, _> = places.map(|(index, (id, store))| (id, (index, *store))).collect();
+        let before: Vec<_> = day.devices.iter().map(|device| places.get(&device.id)).collect();
+        self.places = Some(before.iter().map(|place| place.map(|place| place.0)).collect());
         let old = std::mem::take(&mut self.frame);
         for store in &day.stores {
             let index = before[store.device].and_then(|place| place.1);
@@ -74,9 +70,10 @@ impl Opened {
 /// Blends at one voltage and one pair of pole weights, decoding each witness when first needed.
 pub struct Blender<'a> {
     sheet: &'a Sheet,
-    witnesses: &'a [Witness],
+    opened: &'a Opened<'a>,
     decoder: Decoder<'a>,
-    decoded: Vec<Option<[Vec<Complex32>; 2]>>,
+    /// Each witness's outputs at the ends of the band, and its nudge.
+    decoded: Vec<Option<([Vec<Complex32>; 2], Complex)>>,
     along_band: f64,
     poles: [f64; 2],
 }
@@ -91,9 +88,9 @@ impl<'a> Blender<'a> {
     ) -> Self {
         Self {
             sheet,
-            witnesses: &opened.witnesses,
+            opened,
             decoder: Decoder::new(day, &opened.figures, &opened.frame),
-            decoded: vec![None; opened.witnesses.len()],
+            decoded: vec![None; sheet.corners.len()],
             along_band,
             poles,
         }
@@ -111,7 +108,7 @@ impl<'a> Blender<'a> {
             let pull = self.sheet.corners[index].pull;
             parts.push((index, weight * (1.0 - pull)));
             centre += weight * pull;
-            nudge += self.witnesses[index].nudge_mva() * weight;
+            nudge += self.decode(index).1 * weight;
         }
         parts.push((0, centre));
         (self.blend(&parts), nudge)
@@ -122,12 +119,19 @@ impl<'a> Blender<'a> {
         self.blend(&[(0, 1.0)])
     }
 
+    fn decode(&mut self, slot: usize) -> &([Vec<Complex32>; 2], Complex) {
+        self.decoded[slot].get_or_insert_with(|| {
+            let witness = self.opened.witness(slot);
+            (self.decoder.outputs(&witness), witness.nudge_mva())
+        })
+    }
+
     fn blend(&mut self, parts: &[(usize, f64)]) -> Vec<Complex> {
-        let mut outputs = vec![Complex::ZERO; self.witnesses[0].ends[0].len() / 2];
+        let mut outputs = vec![Complex::ZERO; self.opened.figures.plan.len()];
+        let shares = [1.0 - self.along_band, self.along_band];
         for &(index, weight) in parts.iter().filter(|(_, weight)| *weight > 0.0) {
-            let ends = self.decoded[index]
-                .get_or_insert_with(|| self.decoder.outputs(&self.witnesses[index]));
-            for (end, share) in ends.iter().zip([1.0 - self.along_band, self.along_band]) {
+            let (ends, _) = self.decode(index);
+            for (end, share) in ends.iter().zip(shares) {
                 for (sum, output) in outputs.iter_mut().zip(end) {
                     *sum += Complex::new(output.re.into(), output.im.into()) * (weight * share);
                 }

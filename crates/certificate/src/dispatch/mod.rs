@@ -143,7 +143,7 @@ fn follow(
                 limit: "damaged evidence".into(),
                 shortfall_mw: 0.0,
             };
-            Opened::new(day, evidence, &evidence.pages[period], period).ok_or_else(damaged)
+            Opened::new(day, evidence, period).ok_or_else(damaged)
         };
         let opened = periods.clone().map(open).collect::<Result<Vec<_>, _>>()?;
         let mut lanes: Vec<Lane> = periods
@@ -176,7 +176,8 @@ fn follow(
             settled.push((blend, nudge, spent));
         }
         let results = lanes.iter_mut().zip(settled).zip(flows.solve()).enumerate();
-        for (index, ((lane, (blend, nudge, spent)), made)) in results {
+        let worst = flows.worst_limits();
+for (index, ((lane, (blend, nudge, spent)), made)) in results {
             let [p, q] = exchanges[lane.period];
             let miss = made.map_or(f64::INFINITY, |made| (made - Complex::new(p, q)).norm());
             let tolerance = if nudge.norm() > FREE_NUDGE_MVA {
@@ -184,7 +185,7 @@ fn follow(
             } else {
                 0.0
             };
-            let worst = flows.worst_limit(index);
+            let worst = worst[index];
             let (limit, shortfall_mw) = if made.is_none() {
                 (
                     "voltage collapse".into(),
@@ -308,7 +309,7 @@ impl Lane<'_> {
                 .collect();
             flows.load(0, self.figures, &blend);
             let made = flows.solve()[0];
-            let is_safe = made.is_some() && flows.worst_limit(0).amount <= 0.0;
+            let is_safe = made.is_some() && flows.worst_limits()[0].amount <= 0.0;
             if is_safe || range.end == 1.0 {
                 distance = made.map_or(distance, |made| (made - self.target).norm());
             }
