@@ -9,8 +9,8 @@ use grid::{Complex, Day, Period};
 
 use crate::join;
 
-/// The steps between positions: 62 to a range, and for large devices 992.
-const STEPS: [f32; 2] = [1024.0, 64.0];
+/// The steps between positions: 248 to a range, and for large devices 1,984.
+const STEPS: [f32; 2] = [256.0, 32.0];
 /// A device is large if it has this share of all devices' range.
 const LARGE_SHARE: f64 = 0.004;
 /// A plan this far within a side, as a share of its length, is in the set without being a witness.
@@ -206,7 +206,7 @@ pub fn steps(day: &Day) -> Vec<f32> {
             if size > large {
                 STEPS[1]
             } else {
-                crate::knob("ST", 1024.0) as f32
+                crate::knob("ST", 256.0) as f32
             }
         })
         .collect()
