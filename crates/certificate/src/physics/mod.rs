@@ -15,6 +15,7 @@
 
 pub(crate) mod circuit;
 pub(crate) mod disc;
+mod far;
 mod model;
 mod near;
 mod proof;

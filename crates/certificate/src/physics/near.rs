@@ -3,9 +3,12 @@
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
 use super::skeleton::Edge;
-use super::terms::{Largest, Scene, Terms, balance, change};
-use super::tile::{LANES, turn, turn_complex};
+use super::terms::{Largest, Scene, Terms, change};
+use super::tile::{LANES, STRIP, strips, turn, turn_complex};
 use super::witness::{inside_band, larger, load_ends};
+
+/// One of a witness's values at both ends of the band, in blocks.
+type Values<'a> = &'a [[C32s; 2]];
 
 impl Terms {
     /// Finds the edges' responses, their mismatches, and their sums without the tube.
@@ -18,23 +21,28 @@ impl Terms {
     /// Makes `v a* + b i*` nearly equal `Δv Δi*` at each edge's middle. Any a is sound.
     #[inline(always)]
     fn choose_bends<S: Simd>(&mut self, simd: S, scene: Scene, edges: &[Edge]) {
-        let [mut bends, mut feedbacks] = [[C32s::ZERO; LANES]; 2];
-        for block in 0..scene.model.bus_blocks() {
+        let [mut bends, mut feedbacks] = [[[C32s::ZERO; LANES]; STRIP]; 2];
+        for strip in strips(scene.model.bus_blocks()) {
             for (lane, edge) in edges.iter().enumerate() {
                 let (from, to) = (scene.witnesses[edge.ends[0]], scene.witnesses[edge.ends[1]]);
-                let voltages = [&from.quantities[block], &to.quantities[block]];
-                let currents = [&from.currents[block], &to.currents[block]];
-                let (v, i) = (
-                    change(simd, voltages[0], voltages[1]),
-                    change(simd, currents[0], currents[1]),
-                );
-                let total = total(simd, voltages);
-                let inverse = total * total.norm_sqr().recip();
-                bends[lane].store((i[0].mul_conj(v[0]) + i[1].mul_conj(v[1])) * inverse * 2.0);
-                feedbacks[lane].store(self::total(simd, currents) * inverse);
+                for (place, block) in (0..STRIP).zip(strip.clone()) {
+                    let voltages = [&from.quantities[block], &to.quantities[block]];
+                    let currents = [&from.currents[block], &to.currents[block]];
+                    let (v, i) = (
+                        change(simd, voltages[0], voltages[1]),
+                        change(simd, currents[0], currents[1]),
+                    );
+                    let voltage = total(simd, voltages);
+                    let inverse = voltage * voltage.norm_sqr().recip();
+                    bends[place][lane]
+                        .store((i[0].mul_conj(v[0]) + i[1].mul_conj(v[1])) * inverse * 2.0);
+                    feedbacks[place][lane].store(total(simd, currents) * inverse);
+                }
             }
-            turn_complex(simd, &bends, &mut self.bends[block * LANES..]);
-            turn_complex(simd, &feedbacks, &mut self.feedback[block * LANES..]);
+            for (place, block) in strip.enumerate() {
+                turn_complex(simd, &bends[place], &mut self.bends[block * LANES..]);
+                turn_complex(simd, &feedbacks[place], &mut self.feedback[block * LANES..]);
+            }
         }
         self.response[..self.bends.len()].copy_from_slice(&self.bends);
         scene.model.sweep.solve(simd, &mut self.response);
@@ -55,91 +63,116 @@ impl Terms {
         let Scene {
             model, range, tube, ..
         } = scene;
-        let [mut bends, mut responses] = [[C32s::ZERO; LANES]; 2];
-        let [mut uppers, mut lowers, mut mismatches] = [[F32s::ZERO; LANES]; 3];
-        for block in 0..model.quantity_blocks() {
-            let (is_bus, low_block) = (block < model.bus_blocks(), model.quantity_blocks() + block);
-            turn_complex(simd, &self.response[block * LANES..], &mut responses);
-            if is_bus {
-                turn_complex(simd, &self.bends[block * LANES..], &mut bends);
-            }
-            for (lane, edge) in edges.iter().enumerate() {
-                let [j, k] = edge.ends;
-                let (from, to) = (scene.witnesses[j], scene.witnesses[k]);
-                let (x, b) = (
-                    change(simd, &from.quantities[block], &to.quantities[block]),
-                    responses[lane].load(simd),
-                );
-                let stride = larger(x);
-                let carried_b = self.carry(
-                    edge,
-                    b.norm(),
-                    #[inline(always)]
-                    |largest| &mut largest.responses[block],
-                );
-                let [up, down] = curvatures(simd, scene, edge, block, x, b);
-                let ends = g[j][block].load(simd) + g[k][block].load(simd);
-                uppers[lane].store(ends + up + b.norm_sqr() * 0.5 + stride * carried_b);
-                if !is_bus {
-                    continue;
+        let (buses, lows) = (model.bus_blocks(), model.quantity_blocks());
+        let [mut bends, mut responses] = [[[C32s::ZERO; LANES]; STRIP]; 2];
+        let [mut uppers, mut lowers, mut mismatches] = [[[F32s::ZERO; LANES]; STRIP]; 3];
+        let values = |&vertex: &usize| {
+            [
+                &scene.witnesses[vertex].quantities[..],
+                &scene.witnesses[vertex].currents[..],
+            ]
+        };
+        let arounds: Vec<Vec<[Values; 2]>> = edges
+            .iter()
+            .map(|edge| edge.around.iter().map(values).collect())
+            .collect();
+        for strip in strips(lows) {
+            for (place, block) in strip.clone().enumerate() {
+                turn_complex(simd, &self.response[block * LANES..], &mut responses[place]);
+                if block < buses {
+                    turn_complex(simd, &self.bends[block * LANES..], &mut bends[place]);
                 }
-                let ends = g[j][low_block].load(simd) + g[k][low_block].load(simd);
-                lowers[lane].store(ends + down + stride * carried_b);
-
-                let (i, a) = (
-                    change(simd, &from.currents[block], &to.currents[block]),
-                    bends[lane].load(simd),
-                );
-                let products = [x[0].mul_conj(i[0]), x[1].mul_conj(i[1])];
-                let cubic = cubic_mismatch(simd, scene, edge, block, products, [a, b]);
-                let carried_a = self.carry(
-                    edge,
-                    a.norm(),
-                    #[inline(always)]
-                    |largest| &mut largest.bends[block],
-                );
-                let carried = (stride * carried_a + larger(i) * carried_b) * 0.5;
-                let balance = balance(range.current[block].load(simd));
-                let quartic = (b.norm_sqr() * balance + a.norm_sqr() / balance) * 0.25;
-                let power = cubic + carried + quartic + inside_band(x, i);
-                let noise = a.norm() * (2.0 * model.rounding);
-                mismatches[lane].store(power * tube.per_power[block].load(simd) + noise);
             }
-            turn(simd, &uppers, &mut self.sums[block * LANES..]);
-            if is_bus {
-                turn(simd, &lowers, &mut self.sums[low_block * LANES..]);
-                turn(simd, &mismatches, &mut self.radii[block * LANES..]);
+            for (lane, (edge, around)) in edges.iter().zip(&arounds).enumerate() {
+                let [j, k] = edge.ends;
+                let (from, to, g_from, g_to) = (values(&j), values(&k), &g[j][..], &g[k][..]);
+                let mut sizes = Sizes::new(edge, &mut self.largest, &mut self.at_vertices);
+                for (place, block) in (0..STRIP).zip(strip.clone()) {
+                    let (x, b) = (
+                        change(simd, &from[0][block], &to[0][block]),
+                        responses[place][lane].load(simd),
+                    );
+                    let (stride, carried_b) = (larger(x), sizes.exchange(block, b.norm()));
+                    let [up, down] = curvatures(simd, around, block, x, b);
+                    let ends = g_from[block].load(simd) + g_to[block].load(simd);
+                    uppers[place][lane].store(ends + up + b.norm_sqr() * 0.5 + stride * carried_b);
+                    if block >= buses {
+                        continue;
+                    }
+                    let ends = g_from[lows + block].load(simd) + g_to[lows + block].load(simd);
+                    lowers[place][lane].store(ends + down + stride * carried_b);
+
+                    let (i, a) = (
+                        change(simd, &from[1][block], &to[1][block]),
+                        bends[place][lane].load(simd),
+                    );
+                    let products = [x[0].mul_conj(i[0]), x[1].mul_conj(i[1])];
+                    let cubic = cubic_mismatch(simd, around, block, products, [a, b]);
+                    let carried_a = sizes.exchange(lows + block, a.norm());
+                    let carried = (stride * carried_a + larger(i) * carried_b) * 0.5;
+                    let [per_a, per_b] = &range.quartic[block];
+                    let quartic = a.norm_sqr() * per_a.load(simd) + b.norm_sqr() * per_b.load(simd);
+                    let power = cubic + carried + quartic + inside_band(x, i);
+                    let noise = a.norm() * (2.0 * model.rounding);
+                    mismatches[place][lane].store(power * tube.per_power[block].load(simd) + noise);
+                }
+            }
+            for (place, block) in strip.enumerate() {
+                turn(simd, &uppers[place], &mut self.sums[block * LANES..]);
+                if block < buses {
+                    turn(
+                        simd,
+                        &lowers[place],
+                        &mut self.sums[(lows + block) * LANES..],
+                    );
+                    turn(simd, &mismatches[place], &mut self.radii[block * LANES..]);
+                }
             }
         }
-    }
-
-    /// Enters an edge's size among the largest. Returns the largest that edges of a lower rank have
-    /// at its first end, which it carries.
-    #[inline(always)]
-    fn carry<S: Simd>(
-        &mut self,
-        edge: &Edge,
-        size: F32<S>,
-        entry: impl Fn(&mut Largest) -> &mut F32s,
-    ) -> F32<S> {
-        let simd = size.simd;
-        raise(entry(&mut self.largest), size);
-        let (lower, rest) = self.at_vertices.split_at_mut(edge.rank as usize);
-        if let Some(own) = rest.first_mut() {
-            raise(entry(&mut own[edge.ends[0]]), size);
-            raise(entry(&mut own[edge.ends[1]]), size);
-        }
-        let mut carried = F32::splat(simd, 0.0);
-        for table in lower.iter_mut().skip(edge.lower_rank as usize) {
-            carried = carried.max(entry(&mut table[edge.ends[0]]).load(simd));
-        }
-        carried
     }
 }
 
-#[inline(always)]
-fn raise<S: Simd>(most: &mut F32s, value: F32<S>) {
-    most.store(value.max(most.load(value.simd)));
+/// The records of largest bends that one edge adds to, and those that it carries.
+struct Sizes<'a> {
+    raised: [Option<&'a mut [F32s]>; 3],
+    carried: [Option<&'a [F32s]>; 2],
+}
+
+impl<'a> Sizes<'a> {
+    #[inline(always)]
+    fn new(edge: &Edge, of_all: &'a mut Largest, at_vertices: &'a mut [Vec<Largest>; 2]) -> Self {
+        let (lower, rest) = at_vertices.split_at_mut(edge.rank as usize);
+        let raised = match rest.first_mut().map(|own| own.get_disjoint_mut(edge.ends)) {
+            Some(Ok([one, other])) => [
+                Some(&mut of_all[..]),
+                Some(&mut one[..]),
+                Some(&mut other[..]),
+            ],
+            _ => [Some(&mut of_all[..]), None, None],
+        };
+        let mut carried = lower
+            .iter()
+            .skip(edge.lower_rank as usize)
+            .map(|table| &table[edge.ends[0]][..]);
+        Self {
+            raised,
+            carried: [carried.next(), carried.next()],
+        }
+    }
+
+    /// Enters the edge's own size. Returns the largest that edges of a lower rank have at its first end.
+    #[inline(always)]
+    fn exchange<S: Simd>(&mut self, block: usize, size: F32<S>) -> F32<S> {
+        let mut most = F32::splat(size.simd, 0.0);
+        for record in self.raised.iter_mut().flatten() {
+            let raised = size.max(record[block].load(size.simd));
+            record[block].store(raised);
+        }
+        for record in self.carried.iter().flatten() {
+            most = most.max(record[block].load(size.simd));
+        }
+        most
+    }
 }
 
 /// Over two witnesses and both ends of the band.
@@ -153,19 +186,21 @@ fn total<S: Simd>(simd: S, [one, other]: [&[C32s; 2]; 2]) -> C32<S> {
 #[inline(always)]
 fn curvatures<S: Simd>(
     simd: S,
-    scene: Scene,
-    edge: &Edge,
+    around: &[[Values; 2]],
     block: usize,
     change: [C32<S>; 2],
     b: C32<S>,
 ) -> [F32<S>; 2] {
     let (twice, chords) = (b + b, [change[0].norm_sqr(), change[1].norm_sqr()]);
     let (mut most, mut least) = (F32::splat(simd, f32::MIN), F32::splat(simd, f32::MAX));
-    for &vertex in &edge.around {
-        let x = load_ends(simd, &scene.witnesses[vertex].quantities[block]);
-        let ends = [x[0].dot(twice) - chords[0], x[1].dot(twice) - chords[1]];
-        most = most.max(ends[0].max(ends[1]));
-        least = least.min(ends[0].min(ends[1]));
+    for [quantities, _] in around {
+        let x = load_ends(simd, &quantities[block]);
+        for end in 0..2 {
+            let value = x[end]
+                .re
+                .mul_add(twice.re, x[end].im.mul_sub(twice.im, chords[end]));
+            (most, least) = (most.max(value), least.min(value));
+        }
     }
     [most, -least]
 }
@@ -174,19 +209,30 @@ fn curvatures<S: Simd>(
 #[inline(always)]
 fn cubic_mismatch<S: Simd>(
     simd: S,
-    scene: Scene,
-    edge: &Edge,
+    around: &[[Values; 2]],
     block: usize,
     products: [C32<S>; 2],
     [a, b]: [C32<S>; 2],
 ) -> F32<S> {
     let mut most = F32::splat(simd, 0.0);
-    for &vertex in &edge.around {
-        let v = load_ends(simd, &scene.witnesses[vertex].quantities[block]);
-        let i = load_ends(simd, &scene.witnesses[vertex].currents[block]);
+    for [voltages, currents] in around {
+        let (v, i) = (
+            load_ends(simd, &voltages[block]),
+            load_ends(simd, &currents[block]),
+        );
         for end in 0..2 {
-            most = most.max((products[end] - v[end].mul_conj(a) - b.mul_conj(i[end])).norm_sqr());
+            most = most
+                .max(less_product(less_product(products[end], v[end], a), b, i[end]).norm_sqr());
         }
     }
     most.sqrt()
+}
+
+/// `from - x y*`, in four fused operations.
+#[inline(always)]
+fn less_product<S: Simd>(from: C32<S>, x: C32<S>, y: C32<S>) -> C32<S> {
+    C32::new(
+        (-x.re).mul_add(y.re, (-x.im).mul_add(y.im, from.re)),
+        x.re.mul_add(y.im, (-x.im).mul_add(y.re, from.im)),
+    )
 }

@@ -6,6 +6,9 @@ use num_complex::Complex32;
 use super::model::{FORMULA_ROUNDING, Model};
 use super::witness::{Witness, larger, load_ends};
 
+/// An edge's |a| is about this many times its |b|, for each unit of a bus's largest current.
+const BEND_PER_RESPONSE: f32 = 10.0;
+
 pub struct Range {
     /// For each quantity, a box that holds it.
     pub middle: Vec<C32s>,
@@ -14,6 +17,8 @@ pub struct Range {
     pub least_square: Vec<F32s>,
     /// For each bus, its largest current.
     pub current: Vec<F32s>,
+    /// For each bus, weights of |a|² and |b|² that bound the quartic term. Their product is 1/16.
+    pub quartic: Vec<[F32s; 2]>,
     /// For each bus, its largest power, and the centre's power.
     pub power: Vec<F32s>,
     pub central_power: Vec<F32s>,
@@ -70,7 +75,13 @@ impl Range {
             low.store(middle);
             high.store(width * 0.5 + C32::new(rounding, rounding));
         }
+        let mut quartic = Vec::with_capacity(current.len());
+        for current in &current {
+            let ratio = current.load(simd).mul_add(BEND_PER_RESPONSE, 1e-20);
+            quartic.push([(ratio.recip() * 0.25).into(), (ratio * 0.25).into()]);
+        }
         Self {
+            quartic,
             middle: lows,
             half_width: highs,
             least_square,

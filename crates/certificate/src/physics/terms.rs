@@ -11,19 +11,15 @@
 //! shape the region. The poles' *far* edges use the range of all witnesses, at a third of the cost.
 
 use grid::Complex;
-use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
+use grid::lanes::{C32, C32s, F32s, Simd, prelude::*};
 
 use super::model::{FORMULA_ROUNDING, Model};
 use super::pull::Quadratics;
 use super::range::Range;
-use super::skeleton::{Edge, Rank};
-use super::tile::{LANES, turn, turn_complex};
+use super::skeleton::Edge;
+use super::tile::{LANES, in_blocks, turn};
 use super::tube::Tube;
-use super::witness::{Witness, inside_band, larger, load_ends};
-
-/// An edge's current is about this many times its voltage, for each unit of a bus's largest
-/// current. Any positive value is sound.
-const CURRENT_PER_VOLTAGE: f32 = 10.0;
+use super::witness::{Witness, load_ends};
 
 /// One period's data, with the witnesses in the skeleton's order.
 #[derive(Clone, Copy)]
@@ -52,26 +48,8 @@ pub struct Terms {
     pub(super) largest: Largest,
 }
 
-/// In blocks: the largest |a| for each bus, and |b| for each quantity.
-#[derive(Clone, Debug)]
-pub struct Largest {
-    pub bends: Vec<F32s>,
-    pub responses: Vec<F32s>,
-}
-
-impl Largest {
-    fn new(model: &Model) -> Self {
-        Self {
-            bends: vec![F32s::ZERO; model.bus_blocks()],
-            responses: vec![F32s::ZERO; model.quantity_blocks()],
-        }
-    }
-
-    fn clear(&mut self) {
-        self.bends.fill(F32s::ZERO);
-        self.responses.fill(F32s::ZERO);
-    }
-}
+/// In blocks: the largest |b| for each quantity, then the largest |a| for each bus.
+pub type Largest = Vec<F32s>;
 
 /// What an edge adds to the current that reaches the interface, and the tube's radius there.
 pub type Arriving = (Complex, f64);
@@ -85,7 +63,7 @@ impl Terms {
             bends: vec![C32s::ZERO; model.bus_blocks() * LANES],
             feedback: vec![C32s::ZERO; model.bus_blocks() * LANES],
             at_vertices: Default::default(),
-            largest: Largest::new(model),
+            largest: vec![F32s::ZERO; model.limit_blocks()],
         }
     }
 
@@ -93,10 +71,12 @@ impl Terms {
     #[inline(always)]
     pub fn vertices<S: Simd>(&mut self, simd: S, scene: Scene, out: &mut Quadratics) -> Vec<f64> {
         let Scene { model, tube, .. } = scene;
-        self.largest.clear();
+        self.largest.fill(F32s::ZERO);
         for table in &mut self.at_vertices {
-            table.resize_with(scene.witnesses.len(), || Largest::new(model));
-            table.iter_mut().for_each(Largest::clear);
+            table.resize_with(scene.witnesses.len(), || self.largest.clone());
+            table
+                .iter_mut()
+                .for_each(|largest| largest.fill(F32s::ZERO));
         }
         let mut at_interface = Vec::new();
         let mut tile = [F32s::ZERO; LANES];
@@ -150,19 +130,21 @@ impl Terms {
             self.near(simd, scene, edges, &out.vertices);
             tube.widen_tightly(simd, model, &mut self.radii);
         } else {
-            self.far_ends(simd, scene, edges, &out.vertices);
-            model.sweep.solve(simd, &mut self.response);
-            self.far_responses(simd, scene);
+            self.far(simd, scene, edges, &out.vertices);
             tube.widen(simd, model, &mut self.radii);
         }
 
         let (uppers, lowers) = self.sums.split_at_mut(model.quantity_blocks() * LANES);
-        for (sums, (radii, upper)) in blocks_mut(uppers).zip(blocks(&self.radii).zip(&tube.upper)) {
+        for (sums, (radii, upper)) in
+            in_blocks(uppers).zip(in_blocks(&mut self.radii).zip(&tube.upper))
+        {
             for lane in 0..LANES {
                 sums[lane].accumulate(radii[lane].load(simd) * (2.0 * upper.0[lane]));
             }
         }
-        for (sums, (radii, lower)) in blocks_mut(lowers).zip(blocks(&self.radii).zip(&tube.lower)) {
+        for (sums, (radii, lower)) in
+            in_blocks(lowers).zip(in_blocks(&mut self.radii).zip(&tube.lower))
+        {
             for lane in 0..LANES {
                 let r = radii[lane].load(simd);
                 sums[lane].accumulate((r + 2.0 * lower.0[lane]) * r);
@@ -178,88 +160,6 @@ impl Terms {
             .map(|lane| (super::widen(bend.lane(lane)), f64::from(radius.0[lane])))
             .collect()
     }
-
-    /// Chooses the bends of far edges, and finds the terms that don't need their response.
-    /// Each bend has `v a* = Δv Δi*` at the middle of the band and of the voltage's range.
-    #[inline(always)]
-    fn far_ends<S: Simd>(&mut self, simd: S, scene: Scene, edges: &[Edge], g: &[Vec<F32s>]) {
-        let Scene {
-            model, range, tube, ..
-        } = scene;
-        let mut bends = [C32s::ZERO; LANES];
-        let [mut uppers, mut lowers, mut mismatches] = [[F32s::ZERO; LANES]; 3];
-        for block in 0..model.quantity_blocks() {
-            let (is_bus, low_block) = (block < model.bus_blocks(), model.quantity_blocks() + block);
-            let middle = range.middle[block].load(simd);
-            let per_voltage = middle * (middle.norm_sqr().recip() * 0.5);
-            let radius = range.half_width[block].load(simd).norm();
-            for (lane, edge) in edges.iter().enumerate() {
-                let [j, k] = edge.ends;
-                let (from, to) = (scene.witnesses[j], scene.witnesses[k]);
-                let x = change(simd, &from.quantities[block], &to.quantities[block]);
-                let chords = [x[0].norm_sqr(), x[1].norm_sqr()];
-                let longer = chords[0].max(chords[1]);
-                let share = f32::from(edge.lower_rank < Rank::Pole);
-                let carried_b = self.largest.responses[block].load(simd) * share;
-                let stride = longer.sqrt();
-                let ends = g[j][block].load(simd) + g[k][block].load(simd);
-                uppers[lane].store(stride.mul_add(carried_b, ends - chords[0].min(chords[1])));
-                if !is_bus {
-                    continue;
-                }
-                let ends = g[j][low_block].load(simd) + g[k][low_block].load(simd);
-                lowers[lane].store(stride.mul_add(carried_b, ends + longer));
-
-                let i = change(simd, &from.currents[block], &to.currents[block]);
-                let products = [i[0].mul_conj(x[0]), i[1].mul_conj(x[1])];
-                let a = (products[0] + products[1]) * per_voltage;
-                let (size, carried_a) = (a.norm(), self.largest.bends[block].load(simd) * share);
-                let between_ends = (products[0] - products[1]).norm() * 0.5 + inside_band(x, i);
-                let carried = (stride * carried_a + larger(i) * carried_b) * 0.5;
-                let quartic = a.norm_sqr() * 0.25 / balance(range.current[block].load(simd));
-                let power = size * radius + between_ends + carried + quartic;
-                bends[lane].store(a);
-                mismatches[lane].store(
-                    power * tube.per_power[block].load(simd) + size * (2.0 * model.rounding),
-                );
-            }
-            turn(simd, &uppers, &mut self.sums[block * LANES..]);
-            if is_bus {
-                turn(simd, &lowers, &mut self.sums[low_block * LANES..]);
-                turn(simd, &mismatches, &mut self.radii[block * LANES..]);
-                turn_complex(simd, &bends, &mut self.response[block * LANES..]);
-            }
-        }
-    }
-
-    /// Adds the terms in b, for any witness within the range.
-    #[inline(always)]
-    fn far_responses<S: Simd>(&mut self, simd: S, scene: Scene) {
-        let Scene {
-            model, range, tube, ..
-        } = scene;
-        let (uppers, lowers) = self.sums.split_at_mut(model.quantity_blocks() * LANES);
-        let mut buses = blocks_mut(lowers).zip(blocks_mut(&mut self.radii));
-        for (block, (uppers, responses)) in
-            blocks_mut(uppers).zip(blocks(&self.response)).enumerate()
-        {
-            let (middle, half_width) = (range.middle[block], range.half_width[block]);
-            let mut bus = buses.next();
-            for lane in 0..LANES {
-                let b = responses[lane].load(simd);
-                let signed = b.dot(C32::splat(simd, middle.lane(lane) * 2.0));
-                let unsigned = C32::new(b.re.abs(), b.im.abs())
-                    .dot(C32::splat(simd, half_width.lane(lane) * 2.0));
-                uppers[lane].accumulate(b.norm_sqr().mul_add(0.5, unsigned + signed));
-                if let Some((lowers, radii)) = &mut bus {
-                    lowers[lane].accumulate(unsigned - signed);
-                    let current = F32::splat(simd, range.current[block].0[lane]);
-                    let power = b.norm() * current + b.norm_sqr() * balance(current) * 0.25;
-                    radii[lane].accumulate(power * tube.per_power[block].0[lane]);
-                }
-            }
-        }
-    }
 }
 
 /// From one witness to another, at each end of the band.
@@ -267,20 +167,4 @@ impl Terms {
 pub fn change<S: Simd>(simd: S, from: &[C32s; 2], to: &[C32s; 2]) -> [C32<S>; 2] {
     let (from, to) = (load_ends(simd, from), load_ends(simd, to));
     [to[0] - from[0], to[1] - from[1]]
-}
-
-/// The η in `|a b| <= (η |b|² + |a|² / η) / 2`, which splits the quartic term between its edges.
-#[inline(always)]
-pub fn balance<S: Simd>(largest_current: F32<S>) -> F32<S> {
-    largest_current.mul_add(CURRENT_PER_VOLTAGE, 1e-20)
-}
-
-#[inline(always)]
-fn blocks<T>(slots: &[T]) -> impl Iterator<Item = &[T; LANES]> {
-    slots.as_chunks().0.iter()
-}
-
-#[inline(always)]
-fn blocks_mut<T>(slots: &mut [T]) -> impl Iterator<Item = &mut [T; LANES]> {
-    slots.as_chunks_mut().0.iter_mut()
 }

@@ -3,9 +3,13 @@
 //! A sweep visits one bus at a time, so its lanes hold 16 cases. Everything else combines cases
 //! bus by bus, so its lanes hold a *block* of 16 buses. A tile of 16 by 16 turns one into the other.
 
+use std::ops::Range;
+
 use grid::lanes::{C32s, F32s, Simd, prelude::*};
 
 pub const LANES: usize = F32s::LANES;
+/// An edge works through this many blocks at a time, so that it reads memory in long runs.
+pub const STRIP: usize = 8;
 
 /// Exchanges rows and columns.
 #[inline(always)]
@@ -63,6 +67,20 @@ pub fn blocks(values: &[f32], padding: f32) -> Vec<F32s> {
         block
     };
     values.chunks(LANES).map(block).collect()
+}
+
+/// Slots, one block's at a time.
+#[inline(always)]
+pub fn in_blocks<T>(slots: &mut [T]) -> impl Iterator<Item = &mut [T; LANES]> {
+    slots.as_chunks_mut().0.iter_mut()
+}
+
+/// Splits some blocks into strips.
+#[inline(always)]
+pub fn strips(blocks: usize) -> impl Iterator<Item = Range<usize>> {
+    (0..blocks)
+        .step_by(STRIP)
+        .map(move |first| first..blocks.min(first + STRIP))
 }
 
 /// The values in some blocks, in order.

@@ -190,5 +190,5 @@ pub fn larger<S: Simd>(ends: [C32<S>; 2]) -> F32<S> {
 /// How far the product of two interpolated values strays from their interpolated product.
 #[inline(always)]
 pub fn inside_band<S: Simd>(x: [C32<S>; 2], y: [C32<S>; 2]) -> F32<S> {
-    (x[1] - x[0]).norm() * (y[1] - y[0]).norm() * 0.25
+    ((x[1] - x[0]).norm_sqr() * (y[1] - y[0]).norm_sqr()).sqrt() * 0.25
 }
