@@ -23,7 +23,7 @@ mod solve;
 mod task;
 mod tracer;
 mod tree;
-mod tune;
+
 mod walk;
 
 pub use model::Model;

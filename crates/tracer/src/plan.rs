@@ -6,8 +6,23 @@
 //! proof's error across the band stays small.
 
 use crate::limits::{VOLTAGE_SCALE, VOLTAGE_SLACK};
-use crate::tune::T;
 use crate::{Goal, Task};
+
+/// How far beyond its margin a witness aims, in units of `g`. It may end anywhere in between.
+const AIM: f32 = 7e-4;
+/// The barriers' μ. The devices' costs about that share of their ranges.
+const DEVICE_BARRIER: f32 = 2e-4;
+const LIMIT_BARRIER: f32 = 5e-5;
+/// The gap that may remain, as a share of the region's size.
+const GAP: f32 = 5e-4;
+/// A follower's price is gone this share of the region's size beyond the leader.
+const FOLLOWER_LEAD: f32 = 0.033;
+/// The weight that draws a follower's devices towards the leader's.
+pub const FOLLOWER_PULL: f32 = 0.3;
+/// What a change of places must promise, as a share of the region's size.
+const WORTH_SWAPPING: f32 = 2e-3;
+/// How much of the other order's shortfall is remembered from one trace to the next.
+const MEMORY: f32 = 0.9;
 
 #[derive(Clone, Copy)]
 pub struct Plan {
@@ -44,13 +59,13 @@ impl Plan {
             size,
             interface: 1.0,
             lift: 0.0,
-            voltage_aim: task.margin.voltage_slack() * VOLTAGE_SLACK * VOLTAGE_SCALE + T.aim,
-            current_aim: task.margin.current as f32 + T.aim,
+            voltage_aim: task.margin.voltage_slack() * VOLTAGE_SLACK * VOLTAGE_SCALE + AIM,
+            current_aim: task.margin.current as f32 + AIM,
             softness: 0.0,
-            device_barrier: T.mu_dev,
-            limit_barrier: T.mu_lim,
-            excess: T.aim,
-            gap: T.tol * size,
+            device_barrier: DEVICE_BARRIER,
+            limit_barrier: LIMIT_BARRIER,
+            excess: AIM,
+            gap: GAP * size,
             active: true,
         }
     }
@@ -81,7 +96,7 @@ impl Plan {
             goal: Goal::Tethered {
                 direction,
                 point: exchange,
-                stiffness: f64::from(T.abreast / self.size),
+                stiffness: f64::from(FOLLOWER_LEAD * self.size).recip(),
             },
 
             ..self
@@ -114,14 +129,14 @@ impl Order {
     /// Where the two ends' boundaries cross, either falls short of the other, and a change of places
     /// costs several steps. So it must promise a clear gain.
     pub fn reconsider(&mut self, shortfall: f32) -> bool {
-        let swaps = shortfall > T.a + self.other_shortfall;
+        let swaps = shortfall > WORTH_SWAPPING + self.other_shortfall;
         if swaps {
             *self = Self {
                 leading_end: 1 - self.leading_end,
                 other_shortfall: shortfall,
             };
         }
-        self.other_shortfall *= T.b;
+        self.other_shortfall *= MEMORY;
         swaps
     }
 }

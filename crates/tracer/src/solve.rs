@@ -7,13 +7,22 @@ use crate::limits::Limits;
 use crate::plan::Plan;
 use crate::ring::Path;
 use crate::search::{Report, Search};
-use crate::tune::T;
 use crate::{LANES, Status};
 
 /// A multiplier this large on a broken limit means that no dispatch can mend it.
 const HOPELESS: f32 = 200.0;
 /// A lane gives up after this many iterations at its final barrier.
 const MOST_ITERATIONS: u32 = 30;
+/// After this many it counts as slow, and takes shorter and more damped steps.
+const SLOW_AGE: u32 = 10;
+const SLOW_SHARE: f32 = 0.7;
+/// The curvature added to every position. A slow lane adds three times as much each iteration.
+const DAMPING: f32 = 0.02;
+/// The devices' μ at a cold start, and the share of it that each iteration keeps.
+const COLD_BARRIER: f32 = 0.25;
+const COOLING: f32 = 0.3;
+/// An evaluation that moves a squared voltage further than this is too inexact to be judged.
+const MOST_MOVED: f32 = 4e-3;
 
 /// A lane's answer, apart from its positions.
 #[derive(Clone, Copy)]
@@ -70,7 +79,7 @@ impl Lane {
         let heat = if warm {
             1.0
         } else {
-            (T.heat / plan.device_barrier).max(1.0)
+            (COLD_BARRIER / plan.device_barrier).max(1.0)
         };
         Self {
             plan,
@@ -89,7 +98,7 @@ impl Lane {
             report.exchange.lane(lane),
         );
         let sound = gap.is_finite() && exchange.is_finite();
-        let feasible = sound && excess <= self.plan.excess && report.moved.0[lane] <= T.moved;
+        let feasible = sound && excess <= self.plan.excess && report.moved.0[lane] <= MOST_MOVED;
         let found = feasible && self.heat == 1.0 && gap <= self.plan.gap;
         let hopeless = !feasible && report.limits.largest_multiplier.0[lane] > HOPELESS;
         let stuck = !sound || hopeless || self.age >= MOST_ITERATIONS;
@@ -100,11 +109,11 @@ impl Lane {
         }
         self.finished = found || stuck;
         self.age += u32::from(self.heat == 1.0);
-        self.heat = (self.heat * T.cool).max(1.0);
+        self.heat = (self.heat * COOLING).max(1.0);
         let status = match (found, feasible) {
             (true, _) => Status::Found,
             // A quick lane needs no answer to fall back on.
-            (false, true) if stuck || self.age as f32 > T.slow_after => Status::Unsettled,
+            (false, true) if stuck || self.age > SLOW_AGE => Status::Unsettled,
             (false, false) if stuck && sound && has_nothing => Status::Infeasible,
             _ => return Decision::Pass,
         };
@@ -120,13 +129,13 @@ impl Lane {
     fn share(&self) -> f32 {
         match self.best.status {
             Status::Infeasible if self.finished => 0.0,
-            _ if self.age as f32 > T.slow_after => T.slow,
+            _ if self.age > SLOW_AGE => SLOW_SHARE,
             _ => 1.0,
         }
     }
 
     fn damping(&self) -> f32 {
-        T.damping * (1.0 + T.c * (self.age as f32 - T.slow_after).max(0.0))
+        DAMPING * (1 + 3 * self.age.saturating_sub(SLOW_AGE)) as f32
     }
 }
 

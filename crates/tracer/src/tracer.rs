@@ -3,10 +3,9 @@
 use grid::lanes::{C32s, dispatch};
 
 use crate::goal::REACHED;
-use crate::plan::{Order, Plan};
+use crate::plan::{FOLLOWER_PULL, Order, Plan};
 use crate::search::Search;
 use crate::solve::{Answer, Solved};
-use crate::tune::T;
 use crate::{End, Goal, LANES, Model, Ring, Status, Task, Witness};
 
 /// The slack that a centre first aims for, and the least that it aims for.
@@ -166,7 +165,7 @@ impl<'a> Tracer<'a> {
         });
         let (path, led) = (&mut ring.follower, &self.leader.positions);
         path.warm_up();
-        dispatch!(simd => self.search.devices.follow(simd, T.near, led, &mut path.positions));
+        dispatch!(simd => self.search.devices.follow(simd, FOLLOWER_PULL, led, &mut path.positions));
         self.steps += self.follower.solve(&mut self.search, path, &plans);
         dispatch!(simd => self.search.devices.subtract(simd, led, &mut path.positions));
     }
@@ -209,7 +208,7 @@ impl<'a> Tracer<'a> {
                 if swapped {
                     ring.follower.warm[index] = false;
                 }
-                let again = swapped && short > FAR_SHORT * T.d as f64;
+                let again = swapped && short > FAR_SHORT;
                 if again {
                     (lane.swapped, lane.leading_end) = (true, 1 - lane.leading_end);
                 }

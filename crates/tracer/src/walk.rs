@@ -8,7 +8,9 @@ use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 use crate::algebra::{by_parts, scale_add, splat};
 use crate::devices::{Devices, Unit};
 use crate::model::{Line, Model, Section};
-use crate::tune::T;
+
+/// Lines whose squared loadings are within half of this blend their flows.
+const BLEND: f32 = 0.2;
 
 /// The worst of some limits, and which one it is.
 #[derive(Clone, Copy)]
@@ -73,7 +75,7 @@ impl<S: Simd> Heaviest<S> {
             let flow = scale_add(C32::splat(simd, charging), voltage, series);
             let value = flow.norm_sqr() * (inverse * inverse_limit);
             let weight = (value - self.loading.value)
-                .mul_add(1.0 / T.e, 0.5)
+                .mul_add(1.0 / BLEND, 0.5)
                 .min(1.0)
                 .max(0.0);
             self.flow = scale_add(flow - self.flow, weight, self.flow);

@@ -8,10 +8,11 @@
 use grid::lanes::{C32, C32s, F32, Simd, prelude::*};
 
 use crate::algebra::{Symmetric, by_parts, splat};
-use crate::tune::T;
 
 /// Positions stay this far from ±1, where `f32` could no longer tell the distance.
 const EDGE: f32 = 1.0 - 2e-6;
+/// A step leaves at least this share of the distance to each bound.
+pub const ROOM_KEPT: f32 = 0.2;
 
 /// The ranges of P and Q.
 #[derive(Clone, Copy, Default)]
@@ -60,7 +61,7 @@ impl Range {
 /// Takes a share of a step, keeping part of the distance to each bound.
 #[inline(always)]
 pub fn advance<S: Simd>(position: F32<S>, step: F32<S>, share: F32<S>) -> F32<S> {
-    let most = 1.0 - T.keep;
+    let most = 1.0 - ROOM_KEPT;
     let step = step
         .min(position.mul_add(-most, most))
         .max(position.mul_add(-most, -most));

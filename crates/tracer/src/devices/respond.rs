@@ -2,11 +2,10 @@
 
 use grid::lanes::{C32, C32s, F32, Simd, prelude::*};
 
-use super::answer::{advance, bounded, rounded};
+use super::answer::{ROOM_KEPT, advance, bounded, rounded};
 use super::{Devices, Shape};
 use crate::algebra::{Symmetric, by_parts, splat};
 use crate::tree::Cell;
-use crate::tune::T;
 
 impl Devices {
     /// Adds each unit's response to its section's. Returns what the goal would gain, to first
@@ -93,7 +92,7 @@ impl Devices {
                 let planned_room = output.dot(by_parts(step, half)).mul_add(share * -2.0, room);
                 let kept = planned_room
                     .min(bound * 0.02)
-                    .max(room * T.keep)
+                    .max(room * ROOM_KEPT)
                     .max(bound * 1e-5);
                 position.store(range.retract(new, bound - kept));
                 continue;

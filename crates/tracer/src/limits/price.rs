@@ -8,10 +8,18 @@
 use grid::lanes::{F32, F32s, Simd, prelude::*};
 
 use crate::algebra::splat;
-use crate::tune::T;
 
 /// How far inside a limit its barrier ends.
 pub const REACH: f32 = 0.1;
+/// How far a limit's excess moves its multiplier before the step. Values near 1 cycle.
+const PENALTY: f32 = 0.1;
+/// The least that a limit gives way in a step, for each unit of a small multiplier's change.
+/// Stiffer limits overshoot whenever a device is about to leave its bound.
+const GIVE: f32 = 0.025;
+/// A step leaves at least this share of a multiplier.
+const LEAST_KEPT: f32 = 0.1;
+/// A step at most doubles a multiplier and adds this.
+const MOST_ADDED: f32 = 0.1;
 
 /// How each lane treats the limits.
 #[derive(Clone, Copy, Default)]
@@ -76,14 +84,14 @@ impl Price {
             .store(verdict.largest_multiplier.load(simd).max(multiplier));
 
         let cut_off = barrier * (1.0 / REACH);
-        let trial = softened.mul_add(T.rho, multiplier + cut_off);
-        let centred = (trial + trial.mul_add(trial, barrier * (4.0 * T.rho)).sqrt()) * 0.5;
+        let trial = softened.mul_add(PENALTY, multiplier + cut_off);
+        let centred = (trial + trial.mul_add(trial, barrier * (4.0 * PENALTY)).sqrt()) * 0.5;
         let inverse = centred.recip();
         let centred_slack = barrier * inverse;
         let give = centred
             .mul_add(3.0, 1.0)
             .recip()
-            .mul_add(T.give, centred_slack.mul_add(inverse, softness));
+            .mul_add(GIVE, centred_slack.mul_add(inverse, softness));
         let near = centred.simd_gt(cut_off);
         let zero = splat(simd, 0.0);
         let (centred, stiffness) = (
@@ -105,11 +113,11 @@ impl Price {
         let (target, stiffness) = (self.target.load(simd), self.stiffness.load(simd));
         let least = stiffness
             .simd_gt(0.0)
-            .select(multiplier * T.y_down, splat(simd, 0.0));
+            .select(multiplier * LEAST_KEPT, splat(simd, 0.0));
         let wanted = stiffness
             .mul_add(change, target)
             .max(least)
-            .min(multiplier.mul_add(T.y_up, T.y_add));
+            .min(multiplier.mul_add(2.0, MOST_ADDED));
         self.multiplier
             .store((wanted - multiplier).mul_add(share, multiplier));
     }

@@ -5,8 +5,13 @@
 //! on a spine and carries nearly what the top does, so that one multiplier serves them all.
 
 use super::nodes::Nodes;
-use crate::tune::T;
 
+/// The most voltage, per unit, that may drop within a section below its top line.
+const MOST_SWING: f32 = 0.005;
+/// A loaded line must carry this share of the flexibility that its section's top line does.
+const LEAST_SHARE: f32 = 0.7;
+/// The fixed load between it and the top may be this share of its rating.
+const MOST_BETWEEN: f32 = 0.1;
 /// A line can't reach its rating if this much of all that its subtree could draw or give is within it.
 const HEADROOM: f32 = 1.25;
 
@@ -67,10 +72,10 @@ pub fn partition(nodes: &Nodes, children: &[Vec<usize>], bounds: &Bounds) -> Vec
         let fits = |child: usize| {
             let (below, whole) = (&places[child], bounds.flexibility[index]);
             let as_strong = below.rating >= 0.99 * nodes.nodes[index].line.rating;
-            let alike = bounds.fixed[index] - below.fixed <= T.g * below.rating;
-            swing(child) <= T.swing
+            let alike = bounds.fixed[index] - below.fixed <= MOST_BETWEEN * below.rating;
+            swing(child) <= MOST_SWING
                 && alike
-                && below.flexibility >= whole * if as_strong { T.share } else { 0.99 }
+                && below.flexibility >= whole * if as_strong { LEAST_SHARE } else { 0.99 }
         };
         let (spines, stubs): (Vec<usize>, Vec<usize>) =
             (children[index].iter().copied().filter(|&child| fits(child)))

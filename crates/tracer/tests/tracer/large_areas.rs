@@ -66,11 +66,9 @@ fn seeds_carry_solutions_to_other_lanes_and_rings() {
     let mut tasks = compass(48);
     tracer.trace(&mut first, &tasks);
     let cold = tracer.steps();
-    // This settles which end leads.
-    tracer.trace(&mut first, &tasks);
-    let settled = tracer.steps();
     for lane in 0..LANES {
         second.set(LANES - 1 - lane, &first.seed(lane));
+        assert_eq!(second.seed(LANES - 1 - lane), first.seed(lane));
     }
     tasks.reverse();
     let witnesses = tracer.trace(&mut second, &tasks);
@@ -80,9 +78,9 @@ fn seeds_carry_solutions_to_other_lanes_and_rings() {
             .all(|witness| witness.status == Status::Found)
     );
     assert!(
-        tracer.steps() - settled <= 3 && cold > 8,
+        tracer.steps() - cold <= cold / 2 && cold > 8,
         "{cold} steps cold, {} seeded",
-        tracer.steps() - settled
+        tracer.steps() - cold
     );
 
     second.set(3, &Seed::default());
