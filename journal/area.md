@@ -15,9 +15,11 @@ future, so a busy feed can't build a backlog and there is no queue to bound.
 **The registry's list of owed results is the record, not the area's disk.** A saved result is only
 preferred to a fresh one. So a full or wiped disk can delay nothing and lose no report.
 
-**The proof is synced before the submit.** Writing it afterwards would take it off the cycle's
-critical path, but a kill between the acknowledgement and the write would then turn a good
-schedule into `unverifiable`. Not built, for that reason.
+**Evidence is spooled, and not synced.** The first version held each summary's evidence in memory,
+and synced it before the submit. The guess was 1 to 4 MB. It is 10 to 25 MB, so a storm synced 7 GB,
+and with its copies an area averaged 284 MB. Each period's page now goes to a file as it is proved,
+and only a small index is synced. A kill loses nothing. A power cut within seconds of the submit
+can lose pages, which their digests show, and the result is then `unverifiable`.
 
 **Polling, not inotify.** Linux allows a user 128 inotify instances by default, and a drill runs 380
 areas. Polling adds 25 ms to an update on average, and works on network file systems.

@@ -17,6 +17,7 @@ const FORMAT: Format = Format {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Private {
+    /// In the area's state, an index of spooled pages. In the archive, the whole.
     pub evidence: ByteBuf,
     /// Kept only by an area that has an archive.
     pub origin: Option<Origin>,
@@ -49,7 +50,7 @@ pub fn reprove(file: &Path) -> anyhow::Result<Certified> {
         format!("{name} holds no inputs: the summary was made before the archive was set")
     })?;
     let day = Area::parse(&origin.files)?.day(&origin.conditions)?;
-    let evidence = Evidence::from_bytes(&private.evidence)?;
+    let evidence = Evidence::from_bytes(&private.evidence, None)?;
     let summary = Summary::decode(&origin.summary)?;
     Ok(certificate::check(&day, summary, evidence)?)
 }

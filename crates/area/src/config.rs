@@ -42,6 +42,11 @@ fn yes() -> bool {
 }
 
 impl Config {
+    pub(crate) fn threads(&self) -> usize {
+        let cores = || std::thread::available_parallelism().map_or(1, usize::from);
+        self.threads.unwrap_or_else(cores).max(1)
+    }
+
     /// The defaults, as a file with only the required keys gives them.
     pub fn new(folder: PathBuf, state: PathBuf, registry: Connection) -> Self {
         Self {

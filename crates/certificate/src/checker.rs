@@ -4,7 +4,6 @@
 //! [`ProvenPeriod`] (the geometry). [`Checker::certify`] then joins the periods (the energy).
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use grid::{Complex, Day};
 use num_complex::Complex32;
@@ -16,9 +15,10 @@ use crate::flows::{Flows, LANES};
 use crate::outer::{Bounder, Hint};
 use crate::physics::{CENTRE, Model, Prover};
 use crate::polygon::Polygon;
+use crate::spool::Blob;
 use crate::witness::Packed;
 use crate::{
-    Certified, Corner, Decoder, Edge, Evidence, Facet, Frame, Rejected, Role, Sheet, Witness,
+    Certified, Corner, Decoder, Edge, Evidence, Facet, Frame, Rejected, Role, Sheet, Spool, Witness,
 };
 
 /// A nudge up to this size, in MVA, fits within the 1 kVA by which any exchange may miss.
@@ -54,7 +54,8 @@ pub struct ProvenSheet {
 #[derive(Clone, Debug)]
 pub struct ProvenPeriod {
     inputs: Digest,
-    page: Arc<Page>,
+    frame: Frame,
+    page: Blob,
     facets: Vec<Facet>,
     outer: Vec<[f64; 3]>,
     /// The least and most share of the pattern gained at each pole.
@@ -79,6 +80,7 @@ pub struct Checker<'a> {
     plans: Vec<Planned>,
     /// For each period, a hash of all that its proof depends on.
     inputs: Vec<Digest>,
+    spool: Spool,
 }
 
 impl ProvenSheet {
@@ -89,7 +91,7 @@ impl ProvenSheet {
 
 impl ProvenPeriod {
     pub fn frame(&self) -> &Frame {
-        &self.page.frame
+        &self.frame
     }
 }
 
@@ -123,7 +125,13 @@ impl<'a> Checker<'a> {
             bounder,
             plans,
             inputs,
+            spool: Spool::default(),
         })
+    }
+
+    /// Sends each period's evidence there as soon as it is proved.
+    pub fn spooling_to(self, spool: Spool) -> Self {
+        Self { spool, ..self }
     }
 
     pub fn model(&self) -> &Model<'a> {
@@ -257,15 +265,16 @@ impl<'a> Checker<'a> {
         crate::tick("outer"); //DBG
         let witnesses = Packed::new(&draft.witnesses);
         crate::tick("pack"); //DBG
-        let page = Arc::new(Page {
+        let page = Page {
             frame: draft.frame,
             witnesses,
             sheet,
             hints: draft.hints,
-        });
+        };
         Ok(ProvenPeriod {
             inputs,
-            page,
+            page: page.store(&self.spool),
+            frame: page.frame,
             facets,
             outer,
             gains,

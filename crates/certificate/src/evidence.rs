@@ -1,25 +1,29 @@
 //! What an area keeps to itself, and its stored form.
 
-use std::sync::Arc;
+use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use summary::Digest;
 
 use crate::outer::Hint;
+use crate::spool::{Blob, Saved};
 use crate::witness::Packed;
-use crate::{Frame, Rejected, Sheet};
+use crate::{Frame, Rejected, Sheet, Spool};
 
 const MAGIC: &[u8; 4] = b"FGEV";
 const VERSION: u8 = 1;
+const DAMAGED: Rejected = Rejected::Unreadable("it is damaged");
 
 /// What an area needs to prove its summary again, and to follow setpoints within it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Evidence {
     pub(crate) summary: Digest,
     /// The id of each flexible device, and its index among the stores.
     pub(crate) devices: Vec<(String, Option<usize>)>,
-    pub(crate) pages: Vec<Arc<Page>>,
+    pub(crate) pages: Vec<Blob>,
 }
+
+type Stored = (Digest, Vec<(String, Option<usize>)>, Vec<Saved>);
 
 /// One period's evidence.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,43 +34,71 @@ pub(crate) struct Page {
     pub hints: Vec<(u8, Hint)>,
 }
 
+impl Page {
+    pub fn store(&self, spool: &Spool) -> Blob {
+        spool.put(postcard::to_stdvec(self).expect("a vector accepts any bytes"))
+    }
+
+    /// `None` if it is lost or damaged.
+    pub fn load(blob: &Blob) -> Option<Self> {
+        postcard::from_bytes(&blob.read()?).ok()
+    }
+}
+
 impl Evidence {
     /// The digest of the summary that this proves.
     pub fn summary_digest(&self) -> Digest {
         self.summary
     }
 
-    /// A header with the format's version, the body, and a checksum of both.
-    pub fn to_bytes(&self) -> Vec<u8> {
-        if std::env::var("TM").is_ok() {
-            let f =
-                |g: &dyn Fn(&Page) -> usize| self.pages.iter().map(|p| g(p)).sum::<usize>() / 1000;
-            println!(
-                "frame {} wit {} sheet {} hints {}",
-                f(&|p| postcard::to_stdvec(&p.frame).unwrap().len()),
-                f(&|p| postcard::to_stdvec(&p.witnesses).unwrap().len()),
-                f(&|p| postcard::to_stdvec(&p.sheet).unwrap().len()),
-                f(&|p| postcard::to_stdvec(&p.hints).unwrap().len())
-            );
-        } //DBG
-        let header = [&MAGIC[..], &[VERSION]].concat();
-        let mut bytes = postcard::to_extend(self, header).expect("a vector accepts any bytes");
-        bytes.extend(Digest::of(&bytes).0);
-        bytes
+    /// The spool files that its pages are in.
+    pub fn files(&self) -> impl Iterator<Item = &Path> {
+        self.pages.iter().filter_map(Blob::file)
     }
 
-    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Rejected> {
+    /// Whether every page can still be read.
+    pub fn is_intact(&self) -> bool {
+        self.pages.iter().all(|page| page.read().is_some())
+    }
+
+    /// The whole of it.
+    pub fn to_bytes(&self) -> Result<Vec<u8>, Rejected> {
+        self.encode(Blob::copied)
+    }
+
+    /// Like [`Self::to_bytes`], but leaves the pages in [`Self::files`], for the caller to remove.
+    pub fn to_index(&self) -> Result<Vec<u8>, Rejected> {
+        self.encode(Blob::referred_to)
+    }
+
+    /// A header with the format's version, the body, and a checksum of both.
+    fn encode(&self, save: fn(&Blob) -> Option<Saved>) -> Result<Vec<u8>, Rejected> {
+        let pages: Option<_> = self.pages.iter().map(save).collect();
+        let stored: Stored = (self.summary, self.devices.clone(), pages.ok_or(DAMAGED)?);
+        let header = [&MAGIC[..], &[VERSION]].concat();
+        let mut bytes = postcard::to_extend(&stored, header).expect("a vector accepts any bytes");
+        bytes.extend(Digest::of(&bytes).0);
+        Ok(bytes)
+    }
+
+    /// Reads either form. An index needs the `folder` that its pages were spooled to.
+    pub fn from_bytes(bytes: &[u8], folder: Option<&Path>) -> Result<Self, Rejected> {
         let body = match bytes.strip_prefix(MAGIC) {
             Some([VERSION, body @ ..]) => body,
             Some([_, ..]) => return Err(Rejected::Unreadable("it needs a newer flexgate")),
             _ => return Err(Rejected::Unreadable("it is another kind of file")),
         };
-        let damaged = Rejected::Unreadable("it is damaged");
-        match bytes.split_last_chunk() {
+        let (summary, devices, pages): Stored = match bytes.split_last_chunk() {
             Some((content, checksum)) if Digest::of(content).0 == *checksum => {
-                postcard::from_bytes(body).map_err(|_| damaged)
+                postcard::from_bytes(body).map_err(|_| DAMAGED)?
             }
-            _ => Err(damaged),
-        }
+            _ => return Err(DAMAGED),
+        };
+        let pages: Option<_> = pages.into_iter().map(|page| page.open(folder)).collect();
+        Ok(Self {
+            summary,
+            devices,
+            pages: pages.ok_or(Rejected::Unreadable("its pages are lost"))?,
+        })
     }
 }

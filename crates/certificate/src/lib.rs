@@ -14,6 +14,7 @@ pub mod outer;
 pub mod physics;
 pub mod polygon;
 mod sheet;
+mod spool;
 mod witness;
 
 use grid::Day;
@@ -26,6 +27,7 @@ pub use dispatch::{Failure, Refusal, complete, dispatch, verify};
 pub use energy::{Frame, Weights, headroom};
 pub use evidence::Evidence;
 pub use sheet::{Corner, Edge, Facet, Sheet};
+pub use spool::Spool;
 pub use witness::{Decoder, Ranges, Role, Witness, power_range};
 
 /// A summary that the checker has proved, with the evidence that the area keeps to itself.
@@ -87,12 +89,13 @@ pub fn check(day: &Day, summary: Summary, evidence: Evidence) -> Result<Certifie
     let mut prover = physics::Prover::new(checker.model());
     let mut periods = Vec::new();
     for (index, (claimed, page)) in summary.periods.iter().zip(&evidence.pages).enumerate() {
+        let page = evidence::Page::load(page).ok_or(Rejected::Unreadable("it is damaged"))?;
         let draft = Draft {
-            frame: page.frame.clone(),
+            frame: page.frame,
             witnesses: page.witnesses.unpack(day.devices.len()).map_or(Vec::new(), |all| all.witnesses()),
             triangles: page.sheet.triangles.clone(),
             poles: page.sheet.poles.clone(),
-            hints: page.hints.clone(),
+            hints: page.hints,
         };
         let proven = checker.prove(&mut prover, index, draft)?;
         if *proven.sheet() != page.sheet {

@@ -207,10 +207,10 @@ impl Packed {
     }
 
     /// `None` if the bytes are not the witnesses of this many devices.
-    pub fn unpack(&self, devices: usize) -> Option<Unpacked<'_>> {
+    pub fn unpack(&self, devices: usize) -> Option<Unpacked> {
         let ends = count_ends(&self.heads);
         let planes = zstd::bulk::decompress(&self.bytes, 4 * devices * ends).ok()?;
-        (planes.len() == 4 * devices * ends).then_some(Unpacked { heads: &self.heads, planes })
+        (planes.len() == 4 * devices * ends).then_some(Unpacked { heads: self.heads.clone(), planes })
     }
 }
 
@@ -219,15 +219,15 @@ fn count_ends(heads: &[(Role, u8, [f32; 2])]) -> usize {
 }
 
 /// A dispatch needs only a few witnesses, so each is read when asked for.
-pub(crate) struct Unpacked<'a> {
-    heads: &'a [(Role, u8, [f32; 2])],
+pub(crate) struct Unpacked {
+    heads: Vec<(Role, u8, [f32; 2])>,
     planes: Vec<u8>,
 }
 
-impl Unpacked<'_> {
+impl Unpacked {
     pub fn witness(&self, slot: usize) -> Witness {
         let (role, ends, nudge) = self.heads[slot];
-        let (first, stride) = (count_ends(&self.heads[..slot]), count_ends(self.heads));
+        let (first, stride) = (count_ends(&self.heads[..slot]), count_ends(&self.heads));
         let (highs, lows) = self.planes.split_at(self.planes.len() / 2);
         let end = |end: usize| {
             let rows = highs.chunks_exact(stride).zip(lows.chunks_exact(stride));

@@ -19,9 +19,10 @@ pub struct Saved {
 
 /// The evidence goes first, so that a new summary never stands without its proof.
 pub fn write(folder: &Path, certified: &Certified) -> anyhow::Result<()> {
+    let evidence = certified.evidence().to_bytes()?;
     let write = || {
         let disk = disk::RealDisk::open(folder)?;
-        disk::replace(&disk, EVIDENCE, &certified.evidence().to_bytes())?;
+        disk::replace(&disk, EVIDENCE, &evidence)?;
         disk::replace(&disk, SUMMARY, &serde_json::to_vec(certified.summary())?)
     };
     write().with_context(|| format!("can't write to {}", folder.display()))
@@ -34,7 +35,7 @@ pub fn read(area: &Path, folder: &Path) -> anyhow::Result<Saved> {
         Ok(summary)
     })?;
     let evidence = read_with(&folder.join(EVIDENCE), |bytes| {
-        Ok(Evidence::from_bytes(bytes)?)
+        Ok(Evidence::from_bytes(bytes, None)?)
     })?;
     let conditions = Conditions::new(summary.periods[0].start, summary.periods.len());
     let day = Area::read(area)?.day(&conditions)?;

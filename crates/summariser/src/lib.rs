@@ -97,7 +97,7 @@ impl Settings {
 /// Computes and proves the day's summary. A coarse run neither uses nor changes `warm`.
 pub fn summarise(day: &Day, settings: &Settings, warm: &mut WarmStart, progress: &dyn Progress) -> Result<Certified, Error> {
     certificate::tick("_"); //DBG
-    let (checker, model) = (Checker::new(day)?, tracer::Model::new(day));
+    let (checker, model) = (Checker::new(day)?.spooling_to(warm.spool.clone()), tracer::Model::new(day));
     let (meter, effort) = (Meter::new(progress, day.periods), settings.effort());
     certificate::tick("setup"); //DBG
     let anchor = anchor::find(day, &mut Across::new(&model, &meter))?;

@@ -99,7 +99,12 @@ impl Station {
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {
         let station = self.clone();
-        let done = tokio::task::spawn_blocking(move || work(&station)).await;
+        let done = tokio::task::spawn_blocking(move || {
+            let done = work(&station);
+            crate::memory::release();
+            done
+        });
+        let done = done.await;
         done.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
     }
 
@@ -147,6 +152,9 @@ impl Site for Arc<Station> {
     }
 
     fn progress(&self, files: Digest, progress: Progress) {
+        if matches!(&progress, Progress::Saved(saved) if saved.quality == Quality::Full) {
+            self.solver.remove_other_pages();
+        }
         let (saved, uncertified) = match progress {
             Progress::Working => (None, None),
             Progress::Saved(saved) => (Some(saved), None),
@@ -210,7 +218,7 @@ fn pack(certified: &Certified, archived: Option<Case>) -> anyhow::Result<Proof> 
         })
     });
     let private = Private {
-        evidence: certified.evidence().to_bytes().into(),
+        evidence: certified.evidence().to_index()?.into(),
         origin: origin.transpose()?,
     };
     let private = private.encode()?;

@@ -1,8 +1,6 @@
 //! Verifying the schedule being followed again when input changes. The first result stands, so
 //! this only sets or clears an alarm.
 
-use std::io;
-
 use certificate::Evidence;
 use disk::Format;
 use serde_bytes::ByteBuf;
@@ -22,9 +20,13 @@ type Following = Option<(Delivery, ByteBuf)>;
 
 impl Station {
     /// On disk, so that alarms outlive a restart. `None` when there is nothing to verify again.
-    pub(super) fn keep_following(&self, schedule: Option<(Delivery, Evidence)>) -> io::Result<()> {
+    pub(super) fn keep_following(
+        &self,
+        schedule: Option<(Delivery, Evidence)>,
+    ) -> anyhow::Result<()> {
         let mut rechecked = lock(&self.rechecked);
-        let following: Following = schedule.map(|(it, evidence)| (it, evidence.to_bytes().into()));
+        let whole = |(it, evidence): (_, Evidence)| anyhow::Ok((it, evidence.to_bytes()?.into()));
+        let following: Following = schedule.map(whole).transpose()?;
         FORMAT.save(&self.state, FILE, &following)?;
         *rechecked = None;
         self.status.send_modify(|status| status.alarm = None);
@@ -49,7 +51,7 @@ impl Station {
         if rechecked.replace(day.digest()) == *rechecked {
             return Ok(());
         }
-        let evidence = Evidence::from_bytes(&evidence)?;
+        let evidence = Evidence::from_bytes(&evidence, None)?;
         let failure = certificate::verify(&day, &evidence, setpoints).err();
         let alarm = failure.map(|failure| Alarm {
             cycle: delivery.header.cycle,

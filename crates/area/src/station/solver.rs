@@ -1,13 +1,14 @@
 //! Runs the summariser on a thread that can be abandoned, and that yields to more urgent work.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Instant;
 
-use certificate::Certified;
+use certificate::{Certified, Spool};
 use grid::Day;
 use summariser::{Settings, WarmStart};
 use summary::Quality;
@@ -16,6 +17,10 @@ use tokio::sync::oneshot;
 use crate::Config;
 
 pub struct Solver {
+    /// The folder that evidence is spooled to.
+    pub pages: PathBuf,
+    /// The files in it that the last full summary needs.
+    needed: Mutex<BTreeSet<PathBuf>>,
     settings: Settings,
     /// Its lock also makes a new full run wait until an abandoned one has let go of its memory.
     warm: Arc<Mutex<WarmStart>>,
@@ -25,11 +30,12 @@ pub struct Solver {
 
 impl Solver {
     pub fn new(config: &Config) -> Self {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let mut settings = Settings::default();
-        settings.threads = config.threads.unwrap_or(cores).max(1);
+        settings.threads = config.threads();
         settings.tolerance = config.tolerance.unwrap_or(settings.tolerance);
         Self {
+            pages: config.state.join("pages"),
+            needed: Mutex::default(),
             settings,
             warm: Arc::default(),
             nearly_done: Arc::default(),
@@ -39,6 +45,16 @@ impl Solver {
 
     pub fn nearly_done(&self) -> bool {
         self.nearly_done.load(Relaxed)
+    }
+
+    /// Call once the last full summary is saved, when no schedule can name an earlier one.
+    pub fn remove_other_pages(&self) {
+        let needed = super::lock(&self.needed);
+        let files = self.pages.read_dir().into_iter().flatten().flatten();
+        let others = files.filter(|file| !needed.contains(Path::new(&file.file_name())));
+        // Listed now, since the next run may begin before they are gone.
+        let others: Vec<_> = others.map(|file| file.path()).collect();
+        tokio::task::spawn_blocking(|| others.into_iter().try_for_each(std::fs::remove_file));
     }
 
     /// `finish` runs on the same thread, since encoding a proof takes a while.
@@ -57,11 +73,12 @@ impl Solver {
             Quality::Coarse => Default::default(),
         };
         nearly_done.store(false, Relaxed);
-        let slow_file = self.slow_file.clone();
+        let (slow_file, pages) = (self.slow_file.clone(), self.pages.clone());
         let (sender, receiver) = oneshot::channel();
         std::thread::spawn(move || {
             lower_priority(quality);
             let mut warm = warm.lock().unwrap_or_else(PoisonError::into_inner);
+            warm.spool = Spool::in_folder(&pages).unwrap_or_default();
             let pace = Pace::new(slow_file);
             let progress = |done: usize, periods: usize| {
                 pace.sleep();
@@ -73,11 +90,21 @@ impl Solver {
             };
             let certified = summariser::summarise(&day, &settings, &mut warm, &progress);
             drop(warm);
-            let outcome = certified.map_err(|error| error.to_string());
-            sender.send(outcome.and_then(finish)).ok();
+            let outcome = certified
+                .map_err(|error| error.to_string())
+                .and_then(|certified| {
+                    let files = certified.evidence().files().filter_map(Path::file_name);
+                    Ok((files.map(PathBuf::from).collect(), finish(certified)?))
+                });
+            sender.send(outcome).ok();
+            crate::memory::release();
         });
         let crashed = |_| Err("the summariser stopped unexpectedly".to_owned());
-        receiver.await.unwrap_or_else(crashed)
+        let (files, finished) = receiver.await.unwrap_or_else(crashed)?;
+        if quality == Quality::Full {
+            *super::lock(&self.needed) = files;
+        }
+        Ok(finished)
     }
 }
 

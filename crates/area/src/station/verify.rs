@@ -77,11 +77,16 @@ impl Station {
         };
         let day = self.case(&snapshot, &setting).map_err(unverifiable)?.day;
         let setpoints = &delivery.part.setpoints;
-        let outputs = match &evidence {
-            Some(evidence) => certificate::verify(&day, evidence, setpoints)
-                .map_err(|failure| failed(&day, &failure))?,
-            None => vec![hold(&day, [setpoints[0][0], setpoints[0][1]])?],
-        };
+        let outputs =
+            match &evidence {
+                Some(evidence) => certificate::verify(&day, evidence, setpoints).map_err(
+                    |failure| match evidence.is_intact() {
+                        true => failed(&day, &failure),
+                        false => unverifiable("its private files are damaged".into()),
+                    },
+                )?,
+                None => vec![hold(&day, [setpoints[0][0], setpoints[0][1]])?],
+            };
         Ok(Passed {
             delivery,
             day,
@@ -92,15 +97,17 @@ impl Station {
 
     /// Archives a named summary's private part, and takes the evidence out of it.
     fn unpack(&self, cycle: u64, bytes: &[u8]) -> anyhow::Result<Evidence> {
+        let mut private = Private::decode("the proof", bytes)?;
+        let evidence = Evidence::from_bytes(&private.evidence, Some(&self.solver.pages))?;
         if let Some(folder) = &self.config.archive {
-            let name = format!("cycle-{cycle}.proof");
-            let saved = RealDisk::open(folder).and_then(|disk| disk::replace(&disk, &name, bytes));
+            private.evidence = evidence.to_bytes()?.into();
+            let (name, bytes) = (format!("cycle-{cycle}.proof"), private.encode()?);
+            let saved = RealDisk::open(folder).and_then(|disk| disk::replace(&disk, &name, &bytes));
             if let Err(error) = saved {
                 tracing::warn!(%error, "a proof could not be archived");
             }
         }
-        let private = Private::decode("the proof", bytes)?;
-        Ok(Evidence::from_bytes(&private.evidence)?)
+        Ok(evidence)
     }
 
     /// Follows a schedule that passed or, given `None`, holds. It blocks.

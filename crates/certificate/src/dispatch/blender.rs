@@ -6,25 +6,28 @@ use grid::{Complex, Day, Period};
 use num_complex::Complex32;
 
 use super::search::Spot;
+use crate::evidence::Page;
 use crate::witness::Unpacked;
 use crate::{Decoder, Evidence, Frame, Sheet, Witness};
 
 /// The witnesses of one period, read against the devices and the forecast as they are now.
-pub struct Opened<'a> {
+pub struct Opened {
     pub figures: Period,
+    pub sheet: Sheet,
     frame: Frame,
-    witnesses: Unpacked<'a>,
+    witnesses: Unpacked,
     /// Where the devices have changed since the proof: each one's place among the old.
     places: Option<Vec<Option<usize>>>,
 }
 
-impl<'a> Opened<'a> {
+impl Opened {
     /// `None` if the page is damaged.
-    pub fn new(day: &Day, evidence: &'a Evidence, period: usize) -> Option<Self> {
-        let page = &evidence.pages[period];
+    pub fn new(day: &Day, evidence: &Evidence, period: usize) -> Option<Self> {
+        let page = Page::load(&evidence.pages[period])?;
         let mut opened = Self {
             figures: day.period(period),
-            frame: page.frame.clone(),
+            sheet: page.sheet,
+            frame: page.frame,
             witnesses: page.witnesses.unpack(evidence.devices.len())?,
             places: None,
         };
@@ -70,7 +73,7 @@ impl<'a> Opened<'a> {
 /// Blends at one voltage and one pair of pole weights, decoding each witness when first needed.
 pub struct Blender<'a> {
     sheet: &'a Sheet,
-    opened: &'a Opened<'a>,
+    opened: &'a Opened,
     decoder: Decoder<'a>,
     /// Each witness's outputs at the ends of the band, and its nudge.
     decoded: Vec<Option<([Vec<Complex32>; 2], Complex)>>,
@@ -79,18 +82,12 @@ pub struct Blender<'a> {
 }
 
 impl<'a> Blender<'a> {
-    pub fn new(
-        day: &'a Day,
-        opened: &'a Opened,
-        sheet: &'a Sheet,
-        along_band: f64,
-        poles: [f64; 2],
-    ) -> Self {
+    pub fn new(day: &'a Day, opened: &'a Opened, along_band: f64, poles: [f64; 2]) -> Self {
         Self {
-            sheet,
+            sheet: &opened.sheet,
             opened,
             decoder: Decoder::new(day, &opened.figures, &opened.frame),
-            decoded: vec![None; sheet.corners.len()],
+            decoded: vec![None; opened.sheet.corners.len()],
             along_band,
             poles,
         }

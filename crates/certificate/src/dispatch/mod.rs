@@ -149,7 +149,7 @@ fn follow(
         let mut lanes: Vec<Lane> = periods
             .zip(&opened)
             .map(|(period, opened)| {
-                let (sheet, setpoint) = (&evidence.pages[period].sheet, &setpoints[period]);
+                let (sheet, setpoint) = (&opened.sheet, &setpoints[period]);
                 let poles = pole_weights(if sheet.poles.is_empty() {
                     &[]
                 } else {
@@ -158,7 +158,7 @@ fn follow(
                 Lane {
                     period,
                     figures: &opened.figures,
-                    blender: Blender::new(day, opened, sheet, along_band, poles),
+                    blender: Blender::new(day, opened, along_band, poles),
                     surface: Surface::new(sheet, along_band, poles),
                     triangles: sheet.triangles.len(),
                     target: Complex::new(setpoint[0], setpoint[1]),

@@ -1,0 +1,148 @@
+//! Where pages of evidence go as they are proved. A large area's day is tens of megabytes, most of
+//! which is never read again, so a running area keeps it in files.
+//!
+//! Nothing is synced. A page that a power cut loses fails its digest, and the area then reports that
+//! it can't verify.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use summary::Digest;
+
+/// Takes one run's pages. The default holds them in memory.
+#[derive(Clone, Debug, Default)]
+pub struct Spool(Option<Arc<Pack>>);
+
+/// A file of pages. It is removed with its last page, unless saved evidence refers to it.
+#[derive(Debug)]
+pub(crate) struct Pack {
+    path: PathBuf,
+    file: File,
+    length: AtomicU64,
+    is_kept: AtomicBool,
+}
+
+impl Drop for Pack {
+    fn drop(&mut self) {
+        if !self.is_kept.load(Relaxed) {
+            fs::remove_file(&self.path).ok();
+        }
+    }
+}
+
+/// One page's bytes.
+#[derive(Clone, Debug)]
+pub(crate) enum Blob {
+    Held(Arc<[u8]>),
+    Spooled(Arc<Pack>, Place),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Place {
+    /// The pack's name within its folder.
+    file: String,
+    offset: u64,
+    length: u32,
+    digest: Digest,
+}
+
+/// A blob in saved evidence.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Saved {
+    Whole(ByteBuf),
+    At(Place),
+}
+
+impl Spool {
+    /// Spools to a new file in `folder`.
+    pub fn in_folder(folder: &Path) -> io::Result<Self> {
+        fs::create_dir_all(folder)?;
+        let (file, path) = tempfile::Builder::new()
+            .prefix("pages-")
+            .rand_bytes(12)
+            .tempfile_in(folder)?
+            .keep()?;
+        Ok(Self(Some(Pack::new(path, file, false))))
+    }
+
+    /// A page that the disk won't take stays in memory.
+    pub(crate) fn put(&self, bytes: Vec<u8>) -> Blob {
+        let spooled = self.0.as_ref().and_then(|pack| {
+            let offset = pack.length.fetch_add(bytes.len() as u64, Relaxed);
+            pack.file.write_all_at(&bytes, offset).ok()?;
+            let place = Place {
+                file: pack.path.file_name()?.to_str()?.to_owned(),
+                offset,
+                length: bytes.len().try_into().ok()?,
+                digest: Digest::of(&bytes),
+            };
+            Some(Blob::Spooled(pack.clone(), place))
+        });
+        spooled.unwrap_or_else(|| Blob::Held(bytes.into()))
+    }
+}
+
+impl Pack {
+    fn new(path: PathBuf, file: File, is_kept: bool) -> Arc<Self> {
+        Arc::new(Self {
+            path,
+            file,
+            length: 0.into(),
+            is_kept: is_kept.into(),
+        })
+    }
+}
+
+impl Blob {
+    /// `None` if the bytes are lost or damaged.
+    pub fn read(&self) -> Option<Arc<[u8]>> {
+        match self {
+            Self::Held(bytes) => Some(bytes.clone()),
+            Self::Spooled(pack, place) => {
+                let mut bytes = vec![0; place.length as usize];
+                pack.file.read_exact_at(&mut bytes, place.offset).ok()?;
+                (Digest::of(&bytes) == place.digest).then(|| bytes.into())
+            }
+        }
+    }
+
+    pub fn file(&self) -> Option<&Path> {
+        match self {
+            Self::Held(_) => None,
+            Self::Spooled(pack, _) => Some(&pack.path),
+        }
+    }
+
+    pub fn copied(&self) -> Option<Saved> {
+        Some(Saved::Whole(self.read()?.to_vec().into()))
+    }
+
+    /// Refers to its pack, which from now on outlives this process.
+    pub fn referred_to(&self) -> Option<Saved> {
+        let Self::Spooled(pack, place) = self else {
+            return self.copied();
+        };
+        pack.is_kept.store(true, Relaxed);
+        Some(Saved::At(place.clone()))
+    }
+}
+
+impl Saved {
+    /// `None` if it refers to a pack that isn't in `folder`.
+    pub fn open(self, folder: Option<&Path>) -> Option<Blob> {
+        match self {
+            Self::Whole(bytes) => Some(Blob::Held(bytes.into_vec().into())),
+            Self::At(place) => {
+                let path = folder?.join(&place.file);
+                let file = File::open(&path).ok()?;
+                Some(Blob::Spooled(Pack::new(path, file, true), place))
+            }
+        }
+    }
+}
