@@ -34,7 +34,7 @@ impl WarmStart {
         if let Some(kept) = periods.iter().flatten().next() {
             frames.iter_mut().for_each(|frame| frame.pattern.clone_from(&kept.frame().pattern));
         }
-        *self = Self { start: day.start, tolerance, periods };
+        (self.start, self.tolerance, self.periods) = (day.start, tolerance, periods);
         &mut self.periods
     }
 }
