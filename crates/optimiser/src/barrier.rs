@@ -4,11 +4,12 @@
 //! the multiplier after a step is `force + weight · Δg`, so callers only assemble weights and forces.
 
 /// How much of the way to a boundary one step may go.
-static BOUNDARY_SHARE: std::sync::LazyLock<f64> =
-    std::sync::LazyLock::new(|| crate::knob("BS", 0.995));
-/// Caps a soft limit's weight, which would otherwise swamp the losses' curvature in rounding.
-static LEAST_COMPLIANCE: std::sync::LazyLock<f64> =
-    std::sync::LazyLock::new(|| crate::knob("LC", 1e-4));
+const BOUNDARY_SHARE: f64 = 0.995;
+/// A soft limit gives by at least this, in MW for each unit of its multiplier, or its weight would
+/// swamp the losses' curvature in rounding. That curvature grows with prices, so the floor shrinks
+/// with multipliers above an ordinary price.
+const LEAST_COMPLIANCE: f64 = 1e-4;
+const ORDINARY_PRICE: f64 = 50.0;
 
 /// What a Newton step aims each product of slack and multiplier at.
 #[derive(Clone, Copy, Default)]
@@ -117,7 +118,9 @@ impl Soft {
 
     /// The inverse of the weight.
     pub fn compliance(&self) -> f64 {
-        self.under.slack / self.under.dual + self.over.slack / self.over.dual + *LEAST_COMPLIANCE
+        self.under.slack / self.under.dual
+            + self.over.slack / self.over.dual
+            + LEAST_COMPLIANCE * ORDINARY_PRICE / (ORDINARY_PRICE + self.under.dual)
     }
 
     /// The step changes the multiplier by `(strain + Δg) / compliance`.
@@ -190,8 +193,8 @@ impl Reach {
 
     pub fn step(&self) -> Step {
         Step {
-            primal: (*BOUNDARY_SHARE / self.primal_use).min(1.0),
-            dual: (*BOUNDARY_SHARE / self.dual_use).min(1.0),
+            primal: (BOUNDARY_SHARE / self.primal_use).min(1.0),
+            dual: (BOUNDARY_SHARE / self.dual_use).min(1.0),
         }
     }
 
@@ -210,7 +213,7 @@ impl Reach {
         let step = self.step();
         Aim {
             target,
-            correction: (step.primal * step.dual).powf(crate::knob("CP", 1.0)),
+            correction: (step.primal * step.dual).sqrt(),
         }
     }
 }
@@ -234,9 +237,7 @@ impl Gap {
 
     /// Mehrotra's rule: the further the predictor got, the lower the corrector aims.
     pub fn target(&self, wanted_gap: f64) -> f64 {
-        let centring = (self.after / self.now)
-            .clamp(0.2, 1.0)
-            .powf(crate::knob("SP", 2.0));
+        let centring = (self.after / self.now).clamp(0.2, 1.0).powi(2);
         (centring * self.now).max(0.3 * wanted_gap) / self.limits as f64
     }
 }

@@ -8,107 +8,154 @@ use grid::Complex;
 use rayon::prelude::*;
 
 use crate::area::stretch;
-use crate::joint::Joint;
-use crate::network::along;
+use crate::joint::Member;
+use crate::network::{GridIterate, along};
 
 const MOST_ROUNDS: usize = 60;
 
-/// A value for each period and site.
-pub type Field = Vec<Vec<Complex>>;
+pub struct Coupling {
+    /// For each period and site.
+    terms: Vec<Vec<Term>>,
+    pub rounds: usize,
+}
 
-impl Joint<'_> {
-    /// Improves `extra`, the further change in exchanges beyond `drift`, until the error's effect
-    /// on the cost is under `tolerance`. Returns the rounds that it took.
+#[derive(Clone, Copy, Default)]
+struct Term {
+    /// The change in exchange at unchanged prices, and the further one that is being sought.
+    drift: Complex,
+    extra: Complex,
+    /// How far `extra` is from what the areas would do.
+    residual: Complex,
+    /// The change in prices from the period's last solve.
+    rise: Complex,
+    /// The search direction in prices, the change in `extra` that gives it, and that in `residual`.
+    search: Complex,
+    cause: Complex,
+    image: Complex,
+}
+
+impl Coupling {
+    pub fn new(periods: usize, sites: usize) -> Self {
+        let terms = vec![vec![Term::default(); sites]; periods];
+        Self { terms, rounds: 0 }
+    }
+
+    /// A site's change in prices, period by period.
+    pub fn rises(&self, site: usize) -> impl Iterator<Item = Complex> {
+        self.terms.iter().map(move |terms| terms[site].rise)
+    }
+
+    /// Sets every period's direction, so that the error's effect on the cost is under `tolerance`.
+    /// `drifts` has a series for each area. It starts from the last call's answer.
     pub fn reconcile(
         &mut self,
-        drift: &Field,
-        extra: &mut Field,
+        areas: &[Member],
+        periods: &mut [GridIterate],
+        drifts: &[Vec<Complex>],
         tolerance: f64,
-        allowed: f64,
-    ) -> usize {
-        let rises = self.steer(drift, extra);
-        let mut residual = self.across_periods(&rises);
-        combine(&mut residual, 1.0, extra, -1.0);
-        // `search` is a change in prices, and `cause` the change in exchanges that gives it.
-        let (mut search, mut cause) = (self.zero_field(), self.zero_field());
-        let mut previous = f64::INFINITY;
-        for round in 0..MOST_ROUNDS {
-            let effect = self.probe(&residual);
-            let (error, size) = inner(&residual, &effect);
-            let left = inner(&residual, &residual).0;
-            if (size <= tolerance && left <= allowed) || !size.is_finite() {
-                return round;
+    ) {
+        self.each(periods, |index, period, terms| {
+            terms.iter_mut().for_each(|term| term.drift = Complex::ZERO);
+            for (area, drift) in areas.iter().zip(drifts) {
+                terms[area.site].drift += drift[index];
             }
-            combine(&mut search, error / previous, &effect, 1.0);
-            combine(&mut cause, error / previous, &residual, 1.0);
-            let mut image = self.across_periods(&search);
-            combine(&mut image, -1.0, &cause, 1.0);
-            let length = error / inner(&search, &image).0;
-            if !length.is_finite() {
-                return round;
-            }
-            combine(extra, 1.0, &cause, length);
-            combine(&mut residual, 1.0, &image, -length);
-            previous = error;
-        }
-        MOST_ROUNDS
-    }
-
-    /// Sets every period's direction, and returns its change in prices.
-    pub fn steer(&mut self, drift: &Field, extra: &Field) -> Field {
-        let periods = self.periods.par_iter_mut().zip(drift).zip(extra);
-        let steer = periods.map(|((period, drift), extra)| {
-            let changes: Vec<_> = drift.iter().zip(extra).map(|(a, b)| a + b).collect();
-            period.steer(&changes);
-            (0..changes.len()).map(|site| period.rise(site)).collect()
+            steer(period, terms)
         });
-        steer.collect()
-    }
-
-    fn probe(&mut self, changes: &Field) -> Field {
-        let probe = self
-            .periods
-            .par_iter_mut()
-            .zip(changes)
-            .map(|(period, changes)| {
-                period.probe(changes);
-                (0..changes.len()).map(|site| period.rise(site)).collect()
-            });
-        probe.collect()
-    }
-
-    /// The change in each period's exchanges that the other periods' price rises cause.
-    fn across_periods(&self, rises: &Field) -> Field {
-        let by_area: Vec<Vec<Complex>> = (self.areas.par_iter())
-            .map(|area| {
-                let own: Vec<_> = rises.iter().map(|rises| rises[area.site]).collect();
-                let mut falls = area.iterate.fall(&own);
-                for ((fall, &elasticity), rise) in falls.iter_mut().zip(&area.elasticities).zip(own)
-                {
-                    *fall = stretch(elasticity, rise) - *fall;
+        let answers = self.across_periods(areas);
+        let mut errors = self.each(periods, |index, period, terms| {
+            terms
+                .iter_mut()
+                .for_each(|term| term.residual = -term.extra);
+            for (area, answer) in areas.iter().zip(&answers) {
+                terms[area.site].residual += answer[index];
+            }
+            probe(period, terms)
+        });
+        let mut previous = f64::INFINITY;
+        for _ in 0..MOST_ROUNDS {
+            // A period's part may be negative, since the AC equations aren't convex.
+            if errors.iter().map(|error| error.abs()).sum::<f64>() <= tolerance {
+                break;
+            }
+            let error: f64 = errors.iter().sum();
+            let length = error / self.turn(areas, periods, error / previous);
+            if !length.is_finite() {
+                break;
+            }
+            errors = self.each(periods, |_, period, terms| {
+                for term in &mut *terms {
+                    term.extra += term.cause * length;
+                    term.residual -= term.image * length;
                 }
-                falls
-            })
-            .collect();
-        self.by_site(&by_area)
+                probe(period, terms)
+            });
+            (previous, self.rounds) = (error, self.rounds + 1);
+        }
+        self.each(periods, |_, period, terms| steer(period, terms));
+    }
+
+    /// Makes the next search direction, and returns its curvature.
+    fn turn(&mut self, areas: &[Member], periods: &mut [GridIterate], keep: f64) -> f64 {
+        let answers = self.across_periods(areas);
+        let curvatures = self.each(periods, |index, _, terms| {
+            for term in &mut *terms {
+                term.search = term.search * keep + term.rise;
+                term.cause = term.cause * keep + term.residual;
+                term.image = term.image * keep + term.residual;
+            }
+            for (area, answer) in areas.iter().zip(&answers) {
+                terms[area.site].image -= answer[index];
+            }
+            terms
+                .iter()
+                .map(|term| along(term.search, term.image))
+                .sum::<f64>()
+        });
+        curvatures.iter().sum()
+    }
+
+    /// For each area and period, the change in exchange that the other periods' rises cause.
+    fn across_periods(&self, areas: &[Member]) -> Vec<Vec<Complex>> {
+        let answer = |area: &Member| {
+            let rises: Vec<_> = self.rises(area.site).collect();
+            let mut falls = area.iterate.fall(&rises);
+            for ((fall, &own), rise) in falls.iter_mut().zip(&area.elasticities).zip(rises) {
+                *fall = stretch(own, rise) - *fall;
+            }
+            falls
+        };
+        areas.par_iter().map(answer).collect()
+    }
+
+    fn each<T: Send>(
+        &mut self,
+        periods: &mut [GridIterate],
+        work: impl Fn(usize, &mut GridIterate, &mut [Term]) -> T + Sync,
+    ) -> Vec<T> {
+        let periods = periods.par_iter_mut().zip(&mut self.terms).enumerate();
+        periods
+            .map(|(index, (period, terms))| work(index, period, terms))
+            .collect()
     }
 }
 
-/// `x ← keep · x + scale · y`.
-fn combine(x: &mut Field, keep: f64, y: &Field, scale: f64) {
-    for (x, y) in x.iter_mut().zip(y) {
-        x.iter_mut()
-            .zip(y)
-            .for_each(|(x, y)| *x = *x * keep + y * scale);
-    }
+fn steer(period: &mut GridIterate, terms: &mut [Term]) {
+    period.steer(terms.iter().map(|term| term.drift + term.extra));
+    read_rises(period, terms);
 }
 
-/// The inner product, and the sum of its periods' sizes, since a period's part may be negative.
-fn inner(x: &Field, y: &Field) -> (f64, f64) {
-    let period =
-        |(x, y): (&Vec<_>, &Vec<_>)| x.iter().zip(y).map(|(x, y)| along(*x, *y)).sum::<f64>();
-    let parts = x.iter().zip(y).map(period);
-    parts.fold((0.0, 0.0), |(sum, size), part| {
-        (sum + part, size + part.abs())
-    })
+/// Finds the rise in prices that the residual would cause, and returns what that would cost.
+fn probe(period: &mut GridIterate, terms: &mut [Term]) -> f64 {
+    period.probe(terms.iter().map(|term| term.residual));
+    read_rises(period, terms);
+    terms
+        .iter()
+        .map(|term| along(term.residual, term.rise))
+        .sum()
+}
+
+fn read_rises(period: &GridIterate, terms: &mut [Term]) {
+    for (site, term) in terms.iter_mut().enumerate() {
+        term.rise = period.rise(site);
+    }
 }

@@ -1,227 +1,263 @@
 //! The interior-point iterate of the whole day: every flexible area, and every period of the grid.
 //!
-//! All share one Newton direction and one target, but each area and each period takes as long a
-//! step as it can. What that leaves out of balance is put right by the next step.
+//! All share one Newton direction, but each area and each period takes as long a step as it can,
+//! and one that lags keeps a higher barrier. The next step puts right what that leaves unbalanced.
 
 use grid::Complex;
 use rayon::prelude::*;
 
-use crate::area::{AreaIterate, AreaSet, Elasticity};
+use crate::area::{AreaIterate, Elasticity};
 use crate::barrier::{Aim, Gap, Newton, Reach};
-use crate::coupling::Field;
-use crate::network::{GridIterate, Model, along};
+use crate::coupling::Coupling;
+use crate::day::{Candidate, Day, Flexible};
+use crate::network::GridIterate;
 
-/// An area's bound holds over this distance in each column, even if rounding left a gradient.
-const AREA_RADIUS: f64 = 1e3;
-const MOST_RESTART_STEPS: usize = 60;
-const MOST_POLISHING_STEPS: usize = 5;
+/// The areas' first barrier, in MW at the dearest price.
+const FIRST_BARRIER_MW: f64 = 0.1;
+const MOST_GRID_WEIGHT: f64 = 10.0;
+/// How many barriers' worth of error the predictor's and the corrector's coupling may have.
+const COUPLING_ERRORS: [f64; 2] = [1000.0, 30.0];
+/// Lets each site's balance give a little, in MW for each unit of price. A blocked area's
+/// shortfall then can't throw the prices behind a full line.
+const SITE_GIVE: f64 = 1e-3;
+/// The areas' damping: at first, at least and at most. More of it takes fewer rounds but more steps.
+const DAMPINGS: [f64; 3] = [1e-3, 1e-5, 1e-2];
+const WANTED_ROUNDS: f64 = 12.0;
 
 pub struct Member<'a> {
     pub site: usize,
-    pub set: &'a AreaSet,
-    pub price: f64,
     pub iterate: AreaIterate<'a>,
     /// For each period.
     pub elasticities: Vec<Elasticity>,
 }
 
-impl Member<'_> {
-    /// At most how much less than its present payment for power the area could spend in all.
-    fn regret(&self, barrier: f64) -> f64 {
-        let mut iterate = self.iterate.clone();
-        let periods = iterate.prices.iter().zip(&iterate.point);
-        let paid: f64 = periods.map(|(price, x)| along(*price, x.exchange())).sum();
-        iterate.damping = 0.0;
-        // A full step for the multipliers leaves no gradient.
-        if !(0..MOST_POLISHING_STEPS).any(|_| iterate.centre(barrier).dual == 1.0) {
-            if crate::knob("TRACE", 0.0) > 0.0 {
-                eprint!("r");
-            }
-            iterate = self.set.start(self.price, iterate.prices, 0.0);
-            let (mut wanted_gap, mut has_gradient) = (0.0, true);
-            for _ in 0..MOST_RESTART_STEPS {
-                let reach = iterate.improve(wanted_gap);
-                wanted_gap = barrier * reach.limits as f64;
-                has_gradient &= reach.step().dual < 1.0;
-                if !has_gradient && reach.gap().after <= wanted_gap {
-                    break;
-                }
-            }
-        }
-        paid - iterate.lower_bound(AREA_RADIUS)
-    }
-}
-
 pub struct Joint<'a> {
-    pub model: &'a Model<'a>,
-    pub areas: Vec<Member<'a>>,
-    pub periods: Vec<GridIterate<'a>>,
-    /// What the other areas exchange.
-    pub fixed: &'a Field,
-    /// The last step's target for each product.
-    pub barrier: f64,
+    day: &'a Day<'a>,
+    areas: Vec<Member<'a>>,
+    periods: Vec<GridIterate<'a>>,
+    /// The last step's target for each of the areas' products.
+    barrier: f64,
+    grid_weight: f64,
+    damping: f64,
+    coupling_error: f64,
     /// How many Newton steps, and conjugate-gradient rounds, have run.
     pub steps: usize,
     pub rounds: usize,
 }
 
-impl Joint<'_> {
-    /// Takes one predictor-corrector step, and aims no lower than `wanted_gap` needs.
-    pub fn improve(&mut self, wanted_gap: f64) -> Gap {
-        self.steps += 1;
-        self.factor();
-        let mut extra = self.zero_field();
-        let blocks = self.areas.len() + self.periods.len();
-        let tol = crate::knob("TOL", 10.0);
-        let predictors = self.direction(
-            &vec![Aim::default(); blocks],
-            &mut extra,
-            crate::knob("TOLP", 10.0) * tol * self.barrier,
-        );
-        self.barrier = total(&predictors).target(wanted_gap);
-        let aims: Vec<Aim> = predictors
-            .iter()
-            .map(|reach| {
-                reach.corrector(
-                    self.barrier
-                        .max(crate::knob("OWN", 1.0) * reach.gap().target(0.0)),
-                )
-            })
-            .collect();
-        let reaches = self.direction(&aims, &mut extra, tol * self.barrier);
-        let (of_areas, of_periods) = reaches.split_at(self.areas.len());
-        if crate::knob("TRACE", 0.0) > 0.0 {
-            let st = |r: &[Reach]| {
-                let n = r.len() as f64;
-                let s: Vec<_> = r.iter().map(|r| r.step()).collect();
-                format!(
-                    "p {:.2}/{:.2} d {:.2}/{:.2}",
-                    s.iter().map(|s| s.primal).sum::<f64>() / n,
-                    s.iter().map(|s| s.primal).fold(1.0, f64::min),
-                    s.iter().map(|s| s.dual).sum::<f64>() / n,
-                    s.iter().map(|s| s.dual).fold(1.0, f64::min)
-                )
-            };
-            eprintln!(
-                "mu {:.1e} gap {:.2e} areas {} grid {} cg {} mis {:.1e} damp {:.0e} cost {:.1} cert {:.1e}",
-                self.barrier,
-                total(&reaches).now,
-                st(of_areas),
-                st(of_periods),
-                self.rounds,
-                self.periods
-                    .iter()
-                    .map(|p| p.mismatch())
-                    .fold(0.0, f64::max),
-                self.periods.iter().map(|p| p.damping).fold(0.0, f64::max),
-                self.periods.iter().map(|p| p.cost()).sum::<f64>(),
-                self.periods
-                    .iter()
-                    .map(|p| p.cost() - p.lower_bound())
-                    .sum::<f64>()
-            );
-        }
-        (self.areas.par_iter_mut().zip(of_areas))
-            .for_each(|(area, reach)| area.iterate.advance(reach.step()));
-        (self.periods.par_iter_mut().zip(of_periods))
-            .for_each(|(period, reach)| period.advance(reach.step()));
-        self.connect();
-        total(&reaches)
+impl<'a> Joint<'a> {
+    /// The barrier that the periods should start with, in MW at their prices.
+    pub fn warmth(day: &Day) -> f64 {
+        FIRST_BARRIER_MW * grid_weight(day)
     }
 
-    /// Gives the grid the areas' exchanges, and the areas the grid's prices.
-    pub fn connect(&mut self) {
-        let (model, areas, fixed) = (self.model, &self.areas, self.fixed);
-        self.periods
-            .par_iter_mut()
-            .enumerate()
-            .for_each(|(index, period)| {
-                let flexible = areas
-                    .iter()
-                    .map(|area| (area.site, area.iterate.point[index].exchange()));
-                period.set_exchanges(
-                    model.gather(flexible.chain(fixed[index].iter().copied().enumerate())),
-                );
-            });
-        let periods = &self.periods;
-        self.areas.par_iter_mut().for_each(|area| {
-            area.iterate.prices = periods
+    pub fn new(day: &'a Day<'a>, periods: Vec<GridIterate<'a>>) -> Self {
+        let barrier = FIRST_BARRIER_MW * day.model.dearest_mwh;
+        let areas = day.flexible.par_iter().map(|area| {
+            let prices = periods
                 .iter()
                 .map(|period| period.price(area.site))
                 .collect();
+            Member {
+                site: area.site,
+                iterate: area.set.start(area.price, prices, barrier),
+                elasticities: Vec::new(),
+            }
         });
+        Self {
+            day,
+            areas: areas.collect(),
+            periods,
+            barrier,
+            grid_weight: grid_weight(day),
+            damping: DAMPINGS[0],
+            coupling_error: COUPLING_ERRORS[1],
+            steps: 0,
+            rounds: 0,
+        }
+    }
+
+    /// Takes one predictor-corrector step, aiming no lower than `wanted_gap` needs. Returns the gap.
+    pub fn improve(&mut self, wanted_gap: f64) -> f64 {
+        let count = self.areas.len();
+        let mut coupling = Coupling::new(self.periods.len(), self.day.model.sites.len());
+        let [rough, fine] = [COUPLING_ERRORS[0], self.coupling_error];
+        let predictors = self.predict(&mut coupling, rough * self.barrier);
+
+        let mut gap = total(&predictors);
+        gap.limits +=
+            ((self.grid_weight - 1.0) * total(&predictors[count..]).limits as f64) as usize;
+        self.barrier = gap.target(wanted_gap);
+        let aim = |(index, reach): (usize, &Reach)| {
+            let weight = if index < count { 1.0 } else { self.grid_weight };
+            reach.corrector(reach.gap().target(0.0).max(weight * self.barrier))
+        };
+        let aims: Vec<Aim> = predictors.iter().enumerate().map(aim).collect();
+        let gap = self.correct(&aims, &mut coupling, fine * self.barrier);
+
+        let change = (coupling.rounds as f64 / WANTED_ROUNDS).clamp(0.3, 3.0);
+        self.damping = (self.damping * change).clamp(DAMPINGS[1], DAMPINGS[2]);
+        (self.steps, self.rounds) = (self.steps + 1, self.rounds + coupling.rounds);
+        gap.after
+    }
+
+    /// Where only areas can balance the grid, what the coupling leaves over is dear to settle.
+    pub fn couple_tighter(&mut self) {
+        self.coupling_error /= 30.0;
+    }
+
+    /// The cost of an hour of each period, as if the grid were in balance.
+    pub fn cost(&self) -> f64 {
+        let points = self.areas.iter().map(|area| &area.iterate.point);
+        self.day.payments(points) + sum(self.periods.par_iter().map(GridIterate::cost))
+    }
+
+    /// Holds the areas where they are, and balances the grid around them.
+    pub fn settle(&self) -> Candidate {
+        let day = self.day;
+        let point = |(area, member): (&Flexible, &Member)| {
+            // Should rounding have pushed an area out of its set, it goes back to its plan.
+            let is_inside = area.set.contains(&member.iterate.point);
+            if is_inside {
+                &member.iterate.point
+            } else {
+                &area.set.nearest
+            }
+            .clone()
+        };
+        let points: Vec<_> = day
+            .flexible
+            .par_iter()
+            .zip(&self.areas)
+            .map(point)
+            .collect();
+        let settle = |(index, period): (usize, &GridIterate)| {
+            let exchanges = day.exchanges(&points, index);
+            let settled = period.settle(&exchanges, self.grid_weight * self.barrier);
+            settled.unwrap_or_else(|| day.model.dispatch(&day.outlooks[index], &exchanges, 0.0).0)
+        };
+        let periods = self
+            .periods
+            .par_iter()
+            .enumerate()
+            .with_max_len(1)
+            .map(settle)
+            .collect();
+        day.candidate(points, periods)
     }
 
     /// The Lagrangian bound at the grid's present prices.
     pub fn lower_bound(&self) -> f64 {
-        let areas = self.areas.par_iter().map(|area| -area.regret(self.barrier));
-        let periods = self.periods.par_iter().map(GridIterate::lower_bound);
-        areas.chain(periods).collect::<Vec<_>>().iter().sum()
+        let areas = self
+            .day
+            .flexible
+            .par_iter()
+            .zip(&self.areas)
+            .with_max_len(1)
+            .map(|(area, member)| {
+                let prices = self.periods.iter().map(|period| period.price(area.site));
+                area.set
+                    .least_cost(&member.iterate, area.price, prices.collect(), self.barrier)
+            });
+        let periods = self.periods.par_iter().enumerate();
+        sum(areas)
+            + sum(periods
+                .map(|(index, period)| period.lower_bound_with(&self.day.exchanges([], index))))
     }
 
-    pub fn zero_field(&self) -> Field {
-        vec![vec![Complex::ZERO; self.model.sites.len()]; self.periods.len()]
+    /// The bound with every price at zero, which is weak but can't break down.
+    pub fn floor(&self) -> f64 {
+        self.periods
+            .iter()
+            .map(GridIterate::least_generation_cost)
+            .sum()
     }
 
-    /// Sums each area's series into its site's.
-    pub fn by_site(&self, by_area: &[Vec<Complex>]) -> Field {
-        let sum = |period: usize| {
-            let values = self.areas.iter().zip(by_area);
-            self.model
-                .gather(values.map(|(area, series)| (area.site, series[period])))
-        };
-        (0..self.periods.len()).into_par_iter().map(sum).collect()
-    }
-
-    fn factor(&mut self) {
-        self.areas.par_iter_mut().for_each(|area| {
-            area.iterate.damping = crate::knob("RHO", 1e-4);
+    /// Factors, and finds the direction that aims at zero. Reaches have the areas first.
+    fn predict(&mut self, coupling: &mut Coupling, tolerance: f64) -> Vec<Reach> {
+        let (day, aim, damping, periods) = (self.day, Aim::default(), self.damping, &self.periods);
+        let start_area = |area: &mut Member| {
+            area.iterate.prices = periods
+                .iter()
+                .map(|period| period.price(area.site))
+                .collect();
+            area.iterate.damping = damping;
             area.iterate.factor();
             area.elasticities = area.iterate.elasticities();
-        });
+            area.iterate.take_aim(aim)
+        };
+        let drifts: Vec<Vec<Complex>> = self.areas.par_iter_mut().map(start_area).collect();
         let areas = &self.areas;
         self.periods
             .par_iter_mut()
             .enumerate()
             .for_each(|(index, period)| {
-                let k = crate::knob("KAP", 1e-3);
-                period.elasticities.fill([k, 0.0, k]);
+                period.set_exchanges(
+                    day.exchanges(areas.iter().map(|area| &area.iterate.point), index),
+                );
+                period.elasticities.fill([SITE_GIVE, 0.0, SITE_GIVE]);
                 for area in areas {
-                    let sum = period.elasticities[area.site].iter_mut();
-                    sum.zip(area.elasticities[index])
+                    let sums = period.elasticities[area.site].iter_mut();
+                    sums.zip(area.elasticities[index])
                         .for_each(|(sum, more)| *sum += more);
                 }
                 period.factor();
+                period.take_aim(aim);
             });
-    }
-
-    /// `aims` and the result have the areas first, and then the periods.
-    fn direction(&mut self, aims: &[Aim], extra: &mut Field, tolerance: f64) -> Vec<Reach> {
-        let (of_areas, of_periods) = aims.split_at(self.areas.len());
-        let drifts: Vec<Vec<Complex>> = (self.areas.par_iter_mut().zip(of_areas))
-            .map(|(area, aim)| area.iterate.take_aim(*aim))
-            .collect();
-        let drift = self.by_site(&drifts);
-        (self.periods.par_iter_mut().zip(of_periods))
-            .for_each(|(period, aim)| period.take_aim(*aim));
-        let allowed = if aims[0].target == 0.0 || crate::knob("ETA", 0.3) > 1.0 {
-            f64::INFINITY
-        } else {
-            (crate::knob("ETA", 0.3).powi(2)
-                * self.periods.iter().map(|p| p.imbalance()).sum::<f64>())
-            .max(1e-7)
-        };
-        self.rounds += self.reconcile(&drift, extra, tolerance, allowed);
-        let rises = self.steer(&drift, extra);
-        let areas = self.areas.par_iter_mut().zip(of_areas).map(|(area, aim)| {
-            let own = rises.iter().map(|rises| rises[area.site]);
-            area.iterate.respond(own, *aim)
-        });
-        let periods = self.periods.par_iter_mut().zip(of_periods);
+        coupling.reconcile(&self.areas, &mut self.periods, &drifts, tolerance);
+        let coupling = &*coupling;
+        let areas = self
+            .areas
+            .par_iter_mut()
+            .map(|area| area.iterate.respond(coupling.rises(area.site), aim));
         areas
-            .chain(periods.map(|(period, aim)| period.respond(*aim)))
+            .chain(
+                self.periods
+                    .par_iter_mut()
+                    .map(|period| period.respond(aim)),
+            )
             .collect()
     }
+
+    /// Finds the direction for these aims, which have the areas first, and steps along it.
+    fn correct(&mut self, aims: &[Aim], coupling: &mut Coupling, tolerance: f64) -> Gap {
+        let (of_areas, of_periods) = aims.split_at(self.areas.len());
+        let areas = self.areas.par_iter_mut().zip(of_areas);
+        let periods = self.periods.par_iter_mut().zip(of_periods);
+        let (drifts, ()): (Vec<_>, _) = rayon::join(
+            || {
+                areas
+                    .map(|(area, aim)| area.iterate.take_aim(*aim))
+                    .collect()
+            },
+            || periods.for_each(|(period, aim)| period.take_aim(*aim)),
+        );
+        coupling.reconcile(&self.areas, &mut self.periods, &drifts, tolerance);
+        let coupling = &*coupling;
+        let areas = self.areas.par_iter_mut().zip(of_areas).map(|(area, aim)| {
+            let reach = area.iterate.respond(coupling.rises(area.site), *aim);
+            area.iterate.advance(reach.step());
+            reach
+        });
+        let periods = self
+            .periods
+            .par_iter_mut()
+            .zip(of_periods)
+            .map(|(period, aim)| {
+                let reach = period.respond(*aim);
+                period.advance(reach.step());
+                reach
+            });
+        total(&areas.chain(periods).collect::<Vec<_>>())
+    }
+}
+
+/// How much higher the grid's barrier is than the areas'. Giving each side about half of the gap
+/// keeps a small grid's few limits from turning sharp while the areas still have far to go.
+fn grid_weight(day: &Day) -> f64 {
+    let facets: usize = day.flexible.iter().map(|area| area.set.facets()).sum();
+    let limits = day.model.limits() * day.outlooks.len();
+    (facets as f64 / limits as f64).clamp(1.0, MOST_GRID_WEIGHT)
 }
 
 fn total(reaches: &[Reach]) -> Gap {
@@ -229,4 +265,9 @@ fn total(reaches: &[Reach]) -> Gap {
         .iter()
         .map(Reach::gap)
         .fold(Gap::default(), Gap::plus)
+}
+
+/// Adds in a fixed order, so that the answer doesn't depend on the threads.
+fn sum(parts: impl IndexedParallelIterator<Item = f64>) -> f64 {
+    parts.collect::<Vec<_>>().iter().sum()
 }

@@ -10,14 +10,13 @@ mod coupling;
 mod day;
 mod joint;
 mod network;
+mod problem;
+mod search;
 mod sparse;
 mod transmission;
 
 pub use area::{AreaSet, Unusable};
-pub use day::{Area, Ending, Offer, Outcome, optimise};
 pub use network::{GridState, Violations};
+pub use problem::{Area, Ending, Offer, Outcome};
+pub use search::optimise;
 pub use transmission::{Bus, Outlook, Transmission};
-
-pub(crate) fn knob(name: &str, default: f64) -> f64 {
-    std::env::var(format!("K_{name}")).map_or(default, |v| v.parse().unwrap())
-}

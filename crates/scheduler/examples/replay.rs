@@ -15,6 +15,8 @@ struct Args {
     fleet: PathBuf,
     /// Holds AREA/summary.json for each area, as `flexgate summarize` writes it
     summaries: PathBuf,
+    #[arg(long, default_value_t = 1)]
+    repeats: usize,
 }
 
 fn main() -> anyhow::Result<()> {
@@ -60,12 +62,17 @@ fn main() -> anyhow::Result<()> {
         .map(connect)
         .collect::<anyhow::Result<_>>()?;
 
-    let started = Instant::now();
-    let outcome = optimise(&inputs.grid, &outlooks, &areas, &|| false);
-    let optimise_s = started.elapsed().as_secs_f64();
+    let mut seconds = Vec::new();
+    let mut solve = || {
+        let started = Instant::now();
+        let outcome = optimise(&inputs.grid, &outlooks, &areas, &|| false);
+        seconds.push(started.elapsed().as_secs_f64());
+        outcome
+    };
+    let outcome = (1..args.repeats).fold(solve(), |_, _| solve());
     for ((_, summary), setpoints) in fleet.iter().zip(&outcome.setpoints) {
         summary.contains(setpoints)?;
     }
-    println!("{outcome}, prepare {prepare_s:.3} s, optimise {optimise_s:.3} s");
+    println!("{outcome}, prepare {prepare_s:.3} s, optimise {seconds:.3?} s");
     Ok(())
 }

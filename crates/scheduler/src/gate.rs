@@ -15,6 +15,7 @@ use jiff::Timestamp;
 use ledger::{Cycle, Frozen, Overview, Rule};
 use optimiser::{Ending, Outcome};
 use protocol::Client;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use summary::{Basis, Quality, Schedule};
 use tokio::sync::{oneshot, watch};
 use tokio::task::spawn_blocking;
@@ -29,6 +30,8 @@ use crate::{Clock, Inputs, outputs, plan};
 const STANDBY_PATIENCE: Duration = Duration::from_secs(10);
 /// The optimiser's time when no clock sets a deadline.
 const UNCLOCKED_SOLVE: Duration = Duration::from_secs(60);
+const AREAS_A_THREAD: usize = 6;
+const BUSES_A_THREAD: usize = 40;
 const PREFETCH_PAUSE: Duration = Duration::from_millis(50);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
@@ -40,6 +43,7 @@ pub struct Gate {
     pub is_active: watch::Receiver<bool>,
     pub metrics: Metrics,
     pub cache: Cache,
+    pub threads: usize,
     /// Held while a cycle's outputs are written.
     pub writing: Arc<tokio::sync::Mutex<()>>,
 }
@@ -203,11 +207,12 @@ impl Gate {
         });
         let sets = self.cache.load(&self.client, digests.collect()).await?;
         let inputs = self.inputs()?;
+        let pool = pool(self.threads, sets.len(), &inputs)?;
         let (sender, receiver) = oneshot::channel();
         spawn_blocking(move || {
             // The receiver is dropped once another scheduler has published.
             let should_stop = || sender.is_closed() || Instant::now() >= deadline;
-            let planned = plan(&inputs, &frozen, &sets, &should_stop);
+            let planned = pool.install(|| plan::plan(&inputs, &frozen, &sets, &should_stop));
             sender
                 .send(planned.map(|(schedule, outcome)| Made {
                     inputs,
@@ -232,11 +237,11 @@ impl Gate {
         let Some(folder) = self.outputs.clone() else {
             return;
         };
-        let (client, inputs) = (self.client.clone(), self.inputs());
+        let (client, inputs, threads) = (self.client.clone(), self.inputs(), self.threads);
         let write = async move {
             let made = match made.filter(|made| made.schedule.header().cycle == cycle) {
                 Some(made) => made,
-                None => read_back(&client, inputs?, cycle).await?,
+                None => read_back(&client, inputs?, cycle, threads).await?,
             };
             let write = move || {
                 outputs::write(
@@ -258,10 +263,24 @@ impl Gate {
     }
 }
 
-async fn read_back(client: &Client, inputs: Arc<Inputs>, cycle: u64) -> anyhow::Result<Made> {
+/// Threads with too little to do would only spin between the optimiser's many short phases.
+fn pool(most_threads: usize, areas: usize, inputs: &Inputs) -> anyhow::Result<ThreadPool> {
+    let useful = 1 + areas / AREAS_A_THREAD + inputs.grid.case().buses.len() / BUSES_A_THREAD;
+    Ok(ThreadPoolBuilder::new()
+        .num_threads(useful.min(most_threads))
+        .build()?)
+}
+
+async fn read_back(
+    client: &Client,
+    inputs: Arc<Inputs>,
+    cycle: u64,
+    threads: usize,
+) -> anyhow::Result<Made> {
     let (frozen, schedule) = (client.frozen(cycle).await?, client.schedule(cycle).await?);
     let carry = move || {
-        let outcome = plan::carry(&inputs, &frozen, &schedule)?;
+        let outcome =
+            pool(threads, 0, &inputs)?.install(|| plan::carry(&inputs, &frozen, &schedule))?;
         Ok(Made {
             inputs,
             schedule,

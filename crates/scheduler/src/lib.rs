@@ -24,12 +24,11 @@ use tokio::sync::watch;
 pub use clock::Clock;
 pub use config::Config;
 pub use inputs::Inputs;
-pub use plan::plan;
-pub use sets::Sets;
 
 use gate::Gate;
 use inputs::InputReader;
 use metrics::Metrics;
+use sets::Cache;
 
 const HEARTBEAT: Duration = Duration::from_millis(250);
 /// Under the time for which a replica counts a scheduler as alive, so a dead replica can't cost that.
@@ -37,8 +36,6 @@ const SURVEY_LIMIT: Duration = Duration::from_millis(400);
 
 /// Runs until the process is stopped. It fails only while starting.
 pub fn run(config: Config) -> anyhow::Result<()> {
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(config.threads.unwrap_or(0));
-    pool.build_global()?;
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     runtime
         .worker_threads(4)
@@ -57,6 +54,8 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     let metrics = Metrics::default();
     serve_locally(&config, &inbox, &metrics).await?;
 
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let threads = config.threads.unwrap_or(cores).max(1);
     let (sender, is_active) = watch::channel(false);
     tokio::spawn(heartbeat(client.clone(), name, sender, metrics.clone()));
     let gate = Gate {
@@ -66,7 +65,8 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         outputs: config.outputs,
         is_active,
         metrics,
-        cache: Default::default(),
+        cache: Cache::new(threads)?,
+        threads,
         writing: Default::default(),
     };
     match gate.run().await {}

@@ -7,7 +7,8 @@ use ledger::{Frozen, FrozenArea};
 use optimiser::{Area, AreaSet, GridState, Offer, Outcome, optimise};
 use summary::{Basis, Congestion, FallbackReason, Header, Part, Schedule};
 
-use crate::{Inputs, Sets};
+use crate::Inputs;
+use crate::sets::Sets;
 
 /// Every area gets the header, so it names only the worst branches.
 const CONGESTED_LISTED: usize = 10;
@@ -61,11 +62,7 @@ pub fn plan(
 }
 
 /// The generation and flows that carry a schedule made elsewhere.
-pub(crate) fn carry(
-    inputs: &Inputs,
-    frozen: &Frozen,
-    schedule: &Schedule,
-) -> grid::Result<Outcome> {
+pub fn carry(inputs: &Inputs, frozen: &Frozen, schedule: &Schedule) -> grid::Result<Outcome> {
     let outlooks = inputs.outlooks(frozen.cycle.start, frozen.cycle.periods as usize)?;
     let (_, areas) = connect(
         inputs,

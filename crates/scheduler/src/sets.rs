@@ -3,22 +3,34 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use optimiser::AreaSet;
 use protocol::calls::MAX_FETCH;
 use protocol::{Client, Error};
-use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use summary::{Digest, Summary};
+use tokio::sync::oneshot;
 
 const BATCHES_AT_ONCE: usize = 8;
 
 /// Each summary's set, or why it can't be used.
 pub type Sets = HashMap<Digest, Result<Arc<AreaSet>, String>>;
 
-#[derive(Clone, Default)]
-pub struct Cache(Arc<Mutex<Sets>>);
+#[derive(Clone)]
+pub struct Cache {
+    sets: Arc<Mutex<Sets>>,
+    pool: Arc<ThreadPool>,
+}
 
 impl Cache {
+    pub fn new(threads: usize) -> anyhow::Result<Self> {
+        Ok(Self {
+            sets: Arc::default(),
+            pool: Arc::new(ThreadPoolBuilder::new().num_threads(threads).build()?),
+        })
+    }
+
     /// Prepares these summaries, and forgets all others. If it is dropped, the work done is kept.
     pub async fn load(&self, client: &Client, digests: HashSet<Digest>) -> anyhow::Result<Sets> {
         let missing: Vec<Digest> = {
@@ -45,34 +57,32 @@ impl Cache {
             Err(Error::NotFound(_)) => {
                 // One lost payload must not take the others with it.
                 let each = batch.chunks(1).map(|digest| client.fetch(digest));
-                let each = futures::future::join_all(each).await.into_iter();
+                let each = join_all(each).await.into_iter();
                 each.map(|fetched| fetched.map(|mut one| one.remove(0)))
                     .collect()
             }
             fetched => fetched?.into_iter().map(Ok).collect::<Vec<_>>(),
         };
-        let (cache, batch) = (self.clone(), batch.to_vec());
-        let work = move || {
-            batch
-                .into_par_iter()
-                .zip(payloads)
-                .for_each(|(digest, payload)| {
-                    let set = payload
-                        .map_err(Into::into)
-                        .and_then(|bytes| prepare(&bytes));
-                    cache
-                        .sets()
-                        .insert(digest, set.map_err(|error| error.to_string()));
-                });
+        let start = |(&digest, payload): (&Digest, Result<_, Error>)| {
+            let (cache, (sender, done)) = (self.clone(), oneshot::channel());
+            self.pool.spawn(move || {
+                let set = payload.map_err(Into::into).and_then(prepare);
+                cache
+                    .sets()
+                    .insert(digest, set.map_err(|error| error.to_string()));
+                sender.send(()).ok();
+            });
+            done
         };
-        Ok(tokio::task::spawn_blocking(work).await?)
+        try_join_all(batch.iter().zip(payloads).map(start)).await?;
+        Ok(())
     }
 
     fn sets(&self) -> MutexGuard<'_, Sets> {
-        self.0.lock().expect("no holder panics")
+        self.sets.lock().expect("no holder panics")
     }
 }
 
-fn prepare(payload: &[u8]) -> anyhow::Result<Arc<AreaSet>> {
-    Ok(Arc::new(AreaSet::new(&Summary::decode(payload)?)?))
+fn prepare(payload: impl AsRef<[u8]>) -> anyhow::Result<Arc<AreaSet>> {
+    Ok(Arc::new(AreaSet::new(&Summary::decode(payload.as_ref())?)?))
 }

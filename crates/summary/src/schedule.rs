@@ -40,6 +40,10 @@ pub struct Costs {
     pub cost_lower_bound: f64,
     /// The worst transmission overload that could not be avoided.
     pub overload_mw: f64,
+    /// The most power that fails to balance in any period. `overload_mw` is at least this.
+    pub unserved_mw: f64,
+    /// How far the worst transmission voltage is outside its range.
+    pub voltage_excess_pu: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -59,6 +59,10 @@ impl Facets {
         }
     }
 
+    pub fn count(&self) -> usize {
+        self.bounds.len() * F64s::LANES
+    }
+
     /// Each group's `b − a · point`.
     pub fn slacks(&self, point: &Columns) -> impl Iterator<Item = [f64; F64s::LANES]> {
         self.groups().zip(&self.bounds).map(|(normals, bounds)| {

@@ -154,9 +154,10 @@ impl<'a> AreaIterate<'a> {
         dispatch!(simd => self.finish_direction(simd, aim))
     }
 
-    /// No point of the set costs less at `prices`, by weak duality. What is left of the
-    /// Lagrangian's gradient is charged over a distance of `radius` in every column.
-    pub fn lower_bound(&self, radius: f64) -> f64 {
+    /// The Lagrangian here, and the most that its gradient could take off that. By weak duality,
+    /// no point of the set costs less at `prices` than their difference.
+    pub fn lagrangian(&self) -> (f64, f64) {
+        let mut doubt = 0.0;
         let links = self.links.iter().zip(self.shape.link_slacks(&self.point));
         let mut bound = -links.map(|(link, slack)| link.dual * slack).sum::<f64>();
         for (index, (period, state)) in self.shape.periods.iter().zip(&self.periods).enumerate() {
@@ -170,9 +171,9 @@ impl<'a> AreaIterate<'a> {
             bound += facets
                 + along(price, x.exchange())
                 + along(Complex::new(p, q), x.exchange() - period.plan);
-            bound -= radius * gradient.0.iter().map(|left| left.abs()).sum::<f64>();
+            doubt += Columns(gradient.0.map(f64::abs)).dot(&period.extent);
         }
-        bound
+        (bound, doubt)
     }
 
     #[inline(always)]

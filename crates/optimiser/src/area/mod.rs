@@ -8,7 +8,7 @@ mod shape;
 use grid::Complex;
 use summary::Summary;
 
-pub(crate) use columns::Columns;
+use columns::Columns;
 pub(crate) use iterate::{AreaIterate, Elasticity, stretch};
 use shape::Shape;
 
@@ -17,6 +17,11 @@ use crate::barrier::Newton;
 /// Every facet and link is moved out by this much, so that a flat set has an inside.
 const MARGIN: f64 = 0.25 * summary::CONTAINMENT_TOLERANCE;
 const MOST_STEPS: usize = 80;
+const MOST_POLISHING_STEPS: usize = 8;
+/// A barrier is at least this share of what the area's whole size would cost.
+const FIRST_BARRIER_SHARE: f64 = 1e-3;
+/// A bound is tight once rounding takes no more off it than this many barriers.
+const DOUBT_IN_BARRIERS: f64 = 300.0;
 /// How far the nearest point may be from the truly nearest, as a share of the area's size.
 const NEARNESS: f64 = 1e-6;
 
@@ -54,6 +59,7 @@ impl AreaSet {
             .map(|period| period.plan.norm())
             .fold(1.0, f64::max);
         let mut iterate = find_inside(&shape, 0.05 * size).ok_or(Unusable::Empty)?;
+
         let centre = iterate.point.clone();
         let wanted_gap = NEARNESS * size * centre.len() as f64;
         let mut nearest = centre.clone();
@@ -93,11 +99,53 @@ impl AreaSet {
             .iter()
             .map(|price| price.l1_norm())
             .fold(price.max(1.0), f64::max);
-        let barrier = least_barrier.max(crate::knob("MUA", 1e-3) * dearest * self.size);
+        let barrier = least_barrier.max(FIRST_BARRIER_SHARE * dearest * self.size);
         let mut iterate =
             AreaIterate::new(&self.shape, self.centre.clone(), [price, 0.0], 0.0, barrier);
         iterate.prices = prices;
         iterate
+    }
+
+    /// No point of the set costs less, in payment for leaving the plan plus power at `prices`.
+    /// `near` is an iterate for much the same prices, and the bound is as tight as `barrier` allows.
+    pub(crate) fn least_cost(
+        &self,
+        near: &AreaIterate,
+        price: f64,
+        prices: Vec<Complex>,
+        barrier: f64,
+    ) -> f64 {
+        let mut bound = f64::NEG_INFINITY;
+        let mut is_tight = |iterate: &AreaIterate| {
+            let (value, doubt) = iterate.lagrangian();
+            bound = bound.max(value - doubt);
+            doubt <= DOUBT_IN_BARRIERS * barrier
+        };
+        let mut iterate = near.clone();
+        (iterate.prices, iterate.damping) = (prices, 0.0);
+        // A full step for the multipliers leaves no gradient but for rounding.
+        if (0..MOST_POLISHING_STEPS)
+            .any(|_| iterate.centre(barrier).dual == 1.0 && is_tight(&iterate))
+        {
+            return bound;
+        }
+        let (mut iterate, mut wanted_gap) = (self.start(price, iterate.prices, 0.0), 0.0);
+        for _ in 0..MOST_STEPS / 2 {
+            let reach = iterate.improve(wanted_gap);
+            wanted_gap = 2.0 * barrier * reach.limits as f64;
+            if is_tight(&iterate) && reach.gap().after <= wanted_gap {
+                break;
+            }
+        }
+        bound
+    }
+
+    pub(crate) fn facets(&self) -> usize {
+        self.shape
+            .periods
+            .iter()
+            .map(|period| period.facets.count())
+            .sum()
     }
 
     pub(crate) fn contains(&self, point: &[Columns]) -> bool {

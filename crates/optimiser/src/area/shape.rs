@@ -12,6 +12,9 @@ use crate::sparse::Pattern;
 const MOST_LINKS: usize = 2_000;
 const MOST_LINK_PAIRS: usize = 4_000_000;
 
+/// The lower bound holds over this distance in a column that has no bounds of its own.
+const MOST_EXTENT: f64 = 1e3;
+
 pub struct Shape {
     pub periods: Vec<Period>,
     /// Sorted by their last period, which keeps a chain's factor banded.
@@ -23,6 +26,8 @@ pub struct Shape {
 pub struct Period {
     pub plan: Complex,
     pub width: usize,
+    /// How far apart any two values of each column can be.
+    pub extent: Columns,
     pub facets: Facets,
     /// The links that involve it, ascending, and their coefficients.
     pub links: Vec<u32>,
@@ -41,6 +46,7 @@ impl Shape {
         let period = |period: &summary::Period| Period {
             plan: Complex::new(period.plan[0], period.plan[1]),
             width: period.columns.len(),
+            extent: extent(&period.facets),
             facets: Facets::new(&period.facets),
             links: Vec::new(),
             coefficients: Vec::new(),
@@ -110,6 +116,24 @@ impl Shape {
         }
         values
     }
+}
+
+/// Only a facet over one column gives it away cheaply.
+fn extent(facets: &summary::Facets) -> Columns {
+    let (mut least, mut most) = ([f64::NEG_INFINITY; WIDTH], [f64::INFINITY; WIDTH]);
+    for (normal, bound) in facets.iter() {
+        let mut used = normal.iter().enumerate().filter(|(_, a)| **a != 0.0);
+        match (used.next(), used.next()) {
+            (Some((column, &a)), None) if a > 0.0 => {
+                most[column] = most[column].min((bound + MARGIN) / a)
+            }
+            (Some((column, &a)), None) => least[column] = least[column].max((bound + MARGIN) / a),
+            _ => {}
+        }
+    }
+    Columns(std::array::from_fn(|column| {
+        (most[column] - least[column]).min(MOST_EXTENT)
+    }))
 }
 
 impl Period {

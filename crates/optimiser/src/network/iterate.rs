@@ -34,7 +34,7 @@ pub struct GridIterate<'a> {
     pub(super) flows: Vec<Flow<'a>>,
     pub(super) outputs: Vec<Output>,
     /// For each site.
-    exchanges: Vec<Complex>,
+    pub(super) exchanges: Vec<Complex>,
     pub elasticities: Vec<Elasticity>,
     matrix: Matrix<Block>,
     pull: Vec<Vector>,
@@ -62,7 +62,7 @@ impl<'a> GridIterate<'a> {
             let [low, high] = ranges[site.bus];
             ranges[site.bus] = [low.max(site.supply_pu[0]), high.min(site.supply_pu[1])];
         }
-        let price = 0.3 * grid.dearest_mwh();
+        let price = 0.3 * model.dearest_mwh;
         let nodes = (grid.buses.iter().zip(ranges).enumerate()).map(|(index, (bus, range))| {
             let mut node = Node::new(range, price, penalties, barrier);
             node.load = bus.load * outlook.load;
@@ -146,13 +146,13 @@ impl<'a> GridIterate<'a> {
     }
 
     /// Finds the direction if each site's exchange changes by this much, besides its elasticity.
-    pub fn steer(&mut self, changes: &[Complex]) {
+    pub fn steer(&mut self, changes: impl Iterator<Item = Complex>) {
         self.direction.copy_from_slice(&self.pull);
         self.solve_with(changes);
     }
 
     /// Finds the effect of those changes alone.
-    pub fn probe(&mut self, changes: &[Complex]) {
+    pub fn probe(&mut self, changes: impl Iterator<Item = Complex>) {
         self.direction.fill([0.0; 4]);
         self.solve_with(changes);
     }
@@ -251,7 +251,7 @@ impl<'a> GridIterate<'a> {
         }
     }
 
-    fn solve_with(&mut self, changes: &[Complex]) {
+    fn solve_with(&mut self, changes: impl Iterator<Item = Complex>) {
         for (site, change) in self.model.sites.iter().zip(changes) {
             self.direction[site.bus][PRICE] -= change.re;
             self.direction[site.bus][PRICE + 1] -= change.im;
@@ -283,7 +283,7 @@ impl Newton for GridIterate<'_> {
 
     fn direction(&mut self, aim: Aim) -> Reach {
         self.take_aim(aim);
-        self.steer(&[]);
+        self.steer(std::iter::empty());
         self.respond(aim)
     }
 

@@ -1,14 +1,14 @@
 //! One period of the transmission grid, as an AC optimal power flow.
 
 mod block;
+mod dispatch;
 mod flow;
 mod iterate;
 mod node;
 mod output;
 mod state;
 
-use grid::Complex;
-
+pub(crate) use dispatch::Dispatch;
 pub(crate) use flow::along;
 pub(crate) use iterate::GridIterate;
 pub use state::{GridState, Violations};
@@ -25,7 +25,7 @@ pub(crate) struct Site {
 /// What an hour of each kind of violation costs. They are far above any real price, so a limit is
 /// passed only where no dispatch can meet it.
 #[derive(Clone, Copy, Debug)]
-pub struct Penalties {
+pub(crate) struct Penalties {
     pub overload_per_mva: f64,
     pub unserved_per_mw: f64,
     pub voltage_per_pu: f64,
@@ -36,11 +36,18 @@ pub(crate) struct Model<'a> {
     pub grid: &'a Transmission,
     pub sites: Vec<Site>,
     pub penalties: Penalties,
+    /// The highest price of any generator.
+    pub dearest_mwh: f64,
 }
 
 impl<'a> Model<'a> {
-    pub fn new(grid: &'a Transmission, sites: Vec<Site>, dearest_area_mwh: f64) -> Self {
-        let overload_per_mva = 50.0 * grid.dearest_mwh().max(dearest_area_mwh);
+    pub fn new(
+        grid: &'a Transmission,
+        sites: Vec<Site>,
+        area_prices: impl Iterator<Item = f64>,
+    ) -> Self {
+        let dearest_mwh = grid.dearest_mwh();
+        let overload_per_mva = 50.0 * area_prices.fold(dearest_mwh, f64::max);
         let penalties = Penalties {
             overload_per_mva,
             unserved_per_mw: 10.0 * overload_per_mva,
@@ -50,13 +57,12 @@ impl<'a> Model<'a> {
             grid,
             sites,
             penalties,
+            dearest_mwh,
         }
     }
 
-    /// Sums each area's value into its site's.
-    pub fn gather(&self, values: impl Iterator<Item = (usize, Complex)>) -> Vec<Complex> {
-        let mut sums = vec![Complex::ZERO; self.sites.len()];
-        values.for_each(|(site, value)| sums[site] += value);
-        sums
+    /// About how many products of a slack and a multiplier one period has.
+    pub fn limits(&self) -> usize {
+        8 * self.grid.buses.len() + 2 * self.grid.ends.len()
     }
 }

@@ -2,9 +2,9 @@
 
 use grid::Complex;
 
-use super::GridIterate;
 use super::block::{ANGLE, VOLTAGE};
 use super::node::PER_PU;
+use super::{GridIterate, along};
 use crate::barrier::Soft;
 
 /// The lower bound holds for angles, in radians, and voltages, in per unit, this near the iterate's.
@@ -77,7 +77,7 @@ impl GridIterate<'_> {
     }
 
     /// The largest error in any bus's balance or any limit, in MW. It is infinite after a breakdown.
-    pub fn mismatch(&self) -> f64 {
+    fn mismatch(&self) -> f64 {
         let balances = self
             .nodes
             .iter()
@@ -96,10 +96,12 @@ impl GridIterate<'_> {
         })
     }
 
-    /// The sum of the squared errors in the buses' balances.
-    pub fn imbalance(&self) -> f64 {
-        let balances = self.nodes.iter().flat_map(|node| &node.balance);
-        balances.map(|balance| balance.residual().powi(2)).sum()
+    pub fn mean_price(&self) -> f64 {
+        self.nodes
+            .iter()
+            .map(|node| node.price().l1_norm())
+            .sum::<f64>()
+            / self.nodes.len() as f64
     }
 
     pub fn is_balanced(&self) -> bool {
@@ -132,6 +134,22 @@ impl GridIterate<'_> {
             bound -= ANGLE_RADIUS * left[ANGLE].abs() + VOLTAGE_RADIUS * left[VOLTAGE].abs();
         }
         bound
+    }
+
+    /// The same for other exchanges, which only shift it by what they pay.
+    pub fn lower_bound_with(&self, exchanges: &[Complex]) -> f64 {
+        let changes = exchanges.iter().zip(&self.exchanges).enumerate();
+        self.lower_bound()
+            + changes
+                .map(|(site, (new, old))| along(self.price(site), new - old))
+                .sum::<f64>()
+    }
+
+    pub fn least_generation_cost(&self) -> f64 {
+        self.outputs
+            .iter()
+            .map(|output| output.cost() - output.regret(0.0))
+            .sum()
     }
 
     /// Violations come from the exact AC equations, so they are true even of an unfinished iterate.

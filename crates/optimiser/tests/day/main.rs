@@ -5,3 +5,4 @@ mod by_hand;
 mod fleet;
 mod monolithic;
 mod sets;
+mod stress;

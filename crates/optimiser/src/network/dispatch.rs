@@ -1,0 +1,99 @@
+//! Solves one period on its own, with every area's exchange given.
+
+use grid::Complex;
+
+use super::{GridIterate, GridState, Model};
+use crate::Outlook;
+use crate::barrier::Newton;
+
+const MOST_STEPS: usize = 90;
+const MOST_SETTLING_STEPS: usize = 4;
+/// A period is solved to this share of its cost.
+const ACCURACY: f64 = 1e-7;
+/// The first barriers to try, in MW at the dearest price. The first suits a grid that can meet its
+/// limits. One that can't has prices as high as the penalties, and jams unless the barrier is too.
+const FIRST_BARRIERS_MW: [f64; 2] = [10.0, 1e4];
+/// It has jammed after this many steps in a row that are shorter than this share.
+const JAM: (usize, f64) = (3, 0.1);
+
+/// The generation that carries one period.
+pub struct Dispatch {
+    pub state: GridState,
+    /// For an hour.
+    pub cost: f64,
+    pub is_balanced: bool,
+}
+
+impl Model<'_> {
+    /// Solves from a flat start. Also returns the iterate from part of the way there, when the
+    /// barrier first fell to `warmth` MW at the period's prices.
+    pub fn dispatch(
+        &self,
+        outlook: &Outlook,
+        exchanges: &[Complex],
+        warmth: f64,
+    ) -> (Dispatch, GridIterate<'_>) {
+        let flat =
+            |mw: f64| GridIterate::new(self, outlook, exchanges.to_vec(), mw * self.dearest_mwh);
+        let [first, second] = FIRST_BARRIERS_MW;
+        let (mut period, mut second) = (flat(first), Some(second));
+        let (mut warm, mut short_steps) = (None, 0);
+        for _ in 0..MOST_STEPS {
+            let cost = period.cost();
+            let wanted_gap = ACCURACY * cost.abs().max(1.0);
+            // Damped steps close the gap without nearing the optimum, so it must wait for them.
+            let still_to_go = if period.damping > 0.0 {
+                cost - period.lower_bound()
+            } else {
+                0.0
+            };
+            let reach = period.improve(wanted_gap.max(still_to_go));
+            let (gap, step) = (reach.gap(), reach.step());
+            if gap.after <= wanted_gap && period.is_balanced() {
+                break;
+            }
+            let warm_barrier = || warmth * self.dearest_mwh.max(period.mean_price());
+            if warm.is_none() && gap.after <= warm_barrier() * gap.limits as f64 {
+                warm = Some(period.clone());
+            }
+            short_steps = if step.primal.min(step.dual) < JAM.1 {
+                short_steps + 1
+            } else {
+                0
+            };
+            let is_broken = !gap.after.is_finite();
+            if let Some(barrier) = second.take_if(|_| short_steps >= JAM.0 || is_broken) {
+                (period, warm) = (flat(barrier), None);
+            } else if is_broken {
+                // A flat start at least has finite numbers, and shows all of its load as unserved.
+                period = flat(first);
+                break;
+            }
+        }
+        (period.dispatch(), warm.unwrap_or(period))
+    }
+}
+
+impl GridIterate<'_> {
+    /// Balances a nearly finished iterate around these exchanges, if a few steps will do it.
+    pub fn settle(&self, exchanges: &[Complex], barrier: f64) -> Option<Dispatch> {
+        let mut period = self.clone();
+        period.elasticities.fill([0.0; 3]);
+        period.set_exchanges(exchanges.to_vec());
+        let mut is_settled = || {
+            period.centre(barrier);
+            period.is_balanced()
+        };
+        (0..MOST_SETTLING_STEPS)
+            .any(|_| is_settled())
+            .then(|| period.dispatch())
+    }
+
+    fn dispatch(&self) -> Dispatch {
+        Dispatch {
+            state: self.state(),
+            cost: self.cost(),
+            is_balanced: self.is_balanced(),
+        }
+    }
+}

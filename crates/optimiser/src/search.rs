@@ -1,0 +1,139 @@
+//! The optimiser's main loop: step until a schedule and a lower bound are close enough.
+
+use grid::PERIOD_HOURS;
+use summary::Costs;
+
+use crate::day::{Candidate, Day};
+use crate::joint::Joint;
+use crate::{Area, Ending, Offer, Outcome, Outlook, Transmission, Violations};
+
+const MOST_STEPS: usize = 70;
+const MOST_PROOFS: usize = 8;
+
+/// The share of the possible savings that may be left unproven.
+const SAVINGS_LEFT: f64 = 1e-3;
+/// Below this share of the whole cost, differences are rounding.
+const COST_RESOLUTION: f64 = 1e-9;
+/// The complementarity gap to aim for at first, and at least, as a multiple of what may be left.
+/// Limits that are far from binding make up most of that gap, but little of the proven one.
+const GAP_MULTIPLES: [f64; 2] = [1.8, 0.7];
+
+/// Minimises the cost of generation plus each area's price for leaving its plan.
+///
+/// Work is spread over the current rayon pool, and the answer doesn't depend on its size. Soon
+/// after `should_stop` says so, it returns the best schedule that it has.
+pub fn optimise(
+    grid: &Transmission,
+    outlooks: &[Outlook],
+    areas: &[Area],
+    should_stop: &(dyn Fn() -> bool + Sync),
+) -> Outcome {
+    let day = Day::new(grid, outlooks, areas);
+    let (on_plan, starts) = day.on_plan(Joint::warmth(&day));
+    let mut search = Search {
+        cost_on_plan: on_plan.cost,
+        best: on_plan,
+        bound: f64::NEG_INFINITY,
+    };
+    let mut joint = Joint::new(&day, starts);
+    search.run(&mut joint, should_stop);
+    search.outcome(&joint, areas)
+}
+
+/// Costs are for an hour a period.
+struct Search {
+    cost_on_plan: f64,
+    best: Candidate,
+    bound: f64,
+}
+
+impl Search {
+    fn run(&mut self, joint: &mut Joint, should_stop: &dyn Fn() -> bool) {
+        let floor = joint.floor();
+        self.bound = floor;
+        let [mut multiple, least_multiple] = GAP_MULTIPLES;
+        let mut wanted_gap = multiple * self.allowance(self.cost_on_plan);
+        for proofs in 0..MOST_PROOFS {
+            let mut can_go_on = true;
+            for taken in 1.. {
+                can_go_on = joint.steps < MOST_STEPS && !should_stop();
+                if !can_go_on {
+                    break;
+                }
+                let gap = joint.improve(wanted_gap);
+                if !gap.is_finite() {
+                    return;
+                }
+                wanted_gap = multiple * self.allowance(joint.cost());
+                if gap <= wanted_gap && taken > proofs {
+                    break;
+                }
+            }
+            self.consider(joint.settle());
+            // Each bound is for its own linearisation, so the latest stands, not the highest.
+            self.bound = joint.lower_bound().max(floor);
+            if self.is_optimal() || !can_go_on {
+                return;
+            }
+            joint.couple_tighter();
+            multiple = least_multiple.max(0.7 * multiple);
+        }
+    }
+
+    fn consider(&mut self, candidate: Candidate) {
+        if (!candidate.is_balanced, candidate.cost) < (!self.best.is_balanced, self.best.cost) {
+            self.best = candidate;
+        }
+    }
+
+    /// How far above the bound a schedule of this cost may be.
+    fn allowance(&self, cost: f64) -> f64 {
+        let savings = self.cost_on_plan - cost;
+        // Penalties on plan inflate the savings, which must not excuse wasting real money.
+        let at_stake = savings.min(cost.abs() + 1e-4 * savings);
+        (SAVINGS_LEFT * at_stake).max(COST_RESOLUTION * cost.abs().max(1e3))
+    }
+
+    fn is_optimal(&self) -> bool {
+        self.best.cost - self.bound <= self.allowance(self.best.cost)
+    }
+
+    fn outcome(self, joint: &Joint, areas: &[Area]) -> Outcome {
+        let ending = match (self.best.is_balanced, self.is_optimal()) {
+            (true, true) => Ending::Optimal,
+            (true, false) => Ending::Stopped,
+            (false, _) => Ending::Unbalanced,
+        };
+        let periods: Vec<_> = self
+            .best
+            .periods
+            .into_iter()
+            .map(|period| period.state)
+            .collect();
+        let violations = periods
+            .iter()
+            .map(|state| state.violations)
+            .fold(Violations::default(), Violations::worst);
+        let mut points = self.best.points.iter();
+        let setpoints = areas.iter().filter_map(|area| match area.offer {
+            Offer::Flexible { set, .. } => points.next().map(|point| set.setpoints(point)),
+            Offer::Fixed(setpoints) => Some(setpoints.to_vec()),
+        });
+        Outcome {
+            ending,
+            setpoints: setpoints.collect(),
+            costs: Costs {
+                cost: self.best.cost * PERIOD_HOURS,
+                cost_on_plan: self.cost_on_plan * PERIOD_HOURS,
+                cost_lower_bound: self.bound.min(self.best.cost) * PERIOD_HOURS,
+                overload_mw: violations.overload_mva.max(violations.unserved_mva),
+                unserved_mw: violations.unserved_mva,
+                voltage_excess_pu: violations.voltage_pu,
+            },
+            periods,
+            violations,
+            steps: joint.steps,
+            rounds: joint.rounds,
+        }
+    }
+}

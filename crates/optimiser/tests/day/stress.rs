@@ -1,0 +1,40 @@
+//! Grids pushed far from what they were built for.
+
+use flexgate_optimiser::Outcome;
+
+use crate::fleet::Fleet;
+
+fn loaded(areas: usize, factor: f64) -> Outcome {
+    let mut fleet = Fleet::generated(areas, 8, 2);
+    fleet
+        .outlooks
+        .iter_mut()
+        .for_each(|outlook| outlook.load *= factor);
+    fleet.solve()
+}
+
+#[test]
+fn from_no_load_to_far_too_much_nearly_all_savings_are_kept() {
+    for factor in [0.0, 0.3, 2.0, 4.0, 10.0] {
+        let outcome = loaded(12, factor);
+        let costs = outcome.costs;
+        assert!(
+            costs.cost - costs.cost_lower_bound
+                <= 0.01 * (costs.cost_on_plan - costs.cost_lower_bound),
+            "{factor}: {outcome}"
+        );
+        assert_eq!(costs.overload_mw > 0.0, factor > 3.0, "{factor}: {outcome}");
+    }
+}
+
+#[test]
+fn the_answer_does_not_depend_on_the_threads() {
+    let [one, three] = [1, 3].map(|threads| {
+        let pool = rayon::ThreadPoolBuilder::new()
+            .num_threads(threads)
+            .build()
+            .unwrap();
+        pool.install(|| loaded(9, 1.0))
+    });
+    assert_eq!((one.setpoints, one.costs), (three.setpoints, three.costs));
+}

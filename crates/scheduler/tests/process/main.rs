@@ -1,0 +1,215 @@
+//! The scheduler process, against a real registry.
+
+mod rig;
+
+use flexgate_scheduler::{Clock, Inputs};
+use ledger::EventKind;
+use protocol::Span;
+use serde_json::Value;
+use summary::{FallbackReason, PERIOD};
+
+use rig::{AREAS, FALLBACK, PERIODS, Rig, START, eventually, free_address, http, stand_in};
+
+#[tokio::test]
+async fn an_empty_set_or_a_late_withdrawal_costs_only_its_own_area() {
+    let rig = Rig::new().await;
+    let mut empty = stand_in("b");
+    empty.links[0].max = -1.0;
+    rig.submit(&stand_in("a")).await;
+    rig.submit(&empty).await;
+    let late = rig.submit(&stand_in("c")).await;
+    let admin = rig.client("admin:admin");
+    admin.close(1).await.unwrap();
+    late.withdraw(false, "a cloud").await.unwrap();
+    rig.scheduler("one", |_| {});
+
+    rig.ended(1).await;
+    let schedule = admin.schedule(1).await.unwrap();
+    let reasons: Vec<_> = schedule
+        .parts()
+        .iter()
+        .map(|part| part.basis.reason())
+        .collect();
+    assert_eq!(
+        reasons,
+        [
+            None,
+            Some(FallbackReason::Unusable),
+            Some(FallbackReason::Withdrawn)
+        ]
+    );
+    stand_in("a")
+        .contains(&schedule.parts()[0].setpoints)
+        .unwrap();
+    assert_eq!(schedule.parts()[1].setpoints, [FALLBACK; PERIODS]);
+    let header = schedule.header();
+    assert!(header.costs.cost < header.costs.cost_on_plan);
+    assert!(header.congested.iter().any(|line| line.periods > 0));
+}
+
+#[tokio::test]
+async fn both_schedulers_write_the_generation_behind_the_one_schedule() {
+    let rig = Rig::new().await;
+    for area in AREAS {
+        rig.submit(&stand_in(area)).await;
+    }
+    rig.scheduler("one", |_| {});
+    rig.scheduler("two", |_| {});
+    rig.client("admin:admin").close(1).await.unwrap();
+    let id = rig.ended(1).await.schedule.unwrap().id.to_string();
+
+    let mut outputs = Vec::new();
+    for name in ["one", "two"] {
+        let whole: Value =
+            serde_json::from_str(&rig.text(&format!("{name}/schedule.json")).await).unwrap();
+        assert_eq!(whole["schedule_id"], id);
+        let generators = whole["generators"].as_array().unwrap();
+        let csv = rig.text(&format!("{name}/generators.csv")).await;
+        assert_eq!(
+            csv.lines().next(),
+            Some("cycle,time,generator,bus,p_mw,q_mvar")
+        );
+        assert_eq!(csv.lines().count(), 1 + generators.len() * PERIODS);
+        outputs.push(
+            generators
+                .iter()
+                .map(|unit| unit["p_mw"][0].as_f64().unwrap())
+                .collect::<Vec<_>>(),
+        );
+    }
+    assert!(outputs[0].iter().sum::<f64>() > 50.0);
+    assert!(
+        outputs[0]
+            .iter()
+            .zip(&outputs[1])
+            .all(|(a, b)| (a - b).abs() < 0.1),
+        "{outputs:?}"
+    );
+}
+
+#[tokio::test]
+async fn the_clock_delays_for_fallbacks_and_skips_what_it_cannot_publish() {
+    let rig = Rig::new().await;
+    let clock = Clock {
+        max_fallback_mw: Some(12.0),
+        max_delay_s: 3,
+        publish_within_s: 4,
+        ..Clock::shortened(0.5)
+    };
+    rig.scheduler("one", |config| config.clock = Some(clock));
+
+    // The forecast ends with the first cycle, so the second can't be published.
+    let second = rig.ended(2).await;
+    assert!(rig.ended(1).await.schedule.is_some());
+    assert_eq!((second.schedule, second.cycle.delay_s), (None, 3));
+    assert!(
+        second
+            .cycle
+            .closed_at
+            .unwrap()
+            .duration_since(second.cycle.opened_at)
+            .as_secs_f64()
+            >= 3.5
+    );
+    let admin = rig.client("admin:admin");
+    let events = admin.timeline(None, Span::cycles(2, 2)).await.unwrap();
+    let delay = events
+        .iter()
+        .find(|event| event.kind == EventKind::Delayed)
+        .unwrap();
+    assert!(
+        delay.detail.contains("15.0 MW would be on fallback"),
+        "{}",
+        delay.detail
+    );
+    assert_eq!(
+        admin.overview().await.unwrap().cycle.start,
+        START + PERIOD * 2
+    );
+}
+
+#[tokio::test]
+async fn outages_sent_to_the_api_reach_the_next_schedule() {
+    let rig = Rig::new().await;
+    let (api, metrics) = (free_address(), free_address());
+    rig.scheduler("one", |config| {
+        (config.listen, config.metrics) = (Some(api), Some(metrics))
+    });
+    let token = eventually(async || {
+        Some(rig.text("one/api-token").await).filter(|text| text.ends_with('\n'))
+    })
+    .await;
+    let outages = |row| {
+        format!(
+            "element,row,from,until\ngenerator,{row},{},\n",
+            START + PERIOD * 2
+        )
+    };
+    let send =
+        async |token: &str, row| http(api, "PUT /inputs/outages.csv", token, &outages(row)).await;
+    assert!(send("wrong", 1).await.contains(" 401 "));
+    let refusal = send(&token, 99).await;
+    assert!(
+        refusal.contains(" 422 ") && refusal.contains("must be from 1 to 4"),
+        "{refusal}"
+    );
+    assert!(send(&token, 1).await.contains(" 200 "));
+
+    rig.client("admin:admin").close(1).await.unwrap();
+    rig.text("one/schedule.json").await;
+    let response = http(api, "GET /outputs/schedule.json", &token, "").await;
+    let whole: Value = serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap();
+    let outputs = whole["generators"][0]["p_mw"].as_array().unwrap();
+    let running: Vec<bool> = outputs
+        .iter()
+        .map(|mw| mw.as_f64().unwrap() > 1.0)
+        .collect();
+    assert_eq!(running, [true, true, false, false]);
+    assert!(
+        http(api, "GET /outputs/api-token", &token, "")
+            .await
+            .contains(" 404 ")
+    );
+    assert!(
+        http(metrics, "GET /metrics", "", "")
+            .await
+            .contains("flexgate_scheduler_on_fallback 3")
+    );
+}
+
+#[tokio::test]
+async fn bad_inputs_are_refused_with_their_file_row_and_cause() {
+    let rig = Rig::new().await;
+    let cases = [
+        (
+            "interfaces.csv",
+            "area,bus\na,3\nb,999\n",
+            "is not a live bus",
+        ),
+        ("interfaces.csv", "area,bus\na,3\na,4\n", "is listed twice"),
+        (
+            "outages.csv",
+            "element,row,from,until\nbranch,1,,\npylon,1,,\n",
+            "must be branch or generator",
+        ),
+        (
+            "profiles.csv",
+            "time,load\n2027-06-01T18:00:00Z,1\n2027-06-01T18:15:00Z,high\n",
+            "high",
+        ),
+    ];
+    for (name, text, cause) in cases {
+        let good = std::fs::read(rig.path(name)).unwrap_or(b"element,row,from,until\n".to_vec());
+        std::fs::write(rig.path(name), text).unwrap();
+        let message = Inputs::read(&rig.path("")).err().unwrap().to_string();
+        assert!(
+            message.starts_with(name) && message.contains(" 3") && message.contains(cause),
+            "{message}"
+        );
+        std::fs::write(rig.path(name), good).unwrap();
+    }
+    let short = Inputs::read(&rig.path(""))
+        .unwrap()
+        .outlooks(START + PERIOD, PERIODS);
+    assert!(short.unwrap_err().to_string().contains("too short"));
+}
