@@ -31,7 +31,12 @@ def main() -> None:
             flexgate.generate(fleet, areas=args.areas, seed=args.seed, buses=args.buses, **options)
 
         def summarise(area: Path) -> None:
-            command = [flexgate.program, "summarize", area, "--out", summaries / area.name]
+            command = [
+                str(flexgate.program),
+                "summarize",
+                str(area),
+                f"--out={summaries}/{area.name}",
+            ]
             subprocess.run([*command, "--threads=1"], check=True, stdout=subprocess.DEVNULL)
 
         # A seed gives the same areas on any grid.
