@@ -15,6 +15,8 @@ const DEVICE_BARRIER: f32 = 2e-4;
 const LIMIT_BARRIER: f32 = 5e-5;
 /// The gap that may remain, as a share of the region's size.
 const GAP: f32 = 5e-4;
+/// A rough task multiplies those by this, and the aim by its square root.
+const ROUGH: f32 = 4.0;
 /// A follower's price is gone this share of the region's size beyond the leader.
 const FOLLOWER_LEAD: f32 = 0.033;
 /// The weight that draws a follower's devices towards the leader's.
@@ -53,19 +55,21 @@ pub struct Plan {
 impl Plan {
     /// For a task whose goal has a boundary to reach.
     pub fn new(task: &Task, size: f32) -> Self {
+        let ease = if task.rough { ROUGH } else { 1.0 };
+        let aim = AIM * ease.sqrt();
         Self {
             period: task.period,
             goal: task.goal,
             size,
             interface: 1.0,
             lift: 0.0,
-            voltage_aim: task.margin.voltage_slack() * VOLTAGE_SLACK * VOLTAGE_SCALE + AIM,
-            current_aim: task.margin.current as f32 + AIM,
+            voltage_aim: task.margin.voltage_slack() * VOLTAGE_SLACK * VOLTAGE_SCALE + aim,
+            current_aim: task.margin.current as f32 + aim,
             softness: 0.0,
-            device_barrier: DEVICE_BARRIER,
-            limit_barrier: LIMIT_BARRIER,
-            excess: AIM,
-            gap: GAP * size,
+            device_barrier: DEVICE_BARRIER * ease,
+            limit_barrier: LIMIT_BARRIER * ease,
+            excess: aim,
+            gap: GAP * ease * size,
             active: true,
         }
     }

@@ -22,6 +22,8 @@ pub struct Task<'a> {
     /// Finds one dispatch for the whole band. That takes about half the time, but where both a
     /// voltage and a current bind it reaches up to a few percent less far.
     pub one_dispatch: bool,
+    /// Stops about 0.1% of the diameter further from the boundary, in two thirds of the steps.
+    pub rough: bool,
 }
 
 impl Task<'_> {
@@ -35,6 +37,7 @@ impl Task<'_> {
             store_pull: None,
             margin: Margin::default(),
             one_dispatch: false,
+            rough: false,
         }
     }
 }
