@@ -40,7 +40,7 @@ pub struct Model<'a> {
     /// For each bus, the size of its leak.
     pub(super) leak: Vec<F32s>,
     /// For each watched current, its branch.
-    branches: Vec<usize>,
+    pub(super) branches: Vec<usize>,
 }
 
 /// A limit on one terminal's current, scaled to about 1.

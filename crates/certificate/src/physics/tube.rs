@@ -49,6 +49,21 @@ impl Tube {
         let floor: Vec<f32> = (values(&range.least_square).zip(values(&model.lower)))
             .map(|(square, limit)| (square.sqrt() - HEADROOM).max(limit))
             .collect();
+        Self::above(
+            model,
+            uncertainty,
+            &floor,
+            [&range.central_power, &range.power],
+        )
+    }
+
+    /// The tube for voltages above `floor`, given each bus's power at the centre and at its largest.
+    pub fn above(
+        model: &Model,
+        uncertainty: &[f64],
+        floor: &[f32],
+        [central, largest]: [&[F32s]; 2],
+    ) -> Result<Self, Unproven> {
         let round_up = 1.0 + 2.0 * model.rounding;
         let per_power: Vec<f32> = floor.iter().map(|floor| round_up / floor).collect();
         let mut doubt = vec![0.0; floor.len()];
@@ -58,7 +73,7 @@ impl Tube {
         let slopes = |pull: f32| -> Vec<f32> {
             let slope = |bus: usize| {
                 let at = |blocks: &[F32s]| blocks[bus / LANES].0[bus % LANES];
-                let power = pull * at(&range.central_power) + (1.0 - pull) * at(&range.power);
+                let power = pull * at(central) + (1.0 - pull) * at(largest);
                 (power * per_power[bus] + doubt[bus]) / floor[bus] + at(&model.leak) * round_up
             };
             (0..floor.len()).map(slope).collect()
