@@ -265,7 +265,10 @@ impl<'a> Checker<'a> {
         crate::tick("outer"); //DBG
         let witnesses = Packed::new(&draft.witnesses);
         crate::tick("pack"); //DBG
+        let is_firm = self.day.forecast_error.solar > 0.0;
+        let firm_powers = is_firm.then(|| self.day.period(period).p_max).unwrap_or_default();
         let page = Page {
+            firm_powers: firm_powers.iter().map(|&power| power as f32).collect(),
             frame: draft.frame,
             witnesses,
             sheet,

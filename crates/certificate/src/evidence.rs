@@ -32,6 +32,8 @@ pub(crate) struct Page {
     pub witnesses: Packed,
     pub sheet: Sheet,
     pub hints: Vec<(u8, Hint)>,
+    /// Each device's most power in the proof, if that leaves room for solar forecast error.
+    pub firm_powers: Vec<f32>,
 }
 
 impl Page {

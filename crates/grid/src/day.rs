@@ -64,12 +64,13 @@ pub(crate) struct Load {
 pub struct Period {
     /// For each bus, what its loads inject: negative when they draw.
     pub fixed: Vec<Complex>,
-    /// For each bus, the radius of the disc within which forecast error may move its injection.
-    /// Empty when the area states no error.
+    /// For each bus, the radius of the disc within which its loads' error may move its injection.
+    /// Empty when the area states none.
     pub uncertainty: Vec<f64>,
     /// For each flexible device. The plan is within all of the device's limits.
     pub plan: Vec<Complex>,
     /// For each flexible device. Both are finite and within `s_max`, and they may be equal.
+    /// A plant's most is its available power, less the area's solar forecast error.
     pub p_min: Vec<f64>,
     pub p_max: Vec<f64>,
 }
@@ -119,7 +120,7 @@ impl Day {
         let (p_min, p_max): (Vec<f64>, Vec<f64>) = self
             .devices
             .iter()
-            .map(|device| device.range(profiles))
+            .map(|device| self.firm_range(device, profiles))
             .unzip();
         let plan = self.devices.iter().zip(&p_max).map(|(device, &most)| {
             let p = device
@@ -128,7 +129,7 @@ impl Day {
             Complex::new(p, device.planned_reactive(p))
         });
         let plan = plan.collect();
-        let uncertainty = self.uncertainty(profiles, &p_max);
+        let uncertainty = self.uncertainty(profiles);
         Period {
             fixed,
             uncertainty,
@@ -138,19 +139,29 @@ impl Day {
         }
     }
 
-    fn uncertainty(&self, profiles: &[f64], p_max: &[f64]) -> Vec<f64> {
+    /// The most active power that a device can give if the forecast comes true.
+    pub fn available(&self, period: usize, device: usize) -> f64 {
+        self.devices[device].range(&self.profiles[period]).1
+    }
+
+    /// A plant counts only on the power that forecast error can't take away.
+    fn firm_range(&self, device: &Flexible, profiles: &[f64]) -> (f64, f64) {
+        let (least, most) = device.range(profiles);
+        if device.kind.is_store() {
+            return (least, most);
+        }
+        let firm = most.min(most * (1.0 - self.forecast_error.solar));
+        (least.min(firm), firm)
+    }
+
+    fn uncertainty(&self, profiles: &[f64]) -> Vec<f64> {
         let error = self.forecast_error;
-        if error == ForecastError::default() {
+        if error.load == 0.0 {
             return Vec::new();
         }
         let mut radii = vec![0.0; self.network.buses.len()];
         for load in &self.loads {
             radii[load.bus] += error.load * (load.power * profiles[load.profile]).norm_sqr().sqrt();
-        }
-        for (device, available) in self.devices.iter().zip(p_max) {
-            if !device.kind.is_store() {
-                radii[device.bus] += error.solar * available.abs();
-            }
         }
         radii
     }

@@ -97,7 +97,12 @@ impl Settings {
 /// Computes and proves the day's summary. A coarse run neither uses nor changes `warm`.
 pub fn summarise(day: &Day, settings: &Settings, warm: &mut WarmStart, progress: &dyn Progress) -> Result<Certified, Error> {
     certificate::tick("_"); //DBG
-    let (checker, model) = (Checker::new(day)?.spooling_to(warm.spool.clone()), tracer::Model::new(day));
+    let (checker, mut model) = (Checker::new(day)?.spooling_to(warm.spool.clone()), tracer::Model::new(day));
+    for period in 0..day.periods {
+        if let Some(reserves) = checker.model().reserves(period) {
+            model.reserve(period, |limit| reserves.at(limit));
+        }
+    }
     let (meter, effort) = (Meter::new(progress, day.periods), settings.effort());
     certificate::tick("setup"); //DBG
     let anchor = anchor::find(day, &mut Across::new(&model, &meter))?;

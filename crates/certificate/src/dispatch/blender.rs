@@ -35,7 +35,20 @@ impl Opened {
         if !now.eq(evidence.devices.iter().map(|(id, store)| (id, store))) {
             opened.match_devices(day, evidence);
         }
+        opened.keep_firm_powers(day, period, &page.firm_powers);
         Some(opened)
+    }
+
+    /// Plants keep the ranges that were proved, as far as the newest forecast has that much.
+    fn keep_firm_powers(&mut self, day: &Day, period: usize, firm_powers: &[f32]) {
+        for index in (0..day.devices.len()).filter(|&index| day.devices[index].store.is_none()) {
+            let place = self.places.as_ref().map_or(Some(index), |places| places[index]);
+            if let Some(&firm) = place.and_then(|place| firm_powers.get(place)) {
+                let most = day.available(period, index).min(firm.into());
+                self.figures.p_max[index] = most;
+                self.figures.p_min[index] = self.figures.p_min[index].min(most);
+            }
+        }
     }
 
     /// Devices that have gone since the proof are dropped, and new ones stay on their plan.

@@ -57,13 +57,20 @@ fn a_plant_never_plans_more_than_its_inverter_gives() {
 
 #[test]
 fn forecast_error_is_a_share_of_each_load_and_plant() {
-    let period = sample()
+    let day = sample()
         .setting("forecast_error = { load = 0.1, solar = 0.5 }")
-        .day()
-        .period(2);
+        .day();
+    let period = day.period(2);
+    assert_mw(&period.uncertainty[2..3], &[0.1 * 0.5_f64.hypot(0.25)]);
+    let plant = day.devices.iter().position(|device| device.store.is_none());
+    let plant = plant.unwrap();
     assert_mw(
-        &period.uncertainty[2..3],
-        &[0.1 * 0.5_f64.hypot(0.25) + 0.5 * 1.4],
+        &[
+            day.available(2, plant),
+            period.p_max[plant],
+            period.plan[plant].re,
+        ],
+        &[1.4, 0.7, 0.7],
     );
 }
 
