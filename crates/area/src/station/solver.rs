@@ -112,8 +112,8 @@ impl Solver {
 /// summary, then the full ones. Only Linux gives each thread its own priority.
 fn lower_priority(quality: Quality) {
     let niceness = match quality {
-        Quality::Coarse => 9,
-        Quality::Full => 19,
+        Quality::Coarse => 3,
+        Quality::Full => 10,
     };
     if cfg!(target_os = "linux") {
         rustix::process::setpriority_process(None, niceness).ok();
