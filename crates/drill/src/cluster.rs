@@ -15,7 +15,6 @@ use crate::host::Host;
 use crate::layout::{self, Addresses, Layout};
 use crate::links::{Flow, Links, Port};
 use crate::player::Stage;
-use crate::readiness::State;
 use crate::{Options, os};
 
 pub struct Cluster {
@@ -138,12 +137,17 @@ impl Cluster {
         let found = control.found(replicas, &self.enrolment);
         patience.wait("forming the cluster", found).await?;
         control.host.start(|node| !is_replica(node)).await?;
-        let states = control.ready(patience.limit, || false).await?;
-        ensure!(
-            !states.contains(&State::Working),
-            "gave up on the first summaries after {:?}",
-            patience.limit
-        );
+        // A small machine may take long over a large fleet. It has stalled only if none finishes.
+        let mut working = fleet.areas.len();
+        while working > 0 {
+            let before =
+                std::mem::replace(&mut working, control.ready(patience.limit, || false).await?);
+            ensure!(
+                working < before,
+                "gave up on the first summaries, after {:?} with none saved",
+                patience.limit
+            );
+        }
         Ok(())
     }
 }

@@ -8,11 +8,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ledger::{AddTie, Begin, Rule, Settings};
 use protocol::calls::Form;
 use protocol::{Client, Member};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::POLL;
 use crate::enrolment::Enrolment;
 use crate::events::{Change, Node};
+use crate::fleet::Area;
 use crate::host::Host;
 use crate::progress::Progress;
 use crate::readiness::{Readiness, State};
@@ -74,38 +75,32 @@ impl Control {
         Ok(())
     }
 
-    /// Waits until every area is ready, or `limit` has passed. Returns how each stands.
+    /// Waits until every area is ready, or `limit` has passed. Returns how many are still working.
     ///
     /// An area that can't certify its input is waited for only while more input may come.
-    pub async fn ready(
-        &self,
-        limit: Duration,
-        input_may_come: impl Fn() -> bool,
-    ) -> Result<Vec<State>> {
+    pub async fn ready(&self, limit: Duration, input_may_come: impl Fn() -> bool) -> Result<usize> {
         let deadline = Instant::now() + limit;
         let areas = &self.host.layout.fleet.areas;
         let mut progress = Progress::new("full summaries", areas.len());
-        loop {
-            let overview = self.client.overview().await?;
-            let states = self.readiness.states(&self.host, &overview).await;
-            let ready = states.iter().filter(|&state| *state == State::Ready);
-            let ready = ready.count();
-            let settled = !states.contains(&State::Working) && !input_may_come();
-            if ready == areas.len() || settled || Instant::now() > deadline {
-                for (area, state) in areas.iter().zip(&states) {
-                    match state {
-                        State::Ready => {}
-                        State::Working => tracing::warn!("{} has no full summary yet", area.id),
-                        State::Uncertified(why) => {
-                            tracing::warn!("{} has no summary: {why}", area.id)
-                        }
-                    }
-                }
-                return Ok(states);
+        let mut states = vec![State::Working; areas.len()];
+        let count = |states: &[State], wanted| states.iter().filter(|it| **it == wanted).count();
+        while let Ok(overview) = timeout_at(deadline, self.client.overview()).await {
+            states = self.readiness.states(&self.host, &overview?).await;
+            let settled = count(&states, State::Working) == 0 && !input_may_come();
+            if settled || count(&states, State::Ready) == areas.len() {
+                break;
             }
-            progress.set(ready);
+            progress.set(count(&states, State::Ready));
             sleep(POLL).await;
         }
+        for (Area { id, .. }, state) in areas.iter().zip(&states) {
+            match state {
+                State::Ready => {}
+                State::Working => tracing::warn!("{id} has no full summary yet"),
+                State::Uncertified(cause) => tracing::warn!("{id} has no summary: {cause}"),
+            }
+        }
+        Ok(count(&states, State::Working))
     }
 
     /// Gives an area a new file. If it runs on another machine, that one does the writing.

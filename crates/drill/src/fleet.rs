@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use grid::table::{Row, Table};
+use protocol::calls::MAX_LISTED;
 
 use crate::events::{Action, Blow, Event, Node, Target};
 use crate::files;
@@ -174,7 +175,13 @@ fn list_areas(folder: &Path) -> Result<Vec<Area>> {
             areas.push(Area { id, folder });
         }
     }
-    ensure!(!areas.is_empty(), "{}: it has no areas", folder.display());
+    // A cycle's results are read back as one list.
+    ensure!(
+        (1..=MAX_LISTED as usize).contains(&areas.len()),
+        "{}: a drill takes 1 to {MAX_LISTED} areas, not {}",
+        folder.display(),
+        areas.len()
+    );
     areas.sort_by(|a, b| a.id.cmp(&b.id));
     Ok(areas)
 }

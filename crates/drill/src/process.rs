@@ -158,7 +158,8 @@ impl Process {
 
     /// Starts the process again if it has exited by itself, as a service manager would.
     pub fn revive(&mut self) -> Result<()> {
-        let Some(status) = self.child.as_mut().map_or(Ok(None), Child::try_wait)? else {
+        let child = self.child.as_mut().filter(|_| self.kills == 0);
+        let Some(status) = child.map_or(Ok(None), Child::try_wait)? else {
             return Ok(());
         };
         if !self.may_exit {

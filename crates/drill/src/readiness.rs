@@ -8,7 +8,7 @@ use std::sync::Mutex;
 
 use jiff::Timestamp;
 use ledger::{AreaStatus, Overview};
-use summary::{Basis, Digest, Quality};
+use summary::{Basis, Digest, FallbackReason, Quality};
 
 use crate::events::Node;
 use crate::host::Host;
@@ -90,15 +90,17 @@ fn vouched(
         let files = grid::AreaFiles::read(&folder.join(INPUT)).ok()?;
         given.digest = Some(Digest(files.digest()));
     }
+    let uncertified = saved.basis.reason() == Some(FallbackReason::Uncertified);
+    if !uncertified && full_version(saved).is_none() {
+        return None;
+    }
     let status = fs::read(area::status_path(&folder.join(STATE))).ok()?;
     let status: area::Status = serde_json::from_slice(&status).ok()?;
     if pid.is_some_and(|pid| pid != status.pid) || status.files != given.digest {
         return None;
     }
-    match status.uncertified {
-        Some(cause) if saved.basis.reason() == Some(summary::FallbackReason::Uncertified) => {
-            Some(State::Uncertified(cause))
-        }
-        _ => (status.saved?.version == full_version(saved)?).then_some(State::Ready),
+    match uncertified {
+        true => status.uncertified.map(State::Uncertified),
+        false => (Some(status.saved?.version) == full_version(saved)).then_some(State::Ready),
     }
 }

@@ -123,6 +123,8 @@ impl Round<'_> {
         };
         let figure = match event {
             "clock" => self.random.random_range(-7200.0..7200.0),
+            // Long enough for idle connections to be dropped.
+            _ if self.random.random_bool(0.03) => self.random.random_range(6.0..10.0),
             _ => self.random.random_range(0.0..3.0),
         };
         match event {
