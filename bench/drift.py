@@ -22,7 +22,7 @@ STRETCH = 12
 FOLLOWED = ["a001", "a002", "a003", "a004"]
 RESTART = [
     ["0", "kill", "registry-1", "0"],
-    ["0", "kill", "a001", "0"],
+    ["0", "kill", "a005", "0"],
     ["0", "wait", "", "healed"],
 ]
 
