@@ -93,7 +93,7 @@ class Program:
         bus, branch = case.bus, case.branch
         free = np.where(bus[:, [1]] == 3, 0, np.inf)
         angle = self.variable(len(bus), -free, free)
-        voltage = self.variable(len(bus), ranges[:, [0]], ranges[:, [1]], 1)
+        voltage = self.variable(len(bus), ranges[:, [0]], ranges[:, [1]], ranges[bus[:, 1] == 3].mean())
         p = ca.DM(bus[:, [2]] * load) + scaled(bus[:, 4], voltage**2)
         q = ca.DM(bus[:, [3]] * load) - scaled(bus[:, 5], voltage**2)
         ends = [case.at(branch[:, 0]), case.at(branch[:, 1])]

@@ -116,6 +116,11 @@ impl Soft {
         self.value - self.excess()
     }
 
+    /// How much further the limit is passed than its penalty is paid for.
+    pub fn unpaid(&self) -> f64 {
+        self.value - self.excess().max(0.0)
+    }
+
     /// The inverse of the weight.
     pub fn compliance(&self) -> f64 {
         self.under.slack / self.under.dual

@@ -90,10 +90,16 @@ impl GridIterate<'_> {
     }
 
     fn dispatch(&self) -> Dispatch {
+        let is_balanced = self.is_balanced();
+        let leftover = if is_balanced {
+            self.cost_of_mismatch()
+        } else {
+            0.0
+        };
         Dispatch {
             state: self.state(),
-            cost: self.cost(),
-            is_balanced: self.is_balanced(),
+            cost: self.cost() + leftover,
+            is_balanced,
         }
     }
 }

@@ -83,10 +83,7 @@ impl GridIterate<'_> {
             .iter()
             .flat_map(|node| &node.balance)
             .map(|b| b.residual().abs());
-        let passed = |limit: &Soft| limit.value - limit.excess().max(0.0);
-        let flows = self.flows.iter().flat_map(|flow| &flow.limit).map(passed);
-        let voltages = self.nodes.iter().flat_map(|node| &node.limits).map(passed);
-        let errors = balances.chain(flows).chain(voltages);
+        let errors = balances.chain(self.limits().map(Soft::unpaid));
         errors.fold(0.0, |most, error| {
             if error.is_nan() {
                 f64::INFINITY
@@ -94,6 +91,23 @@ impl GridIterate<'_> {
                 most.max(error)
             }
         })
+    }
+
+    /// What removing a small mismatch would cost, so that no tolerance passes for a saving.
+    pub fn cost_of_mismatch(&self) -> f64 {
+        let balances = self.nodes.iter().flat_map(|node| &node.balance);
+        let limits = self
+            .limits()
+            .map(|limit| limit.dual() * limit.unpaid().max(0.0));
+        balances
+            .map(|balance| balance.signed_dual() * balance.residual())
+            .chain(limits)
+            .sum()
+    }
+
+    fn limits(&self) -> impl Iterator<Item = &Soft> {
+        let voltages = self.nodes.iter().flat_map(|node| &node.limits);
+        voltages.chain(self.flows.iter().flat_map(|flow| &flow.limit))
     }
 
     pub fn mean_price(&self) -> f64 {
@@ -111,13 +125,7 @@ impl GridIterate<'_> {
     /// With the equations linearised here and the exchanges as they are, no hour costs less.
     /// This is weak duality, so it holds for any multipliers within their penalties.
     pub fn lower_bound(&self) -> f64 {
-        let term = |limit: &Soft| limit.dual() * limit.value;
-        let mut bound: f64 = self
-            .flows
-            .iter()
-            .flat_map(|flow| &flow.limit)
-            .map(term)
-            .sum();
+        let mut bound: f64 = self.limits().map(|limit| limit.dual() * limit.value).sum();
         for output in &self.outputs {
             let price = self.nodes[output.bus].balance[output.axis].signed_dual();
             bound += output.cost() - output.regret(price);
@@ -125,7 +133,6 @@ impl GridIterate<'_> {
         let mut pull = vec![[0.0; 4]; self.nodes.len()];
         self.gradient(Soft::dual, &mut pull);
         for (node, left) in self.nodes.iter().zip(pull) {
-            bound += node.limits.iter().map(term).sum::<f64>();
             bound += node
                 .balance
                 .iter()
