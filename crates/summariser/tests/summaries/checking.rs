@@ -1,0 +1,130 @@
+//! The checker refuses whatever its evidence doesn't prove.
+
+use certificate::physics::Prover;
+use certificate::{Checker, Draft, Evidence, Facet, Frame, Rejected, Role, Witness, check};
+use grid::{Complex, Day};
+use summary::{Facets, Quality, Summary};
+
+use crate::feeder::{self, BATTERY, CHARGER, SOLAR};
+use crate::judge::full;
+
+fn changed(facets: &Facets, index: usize, by: f64) -> Facets {
+    let mut values = facets.values().to_vec();
+    values[index] += by;
+    Facets::from_values(facets.columns(), values)
+}
+
+#[test]
+fn a_summary_with_any_claim_widened_is_refused() {
+    let day = feeder::ordinary();
+    let (summary, evidence) = full(&day).unwrap().into_parts();
+    let evidence = Evidence::from_bytes(&evidence.to_bytes()).unwrap();
+    check(&day, summary.clone(), evidence.clone()).unwrap();
+
+    let refusal = |tamper: &dyn Fn(&mut Summary)| {
+        let mut tampered = summary.clone();
+        tamper(&mut tampered);
+        check(&day, tampered, evidence.clone()).unwrap_err()
+    };
+    // The first facet is a wall. Its bound, then its weight on the charging pole.
+    for (index, by) in [(7, 0.05), (3, -0.05)] {
+        let refusal = refusal(&|summary| summary.periods[8].facets = changed(&summary.periods[8].facets, index, by));
+        assert!(matches!(refusal, Rejected::Period { period: 8, .. }), "{refusal}");
+    }
+    let last = summary.periods[8].facets.values().len() - 1;
+    let tampers: [&dyn Fn(&mut Summary); 6] = [
+        &|summary| summary.periods[8].facets = changed(&summary.periods[8].facets, last, 0.1),
+        &|summary| summary.periods[8].outer = changed(&summary.periods[8].outer, 2, -0.1),
+        &|summary| summary.periods[8].error_mva /= 2.0,
+        &|summary| summary.links[0].max += 0.1,
+        &|summary| drop(summary.links.pop()),
+        &|summary| summary.interface_voltage_pu[1] += 0.01,
+    ];
+    for tamper in tampers {
+        assert!(matches!(refusal(tamper), Rejected::Differs(_)));
+    }
+}
+
+#[test]
+fn a_changed_network_or_store_is_refused() {
+    let files = feeder::files(&[SOLAR, BATTERY, CHARGER]);
+    let (summary, evidence) = full(&feeder::day_of(&files)).unwrap().into_parts();
+    let mut weaker = files.clone();
+    weaker.network = String::from_utf8(files.network).unwrap().replace("0.04 0 3 0", "0.04 0 2.5 0").into();
+    let emptier = feeder::files(&[SOLAR, &BATTERY.replace(",0.5,", ",0.3,"), CHARGER]);
+    for other in [weaker, emptier, feeder::files(&[SOLAR, BATTERY])] {
+        assert!(check(&feeder::day_of(&other), summary.clone(), evidence.clone()).is_err());
+    }
+}
+
+#[test]
+fn damaged_evidence_is_unreadable() {
+    let mut bytes = full(&feeder::ordinary()).unwrap().evidence().to_bytes();
+    assert!(Evidence::from_bytes(&bytes[..bytes.len() - 1]).is_err());
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    assert!(matches!(Evidence::from_bytes(&bytes), Err(Rejected::Unreadable(_))));
+}
+
+/// The lone battery at half its range, in four directions.
+fn diamond() -> Draft {
+    let witness = |share: f32, [p, q]: [i16; 2]| Witness {
+        role: Role::Share(share),
+        ends: vec![vec![p * 15_000, q * 15_000]],
+        nudge: [0.0; 2],
+    };
+    let corners = [[-1, 0], [0, -1], [1, 0], [0, 1]].map(|corner| witness(0.5, corner));
+    Draft {
+        frame: Frame { anchor: vec![0.0], up: vec![0.1], down: vec![0.1], pattern: vec![0.0] },
+        witnesses: [&[witness(0.0, [0, 0])][..], &corners].concat(),
+        triangles: vec![[0, 1, 2], [0, 2, 3], [0, 3, 4], [0, 4, 1]],
+        poles: Vec::new(),
+        hints: Vec::new(),
+    }
+}
+
+/// A small square round the plan, at no less than the witnesses' energy use.
+fn square(day: &Day, period: usize, least_use: f64) -> Vec<Facet> {
+    let [p, q] = day.plan_exchange(period).unwrap();
+    let wall = |normal: Complex| Facet { normal, slope: 0.0, poles: [0.0; 2], bound: normal.re * p + normal.im * q + 0.08 };
+    let floor = Facet { normal: Complex::new(1e-9, 0.0), slope: 1.0, poles: [0.0; 2], bound: -least_use };
+    let walls = [(0.5, 0.8), (-0.5, 0.8), (-0.5, -0.8), (0.5, -0.8)].map(|(p, q)| wall(Complex::new(p, q)));
+    [&walls[..], &[floor]].concat()
+}
+
+#[test]
+fn tampered_witnesses_no_longer_support_the_facets() {
+    let day = feeder::day(&[BATTERY]);
+    let checker = Checker::new(&day).unwrap();
+    let verdict = |tamper: &dyn Fn(&mut Draft)| {
+        let mut draft = diamond();
+        tamper(&mut draft);
+        let proven = checker.prove(&mut Prover::new(checker.model()), 0, draft)?;
+        checker.bound(proven, square(&day, 0, 0.51)).map(drop)
+    };
+    verdict(&|_| {}).unwrap();
+    let tampers: [&dyn Fn(&mut Draft); 7] = [
+        &|draft| draft.witnesses[1].ends[0][0] = 0,
+        &|draft| draft.witnesses[1].role = Role::Share(0.9),
+        &|draft| draft.witnesses[0].role = Role::Share(0.1),
+        &|draft| draft.witnesses.swap(1, 2),
+        &|draft| draft.triangles.truncate(3),
+        &|draft| draft.triangles[0][1] = 9,
+        &|draft| draft.frame.anchor[0] = 1.0,
+    ];
+    for (index, tamper) in tampers.into_iter().enumerate() {
+        assert!(matches!(verdict(tamper), Err(Rejected::Period { period: 0, .. })), "{index}");
+    }
+}
+
+#[test]
+fn periods_that_together_need_more_energy_than_there_is_are_refused() {
+    let day = feeder::day(&[BATTERY]);
+    let checker = Checker::new(&day).unwrap();
+    let prove = |period: usize| {
+        let proven = checker.prove(&mut Prover::new(checker.model()), period, diamond()).unwrap();
+        checker.bound(proven, square(&day, period, 0.51)).unwrap()
+    };
+    let periods: Vec<_> = (0..day.periods).map(prove).collect();
+    assert_eq!(checker.certify(Quality::Full, &periods).unwrap_err(), Rejected::Overdrawn);
+}

@@ -1,0 +1,8 @@
+//! Whole summaries, judged from outside by a power flow that shares nothing with the checker.
+
+mod checking;
+mod cycles;
+mod feeder;
+mod hard_cases;
+mod judge;
+mod properties;
