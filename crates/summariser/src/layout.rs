@@ -26,6 +26,8 @@ const WORTH_KEEPING: f64 = 0.03;
 const DEEPEST_DENT: f64 = 0.005;
 /// A side shorter than this share of the diameter won't sag less for being split.
 const SHORTEST_SIDE: f64 = 0.06;
+/// No side of the outermost ring is left longer than this share of the diameter, however flat.
+const LONGEST_SIDE: f64 = 0.33;
 /// How many periods a side that a probe found flat is left alone.
 const FLAT_PERIODS: usize = 12;
 
@@ -194,7 +196,8 @@ impl Layout {
         } else {
             before * after / (before + after) / 3.0
         };
-        chord.norm_sqr() * beyond + self.sag_area(chord, tail.dent)
+        let is_too_long = tail.level + 1 == self.levels && chord.norm() > LONGEST_SIDE * self.diameter;
+ chord.norm_sqr() * beyond.max(if is_too_long { 0.01 } else { 0.0 }) + self.sag_area(chord, tail.dent)
     }
 
     /// Adds, drops and turns probes, given where they all last ended.
@@ -292,7 +295,8 @@ impl Layout {
                 let along = |probe: &Probe| dot(probe.point, after.point - before.point);
                 let between = hidden.iter().filter(|probe| (along(before)..along(after)).contains(&along(probe)));
                 let instead = between.map(|probe| self.held([before, probe, after])).fold(0.0, f64::max);
-                worths[lane] += weights[level] * (self.held([before, own, after]) - instead);
+                let is_needed = level + 1 == self.levels && (after.point - before.point).norm() > 0.9 * LONGEST_SIDE * self.diameter;
+ worths[lane] += if is_needed { f64::INFINITY } else { weights[level] * (self.held([before, own, after]) - instead) };
             }
         }
         let spare = (0..worths.len()).filter(|&lane| worths[lane] < WORTH_KEEPING && self.is_spare(lane));

@@ -40,7 +40,7 @@ pub fn trace(
             }
             let found = across.trace(&open, |period| Task {
                 store_power: &held[period].1,
-one_dispatch: true,
+one_dispatch: true, rough: true,
                 margin: MARGIN,
                 ..Task::new(period, Goal::Support([-1.0, 0.0]))
             })?;

@@ -4,10 +4,10 @@ use certificate::polygon::dot;
 use certificate::physics::Prover;
 use certificate::{Checker, FREE_NUDGE_MVA, Frame, ProvenPeriod, Rejected, Role, Sheet, least_use};
 use grid::{Complex, Day, Period};
-use tracer::{LANES, Task};
+use tracer::{LANES, Margin, Task};
 
 use crate::across::{Across, Traced};
-use crate::layout::{Layout, Pace};
+use crate::layout::{Layout, Pace, Probe};
 use crate::progress::Meter;
 use crate::sketch::{Point, Sketch};
 use crate::{Effort, Error, facets, outer, poles};
@@ -21,6 +21,8 @@ const WALKING: Pace = Pace {
     turn: 0.04,
     moves: 2,
 };
+/// The outermost ring keeps hardly any margin, since the proof pulls each witness only as it must.
+const TOP_MARGIN: Margin = Margin { voltage: 5e-5, current: 5e-4 };
 /// The share of the day's energy that periods with thin sets may need between them.
 const STANDING_USE: f64 = 0.25;
 /// A probe that breaks a limit by more than this is not worth pulling back within it.
@@ -165,26 +167,21 @@ impl Walker<'_> {
         let Layout {
             probes, batches, ..
         } = &mut self.layout;
-        sketch.points.clear();
+        let is_top = |probe: &Probe| probe.level + 1 == levels.len();
+sketch.points.clear();
         for (batch, probes) in batches.iter_mut().zip(probes.chunks_mut(LANES)) {
             meter.pulse()?;
             let tasks = probes.iter().map(|probe| Task {
                 store_power: &powers[probe.level],
-                margin: tracer::Margin {
-                    voltage: if probe.level == levels.len() - 1 {
-                        crate::knob("TV", 5e-5)
-                    } else {
-                        crate::knob("IV", 2e-4)
-                    },
-                    current: crate::knob("TI", 5e-4),
-                }, //DBG
-                one_dispatch: crate::knob("ONE", 0.5) > if probe.level == levels.len() - 1 { 0.7 } else { 0.2 }, ..Task::new(period, probe.goal)
+                margin: if is_top(probe) { TOP_MARGIN } else { Margin::default() },
+ one_dispatch: !(effort.is_full && is_top(probe)),
+ rough: !(effort.is_full && is_top(probe)),
+..Task::new(period, probe.goal)
             });
             let tasks: Vec<Task> = tasks.collect();
             let witnesses = self.across.tracer.trace(batch, &tasks);
             for (lane, (probe, witness)) in probes.iter_mut().zip(witnesses).enumerate() {
-                let hint = (effort.is_full && probe.level + 1 == levels.len())
-                    .then(|| outer::hint(self.across.tracer.prices(lane)));
+                let hint = (effort.is_full && is_top(probe)).then(|| outer::hint(self.across.tracer.prices(lane)));
                 let point = match witness.slack > HOPELESS_SLACK {
                     true => Point {
                         hint: hint.flatten(),
@@ -326,6 +323,6 @@ impl Walker<'_> {
             let depth = sag + pulled[0].min(pulled[1]) * dot(normal, tail.exchange - sketch.centre.exchange);
             self.layout.note_dent(places.map(|place| ring[place]), depth / base);
         }
-        self.layout.loss = bends / squares * base;
+        if bends != Complex::ZERO { self.layout.loss = bends / squares * base; }
     }
 }

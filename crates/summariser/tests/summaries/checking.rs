@@ -8,6 +8,10 @@ use summary::{Facets, Quality, Summary};
 use crate::feeder::{self, BATTERY, CHARGER, SOLAR};
 use crate::judge::full;
 
+fn read(bytes: &[u8]) -> Result<Evidence, Rejected> {
+    Evidence::from_bytes(bytes, None)
+}
+
 fn changed(facets: &Facets, index: usize, by: f64) -> Facets {
     let mut values = facets.values().to_vec();
     values[index] += by;
@@ -18,7 +22,7 @@ fn changed(facets: &Facets, index: usize, by: f64) -> Facets {
 fn a_summary_with_any_claim_widened_is_refused() {
     let day = feeder::ordinary();
     let (summary, evidence) = full(&day).unwrap().into_parts();
-    let evidence = Evidence::from_bytes(&evidence.to_bytes()).unwrap();
+    let evidence = read(&evidence.to_bytes().unwrap()).unwrap();
     check(&day, summary.clone(), evidence.clone()).unwrap();
 
     let refusal = |tamper: &dyn Fn(&mut Summary)| {
@@ -59,11 +63,11 @@ fn a_changed_network_or_store_is_refused() {
 
 #[test]
 fn damaged_evidence_is_unreadable() {
-    let mut bytes = full(&feeder::ordinary()).unwrap().evidence().to_bytes();
-    assert!(Evidence::from_bytes(&bytes[..bytes.len() - 1]).is_err());
+    let mut bytes = full(&feeder::ordinary()).unwrap().evidence().to_bytes().unwrap();
+    assert!(read(&bytes[..bytes.len() - 1]).is_err());
     let middle = bytes.len() / 2;
     bytes[middle] ^= 1;
-    assert!(matches!(Evidence::from_bytes(&bytes), Err(Rejected::Unreadable(_))));
+    assert!(matches!(read(&bytes), Err(Rejected::Unreadable(_))));
 }
 
 /// The lone battery at half its range, in four directions.
