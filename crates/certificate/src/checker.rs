@@ -110,7 +110,9 @@ impl<'a> Checker<'a> {
                 flows.load(lane, period, &period.plan);
                 inputs.push(fingerprint(lasting, period));
             }
-            for ((period, exchange), worst) in batch.iter().zip(flows.solve()).zip(flows.worst_limits()) {
+            for ((period, exchange), worst) in
+                batch.iter().zip(flows.solve()).zip(flows.worst_limits())
+            {
                 let lossless = -period.fixed.iter().chain(&period.plan).sum::<Complex>();
                 plans.push(Planned {
                     exchange: exchange.unwrap_or(lossless * day.network.base_mva),
@@ -191,14 +193,12 @@ impl<'a> Checker<'a> {
             .iter()
             .map(|&slot| (slot, outputs[slot].each_ref().map(|end| &end[..])))
             .collect();
-        crate::tick("decode"); //DBG
         prover.begin(period);
         let proof = prover
             .solve(&slots)
             .and_then(|()| prover.prove(&faces, &poles));
         let proof = proof.map_err(|cause| Rejected::period(period, cause))?;
 
-        crate::tick("prove"); //DBG
         let mut corners = vec![Corner::default(); draft.witnesses.len()];
         for slot in used {
             let (witness, vertex) = (&draft.witnesses[slot], proof.vertex(slot));
@@ -256,17 +256,16 @@ impl<'a> Checker<'a> {
             .iter()
             .map(|witness| witness.nudge_mva().norm());
         let nudge_mva = nudges.fold(0.0, f64::max);
-        crate::tick("supports"); //DBG
         let hinted = draft
             .hints
             .iter()
             .map(|(slot, hint)| (hint, &outputs[usize::from(*slot)][hint.end][..]));
         let outer = self.bounder.facets(period, &hinted.collect::<Vec<_>>());
-        crate::tick("outer"); //DBG
         let witnesses = Packed::new(&draft.witnesses);
-        crate::tick("pack"); //DBG
         let is_firm = self.day.forecast_error.solar > 0.0;
-        let firm_powers = is_firm.then(|| self.day.period(period).p_max).unwrap_or_default();
+        let firm_powers = is_firm
+            .then(|| self.day.period(period).p_max)
+            .unwrap_or_default();
         let page = Page {
             firm_powers: firm_powers.iter().map(|&power| power as f32).collect(),
             frame: draft.frame,

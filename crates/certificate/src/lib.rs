@@ -92,7 +92,10 @@ pub fn check(day: &Day, summary: Summary, evidence: Evidence) -> Result<Certifie
         let page = evidence::Page::load(page).ok_or(Rejected::Unreadable("it is damaged"))?;
         let draft = Draft {
             frame: page.frame,
-            witnesses: page.witnesses.unpack(day.devices.len()).map_or(Vec::new(), |all| all.witnesses()),
+            witnesses: page
+                .witnesses
+                .unpack(day.devices.len())
+                .map_or(Vec::new(), |all| all.witnesses()),
             triangles: page.sheet.triangles.clone(),
             poles: page.sheet.poles.clone(),
             hints: page.hints,
@@ -125,10 +128,3 @@ pub fn check(day: &Day, summary: Summary, evidence: Evidence) -> Result<Certifie
         Ok(certified)
     }
 }
-thread_local! { pub static TM: std::cell::RefCell<(std::time::Instant, std::collections::BTreeMap<&'static str, f64>)> = std::cell::RefCell::new((std::time::Instant::now(), Default::default())); } //DBG
-pub fn tick(name: &'static str) {
-    TM.with_borrow_mut(|t| {
-        *t.1.entry(name).or_default() += t.0.elapsed().as_secs_f64();
-        t.0 = std::time::Instant::now();
-    })
-} //DBG

@@ -192,25 +192,40 @@ pub(crate) struct Packed {
 
 impl Packed {
     pub fn new(witnesses: &[Witness]) -> Self {
-        let ends: Vec<&[i16]> = witnesses.iter().flat_map(|witness| &witness.ends).map(|end| &end[..]).collect();
+        let ends: Vec<&[i16]> = witnesses
+            .iter()
+            .flat_map(|witness| &witness.ends)
+            .map(|end| &end[..])
+            .collect();
         let total = ends.iter().map(|end| end.len()).sum();
         let mut planes = vec![0; 2 * total];
         let (highs, lows) = planes.split_at_mut(total);
-        for (place, (highs, lows)) in highs.chunks_mut(ends.len()).zip(lows.chunks_mut(ends.len())).enumerate() {
+        for (place, (highs, lows)) in highs
+            .chunks_mut(ends.len())
+            .zip(lows.chunks_mut(ends.len()))
+            .enumerate()
+        {
             for ((high, low), end) in highs.iter_mut().zip(lows).zip(&ends) {
                 [*low, *high] = end[place].to_le_bytes();
             }
         }
-        let compressed = zstd::bulk::compress(&planes, 1).expect("compressing in memory can't fail");
+        let compressed =
+            zstd::bulk::compress(&planes, 1).expect("compressing in memory can't fail");
         let head = |witness: &Witness| (witness.role, witness.ends.len() as u8, witness.nudge);
-        Self { heads: witnesses.iter().map(head).collect(), bytes: compressed.as_slice().into() }
+        Self {
+            heads: witnesses.iter().map(head).collect(),
+            bytes: compressed.as_slice().into(),
+        }
     }
 
     /// `None` if the bytes are not the witnesses of this many devices.
     pub fn unpack(&self, devices: usize) -> Option<Unpacked> {
         let ends = count_ends(&self.heads);
         let planes = zstd::bulk::decompress(&self.bytes, 4 * devices * ends).ok()?;
-        (planes.len() == 4 * devices * ends).then_some(Unpacked { heads: self.heads.clone(), planes })
+        (planes.len() == 4 * devices * ends).then_some(Unpacked {
+            heads: self.heads.clone(),
+            planes,
+        })
     }
 }
 
@@ -231,13 +246,20 @@ impl Unpacked {
         let (highs, lows) = self.planes.split_at(self.planes.len() / 2);
         let end = |end: usize| {
             let rows = highs.chunks_exact(stride).zip(lows.chunks_exact(stride));
-            rows.map(|(highs, lows)| i16::from_le_bytes([lows[end], highs[end]])).collect()
+            rows.map(|(highs, lows)| i16::from_le_bytes([lows[end], highs[end]]))
+                .collect()
         };
-        Witness { role, ends: (first..first + usize::from(ends)).map(end).collect(), nudge }
+        Witness {
+            role,
+            ends: (first..first + usize::from(ends)).map(end).collect(),
+            nudge,
+        }
     }
 
     pub fn witnesses(&self) -> Vec<Witness> {
-        (0..self.heads.len()).map(|slot| self.witness(slot)).collect()
+        (0..self.heads.len())
+            .map(|slot| self.witness(slot))
+            .collect()
     }
 }
 

@@ -112,7 +112,13 @@ pub fn levels(day: &Day, frames: &[Frame], effort: &Effort) -> Vec<f32> {
         .position(|range| *range >= effort.reach * whole)
         .unwrap_or(0);
     // Markets trade blocks of one, two and four hours most.
-    let importance = |share: f32| if [0.25, 0.125, 0.0625].contains(&share) { crate::knob("IMP", 12.0) } else { 1.0 };
+    let importance = |share: f32| {
+        if [0.25, 0.125, 0.0625].contains(&share) {
+            12.0
+        } else {
+            1.0
+        }
+    };
     let cost = |low: usize, high: usize| {
         let rise = ranges[high] - ranges[low];
         let line = |step: usize| {
@@ -122,7 +128,7 @@ pub fn levels(day: &Day, frames: &[Frame], effort: &Effort) -> Vec<f32> {
         let lost: f64 = (low.max(top.saturating_sub(JUDGED_STEPS)) + 1..high)
             .map(|step| importance(shares[step]) * (1.0 - line(step) / ranges[step]))
             .sum();
-        lost / JUDGED_STEPS as f64 + crate::knob("SP", SPACING_PRICE) * (rise / whole).powi(2)
+        lost / JUDGED_STEPS as f64 + SPACING_PRICE * (rise / whole).powi(2)
     };
     // The cheapest way to each step, with one ring more each time round.
     let mut best = vec![(f64::INFINITY, vec![0.0]); top + 1];
@@ -151,7 +157,9 @@ pub fn rescale(frames: &mut [Frame], levels: &mut [f32]) {
     let top = levels[levels.len() - 1];
     if 0.0 < top && top < 0.25 {
         let scale = (2.0 * top).log2().ceil().exp2();
-        let allowances = frames.iter_mut().flat_map(|frame| frame.up.iter_mut().chain(&mut frame.down));
+        let allowances = frames
+            .iter_mut()
+            .flat_map(|frame| frame.up.iter_mut().chain(&mut frame.down));
         allowances.for_each(|energy| *energy *= scale);
         levels.iter_mut().for_each(|level| *level /= scale);
     }

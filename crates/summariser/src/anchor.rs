@@ -80,7 +80,8 @@ pub fn centres(
         held[period] = outputs[period].iter().map(|&power| [power; 2]).collect();
     }
     across.trace(periods, |period| Task {
-        store_power: &held[period], one_dispatch: crate::knob("OC", 1.0) > 0.0,
+        store_power: &held[period],
+        one_dispatch: true,
         ..Task::new(period, Goal::Centre)
     })
 }

@@ -106,19 +106,29 @@ fn candidates(sheet: &Sheet) -> Option<Vec<Candidate>> {
         (length > 0.0 && slope >= 0.0).then_some(Candidate {
             normal,
             slope,
-            corners, start, worth: worth * size, heights: [f64::INFINITY; 3],
+            corners,
+            start,
+            worth: worth * size,
+            heights: [f64::INFINITY; 3],
         })
     };
-    let walls = hull
-        .rim
-        .iter()
-        .filter_map(|edge| candidate((points[edge[0]].0 - points[edge[1]].0) * Complex::I, 0.0, crate::knob("WW", WALL_WORTH)));
+    let walls = hull.rim.iter().filter_map(|edge| {
+        candidate(
+            (points[edge[0]].0 - points[edge[1]].0) * Complex::I,
+            0.0,
+            WALL_WORTH,
+        )
+    });
     let floors = hull.triangles.iter().filter_map(|triangle| {
         let [a, b, c] = triangle.map(|point| points[point]);
         let (u, v) = (b.0 - a.0, c.0 - a.0);
         let uphill = (u * (c.1 - a.1) - v * (b.1 - a.1)) * Complex::I;
         let is_grounded = a.1.min(b.1).min(c.1) == 0.0;
- candidate(uphill, cross(u, v), if is_grounded { WALL_WORTH } else { crate::knob("FW", FLOOR_WORTH) })
+        candidate(
+            uphill,
+            cross(u, v),
+            if is_grounded { WALL_WORTH } else { FLOOR_WORTH },
+        )
     });
     Some(walls.chain(floors).collect())
 }
@@ -173,8 +183,12 @@ impl Candidate {
             let depth = (self.start - height).max(0.0);
             depth * depth.sqrt()
         };
-        let opening = if self.heights[0].is_finite() { 0.0 } else { cut(self.start - self.worth) };
- opening + (cut(height) - cut(self.heights[0])).max(0.0)
+        let opening = if self.heights[0].is_finite() {
+            0.0
+        } else {
+            cut(self.start - self.worth)
+        };
+        opening + (cut(height) - cut(self.heights[0])).max(0.0)
     }
 
     /// Rounded inwards to single precision.

@@ -50,7 +50,10 @@ impl Probe {
             level,
             goal: Goal::Support([direction.re, direction.im]),
             direction,
-            point, flat_for: 0, dent: 0.0 }
+            point,
+            flat_for: 0,
+            dent: 0.0,
+        }
     }
 
     /// The boundary's outward normal at its point.
@@ -95,17 +98,28 @@ impl Layout {
         let each = (most_probes / (levels + 1)).min(8);
         let ring = |level: usize| {
             let count = if level + 1 == levels { 2 * each } else { each };
-            let direction = move |place: usize| Complex::cis(TAU * (place as f64 + 0.5) / count as f64);
+            let direction =
+                move |place: usize| Complex::cis(TAU * (place as f64 + 0.5) / count as f64);
             (0..count).map(move |place| Probe::new(level, direction(place), Complex::ZERO))
         };
         let probes: Vec<Probe> = (0..levels).flat_map(ring).collect();
         let batches = vec![Ring::default(); most_probes.div_ceil(LANES)];
-        Self { probes, batches, loss: Complex::ZERO, diameter: 0.0, levels, tolerance, most_probes }
+        Self {
+            probes,
+            batches,
+            loss: Complex::ZERO,
+            diameter: 0.0,
+            levels,
+            tolerance,
+            most_probes,
+        }
     }
 
     /// Notes how deep the proof's side from one probe to the next lies within their chord.
     pub fn note_dent(&mut self, [tail, head]: [usize; 2], depth: f64) {
-        let Some(head) = self.probes.get(head).map(|head| head.point) else { return };
+        let Some(head) = self.probes.get(head).map(|head| head.point) else {
+            return;
+        };
         if let Some(tail) = self.probes.get_mut(tail) {
             tail.dent = (depth / (head - tail.point).norm_sqr().max(1e-12)).max(0.7 * tail.dent);
         }
@@ -145,12 +159,7 @@ impl Layout {
     /// The place of the lower level's probe that most takes away from the ring, if any does.
     fn most_sunken(&self, ring: &[usize], level: usize) -> Option<usize> {
         let lower = (0..ring.len()).filter(|&place| self.probes[ring[place]].level < level);
-        let held = lower.map(|place| {
-            (
-                self.held(self.around(ring, place)),
-                place,
-            )
-        });
+        let held = lower.map(|place| (self.held(self.around(ring, place)), place));
         held.filter(|(held, _)| *held <= 0.0)
             .min_by(|a, b| a.0.total_cmp(&b.0))
             .map(|(_, place)| place)
@@ -165,7 +174,9 @@ impl Layout {
     fn held(&self, probes: [&Probe; 3]) -> f64 {
         let [before, own, after] = probes.map(|probe| probe.point);
         let sag = |chord| self.sag_area(chord, probes[0].dent.min(probes[1].dent));
-        cross(own - before, after - own) / 2.0 + sag(after - before) - sag(own - before) - sag(after - own)
+        cross(own - before, after - own) / 2.0 + sag(after - before)
+            - sag(own - before)
+            - sag(after - own)
     }
 
     /// The area that blending loses along a chord.
@@ -173,8 +184,12 @@ impl Layout {
         let outward = chord * -Complex::I;
         let typical = dot(self.loss, outward).max(-0.5 * dot(self.loss, outward)) / 4.0;
         let length = chord.norm_sqr().sqrt();
- let found = if length > crate::knob("SS", SHORTEST_SIDE) * self.diameter { dent * length } else { 0.0 };
- typical.max(found) * chord.norm_sqr()
+        let found = if length > SHORTEST_SIDE * self.diameter {
+            dent * length
+        } else {
+            0.0
+        };
+        typical.max(found) * chord.norm_sqr()
     }
 
     /// The area likely lost between two neighbours of a ring.
@@ -196,8 +211,10 @@ impl Layout {
         } else {
             before * after / (before + after) / 3.0
         };
-        let is_too_long = tail.level + 1 == self.levels && chord.norm() > LONGEST_SIDE * self.diameter;
- chord.norm_sqr() * beyond.max(if is_too_long { 0.01 } else { 0.0 }) + self.sag_area(chord, tail.dent)
+        let is_too_long =
+            tail.level + 1 == self.levels && chord.norm() > LONGEST_SIDE * self.diameter;
+        chord.norm_sqr() * beyond.max(if is_too_long { 0.01 } else { 0.0 })
+            + self.sag_area(chord, tail.dent)
     }
 
     /// Adds, drops and turns probes, given where they all last ended.
@@ -207,8 +224,12 @@ impl Layout {
         let weights = self.weigh(&rings);
         self.reconcile(&rings[self.levels - 1]);
         for _ in 0..pace.moves {
-            let Some(lane) = self.least_useful(&rings, &weights) else { break };
-            if let Some([before, _]) = sides(&rings[self.probes[lane].level]).find(|side| side[1] == lane) {
+            let Some(lane) = self.least_useful(&rings, &weights) else {
+                break;
+            };
+            if let Some([before, _]) =
+                sides(&rings[self.probes[lane].level]).find(|side| side[1] == lane)
+            {
                 self.probes[before].flat_for = FLAT_PERIODS;
             }
             self.probes.swap_remove(lane);
@@ -226,7 +247,7 @@ impl Layout {
     /// Where losses are to be large, lanes can settle on different local optima, and their blend sags
     /// however near they are. Starting one from the other brings them back on one path.
     fn reconcile(&mut self, ring: &[usize]) {
-        let deepest = crate::knob("RC", DEEPEST_DENT) * self.diameter;
+        let deepest = DEEPEST_DENT * self.diameter;
         let mut has_moved = None;
         for [tail, head] in sides(ring) {
             let chord = self.probes[head].point - self.probes[tail].point;
@@ -247,12 +268,7 @@ impl Layout {
         let top = self.levels - 1;
         let least = (THIN_SHARE * area(&rings[top])).max(0.01 * self.diameter.powi(2));
         let weigh = |(level, ring): (usize, &Vec<usize>)| {
-            let tolerance = self.tolerance
-                * if level == top {
-                    1.0
-                } else {
-                    crate::knob("IT", INNER_TOLERANCE)
-                };
+            let tolerance = self.tolerance * if level == top { 1.0 } else { INNER_TOLERANCE };
             let weight = (tolerance * area(ring).max(least)).recip();
             let error = weight * sides(ring).map(|side| self.gap(side)).sum::<f64>();
             weight * error.clamp(0.5, 1.4).powi(2)
@@ -261,14 +277,22 @@ impl Layout {
     }
 
     /// The sides worth a new probe, best first, each with the lowest level whose ring has it.
-    fn best_gaps(&self, rings: &[Vec<usize>], weights: &[f64]) -> impl Iterator<Item = (usize, [usize; 2])> + use<> {
+    fn best_gaps(
+        &self,
+        rings: &[Vec<usize>],
+        weights: &[f64],
+    ) -> impl Iterator<Item = (usize, [usize; 2])> + use<> {
         let mut gaps = BTreeMap::new();
         for (level, ring) in rings.iter().enumerate() {
             for side in sides(ring) {
-                gaps.entry(side).or_insert((0.0, level, side)).0 += 0.75 * weights[level] * self.gap(side);
+                gaps.entry(side).or_insert((0.0, level, side)).0 +=
+                    0.75 * weights[level] * self.gap(side);
             }
         }
-        let mut gaps: Vec<_> = gaps.into_values().filter(|gap| gap.0 > WORTH_ADDING).collect();
+        let mut gaps: Vec<_> = gaps
+            .into_values()
+            .filter(|gap| gap.0 > WORTH_ADDING)
+            .collect();
         gaps.sort_by(|a, b| b.0.total_cmp(&a.0));
         gaps.into_iter().map(|(_, level, side)| (level, side))
     }
@@ -279,35 +303,60 @@ impl Layout {
         let chord = head.point - tail.point;
         let direction = chord * -Complex::I / chord.norm();
         let likeness = |probe: Probe| (probe.level, dot(probe.direction, direction));
-        self.copy_lane(side[usize::from(likeness(head) > likeness(tail))], self.probes.len());
-        self.probes.push(Probe { dent: tail.dent, ..Probe::new(level, direction, (tail.point + head.point) / 2.0) });
+        self.copy_lane(
+            side[usize::from(likeness(head) > likeness(tail))],
+            self.probes.len(),
+        );
+        self.probes.push(Probe {
+            dent: tail.dent,
+            ..Probe::new(level, direction, (tail.point + head.point) / 2.0)
+        });
     }
 
     /// The probe that holds least area, if that isn't worth its lane.
     fn least_useful(&self, rings: &[Vec<usize>], weights: &[f64]) -> Option<usize> {
         let mut worths = vec![0.0; self.probes.len()];
         for (level, ring) in rings.iter().enumerate() {
-            let below = rings[..level].last().filter(|_| level + 1 < self.levels).into_iter().flatten();
-            let hidden: Vec<&Probe> = below.filter(|lane| !ring.contains(lane)).map(|&lane| &self.probes[lane]).collect();
+            let below = rings[..level]
+                .last()
+                .filter(|_| level + 1 < self.levels)
+                .into_iter()
+                .flatten();
+            let hidden: Vec<&Probe> = below
+                .filter(|lane| !ring.contains(lane))
+                .map(|&lane| &self.probes[lane])
+                .collect();
             for (place, &lane) in ring.iter().enumerate() {
                 // A lower level's probe that this one hides would take its place.
                 let [before, own, after] = self.around(ring, place);
                 let along = |probe: &Probe| dot(probe.point, after.point - before.point);
-                let between = hidden.iter().filter(|probe| (along(before)..along(after)).contains(&along(probe)));
-                let instead = between.map(|probe| self.held([before, probe, after])).fold(0.0, f64::max);
-                let is_needed = level + 1 == self.levels && (after.point - before.point).norm() > 0.9 * LONGEST_SIDE * self.diameter;
- worths[lane] += if is_needed { f64::INFINITY } else { weights[level] * (self.held([before, own, after]) - instead) };
+                let between = hidden
+                    .iter()
+                    .filter(|probe| (along(before)..along(after)).contains(&along(probe)));
+                let instead = between
+                    .map(|probe| self.held([before, probe, after]))
+                    .fold(0.0, f64::max);
+                let is_needed = level + 1 == self.levels
+                    && (after.point - before.point).norm() > 0.9 * LONGEST_SIDE * self.diameter;
+                worths[lane] += if is_needed {
+                    f64::INFINITY
+                } else {
+                    weights[level] * (self.held([before, own, after]) - instead)
+                };
             }
         }
-        let spare = (0..worths.len()).filter(|&lane| worths[lane] < WORTH_KEEPING && self.is_spare(lane));
+        let spare =
+            (0..worths.len()).filter(|&lane| worths[lane] < WORTH_KEEPING && self.is_spare(lane));
         spare.min_by(|&a, &b| worths[a].total_cmp(&worths[b]))
     }
 
     /// Keeps the top level's probes in the last lanes, since inner ones are cheaper in batches of their own.
     fn group_lanes(&mut self) {
         let is_top = |probe: &Probe| probe.level + 1 == self.levels;
-        while let (Some(top), Some(inner)) = (self.probes.iter().position(is_top), self.probes.iter().rposition(|probe| !is_top(probe)))
-            && top < inner
+        while let (Some(top), Some(inner)) = (
+            self.probes.iter().position(is_top),
+            self.probes.iter().rposition(|probe| !is_top(probe)),
+        ) && top < inner
         {
             let seeds = [top, inner].map(|lane| self.batches[lane / LANES].seed(lane % LANES));
             for (lane, seed) in [inner, top].into_iter().zip(&seeds) {

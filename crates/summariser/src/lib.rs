@@ -95,26 +95,35 @@ impl Settings {
 }
 
 /// Computes and proves the day's summary. A coarse run neither uses nor changes `warm`.
-pub fn summarise(day: &Day, settings: &Settings, warm: &mut WarmStart, progress: &dyn Progress) -> Result<Certified, Error> {
-    certificate::tick("_"); //DBG
-    let (checker, mut model) = (Checker::new(day)?.spooling_to(warm.spool.clone()), tracer::Model::new(day));
+pub fn summarise(
+    day: &Day,
+    settings: &Settings,
+    warm: &mut WarmStart,
+    progress: &dyn Progress,
+) -> Result<Certified, Error> {
+    let (checker, mut model) = (
+        Checker::new(day)?.spooling_to(warm.spool.clone()),
+        tracer::Model::new(day),
+    );
     for period in 0..day.periods {
         if let Some(reserves) = checker.model().reserves(period) {
             model.reserve(period, |limit| reserves.at(limit));
         }
     }
     let (meter, effort) = (Meter::new(progress, day.periods), settings.effort());
-    certificate::tick("setup"); //DBG
     let anchor = anchor::find(day, &mut Across::new(&model, &meter))?;
     let mut frames = allowances::frames(day, anchor.outputs);
     let mut levels = allowances::levels(day, &frames, &effort);
     allowances::rescale(&mut frames, &mut levels);
-    certificate::tick("anchor"); //DBG
 
     let mut cold = WarmStart::default();
     let warm = if effort.is_full { warm } else { &mut cold };
     let proven = warm.carry(day, settings.tolerance, &checker, &mut frames);
-    let open = anchor.centres.into_iter().enumerate().filter(|(period, _)| proven[*period].is_none());
+    let open = anchor
+        .centres
+        .into_iter()
+        .enumerate()
+        .filter(|(period, _)| proven[*period].is_none());
     let open: Vec<_> = open.collect();
     meter.finish(day.periods - open.len())?;
     let job = Job {
@@ -163,6 +172,3 @@ fn share_out(
         None => Ok(walks.into_iter().collect::<Result<Vec<_>, _>>()?.concat()),
     }
 }
-pub(crate) fn knob(name: &str, default: f64) -> f64 {
-    std::env::var(name).map_or(default, |v| v.parse().unwrap())
-} //DBG

@@ -13,7 +13,8 @@ use crate::sketch::Point;
 const SHARES: [f64; 3] = [1.0, 0.7, 0.3];
 /// A pole is part of every cell, so it needs more room than a ring's witness.
 const MARGIN: Margin = Margin {
-    voltage: 0.03, current: 0.05,
+    voltage: 0.03,
+    current: 0.05,
 };
 
 /// For each of `periods`, its charging and its releasing pole, where the network can carry one.
@@ -40,7 +41,8 @@ pub fn trace(
             }
             let found = across.trace(&open, |period| Task {
                 store_power: &held[period].1,
-one_dispatch: true, rough: true,
+                one_dispatch: true,
+                rough: true,
                 margin: MARGIN,
                 ..Task::new(period, Goal::Support([-1.0, 0.0]))
             })?;

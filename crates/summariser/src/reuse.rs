@@ -23,16 +23,32 @@ pub struct WarmStart {
 impl WarmStart {
     /// Moves to a day, and forgets each period that doesn't hold there or would waste energy.
     /// Where any is left, `frames` get its pattern, which all periods must share.
-    pub(crate) fn carry(&mut self, day: &Day, tolerance: f64, checker: &Checker, frames: &mut [Frame]) -> &mut [Option<ProvenPeriod>] {
+    pub(crate) fn carry(
+        &mut self,
+        day: &Day,
+        tolerance: f64,
+        checker: &Checker,
+        frames: &mut [Frame],
+    ) -> &mut [Option<ProvenPeriod>] {
         let shift = day.start.duration_since(self.start).as_secs() / PERIOD.as_secs();
         let is_comparable = tolerance == self.tolerance && shift >= 0;
-        let old = std::mem::take(&mut self.periods).into_iter().filter(|_| is_comparable).skip(shift as usize);
+        let old = std::mem::take(&mut self.periods)
+            .into_iter()
+            .filter(|_| is_comparable)
+            .skip(shift as usize);
         let keep = |((period, fresh), old): ((usize, &Frame), Option<ProvenPeriod>)| {
             old.filter(|old| checker.still_holds(period, old) && is_as_good(old.frame(), fresh))
         };
-        let periods: Vec<_> = frames.iter().enumerate().zip(old.chain(std::iter::repeat(None))).map(keep).collect();
+        let periods: Vec<_> = frames
+            .iter()
+            .enumerate()
+            .zip(old.chain(std::iter::repeat(None)))
+            .map(keep)
+            .collect();
         if let Some(kept) = periods.iter().flatten().next() {
-            frames.iter_mut().for_each(|frame| frame.pattern.clone_from(&kept.frame().pattern));
+            frames
+                .iter_mut()
+                .for_each(|frame| frame.pattern.clone_from(&kept.frame().pattern));
         }
         (self.start, self.tolerance, self.periods) = (day.start, tolerance, periods);
         &mut self.periods
@@ -40,16 +56,31 @@ impl WarmStart {
 }
 
 fn is_as_good(old: &Frame, fresh: &Frame) -> bool {
-    let pairs = [(&old.up, &fresh.up), (&old.down, &fresh.down), (&old.pattern, &fresh.pattern)];
-    if std::env::var("WHY").is_ok() { eprintln!("{} {:?}", old.anchor == fresh.anchor, pairs.map(|(old, fresh)| offered(old, fresh))); } //DBG
-    old.anchor == fresh.anchor && pairs.into_iter().all(|(old, fresh)| offered(old, fresh) >= ENOUGH)
+    let pairs = [
+        (&old.up, &fresh.up),
+        (&old.down, &fresh.down),
+        (&old.pattern, &fresh.pattern),
+    ];
+    old.anchor == fresh.anchor
+        && pairs
+            .into_iter()
+            .all(|(old, fresh)| offered(old, fresh) >= ENOUGH)
 }
 
 /// The share of the fresh allowances that the old ones offer, once the links have scaled them to
 /// fit the store that has lost most headroom.
 fn offered(old: &[f32], fresh: &[f32]) -> f64 {
-    let ratios = old.iter().zip(fresh).filter(|(old, _)| **old > 0.0).map(|(old, fresh)| fresh / old);
+    let ratios = old
+        .iter()
+        .zip(fresh)
+        .filter(|(old, _)| **old > 0.0)
+        .map(|(old, fresh)| fresh / old);
     let fit = f64::from(ratios.fold(1.0, f32::min));
-    let [old, fresh] = [old, fresh].map(|allowances| allowances.iter().copied().map(f64::from).sum::<f64>());
-    if old + fresh == 0.0 { 1.0 } else { fit * old / fresh.max(f64::MIN_POSITIVE) }
+    let [old, fresh] =
+        [old, fresh].map(|allowances| allowances.iter().copied().map(f64::from).sum::<f64>());
+    if old + fresh == 0.0 {
+        1.0
+    } else {
+        fit * old / fresh.max(f64::MIN_POSITIVE)
+    }
 }

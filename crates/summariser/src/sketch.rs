@@ -157,8 +157,13 @@ impl Sketch {
                 nudge: [point.nudge.re as f32, point.nudge.im as f32],
             }
         };
-        let hint =
-            |&(_, slot): &(Complex, u8)| Some((points[usize::from(slot)].exchange, slot, points[usize::from(slot)].hint.as_ref()?));
+        let hint = |&(_, slot): &(Complex, u8)| {
+            Some((
+                points[usize::from(slot)].exchange,
+                slot,
+                points[usize::from(slot)].hint.as_ref()?,
+            ))
+        };
         Draft {
             frame: frame.clone(),
             witnesses: points.iter().map(witness).collect(),
@@ -171,22 +176,33 @@ impl Sketch {
 
 /// Thins a ring's hints, dropping first the one whose neighbours' tangents meet nearest to it.
 fn spread(mut hints: Vec<(Complex, u8, &Hint)>) -> Vec<(u8, Hint)> {
-    while hints.len() > crate::knob("MH", MOST_HINTS as f64) as usize {
+    while hints.len() > MOST_HINTS {
         let overshoot = |place: usize| {
             let around = [hints.len() - 1, 0, 1].map(|step| hints[(place + step) % hints.len()]);
-            let normals = around.map(|(.., hint)| Complex::new(hint.direction[0].into(), hint.direction[1].into()));
+            let normals = around
+                .map(|(.., hint)| Complex::new(hint.direction[0].into(), hint.direction[1].into()));
             let turn = cross(normals[0], normals[2]);
             let along = dot(normals[2], around[2].0 - around[0].0) / turn;
             match (turn > 1e-3, dot(normals[0], normals[2]) > 0.0) {
-                (true, _) => dot(normals[1], around[0].0 + normals[0] * Complex::I * along - around[1].0),
+                (true, _) => dot(
+                    normals[1],
+                    around[0].0 + normals[0] * Complex::I * along - around[1].0,
+                ),
                 (false, true) => 0.0,
                 (false, false) => f64::INFINITY,
             }
         };
         let overshoots = (0..hints.len()).map(overshoot).enumerate();
-        hints.remove(overshoots.min_by(|a, b| a.1.total_cmp(&b.1)).map_or(0, |least| least.0));
+        hints.remove(
+            overshoots
+                .min_by(|a, b| a.1.total_cmp(&b.1))
+                .map_or(0, |least| least.0),
+        );
     }
-    hints.into_iter().map(|(_, slot, hint)| (slot, hint.clone())).collect()
+    hints
+        .into_iter()
+        .map(|(_, slot, hint)| (slot, hint.clone()))
+        .collect()
 }
 
 /// Each device's step between positions. Small devices' rounding errors average out.
@@ -199,15 +215,9 @@ pub fn steps(day: &Day) -> Vec<f32> {
                 .max(*size);
         }
     }
-    let large = crate::knob("LS", LARGE_SHARE) * sizes.iter().sum::<f64>();
+    let large = LARGE_SHARE * sizes.iter().sum::<f64>();
     sizes
         .iter()
-        .map(|&size| {
-            if size > large {
-                STEPS[1]
-            } else {
-                crate::knob("ST", 256.0) as f32
-            }
-        })
+        .map(|&size| if size > large { STEPS[1] } else { STEPS[0] })
         .collect()
 }

@@ -1,7 +1,7 @@
 //! One thread's walk along its periods: trace, draft, prove, and carry the lanes forward.
 
-use certificate::polygon::dot;
 use certificate::physics::Prover;
+use certificate::polygon::dot;
 use certificate::{Checker, FREE_NUDGE_MVA, Frame, ProvenPeriod, Rejected, Role, Sheet, least_use};
 use grid::{Complex, Day, Period};
 use tracer::{LANES, Margin, Task};
@@ -14,7 +14,8 @@ use crate::{Effort, Error, facets, outer, poles};
 
 /// While the first period's layout settles.
 const SETTLING: Pace = Pace {
-    turn: 0.2, moves: 10,
+    turn: 0.2,
+    moves: 10,
 };
 /// From one period to the next, where every change costs the tracer iterations.
 const WALKING: Pace = Pace {
@@ -22,7 +23,10 @@ const WALKING: Pace = Pace {
     moves: 2,
 };
 /// The outermost ring keeps hardly any margin, since the proof pulls each witness only as it must.
-const TOP_MARGIN: Margin = Margin { voltage: 5e-5, current: 5e-4 };
+const TOP_MARGIN: Margin = Margin {
+    voltage: 5e-5,
+    current: 5e-4,
+};
 /// The share of the day's energy that periods with thin sets may need between them.
 const STANDING_USE: f64 = 0.25;
 /// A probe that breaks a limit by more than this is not worth pulling back within it.
@@ -74,7 +78,6 @@ impl Job<'_> {
         let indices: Vec<usize> = periods.iter().map(|(period, _)| *period).collect();
         let poled = if self.has_poles { &indices[..] } else { &[] };
         let mut poles = poles::trace(self.day, self.frames, poled, &mut walker.across)?.into_iter();
-        certificate::tick("poles"); //DBG
         let mut proven = Vec::new();
         for (period, centre) in periods {
             let figures = self.day.period(period);
@@ -104,7 +107,6 @@ impl Job<'_> {
             }
             proven.push((period, walker.prove(period, &figures, sketch)?));
             walker.layout.adapt(WALKING);
-            certificate::tick("adapt"); //DBG
             self.meter.finish(1)?;
         }
         Ok(proven)
@@ -168,20 +170,25 @@ impl Walker<'_> {
             probes, batches, ..
         } = &mut self.layout;
         let is_top = |probe: &Probe| probe.level + 1 == levels.len();
-sketch.points.clear();
+        sketch.points.clear();
         for (batch, probes) in batches.iter_mut().zip(probes.chunks_mut(LANES)) {
             meter.pulse()?;
             let tasks = probes.iter().map(|probe| Task {
                 store_power: &powers[probe.level],
-                margin: if is_top(probe) { TOP_MARGIN } else { Margin::default() },
- one_dispatch: !(effort.is_full && is_top(probe)),
- rough: !(effort.is_full && is_top(probe)),
-..Task::new(period, probe.goal)
+                margin: if is_top(probe) {
+                    TOP_MARGIN
+                } else {
+                    Margin::default()
+                },
+                one_dispatch: !(effort.is_full && is_top(probe)),
+                rough: !(effort.is_full && is_top(probe)),
+                ..Task::new(period, probe.goal)
             });
             let tasks: Vec<Task> = tasks.collect();
             let witnesses = self.across.tracer.trace(batch, &tasks);
             for (lane, (probe, witness)) in probes.iter_mut().zip(witnesses).enumerate() {
-                let hint = (effort.is_full && is_top(probe)).then(|| outer::hint(self.across.tracer.prices(lane)));
+                let hint = (effort.is_full && is_top(probe))
+                    .then(|| outer::hint(self.across.tracer.prices(lane)));
                 let point = match witness.slack > HOPELESS_SLACK {
                     true => Point {
                         hint: hint.flatten(),
@@ -193,7 +200,6 @@ sketch.points.clear();
                 sketch.points.push(point);
             }
         }
-        certificate::tick("trace"); //DBG
         sketch.rings = self.layout.rings();
         Ok(())
     }
@@ -251,50 +257,16 @@ sketch.points.clear();
             ..
         } = self.job;
         let draft = sketch.draft(day, figures, &frames[period], steps);
-        certificate::tick("draft"); //DBG
-        if std::env::var("RAW").is_ok() && period % 24 == 12 { std::fs::write(format!("/tmp/summariser/raw{period}.json"), format!("{{\"kind\":{:?},\"bus\":{:?},\"steps\":{:?},\"w\":{:?}}}", day.devices.iter().map(|d| d.kind as u8).collect::<Vec<_>>(), day.devices.iter().map(|d| d.bus).collect::<Vec<_>>(), steps, draft.witnesses.iter().map(|w| &w.ends).collect::<Vec<_>>())).unwrap(); } //DBG
-let proven = checker.prove(&mut self.prover, period, draft)
+        let proven = checker
+            .prove(&mut self.prover, period, draft)
             .map_err(Setback::Rejected)?;
         let sheet = proven.sheet();
-        if std::env::var("DUMP").is_ok() {
-            //DBG
-            eprintln!(
-                "{{\"period\":{period},\"steps\":{},\"levels\":{:?},\"rings\":{:?},\"traced\":{:?},\"corners\":{:?},\"triangles\":{:?},\"poles\":{:?}}}",
-                self.across.tracer.steps(),
-                self.job.levels,
-                (0..self.job.levels.len())
-                    .map(|l| self.layout.probes.iter().filter(|p| p.level == l).count())
-                    .collect::<Vec<_>>(),
-                sketch
-                    .points
-                    .iter()
-                    .map(|p| [p.exchange.re, p.exchange.im, p.role.energy_use()])
-                    .collect::<Vec<_>>(),
-                sheet
-                    .corners
-                    .iter()
-                    .map(|c| [
-                        c.exchange[0].re,
-                        c.exchange[0].im,
-                        c.exchange[1].re,
-                        c.exchange[1].im,
-                        c.share,
-                        c.pull,
-                        c.error
-                    ])
-                    .collect::<Vec<_>>(),
-                sheet.triangles,
-                sheet.poles
-            ); //DBG
-        } //DBG
-        certificate::tick("sheet"); //DBG
         self.learn(sketch, sheet);
         let [low, high] = sheet.corners[0].exchange;
         let swing = 1.25 * ((high - low).norm() / 2.0 + sheet.corners[0].error);
         let most_use = STANDING_USE / day.periods as f64;
         let facets = facets::choose(sheet)
             .filter(|facets| least_use(facets).is_some_and(|least| least <= most_use));
-        certificate::tick("facets"); //DBG
         facets
             .and_then(|facets| checker.bound(proven, facets).ok())
             .ok_or(Setback::Thin(swing))
@@ -304,7 +276,10 @@ let proven = checker.prove(&mut self.prover, period, draft)
 impl Walker<'_> {
     /// Tells the layout how much the proof's blends sag along the outermost ring.
     fn learn(&mut self, sketch: &Sketch, sheet: &Sheet) {
-        let (base, ring) = (self.job.day.network.base_mva, &sketch.rings[sketch.rings.len() - 1]);
+        let (base, ring) = (
+            self.job.day.network.base_mva,
+            &sketch.rings[sketch.rings.len() - 1],
+        );
         let first_slot = sheet.corners.len() - sheet.poles.len() - ring.len();
         let (mut bends, mut squares) = (Complex::ZERO, f64::MIN_POSITIVE);
         for place in 0..ring.len() {
@@ -320,9 +295,13 @@ impl Walker<'_> {
             let normal = chord * -Complex::I / chord.norm();
             let sag = sheet.edge(slots[0], slots[1]).sag(normal, 1.0) / 4.0;
             let pulled = slots.map(|slot| sheet.corners[usize::from(slot)].pull);
-            let depth = sag + pulled[0].min(pulled[1]) * dot(normal, tail.exchange - sketch.centre.exchange);
-            self.layout.note_dent(places.map(|place| ring[place]), depth / base);
+            let depth = sag
+                + pulled[0].min(pulled[1]) * dot(normal, tail.exchange - sketch.centre.exchange);
+            self.layout
+                .note_dent(places.map(|place| ring[place]), depth / base);
         }
-        if bends != Complex::ZERO { self.layout.loss = bends / squares * base; }
+        if bends != Complex::ZERO {
+            self.layout.loss = bends / squares * base;
+        }
     }
 }

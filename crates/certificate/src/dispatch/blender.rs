@@ -42,7 +42,10 @@ impl Opened {
     /// Plants keep the ranges that were proved, as far as the newest forecast has that much.
     fn keep_firm_powers(&mut self, day: &Day, period: usize, firm_powers: &[f32]) {
         for index in (0..day.devices.len()).filter(|&index| day.devices[index].store.is_none()) {
-            let place = self.places.as_ref().map_or(Some(index), |places| places[index]);
+            let place = self
+                .places
+                .as_ref()
+                .map_or(Some(index), |places| places[index]);
             if let Some(&firm) = place.and_then(|place| firm_powers.get(place)) {
                 let most = day.available(period, index).min(firm.into());
                 self.figures.p_max[index] = most;
@@ -56,8 +59,12 @@ impl Opened {
         let mut witness = self.witnesses.witness(slot);
         for (end, places) in witness.ends.iter_mut().zip(self.places.iter().cycle()) {
             let (in_p, in_q) = end.split_at(end.len() / 2);
-            let in_p = places.iter().map(|place| place.map_or(i16::MAX, |place| in_p[place]));
-            let in_q = places.iter().map(|place| place.map_or(0, |place| in_q[place]));
+            let in_p = places
+                .iter()
+                .map(|place| place.map_or(i16::MAX, |place| in_p[place]));
+            let in_q = places
+                .iter()
+                .map(|place| place.map_or(0, |place| in_q[place]));
             *end = in_p.chain(in_q).collect();
         }
         witness
@@ -65,9 +72,20 @@ impl Opened {
 
     fn match_devices(&mut self, day: &Day, evidence: &Evidence) {
         let places = evidence.devices.iter().enumerate();
-        let places: HashMap<_, _> = places.map(|(index, (id, store))| (id, (index, *store))).collect();
-        let before: Vec<_> = day.devices.iter().map(|device| places.get(&device.id)).collect();
-        self.places = Some(before.iter().map(|place| place.map(|place| place.0)).collect());
+        let places: HashMap<_, _> = places
+            .map(|(index, (id, store))| (id, (index, *store)))
+            .collect();
+        let before: Vec<_> = day
+            .devices
+            .iter()
+            .map(|device| places.get(&device.id))
+            .collect();
+        self.places = Some(
+            before
+                .iter()
+                .map(|place| place.map(|place| place.0))
+                .collect(),
+        );
         let old = std::mem::take(&mut self.frame);
         for store in &day.stores {
             let index = before[store.device].and_then(|place| place.1);

@@ -177,7 +177,7 @@ fn follow(
         }
         let results = lanes.iter_mut().zip(settled).zip(flows.solve()).enumerate();
         let worst = flows.worst_limits();
-for (index, ((lane, (blend, nudge, spent)), made)) in results {
+        for (index, ((lane, (blend, nudge, spent)), made)) in results {
             let [p, q] = exchanges[lane.period];
             let miss = made.map_or(f64::INFINITY, |made| (made - Complex::new(p, q)).norm());
             let tolerance = if nudge.norm() > FREE_NUDGE_MVA {

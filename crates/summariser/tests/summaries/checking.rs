@@ -32,8 +32,13 @@ fn a_summary_with_any_claim_widened_is_refused() {
     };
     // The first facet is a wall. Its bound, then its weight on the charging pole.
     for (index, by) in [(7, 0.05), (3, -0.05)] {
-        let refusal = refusal(&|summary| summary.periods[8].facets = changed(&summary.periods[8].facets, index, by));
-        assert!(matches!(refusal, Rejected::Period { period: 8, .. }), "{refusal}");
+        let refusal = refusal(&|summary| {
+            summary.periods[8].facets = changed(&summary.periods[8].facets, index, by)
+        });
+        assert!(
+            matches!(refusal, Rejected::Period { period: 8, .. }),
+            "{refusal}"
+        );
     }
     let last = summary.periods[8].facets.values().len() - 1;
     let tampers: [&dyn Fn(&mut Summary); 6] = [
@@ -54,7 +59,10 @@ fn a_changed_network_or_store_is_refused() {
     let files = feeder::files(&[SOLAR, BATTERY, CHARGER]);
     let (summary, evidence) = full(&feeder::day_of(&files)).unwrap().into_parts();
     let mut weaker = files.clone();
-    weaker.network = String::from_utf8(files.network).unwrap().replace("0.04 0 3 0", "0.04 0 2.5 0").into();
+    weaker.network = String::from_utf8(files.network)
+        .unwrap()
+        .replace("0.04 0 3 0", "0.04 0 2.5 0")
+        .into();
     let emptier = feeder::files(&[SOLAR, &BATTERY.replace(",0.5,", ",0.3,"), CHARGER]);
     for other in [weaker, emptier, feeder::files(&[SOLAR, BATTERY])] {
         assert!(check(&feeder::day_of(&other), summary.clone(), evidence.clone()).is_err());
@@ -63,7 +71,11 @@ fn a_changed_network_or_store_is_refused() {
 
 #[test]
 fn damaged_evidence_is_unreadable() {
-    let mut bytes = full(&feeder::ordinary()).unwrap().evidence().to_bytes().unwrap();
+    let mut bytes = full(&feeder::ordinary())
+        .unwrap()
+        .evidence()
+        .to_bytes()
+        .unwrap();
     assert!(read(&bytes[..bytes.len() - 1]).is_err());
     let middle = bytes.len() / 2;
     bytes[middle] ^= 1;
@@ -79,7 +91,12 @@ fn diamond() -> Draft {
     };
     let corners = [[-1, 0], [0, -1], [1, 0], [0, 1]].map(|corner| witness(0.5, corner));
     Draft {
-        frame: Frame { anchor: vec![0.0], up: vec![0.1], down: vec![0.1], pattern: vec![0.0] },
+        frame: Frame {
+            anchor: vec![0.0],
+            up: vec![0.1],
+            down: vec![0.1],
+            pattern: vec![0.0],
+        },
         witnesses: [&[witness(0.0, [0, 0])][..], &corners].concat(),
         triangles: vec![[0, 1, 2], [0, 2, 3], [0, 3, 4], [0, 4, 1]],
         poles: Vec::new(),
@@ -90,9 +107,20 @@ fn diamond() -> Draft {
 /// A small square round the plan, at no less than the witnesses' energy use.
 fn square(day: &Day, period: usize, least_use: f64) -> Vec<Facet> {
     let [p, q] = day.plan_exchange(period).unwrap();
-    let wall = |normal: Complex| Facet { normal, slope: 0.0, poles: [0.0; 2], bound: normal.re * p + normal.im * q + 0.08 };
-    let floor = Facet { normal: Complex::new(1e-9, 0.0), slope: 1.0, poles: [0.0; 2], bound: -least_use };
-    let walls = [(0.5, 0.8), (-0.5, 0.8), (-0.5, -0.8), (0.5, -0.8)].map(|(p, q)| wall(Complex::new(p, q)));
+    let wall = |normal: Complex| Facet {
+        normal,
+        slope: 0.0,
+        poles: [0.0; 2],
+        bound: normal.re * p + normal.im * q + 0.08,
+    };
+    let floor = Facet {
+        normal: Complex::new(1e-9, 0.0),
+        slope: 1.0,
+        poles: [0.0; 2],
+        bound: -least_use,
+    };
+    let walls =
+        [(0.5, 0.8), (-0.5, 0.8), (-0.5, -0.8), (0.5, -0.8)].map(|(p, q)| wall(Complex::new(p, q)));
     [&walls[..], &[floor]].concat()
 }
 
@@ -117,7 +145,10 @@ fn tampered_witnesses_no_longer_support_the_facets() {
         &|draft| draft.frame.anchor[0] = 1.0,
     ];
     for (index, tamper) in tampers.into_iter().enumerate() {
-        assert!(matches!(verdict(tamper), Err(Rejected::Period { period: 0, .. })), "{index}");
+        assert!(
+            matches!(verdict(tamper), Err(Rejected::Period { period: 0, .. })),
+            "{index}"
+        );
     }
 }
 
@@ -126,9 +157,14 @@ fn periods_that_together_need_more_energy_than_there_is_are_refused() {
     let day = feeder::day(&[BATTERY]);
     let checker = Checker::new(&day).unwrap();
     let prove = |period: usize| {
-        let proven = checker.prove(&mut Prover::new(checker.model()), period, diamond()).unwrap();
+        let proven = checker
+            .prove(&mut Prover::new(checker.model()), period, diamond())
+            .unwrap();
         checker.bound(proven, square(&day, period, 0.51)).unwrap()
     };
     let periods: Vec<_> = (0..day.periods).map(prove).collect();
-    assert_eq!(checker.certify(Quality::Full, &periods).unwrap_err(), Rejected::Overdrawn);
+    assert_eq!(
+        checker.certify(Quality::Full, &periods).unwrap_err(),
+        Rejected::Overdrawn
+    );
 }

@@ -9,7 +9,12 @@ use crate::judge::{assert_safe, full};
 
 /// The plan with `extra_mw` more import in the first period, or the nearest series in the set.
 fn near_plan(certified: &Certified, extra_mw: f64) -> Vec<Vec<f64>> {
-    let mut plans: Vec<[f64; 2]> = certified.summary().periods.iter().map(|period| period.plan).collect();
+    let mut plans: Vec<[f64; 2]> = certified
+        .summary()
+        .periods
+        .iter()
+        .map(|period| period.plan)
+        .collect();
     plans[0][0] += extra_mw;
     complete(certified.summary(), &plans).unwrap()
 }
@@ -18,15 +23,22 @@ fn near_plan(certified: &Certified, extra_mw: f64) -> Vec<Vec<f64>> {
 fn periods_kept(extra_mw: f64) -> usize {
     let area = Area::parse(&feeder::files(&[BATTERY, CHARGER])).unwrap();
     let (settings, mut warm) = (Settings::default(), WarmStart::default());
-    let day = area.day(&Conditions::new(area.forecast.start, PERIODS)).unwrap();
+    let day = area
+        .day(&Conditions::new(area.forecast.start, PERIODS))
+        .unwrap();
     let first = summarise(&day, &settings, &mut warm, &()).unwrap();
     let outputs = verify(&day, first.evidence(), &near_plan(&first, extra_mw)).unwrap();
-    let conditions = Conditions { stores: day.stores_after(&outputs[0]), ..Conditions::new(day.time(1), PERIODS) };
+    let conditions = Conditions {
+        stores: day.stores_after(&outputs[0]),
+        ..Conditions::new(day.time(1), PERIODS)
+    };
     let next: Day = area.day(&conditions).unwrap();
     let second = summarise(&next, &settings, &mut warm, &()).unwrap();
     assert_safe(&next, &second, 6);
     check(&next, second.summary().clone(), second.evidence().clone()).unwrap();
-    let pairs = first.summary().periods[1..].iter().zip(&second.summary().periods);
+    let pairs = first.summary().periods[1..]
+        .iter()
+        .zip(&second.summary().periods);
     pairs.filter(|(old, new)| old.facets == new.facets).count()
 }
 
@@ -43,11 +55,16 @@ fn a_new_forecast_keeps_only_the_periods_that_it_leaves_alone() {
     let mut summarise = |day: &Day| summarise(day, &Settings::default(), &mut warm, &()).unwrap();
     let mut files = feeder::files(&[SOLAR, BATTERY]);
     let first = summarise(&feeder::day_of(&files));
-    files.profiles = String::from_utf8(files.profiles).unwrap().replace(",1,0,0.4", ",0.3,0,0.4").into();
+    files.profiles = String::from_utf8(files.profiles)
+        .unwrap()
+        .replace(",1,0,0.4", ",0.3,0,0.4")
+        .into();
     let cloudy = feeder::day_of(&files);
     let second = summarise(&cloudy);
     assert_safe(&cloudy, &second, 3);
-    let differs = |period: &usize| first.summary().periods[*period].facets != second.summary().periods[*period].facets;
+    let differs = |period: &usize| {
+        first.summary().periods[*period].facets != second.summary().periods[*period].facets
+    };
     assert_eq!((0..PERIODS).filter(differs).collect::<Vec<_>>(), [8]);
 }
 
@@ -55,15 +72,27 @@ fn a_new_forecast_keeps_only_the_periods_that_it_leaves_alone() {
 fn verification_follows_a_small_change_and_names_what_a_large_one_breaks() {
     let certified = full(&feeder::day(&[BATTERY, CHARGER])).unwrap();
     let setpoints = near_plan(&certified, -0.8);
-    let verdict = |devices: &[&str]| verify(&feeder::day(devices), certified.evidence(), &setpoints);
+    let verdict =
+        |devices: &[&str]| verify(&feeder::day(devices), certified.evidence(), &setpoints);
     assert!(verdict(&[BATTERY, CHARGER, "kettle,2,load,0.02,0,,,,,rush,"]).is_ok());
     assert!(verdict(&["roofs,4,solar,0.02,,,,,,sun,", BATTERY, CHARGER]).is_ok());
 
     let failure = verdict(&[&BATTERY.replace(",0.5,", ",0.01,"), CHARGER]).unwrap_err();
-    assert_eq!((failure.period, &failure.limit[..]), (0, "the energy limit of shed"));
+    assert_eq!(
+        (failure.period, &failure.limit[..]),
+        (0, "the energy limit of shed")
+    );
     assert!((0.3..0.8).contains(&failure.shortfall_mw), "{failure:?}");
 
-    let swapped = ["mill,4,load,3.5,0,,,,,rush,", "hydro,2,load,-3.5,0,,,,,rush,", BATTERY, CHARGER];
+    let swapped = [
+        "mill,4,load,3.5,0,,,,,rush,",
+        "hydro,2,load,-3.5,0,,,,,rush,",
+        BATTERY,
+        CHARGER,
+    ];
     let failure = verdict(&swapped).unwrap_err();
-    assert_eq!((failure.period, &failure.limit[..]), (feeder::RUSH.start, "the current limit of branch 3"));
+    assert_eq!(
+        (failure.period, &failure.limit[..]),
+        (feeder::RUSH.start, "the current limit of branch 3")
+    );
 }

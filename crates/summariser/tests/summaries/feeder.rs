@@ -33,7 +33,10 @@ pub fn files(devices: &[&str]) -> AreaFiles {
     let row = |period: usize| {
         let sun = (1.0 - (period as f64 - 8.0).powi(2) / 25.0).max(0.0);
         let (load, rush) = (0.7 + 0.01 * period as f64, u8::from(RUSH.contains(&period)));
-        format!("{},{load},{sun},{rush},0.4\n", start + PERIOD * period as i32)
+        format!(
+            "{},{load},{sun},{rush},0.4\n",
+            start + PERIOD * period as i32
+        )
     };
     let header = "id,bus,kind,p_mw,q_mvar,s_mva,e_mwh,soc,efficiency,profile,limit_profile\n";
     AreaFiles {
@@ -46,7 +49,8 @@ pub fn files(devices: &[&str]) -> AreaFiles {
 
 pub fn day_of(files: &AreaFiles) -> Day {
     let area = Area::parse(files).unwrap();
-    area.day(&Conditions::new(area.forecast.start, PERIODS)).unwrap()
+    area.day(&Conditions::new(area.forecast.start, PERIODS))
+        .unwrap()
 }
 
 pub fn day(devices: &[&str]) -> Day {

@@ -13,7 +13,12 @@ const RUSH_LOAD: &str = "mill,4,load,2.9,0.3,,,,,rush,";
 fn tolerance_of(day: &Day) -> f64 {
     let certified = full(day).unwrap();
     assert_safe(day, &certified, 6);
-    certified.summary().periods.iter().filter_map(|period| period.tolerance_mva).fold(0.0, f64::max)
+    certified
+        .summary()
+        .periods
+        .iter()
+        .filter_map(|period| period.tolerance_mva)
+        .fold(0.0, f64::max)
 }
 
 #[test]
@@ -23,7 +28,10 @@ fn stores_make_an_exact_exchange_through_a_dark_night() {
 
 #[test]
 fn areas_with_little_or_nothing_to_control_get_a_small_tolerance() {
-    let no_reactive = ["roofs,4,solar,3,,,,,,sun,", "shed,4,battery,1,,,2,0.5,0.93,,"];
+    let no_reactive = [
+        "roofs,4,solar,3,,,,,,sun,",
+        "shed,4,battery,1,,,2,0.5,0.93,,",
+    ];
     for devices in [&[SOLAR][..], &no_reactive, &[CHARGER], &[]] {
         assert!(tolerance_of(&feeder::day(devices)) < 0.005, "{devices:?}");
     }
@@ -39,7 +47,10 @@ fn extreme_stores_stay_within_their_limits() {
         "shed,4,battery,1,0.6,1.1,5000,0.5,1,,",
         "shed,1,battery,40,20,40,80,0.5,0.9,,",
     ] {
-        assert!(tolerance_of(&feeder::day(&[SOLAR, battery])) < 0.005, "{battery}");
+        assert!(
+            tolerance_of(&feeder::day(&[SOLAR, battery])) < 0.005,
+            "{battery}"
+        );
     }
 }
 
@@ -51,16 +62,28 @@ fn a_peak_is_carried_by_a_battery_that_must_first_be_charged() {
 
 #[test]
 fn a_peak_falls_to_the_store_that_has_the_energy() {
-    let day = feeder::day(&[RUSH_LOAD, "big,4,battery,2,,,0.05,0.5,0.9,,", "deep,4,battery,0.7,0.5,,2,0.5,0.9,,"]);
+    let day = feeder::day(&[
+        RUSH_LOAD,
+        "big,4,battery,2,,,0.05,0.5,0.9,,",
+        "deep,4,battery,0.7,0.5,,2,0.5,0.9,,",
+    ]);
     assert!(tolerance_of(&day) < 0.01);
 }
 
 #[test]
 fn a_peak_beyond_the_stores_power_or_energy_is_refused_by_period_and_limit() {
-    for battery in ["shed,4,battery,0.1,,,2,1,0.93,,", "shed,4,battery,1,,,0.1,1,0.93,,"] {
+    for battery in [
+        "shed,4,battery,0.1,,,2,1,0.93,,",
+        "shed,4,battery,1,,,0.1,1,0.93,,",
+    ] {
         let refusal = full(&feeder::day(&[RUSH_LOAD, battery])).unwrap_err();
-        let Error::Infeasible { periods, limit } = refusal else { panic!("{refusal}") };
-        assert!(periods.starts_with(&format!("periods {} to {}", RUSH.start, RUSH.end - 1)), "{periods}");
+        let Error::Infeasible { periods, limit } = refusal else {
+            panic!("{refusal}")
+        };
+        assert!(
+            periods.starts_with(&format!("periods {} to {}", RUSH.start, RUSH.end - 1)),
+            "{periods}"
+        );
         assert_eq!(limit, "the current limit of branch 3");
     }
 }
@@ -78,5 +101,8 @@ fn a_fallback_is_held_exactly_or_answered_with_the_nearest_safe_exchange() {
     assert!(held.exact && (made.re - p - 0.4).hypot(made.im - q + 0.3) <= 1e-3);
 
     let nearest = hold(&day, [p - 3.0, q]).unwrap();
-    assert!(!nearest.exact && (nearest.exchange[0] - (p - 1.0)).abs() < 0.03, "{nearest:?}");
+    assert!(
+        !nearest.exact && (nearest.exchange[0] - (p - 1.0)).abs() < 0.03,
+        "{nearest:?}"
+    );
 }

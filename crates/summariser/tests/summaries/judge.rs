@@ -16,7 +16,11 @@ pub fn full(day: &Day) -> Result<Certified, Error> {
 /// The exchanges that a period allows once its further columns are fixed.
 pub fn slice(period: &Period, further: &[f64]) -> Polygon {
     Polygon::within(period.facets.iter().map(|(row, bound)| {
-        let fixed: f64 = row[2..].iter().zip(further).map(|(weight, value)| weight * value).sum();
+        let fixed: f64 = row[2..]
+            .iter()
+            .zip(further)
+            .map(|(weight, value)| weight * value)
+            .sum();
         (Complex::new(row[0], row[1]), bound - fixed)
     }))
 }
@@ -24,11 +28,23 @@ pub fn slice(period: &Period, further: &[f64]) -> Polygon {
 /// Setpoints on the boundary of each period's slice, for further columns that nearly fill a link.
 pub fn on_the_edge(summary: &Summary, random: &mut ChaCha8Rng) -> Vec<Vec<f64>> {
     let count = summary.periods.len();
-    let mut draw = |chance: f64| if random.random_bool(chance) { random.random::<f64>() } else { 0.0 };
+    let mut draw = |chance: f64| {
+        if random.random_bool(chance) {
+            random.random::<f64>()
+        } else {
+            0.0
+        }
+    };
     let wishes: Vec<[f64; 5]> = (0..count)
         .map(|period| {
             let lateness = period as f64 / count as f64;
-            [draw(0.3), draw(1.0 - lateness) / 2.0, draw(lateness) / 2.0, draw(1.0), draw(0.5)]
+            [
+                draw(0.3),
+                draw(1.0 - lateness) / 2.0,
+                draw(lateness) / 2.0,
+                draw(1.0),
+                draw(0.5),
+            ]
         })
         .collect();
     let mut scales = (0..200).map(|step| 0.93_f64.powi(step));
@@ -43,14 +59,38 @@ pub fn on_the_edge(summary: &Summary, random: &mut ChaCha8Rng) -> Vec<Vec<f64>> 
 }
 
 /// One period's wish, scaled, releasing no more than is banked, and using the energy that it must.
-fn setpoint(summary: &Summary, earlier: &[Vec<f64>], index: usize, wish: &[f64; 5], scale: f64) -> Option<Vec<f64>> {
+fn setpoint(
+    summary: &Summary,
+    earlier: &[Vec<f64>],
+    index: usize,
+    wish: &[f64; 5],
+    scale: f64,
+) -> Option<Vec<f64>> {
     let period = &summary.periods[index];
-    let mut row = vec![0.0, 0.0, scale * wish[0], scale * wish[1], scale * wish[2], 0.0, 0.0];
+    let mut row = vec![
+        0.0,
+        0.0,
+        scale * wish[0],
+        scale * wish[1],
+        scale * wish[2],
+        0.0,
+        0.0,
+    ];
     row.truncate(period.columns.len());
     let state = |row: &[f64], link: usize| {
         let terms = &summary.links[1 + 2 * index + link].terms;
-        let value = |at: usize, column: usize| if at == index { row[column] } else { earlier[at][column] };
-        -terms[0].2 * terms[1..].iter().map(|&(at, column, weight)| weight * value(at, column)).sum::<f64>()
+        let value = |at: usize, column: usize| {
+            if at == index {
+                row[column]
+            } else {
+                earlier[at][column]
+            }
+        };
+        -terms[0].2
+            * terms[1..]
+                .iter()
+                .map(|&(at, column, weight)| weight * value(at, column))
+                .sum::<f64>()
     };
     if row.len() > 3 && state(&row, 0) < 0.0 {
         row[4] = 0.0;
@@ -66,7 +106,8 @@ fn setpoint(summary: &Summary, earlier: &[Vec<f64>], index: usize, wish: &[f64; 
         (row[5], row[6]) = (state(&row, 0), state(&row, 1).max(0.0));
     }
     let place = (wish[3] * corners.len() as f64) as usize;
-    let exchange = corners[place] + (corners[(place + 1) % corners.len()] - corners[place]) * wish[4];
+    let exchange =
+        corners[place] + (corners[(place + 1) % corners.len()] - corners[place]) * wish[4];
     (row[0], row[1]) = (exchange.re, exchange.im);
     Some(row)
 }
@@ -77,27 +118,49 @@ pub fn assert_safe(day: &Day, certified: &Certified, series: u64) {
     for seed in 0..series {
         let setpoints = on_the_edge(summary, &mut ChaCha8Rng::seed_from_u64(seed));
         let exchanges: Vec<[f64; 2]> = setpoints.iter().map(|row| [row[0], row[1]]).collect();
-        let voltage = day.band[0] + (day.band[1] - day.band[0]) * [0.0, 1.0, 0.3][seed as usize % 3];
+        let voltage =
+            day.band[0] + (day.band[1] - day.band[0]) * [0.0, 1.0, 0.3][seed as usize % 3];
         let place = format!("{}, series {seed}", day.area);
-        let outputs = dispatch(day, summary, evidence, &exchanges, voltage).unwrap_or_else(|error| panic!("{place}: {error}"));
+        let outputs = dispatch(day, summary, evidence, &exchanges, voltage)
+            .unwrap_or_else(|error| panic!("{place}: {error}"));
         replay(day, summary, &exchanges, &outputs, voltage);
-        let outputs = certificate::verify(day, evidence, &setpoints).unwrap_or_else(|error| panic!("{place}: {error}"));
+        let outputs = certificate::verify(day, evidence, &setpoints)
+            .unwrap_or_else(|error| panic!("{place}: {error}"));
         replay(day, summary, &exchanges, &outputs, day.middle_voltage());
     }
 }
 
-fn replay(day: &Day, summary: &Summary, exchanges: &[[f64; 2]], outputs: &[Vec<Complex>], voltage: f64) {
+fn replay(
+    day: &Day,
+    summary: &Summary,
+    exchanges: &[[f64; 2]],
+    outputs: &[Vec<Complex>],
+    voltage: f64,
+) {
     const ROUNDING: f64 = 1e-7;
     let mut energies: Vec<f64> = day.stores.iter().map(|store| store.energy).collect();
     for (period, (outputs, [p, q])) in outputs.iter().zip(exchanges).enumerate() {
         let (figures, place) = (day.period(period), format!("{}, period {period}", day.area));
-        let flow = newton(&day.network, &day.injections(&figures, outputs), voltage).expect("there is a flow");
-        assert!(flow.is_within_limits(&day.network), "{place} breaks a network limit");
+        let flow = newton(&day.network, &day.injections(&figures, outputs), voltage)
+            .expect("there is a flow");
+        assert!(
+            flow.is_within_limits(&day.network),
+            "{place} breaks a network limit"
+        );
         let miss = (flow.exchange * day.network.base_mva - Complex::new(*p, *q)).norm();
-        assert!(miss <= 1e-3 + summary.periods[period].tolerance_mva.unwrap_or(0.0), "{place} misses by {miss}");
+        assert!(
+            miss <= 1e-3 + summary.periods[period].tolerance_mva.unwrap_or(0.0),
+            "{place} misses by {miss}"
+        );
         for (index, (device, output)) in day.devices.iter().zip(outputs).enumerate() {
-            assert!((figures.p_min[index]..=figures.p_max[index]).contains(&output.re), "{place}");
-            assert!((device.q_min..=device.q_max).contains(&output.im), "{place}");
+            assert!(
+                (figures.p_min[index]..=figures.p_max[index]).contains(&output.re),
+                "{place}"
+            );
+            assert!(
+                (device.q_min..=device.q_max).contains(&output.im),
+                "{place}"
+            );
             assert!(output.norm() <= device.s_max + ROUNDING, "{place}");
         }
         for (store, energy) in day.stores.iter().zip(&mut energies) {

@@ -15,8 +15,16 @@ fn random_areas_carry_every_series_on_the_edge_of_their_sets() {
     let mut certified_areas = 0;
     for seed in 0..150 {
         let day = random_day(seed, 8);
-        let quality = if seed % 5 == 0 { Quality::Coarse } else { Quality::Full };
-        let settings = Settings { quality, threads: 1 + seed as usize % 2, ..Settings::default() };
+        let quality = if seed % 5 == 0 {
+            Quality::Coarse
+        } else {
+            Quality::Full
+        };
+        let settings = Settings {
+            quality,
+            threads: 1 + seed as usize % 2,
+            ..Settings::default()
+        };
         match summarise(&day, &settings, &mut WarmStart::default(), &()) {
             Ok(certified) => {
                 assert_safe(&day, &certified, 6);
@@ -28,30 +36,52 @@ fn random_areas_carry_every_series_on_the_edge_of_their_sets() {
             Err(other) => panic!("seed {seed}: {other}"),
         }
     }
-    assert!(certified_areas >= 135, "only {certified_areas} got a summary");
+    assert!(
+        certified_areas >= 135,
+        "only {certified_areas} got a summary"
+    );
 }
 
 #[test]
 fn the_set_fills_most_of_its_outer_bound_and_more_at_a_finer_tolerance() {
     let day = feeder::ordinary();
     let area = |tolerance| {
-        let settings = Settings { tolerance, ..Settings::default() };
+        let settings = Settings {
+            tolerance,
+            ..Settings::default()
+        };
         let certified = summarise(&day, &settings, &mut WarmStart::default(), &()).unwrap();
         let noon = &certified.summary().periods[8];
-        let outer = summary::Period { facets: noon.outer.clone(), ..noon.clone() };
+        let outer = summary::Period {
+            facets: noon.outer.clone(),
+            ..noon.clone()
+        };
         slice(noon, &[1.0]).area() / slice(&outer, &[]).area()
     };
     let (rough, fine) = (area(0.2), area(0.002));
-    assert!(rough < fine && (0.93..=1.0).contains(&fine), "{rough} and {fine}");
+    assert!(
+        rough < fine && (0.93..=1.0).contains(&fine),
+        "{rough} and {fine}"
+    );
 }
 
 #[test]
 fn a_plan_that_the_network_carries_is_in_the_set_and_uses_almost_no_energy() {
     let day = feeder::day(&[feeder::BATTERY, feeder::CHARGER]);
     let certified = full(&day).unwrap();
-    let plans: Vec<[f64; 2]> = certified.summary().periods.iter().map(|period| period.plan).collect();
+    let plans: Vec<[f64; 2]> = certified
+        .summary()
+        .periods
+        .iter()
+        .map(|period| period.plan)
+        .collect();
     let setpoints = complete(certified.summary(), &plans).unwrap();
-    assert!(setpoints.iter().zip(&plans).all(|(setpoint, plan)| setpoint[..2] == *plan));
+    assert!(
+        setpoints
+            .iter()
+            .zip(&plans)
+            .all(|(setpoint, plan)| setpoint[..2] == *plan)
+    );
     assert!(setpoints.iter().map(|setpoint| setpoint[2]).sum::<f64>() < 0.03);
 }
 
@@ -63,7 +93,15 @@ fn charging_first_lets_a_battery_give_more_than_it_holds_but_never_more_than_fit
     let (summary, evidence) = (certified.summary(), certified.evidence());
     let follow = |charge_mw: f64, give_mw: f64| {
         let exchange = |(index, period): (usize, &summary::Period)| {
-            [period.plan[0] + if index < PERIODS / 2 { charge_mw } else { -give_mw }, period.plan[1]]
+            [
+                period.plan[0]
+                    + if index < PERIODS / 2 {
+                        charge_mw
+                    } else {
+                        -give_mw
+                    },
+                period.plan[1],
+            ]
         };
         let series: Vec<_> = summary.periods.iter().enumerate().map(exchange).collect();
         dispatch(&day, summary, evidence, &series, day.middle_voltage())
@@ -76,8 +114,22 @@ fn charging_first_lets_a_battery_give_more_than_it_holds_but_never_more_than_fit
 
 #[test]
 fn the_caller_can_end_the_work_on_every_thread() {
-    let settings = Settings { threads: 3, ..Settings::default() };
-    let stop = |done: usize, _: usize| if done < 4 { ControlFlow::Continue(()) } else { ControlFlow::Break(()) };
-    let ended = summarise(&feeder::ordinary(), &settings, &mut WarmStart::default(), &stop);
+    let settings = Settings {
+        threads: 3,
+        ..Settings::default()
+    };
+    let stop = |done: usize, _: usize| {
+        if done < 4 {
+            ControlFlow::Continue(())
+        } else {
+            ControlFlow::Break(())
+        }
+    };
+    let ended = summarise(
+        &feeder::ordinary(),
+        &settings,
+        &mut WarmStart::default(),
+        &stop,
+    );
     assert_eq!(ended.unwrap_err(), Error::Cancelled);
 }
