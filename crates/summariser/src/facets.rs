@@ -153,12 +153,26 @@ fn cheapest(
     cell: &[u8],
     candidates: &[Candidate],
 ) -> Option<(f64, usize, [f64; 3])> {
+    // In a thin set the opposite wall is near too, but a rim that took it would surround nothing.
+    let outward = match *cell {
+        [tail, head] => {
+            let [tail, head] =
+                [tail, head].map(|corner| sheet.corners[usize::from(corner)].exchange[0]);
+            (tail - head) * Complex::I
+        }
+        _ => Complex::ZERO,
+    };
     // The corners alone give a lower bound on the loss, which rules out nearly every candidate.
     let at_corners = |candidate: &Candidate| {
         let heights = cell
             .iter()
             .map(|&corner| candidate.corners[usize::from(corner)]);
-        candidate.loss(heights.fold(f64::INFINITY, f64::min))
+        let faces_away = dot(outward, candidate.normal) < 0.0;
+        if faces_away {
+            f64::INFINITY
+        } else {
+            candidate.loss(heights.fold(f64::INFINITY, f64::min))
+        }
     };
     let mut at_least: Vec<f64> = candidates.iter().map(at_corners).collect();
     let mut best: Option<(f64, usize, [f64; 3])> = None;

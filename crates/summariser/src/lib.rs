@@ -19,6 +19,7 @@ mod layout;
 mod outer;
 mod poles;
 mod progress;
+mod retreat;
 mod reuse;
 mod sketch;
 mod walk;
@@ -78,7 +79,7 @@ impl Settings {
                 tolerance,
                 reach: 0.6,
                 most_rings: 2,
-                most_probes: tracer::LANES,
+                most_probes: 9,
                 settling_rounds: 1,
                 is_full: false,
             },

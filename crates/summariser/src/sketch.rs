@@ -8,6 +8,7 @@ use certificate::{Decoder, Draft, Frame, Role, Witness};
 use grid::{Complex, Day, Period};
 
 use crate::join;
+use crate::retreat::Retreat;
 
 /// The steps between positions: 248 to a range, and for large devices 1,984.
 const STEPS: [f32; 2] = [256.0, 32.0];
@@ -48,8 +49,7 @@ impl Point {
         let (Role::Share(share) | Role::Pole(share)) = &mut self.role;
         *share *= keep;
         self.exchange = centre.exchange + (self.exchange - centre.exchange) * f64::from(keep);
-        self.ends.resize(centre.ends.len(), self.ends[0].clone());
-        for (own, centre) in self.ends.iter_mut().zip(&centre.ends) {
+        for (own, centre) in self.ends.iter_mut().zip(centre.ends.iter().cycle()) {
             for (own, centre) in own.as_flattened_mut().iter_mut().zip(centre.as_flattened()) {
                 *own = centre + (*own - centre) * keep;
             }
@@ -86,15 +86,20 @@ impl Sketch {
         }
     }
 
-    /// Shrinks it towards its centre.
-    pub fn draw_in(&mut self, keep: f32) {
-        for point in self.points.iter_mut().chain(&mut self.poles) {
+    pub fn retreated(&self, Retreat { keep, nudge_mva }: Retreat) -> Self {
+        let mut sketch = if nudge_mva > 0.0 {
+            self.nudged(nudge_mva)
+        } else {
+            self.clone()
+        };
+        for point in sketch.points.iter_mut().chain(&mut sketch.poles) {
             point.draw_in(&self.centre, keep);
         }
+        sketch
     }
 
     /// For a set with no inside: each ring's farthest points in even directions, pushed `mva` further.
-    pub fn nudged(&self, mva: f64) -> Self {
+    fn nudged(&self, mva: f64) -> Self {
         let (mut points, mut rings) = (Vec::new(), Vec::new());
         for ring in &self.rings {
             rings.push((points.len()..).take(NUDGE_DIRECTIONS).collect());

@@ -2,7 +2,7 @@
 
 use certificate::physics::Prover;
 use certificate::polygon::dot;
-use certificate::{Checker, FREE_NUDGE_MVA, Frame, ProvenPeriod, Rejected, Role, Sheet, least_use};
+use certificate::{Checker, Frame, ProvenPeriod, Rejected, Role, Sheet, least_use};
 use grid::{Complex, Day, Period};
 use tracer::{LANES, Margin, Task};
 
@@ -10,7 +10,7 @@ use crate::across::{Across, Traced};
 use crate::layout::{Layout, Pace, Probe};
 use crate::progress::Meter;
 use crate::sketch::{Point, Sketch};
-use crate::{Effort, Error, facets, outer, poles};
+use crate::{Effort, Error, facets, outer, poles, retreat};
 
 /// While the first period's layout settles.
 const SETTLING: Pace = Pace {
@@ -31,9 +31,6 @@ const TOP_MARGIN: Margin = Margin {
 const STANDING_USE: f64 = 0.25;
 /// A probe that breaks a limit by more than this is not worth pulling back within it.
 const HOPELESS_SLACK: f64 = -0.3;
-/// Each retry keeps this share of the witnesses' distance from the centre.
-const SHRINK: f32 = 0.7;
-const MOST_SHRINKS: usize = 12;
 
 /// What all threads share.
 pub struct Job<'a> {
@@ -53,11 +50,13 @@ struct Walker<'a> {
     across: Across<'a>,
     prover: Prover<'a>,
     layout: Layout,
+    /// How far down the list of nudges the last thin period had to go.
+    last_retreat: usize,
 }
 
 /// Why an attempt at a proof failed.
 enum Setback {
-    /// The set has no inside. A nudge of this many MVA would cover the centre's swing across the band.
+    /// The set has no inside. Across the band, its centre's exchange swings by this many MVA.
     Thin(f64),
     Rejected(Rejected),
 }
@@ -69,6 +68,7 @@ impl Job<'_> {
             job: self,
             across: Across::new(self.model, self.meter),
             prover: Prover::new(self.checker.model()),
+            last_retreat: 0,
             layout: Layout::new(
                 self.levels.len(),
                 self.effort.tolerance,
@@ -211,36 +211,37 @@ impl Walker<'_> {
         figures: &Period,
         traced: Sketch,
     ) -> Result<ProvenPeriod, Error> {
-        let (mut sketch, mut nudge, mut shrinks) = (traced, 0.0, 0);
-        let mut unnudged = None;
-        loop {
-            self.job.meter.pulse()?;
-            let setback = match self.attempt(period, figures, &sketch) {
-                Ok(proven) => return Ok(proven),
-                Err(setback) => setback,
-            };
-            let most_nudge = 0.999 * self.job.checker.most_nudge_mva();
-            match setback {
-                Setback::Thin(least_nudge)
-                    if nudge == 0.0 || (shrinks == MOST_SHRINKS && nudge < most_nudge) =>
-                {
-                    nudge = least_nudge
-                        .max(2.0 * nudge)
-                        .max(0.999 * FREE_NUDGE_MVA)
-                        .min(most_nudge);
-                    sketch = unnudged.get_or_insert(sketch).nudged(nudge);
-                    shrinks = 0;
+        let mut setback = match self.attempt(period, figures, &traced) {
+            Ok(proven) => return Ok(proven),
+            Err(setback) => setback,
+        };
+        if let Setback::Rejected(_) = setback {
+            for retreat in retreat::shrinking() {
+                self.job.meter.pulse()?;
+                match self.attempt(period, figures, &traced.retreated(retreat)) {
+                    Ok(proven) => return Ok(proven),
+                    Err(next) => setback = next,
                 }
-                Setback::Thin(_) if shrinks == MOST_SHRINKS => {
-                    return Err(Error::TooRigid { period });
-                }
-                Setback::Rejected(cause) if shrinks == MOST_SHRINKS => return Err(cause.into()),
-                _ => {
-                    sketch.draw_in(SHRINK);
-                    shrinks += 1;
+                if let Setback::Thin(_) = setback {
+                    break;
                 }
             }
         }
+        let swing = match setback {
+            Setback::Thin(swing) => swing,
+            Setback::Rejected(cause) => return Err(cause.into()),
+        };
+        // Thin periods come in runs, so start just short of what the last one needed.
+        let retreats = retreat::nudging(swing, self.job.checker.most_nudge_mva());
+        let first = self.last_retreat.saturating_sub(2).min(retreats.len() - 1);
+        for (place, &retreat) in retreats.iter().enumerate().skip(first) {
+            self.job.meter.pulse()?;
+            if let Ok(proven) = self.attempt(period, figures, &traced.retreated(retreat)) {
+                self.last_retreat = place;
+                return Ok(proven);
+            }
+        }
+        Err(Error::TooRigid { period })
     }
 
     fn attempt(
@@ -263,7 +264,7 @@ impl Walker<'_> {
         let sheet = proven.sheet();
         self.learn(sketch, sheet);
         let [low, high] = sheet.corners[0].exchange;
-        let swing = 1.25 * ((high - low).norm() / 2.0 + sheet.corners[0].error);
+        let swing = (high - low).norm() / 2.0 + sheet.corners[0].error;
         let most_use = STANDING_USE / day.periods as f64;
         let facets = facets::choose(sheet)
             .filter(|facets| least_use(facets).is_some_and(|least| least <= most_use));

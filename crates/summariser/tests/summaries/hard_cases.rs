@@ -33,7 +33,8 @@ fn areas_with_little_or_nothing_to_control_get_a_small_tolerance() {
         "shed,4,battery,1,,,2,0.5,0.93,,",
     ];
     for devices in [&[SOLAR][..], &no_reactive, &[CHARGER], &[]] {
-        assert!(tolerance_of(&feeder::day(devices)) < 0.005, "{devices:?}");
+        let tolerance = tolerance_of(&feeder::day(devices));
+        assert!(tolerance < 0.005, "{devices:?} need {tolerance}");
     }
 }
 
