@@ -57,8 +57,8 @@ pub struct Bounder<'a> {
     /// The links of the meshed core come first. Each later one joins a bus to its parent.
     core_links: usize,
     core: Sweep,
-    /// Whether the first link is all that can change the exchange.
-    has_one_feed: bool,
+    /// The link that carries every change of the exchange, if there is one.
+    feed: Option<usize>,
     /// For each bus, its least and greatest voltage.
     voltages: Vec<[f64; 2]>,
     /// For each bus, the most power that its leak may take, beyond the interface's known part.
@@ -106,8 +106,10 @@ impl<'a> Bounder<'a> {
         let mut bounder = Self {
             day,
             core_links,
-            has_one_feed: circuit.links.iter().filter(|link| link.low == 0).count() == 1
-                && day.devices.iter().all(|device| device.bus != 0),
+            feed: (circuit.links.iter().position(|link| link.low == 0)).filter(|&feed| {
+                circuit.links[feed + 1..].iter().all(|link| link.low != 0)
+                    && day.devices.iter().all(|device| device.bus != 0)
+            }),
             core: Sweep::new(
                 &circuit.pivots[..day.network.core],
                 &core_terminals.collect::<Vec<_>>(),
@@ -191,8 +193,8 @@ impl<'a> Bounder<'a> {
     pub fn facets(&self, period: usize, hints: &[Hinted]) -> Vec<[f64; 3]> {
         let period = self.day.period(period);
         let mut flows = dispatch!(simd => self.flows(simd, &period));
-        if self.has_one_feed {
-            flows.cuts[0] = Cut::default();
+        if let Some(feed) = self.feed {
+            flows.cuts[feed] = Cut::default();
         }
         let curves = dispatch!(simd => self.curves(simd, &period, &flows.cuts, hints));
         let loose: Vec<_> = flows::NORMALS.iter().copied().zip(flows.exchange).collect();
@@ -245,8 +247,8 @@ impl<'a> Bounder<'a> {
     /// needs no ceiling at all.
     fn curve(&self, period: &Period, search: &Search, lane: usize, bound: f64) -> Curve {
         let square = search.interface.0[lane].powi(2);
-        let price = if self.has_one_feed {
-            search.prices.links[0][0].0[lane].abs()
+        let price = if let Some(feed) = self.feed {
+            search.prices.links[feed][0].0[lane].abs()
         } else {
             0.0
         };
