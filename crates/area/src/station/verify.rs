@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use anyhow::Error;
 use certificate::{Evidence, Failure};
 use disk::RealDisk;
 use grid::{Complex, Day, PERIOD};
@@ -120,32 +121,30 @@ impl Station {
         let first = passed.as_ref().map(|it| (&*it.day, &it.outputs[0][..]));
         let after = first.map(|(day, outputs)| day.stores_after(outputs));
         let after = after.unwrap_or_default();
+        let point = passed.as_ref().map(|it| &it.delivery.part.setpoints[0]);
+        let exchange = point.map(|point| [point[0], point[1]]);
+        if let Some(folder) = &self.outputs {
+            self.instruct(folder, cycle, setting, passed, after.clone())?;
+        }
         if let Some((plant, readings)) = &self.plant {
-            let area = self
-                .inbox
-                .snapshot()
-                .value
-                .clone()
-                .map_err(anyhow::Error::msg)?;
-            let before = readings
-                .snapshot()
-                .value
-                .clone()
-                .map_err(anyhow::Error::msg)?;
-            let point = passed.as_ref().map(|it| &it.delivery.part.setpoints[0]);
-            let exchange = point.map(|point| [point[0], point[1]]);
-            plant.advance(
-                &area.area,
-                &before,
-                setting.start + PERIOD,
-                &after,
-                exchange,
-            )?;
+            let inputs = self.inbox.snapshot().value.clone().map_err(Error::msg)?;
+            let before = readings.snapshot().value.clone().map_err(Error::msg)?;
+            let end = setting.start + PERIOD;
+            plant.advance(&inputs.area, &before, end, &after, exchange)?;
             readings.scan();
         }
-        let Some(folder) = &self.outputs else {
-            return Ok(());
-        };
+        Ok(())
+    }
+
+    /// Writes the outputs, and records what they will do to the stores.
+    fn instruct(
+        &self,
+        folder: &RealDisk,
+        cycle: u64,
+        setting: &Setting,
+        passed: Option<Passed>,
+        after: Energies,
+    ) -> anyhow::Result<()> {
         let output = match &passed {
             Some(it) => {
                 let setpoints = &it.delivery.part.setpoints;
