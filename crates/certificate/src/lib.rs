@@ -20,9 +20,7 @@ mod witness;
 use grid::Day;
 use summary::Summary;
 
-pub use checker::{
-    Checker, Draft, FREE_NUDGE_MVA, Planned, ProvenPeriod, ProvenSheet, least_use, slice,
-};
+pub use checker::{Checker, Draft, FREE_NUDGE_MVA, Planned, ProvenPeriod, ProvenSheet, least_use};
 pub use dispatch::{Failure, Refusal, complete, dispatch, verify};
 pub use energy::{Frame, Weights, headroom};
 pub use evidence::Evidence;

@@ -2,7 +2,7 @@
 
 use certificate::{Frame, Role};
 use grid::Day;
-use tracer::{Goal, Margin, Status, Task};
+use tracer::{Goal, Margin, Task};
 
 use crate::Error;
 use crate::across::Across;
@@ -25,36 +25,49 @@ pub fn trace(
     periods: &[usize],
     across: &mut Across,
 ) -> Result<Vec<[Option<Point>; 2]>, Error> {
-    let mut poles = vec![[None, None]; day.periods];
-    for side in 0..2 {
-        for share in SHARES {
-            let open: Vec<usize> = periods
-                .iter()
-                .copied()
-                .filter(|&period| poles[period][side].is_none())
-                .collect();
-            let mut held = vec![(Role::Pole(0.0), Vec::new()); day.periods];
-            for &period in &open {
-                let (figures, frame) = (day.period(period), &frames[period]);
-                let role = Role::Pole((share * fastest_cycle(day, &figures, frame)[side]) as f32);
-                held[period] = (role, frame.powers(day, &figures, role));
-            }
-            let found = across.trace(&open, |period| Task {
-                store_power: &held[period].1,
-                one_dispatch: true,
-                rough: true,
-                margin: MARGIN,
-                ..Task::new(period, Goal::Support([-1.0, 0.0]))
-            })?;
-            for (period, found) in open.into_iter().zip(found) {
-                if found.witness.status != Status::Infeasible || found.slack() > 0.0 {
-                    poles[period][side] = Some(Point::new(day, held[period].0, found.witness));
-                }
-            }
+    let charging = trace_side(day, frames, periods, across, 0)?;
+    let releasing = trace_side(day, frames, periods, across, 1)?;
+    Ok(charging
+        .into_iter()
+        .zip(releasing)
+        .map(<[_; 2]>::from)
+        .collect())
+}
+
+fn trace_side(
+    day: &Day,
+    frames: &[Frame],
+    periods: &[usize],
+    across: &mut Across,
+    side: usize,
+) -> Result<Vec<Option<Point>>, Error> {
+    let mut poles = vec![None; day.periods];
+    for share in SHARES {
+        let open: Vec<usize> = periods
+            .iter()
+            .copied()
+            .filter(|&period| poles[period].is_none())
+            .collect();
+        let mut held = vec![(Role::Pole(0.0), Vec::new()); day.periods];
+        for &period in &open {
+            let (figures, frame) = (day.period(period), &frames[period]);
+            let role = Role::Pole((share * fastest_cycle(day, &figures, frame)[side]) as f32);
+            held[period] = (role, frame.powers(day, &figures, role));
+        }
+        let found = across.trace(&open, |period| Task {
+            store_power: &held[period].1,
+            one_dispatch: true,
+            rough: true,
+            margin: MARGIN,
+            ..Task::new(period, Goal::Support([-1.0, 0.0]))
+        })?;
+        for (period, found) in open
+            .into_iter()
+            .zip(found)
+            .filter(|(_, found)| found.slack() > 0.0)
+        {
+            poles[period] = Some(Point::new(day, held[period].0, found.witness));
         }
     }
-    Ok(periods
-        .iter()
-        .map(|&period| std::mem::take(&mut poles[period]))
-        .collect())
+    Ok(periods.iter().map(|&period| poles[period].take()).collect())
 }

@@ -9,16 +9,23 @@ use crate::judge::{assert_safe, full};
 /// It is 0.5 MW too much for the last section.
 const RUSH_LOAD: &str = "mill,4,load,2.9,0.3,,,,,rush,";
 
-/// Checks the summary's safety, and returns its largest tolerance.
+/// A summary may declare four times this.
+const SMALL: f64 = 0.0025;
+
+/// Checks the summary's safety, and returns its largest tolerance over its largest plan.
 fn tolerance_of(day: &Day) -> f64 {
     let certified = full(day).unwrap();
     assert_safe(day, &certified, 6);
-    certified
-        .summary()
-        .periods
+    let periods = &certified.summary().periods;
+    let peak = periods
+        .iter()
+        .map(|period| period.plan[0].hypot(period.plan[1]))
+        .fold(0.0, f64::max);
+    periods
         .iter()
         .filter_map(|period| period.tolerance_mva)
         .fold(0.0, f64::max)
+        / peak
 }
 
 #[test]
@@ -34,7 +41,7 @@ fn areas_with_little_or_nothing_to_control_get_a_small_tolerance() {
     ];
     for devices in [&[SOLAR][..], &no_reactive, &[CHARGER], &[]] {
         let tolerance = tolerance_of(&feeder::day(devices));
-        assert!(tolerance < 0.005, "{devices:?} need {tolerance}");
+        assert!(tolerance < SMALL, "{devices:?} need {tolerance}");
     }
 }
 
@@ -49,7 +56,7 @@ fn extreme_stores_stay_within_their_limits() {
         "shed,1,battery,40,20,40,80,0.5,0.9,,",
     ] {
         assert!(
-            tolerance_of(&feeder::day(&[SOLAR, battery])) < 0.005,
+            tolerance_of(&feeder::day(&[SOLAR, battery])) < SMALL,
             "{battery}"
         );
     }
@@ -58,7 +65,7 @@ fn extreme_stores_stay_within_their_limits() {
 #[test]
 fn a_peak_is_carried_by_a_battery_that_must_first_be_charged() {
     let day = feeder::day(&[RUSH_LOAD, "shed,4,battery,1,0.6,1.1,2,0,0.93,,"]);
-    assert!(tolerance_of(&day) < 0.005);
+    assert!(tolerance_of(&day) < SMALL);
 }
 
 #[test]
@@ -68,7 +75,7 @@ fn a_peak_falls_to_the_store_that_has_the_energy() {
         "big,4,battery,2,,,0.05,0.5,0.9,,",
         "deep,4,battery,0.7,0.5,,2,0.5,0.9,,",
     ]);
-    assert!(tolerance_of(&day) < 0.01);
+    assert!(tolerance_of(&day) < SMALL);
 }
 
 #[test]

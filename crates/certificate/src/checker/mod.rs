@@ -1,42 +1,31 @@
-//! The only way to a [`Certified`] summary. Whatever it is given is a claim until proved here.
+//! The only way to a [`Certified`](crate::Certified) summary. Whatever it is given is a claim until proved here.
 //!
 //! A period goes from a [`Draft`] to a [`ProvenSheet`] (the physics), and with its facets to a
 //! [`ProvenPeriod`] (the geometry). [`Checker::certify`] then joins the periods (the energy).
+
+mod certify;
+mod draft;
 
 use std::collections::BTreeSet;
 
 use grid::{Complex, Day};
 use num_complex::Complex32;
-use summary::{Digest, Facets, JsonFormat, Quality, Summary};
+use summary::Digest;
 
-use crate::energy::{BANKED, CHARGE, COLUMNS, FILLED, RELEASE, USE, Weights};
 use crate::evidence::Page;
 use crate::flows::{Flows, LANES};
-use crate::outer::{Bounder, Hint};
+use crate::outer::Bounder;
 use crate::physics::{CENTRE, Model, Prover};
-use crate::polygon::Polygon;
 use crate::spool::Blob;
 use crate::witness::Packed;
-use crate::{
-    Certified, Corner, Decoder, Edge, Evidence, Facet, Frame, Rejected, Role, Sheet, Spool, Witness,
-};
+use crate::{Corner, Decoder, Edge, Facet, Frame, Rejected, Sheet, Spool};
+pub use certify::least_use;
+pub use draft::Draft;
 
 /// A nudge up to this size, in MVA, fits within the 1 kVA by which any exchange may miss.
 pub const FREE_NUDGE_MVA: f64 = 8e-4;
 /// A tolerance may be this share of the largest planned exchange at most.
 const MOST_TOLERANCE: f64 = 0.01;
-
-/// One period's witnesses and how they join.
-#[derive(Clone, Debug)]
-pub struct Draft {
-    pub frame: Frame,
-    /// The first is the centre: it uses no energy, and has slack on every limit.
-    pub witnesses: Vec<Witness>,
-    pub triangles: Vec<[u8; 3]>,
-    pub poles: Vec<u8>,
-    /// For the outer bound, each with the witness at which it was found.
-    pub hints: Vec<(u8, Hint)>,
-}
 
 /// A draft whose every blend keeps the network's limits.
 #[derive(Clone, Debug)]
@@ -156,7 +145,7 @@ impl<'a> Checker<'a> {
 
     /// Whether a period proved earlier holds for this period too.
     pub fn still_holds(&self, period: usize, proven: &ProvenPeriod) -> bool {
-        proven.inputs == self.inputs[period]
+        proven.inputs == self.inputs[period] && proven.nudge_mva <= self.most_nudge_mva()
     }
 
     /// Proves the network's limits over every cell of a draft.
@@ -263,9 +252,11 @@ impl<'a> Checker<'a> {
         let outer = self.bounder.facets(period, &hinted.collect::<Vec<_>>());
         let witnesses = Packed::new(&draft.witnesses);
         let is_firm = self.day.forecast_error.solar > 0.0;
-        let firm_powers = is_firm
-            .then(|| self.day.period(period).p_max)
-            .unwrap_or_default();
+        let firm_powers = if is_firm {
+            self.day.period(period).p_max
+        } else {
+            Vec::new()
+        };
         let page = Page {
             firm_powers: firm_powers.iter().map(|&power| power as f32).collect(),
             frame: draft.frame,
@@ -284,157 +275,6 @@ impl<'a> Checker<'a> {
             nudge_mva,
         })
     }
-
-    /// Joins the day's periods with the links that keep the stores within their limits.
-    pub fn certify(
-        &self,
-        quality: Quality,
-        periods: &[ProvenPeriod],
-    ) -> Result<Certified, Rejected> {
-        let day = self.day;
-        if periods.len() != day.periods {
-            return Err(Rejected::Differs("it covers other periods"));
-        }
-        for (index, proven) in periods.iter().enumerate() {
-            if !self.still_holds(index, proven) || proven.gains.len() != periods[0].gains.len() {
-                return Err(Rejected::period(index, "it was proved for other inputs"));
-            }
-            if proven.nudge_mva > self.most_nudge_mva() {
-                return Err(Rejected::period(
-                    index,
-                    "its tolerance is over 1% of the largest planned exchange",
-                ));
-            }
-        }
-        let frames: Vec<&Frame> = periods.iter().map(ProvenPeriod::frame).collect();
-        let weights = Weights::new(day, &frames)?;
-        let least: Vec<f64> = periods.iter().map(|proven| proven.least_use).collect();
-        let publish = |(index, proven): (usize, &ProvenPeriod)| {
-            let most_use = weights.most_use(index, &least).ok_or(Rejected::Overdrawn)?;
-            Ok(self.publish(index, proven, most_use))
-        };
-        let poles: Vec<_> = periods
-            .iter()
-            .filter_map(|proven| proven.gains[..].try_into().ok())
-            .collect();
-        let summary = Summary {
-            format: JsonFormat,
-            area: day.area.clone(),
-            quality,
-            interface_voltage_pu: day.band,
-            periods: periods
-                .iter()
-                .enumerate()
-                .map(publish)
-                .collect::<Result<_, Rejected>>()?,
-            links: weights.links(&poles),
-        };
-        summary.validate()?;
-        let evidence = Evidence {
-            summary: Digest::of(&summary.encode()),
-            devices: day
-                .devices
-                .iter()
-                .map(|device| (device.id.clone(), device.store))
-                .collect(),
-            pages: periods.iter().map(|proven| proven.page.clone()).collect(),
-        };
-        Ok(Certified { summary, evidence })
-    }
-
-    fn publish(&self, index: usize, proven: &ProvenPeriod, most_use: f64) -> summary::Period {
-        let columns = if proven.gains.is_empty() {
-            &COLUMNS[..=USE]
-        } else {
-            &COLUMNS
-        };
-        let mut facets = Facets::new(columns.len());
-        for facet in proven.facets.iter().chain([&Facet::GROUND]) {
-            facets.push(&facet.row()[..columns.len()], facet.bound);
-        }
-        let mut limit = |terms: &[usize], sign: f64, bound: f64| {
-            let mut row = [0.0; COLUMNS.len()];
-            terms.iter().for_each(|&column| row[column] = sign);
-            if terms[0] < columns.len() {
-                facets.push(&row[..columns.len()], bound);
-            }
-        };
-        limit(&[USE], 1.0, 1.0);
-        limit(&[CHARGE, RELEASE], 1.0, 1.0);
-        limit(&[FILLED], 1.0, 1.0);
-        for column in [CHARGE, RELEASE, BANKED, FILLED] {
-            limit(&[column], -1.0, 0.0);
-        }
-
-        let reach = slice(&proven.facets, most_use);
-        let outer = Polygon::within(
-            proven
-                .outer
-                .iter()
-                .map(|&[p, q, bound]| (Complex::new(p, q), bound)),
-        );
-        let error_mva = outer
-            .0
-            .iter()
-            .map(|&corner| reach.distance(corner))
-            .fold(0.0, f64::max);
-        let plan = self.plans[index].exchange;
-        summary::Period {
-            start: self.day.time(index),
-            plan: [plan.re, plan.im].map(|part| (part as f32).into()),
-            columns: columns.iter().map(|&name| name.into()).collect(),
-            facets,
-            outer: Facets::from_values(2, proven.outer.concat()),
-            error_mva: (error_mva as f32).next_up().into(),
-            tolerance_mva: (proven.nudge_mva > FREE_NUDGE_MVA).then_some(proven.nudge_mva),
-        }
-    }
-}
-
-impl Draft {
-    /// Every pair of witnesses that share a cell, the lower first, in order.
-    fn edges(&self) -> Vec<[u8; 2]> {
-        let mut edges = Vec::new();
-        for triangle in &self.triangles {
-            let cell = [&triangle[..], &self.poles].concat();
-            for (place, &j) in cell.iter().enumerate() {
-                edges.extend(cell[..place].iter().map(|&k| [j.min(k), j.max(k)]));
-            }
-        }
-        edges.sort_unstable();
-        edges.dedup();
-        edges
-    }
-
-    fn is_well_formed(&self, day: &Day) -> bool {
-        let role = |corner: &u8| Some(self.witnesses.get(usize::from(*corner))?.role);
-        let is_whole = |witness: &Witness| {
-            (1..=2).contains(&witness.ends.len())
-                && witness
-                    .ends
-                    .iter()
-                    .all(|end| end.len() == 2 * day.devices.len())
-                && witness.nudge_mva().is_finite()
-        };
-        let is_triangle = |&[a, b, c]: &[u8; 3]| {
-            let is_corner = |k| matches!(role(&k), Some(Role::Share(0.0..=1.0)));
-            a != b && b != c && c != a && [a, b, c].into_iter().all(is_corner)
-        };
-        let poles: Vec<_> = self.poles.iter().map(role).collect();
-        role(&0) == Some(Role::Share(0.0))
-            && self.witnesses.iter().all(is_whole)
-            && self.triangles.iter().all(is_triangle)
-            && self
-                .hints
-                .iter()
-                .all(|(slot, hint)| role(slot).is_some() && hint.end < 2)
-            && match poles[..] {
-                [Some(Role::Pole(0.0..=1.0)), Some(Role::Pole(-1.0..=0.0))] => {
-                    self.poles[0] != self.poles[1]
-                }
-                _ => poles.is_empty(),
-            }
-    }
 }
 
 fn fingerprint(lasting: Digest, period: &grid::Period) -> Digest {
@@ -448,27 +288,4 @@ fn fingerprint(lasting: Digest, period: &grid::Period) -> Digest {
         bytes.extend(number.to_le_bytes());
     }
     Digest::of(&bytes)
-}
-
-/// The exchanges that the facets allow at one `energy_use`, with neither pole in play.
-pub fn slice(facets: &[Facet], energy_use: f64) -> Polygon {
-    Polygon::within(facets.iter().map(|facet| facet.side(energy_use)))
-}
-
-/// An `energy_use` whose slice isn't empty, and hardly more than the least such.
-pub fn least_use(facets: &[Facet]) -> Option<f64> {
-    let is_enough = |energy_use| !slice(facets, energy_use).0.is_empty();
-    if is_enough(0.0) {
-        return Some(0.0);
-    }
-    let (mut low, mut high) = (0.0, 1.0);
-    for _ in 0..20 {
-        let middle = f64::midpoint(low, high);
-        *(if is_enough(middle) {
-            &mut high
-        } else {
-            &mut low
-        }) = middle;
-    }
-    is_enough(high).then_some(high)
 }

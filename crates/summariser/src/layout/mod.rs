@@ -1,17 +1,22 @@
 //! Where the witnesses go: probes at each level of energy use, placed by error.
 //!
 //! A level's *ring* is the outline of its own probes and of those lower ones that reach as far, as
-//! they do wherever the network binds before the stores. Between two neighbours, the boundary lies
+//! they do wherever the network binds before the stores. The outermost ring has only its own.
+//! Between two neighbours, the boundary lies
 //! within the triangle of their chord and their tangents, which bounds what another probe could
 //! gain. From one period to the next, each probe turns towards its best place between its
 //! neighbours, and the least useful ones move to the largest gaps.
 
+mod rings;
+
 use std::collections::BTreeMap;
 use std::f64::consts::TAU;
 
-use certificate::polygon::{Polygon, cross, dot};
+use certificate::polygon::{Polygon, dot};
 use grid::Complex;
 use tracer::{Goal, LANES, Ring};
+
+use rings::{LONGEST_SIDE, sides};
 
 /// Inner rings may leave out this many times the share that the outermost may.
 const INNER_TOLERANCE: f64 = 7.0;
@@ -24,10 +29,6 @@ const WORTH_ADDING: f64 = 0.07;
 const WORTH_KEEPING: f64 = 0.03;
 /// A side may sag by this share of the diameter more than its length explains.
 const DEEPEST_DENT: f64 = 0.005;
-/// A side shorter than this share of the diameter won't sag less for being split.
-const SHORTEST_SIDE: f64 = 0.06;
-/// No side of the outermost ring is left longer than this share of the diameter, however flat.
-const LONGEST_SIDE: f64 = 0.33;
 /// How many periods a side that a probe found flat is left alone.
 const FLAT_PERIODS: usize = 12;
 
@@ -123,98 +124,6 @@ impl Layout {
         if let Some(tail) = self.probes.get_mut(tail) {
             tail.dent = (depth / (head - tail.point).norm_sqr().max(1e-12)).max(0.7 * tail.dent);
         }
-    }
-
-    /// Each level's lanes, anticlockwise.
-    pub fn rings(&self) -> Vec<Vec<usize>> {
-        let mut rings: Vec<Vec<usize>> = Vec::new();
-        for level in 0..self.levels {
-            let below = rings.last().filter(|_| level + 1 < self.levels);
-            let mut ring = below.cloned().unwrap_or_default();
-            ring.extend((0..self.probes.len()).filter(|&lane| self.probes[lane].level == level));
-            self.sort_round(&mut ring);
-            while let Some(place) = self.most_sunken(&ring, level) {
-                ring.remove(place);
-            }
-            rings.push(ring);
-        }
-        rings
-    }
-
-    fn sort_round(&self, lanes: &mut [usize]) {
-        let points = || lanes.iter().map(|&lane| self.probes[lane].point);
-        let middle = points().sum::<Complex>() / lanes.len() as f64;
-        let spread = points()
-            .map(|point| (point - middle).l1_norm())
-            .fold(1e-12, f64::max);
-        // Probes that share a corner keep the order of their directions.
-        lanes.sort_by_cached_key(|&lane| {
-            let Probe {
-                point, direction, ..
-            } = self.probes[lane];
-            ((point - middle + direction * (1e-3 * spread)).arg() * 1e15) as i64
-        });
-    }
-
-    /// The place of the lower level's probe that most takes away from the ring, if any does.
-    fn most_sunken(&self, ring: &[usize], level: usize) -> Option<usize> {
-        let lower = (0..ring.len()).filter(|&place| self.probes[ring[place]].level < level);
-        let held = lower.map(|place| (self.held(self.around(ring, place)), place));
-        held.filter(|(held, _)| *held <= 0.0)
-            .min_by(|a, b| a.0.total_cmp(&b.0))
-            .map(|(_, place)| place)
-    }
-
-    /// A probe between its neighbours.
-    fn around(&self, ring: &[usize], place: usize) -> [&Probe; 3] {
-        [ring.len() - 1, 0, 1].map(|step| &self.probes[ring[(place + step) % ring.len()]])
-    }
-
-    /// The area that a probe adds between two others.
-    fn held(&self, probes: [&Probe; 3]) -> f64 {
-        let [before, own, after] = probes.map(|probe| probe.point);
-        let sag = |chord| self.sag_area(chord, probes[0].dent.min(probes[1].dent));
-        cross(own - before, after - own) / 2.0 + sag(after - before)
-            - sag(own - before)
-            - sag(after - own)
-    }
-
-    /// The area that blending loses along a chord.
-    fn sag_area(&self, chord: Complex, dent: f64) -> f64 {
-        let outward = chord * -Complex::I;
-        let typical = dot(self.loss, outward).max(-0.5 * dot(self.loss, outward)) / 4.0;
-        let length = chord.norm_sqr().sqrt();
-        let found = if length > SHORTEST_SIDE * self.diameter {
-            dent * length
-        } else {
-            0.0
-        };
-        typical.max(found) * chord.norm_sqr()
-    }
-
-    /// The area likely lost between two neighbours of a ring.
-    fn gap(&self, [tail, head]: [usize; 2]) -> f64 {
-        let [tail, head] = [tail, head].map(|lane| &self.probes[lane]);
-        let chord = head.point - tail.point;
-        let outward = chord * -Complex::I;
-        let slope = |a: Complex, b: Complex| (cross(a, b) / dot(a, b).max(1e-30)).clamp(1e-9, 3.0);
-        let (mut before, mut after) =
-            (slope(tail.normal(), outward), slope(outward, head.normal()));
-        // A lower level's tangent says nothing of this level's boundary.
-        match tail.level.cmp(&head.level) {
-            std::cmp::Ordering::Less => before = before.max(after / 2.0),
-            std::cmp::Ordering::Greater => after = after.max(before / 2.0),
-            std::cmp::Ordering::Equal => {}
-        }
-        let beyond = if tail.flat_for > 0 {
-            0.0
-        } else {
-            before * after / (before + after) / 3.0
-        };
-        let is_too_long =
-            tail.level + 1 == self.levels && chord.norm() > LONGEST_SIDE * self.diameter;
-        chord.norm_sqr() * beyond.max(if is_too_long { 0.01 } else { 0.0 })
-            + self.sag_area(chord, tail.dent)
     }
 
     /// Adds, drops and turns probes, given where they all last ended.
@@ -428,10 +337,4 @@ impl Layout {
             .flat_map(|a| self.probes.iter().map(|b| (a.point - b.point).norm_sqr()));
         spans.fold(1e-12, f64::max).sqrt()
     }
-}
-
-fn sides(ring: &[usize]) -> impl Iterator<Item = [usize; 2]> {
-    ring.iter()
-        .zip(ring.iter().cycle().skip(1))
-        .map(|(&tail, &head)| [tail, head])
 }

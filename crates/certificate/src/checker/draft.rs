@@ -1,0 +1,64 @@
+//! What the checker is asked to prove about one period.
+
+use grid::Day;
+
+use crate::outer::Hint;
+use crate::{Frame, Role, Witness};
+
+/// One period's witnesses and how they join.
+#[derive(Clone, Debug)]
+pub struct Draft {
+    pub frame: Frame,
+    /// The first is the centre: it uses no energy, and has slack on every limit.
+    pub witnesses: Vec<Witness>,
+    pub triangles: Vec<[u8; 3]>,
+    pub poles: Vec<u8>,
+    /// For the outer bound, each with the witness at which it was found.
+    pub hints: Vec<(u8, Hint)>,
+}
+
+impl Draft {
+    /// Every pair of witnesses that share a cell, the lower first, in order.
+    pub(super) fn edges(&self) -> Vec<[u8; 2]> {
+        let mut edges = Vec::new();
+        for triangle in &self.triangles {
+            let cell = [&triangle[..], &self.poles].concat();
+            for (place, &j) in cell.iter().enumerate() {
+                edges.extend(cell[..place].iter().map(|&k| [j.min(k), j.max(k)]));
+            }
+        }
+        edges.sort_unstable();
+        edges.dedup();
+        edges
+    }
+
+    pub(super) fn is_well_formed(&self, day: &Day) -> bool {
+        let role = |corner: &u8| Some(self.witnesses.get(usize::from(*corner))?.role);
+        let is_whole = |witness: &Witness| {
+            (1..=2).contains(&witness.ends.len())
+                && witness
+                    .ends
+                    .iter()
+                    .all(|end| end.len() == 2 * day.devices.len())
+                && witness.nudge_mva().is_finite()
+        };
+        let is_triangle = |&[a, b, c]: &[u8; 3]| {
+            let is_corner = |k| matches!(role(&k), Some(Role::Share(0.0..=1.0)));
+            a != b && b != c && c != a && [a, b, c].into_iter().all(is_corner)
+        };
+        let poles: Vec<_> = self.poles.iter().map(role).collect();
+        role(&0) == Some(Role::Share(0.0))
+            && self.witnesses.iter().all(is_whole)
+            && self.triangles.iter().all(is_triangle)
+            && self
+                .hints
+                .iter()
+                .all(|(slot, hint)| role(slot).is_some() && hint.end < 2)
+            && match poles[..] {
+                [Some(Role::Pole(0.0..=1.0)), Some(Role::Pole(-1.0..=0.0))] => {
+                    self.poles[0] != self.poles[1]
+                }
+                _ => poles.is_empty(),
+            }
+    }
+}
