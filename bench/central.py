@@ -36,9 +36,14 @@ class Case:
     def __init__(self, path: Path) -> None:
         self.text = path.read_text()
         self.base = float(re.findall(r"baseMVA = ([\d.]+)", self.text)[0])
-        self.bus = self.table("bus")
-        self.branch = self.table("branch")
-        self.branch = self.branch[self.branch[:, 10] == 1]
+        bus, branch = self.table("bus"), self.table("branch")
+        branch = branch[branch[:, 10] == 1]
+        # A tie section that a neighbour feeds has no path to the reference bus.
+        live = bus[bus[:, 1] == 3, 0]
+        for _ in bus:
+            live = np.union1d(live, branch[np.isin(branch[:, :2], live).any(axis=1), :2])
+        self.bus = bus[np.isin(bus[:, 0], live)]
+        self.branch = branch[np.isin(branch[:, 0], live)]
         self.index = {int(number): row for row, number in enumerate(self.bus[:, 0])}
 
     def table(self, name: str) -> Matrix:
@@ -83,7 +88,7 @@ class Program:
     def solve(self) -> tuple[float, float]:
         """Returns the least cost, and the seconds that Ipopt took."""
         problem = {"x": ca.veccat(*self.variables), "g": ca.veccat(*self.rows), "f": self.cost}
-        quiet = {"print_level": 0, "sb": "yes", "tol": 1e-7, "mu_strategy": "adaptive"}
+        quiet = {"print_level": 0, "sb": "yes", "tol": 1e-6, "mu_strategy": "adaptive"}
         options: dict[str, Any] = {"ipopt": quiet, "print_time": False, "record_time": True}
         solver = ca.nlpsol("day", "ipopt", problem, {**options, "error_on_fail": True})
         answer = solver(**{key: np.concatenate(parts) for key, parts in self.numbers.items()})
@@ -93,7 +98,9 @@ class Program:
         bus, branch = case.bus, case.branch
         free = np.where(bus[:, [1]] == 3, 0, np.inf)
         angle = self.variable(len(bus), -free, free)
-        voltage = self.variable(len(bus), ranges[:, [0]], ranges[:, [1]], ranges[bus[:, 1] == 3].mean())
+        voltage = self.variable(
+            len(bus), ranges[:, [0]], ranges[:, [1]], ranges[bus[:, 1] == 3].mean()
+        )
         p = ca.DM(bus[:, [2]] * load) + scaled(bus[:, 4], voltage**2)
         q = ca.DM(bus[:, [3]] * load) - scaled(bus[:, 5], voltage**2)
         ends = [case.at(branch[:, 0]), case.at(branch[:, 1])]
@@ -119,7 +126,9 @@ class Program:
         ranges, interface = case.bus[:, [12, 11]], case.bus[:, 1] == 3
         ranges[interface] = np.mean(settings["interface_voltage_pu"])
         flow = self.add_flow(case, profiles.get("load", profiles[""]), ranges, True)
-        devices = read_rows(folder / "devices.csv")
+        devices = [
+            row for row in read_rows(folder / "devices.csv") if int(row["bus"]) in case.index
+        ]
         outputs = [self.add_device(device, profiles) for device in devices]
         at = case.at([device["bus"] for device in devices])
         exchange, feeds = self.variable(2, -np.inf, np.inf), case.at(case.bus[interface, 0])

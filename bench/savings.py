@@ -32,7 +32,7 @@ def compare(flexgate: Flexgate, fleet: Path, out: Path) -> str:
 
 
 def main() -> None:
-    parser = arguments(__doc__, areas=4, buses="30-50")
+    parser = arguments(__doc__, areas=3, buses="30-40")
     parser.add_argument("--fleets", type=int, default=3, help="fleets, with consecutive seeds")
     args = parser.parse_args()
     flexgate = Flexgate(args.flexgate)

@@ -295,12 +295,12 @@ impl<'a> AreaIterate<'a> {
 
     /// Each period's links, with their leverage.
     fn leverages(&self) -> impl Iterator<Item = (&[u32], &[Complex])> {
-        self.shape
-            .periods
-            .iter()
-            .scan(&self.leverage[..], |rest, period| {
-                Some((&period.links[..], rest.split_off(..period.links.len())?))
-            })
+        let spans = self
+            .shape
+            .link_starts
+            .windows(2)
+            .map(|ends| ends[0]..ends[1]);
+        spans.map(|span| (&self.shape.links[span.clone()], &self.leverage[span]))
     }
 }
 

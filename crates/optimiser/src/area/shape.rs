@@ -21,6 +21,9 @@ pub struct Shape {
     pub link_bounds: Vec<f64>,
     /// Two links are neighbours when they share a period.
     pub pattern: Pattern,
+    /// Every period's links again, end to end, since the coupling reads them in every round.
+    pub links: Vec<u32>,
+    pub link_starts: Vec<usize>,
 }
 
 pub struct Period {
@@ -75,9 +78,19 @@ impl Shape {
             let links = period.links.iter();
             links.map(|&link| (period.links[0] as usize, link as usize))
         });
+        let mut link_starts = vec![0];
+        for period in &periods {
+            link_starts.push(link_starts[link_starts.len() - 1] + period.links.len());
+        }
         Ok(Self {
             link_bounds: links.iter().map(|link| link.max + MARGIN).collect(),
             pattern: Pattern::new(links.len(), pairs),
+            links: periods
+                .iter()
+                .flat_map(|period| &period.links)
+                .copied()
+                .collect(),
+            link_starts,
             periods,
         })
     }
