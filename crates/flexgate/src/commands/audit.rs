@@ -151,3 +151,52 @@ fn named(part: &Part) -> Option<Digest> {
         Basis::Fallback(_) => None,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use jiff::Timestamp;
+    use summary::{Costs, FallbackReason, Header, Quality};
+
+    use super::*;
+
+    fn summary(seed: u64) -> Vec<u8> {
+        synthetic::summaries::stand_in("a", 10.0, Timestamp::UNIX_EPOCH, 1, seed).encode()
+    }
+
+    /// Area `a` is asked for 1,000 MW under summary 1, and `b` assumes `feeder` for their tie.
+    fn fault(feeder: &str, kept: Vec<u8>) -> String {
+        let part = |area: &str, basis, feeder: &str| Part {
+            area: area.into(),
+            basis,
+            ties: [("t".into(), feeder.into())].into(),
+            setpoints: vec![vec![1000.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0]],
+        };
+        let named = Basis::Summary {
+            version: 1,
+            digest: Digest::of(&summary(1)),
+            quality: Quality::Full,
+        };
+        let header = Header {
+            cycle: 1,
+            start: Timestamp::UNIX_EPOCH,
+            costs: Costs::default(),
+            congested: Vec::new(),
+        };
+        let held = Basis::Fallback(FallbackReason::Missing);
+        let schedule = Schedule::new(header, vec![part("a", named, "a"), part("b", held, feeder)]);
+        let evidence = Evidence {
+            schedule: schedule.encode(),
+            frozen: None,
+            summaries: vec![("a".into(), kept)],
+        };
+        assert!(evidence.check(Digest::of(b"another")).is_err());
+        evidence.check(schedule.id()).unwrap_err().to_string()
+    }
+
+    #[test]
+    fn an_audit_names_what_is_wrong() {
+        assert!(fault("a", summary(1)).starts_with("area a: period 0 passes facet"));
+        assert!(fault("a", summary(2)).contains("not the one that the schedule names"));
+        assert_eq!(fault("b", summary(1)), "it mixes two states of tie t");
+    }
+}

@@ -51,16 +51,12 @@ impl Connection {
         }
         let file = toml::from_str::<File>(&crate::pki::read(path)?);
         let connection = file.with_context(|| path.display().to_string())?.registry;
-        Ok(connection.within(path.parent().unwrap_or(path)))
-    }
-
-    /// Takes its relative paths as starting from `folder`.
-    pub fn within(self, folder: &Path) -> Self {
-        Self {
-            replicas: self.replicas,
-            identity: Credentials(folder.join(self.identity.0)),
-            history: self.history.map(|file| folder.join(file)),
-        }
+        let folder = path.with_file_name("");
+        Ok(Self {
+            replicas: connection.replicas,
+            identity: Credentials(folder.join(connection.identity.0)),
+            history: (connection.history).map(|file| folder.join(file)),
+        })
     }
 }
 

@@ -8,7 +8,7 @@ use ledger::{Revoke, SetStanding, Standing};
 use protocol::pki::{self, Authority};
 use protocol::{Caller, Credentials, Identity, Role};
 
-use crate::commands::cluster::Cluster;
+use super::Order;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -75,11 +75,8 @@ pub struct Revocation {
     /// Spare this certificate, to end a rotation. Without it, an area also goes on fallback
     #[arg(long, value_name = "FILE")]
     keep: Option<PathBuf>,
-    /// Why, for the timeline, which every party can read
-    #[arg(long)]
-    note: String,
     #[command(flatten)]
-    cluster: Cluster,
+    order: Order,
 }
 
 impl Command {
@@ -125,7 +122,7 @@ impl Command {
 
 impl Revocation {
     fn run(self) -> Result<()> {
-        let identity = &self.identity;
+        let (identity, Order { note, cluster }) = (&self.identity, &self.order);
         let mut doomed = Authority::open(&self.ca)?.issued()?;
         doomed.retain(|holder| holder.identity == *identity);
         ensure!(!doomed.is_empty(), "{identity} has no certificate");
@@ -136,16 +133,16 @@ impl Revocation {
             doomed.retain(|holder| *holder != kept);
         }
         ensure!(
-            !doomed.contains(&self.cluster.connection()?.identity.holder()?),
+            !doomed.contains(&cluster.connection()?.identity.holder()?),
             "this would revoke the certificate that {} uses; revoke it as another administrator",
-            self.cluster.config().display()
+            cluster.config().display()
         );
-        self.cluster.run(async |client| {
+        cluster.run(async |client| {
             for holder in doomed {
                 let revoke = Revoke {
                     serial: holder.serial.clone(),
                     expires: holder.expires,
-                    note: format!("{identity}, {}", self.note),
+                    note: format!("{identity}, {note}"),
                 };
                 client.call(revoke).await?;
                 println!("revoked certificate {}", holder.serial);
@@ -156,7 +153,7 @@ impl Revocation {
             let lock_out = SetStanding {
                 area: identity.name.clone(),
                 standing: Standing::Revoked,
-                note: self.note.clone(),
+                note: note.clone(),
             };
             match client.call(lock_out).await {
                 Ok(_) => println!("{} is on fallback until `admin release`", identity.name),

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use ledger::{AddTie, Enrol, Fallback, SetStanding, Standing};
 use serde::{Deserialize, Serialize};
 
+use super::Order;
 use super::certificates::{save, with_text};
 use crate::commands::cluster::Cluster;
 
@@ -48,21 +49,18 @@ pub enum Command {
         cluster: Cluster,
     },
     /// Put an area on fallback at every gate, until it is released
-    Hold(Order),
+    Hold(Ruling),
     /// Make a held, revoked or retired area active again
-    Release(Order),
+    Release(Ruling),
     /// Lock an area out, and leave it out of later schedules
-    Retire(Order),
+    Retire(Ruling),
 }
 
 #[derive(clap::Args)]
-pub struct Order {
+pub struct Ruling {
     area: String,
-    /// Why, for the area's timeline
-    #[arg(long)]
-    note: String,
     #[command(flatten)]
-    cluster: Cluster,
+    order: Order,
 }
 
 /// What an operator sends to the exchange's administrator.
@@ -121,9 +119,9 @@ impl Command {
                 println!("{done}");
                 Ok(())
             }),
-            Self::Hold(order) => order.give(Standing::Held),
-            Self::Release(order) => order.give(Standing::Active),
-            Self::Retire(order) => order.give(Standing::Retired),
+            Self::Hold(ruling) => ruling.give(Standing::Held),
+            Self::Release(ruling) => ruling.give(Standing::Active),
+            Self::Retire(ruling) => ruling.give(Standing::Retired),
         }
     }
 }
@@ -161,15 +159,16 @@ fn enrol(files: &[PathBuf], operator: &str, cluster: &Cluster) -> Result<()> {
     })
 }
 
-impl Order {
+impl Ruling {
     fn give(self, standing: Standing) -> Result<()> {
         let done = format!("{} is now {standing}", self.area);
         let change = SetStanding {
             area: self.area,
             standing,
-            note: self.note,
+            note: self.order.note,
         };
-        self.cluster
+        self.order
+            .cluster
             .run(async |client| Ok(client.call(change).await?))?;
         println!("{done}");
         Ok(())

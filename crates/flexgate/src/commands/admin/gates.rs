@@ -3,6 +3,7 @@
 use anyhow::Result;
 use ledger::{Delay, Skip};
 
+use super::Order;
 use crate::commands::cluster::Cluster;
 
 // Each names its cycle, so that an order given a moment too late can't hit the next one.
@@ -14,11 +15,8 @@ pub enum Command {
         /// The whole delay
         #[arg(long)]
         seconds: u32,
-        /// Why, for the timeline, which every party can read
-        #[arg(long)]
-        note: String,
         #[command(flatten)]
-        cluster: Cluster,
+        order: Order,
     },
     /// Close a gate now
     Close {
@@ -32,11 +30,8 @@ pub enum Command {
         /// How many periods later the next cycle starts
         #[arg(long, default_value_t = 1)]
         advance: u32,
-        /// Why, for the timeline, which every party can read
-        #[arg(long)]
-        note: String,
         #[command(flatten)]
-        cluster: Cluster,
+        order: Order,
     },
 }
 
@@ -46,8 +41,11 @@ impl Command {
             Self::Delay {
                 cycle,
                 seconds,
-                note: cause,
-                cluster,
+                order:
+                    Order {
+                        note: cause,
+                        cluster,
+                    },
             } => {
                 let delay = Delay {
                     cycle,
@@ -66,8 +64,11 @@ impl Command {
             Self::Skip {
                 cycle,
                 advance,
-                note: cause,
-                cluster,
+                order:
+                    Order {
+                        note: cause,
+                        cluster,
+                    },
             } => {
                 let skip = Skip {
                     cycle,

@@ -5,6 +5,8 @@ mod enrolment;
 mod gates;
 mod replicas;
 
+use super::cluster::Cluster;
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -21,6 +23,16 @@ enum Command {
     Enrolment(enrolment::Command),
     #[command(flatten)]
     Gates(gates::Command),
+}
+
+/// An order that must give its reason.
+#[derive(clap::Args)]
+pub struct Order {
+    /// Why. It goes on the timeline, which other parties can read
+    #[arg(long)]
+    note: String,
+    #[command(flatten)]
+    cluster: Cluster,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {

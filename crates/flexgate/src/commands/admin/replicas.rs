@@ -9,6 +9,7 @@ use ledger::{Begin, Settings};
 use protocol::calls::{AddReplica, ForceJoin, Form, RemoveReplica};
 use protocol::{Client, Error, Member};
 
+use super::Order;
 use crate::commands::cluster::Cluster;
 
 /// How long `form` waits for replicas that are still starting.
@@ -36,11 +37,8 @@ pub enum Command {
     ForceJoin {
         /// HOST:PORT of that replica
         address: String,
-        /// Why, for the replica's log and the timeline
-        #[arg(long)]
-        note: String,
         #[command(flatten)]
-        cluster: Cluster,
+        order: Order,
     },
     /// Copy a replica's state folder, even while it runs. Repeating it copies only what is new
     BackUp { state: PathBuf, backup: PathBuf },
@@ -84,8 +82,7 @@ impl Command {
             }
             Self::ForceJoin {
                 address,
-                note,
-                cluster,
+                order: Order { note, cluster },
             } => {
                 let order = ForceJoin { note };
                 cluster.run(async |client| Ok(client.call_at(&address, order).await?))?;
