@@ -67,6 +67,8 @@ struct Effort {
     most_rings: usize,
     most_probes: usize,
     settling_rounds: usize,
+    /// The share of the day's energy that thin periods may need between them, even on plan.
+    standing_use: f64,
     /// Whether to offer the poles, and to tighten the outer bound.
     is_full: bool,
 }
@@ -81,6 +83,7 @@ impl Settings {
                 most_rings: 2,
                 most_probes: 9,
                 settling_rounds: 1,
+                standing_use: 0.6,
                 is_full: false,
             },
             Quality::Full => Effort {
@@ -89,6 +92,7 @@ impl Settings {
                 most_rings: 4,
                 most_probes: 10 * tracer::LANES,
                 settling_rounds: 5,
+                standing_use: 0.25,
                 is_full: true,
             },
         }

@@ -27,8 +27,10 @@ const TOP_MARGIN: Margin = Margin {
     voltage: 5e-5,
     current: 5e-4,
 };
-/// The share of the day's energy that periods with thin sets may need between them.
-const STANDING_USE: f64 = 0.25;
+/// The most of the day's energy that one period may need however it is scheduled.
+const MOST_STANDING_USE: f64 = 0.04;
+/// What all periods together may need beyond their own shares.
+const SPARE_USE: f64 = 0.2;
 /// A probe that breaks a limit by more than this is not worth pulling back within it.
 const HOPELESS_SLACK: f64 = -0.3;
 
@@ -52,6 +54,8 @@ struct Walker<'a> {
     layout: Layout,
     /// How far down the list of nudges the last thin period had to go.
     last_retreat: usize,
+    /// The share of the day's energy that its periods may still need beyond their own shares.
+    spare_use: f64,
 }
 
 /// Why an attempt at a proof failed.
@@ -69,6 +73,7 @@ impl Job<'_> {
             across: Across::new(self.model, self.meter),
             prover: Prover::new(self.checker.model()),
             last_retreat: 0,
+            spare_use: SPARE_USE * periods.len() as f64 / self.day.periods as f64,
             layout: Layout::new(
                 self.levels.len(),
                 self.effort.tolerance,
@@ -265,16 +270,20 @@ impl Walker<'_> {
         self.learn(sketch, sheet);
         let [low, high] = sheet.corners[0].exchange;
         let swing = (high - low).norm() / 2.0 + sheet.corners[0].error;
-        let most_use = STANDING_USE / day.periods as f64;
-        let facets = facets::choose(sheet)
-            .filter(|facets| least_use(facets).is_some_and(|least| least <= most_use));
-        facets
-            .and_then(|facets| checker.bound(proven, facets).ok())
-            .ok_or(Setback::Thin(swing))
+        // Each period has its share of the standing use, and a few may draw on the spare.
+        let own_use = self.job.effort.standing_use / day.periods as f64;
+        let facets = facets::choose(sheet).ok_or(Setback::Thin(swing))?;
+        let most_use = (own_use + self.spare_use).min(own_use.max(MOST_STANDING_USE));
+        let least = least_use(&facets)
+            .filter(|least| *least <= most_use)
+            .ok_or(Setback::Thin(swing))?;
+        let proven = checker
+            .bound(proven, facets)
+            .map_err(|_| Setback::Thin(swing))?;
+        self.spare_use -= (least - own_use).max(0.0);
+        Ok(proven)
     }
-}
 
-impl Walker<'_> {
     /// Tells the layout how much the proof's blends sag along the outermost ring.
     fn learn(&mut self, sketch: &Sketch, sheet: &Sheet) {
         let (base, ring) = (

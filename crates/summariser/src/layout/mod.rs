@@ -109,7 +109,7 @@ impl Layout {
             probes,
             batches,
             loss: Complex::ZERO,
-            diameter: 0.0,
+            diameter: f64::MAX.sqrt(),
             levels,
             tolerance,
             most_probes,

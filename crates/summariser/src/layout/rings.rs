@@ -10,6 +10,9 @@ const SHORTEST_SIDE: f64 = 0.06;
 /// No side of the outermost ring is left longer than this share of the diameter, however flat.
 pub const LONGEST_SIDE: f64 = 0.33;
 
+/// How far a probe may lie within its neighbours' chord, as a share of the diameter.
+const DEEPEST_HOLLOW: f64 = 0.01;
+
 impl Layout {
     /// Each level's lanes, anticlockwise.
     pub fn rings(&self) -> Vec<Vec<usize>> {
@@ -42,11 +45,25 @@ impl Layout {
         });
     }
 
-    /// The place of the lower level's probe that most takes away from the ring, if any does.
+    /// The place of the probe that most takes away from the ring, if any does. One of the ring's own
+    /// level stays unless it has fallen well short, since the boundary may really be hollow there.
     fn most_sunken(&self, ring: &[usize], level: usize) -> Option<usize> {
-        let lower = (0..ring.len()).filter(|&place| self.probes[ring[place]].level < level);
-        let held = lower.map(|place| (self.held(self.around(ring, place)), place));
-        held.filter(|(held, _)| *held <= 0.0)
+        let worth = |place: usize| {
+            let probes @ [before, own, after] = self.around(ring, place);
+            let allowed = if own.level == level {
+                DEEPEST_HOLLOW * self.diameter
+            } else {
+                0.0
+            };
+            (
+                self.held(probes) + allowed * (after.point - before.point).l1_norm() / 2.0,
+                place,
+            )
+        };
+        let sunken = (0..ring.len())
+            .map(worth)
+            .filter(|(worth, _)| *worth < 0.0 && ring.len() > 3);
+        sunken
             .min_by(|a, b| a.0.total_cmp(&b.0))
             .map(|(_, place)| place)
     }
