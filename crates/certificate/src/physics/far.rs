@@ -12,7 +12,7 @@ impl Terms {
     #[inline(always)]
     pub(super) fn far<S: Simd>(&mut self, simd: S, scene: Scene, edges: &[Edge], g: &[Vec<F32s>]) {
         self.far_ends(simd, scene, edges, g);
-        scene.model.sweep.solve(simd, &mut self.response);
+        scene.stage.sweep.solve(simd, &mut self.response);
         self.far_responses(simd, scene);
     }
 
@@ -21,9 +21,9 @@ impl Terms {
     #[inline(always)]
     fn far_ends<S: Simd>(&mut self, simd: S, scene: Scene, edges: &[Edge], g: &[Vec<F32s>]) {
         let Scene {
-            model, range, tube, ..
+            stage, range, tube, ..
         } = scene;
-        let (buses, lows) = (model.bus_blocks(), model.quantity_blocks());
+        let (buses, lows) = (stage.bus_blocks(), stage.quantity_blocks());
         let mut bends = [[C32s::ZERO; LANES]; STRIP];
         let [mut uppers, mut lowers, mut mismatches] = [[[F32s::ZERO; LANES]; STRIP]; 3];
         for strip in strips(lows) {
@@ -31,13 +31,17 @@ impl Terms {
                 let [j, k] = edge.ends;
                 let (from, to, g_from, g_to) =
                     (scene.witnesses[j], scene.witnesses[k], &g[j][..], &g[k][..]);
-                let carries = f32::from(edge.lower_rank < Rank::Pole);
+                // The centre's edges leave their terms at a pole wholly to the centre's own edge to it.
+                let (largest, carries) = match edge.lower_rank {
+                    Rank::Centre => (&self.largest[1], 2.0),
+                    Rank::Pole => (&self.largest[0], 0.0),
+                    _ => (&self.largest[0], 1.0),
+                };
                 for (place, block) in (0..STRIP).zip(strip.clone()) {
                     let x = change(simd, &from.quantities[block], &to.quantities[block]);
                     let chords = [x[0].norm_sqr(), x[1].norm_sqr()];
                     let longer = chords[0].max(chords[1]);
-                    let (stride, carried_b) =
-                        (longer.sqrt(), self.largest[block].load(simd) * carries);
+                    let (stride, carried_b) = (longer.sqrt(), largest[block].load(simd) * carries);
                     let ends = g_from[block].load(simd) + g_to[block].load(simd);
                     uppers[place][lane]
                         .store(stride.mul_add(carried_b, ends - chords[0].min(chords[1])));
@@ -52,8 +56,7 @@ impl Terms {
                     let middle = range.middle[block].load(simd);
                     let a =
                         (products[0] + products[1]) * middle * (middle.norm_sqr().recip() * 0.5);
-                    let (size, carried_a) =
-                        (a.norm(), self.largest[lows + block].load(simd) * carries);
+                    let (size, carried_a) = (a.norm(), largest[lows + block].load(simd) * carries);
                     let cubic = size * range.half_width[block].load(simd).norm();
                     let between_ends = (products[0] - products[1]).norm() * 0.5 + inside_band(x, i);
                     let carried = (stride * carried_a + larger(i) * carried_b) * 0.5;
@@ -61,7 +64,7 @@ impl Terms {
                     let power = cubic + between_ends + carried + quartic;
                     bends[place][lane].store(a);
                     mismatches[place][lane].store(
-                        power * tube.per_power[block].load(simd) + size * (2.0 * model.rounding),
+                        power * tube.per_power[block].load(simd) + size * (2.0 * stage.rounding),
                     );
                 }
             }
@@ -84,9 +87,9 @@ impl Terms {
     #[inline(always)]
     fn far_responses<S: Simd>(&mut self, simd: S, scene: Scene) {
         let Scene {
-            model, range, tube, ..
+            stage, range, tube, ..
         } = scene;
-        let (uppers, lowers) = self.sums.split_at_mut(model.quantity_blocks() * LANES);
+        let (uppers, lowers) = self.sums.split_at_mut(stage.quantity_blocks() * LANES);
         let mut buses = in_blocks(lowers).zip(in_blocks(&mut self.radii));
         for (block, (uppers, responses)) in in_blocks(uppers)
             .zip(in_blocks(&mut self.response))

@@ -23,6 +23,7 @@ mod pull;
 mod range;
 mod reserve;
 mod skeleton;
+mod stage;
 pub(crate) mod sweep;
 mod terms;
 mod tile;
@@ -30,16 +31,17 @@ mod tube;
 mod witness;
 
 use grid::lanes::{Simd, dispatch};
-use grid::{Complex, Day, Limit, Period};
+use grid::{Complex, Day, Limit};
 use num_complex::Complex32;
 
 pub use model::Model;
-pub(crate) use model::corner;
 pub use proof::{EdgeProof, Proof, VertexProof};
 use pull::Quadratics;
 use range::Range;
 pub use reserve::Reserves;
 use skeleton::Skeleton;
+use stage::Stage;
+pub(crate) use stage::corner;
 use terms::{Scene, Terms};
 use tube::Tube;
 use witness::{Flows, Witness};
@@ -66,9 +68,9 @@ pub enum Unproven {
 }
 
 impl Unproven {
-    fn centre(model: &Model, position: usize) -> Self {
-        let limit = model.limit(position);
-        let name = model.day.network.describe(limit);
+    fn centre(stage: &Stage, position: usize) -> Self {
+        let limit = stage.limit(position);
+        let name = stage.day.network.describe(limit);
         Self::Centre { limit, name }
     }
 }
@@ -78,8 +80,7 @@ impl Unproven {
 /// It takes the devices' own limits as checked.
 #[derive(Clone, Debug)]
 pub struct Prover<'a> {
-    model: &'a Model<'a>,
-    period: Period,
+    stage: Stage<'a>,
     witnesses: Vec<Witness>,
     solved: Vec<bool>,
     flows: Flows,
@@ -91,19 +92,18 @@ impl<'a> Prover<'a> {
     /// Starts at the first period.
     pub fn new(model: &'a Model<'a>) -> Self {
         Self {
-            model,
-            period: model.day.period(0),
+            stage: Stage::new(model, 0),
             witnesses: Vec::new(),
             solved: Vec::new(),
-            flows: Flows::new(model),
-            terms: Terms::new(model),
+            flows: Flows::default(),
+            terms: Terms::default(),
             quadratics: Quadratics::default(),
         }
     }
 
     /// Moves to a period, and forgets every witness.
     pub fn begin(&mut self, period: usize) {
-        self.period = self.model.day.period(period);
+        self.stage = Stage::new(self.stage.model, period);
         self.solved.clear();
     }
 
@@ -113,7 +113,7 @@ impl<'a> Prover<'a> {
         for &(slot, ends) in dispatches {
             if ends
                 .iter()
-                .any(|outputs| outputs.len() != self.model.day.devices.len())
+                .any(|outputs| outputs.len() != self.stage.day.devices.len())
             {
                 return Err(Unproven::NoWitness(slot));
             }
@@ -122,9 +122,10 @@ impl<'a> Prover<'a> {
         }
         let slots = self.witnesses.len().max(self.solved.len());
         self.witnesses.resize_with(slots, Witness::default);
+        self.flows.fit(&self.stage);
         for group in dispatches.chunks(witness::AT_ONCE) {
             let (flows, witnesses) = (&mut self.flows, &mut self.witnesses);
-            dispatch!(simd => flows.solve(simd, self.model, &self.period, group, witnesses))?;
+            dispatch!(simd => flows.solve(simd, &self.stage, group, witnesses))?;
             for &(slot, _) in group {
                 self.solved[slot] = true;
             }
@@ -134,7 +135,7 @@ impl<'a> Prover<'a> {
 
     /// A solved witness's exchange before any pull, in MVA, at each end of the band.
     pub fn exchange(&self, slot: usize) -> [Complex; 2] {
-        exchange(self.model.day, self.witnesses[slot].supplied)
+        exchange(self.stage.day, self.witnesses[slot].supplied)
     }
 
     /// Proves the cells that join each face with the centre and all of the poles.
@@ -155,23 +156,24 @@ impl<'a> Prover<'a> {
 
     #[inline(always)]
     fn prove_with<S: Simd>(&mut self, simd: S, skeleton: &Skeleton) -> Result<Proof, Unproven> {
-        let (model, quadratics) = (self.model, &mut self.quadratics);
+        let (stage, quadratics) = (&self.stage, &mut self.quadratics);
         let witnesses: Vec<&Witness> = skeleton
             .vertices
             .iter()
             .map(|&slot| &self.witnesses[slot])
             .collect();
-        let range = Range::new(simd, model, &witnesses);
-        let tube = Tube::new(model, &self.period.uncertainty, &range)?;
+        let range = Range::new(simd, stage, &witnesses);
+        let tube = Tube::new(stage, &range)?;
         let scene = Scene {
-            model,
+            stage,
             range: &range,
             tube: &tube,
             witnesses: &witnesses,
         };
-        quadratics.clear(model, witnesses.len());
+        quadratics.clear(stage, witnesses.len());
+        self.terms.clear(stage, witnesses.len());
         let radii = self.terms.vertices(simd, scene, quadratics);
-        quadratics.check_centre(model)?;
+        quadratics.check_centre(stage)?;
 
         let mut arriving = Vec::with_capacity(skeleton.edges.len());
         let kinds = skeleton

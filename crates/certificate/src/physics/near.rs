@@ -22,7 +22,7 @@ impl Terms {
     #[inline(always)]
     fn choose_bends<S: Simd>(&mut self, simd: S, scene: Scene, edges: &[Edge]) {
         let [mut bends, mut feedbacks] = [[[C32s::ZERO; LANES]; STRIP]; 2];
-        for strip in strips(scene.model.bus_blocks()) {
+        for strip in strips(scene.stage.bus_blocks()) {
             for (lane, edge) in edges.iter().enumerate() {
                 let (from, to) = (scene.witnesses[edge.ends[0]], scene.witnesses[edge.ends[1]]);
                 for (place, block) in (0..STRIP).zip(strip.clone()) {
@@ -45,7 +45,7 @@ impl Terms {
             }
         }
         self.response[..self.bends.len()].copy_from_slice(&self.bends);
-        scene.model.sweep.solve(simd, &mut self.response);
+        scene.stage.sweep.solve(simd, &mut self.response);
         for ((bend, feedback), slot) in self
             .bends
             .iter_mut()
@@ -55,15 +55,15 @@ impl Terms {
             bend.store(bend.load(simd) - feedback.load(simd).mul_conj(slot.load(simd)));
             *slot = *bend;
         }
-        scene.model.sweep.solve(simd, &mut self.response);
+        scene.stage.sweep.solve(simd, &mut self.response);
     }
 
     #[inline(always)]
     fn measure<S: Simd>(&mut self, simd: S, scene: Scene, edges: &[Edge], g: &[Vec<F32s>]) {
         let Scene {
-            model, range, tube, ..
+            stage, range, tube, ..
         } = scene;
-        let (buses, lows) = (model.bus_blocks(), model.quantity_blocks());
+        let (buses, lows) = (stage.bus_blocks(), stage.quantity_blocks());
         let [mut bends, mut responses] = [[[C32s::ZERO; LANES]; STRIP]; 2];
         let [mut uppers, mut lowers, mut mismatches] = [[[F32s::ZERO; LANES]; STRIP]; 3];
         let values = |&vertex: &usize| {
@@ -86,7 +86,11 @@ impl Terms {
             for (lane, (edge, around)) in edges.iter().zip(&arounds).enumerate() {
                 let [j, k] = edge.ends;
                 let (from, to, g_from, g_to) = (values(&j), values(&k), &g[j][..], &g[k][..]);
-                let mut sizes = Sizes::new(edge, &mut self.largest, &mut self.at_vertices);
+                let mut sizes = Sizes::new(
+                    edge,
+                    &mut self.largest[usize::from(edge.spoke().is_some())],
+                    &mut self.at_vertices,
+                );
                 for (place, block) in (0..STRIP).zip(strip.clone()) {
                     let (x, b) = (
                         change(simd, &from[0][block], &to[0][block]),
@@ -113,7 +117,7 @@ impl Terms {
                     let [per_a, per_b] = &range.quartic[block];
                     let quartic = a.norm_sqr() * per_a.load(simd) + b.norm_sqr() * per_b.load(simd);
                     let power = cubic + carried + quartic + inside_band(x, i);
-                    let noise = a.norm() * (2.0 * model.rounding);
+                    let noise = a.norm() * (2.0 * stage.rounding);
                     mismatches[place][lane].store(power * tube.per_power[block].load(simd) + noise);
                 }
             }

@@ -68,7 +68,7 @@ impl Proof {
         arriving: &[Arriving],
         odds: &[Odds],
     ) -> Self {
-        let day = scene.model.day;
+        let day = scene.stage.day;
         let [low, high] = day.band.map(|voltage| voltage * day.network.base_mva);
         let (middle, half_width) = (low.midpoint(high), 0.5 * (high - low));
         let plain_edge = |&(bend, radius): &Arriving| EdgeProof {
@@ -77,7 +77,7 @@ impl Proof {
         };
         let plain_vertex = |k: usize| {
             let supplied = scene.witnesses[k].supplied;
-            let radius = vertex_radii[k] + scene.model.idle_current.radius * day.band[1];
+            let radius = vertex_radii[k] + scene.stage.model.idle_current.radius * day.band[1];
             let error = high * radius + half_width * 0.5 * abs(supplied[1] - supplied[0]);
             (super::exchange(day, supplied), error)
         };
@@ -95,7 +95,7 @@ impl Proof {
             let (rest, both) = (1.0 - t, t * (1.0 - t));
             let vertex = VertexProof {
                 pull: t,
-                limit: odds[k].cause.map(|position| scene.model.limit(position)),
+                limit: odds[k].cause.map(|position| scene.stage.limit(position)),
                 exchange: [0, 1]
                     .map(|end| t * central[end] + rest * own[end] + both * spokes[k].bend),
                 error_mva: t * central_error + rest * error + both * spokes[k].error_mva,

@@ -14,9 +14,9 @@
 
 use grid::lanes::{F32s, Simd, prelude::*};
 
-use super::model::Model;
 use super::skeleton::Edge;
-use super::tile::{LANES, values};
+use super::stage::Stage;
+use super::tile::{LANES, resize, values};
 use super::{CENTRE, Unproven};
 
 /// The smallest step in a witness's odds.
@@ -27,7 +27,7 @@ const LOWER_RANKS_PART: f64 = 1e-3;
 /// The parts of every limit's quadratic that can matter.
 #[derive(Clone, Debug, Default)]
 pub struct Quadratics {
-    /// For each vertex k, Q_kk in the model's blocks.
+    /// For each vertex k, Q_kk in the stage's blocks.
     pub vertices: Vec<Vec<F32s>>,
     /// For each vertex k, which of `groups` has twice Q_0k, and in which lane.
     spokes: Vec<(usize, usize)>,
@@ -56,9 +56,11 @@ impl Odds {
 }
 
 impl Quadratics {
-    pub fn clear(&mut self, model: &Model, vertices: usize) {
-        let row = || vec![F32s::ZERO; model.limit_blocks()];
-        self.vertices.resize_with(vertices, row);
+    pub fn clear(&mut self, stage: &Stage, vertices: usize) {
+        self.vertices.resize_with(vertices, Vec::new);
+        for row in &mut self.vertices {
+            resize(row, stage.limit_blocks());
+        }
         self.spokes.resize(vertices, (0, 0));
         self.kept = 0;
         self.positive.clear();
@@ -86,19 +88,20 @@ impl Quadratics {
                 }
             }
             if self.kept == self.groups.len() {
-                self.groups.push(sums.clone());
+                self.groups.push(Vec::new());
             }
+            resize(&mut self.groups[self.kept], sums.len());
             std::mem::swap(&mut self.groups[self.kept], sums);
             self.kept += 1;
         }
     }
 
     /// Fails unless the centre is strictly within every limit.
-    pub fn check_centre(&self, model: &Model) -> Result<(), Unproven> {
+    pub fn check_centre(&self, stage: &Stage) -> Result<(), Unproven> {
         let broken = (values(&self.vertices[CENTRE]).enumerate())
             .filter(|(_, g)| !(-g).is_normal() || *g > 0.0);
         match broken.max_by(|one, other| one.1.total_cmp(&other.1)) {
-            Some((position, _)) => Err(Unproven::centre(model, position)),
+            Some((position, _)) => Err(Unproven::centre(stage, position)),
             None => Ok(()),
         }
     }

@@ -3,7 +3,8 @@
 use grid::lanes::{C32, C32s, F32s, Simd, prelude::*};
 use num_complex::Complex32;
 
-use super::model::{FORMULA_ROUNDING, Model};
+use super::model::FORMULA_ROUNDING;
+use super::stage::Stage;
 use super::witness::{Witness, larger, load_ends};
 
 /// An edge's |a| is about this many times its |b|, for each unit of a bus's largest current.
@@ -27,12 +28,12 @@ pub struct Range {
 impl Range {
     /// The first witness is the centre.
     #[inline(always)]
-    pub fn new<S: Simd>(simd: S, model: &Model, witnesses: &[&Witness]) -> Self {
+    pub fn new<S: Simd>(simd: S, stage: &Stage, witnesses: &[&Witness]) -> Self {
         let far = Complex32::new(f32::MAX, f32::MAX);
-        let mut lows = vec![C32s::splat(far); model.quantity_blocks()];
-        let mut highs = vec![C32s::splat(-far); model.quantity_blocks()];
-        let mut least_square = vec![F32s::splat(f32::MAX); model.bus_blocks()];
-        let mut current = vec![F32s::ZERO; model.bus_blocks()];
+        let mut lows = vec![C32s::splat(far); stage.quantity_blocks()];
+        let mut highs = vec![C32s::splat(-far); stage.quantity_blocks()];
+        let mut least_square = vec![F32s::splat(f32::MAX); stage.bus_blocks()];
+        let mut current = vec![F32s::ZERO; stage.bus_blocks()];
         let (mut power, mut central_power) = (current.clone(), Vec::new());
         for witness in witnesses {
             for (block, ends) in witness.quantities.iter().enumerate() {

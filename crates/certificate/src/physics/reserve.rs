@@ -3,7 +3,8 @@
 use grid::Limit;
 
 use super::disc::abs;
-use super::model::{Model, corner};
+use super::model::Model;
+use super::stage::Stage;
 use super::tile::{LANES, blocks, values};
 use super::tube::Tube;
 
@@ -25,37 +26,33 @@ impl Reserves {
 }
 
 impl Model<'_> {
-    /// `None` if the day states no forecast error, or if no proof could cover it.
+    /// `None` if the day states no error of its loads, or if no proof could cover it.
     ///
     /// It assumes that every device reaches its rating and every bus its least voltage, so the
     /// proof itself sets aside a little less.
     pub fn reserves(&self, period: usize) -> Option<Reserves> {
-        let (day, period) = (self.day, self.day.period(period));
-        if period.uncertainty.is_empty() {
+        if self.day.forecast_error.load == 0.0 {
             return None;
         }
-        let fixed: Vec<f32> = period
+        let (day, stage) = (self.day, Stage::new(self, period));
+        let fixed: Vec<f32> = stage
+            .period
             .fixed
             .iter()
             .map(|&power| abs(power) as f32)
             .collect();
-        let mut most = fixed.clone();
-        for (index, device) in day.devices.iter().enumerate() {
-            most[device.bus] += abs(corner(day, &period, index)).min(device.s_max) as f32;
-        }
-        let floor: Vec<f32> = values(&self.lower).collect();
-        let powers = [&blocks(&fixed, 0.0)[..], &blocks(&most, 0.0)];
-        let tube = Tube::above(self, &period.uncertainty, &floor, powers).ok()?;
+        let powers = [&blocks(&fixed, 0.0)[..], &blocks(&stage.capacity, 0.0)];
+        let tube = Tube::above(&stage, &self.lower, powers).ok()?;
 
-        let spent = values(&self.upper).zip(values(&tube.upper));
+        let spent = values(&stage.upper).zip(values(&tube.upper));
         let spent: Vec<f64> = spent
             .map(|(limit, left)| f64::from(1.0 - left / limit))
             .collect();
         let mut currents = vec![0.0; day.network.branches.len()];
-        for (&branch, &share) in self
+        for (&branch, &share) in stage
             .branches
             .iter()
-            .zip(&spent[self.bus_blocks() * LANES..])
+            .zip(&spent[stage.bus_blocks() * LANES..])
         {
             currents[branch] = share.max(currents[branch]);
         }

@@ -115,6 +115,37 @@ impl Sweep {
         })
     }
 
+    /// The same sweep with only some of its terminals.
+    pub fn only(&self, is_kept: &[bool]) -> Self {
+        let mut places: Vec<Option<u32>> = (0..self.first_terminal as u32).map(Some).collect();
+        let mut next = self.first_terminal as u32..;
+        places.extend(
+            is_kept
+                .iter()
+                .map(|&is_kept| is_kept.then(|| next.next()).flatten()),
+        );
+        places.resize(self.interface, None);
+        let interface = next.start.next_multiple_of(LANES as u32);
+        places.extend((interface..).take(self.slots - self.interface).map(Some));
+        // Only a terminal's own steps read its slot.
+        let moved = |step: &Step| {
+            let [to, base, from] =
+                [step.to, step.base, step.from].map(|slot| places[slot as usize]);
+            Some(Step {
+                to: to?,
+                base: base?,
+                from: from?,
+                ..*step
+            })
+        };
+        Self {
+            steps: self.steps.iter().filter_map(moved).collect(),
+            interface: interface as usize,
+            slots: interface as usize + self.slots - self.interface,
+            ..*self
+        }
+    }
+
     /// Replaces the currents in the buses' slots by their response. Voltages leave out the
     /// interface's own, and currents leave out the no-load current.
     #[inline(always)]

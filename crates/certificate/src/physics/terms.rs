@@ -13,25 +13,26 @@
 use grid::Complex;
 use grid::lanes::{C32, C32s, F32s, Simd, prelude::*};
 
-use super::model::{FORMULA_ROUNDING, Model};
+use super::model::FORMULA_ROUNDING;
 use super::pull::Quadratics;
 use super::range::Range;
 use super::skeleton::Edge;
-use super::tile::{LANES, in_blocks, turn};
+use super::stage::Stage;
+use super::tile::{LANES, in_blocks, refill, resize, turn};
 use super::tube::Tube;
 use super::witness::{Witness, load_ends};
 
 /// One period's data, with the witnesses in the skeleton's order.
 #[derive(Clone, Copy)]
 pub struct Scene<'a> {
-    pub model: &'a Model<'a>,
+    pub stage: &'a Stage<'a>,
     pub range: &'a Range,
     pub tube: &'a Tube,
     pub witnesses: &'a [&'a Witness],
 }
 
 /// Working space, with a vertex or an edge in each lane.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Terms {
     /// The bend a of each bus's current, and then its response b.
     pub(super) response: Vec<C32s>,
@@ -44,8 +45,8 @@ pub struct Terms {
     pub(super) feedback: Vec<C32s>,
     /// For each vertex, the largest bends of its edges on the rim, and of its other edges in faces.
     pub(super) at_vertices: [Vec<Largest>; 2],
-    /// The largest bends of all near edges.
-    pub(super) largest: Largest,
+    /// The largest bends of all edges in faces, and of all the centre's near edges.
+    pub(super) largest: [Largest; 2],
 }
 
 /// In blocks: the largest |b| for each quantity, then the largest |a| for each bus.
@@ -55,29 +56,30 @@ pub type Largest = Vec<F32s>;
 pub type Arriving = (Complex, f64);
 
 impl Terms {
-    pub fn new(model: &Model) -> Self {
-        Self {
-            response: vec![C32s::ZERO; model.sweep.slots],
-            radii: vec![F32s::ZERO; model.sweep.slots],
-            sums: vec![F32s::ZERO; model.limit_blocks() * LANES],
-            bends: vec![C32s::ZERO; model.bus_blocks() * LANES],
-            feedback: vec![C32s::ZERO; model.bus_blocks() * LANES],
-            at_vertices: Default::default(),
-            largest: vec![F32s::ZERO; model.limit_blocks()],
+    /// Clears the working space for a proof with this many vertices.
+    pub fn clear(&mut self, stage: &Stage, vertices: usize) {
+        refill(&mut self.response, stage.sweep.slots);
+        refill(&mut self.radii, stage.sweep.slots);
+        resize(&mut self.sums, stage.limit_blocks() * LANES);
+        resize(&mut self.bends, stage.bus_blocks() * LANES);
+        resize(&mut self.feedback, stage.bus_blocks() * LANES);
+        for table in &mut self.at_vertices {
+            table.resize_with(vertices, Vec::new);
+        }
+        for largest in self
+            .at_vertices
+            .iter_mut()
+            .flatten()
+            .chain(&mut self.largest)
+        {
+            refill(largest, stage.limit_blocks());
         }
     }
 
     /// Finds every vertex's g, and returns its tube's radius at the interface.
     #[inline(always)]
     pub fn vertices<S: Simd>(&mut self, simd: S, scene: Scene, out: &mut Quadratics) -> Vec<f64> {
-        let Scene { model, tube, .. } = scene;
-        self.largest.fill(F32s::ZERO);
-        for table in &mut self.at_vertices {
-            table.resize_with(scene.witnesses.len(), || self.largest.clone());
-            table
-                .iter_mut()
-                .for_each(|largest| largest.fill(F32s::ZERO));
-        }
+        let Scene { stage, tube, .. } = scene;
         let mut at_interface = Vec::new();
         let mut tile = [F32s::ZERO; LANES];
         for (witnesses, tables) in scene
@@ -91,11 +93,11 @@ impl Terms {
                 }
                 turn(simd, &tile, &mut self.radii[block * LANES..]);
             }
-            tube.widen(simd, model, &mut self.radii);
-            let radii = &self.radii[model.sweep.interface].0[..witnesses.len()];
+            tube.widen(simd, stage, &mut self.radii);
+            let radii = &self.radii[stage.sweep.interface].0[..witnesses.len()];
             at_interface.extend(radii.iter().map(|&radius| f64::from(radius)));
 
-            for block in 0..model.quantity_blocks() {
+            for block in 0..stage.quantity_blocks() {
                 turn(simd, &self.radii[block * LANES..], &mut tile);
                 let upper = tube.upper[block].load(simd);
                 for ((witness, g), r) in witnesses.iter().zip(&mut *tables).zip(&tile) {
@@ -107,7 +109,7 @@ impl Terms {
                         let lower = lower.load(simd);
                         let least = squares[0].min(squares[1]) - (x[1] - x[0]).norm_sqr() * 0.25;
                         let needed = lower * lower + (lower + r) * (r + r);
-                        g[model.quantity_blocks() + block].store(needed - least);
+                        g[stage.quantity_blocks() + block].store(needed - least);
                     }
                 }
             }
@@ -125,16 +127,15 @@ impl Terms {
         (first, edges): (usize, &[Edge]),
         out: &mut Quadratics,
     ) -> Vec<Arriving> {
-        let Scene { model, tube, .. } = scene;
+        let Scene { stage, tube, .. } = scene;
         if edges[0].is_near() {
             self.near(simd, scene, edges, &out.vertices);
-            tube.widen_tightly(simd, model, &mut self.radii);
         } else {
             self.far(simd, scene, edges, &out.vertices);
-            tube.widen(simd, model, &mut self.radii);
         }
+        tube.widen_tightly(simd, stage, &mut self.radii);
 
-        let (uppers, lowers) = self.sums.split_at_mut(model.quantity_blocks() * LANES);
+        let (uppers, lowers) = self.sums.split_at_mut(stage.quantity_blocks() * LANES);
         for (sums, (radii, upper)) in
             in_blocks(uppers).zip(in_blocks(&mut self.radii).zip(&tube.upper))
         {
@@ -153,8 +154,8 @@ impl Terms {
         out.record(simd, (first, edges), &mut self.sums);
 
         let (bend, radius) = (
-            self.response[model.sweep.interface],
-            self.radii[model.sweep.interface],
+            self.response[stage.sweep.interface],
+            self.radii[stage.sweep.interface],
         );
         (0..edges.len())
             .map(|lane| (super::widen(bend.lane(lane)), f64::from(radius.0[lane])))

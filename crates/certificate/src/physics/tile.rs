@@ -83,6 +83,18 @@ pub fn strips(blocks: usize) -> impl Iterator<Item = Range<usize>> {
         .map(move |first| first..blocks.min(first + STRIP))
 }
 
+/// Changes the length of some working space, and allocates no more than that.
+pub fn resize<T: Clone + Default>(space: &mut Vec<T>, length: usize) {
+    space.reserve_exact(length.saturating_sub(space.len()));
+    space.resize(length, T::default());
+}
+
+/// [`resize`], with zeros throughout.
+pub fn refill<T: Clone + Default>(space: &mut Vec<T>, length: usize) {
+    space.clear();
+    resize(space, length);
+}
+
 /// The values in some blocks, in order.
 pub fn values(blocks: &[F32s]) -> impl Iterator<Item = f32> {
     blocks.iter().flat_map(|block| block.0)

@@ -8,8 +8,9 @@
 use grid::lanes::{F32, F32s, Simd, prelude::*};
 
 use super::Unproven;
-use super::model::{FORMULA_ROUNDING, Model};
+use super::model::FORMULA_ROUNDING;
 use super::range::Range;
+use super::stage::Stage;
 use super::tile::{LANES, blocks, values};
 
 /// How far the floor lies below the witnesses' voltages, unless a limit is higher.
@@ -44,27 +45,21 @@ struct Gain {
 }
 
 impl Tube {
-    /// `uncertainty` is each bus's forecast error, or empty.
-    pub fn new(model: &Model, uncertainty: &[f64], range: &Range) -> Result<Self, Unproven> {
-        let floor: Vec<f32> = (values(&range.least_square).zip(values(&model.lower)))
-            .map(|(square, limit)| (square.sqrt() - HEADROOM).max(limit))
+    pub fn new(stage: &Stage, range: &Range) -> Result<Self, Unproven> {
+        let floor: Vec<f32> = (values(&range.least_square).zip(&stage.model.lower))
+            .map(|(square, &limit)| (square.sqrt() - HEADROOM).max(limit))
             .collect();
-        Self::above(
-            model,
-            uncertainty,
-            &floor,
-            [&range.central_power, &range.power],
-        )
+        Self::above(stage, &floor, [&range.central_power, &range.power])
     }
 
     /// The tube for voltages above `floor`, given each bus's power at the centre and at its largest.
     pub fn above(
-        model: &Model,
-        uncertainty: &[f64],
+        stage: &Stage,
         floor: &[f32],
         [central, largest]: [&[F32s]; 2],
     ) -> Result<Self, Unproven> {
-        let round_up = 1.0 + 2.0 * model.rounding;
+        let uncertainty = &stage.period.uncertainty;
+        let round_up = 1.0 + 2.0 * stage.rounding;
         let per_power: Vec<f32> = floor.iter().map(|floor| round_up / floor).collect();
         let mut doubt = vec![0.0; floor.len()];
         for ((current, radius), per_power) in doubt.iter_mut().zip(uncertainty).zip(&per_power) {
@@ -74,22 +69,23 @@ impl Tube {
             let slope = |bus: usize| {
                 let at = |blocks: &[F32s]| blocks[bus / LANES].0[bus % LANES];
                 let power = pull * at(central) + (1.0 - pull) * at(largest);
-                (power * per_power[bus] + doubt[bus]) / floor[bus] + at(&model.leak) * round_up
+                (power * per_power[bus] + doubt[bus]) / floor[bus]
+                    + stage.model.leak[bus] * round_up
             };
             (0..floor.len()).map(slope).collect()
         };
         let (pull, slopes, gain) = (PULLS.into_iter())
             .find_map(|pull| {
                 let slopes = slopes(pull);
-                Gain::new(model, &slopes).map(|gain| (pull, slopes, gain))
+                Gain::new(stage, &slopes).map(|gain| (pull, slopes, gain))
             })
             .ok_or(Unproven::NearCollapse)?;
 
-        let mut spent = vec![0.0; model.sweep.slots];
+        let mut spent = vec![0.0; stage.sweep.slots];
         if !uncertainty.is_empty() {
-            spent = gain.tight_radii(model, &slopes, &doubt);
+            spent = gain.tight_radii(stage, &slopes, &doubt);
         }
-        let upper: Vec<f32> = (values(&model.upper).zip(&spent))
+        let upper: Vec<f32> = (values(&stage.upper).zip(&spent))
             .map(|(limit, spent)| (limit * (1.0 - FORMULA_ROUNDING) - spent).max(0.0))
             .collect();
         let lower: Vec<f32> = (floor.iter().zip(&spent))
@@ -100,7 +96,7 @@ impl Tube {
             per_power: blocks(&per_power, 0.0),
             upper: blocks(&upper, 0.0),
             lower: blocks(&lower, 0.0),
-            drift: spent[model.sweep.interface],
+            drift: spent[stage.sweep.interface],
             slopes,
             gain,
         })
@@ -108,13 +104,13 @@ impl Tube {
 
     /// Replaces the mismatches in the buses' slots, as currents, by every slot's radius.
     #[inline(always)]
-    pub fn widen<S: Simd>(&self, simd: S, model: &Model, slots: &mut [F32s]) {
-        model.sweep.bound(simd, slots);
+    pub fn widen<S: Simd>(&self, simd: S, stage: &Stage, slots: &mut [F32s]) {
+        stage.sweep.bound(simd, slots);
         let mut alpha = F32::splat(simd, 0.0);
         for (slot, &per_gap) in slots.iter().zip(&self.gain.per_gap) {
             alpha = alpha.max(slot.load(simd) * per_gap);
         }
-        for (slot, &response) in slots[..=model.sweep.interface]
+        for (slot, &response) in slots[..=stage.sweep.interface]
             .iter_mut()
             .zip(&self.gain.response)
         {
@@ -124,22 +120,22 @@ impl Tube {
 
     /// [`Tube::widen`], and then a round of `r = M(f + D r)`, which keeps the radii valid.
     #[inline(always)]
-    pub fn widen_tightly<S: Simd>(&self, simd: S, model: &Model, slots: &mut [F32s]) {
+    pub fn widen_tightly<S: Simd>(&self, simd: S, stage: &Stage, slots: &mut [F32s]) {
         let currents = slots[..self.slopes.len()].to_vec();
-        self.widen(simd, model, slots);
+        self.widen(simd, stage, slots);
         for ((slot, current), &slope) in slots.iter_mut().zip(&currents).zip(&self.slopes) {
             slot.store(slot.load(simd).mul_add(slope, current.load(simd)));
         }
-        model.sweep.bound(simd, slots);
+        stage.sweep.bound(simd, slots);
     }
 }
 
 impl Gain {
     /// Sums the series `y = 1 + M(D y)`, which converges whenever any weights would do.
-    fn new(model: &Model, slopes: &[f32]) -> Option<Self> {
+    fn new(stage: &Stage, slopes: &[f32]) -> Option<Self> {
         let mut weights = vec![1.0; slopes.len()];
         for _ in 0..MOST_ROUNDS {
-            let response = (model.sweep).bound_one(slopes.iter().zip(&weights).map(|(d, y)| d * y));
+            let response = (stage.sweep).bound_one(slopes.iter().zip(&weights).map(|(d, y)| d * y));
             let gaps = || {
                 weights
                     .iter()
@@ -158,8 +154,8 @@ impl Gain {
     }
 
     /// The radii for one large mismatch. Each round of `r = M(f + D r)` keeps them valid.
-    fn tight_radii(&self, model: &Model, slopes: &[f32], currents: &[f32]) -> Vec<f32> {
-        let mut radii = model.sweep.bound_one(currents.iter().copied());
+    fn tight_radii(&self, stage: &Stage, slopes: &[f32], currents: &[f32]) -> Vec<f32> {
+        let mut radii = stage.sweep.bound_one(currents.iter().copied());
         let alpha =
             (radii.iter().zip(&self.per_gap)).fold(0.0, |most, (r, per)| f32::max(most, r * per));
         for (radius, response) in radii.iter_mut().zip(&self.response) {
@@ -167,7 +163,7 @@ impl Gain {
         }
         for _ in 0..4 {
             let moved = currents.iter().zip(slopes).zip(&radii);
-            radii = model.sweep.bound_one(moved.map(|((f, d), r)| f + d * r));
+            radii = stage.sweep.bound_one(moved.map(|((f, d), r)| f + d * r));
         }
         radii
     }

@@ -2,12 +2,12 @@
 //!
 //! Nothing depends on how well the iteration converges. What it leaves becomes the mismatch.
 
+use grid::Complex;
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
-use grid::{Complex, Period};
 use num_complex::Complex32;
 
-use super::model::Model;
-use super::tile::{LANES, turn_complex};
+use super::stage::Stage;
+use super::tile::{LANES, refill, resize, turn_complex};
 use super::{Dispatch, Unproven, narrow, widen};
 
 /// Witnesses that one sweep solves. Each takes a lane for each end of the band.
@@ -19,7 +19,7 @@ const SETTLED: f32 = 2e-5;
 /// A state at both ends of the band, in blocks.
 #[derive(Clone, Debug, Default)]
 pub struct Witness {
-    /// The model's quantities, of which the bus voltages come first.
+    /// The stage's quantities, of which the bus voltages come first.
     pub quantities: Vec<[C32s; 2]>,
     /// The current that each bus injects.
     pub currents: Vec<[C32s; 2]>,
@@ -30,7 +30,7 @@ pub struct Witness {
 }
 
 /// Working space for the power flows, with one case in each lane.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Flows {
     powers: Vec<C32s>,
     currents: Vec<C32s>,
@@ -38,13 +38,11 @@ pub struct Flows {
 }
 
 impl Flows {
-    pub fn new(model: &Model) -> Self {
-        let buses = vec![C32s::ZERO; model.bus_blocks() * LANES];
-        Self {
-            powers: buses.clone(),
-            currents: buses,
-            response: vec![C32s::ZERO; model.sweep.slots],
-        }
+    /// Fits the working space to a period.
+    pub fn fit(&mut self, stage: &Stage) {
+        refill(&mut self.powers, stage.bus_blocks() * LANES);
+        refill(&mut self.currents, stage.bus_blocks() * LANES);
+        refill(&mut self.response, stage.sweep.slots);
     }
 
     /// Solves up to [`AT_ONCE`] dispatches into their slots. No result depends on its neighbours.
@@ -52,42 +50,41 @@ impl Flows {
     pub fn solve<S: Simd>(
         &mut self,
         simd: S,
-        model: &Model,
-        period: &Period,
+        stage: &Stage,
         dispatches: &[(usize, Dispatch)],
         witnesses: &mut [Witness],
     ) -> Result<(), Unproven> {
-        let interface = F32s(std::array::from_fn(|lane| model.day.band[lane % 2] as f32));
-        self.inject(model, period, dispatches);
-        self.iterate(simd, model, interface.load(simd));
-        let sane = self.sane(simd, model, interface.load(simd));
+        let interface = F32s(std::array::from_fn(|lane| stage.day.band[lane % 2] as f32));
+        self.inject(stage, dispatches);
+        self.iterate(simd, stage, interface.load(simd));
+        let sane = self.sane(simd, stage, interface.load(simd));
         for (index, &(slot, _)) in dispatches.iter().enumerate() {
             if (sane >> (2 * index)) & 0b11 != 0b11 {
                 return Err(Unproven::NoPowerFlow(slot));
             }
-            let arriving = self.response[model.sweep.interface];
+            let arriving = self.response[stage.sweep.interface];
             let witness = &mut witnesses[slot];
             witness.supplied = [0, 1].map(|end| {
-                model.idle_current.centre * model.day.band[end]
+                stage.model.idle_current.centre * stage.day.band[end]
                     - widen(arriving.lane(2 * index + end))
             });
-            (witness.quantities).resize(model.quantity_blocks(), Default::default());
-            (witness.currents).resize(model.bus_blocks(), Default::default());
-            witness.mismatch.resize(model.bus_blocks(), F32s::ZERO);
+            resize(&mut witness.quantities, stage.quantity_blocks());
+            resize(&mut witness.currents, stage.bus_blocks());
+            resize(&mut witness.mismatch, stage.bus_blocks());
         }
-        self.store(simd, model, dispatches, witnesses);
+        self.store(simd, stage, dispatches, witnesses);
         Ok(())
     }
 
     #[inline(always)]
-    fn inject(&mut self, model: &Model, period: &Period, dispatches: &[(usize, Dispatch)]) {
-        for (power, &fixed) in self.powers.iter_mut().zip(&period.fixed) {
+    fn inject(&mut self, stage: &Stage, dispatches: &[(usize, Dispatch)]) {
+        for (power, &fixed) in self.powers.iter_mut().zip(&stage.period.fixed) {
             *power = C32s::splat(narrow(fixed));
         }
         // Spare lanes repeat a dispatch, so they take no extra rounds.
         let lanes: [&[Complex32]; LANES] =
             std::array::from_fn(|lane| dispatches[lane / 2 % dispatches.len()].1[lane % 2]);
-        for (index, device) in model.day.devices.iter().enumerate() {
+        for (index, device) in stage.day.devices.iter().enumerate() {
             let power = &mut self.powers[device.bus];
             for (lane, outputs) in lanes.iter().enumerate() {
                 power.set_lane(lane, power.lane(lane) + outputs[index]);
@@ -96,7 +93,7 @@ impl Flows {
     }
 
     #[inline(always)]
-    fn iterate<S: Simd>(&mut self, simd: S, model: &Model, interface: F32<S>) {
+    fn iterate<S: Simd>(&mut self, simd: S, stage: &Stage, interface: F32<S>) {
         let zero = F32::splat(simd, 0.0);
         self.currents.fill(C32s::ZERO);
         self.response.fill(C32s::ZERO);
@@ -115,7 +112,7 @@ impl Flows {
                 current.store(kept);
                 slot.store(kept);
             }
-            model.sweep.solve(simd, &mut self.response);
+            stage.sweep.solve(simd, &mut self.response);
             moving &= change.simd_gt(size * SETTLED);
             if !moving.any_true() {
                 break;
@@ -125,11 +122,12 @@ impl Flows {
 
     /// A bit for each lane whose numbers are in the ranges that the rounding bounds assume.
     #[inline(always)]
-    fn sane<S: Simd>(&self, simd: S, model: &Model, interface: F32<S>) -> u64 {
+    fn sane<S: Simd>(&self, simd: S, stage: &Stage, interface: F32<S>) -> u64 {
         let mut sane = interface.simd_eq(interface);
-        for (bus, power) in self.powers.iter().enumerate() {
-            let capacity = model.capacity[bus / LANES].0[bus % LANES];
-            let mut voltage = self.response[bus].load(simd);
+        for ((power, &capacity), slot) in
+            self.powers.iter().zip(&stage.capacity).zip(&self.response)
+        {
+            let mut voltage = slot.load(simd);
             voltage.re += interface;
             sane &= power.load(simd).norm_sqr().simd_le(capacity * capacity)
                 & voltage.re.simd_ge(0.25)
@@ -142,25 +140,25 @@ impl Flows {
     fn store<S: Simd>(
         &self,
         simd: S,
-        model: &Model,
+        stage: &Stage,
         dispatches: &[(usize, Dispatch)],
         witnesses: &mut [Witness],
     ) {
         let [mut quantities, mut currents, mut powers] = [[C32s::ZERO; LANES]; 3];
-        for block in 0..model.quantity_blocks() {
+        for block in 0..stage.quantity_blocks() {
             turn_complex(simd, &self.response[block * LANES..], &mut quantities);
             for (lane, quantity) in quantities.iter_mut().enumerate() {
-                quantity.accumulate(model.idle[block].load(simd) * model.day.band[lane % 2] as f32);
+                quantity.accumulate(stage.idle[block].load(simd) * stage.day.band[lane % 2] as f32);
             }
             for (&(slot, _), ends) in dispatches.iter().zip(quantities.as_chunks().0) {
                 witnesses[slot].quantities[block] = *ends;
             }
-            if block >= model.bus_blocks() {
+            if block >= stage.bus_blocks() {
                 continue;
             }
             turn_complex(simd, &self.currents[block * LANES..], &mut currents);
             turn_complex(simd, &self.powers[block * LANES..], &mut powers);
-            let rounding = model.upper[block].load(simd) * model.rounding;
+            let rounding = stage.upper[block].load(simd) * stage.rounding;
             for (index, &(slot, _)) in dispatches.iter().enumerate() {
                 let [v, i, s] = [
                     load_ends(simd, &quantities.as_chunks().0[index]),
@@ -168,7 +166,7 @@ impl Flows {
                     load_ends(simd, &powers.as_chunks().0[index]),
                 ];
                 let at_ends = larger([s[0] - v[0].mul_conj(i[0]), s[1] - v[1].mul_conj(i[1])]);
-                let noise = larger(i) * rounding + model.noise[block].load(simd);
+                let noise = larger(i) * rounding + stage.noise[block].load(simd);
                 witnesses[slot].mismatch[block].store(at_ends + inside_band(v, i) + noise);
                 witnesses[slot].currents[block] = currents.as_chunks().0[index];
             }
