@@ -75,7 +75,7 @@ impl Replica {
         let (log, log_writer) = LogStore::open(disk.clone(), tuning.log_room_bytes).await?;
         let peers = Arc::new(Peers::new(id, boot, world.addresses, world.lanes));
         peers.learn_addresses(log.addresses());
-        let local = LocalPayloads::open(disk, tuning.reserve_bytes).await?;
+        let local = LocalPayloads::new(disk, tuning.reserve_bytes);
         let payloads = Arc::new(Payloads::new(
             id,
             local,

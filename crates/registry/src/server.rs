@@ -23,6 +23,8 @@ const BULK_SILENCE: Duration = Duration::from_secs(3);
 /// Every area may connect at once, as after a restart.
 const BACKLOG: u32 = 4096;
 const MAX_THREADS: usize = 8;
+/// Each thread keeps some of the memory that it has freed, so more of them mostly cost memory.
+const DISK_THREADS: usize = 32;
 
 /// Runs a replica until it fails, or is told to stop.
 pub fn run(config: Config) -> anyhow::Result<()> {
@@ -32,6 +34,7 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     runtime
         .worker_threads(threads)
+        .max_blocking_threads(DISK_THREADS)
         .enable_all()
         .build()?
         .block_on(serve(config))

@@ -1,14 +1,26 @@
 //! The measurement itself, which is the same for every store.
 
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures::future::try_join_all;
+use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;
 
 use crate::Figures;
 
 const SMALL_WRITE_EVERY: Duration = Duration::from_millis(10);
+
+/// Runs the small writes and their connections. They come from other processes in real life, so
+/// they mustn't queue behind this one's own work on the uploads.
+pub static APART: LazyLock<Runtime> = LazyLock::new(|| {
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(1)
+        .enable_all()
+        .build();
+    runtime.expect("a thread can be started")
+});
 
 /// Starts all the uploads at once. Until they are done, starts a small write every 10 ms, whether
 /// or not the last has been answered.
@@ -27,6 +39,7 @@ where
         let mut ticks = tokio::time::interval(SMALL_WRITE_EVERY);
         loop {
             ticks.tick().await;
+            let _apart = APART.enter();
             small_writes.push(timed(small_write(small_writes.len())));
         }
     };

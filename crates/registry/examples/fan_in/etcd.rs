@@ -51,7 +51,9 @@ pub async fn run(
     }
     let mut channels = Vec::new();
     for url in for_clients.iter().cycle().take(values.len() + 1) {
+        let apart = channels.is_empty().then(|| burst::APART.enter());
         let channel = Endpoint::new(url.clone())?.connect_lazy();
+        drop(apart);
         while put(channel.clone(), "ready".into(), Bytes::new())
             .await
             .is_err()

@@ -117,13 +117,20 @@ pub async fn start(
         .await?;
     let settings = Default::default();
     admin.call(Begin { start, settings }).await?;
-    let names = (0..areas + WITHDRAWERS).map(name);
-    let join = async |area: String| enrol(&admin, connect(Role::Area, &area)?, area).await;
-    let areas: Vec<_> = stream::iter(names)
-        .map(join)
-        .buffered(16)
-        .try_collect()
-        .await?;
+    let join = async |index| {
+        let joining = enrol(
+            admin.clone(),
+            connect(Role::Area, &name(index))?,
+            name(index),
+        );
+        if index < areas {
+            joining.await
+        } else {
+            burst::APART.spawn(joining).await?
+        }
+    };
+    let joined = stream::iter(0..areas + WITHDRAWERS).map(join).buffered(16);
+    let areas = joined.try_collect().await?;
     Ok(Fleet {
         servers,
         addresses: peers.map(|peer| peer.address).collect(),
@@ -153,7 +160,7 @@ pub struct Area {
     session: Session,
 }
 
-async fn enrol(admin: &Client, client: Client, name: String) -> Result<Area> {
+async fn enrol(admin: Client, client: Client, name: String) -> Result<Area> {
     let enrol = Enrol {
         area: name.clone(),
         operator: "operator".into(),

@@ -3,7 +3,6 @@
 //! There is no index to load or to keep in step, so a start takes no longer as payloads pile up.
 
 use std::io::{self, ErrorKind};
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
@@ -15,7 +14,6 @@ use tokio::sync::Semaphore;
 
 /// The folder of payloads, within a replica's state folder.
 pub const PAYLOAD_FOLDER: &str = "payloads";
-const DRAFT_FOLDER: &str = "incoming";
 /// How many bytes of summaries go to the disk at once. A sync of the log waits behind all of them.
 const WRITING_BYTES: usize = 4 << 20;
 /// What even the smallest write counts as, since it has a thread and syncs of its own.
@@ -33,7 +31,8 @@ pub enum Purpose {
 pub struct LocalPayloads {
     pub disk: Arc<dyn Disk>,
     reserve_bytes: u64,
-    drafts: AtomicU64,
+    /// One for each first byte of a digest, so that two writes of one payload never overlap.
+    shards: Arc<[Mutex<()>; 256]>,
     writes: Semaphore,
     /// Archive pages that wait for the next snapshot, each before the page that links to it.
     pages: Mutex<Vec<(Digest, Bytes)>>,
@@ -57,19 +56,14 @@ pub fn read(disk: &dyn Disk, digest: Digest) -> io::Result<Option<Bytes>> {
 }
 
 impl LocalPayloads {
-    pub async fn open(disk: Arc<dyn Disk>, reserve_bytes: u64) -> io::Result<Self> {
-        offload(&disk, |disk| {
-            let mut drafts = disk.list(DRAFT_FOLDER)?.into_iter();
-            drafts.try_for_each(|name| disk.remove(&format!("{DRAFT_FOLDER}/{name}")))
-        })
-        .await?;
-        Ok(Self {
+    pub fn new(disk: Arc<dyn Disk>, reserve_bytes: u64) -> Self {
+        Self {
             disk,
             reserve_bytes,
-            drafts: AtomicU64::new(0),
+            shards: Arc::new([const { Mutex::new(()) }; 256]),
             writes: Semaphore::new(WRITING_BYTES),
             pages: Mutex::default(),
-        })
+        }
     }
 
     pub fn is_down_to_reserve(&self) -> bool {
@@ -88,26 +82,20 @@ impl LocalPayloads {
             ),
             Purpose::Schedule => (self.reserve_bytes / 4, None),
         };
-        let draft = format!(
-            "{DRAFT_FOLDER}/{}",
-            self.drafts.fetch_add(1, Ordering::Relaxed)
-        );
+        let shards = self.shards.clone();
         offload(&self.disk, move |disk| {
             if disk.free_bytes()? < keep_free + bytes.len() as u64 {
                 let message = "the disk's last free space is kept for the log and for schedules";
                 return Err(io::Error::new(ErrorKind::StorageFull, message));
             }
             let digest = Digest::of(&bytes);
-            let saved = disk.write(&draft, 0, &bytes).and_then(|()| {
-                if !Bug::PayloadAcknowledgedBeforeSync.is_planted() {
-                    disk.sync(&draft)?;
-                }
-                disk.rename(&draft, &payload_path(digest))
-            });
-            if saved.is_err() {
-                disk.remove(&draft)?;
+            let _only_writer = shards[usize::from(digest.0[0])].lock();
+            if Bug::PayloadAcknowledgedBeforeSync.is_planted() {
+                return disk
+                    .write(&payload_path(digest), 0, &bytes)
+                    .map(|()| digest);
             }
-            saved.map(|()| digest)
+            disk::replace(disk, &payload_path(digest), &bytes).map(|()| digest)
         })
         .await
     }
