@@ -3,7 +3,7 @@
 use std::f64::consts::TAU;
 
 use certificate::outer::Hint;
-use certificate::polygon::{cross, dot, nearest_along};
+use certificate::polygon::{Polygon, cross, dot, nearest_along};
 use certificate::{Decoder, Draft, Frame, Role, Witness};
 use grid::{Complex, Day, Period};
 
@@ -18,6 +18,8 @@ const LARGE_SHARE: f64 = 0.004;
 const WELL_INSIDE: f64 = 0.01;
 /// The outer bound costs the same for any eight hints.
 const MOST_HINTS: usize = 16;
+/// A ring with this much area for its squared radius needs no nudge, unless it is to shrink.
+const WIDE_SHARE: f64 = 0.3;
 const NUDGE_DIRECTIONS: usize = 12;
 
 /// A dispatch on its way to becoming a witness.
@@ -88,7 +90,7 @@ impl Sketch {
 
     pub fn retreated(&self, Retreat { keep, nudge_mva }: Retreat) -> Self {
         let mut sketch = if nudge_mva > 0.0 {
-            self.nudged(nudge_mva)
+            self.nudged(nudge_mva, keep)
         } else {
             self.clone()
         };
@@ -98,16 +100,34 @@ impl Sketch {
         sketch
     }
 
-    /// For a set with no inside: each ring's farthest points in even directions, pushed `mva` further.
-    fn nudged(&self, mva: f64) -> Self {
+    /// For a set with no inside: each thin ring's farthest points in even directions, pushed `mva` further.
+    fn nudged(&self, mva: f64, keep: f32) -> Self {
         let (mut points, mut rings) = (Vec::new(), Vec::new());
         for ring in &self.rings {
-            rings.push((points.len()..).take(NUDGE_DIRECTIONS).collect());
+            let own = || ring.iter().map(|&index| &self.points[index]);
+            let outline = Polygon(own().map(|point| point.exchange).collect());
+            let reach = own()
+                .map(|point| (point.exchange - self.centre.exchange).norm())
+                .fold(0.0, f64::max);
+            let is_wide = keep == 1.0 && outline.area() > WIDE_SHARE * reach * reach;
+            rings.push(
+                (points.len()..)
+                    .take(if is_wide {
+                        ring.len()
+                    } else {
+                        NUDGE_DIRECTIONS
+                    })
+                    .collect(),
+            );
+            if is_wide {
+                points.extend(own().cloned());
+                continue;
+            }
             for turn in 0..NUDGE_DIRECTIONS {
                 let direction = Complex::cis(TAU * turn as f64 / NUDGE_DIRECTIONS as f64);
-                let ring = ring.iter().map(|&index| &self.points[index]);
+
                 let farthest =
-                    ring.max_by(|a, b| dot(direction, a.exchange - b.exchange).total_cmp(&0.0));
+                    own().max_by(|a, b| dot(direction, a.exchange - b.exchange).total_cmp(&0.0));
                 points.push(Point {
                     nudge: direction * mva,
                     ..farthest.unwrap_or(&self.centre).clone()

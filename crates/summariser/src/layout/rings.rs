@@ -21,8 +21,11 @@ impl Layout {
             let below = rings.last().filter(|_| level + 1 < self.levels);
             let mut ring = below.cloned().unwrap_or_default();
             ring.extend((0..self.probes.len()).filter(|&lane| self.probes[lane].level == level));
-            self.sort_round(&mut ring);
-            while let Some(place) = self.most_sunken(&ring, level) {
+            // The lowest ring can be a mere curve, whose two sides only the directions tell apart.
+            self.sort_round(&mut ring, if level == 0 { 0.5 } else { 1e-3 });
+            while level > 0
+                && let Some(place) = self.most_sunken(&ring, level)
+            {
                 ring.remove(place);
             }
             rings.push(ring);
@@ -30,18 +33,18 @@ impl Layout {
         rings
     }
 
-    fn sort_round(&self, lanes: &mut [usize]) {
+    /// Orders probes by their angle, once each is pushed along its direction by a share of the radius.
+    fn sort_round(&self, lanes: &mut [usize], push: f64) {
         let points = || lanes.iter().map(|&lane| self.probes[lane].point);
         let middle = points().sum::<Complex>() / lanes.len() as f64;
         let spread = points()
             .map(|point| (point - middle).l1_norm())
             .fold(1e-12, f64::max);
-        // Probes that share a corner keep the order of their directions.
         lanes.sort_by_cached_key(|&lane| {
             let Probe {
                 point, direction, ..
             } = self.probes[lane];
-            ((point - middle + direction * (1e-3 * spread)).arg() * 1e15) as i64
+            ((point - middle + direction * (push * spread)).arg() * 1e15) as i64
         });
     }
 
