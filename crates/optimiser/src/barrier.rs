@@ -47,11 +47,13 @@ impl Hard {
     }
 
     /// Takes the change in `g` along the new direction.
+    #[inline(always)]
     pub fn respond(&mut self, change: f64, aim: Aim, reach: &mut Reach) {
         let d_dual = (self.product(aim) + self.dual * change) / self.slack - self.dual;
         self.point_along(-change, d_dual, reach);
     }
 
+    #[inline(always)]
     pub fn point_along(&mut self, d_slack: f64, d_dual: f64, reach: &mut Reach) {
         (self.d_slack, self.d_dual) = (d_slack, d_dual);
         reach.include(self);
@@ -123,15 +125,16 @@ impl Soft {
 
     /// The inverse of the weight.
     pub fn compliance(&self) -> f64 {
-        self.under.slack / self.under.dual
-            + self.over.slack / self.over.dual
-            + LEAST_COMPLIANCE * ORDINARY_PRICE / (ORDINARY_PRICE + self.under.dual)
+        let [under, over] = self.reciprocals();
+        self.under.slack * under
+            + self.over.slack * over
+            + LEAST_COMPLIANCE * (ORDINARY_PRICE * under).min(1.0)
     }
 
     /// The step changes the multiplier by `(strain + Δg) / compliance`.
     pub fn strain(&self, aim: Aim) -> f64 {
-        self.value + self.under.product(aim) / self.under.dual
-            - self.over.product(aim) / self.over.dual
+        let [under, over] = self.reciprocals();
+        self.value + self.under.product(aim) * under - self.over.product(aim) * over
     }
 
     /// The change in the multiplier if `g` stayed as it is.
@@ -140,20 +143,31 @@ impl Soft {
     }
 
     /// Takes the change in `g` along the new direction.
+    #[inline(always)]
     pub fn respond(&mut self, change: f64, aim: Aim, reach: &mut Reach) {
         self.respond_to_dual((self.strain(aim) + change) / self.compliance(), aim, reach);
     }
 
+    #[inline(always)]
     pub fn respond_to_dual(&mut self, d_dual: f64, aim: Aim, reach: &mut Reach) {
-        for (side, d_dual) in [(&mut self.under, d_dual), (&mut self.over, -d_dual)] {
-            let d_slack = (side.product(aim) - side.slack * d_dual) / side.dual - side.slack;
+        let [under, over] = self.reciprocals();
+        let mut follow = |side: &mut Hard, d_dual: f64, reciprocal: f64| {
+            let d_slack = (side.product(aim) - side.slack * d_dual) * reciprocal - side.slack;
             side.point_along(d_slack, d_dual, reach);
-        }
+        };
+        follow(&mut self.under, d_dual, under);
+        follow(&mut self.over, -d_dual, over);
     }
 
     pub fn advance(&mut self, step: Step) {
         self.under.advance(step);
         self.over.advance(step);
+    }
+
+    /// Of the two multipliers, with one division.
+    fn reciprocals(&self) -> [f64; 2] {
+        let both = 1.0 / (self.under.dual * self.over.dual);
+        [both * self.over.dual, both * self.under.dual]
     }
 }
 
@@ -176,6 +190,7 @@ pub struct Reach {
 }
 
 impl Reach {
+    #[inline(always)]
     fn include(&mut self, limit: &Hard) {
         // Comparing first keeps the divisions out of the common case.
         if -limit.d_slack > self.primal_use * limit.slack {

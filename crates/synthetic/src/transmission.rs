@@ -113,7 +113,7 @@ impl Builder {
         let stations =
             std::array::from_fn(|_| self.add_bus(110.0, half_load / STATIONS_PER_RING as f64));
 
-        let transformer_mva = peak_mva * self.random.random_range(0.55..0.85);
+        let transformer_mva = peak_mva * self.random.random_range(0.45..0.7);
         self.add_branch(
             [hub, busbar],
             transformer_mva,
@@ -155,7 +155,7 @@ impl Builder {
             let is_joined_below = column == 0 || self.random.random_bool(0.6);
             let below = zones.get(index + width).filter(|_| is_joined_below);
             for other in beside.into_iter().chain(below) {
-                let share = self.random.random_range(0.25..0.55);
+                let share = self.random.random_range(0.15..0.45);
                 let rating = share * 0.5 * (zone.peak_mva + other.peak_mva);
                 let impedance = Complex::new(0.006, 0.06) * self.random.random_range(0.6..1.4);
                 self.add_branch([zone.hub, other.hub], rating, impedance, 0.05);

@@ -27,7 +27,7 @@ const NEARNESS: f64 = 1e-6;
 
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
 pub enum Unusable {
-    #[error("no series of setpoints meets all of its facets and links")]
+    #[error("no series of setpoints was found that meets all of its facets and links")]
     Empty,
     #[error("a period has more than {} columns", columns::WIDTH)]
     TooManyColumns,
@@ -149,7 +149,7 @@ impl AreaSet {
     }
 
     pub(crate) fn contains(&self, point: &[Columns]) -> bool {
-        self.shape.excess(point) <= MARGIN
+        self.shape.contains(point)
     }
 
     /// How far P is from the plan, summed over the periods.
@@ -183,5 +183,5 @@ fn find_inside(shape: &Shape, barrier: f64) -> Option<AreaIterate<'_>> {
             break;
         }
     }
-    (shape.excess(&iterate.point) == 0.0).then_some(iterate)
+    (iterate.relaxation == 0.0 && shape.contains(&iterate.point)).then_some(iterate)
 }

@@ -15,6 +15,9 @@ const MOST_LINK_PAIRS: usize = 4_000_000;
 /// The lower bound holds over this distance in a column that has no bounds of its own.
 const MOST_EXTENT: f64 = 1e3;
 
+/// A generous share of the terms' sizes for the rounding in a sum.
+const ROUNDING: f64 = 1e-14;
+
 pub struct Shape {
     pub periods: Vec<Period>,
     /// Sorted by their last period, which keeps a chain's factor banded.
@@ -31,6 +34,8 @@ pub struct Period {
     pub width: usize,
     /// How far apart any two values of each column can be.
     pub extent: Columns,
+    /// Each column's largest coefficient in any facet or link.
+    pub largest: Columns,
     pub facets: Facets,
     /// The links that involve it, ascending, and their coefficients.
     pub links: Vec<u32>,
@@ -50,6 +55,7 @@ impl Shape {
             plan: Complex::new(period.plan[0], period.plan[1]),
             width: period.columns.len(),
             extent: extent(&period.facets),
+            largest: largest(&period.facets),
             facets: Facets::new(&period.facets),
             links: Vec::new(),
             coefficients: Vec::new(),
@@ -67,6 +73,7 @@ impl Shape {
                     period.coefficients.push(Columns::default());
                 }
                 period.coefficients[period.links.len() - 1].0[column] += coefficient;
+                period.largest.0[column] = period.largest.0[column].max(coefficient.abs());
             }
         }
         let pairs: usize = periods.iter().map(|period| period.links.len().pow(2)).sum();
@@ -93,6 +100,16 @@ impl Shape {
             link_starts,
             periods,
         })
+    }
+
+    /// Whether the registry will find the point inside, in whatever order it adds up the terms.
+    pub fn contains(&self, point: &[Columns]) -> bool {
+        let sizes = self
+            .periods
+            .iter()
+            .zip(point)
+            .map(|(period, x)| period.largest.dot(&Columns(x.0.map(f64::abs))));
+        self.excess(point) + ROUNDING * sizes.sum::<f64>() <= 2.0 * MARGIN
     }
 
     /// How far the point is outside the worst facet or link. It is infinite for a broken point.
@@ -129,6 +146,18 @@ impl Shape {
         }
         values
     }
+}
+
+fn largest(facets: &summary::Facets) -> Columns {
+    let mut largest = Columns::default();
+    for (normal, _) in facets.iter() {
+        largest
+            .0
+            .iter_mut()
+            .zip(normal)
+            .for_each(|(most, a)| *most = most.max(a.abs()));
+    }
+    largest
 }
 
 /// Only a facet over one column gives it away cheaply.

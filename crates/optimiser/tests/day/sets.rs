@@ -89,6 +89,18 @@ fn a_column_that_only_a_link_bounds_is_no_trouble() {
 }
 
 #[test]
+fn a_set_with_no_far_side_still_gets_setpoints_inside_it() {
+    let mut fleet = Fleet::generated(4, PERIODS, 3);
+    fleet.members[3].summary = summary(
+        PERIODS,
+        [5.0, 0.0],
+        &[[1.0, 0.0, 10.0], [0.0, 1.0, 10.0]],
+        Vec::new(),
+    );
+    assert_eq!(fleet.solve().violations, Default::default());
+}
+
+#[test]
 fn sets_with_nothing_in_them_are_unusable() {
     let refusal = |summary: Summary| AreaSet::new(&summary).err();
     let crossed = rectangle([4.0, 3.999], [0.0, 1.0]);
