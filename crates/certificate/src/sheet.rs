@@ -218,7 +218,7 @@ impl Sheet {
     }
 
     /// Checks the three conditions.
-    pub(crate) fn supports(&self, facets: &[Facet]) -> Result<(), &'static str> {
+    pub fn supports(&self, facets: &[Facet]) -> Result<(), &'static str> {
         let floors = || {
             [&Facet::GROUND]
                 .into_iter()

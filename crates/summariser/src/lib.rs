@@ -91,7 +91,7 @@ impl Settings {
                 reach: 0.998,
                 most_rings: 4,
                 most_probes: 10 * tracer::LANES,
-                settling_rounds: 5,
+                settling_rounds: 4,
                 standing_use: 0.25,
                 is_full: true,
             },

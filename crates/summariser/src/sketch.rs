@@ -88,6 +88,18 @@ impl Sketch {
         }
     }
 
+    /// The area within the outermost ring, in MVA².
+    pub fn area(&self) -> f64 {
+        let ring = &self.rings[self.rings.len() - 1];
+        Polygon(
+            ring.iter()
+                .map(|&index| self.points[index].exchange)
+                .collect(),
+        )
+        .area()
+        .max(f64::MIN_POSITIVE)
+    }
+
     pub fn retreated(&self, Retreat { keep, nudge_mva }: Retreat) -> Self {
         let mut sketch = if nudge_mva > 0.0 {
             self.nudged(nudge_mva, keep)

@@ -1,8 +1,10 @@
 //! One thread's walk along its periods: trace, draft, prove, and carry the lanes forward.
 
 use certificate::physics::Prover;
-use certificate::polygon::dot;
-use certificate::{Checker, Frame, ProvenPeriod, Rejected, Role, Sheet, least_use};
+use certificate::polygon::{Polygon, dot};
+use certificate::{
+    Checker, Facet, Frame, ProvenPeriod, ProvenSheet, Rejected, Role, Sheet, least_use,
+};
 use grid::{Complex, Day, Period};
 use tracer::{LANES, Margin, Task};
 
@@ -16,6 +18,10 @@ use crate::{Effort, Error, facets, outer, poles, retreat};
 const SETTLING: Pace = Pace {
     turn: 0.2,
     moves: 10,
+};
+const RETRYING: Pace = Pace {
+    turn: 0.1,
+    moves: 4,
 };
 /// From one period to the next, where every change costs the tracer iterations.
 const WALKING: Pace = Pace {
@@ -54,7 +60,19 @@ struct Walker<'a> {
     layout: Layout,
     /// How far down the list of nudges the last thin period had to go.
     last_retreat: usize,
+    /// The share of its traced outline that a period has lately kept.
+    usually_kept: f64,
     /// The share of the day's energy that its periods may still need beyond their own shares.
+    spare_use: f64,
+}
+
+/// A period that is ready for the checker to bound.
+struct Attempt {
+    proven: ProvenSheet,
+    facets: Vec<Facet>,
+    /// Within its walls, in MVA².
+    area: f64,
+    /// The standing use that it needs beyond its own share.
     spare_use: f64,
 }
 
@@ -73,6 +91,7 @@ impl Job<'_> {
             across: Across::new(self.model, self.meter),
             prover: Prover::new(self.checker.model()),
             last_retreat: 0,
+            usually_kept: 1.0,
             spare_use: SPARE_USE * periods.len() as f64 / self.day.periods as f64,
             layout: Layout::new(
                 self.levels.len(),
@@ -106,11 +125,12 @@ impl Job<'_> {
             if proven.is_empty() {
                 walker.settle(period, &figures, &mut sketch)?;
             }
-            walker.trace(period, &figures, &mut sketch)?;
-            if let Some(plan) = self.on_plan(period, &figures) {
-                sketch.include(plan);
-            }
-            proven.push((period, walker.prove(period, &figures, sketch)?));
+            let Attempt {
+                proven: sheet,
+                facets,
+                ..
+            } = walker.best_of_two(period, &figures, sketch)?;
+            proven.push((period, self.checker.bound(sheet, facets)?));
             walker.layout.adapt(WALKING);
             self.meter.finish(1)?;
         }
@@ -155,6 +175,39 @@ impl Walker<'_> {
             self.layout.adapt(SETTLING);
         }
         Ok(())
+    }
+
+    /// Traces and proves a period. One that keeps clearly less of its outline than those before it
+    /// has a probe astray, so it gets a second go with the layout adapted to it.
+    fn best_of_two(
+        &mut self,
+        period: usize,
+        figures: &Period,
+        mut sketch: Sketch,
+    ) -> Result<Attempt, Error> {
+        let mut go = |walker: &mut Self| {
+            walker.trace(period, figures, &mut sketch)?;
+            if let Some(plan) = walker.job.on_plan(period, figures) {
+                sketch.include(plan);
+            }
+            let attempt = walker.prove(period, figures, &sketch)?;
+            Ok::<_, Error>((attempt.area / sketch.area(), attempt))
+        };
+        let (mut kept, mut best) = go(self)?;
+        let Effort {
+            is_full, tolerance, ..
+        } = self.job.effort;
+        if is_full && kept < (self.usually_kept - tolerance / 2.0).min(1.0 - 1.5 * tolerance) {
+            self.layout.adapt(RETRYING);
+            if let Ok(second) = go(self)
+                && second.1.area > best.area
+            {
+                (kept, best) = second;
+            }
+        }
+        self.usually_kept += 0.3 * (kept.clamp(0.0, 1.0) - self.usually_kept);
+        self.spare_use -= best.spare_use;
+        Ok(best)
     }
 
     /// Runs every probe, and makes the sketch's rings of where they end.
@@ -214,9 +267,9 @@ impl Walker<'_> {
         &mut self,
         period: usize,
         figures: &Period,
-        traced: Sketch,
-    ) -> Result<ProvenPeriod, Error> {
-        let mut setback = match self.attempt(period, figures, &traced) {
+        traced: &Sketch,
+    ) -> Result<Attempt, Error> {
+        let mut setback = match self.attempt(period, figures, traced) {
             Ok(proven) => return Ok(proven),
             Err(setback) => setback,
         };
@@ -254,7 +307,7 @@ impl Walker<'_> {
         period: usize,
         figures: &Period,
         sketch: &Sketch,
-    ) -> Result<ProvenPeriod, Setback> {
+    ) -> Result<Attempt, Setback> {
         let Job {
             day,
             checker,
@@ -277,11 +330,15 @@ impl Walker<'_> {
         let least = least_use(&facets)
             .filter(|least| *least <= most_use)
             .ok_or(Setback::Thin(swing))?;
-        let proven = checker
-            .bound(proven, facets)
-            .map_err(|_| Setback::Thin(swing))?;
-        self.spare_use -= (least - own_use).max(0.0);
-        Ok(proven)
+        sheet.supports(&facets).map_err(|_| Setback::Thin(swing))?;
+        let walls = facets.iter().filter(|facet| facet.slope == 0.0);
+        let area = Polygon::within(walls.map(|wall| wall.side(0.0))).area();
+        Ok(Attempt {
+            proven,
+            facets,
+            area,
+            spare_use: (least - own_use).max(0.0),
+        })
     }
 
     /// Tells the layout how much the proof's blends sag along the outermost ring.
