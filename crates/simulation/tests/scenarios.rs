@@ -91,6 +91,14 @@ fn the_whole_cluster_returns_from_a_power_cut_with_two_disks_gone() {
 }
 
 #[test]
+fn empty_replicas_under_the_old_numbers_carry_on_from_a_surviving_minority() {
+    let mut world = world(14, 5);
+    world.run_for(Duration::from_secs(2));
+    restart(&mut world, &REPLICAS[..3], Loss::Wipe);
+    assert_clean(world);
+}
+
+#[test]
 fn every_disk_can_be_wiped_in_turn() {
     let mut world = world(4, 3);
     for name in &REPLICAS[..3] {

@@ -46,6 +46,10 @@ impl Replica {
                     index = choice.last.index,
                     "recovered"
                 );
+                // A newly formed cluster has one entry, which only one replica holds at first.
+                if choice.last.index > 0 && round.majority_is_empty(choice) {
+                    tracing::warn!("most disks are empty: whatever only they held is lost");
+                }
                 return self.log.adopt(image).await;
             }
             drop(turn);

@@ -154,6 +154,12 @@ impl Round {
         (is_majority(voters, running) || all_answered).then_some(choice)
     }
 
+    /// Whether a majority has no log at all, so that acknowledged entries may be gone with them.
+    pub fn majority_is_empty(&self, choice: Choice) -> bool {
+        let empty = |id| self.answers.get(&id).is_some_and(|it| it.last.is_none());
+        is_majority(&self.answers[&choice.source].voters, empty)
+    }
+
     /// The best of the answers, enough or not. `None` if none has a log.
     pub fn best_so_far(&self) -> Option<Choice> {
         let answers = self.answers.iter();

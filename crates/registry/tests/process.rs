@@ -1,0 +1,93 @@
+//! A replica on a real disk and real sockets: its config, its folder and its health endpoint.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::path::Path;
+use std::time::Duration;
+
+use flexgate_registry::{Config, LOG_FILE, Peer, run};
+use protocol::calls::Form;
+use protocol::pki::Authority;
+use protocol::{Client, Connection, Member};
+
+fn config(folder: &Path) -> (Config, Authority) {
+    let authority = Authority::create(&folder.join("authority")).unwrap();
+    let identity = authority.issue(&"replica:1".parse().unwrap(), &folder.join("keys"));
+    let held = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let [listen, metrics] = held.each_ref().map(|it| it.local_addr().unwrap());
+    let config = Config {
+        id: 1,
+        listen,
+        state_dir: folder.join("state"),
+        metrics_listen: Some(metrics),
+        reserve_mb: Some(1),
+        identity: identity.unwrap(),
+        replicas: Vec::new(),
+    };
+    (config, authority)
+}
+
+fn refusal(config: Config) -> String {
+    format!("{:#}", run(config).unwrap_err())
+}
+
+/// Asks until the answer holds `expected`.
+fn wait_for(address: SocketAddr, path: &str, expected: &str) {
+    let get = || {
+        let (mut socket, mut answer) = (TcpStream::connect(address)?, String::new());
+        write!(socket, "GET {path} HTTP/1.0\r\n\r\n")?;
+        socket.read_to_string(&mut answer).map(|_| answer)
+    };
+    let answers = (0..1200).map(|_| get().unwrap_or_default());
+    let mut answers = answers.inspect(|_| std::thread::sleep(Duration::from_millis(50)));
+    assert!(answers.any(|it| it.contains(expected)), "{:?}", get());
+}
+
+#[tokio::test]
+async fn a_replica_is_healthy_only_once_formed_and_keeps_its_folder_to_itself() {
+    let folder = tempfile::tempdir().unwrap();
+    let (config, authority) = config(folder.path());
+    let (own, metrics) = (config.clone(), config.metrics_listen.unwrap());
+    std::thread::spawn(|| run(own));
+    wait_for(metrics, "/health", "recovering");
+    wait_for(metrics, "/metrics", "flexgate_registry_serving 0");
+
+    let address = config.listen.to_string();
+    let identity = authority.issue(&"admin:a".parse().unwrap(), &folder.path().join("admin"));
+    let admin = Client::connect(&Connection {
+        replicas: vec![address.clone()],
+        identity: identity.unwrap(),
+        history: None,
+    });
+    let members = vec![Member { id: 1, address }];
+    admin.unwrap().call(Form { members }).await.unwrap();
+    wait_for(metrics, "/health", "200 OK");
+    wait_for(metrics, "/metrics", "flexgate_registry_leading 1");
+
+    let twin = std::thread::spawn(|| refusal(config)).join().unwrap();
+    assert!(twin.contains("another replica is using"), "{twin}");
+}
+
+#[test]
+fn a_replica_listed_twice_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut config, _) = config(folder.path());
+    let address = config.listen.to_string();
+    config.replicas = vec![Peer { id: 1, address }; 2];
+    assert_eq!(refusal(config), "replicas: 1 is listed twice");
+}
+
+#[test]
+fn a_log_of_another_version_is_refused_and_left_alone() {
+    let folder = tempfile::tempdir().unwrap();
+    let (config, _) = config(folder.path());
+    let format = disk::Format {
+        name: "registry log",
+        version: 999,
+    };
+    let (log, bytes) = (config.state_dir.join(LOG_FILE), format.encode(&()).unwrap());
+    std::fs::create_dir(&config.state_dir).unwrap();
+    std::fs::write(&log, &bytes).unwrap();
+    assert!(refusal(config).contains("version 999"));
+    assert_eq!(std::fs::read(log).unwrap(), bytes);
+}
