@@ -1,211 +1,177 @@
-//! Bounds the exchange along eight directions at once, from any prices.
+//! Bounds the exchange along sixteen directions at once, from any prices.
 //!
-//! Add to `direction · exchange` each bus's power balance times its price, and each limit's and
-//! cut's slack times a price that isn't negative. On a feasible state that can only raise it. The
-//! sum is linear in the devices' outputs, and is `-v* A v` in the voltages. If eliminating every
-//! bus but the interface meets only positive pivots, its maximum over all voltages is known.
+//! Add the priced terms to `direction · exchange`. On a feasible state that can only raise it. The
+//! sum is linear in the devices' outputs, the flows and the squared voltages, and each of those has
+//! a known range. Good prices leave next to nothing on the flows and on voltages within their limits.
 
-use grid::lanes::{C64, C64s, F64, F64s, Simd, prelude::*};
-use grid::{Complex, Period};
+use grid::lanes::{C32, F32, F32s, Simd, prelude::*};
 
-use super::Bounder;
-use super::flows::Cut;
-use super::reach::reach;
-use crate::physics::disc::abs;
+use super::Problem;
+use super::flows::Ceiling;
+use super::lines::ROUNDING;
+use super::polygon::Curve;
+use super::prices::Prices;
+use crate::physics::{narrow, widen};
 
-/// The relative rounding error of a sum of millions of terms.
-const SUM_ROUNDING: f64 = 1e-9;
+const LANES: usize = F32s::LANES;
+/// How many terms are added in `f32` before their sum moves on to `f64`.
+const BLOCK: usize = 32;
 
-/// One set of prices in each lane.
-#[derive(Clone, Debug)]
-pub struct Prices {
-    /// Of each bus's power. The interface's is minus the direction.
-    pub power: Vec<C64s>,
-    /// Of each bus's squared voltage: positive for its upper limit, and negative for its lower.
-    pub voltage: Vec<F64s>,
-    /// Of each link's cut, and of its squared rating.
-    pub links: Vec<[F64s; 2]>,
-    /// Of the squared limits of some branch ends, each given as twice its branch plus its end.
-    pub terminals: Vec<(usize, F64s)>,
-}
-
-/// `v* A v = sum of diagonal |v|² + sum of 2 Re(entry v_high v_low*)`, in the pattern of the
-/// eliminated network.
-#[derive(Clone, Debug)]
-pub struct Form {
-    pub diagonal: Vec<F64s>,
-    pub entries: Vec<C64s>,
-}
-
-impl Bounder<'_> {
-    /// The bound in each lane, per unit, or infinity. It holds for the given interface voltage.
+impl Problem<'_> {
+    /// Each lane's bound at its end of the band. It may be infinite, or not a number.
+    /// `voltages` is working space, one for each bus.
     #[inline(always)]
-    pub(super) fn bound<S: Simd>(
+    pub fn curves<S: Simd>(
         &self,
         simd: S,
-        (period, cuts): (&Period, &[Cut]),
         prices: &Prices,
-        interface: F64<S>,
-        form: &mut Form,
-    ) -> F64s {
-        let assembled = self.assemble(simd, cuts, prices, form);
-        let (definite, eliminated) = self.eliminate(simd, form);
-        // The computed pivots are exact for a slightly different A, and the voltages are bounded.
-        let rounding = (assembled + eliminated) * self.form_rounding;
-        let bound = self.constant(simd, period, cuts, prices) + rounding
-            - form.diagonal[0].load(simd) * interface * interface;
-        let infinity = F64::splat(simd, f64::INFINITY);
-        (definite & bound.is_finite())
-            .select(bound, infinity)
-            .into()
-    }
-
-    /// Fills in A. Returns the sum of its terms' magnitudes.
-    #[inline(always)]
-    fn assemble<S: Simd>(&self, simd: S, cuts: &[Cut], prices: &Prices, form: &mut Form) -> F64<S> {
-        let mut size = F64::splat(simd, 0.0);
-        form.entries.fill(C64s::ZERO);
-        for (diagonal, price) in form.diagonal.iter_mut().zip(&prices.voltage) {
-            *diagonal = *price;
-            size += price.load(simd).abs();
-        }
-        let idle = prices.power[0].load(simd) * self.circuit.leaks[0].centre;
-        form.diagonal[0].accumulate(idle.re);
-        size += idle.norm();
-        for (index, link) in self.circuit.links.iter().enumerate() {
-            let (high, low, stiffness) = self.link_terms(simd, index, &cuts[index], prices);
-            form.diagonal[link.high].accumulate(high.re + stiffness);
-            form.diagonal[link.low].accumulate(low.re + stiffness);
-            form.entries[self.entry_of_link[index]].store(link_entry(high, low, stiffness));
-            size += (taxicab(high) + taxicab(low) + stiffness * 2.0) * 2.0;
-        }
-        for &(index, price) in &prices.terminals {
-            let (link, [high, low]) = self.terminals[index];
-            let (price, ends) = (price.load(simd).abs(), &self.circuit.links[link]);
-            form.diagonal[ends.high].accumulate(price * high.norm_sqr());
-            form.diagonal[ends.low].accumulate(price * low.norm_sqr());
-            form.entries[self.entry_of_link[link]]
-                .accumulate(C64::splat(simd, high * low.conj()) * price);
-            size += price * (abs(high) + abs(low)).powi(2);
-        }
-        size
-    }
-
-    /// A link's part of A: each end's price times its coupling, and the weight of `|v_high - v_low|²`.
-    #[inline(always)]
-    pub(super) fn link_terms<S: Simd>(
-        &self,
-        simd: S,
-        index: usize,
-        cut: &Cut,
-        prices: &Prices,
-    ) -> (C64<S>, C64<S>, F64<S>) {
-        let link = &self.circuit.links[index];
-        let [of_cut, of_rating] = &prices.links[index];
-        let (of_cut, of_rating) = (of_cut.load(simd).abs(), of_rating.load(simd).abs());
-        let low = prices.power[link.low].load(simd) - C64::splat(simd, cut.centre * 2.0) * of_cut;
-        (
-            prices.power[link.high].load(simd) * link.couplings[0].centre,
-            low * link.couplings[1].centre,
-            (of_cut + of_rating) * link.couplings[1].centre.norm_sqr(),
-        )
-    }
-
-    /// Leaves the interface's pivot in its diagonal. Returns whether all others were positive, and
-    /// the sum of the factors' magnitudes.
-    #[inline(always)]
-    fn eliminate<S: Simd>(
-        &self,
-        simd: S,
-        form: &mut Form,
-    ) -> (<F64<S> as SimdBase<S>>::Mask, F64<S>) {
-        let mut size = F64::splat(simd, 0.0);
-        let mut definite = size.simd_eq(size);
-        for bus in (1..form.diagonal.len()).rev() {
-            let pivot = form.diagonal[bus].load(simd);
-            definite &= pivot.simd_gt(0.0);
-            let (inverse, first) = (pivot.recip(), self.first_entries[bus]);
-            let neighbours = &self.circuit.pivots[bus].neighbours;
-            let mut row = pivot;
-            for (place, high) in neighbours.iter().enumerate() {
-                let entry = form.entries[first + place].load(simd);
-                form.diagonal[high.bus].accumulate(-entry.norm_sqr() * inverse);
-                row += entry.norm_sqr() * inverse;
-                for (other, low) in neighbours[..place].iter().enumerate() {
-                    let fill = form.entries[first + other].load(simd).mul_conj(entry) * -inverse;
-                    form.entries[self.entry(high.bus, low.bus)].accumulate(fill);
-                }
+        ends: [usize; LANES],
+        voltages: &mut [F32s],
+    ) -> [Curve; LANES] {
+        let (lines, mut sum) = (self.lines, Sum::new(simd));
+        let mut feed_losses = F32s::ZERO;
+        voltages.fill(F32s::ZERO);
+        for (index, line) in lines.lines.iter().enumerate() {
+            let (ceiling, bus) = (self.ceiling(index), &lines.buses[line.child]);
+            let terms = prices.terms(simd, lines, index, Some(&ceiling));
+            let (price, drop) = (
+                prices.power[line.child].load(simd),
+                prices.drops[line.slot].load(simd),
+            );
+            voltages[line.child].accumulate(drop + terms.voltage);
+            voltages[line.parent].accumulate(-drop);
+            if lines.feed == Some(index) {
+                feed_losses = terms.losses.into();
             }
-            size += row * (neighbours.len() + 1) as f64;
-        }
-        (definite, size + form.diagonal[0].load(simd).abs())
-    }
 
-    /// The most of the terms without voltages, rounded up.
-    #[inline(always)]
-    fn constant<S: Simd>(&self, simd: S, period: &Period, cuts: &[Cut], prices: &Prices) -> F64<S> {
-        let mut sum = Sum::new(simd);
-        for (bus, &fixed) in period.fixed.iter().enumerate() {
-            let (price, of_voltage) =
-                (prices.power[bus].load(simd), prices.voltage[bus].load(simd));
-            let [least, most] = self.voltages[bus];
-            sum.add(price.dot(C64::splat(simd, fixed)));
-            sum.add(taxicab(price) * self.leaked[bus]);
-            sum.add((of_voltage * (least * least)).max(of_voltage * (most * most)));
+            let (power, loss) = (
+                ceiling.current * bus.voltages[1],
+                line.length * ceiling.current.powi(2),
+            );
+            let widest = bus.voltages[1] + lines.buses[line.parent].voltages[1];
+            let of_power =
+                taxicab(prices.power[line.parent].load(simd)) * (1.0 + line.skew) + taxicab(price);
+            let of_drop = (widest + line.length * ceiling.current).powi(2);
+            let size = of_power * (power + loss) + drop.abs() * of_drop + terms.size;
+            sum.add(
+                taxicab(terms.power - price) * power + size * line.rounding,
+                terms.constant,
+            );
         }
-        for (index, device) in self.day.devices.iter().enumerate() {
-            let price = prices.power[device.bus].load(simd);
-            sum.add(reach(simd, self.day, period, index, price));
-        }
-        for ((cut, [of_cut, of_rating]), rating) in
-            cuts.iter().zip(&prices.links).zip(&self.ratings)
+        for (index, (bus, &fixed)) in lines
+            .buses
+            .iter()
+            .zip(&self.period.fixed)
+            .enumerate()
+            .skip(1)
         {
-            sum.add(of_cut.load(simd).abs() * cut.bound);
-            sum.add(of_rating.load(simd).abs() * rating[1].powi(2).min(f64::MAX));
+            let (price, fixed) = (prices.power[index].load(simd), narrow(fixed));
+            let of_voltage = voltages[index].load(simd);
+            let padding = bus.leak + ROUNDING as f32 * fixed.l1_norm();
+            sum.add(
+                price.dot(C32::splat(simd, fixed)) + taxicab(price) * padding,
+                (of_voltage * bus.squares[0]).max(of_voltage * bus.squares[1]),
+            );
         }
-        for &(index, price) in &prices.terminals {
-            let limit = self.day.network.branches[index / 2].limits[index % 2];
-            sum.add(price.load(simd).abs() * (limit * limit));
+        for range in &self.ranges {
+            let price = prices.power[range.bus].load(simd);
+            sum.add(
+                range.reach(simd, price),
+                taxicab(price) * (ROUNDING as f32 * range.size),
+            );
         }
-        sum.total + sum.size * SUM_ROUNDING
+        sum.flush();
+        std::array::from_fn(|lane| {
+            let square = self.band[ends[lane]].powi(2);
+            let of_interface = f64::from(voltages[0].0[lane]) * square;
+            let bound = sum.totals[lane] + prices.constant(lane) + of_interface;
+            self.curve(prices, lane, square, feed_losses.0[lane], bound)
+        })
     }
-}
 
-#[inline(always)]
-pub fn link_entry<S: Simd>(high: C64<S>, low: C64<S>, stiffness: F64<S>) -> C64<S> {
-    let mut entry = (high.conj() + low) * -0.5;
-    entry.re -= stiffness;
-    entry
+    /// A line's ceiling. Where one line feeds the whole area, its current follows from the exchange.
+    /// Its losses are then left out of the sum, to become a curvature, so the largest of all the
+    /// losses needs no ceiling.
+    #[inline(always)]
+    pub fn ceiling(&self, line: usize) -> Ceiling {
+        match self.lines.feed == Some(line) {
+            true => Ceiling {
+                current: self.ceilings[line].current,
+                ..Ceiling::default()
+            },
+            false => self.ceilings[line],
+        }
+    }
+
+    /// What a lane's bound says about the exchange.
+    fn curve(&self, prices: &Prices, lane: usize, square: f64, losses: f32, bound: f64) -> Curve {
+        let (direction, leak) = (
+            -widen(prices.power[0].lane(lane)),
+            f64::from(self.lines.buses[0].leak),
+        );
+        let (curvature, power) = self.lines.feed.map_or((0.0, 0.0), |feed| {
+            let scale = square * widen(self.lines.lines[feed].ratio).norm_sqr();
+            (
+                f64::from(losses.max(0.0)) / scale,
+                scale.sqrt() * f64::from(self.ceilings[feed].current),
+            )
+        });
+        Curve {
+            direction,
+            curvature,
+            origin: self.lines.idle * square - self.period.fixed[0],
+            bound: bound + leak * (direction.l1_norm() + 2.0 * curvature * power),
+        }
+    }
 }
 
 /// At least the magnitude, with no square root.
 #[inline(always)]
-pub fn taxicab<S: Simd>(value: C64<S>) -> F64<S> {
+fn taxicab<S: Simd>(value: C32<S>) -> F32<S> {
     value.re.abs() + value.im.abs()
 }
 
-/// A sum, and the sum of its terms' magnitudes.
+/// A sum that is rounded up.
 struct Sum<S: Simd> {
-    total: F64<S>,
-    size: F64<S>,
+    totals: [f64; LANES],
+    /// The sum of the latest terms, the sum of their magnitudes, and their number.
+    block: F32<S>,
+    size: F32<S>,
+    count: usize,
 }
 
 impl<S: Simd> Sum<S> {
     #[inline(always)]
     fn new(simd: S) -> Self {
-        let zero = F64::splat(simd, 0.0);
+        let zero = F32::splat(simd, 0.0);
         Self {
-            total: zero,
+            totals: [0.0; LANES],
+            block: zero,
             size: zero,
+            count: 0,
         }
     }
 
     #[inline(always)]
-    fn add(&mut self, term: F64<S>) {
-        self.total += term;
-        self.size += term.abs();
+    fn add(&mut self, one: F32<S>, other: F32<S>) {
+        self.block += one + other;
+        self.size += one.abs() + other.abs();
+        self.count += 1;
+        if self.count == BLOCK {
+            self.flush();
+        }
+    }
+
+    /// The allowance also covers the few roundings within each term.
+    #[inline(always)]
+    fn flush(&mut self) {
+        let block = self.size.mul_add(BLOCK as f32 * f32::EPSILON, self.block);
+        for (total, part) in self.totals.iter_mut().zip(block.to_array()) {
+            *total += f64::from(part);
+        }
+        *self = Self {
+            totals: self.totals,
+            ..Self::new(block.simd)
+        };
     }
 }
-
-/// A branch end's current, as the factors of its link's higher and lower voltage.
-pub type Factors = [Complex; 2];

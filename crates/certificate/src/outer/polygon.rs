@@ -15,7 +15,7 @@ const PASSES: usize = 4;
 /// A unit normal, and how far the polygon reaches along it.
 pub type Side = (Complex, f64);
 
-/// Every feasible exchange S has `direction · S - curvature |S - origin|² <= bound`.
+/// Every feasible exchange S has `direction · (S - origin) - curvature |S - origin|² <= bound`.
 #[derive(Clone, Copy, Debug)]
 pub struct Curve {
     pub direction: Complex,
@@ -26,7 +26,8 @@ pub struct Curve {
 
 impl Curve {
     fn excess(&self, point: Complex) -> f64 {
-        dot(self.direction, point) - self.curvature * (point - self.origin).norm_sqr() - self.bound
+        let offset = point - self.origin;
+        dot(self.direction, offset) - self.curvature * offset.norm_sqr() - self.bound
     }
 
     /// Where a segment first breaks the bound, on its way from a point that keeps it to one that doesn't.
