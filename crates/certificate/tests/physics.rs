@@ -271,3 +271,23 @@ fn a_centre_beyond_a_changed_limit_names_it() {
         })
     ));
 }
+
+/// Runs itself again on AVX2, and compares every bit of many proofs.
+#[test]
+fn instruction_sets_agree() {
+    const NAME: &str = "instruction_sets_agree";
+    let proofs: Vec<_> = (0..40)
+        .map(|seed| some_case(10 * seed).prove(&POLES))
+        .collect();
+    let digest = summary::Digest::of(format!("{proofs:?}").as_bytes()).to_string();
+    println!("{digest}");
+    if std::env::var_os("FLEXGATE_SIMD").is_none() {
+        let mut again = std::process::Command::new(std::env::current_exe().unwrap());
+        let output = again
+            .args([NAME, "--nocapture"])
+            .env("FLEXGATE_SIMD", "avx2")
+            .output()
+            .unwrap();
+        assert!(String::from_utf8_lossy(&output.stdout).contains(&digest));
+    }
+}

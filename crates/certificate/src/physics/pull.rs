@@ -29,11 +29,8 @@ const LOWER_RANKS_PART: f64 = 1e-3;
 pub struct Quadratics {
     /// For each vertex k, Q_kk in the stage's blocks.
     pub vertices: Vec<Vec<F32s>>,
-    /// For each vertex k, which of `groups` has twice Q_0k, and in which lane.
-    spokes: Vec<(usize, usize)>,
-    /// For each limit, the sums of 16 edges. Only the first `kept` groups are this period's.
-    groups: Vec<Vec<F32s>>,
-    kept: usize,
+    /// For each vertex k, twice Q_0k.
+    spokes: Vec<Vec<f32>>,
     /// The entries off the diagonal that are positive, doubled, with their edge and their limit.
     positive: Vec<(usize, usize, f32)>,
 }
@@ -58,22 +55,17 @@ impl Odds {
 impl Quadratics {
     pub fn clear(&mut self, stage: &Stage, vertices: usize) {
         self.vertices.resize_with(vertices, Vec::new);
-        for row in &mut self.vertices {
-            resize(row, stage.limit_blocks());
+        self.spokes.resize_with(vertices, Vec::new);
+        for (diagonal, spoke) in self.vertices.iter_mut().zip(&mut self.spokes) {
+            resize(diagonal, stage.limit_blocks());
+            resize(spoke, stage.limit_blocks() * LANES);
         }
-        self.spokes.resize(vertices, (0, 0));
-        self.kept = 0;
         self.positive.clear();
     }
 
-    /// Takes twice Q_jk for each limit, with an edge in each lane. It may swap `sums` for a spare.
+    /// Takes twice Q_jk for each limit, with an edge in each lane.
     #[inline(always)]
-    pub fn record<S: Simd>(
-        &mut self,
-        simd: S,
-        (first, edges): (usize, &[Edge]),
-        sums: &mut Vec<F32s>,
-    ) {
+    pub fn record<S: Simd>(&mut self, simd: S, (first, edges): (usize, &[Edge]), sums: &[F32s]) {
         for (limit, twice) in sums.iter().enumerate() {
             for lane in
                 failing(twice.load(simd).simd_le(0.0).to_bitmask() | u64::MAX << edges.len())
@@ -81,18 +73,12 @@ impl Quadratics {
                 self.positive.push((first + lane, limit, twice.0[lane]));
             }
         }
-        if edges.iter().any(|edge| edge.spoke().is_some()) {
-            for (lane, edge) in edges.iter().enumerate() {
-                if let Some(k) = edge.spoke() {
-                    self.spokes[k] = (self.kept, lane);
+        for (lane, edge) in edges.iter().enumerate() {
+            if let Some(k) = edge.spoke() {
+                for (kept, twice) in self.spokes[k].iter_mut().zip(sums) {
+                    *kept = twice.0[lane % LANES];
                 }
             }
-            if self.kept == self.groups.len() {
-                self.groups.push(Vec::new());
-            }
-            resize(&mut self.groups[self.kept], sums.len());
-            std::mem::swap(&mut self.groups[self.kept], sums);
-            self.kept += 1;
         }
     }
 
@@ -165,8 +151,8 @@ impl Quadratics {
     }
 
     fn pulled(&self, limit: usize, entry: f64, [(j, p_j), (k, p_k)]: [(usize, f64); 2]) -> f64 {
-        let spoke = |(group, lane): (usize, usize)| f64::from(self.groups[group][limit].0[lane]);
-        let spokes = p_j * spoke(self.spokes[k]) + p_k * spoke(self.spokes[j]);
+        let spokes =
+            p_j * f64::from(self.spokes[k][limit]) + p_k * f64::from(self.spokes[j][limit]);
         entry + 0.5 * spokes + p_j * p_k * at(&self.vertices[CENTRE], limit)
     }
 

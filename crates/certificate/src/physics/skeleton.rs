@@ -22,7 +22,7 @@ pub enum Rank {
 pub struct Skeleton {
     /// Each vertex's slot. The centre is first.
     pub vertices: Vec<usize>,
-    /// In order of rank.
+    /// Each comes after the edges of a lower rank that share a vertex with it, and far ones come last.
     pub edges: Vec<Edge>,
 }
 
@@ -43,6 +43,10 @@ pub struct Edge {
 impl Edge {
     pub fn is_near(&self) -> bool {
         self.rank <= Rank::Centre
+    }
+
+    fn later(&self) -> usize {
+        self.ends[0].max(self.ends[1])
     }
 
     /// Its other end, if one is the centre.
@@ -69,7 +73,6 @@ impl Skeleton {
             .collect();
         let ranks = ranks(vertices.len(), &faces, &poles);
 
-        // Sorting by the later vertex keeps each run of edges on few witnesses, which suits the cache.
         let mut found = BTreeMap::<(usize, usize), Edge>::new();
         for face in faces.iter().chain([&BTreeSet::new()]) {
             let mut cell: Vec<usize> = face
@@ -101,7 +104,18 @@ impl Skeleton {
             }
         }
         let mut edges: Vec<Edge> = found.into_values().collect();
-        edges.sort_by_key(|edge| (edge.rank, edge.spoke().is_none()));
+        // A spoke follows its vertex's last edge at once, while their witnesses are in the cache.
+        let mut last = vec![0; vertices.len()];
+        for edge in edges.iter().filter(|edge| edge.rank < Rank::Centre) {
+            for end in edge.ends {
+                last[end] = last[end].max(edge.later());
+            }
+        }
+        edges.sort_by_key(|edge| match edge.rank {
+            Rank::Inner => (Rank::Inner, edge.later(), false),
+            Rank::Centre => (Rank::Inner, last[edge.ends[0]], true),
+            rank => (rank, edge.later(), false),
+        });
         for edge in &mut edges {
             edge.around.sort_unstable();
             edge.around.dedup();

@@ -118,7 +118,7 @@ impl Terms {
     }
 
     /// Finds c for up to 16 edges that are all near, or all far. The first has the index `first`.
-    /// Edges must come in order of rank.
+    /// Edges must come in the skeleton's order.
     #[inline(always)]
     pub fn edges<S: Simd>(
         &mut self,
@@ -151,7 +151,7 @@ impl Terms {
                 sums[lane].accumulate((r + 2.0 * lower.0[lane]) * r);
             }
         }
-        out.record(simd, (first, edges), &mut self.sums);
+        out.record(simd, (first, edges), &self.sums);
 
         let (bend, radius) = (
             self.response[stage.sweep.interface],
