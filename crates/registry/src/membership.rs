@@ -56,7 +56,15 @@ impl Replica {
         );
         let turn = self.starting.lock().await;
         if self.raft.get().is_none() {
-            self.peers.learn_addresses(members.clone());
+            // A replica with an empty disk has only its config to find the others by.
+            let known = self.peers.others();
+            for id in members.keys().filter(|&&id| id != self.id) {
+                ensure!(
+                    known.contains(id),
+                    "`replicas` in replica {}'s config lacks {id}",
+                    self.id
+                );
+            }
             let round = self.ask_around().await;
             if round.best_so_far().is_none() {
                 let silent = self.silent_in(&round);

@@ -59,8 +59,19 @@ async fn a_replica_is_healthy_only_once_formed_and_keeps_its_folder_to_itself() 
         identity: identity.unwrap(),
         history: None,
     });
-    let members = vec![Member { id: 1, address }];
-    admin.unwrap().call(Form { members }).await.unwrap();
+    let admin = admin.unwrap();
+    let member = |id| Member {
+        id,
+        address: address.clone(),
+    };
+    let members = vec![member(1), member(2)];
+    let unlisted = admin.call_at(&address, Form { members }).await.unwrap_err();
+    assert!(
+        unlisted.to_string().contains("config lacks 2"),
+        "{unlisted}"
+    );
+    let members = vec![member(1)];
+    admin.call(Form { members }).await.unwrap();
     wait_for(metrics, "/health", "200 OK");
     wait_for(metrics, "/metrics", "flexgate_registry_leading 1");
 

@@ -130,7 +130,9 @@ impl Replica {
 
     fn report_wait(&self, round: &Round) {
         let silent = self.silent_in(round);
-        if round.best_so_far().is_none() {
+        if self.peers.others().is_empty() {
+            tracing::warn!("waiting to be formed: `replicas` in the config lists no other to ask");
+        } else if round.best_so_far().is_none() {
             tracing::warn!(
                 ?silent,
                 "no replica that answers has a log: is the cluster formed?"

@@ -1,0 +1,75 @@
+# The registry
+
+## The problem
+
+380 areas may save 920 kB each at the same instant, on five replicas with fsync and TLS. That must take
+under 1.15 s, a withdrawal in the middle of it under 100 ms, and a replica under 500 MB. Nothing
+acknowledged is ever deleted, yet neither a snapshot nor a restart may slow down as history grows.
+
+Figures are from the `fan_in` example on a quiet 32-core AMD EPYC virtual machine, whose five replicas
+share one disk. Each is the median of three runs. On the machine used for building, the same burst took
+1.1 to 3.2 s, so no choice was made from those runs.
+
+## Payloads in the log, or beside it
+
+Both were built. The loser is `alternatives/payloads-in-the-log.patch`.
+
+| | all saved | a small write, p50 | p99 | peak memory |
+| --- | --- | --- | --- | --- |
+| inside the log | 1,938 ms | 827 ms | 1,694 ms | 872 MB |
+| beside it | 901 ms | 9 ms | 86 ms | 167 MB |
+
+In the log, every byte goes through the leader, in order, and a small write waits behind all of it.
+
+## Tuning the burst
+
+| change | all saved | small write, p50 | p99 | memory |
+| --- | --- | --- | --- | --- |
+| five copies at once, 64 writes at once on each replica | 1,164 ms | 38 ms | 196 ms | 318 MB |
+| 4 writes at once | 1,341 ms | 11 ms | 155 ms | 321 MB |
+| 2 writes at once | 1,647 ms | 7 ms | 114 ms | 328 MB |
+| 4 writes, and 8 uploads at once in place of 32 | 1,437 ms | 10 ms | 112 ms | 169 MB |
+| **4 MB of writes, 8 MB of uploads, a majority of copies first** | 901 ms | 9 ms | 86 ms | 167 MB |
+| the same with 16 MB of each | 839 ms | 28 ms | 117 ms | 228 MB |
+| the same with mimalloc | 1,008 ms | 10 ms | 115 ms | 245 MB |
+| the same with 16 threads in place of 8 | 972 ms | 10 ms | 113 ms | 195 MB |
+
+- A small write's median is set by how much is queued at the disk ahead of the log's sync. So payload
+  writes are limited, and the log file is filled with zeros in advance, which spares its syncs any
+  change of metadata.
+- Three copies are all that an acknowledgement needs. Sending only those *always* would leave every
+  payload waiting for repair, and a slow replica on the path of ordinary uploads. So it happens only
+  while uploads are queueing.
+- Wrong guess: that page faults made the allocator the limit. mimalloc was no faster, and larger.
+- Wrong guess: that bytes were the cost. 380 summaries of 80 kB took 706 ms, so files were. Drafts were
+  written in one shared folder and moved. A small C program doing only the file work took 530 ms that
+  way and 360 ms with each draft beside its file, which was adopted. With no draft it took 290 ms, but
+  then a file's existence wouldn't prove it whole, and repair would have to read everything.
+- The benchmark first made its small writes from the runtime that was also encrypting 350 MB, and so
+  timed its own queue as well. They now have a thread of their own, for etcd too. The tables above are
+  from before that change and the one to drafts.
+
+## One file for each payload
+
+Pack files with group commit would need an index from digest to place. It must be loaded at a start, or
+kept on disk in step with the packs, and it grows for ever. With one file each, the file system is the
+index, a damaged payload is repaired by writing its file again, and a backup is a copy. The price is two
+syncs a payload and 27 million files a year. Packs were not built. In a real storm summaries arrive over
+several seconds, so the cost for each file is not on the cycle's path.
+
+## History as a tree of pages
+
+The first plan was one sorted table in redb. A new replica would then need a second transfer protocol
+beside Raft's snapshot, with its own resumption, and redb scans its file after a crash unless every
+commit pays for quick repair. Content-addressed pages reuse what payloads already have: checksums, fetch
+on a miss, repair and backup. A page needs no sync until the next snapshot, since the log can produce it
+again. What was given up is lookup by key: a query names a kind of record and a range of cycles, and one
+area's whole history reads every page of versions.
+
+## The log
+
+The log is bounded by snapshots to a few thousand entries, so it lives in memory and in one file, and no
+storage engine is needed. The snapshot is that file's first record.
+
+Followers forward writes and ask the leader for a read index, so clients spread over all replicas and
+never look for the leader. Only a fifth of them lose their connection when it dies.
