@@ -225,7 +225,8 @@ fn spread(mut hints: Vec<(Complex, u8, &Hint)>) -> Vec<(u8, Hint)> {
                     normals[1],
                     around[0].0 + normals[0] * Complex::I * along - around[1].0,
                 ),
-                (false, true) => 0.0,
+                (false, true) => dot(normals[0], around[0].0 - around[1].0)
+                    .min(dot(normals[2], around[2].0 - around[1].0)),
                 (false, false) => f64::INFINITY,
             }
         };
