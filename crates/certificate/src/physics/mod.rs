@@ -41,7 +41,6 @@ use range::Range;
 pub use reserve::Reserves;
 use skeleton::Skeleton;
 use stage::Stage;
-pub(crate) use stage::corner;
 use terms::{Scene, Terms};
 use tube::Tube;
 use witness::{Flows, Witness};
