@@ -95,15 +95,22 @@ impl<'a> Joint<'a> {
         let aims: Vec<Aim> = predictors.iter().enumerate().map(aim).collect();
         let gap = self.correct(&aims, &mut coupling, fine * self.barrier);
 
-        let change = (coupling.rounds as f64 / WANTED_ROUNDS).clamp(0.3, 3.0);
+        // Where the grid is concave, areas swing from step to step unless they are damped too.
+        let is_concave = self.periods.iter().any(GridIterate::is_concave);
+        let change = if is_concave {
+            3.0
+        } else {
+            (coupling.rounds as f64 / WANTED_ROUNDS).clamp(0.3, 3.0)
+        };
         self.damping = (self.damping * change).clamp(DAMPINGS[1], DAMPINGS[2]);
         (self.steps, self.rounds) = (self.steps + 1, self.rounds + coupling.rounds);
         gap.after
     }
 
-    /// Where only areas can balance the grid, what the coupling leaves over is dear to settle.
-    pub fn couple_tighter(&mut self) {
+    /// Puts more into balance, since where only areas can restore it, settling is dear.
+    pub fn tighten(&mut self) {
         self.coupling_error /= 30.0;
+        self.periods.iter_mut().for_each(GridIterate::calm);
     }
 
     /// The cost of an hour of each period, as if the grid were in balance.

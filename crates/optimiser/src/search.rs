@@ -8,6 +8,9 @@ use crate::joint::Joint;
 use crate::{Area, Ending, Offer, Outcome, Outlook, Transmission, Violations};
 
 const MOST_STEPS: usize = 70;
+/// After this many steps it looks for a proof every few steps, whatever the gap.
+const PATIENT_STEPS: usize = 36;
+const STEPS_A_LATE_PROOF: usize = 6;
 const MOST_PROOFS: usize = 8;
 
 /// The share of the possible savings that may be left unproven.
@@ -65,7 +68,8 @@ impl Search {
                     return;
                 }
                 wanted_gap = multiple * self.allowance(joint.cost());
-                if gap <= wanted_gap && taken > proofs {
+                let is_overdue = joint.steps >= PATIENT_STEPS && taken >= STEPS_A_LATE_PROOF;
+                if (gap <= wanted_gap && taken > proofs) || is_overdue {
                     break;
                 }
             }
@@ -75,7 +79,7 @@ impl Search {
             if self.is_optimal() || !can_go_on {
                 return;
             }
-            joint.couple_tighter();
+            joint.tighten();
             multiple = least_multiple.max(0.7 * multiple);
         }
     }

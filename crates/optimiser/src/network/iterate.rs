@@ -41,6 +41,7 @@ pub struct GridIterate<'a> {
     direction: Vec<Vector>,
     /// The extra curvature that the last factorisation needed.
     pub damping: f64,
+    least_damping: f64,
 }
 
 impl<'a> GridIterate<'a> {
@@ -114,6 +115,7 @@ impl<'a> GridIterate<'a> {
             direction: vec![[0.0; 4]; nodes.len()],
             nodes,
             damping: 0.0,
+            least_damping: 0.0,
         };
         iterate.measure();
         iterate
@@ -124,6 +126,19 @@ impl<'a> GridIterate<'a> {
             self.nodes[site.bus].draw(new - old);
         }
         self.exchanges = exchanges;
+    }
+
+    /// Whether it needs more damping than rounding alone would explain.
+    pub fn is_concave(&self) -> bool {
+        self.damping > 1e-3 * self.model.dearest_mwh
+    }
+
+    /// At negative prices losses pay, and the iterate can chase them without ever balancing. This
+    /// damps such a period for good, and more with each call.
+    pub fn calm(&mut self) {
+        if self.is_concave() {
+            self.least_damping = (4.0 * self.least_damping).max(self.mean_price());
+        }
     }
 
     pub fn price(&self, site: usize) -> Complex {
@@ -269,6 +284,7 @@ impl Newton for GridIterate<'_> {
         } else {
             0.0
         };
+        self.damping = self.damping.max(self.least_damping);
         loop {
             let negatives = dispatch!(_ => {
                 self.assemble();
