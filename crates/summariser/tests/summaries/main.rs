@@ -3,6 +3,7 @@
 mod checking;
 mod cycles;
 mod feeder;
+mod forecast_error;
 mod hard_cases;
 mod judge;
 mod properties;

@@ -1,0 +1,108 @@
+//! Times the cell prover alone, on a fixed sheet of 51 traced witnesses and 272 edges a period.
+//!
+//! `cargo run --release -p flexgate-summariser --example proof`
+
+use std::f64::consts::TAU;
+use std::time::{Duration, Instant};
+
+use certificate::physics::{Dispatch, Model, Prover};
+use grid::{Area, Conditions, Day};
+use num_complex::Complex32;
+use tracer::{Goal, LANES, Ring, Task, Tracer, Witness};
+
+const RINGS: usize = 3;
+const POLES: [usize; 2] = [1 + RINGS * LANES, 2 + RINGS * LANES];
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    println!("buses  witnesses s  cells s  mean pull of the rim");
+    for buses in [30, 500, 1750, 3000, 30_000] {
+        let area = Area::parse(&synthetic::area(1, buses))?;
+        let day = area.day(&Conditions::new(area.forecast.start, 96))?;
+        let (model, search) = (Model::new(&day)?, tracer::Model::new(&day));
+        let (mut prover, mut tracer) = (Prover::new(&model), Tracer::new(&search));
+        let (mut rings, faces) = (vec![Ring::default(); RINGS + 1], faces());
+        let (mut solving, mut proving, mut pulls) = (Duration::ZERO, Duration::ZERO, 0.0);
+        for period in 0..day.periods {
+            let outputs: Vec<_> = trace(&day, period, &mut tracer, &mut rings)
+                .iter()
+                .map(outputs)
+                .collect();
+            let dispatches: Vec<(usize, Dispatch)> =
+                (outputs.iter().map(|[low, high]| [&low[..], high]))
+                    .enumerate()
+                    .collect();
+            let start = Instant::now();
+            prover.begin(period);
+            prover.solve(&dispatches)?;
+            let solved = Instant::now();
+            let proof = prover.prove(&faces, &POLES)?;
+            (solving, proving) = (solving + (solved - start), proving + solved.elapsed());
+            pulls += (0..LANES)
+                .map(|place| proof.vertex(slot(RINGS - 1, place)).pull)
+                .sum::<f64>();
+        }
+        let [solving, proving] = [solving, proving].map(|time| time.as_secs_f64());
+        println!(
+            "{buses:5}  {solving:11.3}  {proving:7.3}  {:.4}",
+            pulls / (LANES * day.periods) as f64
+        );
+    }
+    Ok(())
+}
+
+fn slot(ring: usize, place: usize) -> usize {
+    1 + ring * LANES + place % LANES
+}
+
+/// A fan from the centre to the first ring, and a band from each ring to the next.
+fn faces() -> Vec<[usize; 3]> {
+    let mut faces: Vec<_> = (0..LANES)
+        .map(|place| [0, slot(0, place), slot(0, place + 1)])
+        .collect();
+    for (ring, place) in (1..RINGS).flat_map(|ring| (0..LANES).map(move |place| (ring, place))) {
+        faces.push([
+            slot(ring - 1, place),
+            slot(ring, place),
+            slot(ring, place + 1),
+        ]);
+        faces.push([
+            slot(ring - 1, place),
+            slot(ring, place + 1),
+            slot(ring - 1, place + 1),
+        ]);
+    }
+    faces
+}
+
+/// The centre, rings with more and more of the stores' power, and the centre again for each pole.
+fn trace(day: &Day, period: usize, tracer: &mut Tracer, rings: &mut [Ring]) -> Vec<Witness> {
+    let figures = day.period(period);
+    let mut witnesses = tracer.trace(&mut rings[RINGS], &[Task::new(period, Goal::Centre)]);
+    for (level, ring) in rings[..RINGS].iter_mut().enumerate() {
+        let share = (level + 1) as f64 / RINGS as f64;
+        let range = |store: &grid::Store| {
+            [figures.p_min[store.device], figures.p_max[store.device]].map(|power| share * power)
+        };
+        let store_power: Vec<_> = day.stores.iter().map(range).collect();
+        let task = |place: usize| {
+            let (sine, cosine) = (TAU * place as f64 / LANES as f64).sin_cos();
+            Task {
+                store_power: &store_power,
+                ..Task::new(period, Goal::Support([cosine, sine]))
+            }
+        };
+        witnesses.extend(tracer.trace(ring, &(0..LANES).map(task).collect::<Vec<_>>()));
+    }
+    witnesses.extend(POLES.map(|_| witnesses[0].clone()));
+    witnesses
+}
+
+fn outputs(witness: &Witness) -> [Vec<Complex32>; 2] {
+    [0, witness.ends.len() - 1].map(|end| {
+        witness.ends[end]
+            .outputs
+            .iter()
+            .map(|&[p, q]| Complex32::new(p, q))
+            .collect()
+    })
+}

@@ -1,0 +1,73 @@
+//! What an area gains by stating how far its forecasts may be off.
+
+use certificate::{check, complete, dispatch, verify};
+use grid::AreaFiles;
+use grid::testing::newton;
+
+use crate::feeder::{self, CHARGER};
+use crate::judge::{assert_safe, full};
+
+fn stating(error: &str, devices: &[&str]) -> AreaFiles {
+    let mut files = feeder::files(devices);
+    files
+        .settings
+        .extend(format!("forecast_error = {error}\n").bytes());
+    files
+}
+
+#[test]
+fn a_cloud_within_the_stated_error_breaks_no_setpoint() {
+    let passes = |error: &str, sunshine: f64| {
+        let day = |mw: f64| {
+            feeder::day_of(&stating(
+                error,
+                &[&format!("roofs,4,solar,{mw},0.4,,,,,sun,"), CHARGER],
+            ))
+        };
+        let certified = full(&day(1.0)).unwrap();
+        let most_export = |period: &summary::Period| [period.plan[0] - 0.5, period.plan[1]];
+        let wishes: Vec<_> = certified
+            .summary()
+            .periods
+            .iter()
+            .map(most_export)
+            .collect();
+        let setpoints = complete(certified.summary(), &wishes).unwrap();
+        verify(&day(sunshine), certified.evidence(), &setpoints).is_ok()
+    };
+    assert!(!passes("{ load = 0, solar = 0 }", 0.8));
+    assert!(passes("{ load = 0, solar = 0.2 }", 0.8));
+    assert!(passes("{ load = 0, solar = 0.2 }", 1.3));
+    assert!(!passes("{ load = 0, solar = 0.2 }", 0.6));
+}
+
+#[test]
+fn limits_hold_while_loads_stray_by_the_stated_error() {
+    let survives = |error: &str| {
+        let day = feeder::day_of(&stating(error, &[feeder::SOLAR, feeder::BATTERY]));
+        let certified = full(&day).unwrap();
+        assert_safe(&day, &certified, 3);
+        check(
+            &day,
+            certified.summary().clone(),
+            certified.evidence().clone(),
+        )
+        .unwrap();
+        let setpoints = complete(certified.summary(), &vec![[-4.0, -2.0]; day.periods]).unwrap();
+        let exchanges: Vec<_> = setpoints.iter().map(|row| [row[0], row[1]]).collect();
+        let (summary, evidence) = (certified.summary(), certified.evidence());
+        let outputs = dispatch(&day, summary, evidence, &exchanges, day.band[1]).unwrap();
+        outputs.iter().enumerate().all(|(period, outputs)| {
+            let mut figures = day.period(period);
+            figures.fixed.iter_mut().for_each(|load| *load *= 0.9);
+            let flow = newton(
+                &day.network,
+                &day.injections(&figures, outputs),
+                day.band[1],
+            );
+            flow.is_some_and(|flow| flow.is_within_limits(&day.network))
+        })
+    };
+    assert!(!survives("{ load = 0, solar = 0 }"));
+    assert!(survives("{ load = 0.1, solar = 0 }"));
+}
