@@ -141,7 +141,11 @@ impl<'a> Joint<'a> {
         let settle = |(index, period): (usize, &GridIterate)| {
             let exchanges = day.exchanges(&points, index);
             let settled = period.settle(&exchanges, self.grid_weight * self.barrier);
-            settled.unwrap_or_else(|| day.model.dispatch(&day.outlooks[index], &exchanges, 0.0).0)
+            let mut dispatch = settled
+                .unwrap_or_else(|| day.model.dispatch(&day.outlooks[index], &exchanges, 0.0).0);
+            // An area that is held can't set a price, as it does in the optimum.
+            dispatch.state.prices = period.prices();
+            dispatch
         };
         let periods = self
             .periods

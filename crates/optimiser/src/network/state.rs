@@ -3,7 +3,7 @@
 use grid::Complex;
 
 use super::block::{ANGLE, VOLTAGE};
-use super::node::PER_PU;
+use super::node::{Node, PER_PU};
 use super::{GridIterate, along};
 use crate::barrier::Soft;
 
@@ -159,9 +159,22 @@ impl GridIterate<'_> {
             .sum()
     }
 
+    pub fn prices(&self) -> Vec<f64> {
+        self.by_row(|node| node.price().re)
+    }
+
+    /// A value for each of the case's buses.
+    fn by_row<T: Default>(&self, value: impl Fn(&Node) -> T) -> Vec<T> {
+        let grid = self.model.grid;
+        let buses = grid.case().buses.iter().map(|bus| grid.bus(bus.id));
+        buses
+            .map(|bus| bus.map_or_else(T::default, |bus| value(&self.nodes[bus.0])))
+            .collect()
+    }
+
     /// Violations come from the exact AC equations, so they are true even of an unfinished iterate.
     pub fn state(&self) -> GridState {
-        let (grid, case) = (self.model.grid, self.model.grid.case());
+        let case = self.model.grid.case();
         let beyond = |value: f64, tolerance: f64| if value > tolerance { value } else { 0.0 };
         let mut violations = Violations::default();
         let mut generation = vec![Complex::ZERO; case.generators.len()];
@@ -185,18 +198,10 @@ impl GridIterate<'_> {
                 2.0 * TOLERANCE,
             );
         }
-        let nodes = || {
-            case.buses
-                .iter()
-                .map(|bus| grid.bus(bus.id).map(|bus| &self.nodes[bus.0]))
-        };
+
         GridState {
-            voltages: nodes()
-                .map(|n| n.map_or(Complex::ZERO, |n| Complex::from_polar(n.voltage, n.angle)))
-                .collect(),
-            prices: nodes()
-                .map(|node| node.map_or(0.0, |node| node.price().re))
-                .collect(),
+            voltages: self.by_row(|node| Complex::from_polar(node.voltage, node.angle)),
+            prices: self.prices(),
             generation,
             flows,
             violations,
