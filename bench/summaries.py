@@ -20,12 +20,16 @@ from typing import Any
 import numpy as np
 import shapely
 from drills import Flexgate
+from scipy import optimize, sparse
 
 PERIOD_HOURS = 0.25
 # The share of its room that energy_use may fill in a battery or charger.
 FILL_SHARE = 0.9
 SLICES = [1 / 32, 1 / 16, 3 / 32, 1 / 8, 3 / 16, 1 / 4, 1 / 2]
 SLICE_DIRECTIONS = 32
+# A day's prices for each MWh, cheap at night and at noon, and the price of leaving the plan.
+PRICES = np.interp(np.arange(96) / 4, [0, 4, 8, 13, 19, 24], [50, 30, 100, 20, 150, 50])
+MOVE_PRICE = 10.0
 
 
 def referee_module(referee: Path, name: str) -> Any:  # noqa: ANN401
@@ -78,11 +82,42 @@ def slice_kept(referee: Path, area: Any, summary: Any, period: int, share: float
     return float(kept.intersection(true).area / true.area)
 
 
+def central_cost(referee: Path, area: Any, plan: Any) -> float:  # noqa: ANN401
+    """The least cost of a day by one AC optimisation that sees the network and every device."""
+    model, storage = referee_module(referee, "model"), referee_module(referee, "storage")
+    casadi, program, day = importlib.import_module("casadi"), model.Program(), range(len(plan))
+    base = area.network.base_mva
+    exchanges = [program.variable(np.zeros(2), -np.inf, np.inf) for _ in day]
+    moves = program.variable(np.zeros(len(plan)), 0.0, np.inf)
+    for voltage in area.band:
+        snapshots = [model.add_snapshot(program, area, period, voltage) for period in day]
+        for snapshot, exchange in zip(snapshots, exchanges, strict=True):
+            program.constraints.add(snapshot.exchange - exchange, 0.0, 0.0)
+        storage._add_energy(program, area.devices, day, [each.p for each in snapshots], False)
+    change = base * casadi.vertcat(*(exchange[0] for exchange in exchanges)) - plan
+    program.constraints.add(casadi.vertcat(moves - change, moves + change), 0.0, np.inf)
+    solver = program.solver(casadi.dot(PRICES, change) + MOVE_PRICE * casadi.sum1(moves))
+    cost = float(solver(x0=program.start, **program.bounds())["f"])
+    return cost if solver.stats()["success"] else float("nan")
+
+
+def summary_cost(summary: Any, plan: Any) -> float:  # noqa: ANN401
+    """The least cost of a day within the summary."""
+    count = len(plan)
+    picks = sparse.eye_array(summary.rows.shape[1], format="csr")[summary.offsets]
+    moves = -sparse.eye_array(count)
+    rows = sparse.block_array([[summary.rows, None], [picks, moves], [-picks, moves]])
+    costs = np.concatenate([picks.T @ PRICES, np.full(count, MOVE_PRICE)])
+    limits = np.concatenate([summary.limits, plan, -plan])
+    return float(optimize.linprog(costs, rows, limits, bounds=(None, None)).fun - PRICES @ plan)
+
+
 def with_real_stores(args: argparse.Namespace, folder: Path) -> dict[str, str]:
     with tempfile.TemporaryDirectory() as out:
         command = [args.flexgate, "summarize", folder, "--out", out]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
         summary = referee_module(args.referee, "summary").read_summary(Path(out, "summary.json"))
+        periods = json.loads(Path(out, "summary.json").read_text())["periods"]
     whole = referee_module(args.referee, "polytope").Polytope("it", summary.rows, summary.limits)
     regions = json.loads((folder / "reference.json").read_text())["periods"]
     reach = min(
@@ -93,11 +128,15 @@ def with_real_stores(args: argparse.Namespace, folder: Path) -> dict[str, str]:
         for region in regions
     )
     figures = {"reach": f"{reach:.4f}"}
+    area = referee_module(args.referee, "area").read_area(folder)
+    if args.savings:
+        plan = np.array([period["plan"][0] for period in periods])
+        kept = summary_cost(summary, plan) / central_cost(args.referee, area, plan)
+        figures["savings"] = f"{kept:.4f}"
     if args.slices:
-        area = referee_module(args.referee, "area").read_area(folder)
         for share in SLICES:
-            kept = (slice_kept(args.referee, area, summary, at, share) for at in args.slices)
-            figures[f"slice_{share:.3f}"] = f"{min(kept):.4f}"
+            kept = min(slice_kept(args.referee, area, summary, at, share) for at in args.slices)
+            figures[f"slice_{share:.3f}"] = f"{kept:.4f}"
     return figures
 
 
@@ -124,6 +163,7 @@ def main() -> None:
     parser.add_argument("--referee", type=Path, required=True, help="the referee's folder")
     parser.add_argument("--flexgate", type=Path, help="the program; if none, it is built")
     parser.add_argument("--slices", type=int, nargs="*", default=[], help="periods to slice")
+    parser.add_argument("--savings", action="store_true", help="trade a day against fixed prices")
     parser.add_argument("--safety", action="store_true", help="also run the referee's safety")
     parser.add_argument("--jobs", type=int, default=4, help="areas measured at once")
     args = parser.parse_args()

@@ -1,0 +1,66 @@
+# From witnesses to a summary
+
+Coverage below is the referee's, for the worst of four periods with ample energy.
+
+## A sheet, not a solid
+
+Only the least energy use is ever dispatched, so a surface over (P, Q) with a level at each corner is
+enough. It has about half the edges of a solid in (P, Q, z). The winding argument needs no inside
+point, and no test of the triangles beyond their combinatorial boundary.
+
+## Joining the witnesses
+
+| triangles | tiny | rural | meshed | urban |
+| --- | --- | --- | --- | --- |
+| lower hull of all witnesses, two rings (commit "Summarise, check and dispatch an area") | 0.66 | 0.88 | 0.80 | 0.96 |
+| the same, bent outwards, poles with more slack | 0.68 | 0.97 | 0.88 | 0.97 |
+| bands between four rings, edges priced by length | 0.80 | 0.98 | 0.96 | 0.97 |
+| as now | 0.99 | 0.99 | 0.99 | 0.97 |
+
+The hull is the best surface for flat blends, and we expected it to win. But it drops points on flat
+and hollow sides, and fans slivers along them. Blends sag by the square of an edge's length, in the
+exchange on the side of most Q and in voltage on the other, and one deep edge moves its whole wall.
+The last row also has the tracer's and the prover's improvements: ends that agree, a centre with more
+slack, and pulls that spare the rim.
+
+## Placing the probes
+
+- Even directions waste probes on corners. Each probe turns towards its neighbours' chord, and a
+  tether to that chord's middle keeps it from sliding along a flat side.
+- Inner rings share the probes of lower ones where the network binds first, which saved about 15 of 64.
+  Letting the outermost ring share too lost one point, and loosened the outer bound threefold.
+- Margins of 0.00005 pu and 0.05% on the outermost ring gained half a point over 0.0002 and 0.2%.
+- One dispatch for both ends of the band lost 0.3 to 1.7 points on the outermost ring, so only the
+  inner rings use it.
+- Adding probes wherever the proof found a dent ran away to 66 on one ring. Short sides are now exempt.
+- Halving the inner rings' tolerance added 7 witnesses and 1 to 4 points to the slices. The rest of
+  their loss lies between levels, so 0.95 would need more rings as well. We kept the time.
+
+## What is left on urban
+
+On the side of most Q the optimum makes losses large, and each feeder does that by either importing
+or exporting all it can. Between two neighbours one feeder changes over, and any continuous path
+passes through its zero flow. That dents the wall by about 0.6 Mvar however near they are. Restarting
+a dented probe from its neighbour gained about a point. Restarting the whole side from one corner
+gained nothing more. Overlapping sheets, one for each choice, would remove it.
+
+## Thin sets
+
+A ring that is only a curve has no order by angle, and a wrong order made a few ordinary evenings
+look thin; they then lost 10 to 80% of their area to the fallback. The lowest ring is now ordered by
+direction. A period that keeps clearly less than those before it is also traced a second time.
+
+The fallback first shrank the set twelvefold before it raised the tolerance. It now doubles the
+tolerance first, up to twice the centre's swing across the band.
+
+## The size of the evidence
+
+For one period of a 1,781-bus area, in kB after zstd:
+
+| layout | 8 bits | 7 bits | 6 bits |
+| --- | --- | --- | --- |
+| witness by witness, as differences | 112 | | 85 |
+| device by device | 76 | 58 | 44 |
+
+Six bits cost two points of coverage on the SimBench samples, whose low-voltage feeders have few and
+large devices. Positions have eight bits, and eleven for the largest devices.
