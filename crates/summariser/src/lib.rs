@@ -90,7 +90,7 @@ impl Settings {
                 tolerance,
                 reach: 0.998,
                 most_rings: 4,
-                most_probes: 10 * tracer::LANES,
+                most_probes: 8 * tracer::LANES,
                 settling_rounds: 4,
                 standing_use: 0.25,
                 is_full: true,
