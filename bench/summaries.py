@@ -167,7 +167,7 @@ def main() -> None:
     parser.add_argument("--safety", action="store_true", help="also run the referee's safety")
     parser.add_argument("--jobs", type=int, default=4, help="areas measured at once")
     args = parser.parse_args()
-    args.flexgate = Flexgate(args.flexgate).program
+    args.flexgate = Flexgate(args.flexgate).program.resolve()
     with ProcessPoolExecutor(args.jobs) as pool:
         for line in pool.map(partial(measure, args), args.areas):
             print(line, flush=True)
