@@ -131,8 +131,7 @@ impl<'a> Stage<'a> {
 }
 
 /// The largest |P| and |Q| that a device may give in a period.
-#[inline(always)]
-pub fn corner(day: &Day, period: &Period, index: usize) -> Complex {
+fn corner(day: &Day, period: &Period, index: usize) -> Complex {
     let device = &day.devices[index];
     Complex::new(
         period.p_max[index].max(-period.p_min[index]),

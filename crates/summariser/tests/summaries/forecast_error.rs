@@ -5,7 +5,7 @@ use grid::AreaFiles;
 use grid::testing::newton;
 
 use crate::feeder::{self, CHARGER};
-use crate::judge::{assert_safe, full};
+use crate::judge::{assert_safe, full, slice};
 
 fn stating(error: &str, devices: &[&str]) -> AreaFiles {
     let mut files = feeder::files(devices);
@@ -53,13 +53,24 @@ fn limits_hold_while_loads_stray_by_the_stated_error() {
             certified.evidence().clone(),
         )
         .unwrap();
-        let setpoints = complete(certified.summary(), &vec![[-4.0, -2.0]; day.periods]).unwrap();
-        let exchanges: Vec<_> = setpoints.iter().map(|row| [row[0], row[1]]).collect();
+        let raising_voltages = |period: &summary::Period| {
+            let corners = slice(period, &[0.02]).0.into_iter();
+            let corner = corners
+                .min_by(|a, b| (a.re + a.im).total_cmp(&(b.re + b.im)))
+                .unwrap();
+            [corner.re, corner.im]
+        };
+        let exchanges: Vec<_> = certified
+            .summary()
+            .periods
+            .iter()
+            .map(raising_voltages)
+            .collect();
         let (summary, evidence) = (certified.summary(), certified.evidence());
         let outputs = dispatch(&day, summary, evidence, &exchanges, day.band[1]).unwrap();
         outputs.iter().enumerate().all(|(period, outputs)| {
             let mut figures = day.period(period);
-            figures.fixed.iter_mut().for_each(|load| *load *= 0.9);
+            figures.fixed.iter_mut().for_each(|load| *load *= 0.8);
             let flow = newton(
                 &day.network,
                 &day.injections(&figures, outputs),
@@ -69,5 +80,5 @@ fn limits_hold_while_loads_stray_by_the_stated_error() {
         })
     };
     assert!(!survives("{ load = 0, solar = 0 }"));
-    assert!(survives("{ load = 0.1, solar = 0 }"));
+    assert!(survives("{ load = 0.2, solar = 0 }"));
 }
