@@ -3,7 +3,6 @@
 use std::ops::{Add, Mul, Neg, Sub};
 
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
-use num_complex::Complex32;
 
 /// `vector * scale + addend`.
 #[inline(always)]
@@ -50,11 +49,8 @@ impl Matrices {
 impl<S: Simd> Matrix<S> {
     /// The matrix that multiplies by a complex number.
     #[inline(always)]
-    pub fn times(simd: S, factor: Complex32) -> Self {
-        Self(
-            C32::splat(simd, factor),
-            C32::splat(simd, factor * Complex32::I),
-        )
+    pub fn times(factor: C32<S>) -> Self {
+        Self(factor, C32::new(-factor.im, factor.re))
     }
 
     #[inline(always)]

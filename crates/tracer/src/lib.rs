@@ -10,6 +10,7 @@
 
 mod algebra;
 mod binding;
+mod course;
 mod devices;
 mod goal;
 mod limits;

@@ -138,6 +138,22 @@ impl<S: Simd> Response<S> {
         }
     }
 
+    /// The response with a line's losses added, which grow by `impedance * (growth · dS)`.
+    #[inline(always)]
+    pub fn with_losses(self, impedance: C32<S>, growth: C32<S>) -> Self {
+        let relief = self.compliance * growth;
+        let half = scale_add(impedance, relief.dot(growth) * 0.5, relief);
+        Self {
+            drift: scale_add(impedance, growth.dot(self.drift), self.drift),
+            compliance: self
+                .compliance
+                .plus_outer(impedance, half)
+                .plus_outer(half, impedance),
+            coupling: scale_add(impedance, growth.dot(self.coupling), self.coupling),
+            ..self
+        }
+    }
+
     /// The response from the far side of an impedance, across which `w` falls by `drop · dS` and
     /// `λ` falls by `drop * dν`.
     #[inline(always)]

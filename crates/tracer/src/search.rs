@@ -71,6 +71,7 @@ impl<'a> Search<'a> {
     ) {
         for lane in (0..LANES).filter(|&lane| cold[lane]) {
             path.clear_positions(lane);
+
             for price in limits.prices() {
                 price.multiplier.0[lane] = 0.0;
             }
@@ -139,7 +140,7 @@ impl<'a> Search<'a> {
         };
         self.exchange.store(exchange);
         for (cell, section) in cells.iter_mut().zip(&model.sections[..model.core]) {
-            cell.clear_response(section.shunt);
+            cell.clear_response(C32::splat(simd, section.shunt));
         }
         tree::spread(simd, model, cells, limits).max(moved)
     }
@@ -149,7 +150,8 @@ impl<'a> Search<'a> {
         let (simd, model, cells) = (share.simd, self.model, &mut self.cells[..]);
         tree::eliminate(simd, model, cells, limits);
         if let Some(mesh) = &model.mesh {
-            self.core_step.eliminate(simd, model, mesh, cells, limits);
+            self.core_step
+                .eliminate(simd, model, mesh, &self.core_flow.flows, cells, limits);
         }
         let root = &mut cells[0];
         let price = self.goals.step(
@@ -161,7 +163,8 @@ impl<'a> Search<'a> {
         path.tether.accumulate(price * share);
         root.advance(price, splat(simd, 0.0), share);
         if let Some(mesh) = &model.mesh {
-            self.core_step.substitute(share, model, mesh, cells, limits);
+            self.core_step
+                .substitute(share, model, mesh, &self.core_flow.flows, cells, limits);
         }
         tree::substitute(share, model, cells, limits);
         limits.step_voltages(share, model, cells);

@@ -2,10 +2,11 @@
 
 use grid::lanes::{C32s, dispatch};
 
+use crate::course::Answer;
 use crate::goal::REACHED;
 use crate::plan::{FOLLOWER_PULL, Order, Plan};
 use crate::search::Search;
-use crate::solve::{Answer, Solved};
+use crate::solve::Solved;
 use crate::{End, Goal, LANES, Model, Ring, Status, Task, Witness};
 
 /// The slack that a centre first aims for, and the least that it aims for.

@@ -10,13 +10,13 @@
 //! ```
 //!
 //! Two sweeps evaluate these: S and ν upwards, then w and λ downwards. Two more solve for the
-//! step, which leaves out marginal losses. That slows the last digits but moves no solution.
+//! step. Where losses are a gain, their curvature m is negative, and the step takes its size instead.
 
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
 use crate::algebra::{scale_add, splat};
 use crate::limits::Limits;
-use crate::model::Model;
+use crate::model::{Model, Section};
 use crate::response::Responses;
 use crate::walk::Walker;
 
@@ -59,11 +59,17 @@ impl Cell {
         self.voltage.store(next.max(COLLAPSE));
     }
 
-    /// Starts the section's response with its shunts alone.
+    /// The gradient of ℓ with respect to S.
     #[inline(always)]
-    pub fn clear_response(&mut self, shunt: num_complex::Complex32) {
+    fn growth<S: Simd>(&self, simd: S) -> C32<S> {
+        self.flow.load(simd) * (splat(simd, 2.0) / self.voltage.load(simd))
+    }
+
+    /// Starts the section's response with the part that follows the voltage alone.
+    #[inline(always)]
+    pub fn clear_response<S: Simd>(&mut self, coupling: C32<S>) {
         self.response = Responses {
-            coupling: C32s::splat(shunt),
+            coupling: coupling.into(),
             ..Responses::default()
         };
     }
@@ -113,22 +119,25 @@ pub fn spread<S: Simd>(simd: S, model: &Model, cells: &mut [Cell], limits: &mut 
             cell.pressure.load(simd),
         );
         moved = moved.max((voltage - cell.voltage.load(simd)).abs());
+        let (flow, inverse) = (cell.flow.load(simd), voltage.recip());
         let curvature =
-            pressure.mul_add(-section.impedance.norm_sqr(), price.dot(z)) / (voltage * 0.5);
-        let mut price = scale_add(
-            cell.flow.load(simd),
-            curvature,
-            scale_add(z, pressure * -2.0, price),
-        );
+            pressure.mul_add(-section.impedance.norm_sqr(), price.dot(z)) * (inverse + inverse);
+        let mut price = scale_add(flow, curvature, scale_add(z, pressure * -2.0, price));
         if let Some(current) = limits.current(index) {
             price += current.price_of_power(section.rating, voltage);
         }
         cell.voltage.store(voltage);
         cell.price.store(price);
-        cell.pressure.store(curvature.max(0.0));
-        cell.clear_response(section.shunt);
+        cell.pressure.store(curvature.abs());
+        cell.clear_response(C32::splat(simd, section.shunt));
     }
     moved
+}
+
+/// How much further `w` falls across a section for each unit of S.
+#[inline(always)]
+fn drop<S: Simd>(section: &Section, growth: C32<S>) -> C32<S> {
+    growth * section.impedance.norm_sqr() + C32::splat(growth.re.simd, section.impedance * 2.0)
 }
 
 /// Turns each section's response into its subtree's, seen from the parent, and sums them into the core.
@@ -141,9 +150,12 @@ pub fn eliminate<S: Simd>(simd: S, model: &Model, cells: &mut [Cell], limits: &m
             Some(current) => response.through(current.toll(losses)),
             None => response.through_losses(losses),
         };
-        let response = response.across(C32::splat(simd, section.impedance * 2.0));
+        let (z, growth) = (C32::splat(simd, section.impedance), cell.growth(simd));
+        let response = response.across(drop(section, growth));
         cell.response.store(response);
-        cells[section.parent].response.accumulate(response);
+        cells[section.parent]
+            .response
+            .accumulate(response.with_losses(z, growth));
     }
 }
 
@@ -154,8 +166,14 @@ pub fn substitute<S: Simd>(share: F32<S>, model: &Model, cells: &mut [Cell], lim
     for (index, section) in model.sections.iter().enumerate().skip(model.core) {
         let (price, voltage) = cells[section.parent].change(simd);
         let cell = &mut cells[index];
+        let growth = cell.growth(simd);
+        let price = scale_add(
+            growth,
+            price.dot(C32::splat(simd, section.impedance)),
+            price,
+        );
         let (flow, pressure) = cell.response.load(simd).at(price, voltage);
-        let drop = C32::splat(simd, section.impedance * -2.0);
+        let drop = -drop(section, growth);
         let (price, losses) = (scale_add(drop, pressure, price), cell.pressure.load(simd));
         let price = match limits.current(index) {
             Some(current) => {

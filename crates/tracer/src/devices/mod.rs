@@ -133,6 +133,7 @@ impl Devices {
                 self.moves_with.push(slot);
             } else {
                 draw.pooled.accumulate(half);
+                self.ranges[device.section].middle.accumulate(middle);
                 self.ranges[device.section].half.accumulate(half);
                 self.moves_with.push(device.section);
             }
@@ -227,6 +228,19 @@ impl Devices {
     pub fn subtract<S: Simd>(&self, simd: S, leader: &[C32s], positions: &mut [C32s]) {
         for unit in &self.units {
             positions[unit.slot].accumulate(-leader[unit.slot].load(simd));
+        }
+    }
+
+    /// Moves a lane's units half way to giving and taking nothing.
+    pub fn retreat(&self, lane: usize, positions: &mut [C32s]) {
+        let halfway = |position: f32, middle: f32, half: f32| {
+            position.midpoint((-middle / half.max(f32::MIN_POSITIVE)).clamp(-1.0, 1.0))
+        };
+        for unit in &self.units {
+            let (Range { middle, half }, C32s { re: p, im: q }) =
+                (&self.ranges[unit.slot], &mut positions[unit.slot]);
+            p.0[lane] = halfway(p.0[lane], middle.re.0[lane], half.re.0[lane]).clamp(-0.999, 0.999);
+            q.0[lane] = halfway(q.0[lane], middle.im.0[lane], half.im.0[lane]).clamp(-0.999, 0.999);
         }
     }
 

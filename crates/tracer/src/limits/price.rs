@@ -10,7 +10,7 @@ use grid::lanes::{F32, F32s, Simd, prelude::*};
 use crate::algebra::splat;
 
 /// How far inside a limit its barrier ends.
-pub const REACH: f32 = 0.1;
+pub const REACH: f32 = 0.15;
 /// How far a limit's excess moves its multiplier before the step. Values near 1 cycle.
 const PENALTY: f32 = 0.1;
 /// The least that a limit gives way in a step, for each unit of a small multiplier's change.

@@ -30,6 +30,8 @@ pub struct Flow {
     /// The current limits' terms in the equation of the prices.
     tolls: [Vec<C64s>; 2],
     work: Vec<C64s>,
+    /// The power that each line's series impedance delivers to its to node.
+    pub flows: Vec<C32s>,
 }
 
 #[inline(always)]
@@ -161,6 +163,7 @@ impl Flow {
             tolls.resize(model.core, C64s::ZERO);
         }
         let screen = limits.screen(simd);
+        self.flows.clear();
         for (link, place) in mesh.links.iter().zip(model.sections.len()..) {
             let mut flow = C32s::ZERO;
             for (half, voltages) in self.voltages.iter().enumerate() {
@@ -171,6 +174,7 @@ impl Flow {
                     to.mul_conj(from.mul_add(link.from_gain, to * -link.admittance)),
                 );
             }
+            self.flows.push(flow);
             let voltage = cells[link.to].voltage.load(simd);
             let (line, mut heaviest) = (&model.lines[link.line], Heaviest::none(simd));
             heaviest.weigh(link.line, line, flow.load(simd), voltage, voltage.recip());

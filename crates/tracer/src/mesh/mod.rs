@@ -7,9 +7,8 @@ pub mod flow;
 pub mod step;
 
 use grid::{Branch, Bus, Complex, Factor, Network, PowerFlow};
-use num_complex::Complex32;
 
-use crate::model::{Line, Nodes, narrow};
+use crate::model::{Line, Nodes};
 
 /// The core's topology. Its nodes are in elimination order, from the last to the first.
 pub struct Mesh {
@@ -28,8 +27,7 @@ pub struct Link {
     /// The series current is `from_gain * v_from - admittance * v_to`.
     from_gain: Complex,
     admittance: Complex,
-    /// The change in its flow for each unit of difference in its ends' steps.
-    conductance: Complex32,
+
     /// The entry of the factor that joins its ends.
     entry: usize,
 }
@@ -90,14 +88,14 @@ impl Mesh {
 impl Link {
     fn new(line: usize, branch: &Branch, factor: &Factor) -> Self {
         let admittance = branch.impedance.inv();
-        let level = (factor.no_load[branch.from] * factor.no_load[branch.to] / branch.tap).norm();
+
         Self {
             line,
             from: branch.from,
             to: branch.to,
             from_gain: admittance / branch.tap,
             admittance,
-            conductance: narrow(admittance.conj() * level),
+
             entry: entry(
                 factor,
                 branch.from.max(branch.to),

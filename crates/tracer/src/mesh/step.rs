@@ -1,9 +1,9 @@
 //! The core's step, by elimination of 4×4 blocks in the order of its admittance matrix.
 //!
-//! A node's unknowns are ξ, whose real part is half its change in w and whose imaginary part turns
-//! its angle, and its change in price dλ. A line's flow changes by `J (ξ_from − ξ_to)`, so with K
-//! the curvature of its toll it joins its ends by the weight `[[JᵀKJ, Jᵀ], [J, 0]]`. Each equation
-//! reads
+//! A node's unknowns are ξ, the conjugate of its relative change in voltage, and its change in price
+//! dλ. The power that node k sends into a line to node j changes by `J_kj (ξ_k − ξ_j)`, plus a term
+//! in ξ_k alone. With K the curvature of its toll, the line joins them by the weight
+//! `[[JᵀKJ, J_jkᵀ], [J_kj, 0]]`. Each equation reads
 //!
 //! ```text
 //! ground_k x_k + Σ weight_kj (x_k − x_j) = source_k
@@ -15,9 +15,9 @@
 use grid::lanes::{C32, C32s, F32, Simd, prelude::*};
 
 use super::{Link, Mesh, entry};
-use crate::algebra::{Matrices, Matrix, Symmetric, splat};
+use crate::algebra::{Matrices, Matrix, Symmetric, scale_add, splat};
 use crate::limits::Limits;
-use crate::model::Model;
+use crate::model::{Model, narrow};
 use crate::response::Toll;
 use crate::tree::Cell;
 
@@ -111,7 +111,7 @@ fn toll<S: Simd>(
     let price = cells[link.from].price.load(simd) + cells[link.to].price.load(simd);
     let losses = price
         .dot(C32::splat(simd, model.lines[link.line].impedance))
-        .max(0.0);
+        .abs();
     match limits.current(place) {
         Some(current) => current.toll(losses),
         None => Toll {
@@ -121,10 +121,15 @@ fn toll<S: Simd>(
     }
 }
 
-/// How much w changes for each unit of ξ.
+/// The change in a line's flow for each unit of `ξ_from − ξ_to`.
 #[inline(always)]
-fn level(mesh: &Mesh, node: usize) -> f32 {
-    2.0 * mesh.factor.no_load[node].norm_sqr() as f32
+fn conductance<S: Simd>(link: &Link, flow: C32<S>, cells: &[Cell]) -> C32<S> {
+    let simd = flow.re.simd;
+    scale_add(
+        C32::splat(simd, narrow(link.admittance.conj())),
+        cells[link.to].voltage.load(simd),
+        flow,
+    )
 }
 
 impl Step {
@@ -135,10 +140,11 @@ impl Step {
         simd: S,
         model: &Model,
         mesh: &Mesh,
+        flows: &[C32s],
         cells: &mut [Cell],
         limits: &mut Limits,
     ) {
-        self.assemble(simd, model, mesh, cells, limits);
+        self.assemble(simd, model, mesh, flows, cells, limits);
         let factor = &mesh.factor;
         for node in (1..model.core).rev() {
             let (own, ground) = (
@@ -181,6 +187,7 @@ impl Step {
         simd: S,
         model: &Model,
         mesh: &Mesh,
+        flows: &[C32s],
         cells: &[Cell],
         limits: &mut Limits,
     ) {
@@ -191,8 +198,14 @@ impl Step {
             .resize(mesh.factor.entries.len(), Block::default());
         let zero = C32::zero(simd);
         for (node, (ground, source)) in self.grounds.iter_mut().zip(&mut self.values).enumerate() {
-            let (response, level) = (cells[node].response.load(simd), level(mesh, node));
-            let coupling = Matrix(response.coupling * level, zero);
+            let (response, level) = (
+                cells[node].response.load(simd),
+                cells[node].voltage.load(simd) * 2.0,
+            );
+            let coupling = Matrix(
+                response.coupling * level - cells[node].flow.load(simd) * 2.0,
+                zero,
+            );
             ground.0[0][0].store(Matrix(
                 C32::new(response.stiffness * (level * level), zero.im),
                 zero,
@@ -203,16 +216,26 @@ impl Step {
             source[0].store(C32::new(response.push * -level, splat(simd, 0.0)));
             source[1].store(-response.drift);
         }
-        for (link, place) in mesh.links.iter().zip(model.sections.len()..) {
-            let toll = toll(simd, model, link, place, cells, limits);
-            let (forward, back) = (
-                Matrix::times(simd, link.conductance),
-                Matrix::times(simd, link.conductance.conj()),
+        for ((link, flow), place) in mesh.links.iter().zip(flows).zip(model.sections.len()..) {
+            let (toll, flow) = (
+                toll(simd, model, link, place, cells, limits),
+                flow.load(simd),
             );
+            // The sending end's conductance differs from the receiving end's by the line's losses.
+            let excess = flow.conj() * narrow(link.admittance.conj() / link.admittance) - flow;
+            let forward = Matrix::times(conductance(link, flow, cells));
+            let (excess, back) = (Matrix::times(excess), forward.transpose());
+            let (high, low) = if link.from > link.to {
+                (forward + excess, forward)
+            } else {
+                (forward, forward + excess)
+            };
             let weight = &mut self.weights[link.entry];
             weight.add(0, 0, back * (toll.curvature.full() * forward));
-            weight.add(0, 1, back);
-            weight.add(1, 0, forward);
+            weight.add(0, 1, low.transpose());
+            weight.add(1, 0, high);
+            self.grounds[link.from].add(0, 1, excess.transpose());
+            self.grounds[link.to].add(0, 1, -excess.transpose());
             self.values[link.from][0].accumulate(-(back * toll.force));
             self.values[link.to][0].accumulate(back * toll.force);
         }
@@ -225,6 +248,7 @@ impl Step {
         share: F32<S>,
         model: &Model,
         mesh: &Mesh,
+        flows: &[C32s],
         cells: &mut [Cell],
         limits: &mut Limits,
     ) {
@@ -240,19 +264,16 @@ impl Step {
                 weight.apply(simd, false, self.values[neighbour.bus], &mut value);
             }
             self.values[node] = value;
-            cell.advance(
-                value[1].load(simd),
-                value[0].re.load(simd) * level(mesh, node),
-                share,
-            );
+            let voltage = value[0].re.load(simd) * cell.voltage.load(simd) * 2.0;
+            cell.advance(value[1].load(simd), voltage, share);
         }
-        for (link, place) in mesh.links.iter().zip(model.sections.len()..) {
+        for ((link, flow), place) in mesh.links.iter().zip(flows).zip(model.sections.len()..) {
             if let Some(current) = limits.current(place) {
                 let difference =
                     self.values[link.from][0].load(simd) - self.values[link.to][0].load(simd);
                 current.step(
                     model.lines[link.line].rating,
-                    difference * link.conductance,
+                    difference * conductance(link, flow.load(simd), cells),
                     share,
                 );
             }

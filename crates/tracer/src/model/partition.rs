@@ -10,8 +10,9 @@ use super::nodes::Nodes;
 const MOST_SWING: f32 = 0.005;
 /// A loaded line must carry this share of the flexibility that its section's top line does.
 const LEAST_SHARE: f32 = 0.7;
-/// The fixed load between it and the top may be this share of its rating.
-const MOST_BETWEEN: f32 = 0.1;
+/// The fixed load and the flexibility between it and the top may be these shares of its rating.
+const MOST_FIXED_BETWEEN: f32 = 0.1;
+const MOST_FLEXIBLE_BETWEEN: f32 = 0.4;
 /// A line can't reach its rating if this much of all that its subtree could draw or give is within it.
 const HEADROOM: f32 = 1.25;
 
@@ -72,7 +73,8 @@ pub fn partition(nodes: &Nodes, children: &[Vec<usize>], bounds: &Bounds) -> Vec
         let fits = |child: usize| {
             let (below, whole) = (&places[child], bounds.flexibility[index]);
             let as_strong = below.rating >= 0.99 * nodes.nodes[index].line.rating;
-            let alike = bounds.fixed[index] - below.fixed <= MOST_BETWEEN * below.rating;
+            let alike = bounds.fixed[index] - below.fixed <= MOST_FIXED_BETWEEN * below.rating
+                && whole - below.flexibility <= MOST_FLEXIBLE_BETWEEN * below.rating;
             swing(child) <= MOST_SWING
                 && alike
                 && below.flexibility >= whole * if as_strong { LEAST_SHARE } else { 0.99 }

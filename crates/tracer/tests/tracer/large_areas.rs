@@ -30,6 +30,24 @@ fn a_ring_walks_the_day_in_a_few_steps_a_period() {
 }
 
 #[test]
+fn devices_that_could_collapse_the_network_still_give_witnesses() {
+    for meshed in [false, true] {
+        let mut day = congested(12, 300, meshed);
+        for device in &mut day.devices {
+            (device.q_min, device.q_max, device.s_max) =
+                (30.0 * device.q_min, 30.0 * device.q_max, f64::INFINITY);
+        }
+        let model = Model::new(&day);
+        let (mut tracer, mut ring) = (Tracer::new(&model), Ring::default());
+        for period in (0..day.periods).step_by(8) {
+            for witness in tracer.trace(&mut ring, &compass(period)) {
+                assert_sound(&day, period, &witness);
+            }
+        }
+    }
+}
+
+#[test]
 fn a_warm_lane_reaches_as_far_as_a_cold_one() {
     let day = congested(8, 500, true);
     let model = Model::new(&day);

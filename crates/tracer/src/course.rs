@@ -1,0 +1,168 @@
+//! One lane's course through a solve: how boldly it steps, and when it is done.
+//!
+//! The search has no line search and no proof of convergence. Instead a lane that goes badly takes
+//! more care, in stages: more damping, shorter steps, a retreat from collapse, and a cold restart.
+
+use num_complex::Complex32;
+
+use crate::Status;
+use crate::plan::Plan;
+use crate::search::Report;
+
+/// A multiplier this large on a broken limit means that no dispatch can mend it.
+const HOPELESS: f32 = 200.0;
+/// A lane gives up after this many iterations at its final barrier.
+const MOST_ITERATIONS: u32 = 30;
+/// After this many it counts as slow, and takes shorter and more damped steps.
+const SLOW_AGE: u32 = 10;
+const SLOW_SHARE: f32 = 0.7;
+/// The curvature added to every position. A slow lane adds three times as much each iteration.
+const DAMPING: f32 = 0.02;
+/// The devices' μ at a cold start, and the share of it that each calm iteration keeps.
+const COLD_BARRIER: f32 = 0.25;
+const COOLING: f32 = 0.3;
+/// A cold lane waits for calm iterations at most this often.
+const MOST_WAITS: u32 = 30;
+const MOST_RETREATS: u32 = 10;
+
+// An evaluation moves the squared voltages by what the last step failed to predict.
+/// Beyond this, the evaluation is too inexact to be judged.
+const EXACT_MOVE: f32 = 4e-3;
+/// Beyond this, or with a limit this far past its aim, an iteration is not calm.
+const CALM_MOVE: f32 = 0.02;
+const CALM_EXCESS: f32 = 0.1;
+/// Beyond these, the iterate is near collapse, where steps point anywhere.
+const WILD_MOVE: f32 = 0.3;
+const WILD_EXCESS: f32 = 3.0;
+
+/// A lane's answer, apart from its positions.
+#[derive(Clone, Copy)]
+pub struct Answer {
+    pub status: Status,
+    pub exchange: Complex32,
+    pub slack: f32,
+}
+
+impl Default for Answer {
+    fn default() -> Self {
+        Self {
+            status: Status::Infeasible,
+            exchange: Complex32::ZERO,
+            slack: -1.0,
+        }
+    }
+}
+
+/// What to do with a lane's iterate.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Decision {
+    Pass,
+    /// It is the lane's answer so far.
+    Keep,
+    /// Move the devices towards rest.
+    Retreat,
+    /// Start again, cold.
+    Restart,
+}
+
+#[derive(Clone, Copy)]
+pub struct Course {
+    pub plan: Plan,
+    /// The barriers' multiple of their final size.
+    pub heat: f32,
+    /// Iterations since the heat reached 1.
+    age: u32,
+    waits: u32,
+    retreats: u32,
+    /// Extra damping, which rises with the error of a step and then fades.
+    caution: f32,
+    /// Whether it started warm, and so may try again cold.
+    may_restart: bool,
+    pub finished: bool,
+    pub answer: Answer,
+}
+
+impl Course {
+    /// A cold lane starts with barriers so large that its problem is nearly quadratic.
+    pub fn new(plan: Plan, warm: bool) -> Self {
+        let heat = if warm {
+            1.0
+        } else {
+            (COLD_BARRIER / plan.device_barrier).max(1.0)
+        };
+        Self {
+            plan,
+            heat,
+            age: 0,
+            waits: 0,
+            retreats: 0,
+            caution: 0.0,
+            may_restart: warm,
+            finished: !plan.active,
+            answer: Answer::default(),
+        }
+    }
+
+    pub fn decide(&mut self, report: &Report, lane: usize) -> Decision {
+        if self.finished {
+            return Decision::Pass;
+        }
+        let (excess, moved) = (report.limits.excess.0[lane], report.moved.0[lane]);
+        let (gap, exchange) = (report.gap.0[lane], report.exchange.lane(lane));
+        let sound = gap.is_finite() && exchange.is_finite();
+        self.caution = (0.7 * self.caution).max((20.0 * (moved - CALM_MOVE)).min(2.0));
+        if sound && (excess > WILD_EXCESS || moved > WILD_MOVE) && self.retreats < MOST_RETREATS {
+            self.retreats += 1;
+            return Decision::Retreat;
+        }
+        let feasible = sound && excess <= self.plan.excess && moved <= EXACT_MOVE;
+        let found = feasible && self.heat == 1.0 && gap <= self.plan.gap;
+        let hopeless = !feasible && report.limits.largest_multiplier.0[lane] > HOPELESS;
+        let stuck = !sound || hopeless || self.age >= MOST_ITERATIONS;
+        let has_nothing = self.answer.status == Status::Infeasible;
+        if stuck && !hopeless && !feasible && has_nothing && self.may_restart {
+            *self = Self::new(self.plan, false);
+            return Decision::Restart;
+        }
+        self.finished = found || stuck;
+        self.grow_older(moved < CALM_MOVE && excess < CALM_EXCESS);
+        let status = match (found, feasible) {
+            (true, _) => Status::Found,
+            // A quick lane needs no answer to fall back on.
+            (false, true) if stuck || self.age > SLOW_AGE || self.caution > 0.0 => {
+                Status::Unsettled
+            }
+            (false, false) if stuck && sound && has_nothing => Status::Infeasible,
+            _ => return Decision::Pass,
+        };
+        self.answer = Answer {
+            status,
+            exchange,
+            slack: report.limits.slack.0[lane],
+        };
+        Decision::Keep
+    }
+
+    fn grow_older(&mut self, calm: bool) {
+        if self.heat == 1.0 {
+            self.age += 1;
+        } else if calm || self.waits == MOST_WAITS {
+            self.heat = (self.heat * COOLING).max(1.0);
+        } else {
+            self.waits += 1;
+        }
+    }
+
+    /// The share of its step to take. Shorter steps break the cycles that full ones can fall into.
+    pub fn share(&self) -> f32 {
+        match self.answer.status {
+            Status::Infeasible if self.finished => 0.0,
+            _ if self.age > SLOW_AGE => SLOW_SHARE,
+            _ => 1.0,
+        }
+    }
+
+    pub fn damping(&self) -> f32 {
+        DAMPING * (1 + 3 * self.age.saturating_sub(SLOW_AGE)) as f32 + self.caution
+    }
+}
