@@ -6,7 +6,8 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
-use protocol::Client;
+use ledger::Rule;
+use protocol::{Client, Error};
 
 use super::inputs::TIE_SWITCHES;
 use super::{Station, freshness};
@@ -63,10 +64,7 @@ impl Station {
             if let (Some(file), Ok(value)) = (snapshot.files.get(TIE_SWITCHES), &snapshot.value) {
                 let switched = async {
                     for (tie, feeder) in &value.switches {
-                        let ties = client.view(&self.area).await?.ties;
-                        if ties.get(tie).is_none_or(|tie| tie.feeder != *feeder) {
-                            client.switch(&self.area, tie, feeder).await?;
-                        }
+                        self.switch_tie(client, tie, feeder).await?;
                     }
                     let path = self.config.folder.join(TIE_SWITCHES);
                     if std::fs::read(&path).is_ok_and(|bytes| bytes == *file.bytes) {
@@ -85,6 +83,20 @@ impl Station {
                 }
             }
             inputs.changed().await.ok();
+        }
+    }
+
+    async fn switch_tie(&self, client: &Client, tie: &str, feeder: &str) -> Result<(), Error> {
+        let ties = client.view(&self.area).await?.ties;
+        if ties.get(tie).is_some_and(|tie| tie.feeder == feeder) {
+            return Ok(());
+        }
+        match client.switch(&self.area, tie, feeder).await {
+            Err(error) if error.rule() == Some(Rule::Ties) => {
+                tracing::warn!(tie, "the neighbour's later switch stands");
+                Ok(())
+            }
+            outcome => outcome,
         }
     }
 

@@ -143,21 +143,26 @@ impl Client {
     }
 
     /// Records that `feeder` feeds a tie from now on. The caller is `area`, one of its neighbours.
+    ///
+    /// It fails with [`Rule::Ties`] if the tie switched the other way meanwhile. Don't try again:
+    /// an attempt whose answer was lost may have worked, and the neighbour then switched back.
     pub async fn switch(&self, area: &str, tie: &str, feeder: &str) -> Result<(), Error> {
-        loop {
-            let ties = self.view(area).await?.ties;
-            let missing = || Error::NotFound(format!("area {area} has no tie {tie}"));
-            let switch = Switch {
-                tie: tie.to_owned(),
-                feeder: feeder.to_owned(),
-                revision: ties.get(tie).ok_or_else(missing)?.revision,
-                token: self.replicas.random(),
-            };
-            let line = json!({"op": "switch", "tie": tie, "feeder": feeder});
-            match self.write(line, switch).await {
-                Err(error) if error.rule() == Some(Rule::Ties) => {}
-                outcome => return outcome.map(drop),
+        let read = async || {
+            let found = self.view(area).await?.ties.remove(tie);
+            found.ok_or_else(|| Error::NotFound(format!("area {area} has no tie {tie}")))
+        };
+        let switch = Switch {
+            tie: tie.to_owned(),
+            feeder: feeder.to_owned(),
+            revision: read().await?.revision,
+            token: self.replicas.random(),
+        };
+        let line = json!({"op": "switch", "tie": tie, "feeder": feeder});
+        match self.write(line, switch).await {
+            Err(error) if error.rule() == Some(Rule::Ties) && read().await?.feeder == feeder => {
+                Ok(())
             }
+            outcome => outcome.map(drop),
         }
     }
 
