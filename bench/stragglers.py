@@ -13,16 +13,20 @@ from drills import Flexgate, arguments, read_events, read_lines, write_events
 
 # Seconds from the storm's last update to the gate. The first of each is the target's.
 GATES_S: dict[str, list[float]] = {"stragglers": [15, 2, 0.5], "heavy-tails": [5, 10, 3, 2, 1]}
+MODES = ["on", "off"]
 
 
-def move_gate(flexgate: Flexgate, fleet: Path, out: Path, gates_s: list[float]) -> None:
+def move_gate(
+    flexgate: Flexgate, fleet: Path, out: Path, gates_s: list[float], coarse_modes: list[str]
+) -> None:
     events = [event for event in read_events(fleet) if event[1] != "gate"]
     last_s = max(float(at_s) for at_s, event, _, _ in events if event == "weather")
     print("| gate, s after the storm | coarse summaries | full | coarse | fallback |")
     print("| --- | --- | --- | --- | --- |")
     for gate_s in gates_s:
         write_events(fleet, [*events, [str(last_s + gate_s), "gate", "", ""]])
-        for label, flags in [("on", []), ("off", ["--no-coarse"])]:
+        for label in coarse_modes:
+            flags = [] if label == "on" else ["--no-coarse"]
             cycle = flexgate.drill(fleet, out, *flags)["cycles"][0]
             coarse, fallback = cycle["coarse"], cycle["on_fallback"]
             full = cycle["areas"] - coarse - fallback
@@ -62,6 +66,9 @@ def main() -> None:
     parser = arguments(__doc__, areas=380, buses="500-3000")
     parser.add_argument("--only", choices=[*GATES_S, "churn"], help="run one experiment")
     parser.add_argument("--gates", type=float, nargs="+", help="seconds after the storm")
+    parser.add_argument(
+        "--coarse", choices=MODES, nargs="+", default=MODES, help="coarse summaries"
+    )
     args = parser.parse_args()
     flexgate = Flexgate(args.flexgate)
     for drill in [args.only] if args.only else [*GATES_S, "churn"]:
@@ -74,7 +81,7 @@ def main() -> None:
             if drill == "churn":
                 churn(flexgate, fleet, out)
             else:
-                move_gate(flexgate, fleet, out, args.gates or GATES_S[drill])
+                move_gate(flexgate, fleet, out, args.gates or GATES_S[drill], args.coarse)
 
 
 if __name__ == "__main__":
