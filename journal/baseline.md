@@ -1,0 +1,33 @@
+# The baseline
+
+Commit `fc6136e` is the first to run the 380-area storm through both cycles, with no fallback, no
+failed verification and no broken promise, within 24 GiB. Later versions are compared with it.
+
+It meets the 120 s limit on one seed of three.
+
+`bench/storm.py --seed N`, on an otherwise idle 32-core AMD EPYC virtual machine:
+
+| | seed 1 | seed 2 | seed 3 |
+| --- | --- | --- | --- |
+| storm cycle, s | 125.0 | 128.7 | 102.8 |
+| update to saved: p50, p99, max, s | 84.5, 111.1, 113.0 | 81.7, 109.3, 110.8 | 69.3, 91.3, 91.8 |
+| gate to published, s | 3.4 | 8.6 | 3.0 |
+| gate to the last result, s | 11.9 | 17.8 | 11.0 |
+| next cycle, s | 22.0 | 28.1 | 20.3 |
+| bytes in: storm cycle, next cycle, MB | 254, 113 | 254, 114 | 253, 113 |
+| savings kept in the storm cycle | 99.95% | 99.96% | 99.91% |
+| largest area, replica, scheduler, MB | 118, 121, 674 | 116, 114, 686 | 115, 118, 680 |
+| the machine's peak anonymous memory, GiB | 13.4 | 13.9 | 14.0 |
+| CPU in the whole drill: areas, replicas, schedulers, s | 8048, 252, 114 | 8006, 250, 267 | 6817, 209, 96 |
+
+The first cycle's bytes include every area's summary from before the storm.
+
+Nine tenths of the storm cycle is areas solving. With all 32 virtual cores busy, 300 summaries took
+about 11 s of a core each. On a lightly loaded machine, an earlier commit took 4.3 s each.
+
+## What stood in the way
+
+The first commit to run a small fleet (`ed27088`) could not run 380 areas. On 24 of them an area
+process averaged 284 MB after two cycles, though `summarize` alone peaked at 50 to 118 MB. One glibc
+arena in place of one for each thread brought that to 166 MB. The rest was proofs held in memory,
+which areas then kept on disk instead.

@@ -1,0 +1,33 @@
+# What the real-process drills found
+
+The simulation's finds are in [simulation.md](simulation.md). Every drill that failed is listed here.
+
+| found by | what happened | cause | fix |
+| --- | --- | --- | --- |
+| The first drill | No schedule was ever published. | The real disk's `rename` didn't create the payload's folder. A simulated disk has no folders. | It creates the folder. |
+| 24 full-size areas | Areas grew to 447 MB, so 380 could not run. | See [baseline.md](baseline.md). | Proofs stay on disk. |
+| Seeds 142 and 143 of the first 89 random drills | A paused replica and a paused scheduler died of SIGHUP, in the same second. No promise broke. | The shell that had started the campaign exited, which orphaned their process group. | Each process has its own group, whose parent is the drill. |
+| A day of cycles | An area that was killed just after reporting never wrote that cycle's outputs. | In a drill, the simulated plant moved on first, and its time marks a cycle as dealt with. | Outputs are written first. |
+
+The drill had two faults of its own, both found by reading. A `ready` gate had no limit while the
+registry was down. A process that had just been killed could be counted as a crash.
+
+The generator could cut a replica off from itself, which does nothing, and drew no fault longer than
+3 s, while idle connections are dropped after 6 s. It now draws a few of 6 to 10 s.
+
+## A test that was wrong
+
+`a_section_that_moves_while_its_neighbours_are_paused_is_counted_once` first asked that one
+neighbour's fallback gain what the other's lost, within 25%. It failed, with 0.103 MW against 0.052 MW.
+The two neighbours forecast the section from their own profiles, and those differ by exactly that gap.
+The test now compares each fallback with that area's own power flow under the new state of the tie,
+to 1e-6 MVA, and requires it to be more than 0.01 MVA from the old state.
+
+## Can these drills fail?
+
+No random drill has broken a promise, so the checker is tested apart from them. Its own tests plant
+each kind of evidence in a correct history. With real processes, one test rolls back all three
+replicas and expects promises 4 and 7 to be reported, and another edits a setpoint in `final.json`.
+
+A round of faults lasts 4 s, and a 40-bus summary takes a fraction of a second, so small fleets are
+idle for part of it. With 380 areas, the machine is saturated throughout.
