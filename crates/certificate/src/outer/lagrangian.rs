@@ -18,16 +18,15 @@ const LANES: usize = F32s::LANES;
 const BLOCK: usize = 32;
 
 impl Problem<'_> {
-    /// Each lane's bound at its end of the band. It may be infinite, or not a number.
+    /// Each lane's bound at each end of the band. It may be infinite, or not a number.
     /// `voltages` is working space, one for each bus.
     #[inline(always)]
     pub fn curves<S: Simd>(
         &self,
         simd: S,
         prices: &Prices,
-        ends: [usize; LANES],
         voltages: &mut [F32s],
-    ) -> [Curve; LANES] {
+    ) -> [[Curve; 2]; LANES] {
         let (lines, mut sum) = (self.lines, Sum::new(simd));
         let mut feed_losses = F32s::ZERO;
         voltages.fill(F32s::ZERO);
@@ -82,10 +81,12 @@ impl Problem<'_> {
         }
         sum.flush();
         std::array::from_fn(|lane| {
-            let square = self.band[ends[lane]].powi(2);
-            let of_interface = f64::from(voltages[0].0[lane]) * square;
-            let bound = sum.totals[lane] + prices.constant(lane) + of_interface;
-            self.curve(prices, lane, square, feed_losses.0[lane], bound)
+            let bound = sum.totals[lane] + prices.constant(lane);
+            self.band.map(|voltage| {
+                let square = voltage * voltage;
+                let bound = bound + f64::from(voltages[0].0[lane]) * square;
+                self.curve(prices, lane, square, feed_losses.0[lane], bound)
+            })
         })
     }
 
@@ -96,10 +97,10 @@ impl Problem<'_> {
     pub fn ceiling(&self, line: usize) -> Ceiling {
         match self.lines.feed == Some(line) {
             true => Ceiling {
-                current: self.ceilings[line].current,
+                current: self.flows.ceilings[line].current,
                 ..Ceiling::default()
             },
-            false => self.ceilings[line],
+            false => self.flows.ceilings[line],
         }
     }
 
@@ -113,7 +114,7 @@ impl Problem<'_> {
             let scale = square * widen(self.lines.lines[feed].ratio).norm_sqr();
             (
                 f64::from(losses.max(0.0)) / scale,
-                scale.sqrt() * f64::from(self.ceilings[feed].current),
+                scale.sqrt() * f64::from(self.flows.ceilings[feed].current),
             )
         });
         Curve {

@@ -15,6 +15,7 @@ use std::collections::BinaryHeap;
 use grid::{Complex, Day};
 use num_complex::Complex32;
 
+use super::mesh;
 use crate::physics::circuit::{Circuit, Link, Terminal, terminals};
 use crate::physics::disc::{Disc, abs};
 use crate::physics::sweep::{Sweep, UNIT};
@@ -76,6 +77,8 @@ pub struct Lines {
     pub core_lines: usize,
     pub core_buses: usize,
     pub core: Sweep,
+    /// See [`mesh::shares`].
+    pub shares: Vec<Vec<f32>>,
     /// For each branch, its from end and its to end.
     pub ends: Vec<[End; 2]>,
     /// The line that carries every change of the exchange, if there is one.
@@ -118,9 +121,11 @@ impl Lines {
             .filter(|&line| lines[line].parent == 0)
             .collect();
         let is_bare = day.devices.iter().all(|device| device.bus != 0);
+        let core = Sweep::new(&circuit.pivots[..core_buses], &terminals)?;
         Ok(Self {
             loops: loops(&lines[..core_lines], chords),
-            core: Sweep::new(&circuit.pivots[..core_buses], &terminals)?,
+            shares: mesh::shares(&core, core_buses, core_lines),
+            core,
             feed: (feeds.len() == 1 && is_bare).then(|| feeds[0]),
             idle: circuit.leaks[0].centre.conj(),
             lines,

@@ -1,13 +1,14 @@
 //! Proves an outer bound: no exchange that the area could carry in a period lies outside it.
 //!
 //! It allows every store its full power, so it holds whatever the stores did before.
-//! `flows` encloses the flow in each of the `lines`, which gives a loose polygon. `lagrangian`
-//! proves a tight bound from any `prices`, and `search` derives good ones from a [`Hint`].
-//! `docs/outer-bound.md` has the theorem.
+//! `flows` and `mesh` enclose the flow in each of the `lines`, which gives a loose polygon.
+//! `lagrangian` proves a tight bound from any `prices`, and `search` derives good ones from a
+//! [`Hint`]. `docs/outer-bound.md` has the theorem.
 
 mod flows;
 mod lagrangian;
 mod lines;
+mod mesh;
 mod polygon;
 mod prices;
 mod reach;
@@ -22,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::physics::Unproven;
 use crate::physics::disc::abs;
-use flows::{Ceiling, Flows};
+use flows::Flows;
 use lines::Lines;
 use polygon::Curve;
 use reach::Range;
@@ -65,7 +66,7 @@ struct Problem<'a> {
     band: [f64; 2],
     period: Period,
     ranges: Vec<Range>,
-    ceilings: Vec<Ceiling>,
+    flows: Flows,
 }
 
 impl<'a> Bounder<'a> {
@@ -85,19 +86,17 @@ impl<'a> Bounder<'a> {
     pub fn facets(&self, period: usize, hints: &[Hinted]) -> Vec<[f64; 3]> {
         let period = self.day.period(period);
         let ranges = Range::of_all(self.day, &period);
-        let Flows { ceilings, exchange } =
-            dispatch!(simd => self.lines.flows(simd, &period, &ranges));
         let problem = Problem {
             lines: &self.lines,
             band: self.day.band,
+            flows: dispatch!(simd => self.lines.flows(simd, &period, &ranges)),
             period,
             ranges,
-            ceilings,
         };
         let curves = hints
             .chunks(LANES)
             .flat_map(|hints| self.curves(&problem, hints));
-        let sides = polygon::sides(&exchange, &curves.collect::<Vec<_>>());
+        let sides = polygon::sides(&problem.flows.exchange, &curves.collect::<Vec<_>>());
         let facet = |(normal, reach): polygon::Side| {
             [normal.re, normal.im, reach * self.day.network.base_mva]
         };
@@ -110,7 +109,7 @@ impl<'a> Bounder<'a> {
         let mut search = search.unwrap_or_else(|| Search::new(&self.lines));
         let curves = dispatch!(simd => search.run(simd, problem, hints));
         spare().push(search);
-        let curves = curves.into_iter().take(hints.len());
+        let curves = curves.into_iter().take(hints.len()).flatten();
         curves.filter(|curve| curve.bound.is_finite())
     }
 }

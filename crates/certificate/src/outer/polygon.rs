@@ -68,10 +68,12 @@ pub fn sides(loose: &[Side], curves: &[Curve]) -> Vec<Side> {
     }
     let size = loose.iter().map(|side| side.1.abs()).fold(1.0, f64::max);
     for curve in curves.iter().cycle().take(PASSES * curves.len()) {
-        // With no feasible exchange at all, any polygon will do.
-        corners = Some(curve.cut(&corners))
-            .filter(|kept| !kept.is_empty())
-            .unwrap_or(corners);
+        if corners.iter().any(|&corner| curve.excess(corner) > 0.0) {
+            // With no feasible exchange at all, any polygon will do.
+            corners = Some(curve.cut(&corners))
+                .filter(|kept| !kept.is_empty())
+                .unwrap_or(corners);
+        }
     }
     let reach = |normal: Complex| {
         corners

@@ -49,9 +49,14 @@ impl Search {
 
     /// The bounds from up to sixteen hints, in the first lanes.
     #[inline(always)]
-    pub fn run<S: Simd>(&mut self, simd: S, problem: &Problem, hints: &[Hinted]) -> [Curve; LANES] {
+    pub fn run<S: Simd>(
+        &mut self,
+        simd: S,
+        problem: &Problem,
+        hints: &[Hinted],
+    ) -> [[Curve; 2]; LANES] {
         let hint = |lane: usize| hints[lane.min(hints.len() - 1)].0;
-        let ends = std::array::from_fn(|lane| hint(lane).end.min(1));
+        let ends: [usize; LANES] = std::array::from_fn(|lane| hint(lane).end.min(1));
         self.load(problem, hints);
         self.find_state(
             simd,
@@ -83,7 +88,7 @@ impl Search {
             }
             self.reprice::<S, true>(simd, problem);
         }
-        problem.curves(simd, &self.prices, ends, &mut self.sources)
+        problem.curves(simd, &self.prices, &mut self.sources)
     }
 
     #[inline(always)]
@@ -211,7 +216,7 @@ impl Search {
         self.follow::<S, CAPPED>(simd, problem, lines.core_lines);
         let mut excesses = vec![C32s::ZERO; chords];
         for (index, (excess, line)) in excesses.iter_mut().zip(&lines.lines).enumerate() {
-            let ceiling = CAPPED.then_some(&problem.ceilings[index]);
+            let ceiling = CAPPED.then_some(&problem.flows.ceilings[index]);
             let own = self.prices.terms(simd, lines, index, ceiling).power;
             excess.store((self.prices.power[line.child].load(simd) - own) * 0.5);
         }
@@ -223,11 +228,11 @@ impl Search {
             price.accumulate(change.im.load(simd));
         }
         self.prices
-            .price_loops(simd, lines, &problem.ceilings, &self.loops);
+            .price_loops(simd, lines, &problem.flows.ceilings, &self.loops);
 
         self.follow::<S, CAPPED>(simd, problem, lines.lines.len());
         for (index, line) in lines.lines[..chords].iter().enumerate() {
-            let ceiling = CAPPED.then_some(&problem.ceilings[index]);
+            let ceiling = CAPPED.then_some(&problem.flows.ceilings[index]);
             let terms = self.prices.terms(simd, lines, index, ceiling);
             self.sources[line.child].accumulate(-terms.voltage);
         }
