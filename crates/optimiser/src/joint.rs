@@ -17,6 +17,8 @@ const FIRST_BARRIER_MW: f64 = 0.1;
 const MOST_GRID_WEIGHT: f64 = 10.0;
 /// How many barriers' worth of error the predictor's and the corrector's coupling may have.
 const COUPLING_ERRORS: [f64; 2] = [1000.0, 30.0];
+/// A larger fleet than this gets that much for each such part of it, or rounds would grow with it.
+const COUPLED_AREAS: f64 = 250.0;
 /// Lets each site's balance give a little, in MW for each unit of price. A blocked area's
 /// shortfall then can't throw the prices behind a full line.
 const SITE_GIVE: f64 = 1e-3;
@@ -81,7 +83,8 @@ impl<'a> Joint<'a> {
     pub fn improve(&mut self, wanted_gap: f64) -> f64 {
         let count = self.areas.len();
         let mut coupling = Coupling::new(self.periods.len(), self.day.model.sites.len());
-        let [rough, fine] = [COUPLING_ERRORS[0], self.coupling_error];
+        let scale = (count as f64 / COUPLED_AREAS).max(1.0);
+        let [rough, fine] = [COUPLING_ERRORS[0], self.coupling_error].map(|error| scale * error);
         let predictors = self.predict(&mut coupling, rough * self.barrier);
 
         let mut gap = total(&predictors);
