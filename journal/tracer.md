@@ -79,7 +79,7 @@ an option.
 
 ## Steps
 
-The mean lane takes 1.9 steps and the slowest of sixteen 4.3. The slow ones have a newly broken limit,
+The mean lane takes 1.8 steps and the slowest of sixteen 4.3. The slow ones have a newly broken limit,
 whose multiplier must climb to the price at which a device leaves its bound.
 
 | tried | steps | kept |

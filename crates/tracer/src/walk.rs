@@ -149,10 +149,10 @@ impl Walker<'_> {
             low: nothing,
         };
         let (mut arriving, mut fall, mut heaviest) = (flow, splat(simd, 0.0), Heaviest::none(simd));
-        let members = model.members[section.members.clone()]
+        for (member, site) in model.members[section.members.clone()]
             .iter()
-            .zip(&self.devices.draws[section.members.clone()]);
-        for ((member, draw), site) in members.zip(section.members.start..) {
+            .zip(section.members.start..)
+        {
             if member.starts_stub {
                 let Below { flow, high, low } = below;
                 self.set_aside.push([
@@ -182,7 +182,7 @@ impl Walker<'_> {
                     site: low_site.load(simd),
                 });
             }
-            let mut own = draw.fixed.load(simd) - by_parts(draw.pooled.load(simd), pool);
+            let mut own = self.devices.draws.at(site, pool);
             while let Some((single, rest)) = self.singles.split_first()
                 && single.member == site
             {

@@ -5,6 +5,7 @@
 //! apparent-power limit, or that has a cost of its own, moves as a **single**.
 
 mod answer;
+mod draws;
 mod respond;
 
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
@@ -13,6 +14,7 @@ use crate::algebra::{Symmetrics, splat};
 use crate::model::{Device, Model};
 use crate::{LANES, Task};
 use answer::{Range, advance};
+use draws::Draws;
 
 /// Which limits a unit has in any lane.
 #[derive(Clone, Copy, PartialEq)]
@@ -39,13 +41,6 @@ pub struct Unit {
     shape: Shape,
 }
 
-/// A member draws `fixed − pooled * u`, part by part, less the moves of its singles.
-#[derive(Clone, Copy, Default)]
-pub struct Draw {
-    pub fixed: C32s,
-    pub pooled: C32s,
-}
-
 /// A unit's step in position, as a function of the step in its price.
 #[derive(Clone, Copy, Default)]
 struct Move {
@@ -67,8 +62,7 @@ struct Costs {
 pub struct Devices {
     /// By slot.
     pub ranges: Vec<Range>,
-    /// By member.
-    pub draws: Vec<Draw>,
+    pub draws: Draws,
     /// The singles in order of member, then the pools that can move.
     units: Vec<Unit>,
     singles: usize,
@@ -95,7 +89,7 @@ impl Devices {
         let sections = model.sections.len();
         let one_period = tasks.iter().all(|task| task.period == tasks[0].period);
         let costed = tasks.iter().any(|task| task.store_pull.is_some());
-        self.load_demand(model, tasks, one_period);
+        self.draws.start(model, tasks, one_period);
         self.ranges
             .resize(sections + model.devices.len(), Range::default());
         self.ranges[..sections].fill(Range::default());
@@ -113,9 +107,15 @@ impl Devices {
                 half: half.into(),
             };
             reach += half.re + half.im;
-            let draw = &mut self.draws[device.member];
-            draw.fixed.accumulate(-middle);
-            if rounded || (costed && device.store.is_some()) {
+            let single = rounded || (costed && device.store.is_some());
+            let pooled = if single { C32::zero(simd) } else { half };
+            self.draws.add(
+                device.member,
+                middle,
+                pooled,
+                !one_period || device.store.is_some(),
+            );
+            if single {
                 let shape = if rounded {
                     Shape::Rounded {
                         s_max: device.s_max,
@@ -132,7 +132,6 @@ impl Devices {
                 });
                 self.moves_with.push(slot);
             } else {
-                draw.pooled.accumulate(half);
                 self.ranges[device.section].middle.accumulate(middle);
                 self.ranges[device.section].half.accumulate(half);
                 self.moves_with.push(device.section);
@@ -159,29 +158,6 @@ impl Devices {
         }
         self.moves
             .resize(self.moves.len().max(self.units.len()), Move::default());
-    }
-
-    #[inline(always)]
-    fn load_demand(&mut self, model: &Model, tasks: &[Task; LANES], one_period: bool) {
-        self.draws.resize(model.members.len(), Draw::default());
-        for (draw, &demand) in self
-            .draws
-            .iter_mut()
-            .zip(&model.periods[tasks[0].period].demand)
-        {
-            *draw = Draw {
-                fixed: C32s::splat(demand),
-                pooled: C32s::ZERO,
-            };
-        }
-        if !one_period {
-            let demands = tasks.map(|task| &model.periods[task.period].demand);
-            for (member, draw) in self.draws.iter_mut().enumerate() {
-                for (lane, demand) in demands.iter().enumerate() {
-                    draw.fixed.set_lane(lane, demand[member]);
-                }
-            }
-        }
     }
 
     /// Sets the costs that the tasks put on stores.
