@@ -87,3 +87,9 @@ both costs. We didn't build it.
 ## Do the tests have teeth?
 
 Halving the near edges' tube makes three of the four sampling tests fail. So does removing the far edges' tube.
+
+## Where it is weak
+
+On a generated area with five times its usual devices and the same lines, the largest row sum of MD
+is 0.95, and the tube is 3.6 times the mismatch's own response. The rim is pulled by 10 to 30%. D takes
+each bus's largest power over all witnesses, which no one witness reaches. A D for each edge should help.
