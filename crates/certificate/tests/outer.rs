@@ -3,8 +3,8 @@
 mod sampling;
 
 use flexgate_certificate::outer::{Bounder, Hint};
-use grid::testing::random_day;
-use grid::{Complex, Day, Limit};
+use grid::testing::{random_area, random_day};
+use grid::{Area, AreaFiles, Complex, Conditions, Day, Limit};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use sampling::{narrow, random_outputs, solve};
@@ -70,19 +70,21 @@ fn beyond(facets: &[[f64; 3]], points: &[(Complex, Point)]) -> f64 {
 fn no_hint_cuts_off_a_feasible_exchange() {
     let (mut judged, mut tightened) = (0, 0);
     for seed in 0..120 {
-        let (day, end) = (random_day(seed, 1), seed as usize % 2);
+        let (mut day, end) = (random_day(seed, 1), seed as usize % 2);
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let directions = (0..11).map(|step| Complex::cis(0.57 * f64::from(step)));
         let points: Vec<(Complex, Point)> = directions
             .filter_map(|direction| Some((direction, climb(random, &day, end, direction)?)))
             .collect();
-        let bounder = Bounder::new(&day).unwrap();
-        let loose = beyond(&bounder.facets(0, &[]), &points);
+        let loose = beyond(&Bounder::new(&day).unwrap().facets(0, &[], 0.0), &points);
         assert!(
             loose <= 0.0,
             "seed {seed}: the loose bound cuts off {loose} MVA"
         );
 
+        // The points are feasible at one end only, and a hint's bound uses both.
+        day.band = [day.band[end]; 2];
+        let bounder = Bounder::new(&day).unwrap();
         let outputs: Vec<_> = points.iter().map(|(_, point)| narrow(&point.0)).collect();
         for is_priced in [false, true] {
             let hint = |(direction, _): &(Complex, Point)| Hint {
@@ -99,7 +101,7 @@ fn no_hint_cuts_off_a_feasible_exchange() {
                 .iter()
                 .zip(outputs.iter().map(Vec::as_slice))
                 .collect();
-            let tight = beyond(&bounder.facets(0, &hinted), &points);
+            let tight = beyond(&bounder.facets(0, &hinted, 0.0), &points);
             assert!(tight <= 0.0, "seed {seed}: the hints cut off {tight} MVA");
             tightened += usize::from(!is_priced && tight > 0.5 * loose);
         }
@@ -127,5 +129,106 @@ fn hints_that_are_not_numbers_leave_the_loose_bound() {
         hint([1.0, 0.0], f32::INFINITY),
     ];
     let hinted: Vec<_> = hints.iter().map(|hint| (hint, &outputs[..])).collect();
-    assert_eq!(bounder.facets(0, &hinted), bounder.facets(0, &[]));
+    assert_eq!(bounder.facets(0, &hinted, 0.0), bounder.facets(0, &[], 0.0));
+}
+
+/// A random network without devices, and its exchange at each end of the band.
+fn rigid_day(seed: u64) -> Option<(Day, [Complex; 2])> {
+    let files = AreaFiles {
+        devices: None,
+        ..random_area(seed)
+    };
+    let area = Area::parse(&files).unwrap();
+    let day = area.day(&Conditions::new(area.forecast.start, 1)).unwrap();
+    let exchange = |voltage| {
+        let found = solve(&day, &day.period(0), &[], voltage)?;
+        found
+            .is_within_limits(&day.network)
+            .then_some(found.exchange * day.network.base_mva)
+    };
+    let exchanges = [exchange(day.band[0])?, exchange(day.band[1])?];
+    Some((day, exchanges))
+}
+
+/// The least and the most room that hints in twenty directions leave round an exchange.
+fn room(
+    day: &Day,
+    exchange: Complex,
+    tolerance_mva: f64,
+    mut prices: impl FnMut() -> Vec<(Limit, f32)>,
+) -> [f64; 2] {
+    let hint = |step: u8| {
+        let (sine, cosine) = (0.314 * f32::from(step)).sin_cos();
+        Hint {
+            direction: [cosine, sine],
+            end: 0,
+            prices: prices(),
+        }
+    };
+    let hints: Vec<Hint> = (0..20).map(hint).collect();
+    let hinted: Vec<_> = hints.iter().map(|hint| (hint, &[][..])).collect();
+    let facets = Bounder::new(day).unwrap().facets(0, &hinted, tolerance_mva);
+    let rooms = facets
+        .iter()
+        .map(|[p, q, bound]| bound - p * exchange.re - q * exchange.im);
+    [
+        rooms.clone().fold(f64::MAX, f64::min),
+        rooms.fold(f64::MIN, f64::max),
+    ]
+}
+
+/// With one feasible state and every limit binding there, no term has slack to hide an error.
+#[test]
+fn the_bound_closes_in_on_an_only_exchange_and_never_passes_it() {
+    let (mut radial, mut meshed) = (0, 0);
+    for seed in 0..400 {
+        let Some((mut day, [exchange, _])) = rigid_day(seed) else {
+            continue;
+        };
+        day.band[1] = day.band[0];
+        let voltages = solve(&day, &day.period(0), &[], day.band[0])
+            .unwrap()
+            .voltages;
+        for (bus, voltage) in day.network.buses.iter_mut().zip(&voltages) {
+            (bus.v_min, bus.v_max) = (voltage.norm() - 1e-9, voltage.norm() + 1e-9);
+        }
+        for branch in &mut day.network.branches {
+            let currents = branch
+                .two_port()
+                .currents(voltages[branch.from], voltages[branch.to]);
+            branch.limits = currents.map(|current| current.norm() + 1e-9);
+        }
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let [least, most] = room(&day, exchange, 0.0, || random_prices(random));
+        assert!(least >= 0.0, "seed {seed}: the bound cuts off {least} MVA");
+        assert!(most < 0.005, "seed {seed}: the bound is {most} MVA away");
+        *(if day.network.core > 1 {
+            &mut meshed
+        } else {
+            &mut radial
+        }) += 1;
+    }
+    assert!(
+        radial > 100 && meshed > 100,
+        "{radial} radial and {meshed} meshed networks"
+    );
+}
+
+#[test]
+fn a_tolerance_keeps_an_exchange_that_neither_end_of_the_band_makes_exactly() {
+    let banded = (0..100)
+        .filter_map(rigid_day)
+        .filter(|(day, _)| day.band[0] < day.band[1]);
+    let mut judged = 0;
+    for (day, [low, high]) in banded {
+        let [least, _] = room(
+            &day,
+            (low + high) / 2.0,
+            (high - low).norm() / 2.0,
+            Vec::new,
+        );
+        assert!(least >= 0.0, "{}: the bound cuts off {least} MVA", day.area);
+        judged += 1;
+    }
+    assert!(judged > 30, "{judged} networks judged");
 }

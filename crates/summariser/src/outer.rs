@@ -1,10 +1,15 @@
-//! Passes on to the outer bound what the tracer learnt at a witness.
+//! Passes on to the outer bound what the tracer learnt at the rim's witnesses.
 
 use certificate::outer::Hint;
+use grid::Complex;
 use tracer::Prices;
 
 /// The limits with the most weight that a hint keeps. The rest only make the evidence larger.
-const MOST_PRICES: usize = 256;
+const MOST_PRICES: usize = 96;
+/// Two batches. One would add about 0.3% of the region's diameter to the error.
+const MOST_HINTS: usize = 32;
+/// A straight side counts as turning by this much, since losses bend what a hint proves.
+const LEAST_TURN: f64 = 0.1;
 
 /// The hint from one lane's prices, if they have a direction.
 ///
@@ -24,4 +29,20 @@ pub fn hint(prices: Prices) -> Option<Hint> {
             .map(|found| (found.limit, (found.price / length) as f32))
             .collect(),
     })
+}
+
+/// Thins a ring's hints, each given with its exchange and its witness. The first to go is the one
+/// whose neighbours are closest, in place and in direction.
+pub fn spread(mut hints: Vec<(Complex, u8, &Hint)>) -> Vec<(u8, Hint)> {
+    while hints.len() > MOST_HINTS {
+        let gap = |place: &usize| {
+            let [(tail, _, before), (head, _, after)] =
+                [hints.len() - 1, 1].map(|step| hints[(place + step) % hints.len()]);
+            (head - tail).norm() * ((after.unit() - before.unit()).norm() + LEAST_TURN)
+        };
+        let closest = (0..hints.len()).min_by(|one, other| gap(one).total_cmp(&gap(other)));
+        hints.remove(closest.unwrap_or_default());
+    }
+    let own = |(_, slot, hint): (Complex, u8, &Hint)| (slot, hint.clone());
+    hints.into_iter().map(own).collect()
 }

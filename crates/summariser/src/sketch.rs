@@ -7,8 +7,8 @@ use certificate::polygon::{Polygon, cross, dot, nearest_along};
 use certificate::{Decoder, Draft, Frame, Role, Witness};
 use grid::{Complex, Day, Period};
 
-use crate::join;
 use crate::retreat::Retreat;
+use crate::{join, outer};
 
 /// The steps between positions: 248 to a range, and for large devices 1,984.
 const STEPS: [f32; 2] = [256.0, 32.0];
@@ -16,8 +16,6 @@ const STEPS: [f32; 2] = [256.0, 32.0];
 const LARGE_SHARE: f64 = 0.004;
 /// A plan this far within a side, as a share of its length, is in the set without being a witness.
 const WELL_INSIDE: f64 = 0.01;
-/// The outer bound costs the same for any eight hints.
-const MOST_HINTS: usize = 16;
 /// A ring with this much area for its squared radius needs no nudge, unless it is to shrink.
 const WIDE_SHARE: f64 = 0.3;
 const NUDGE_DIRECTIONS: usize = 12;
@@ -206,41 +204,9 @@ impl Sketch {
             witnesses: points.iter().map(witness).collect(),
             triangles,
             poles,
-            hints: spread(rings[rings.len() - 1].iter().filter_map(hint).collect()),
+            hints: outer::spread(rings[rings.len() - 1].iter().filter_map(hint).collect()),
         }
     }
-}
-
-/// Thins a ring's hints, dropping first the one whose neighbours' tangents meet nearest to it.
-fn spread(mut hints: Vec<(Complex, u8, &Hint)>) -> Vec<(u8, Hint)> {
-    while hints.len() > MOST_HINTS {
-        let overshoot = |place: usize| {
-            let around = [hints.len() - 1, 0, 1].map(|step| hints[(place + step) % hints.len()]);
-            let normals = around
-                .map(|(.., hint)| Complex::new(hint.direction[0].into(), hint.direction[1].into()));
-            let turn = cross(normals[0], normals[2]);
-            let along = dot(normals[2], around[2].0 - around[0].0) / turn;
-            match (turn > 1e-3, dot(normals[0], normals[2]) > 0.0) {
-                (true, _) => dot(
-                    normals[1],
-                    around[0].0 + normals[0] * Complex::I * along - around[1].0,
-                ),
-                (false, true) => dot(normals[0], around[0].0 - around[1].0)
-                    .min(dot(normals[2], around[2].0 - around[1].0)),
-                (false, false) => f64::INFINITY,
-            }
-        };
-        let overshoots = (0..hints.len()).map(overshoot).enumerate();
-        hints.remove(
-            overshoots
-                .min_by(|a, b| a.1.total_cmp(&b.1))
-                .map_or(0, |least| least.0),
-        );
-    }
-    hints
-        .into_iter()
-        .map(|(_, slot, hint)| (slot, hint.clone()))
-        .collect()
 }
 
 /// Each device's step between positions. Small devices' rounding errors average out.

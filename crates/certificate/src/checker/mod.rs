@@ -249,7 +249,7 @@ impl<'a> Checker<'a> {
             .hints
             .iter()
             .map(|(slot, hint)| (hint, &outputs[usize::from(*slot)][hint.end][..]));
-        let outer = self.bounder.facets(period, &hinted.collect::<Vec<_>>());
+        let outer = (self.bounder).facets(period, &hinted.collect::<Vec<_>>(), nudge_mva);
         let witnesses = Packed::new(&draft.witnesses);
         let is_firm = self.day.forecast_error.solar > 0.0;
         let firm_powers = if is_firm {

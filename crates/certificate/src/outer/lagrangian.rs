@@ -106,10 +106,8 @@ impl Problem<'_> {
 
     /// What a lane's bound says about the exchange.
     fn curve(&self, prices: &Prices, lane: usize, square: f64, losses: f32, bound: f64) -> Curve {
-        let (direction, leak) = (
-            -widen(prices.power[0].lane(lane)),
-            f64::from(self.lines.buses[0].leak),
-        );
+        let direction = -widen(prices.power[0].lane(lane));
+        let miss = self.tolerance + f64::from(self.lines.buses[0].leak);
         let (curvature, power) = self.lines.feed.map_or((0.0, 0.0), |feed| {
             let scale = square * widen(self.lines.lines[feed].ratio).norm_sqr();
             (
@@ -121,7 +119,7 @@ impl Problem<'_> {
             direction,
             curvature,
             origin: self.lines.idle * square - self.period.fixed[0],
-            bound: bound + leak * (direction.l1_norm() + 2.0 * curvature * power),
+            bound: bound + miss * (direction.l1_norm() + 2.0 * curvature * power),
         }
     }
 }

@@ -24,8 +24,8 @@ use serde::{Deserialize, Serialize};
 use crate::physics::Unproven;
 use crate::physics::disc::abs;
 use flows::Flows;
-use lines::Lines;
-use polygon::Curve;
+use lines::{Lines, up};
+use polygon::{Curve, Side};
 use reach::Range;
 use search::{LANES, Search};
 
@@ -45,7 +45,8 @@ pub struct Hint {
 pub type Hinted<'a> = (&'a Hint, &'a [Complex32]);
 
 impl Hint {
-    fn unit(&self) -> Complex {
+    /// Its direction, with length 1.
+    pub fn unit(&self) -> Complex {
         let direction = Complex::new(self.direction[0].into(), self.direction[1].into());
         direction / abs(direction)
     }
@@ -64,6 +65,8 @@ pub struct Bounder<'a> {
 struct Problem<'a> {
     lines: &'a Lines,
     band: [f64; 2],
+    /// How far from an exchange the area may be, per unit.
+    tolerance: f64,
     period: Period,
     ranges: Vec<Range>,
     flows: Flows,
@@ -80,15 +83,17 @@ impl<'a> Bounder<'a> {
 
     /// Facets `[a, b, c]`, which mean `a P + b Q <= c` in MVA, anticlockwise and with unit normals.
     /// Each hint tightens them near its own point. Sixteen hints cost the same as one.
+    /// An exchange counts as carried if the area comes within `tolerance_mva` of it.
     ///
     /// # Panics
     /// If a hint comes with fewer outputs than there are devices.
-    pub fn facets(&self, period: usize, hints: &[Hinted]) -> Vec<[f64; 3]> {
+    pub fn facets(&self, period: usize, hints: &[Hinted], tolerance_mva: f64) -> Vec<[f64; 3]> {
         let period = self.day.period(period);
         let ranges = Range::of_all(self.day, &period);
         let problem = Problem {
             lines: &self.lines,
             band: self.day.band,
+            tolerance: tolerance_mva / self.day.network.base_mva,
             flows: dispatch!(simd => self.lines.flows(simd, &period, &ranges)),
             period,
             ranges,
@@ -96,9 +101,15 @@ impl<'a> Bounder<'a> {
         let curves = hints
             .chunks(LANES)
             .flat_map(|hints| self.curves(&problem, hints));
-        let sides = polygon::sides(&problem.flows.exchange, &curves.collect::<Vec<_>>());
-        let facet = |(normal, reach): polygon::Side| {
-            [normal.re, normal.im, reach * self.day.network.base_mva]
+        let widen = |&(normal, reach): &Side| (normal, reach + problem.tolerance);
+        let loose: Vec<Side> = problem.flows.exchange.iter().map(widen).collect();
+        let sides = polygon::sides(&loose, &curves.collect::<Vec<_>>());
+        let facet = |(normal, reach): Side| {
+            [
+                normal.re,
+                normal.im,
+                up(reach * self.day.network.base_mva).into(),
+            ]
         };
         sides.into_iter().map(facet).collect()
     }

@@ -3,6 +3,7 @@
 use grid::Complex;
 
 use crate::physics::disc::abs;
+use crate::physics::{narrow, widen};
 use crate::polygon::{Polygon, cross, dot};
 
 /// Covers the rounding of this file's arithmetic, as a share of the polygon's size.
@@ -61,6 +62,7 @@ impl Curve {
 }
 
 /// Sides, anticlockwise, that hold every point which is within `loose` and keeps all the curves.
+/// Their normals fit in `f32`, which halves them in a stored summary.
 pub fn sides(loose: &[Side], curves: &[Curve]) -> Vec<Side> {
     let mut corners = Polygon::within(loose.iter().copied()).0;
     if corners.is_empty() {
@@ -89,6 +91,7 @@ pub fn sides(loose: &[Side], curves: &[Curve]) -> Vec<Side> {
         .map(|chord| -Complex::I * chord / abs(chord))
         .filter(|normal| normal.is_finite());
     let mut sides: Vec<Side> = (normals.chain(loose.iter().map(|side| side.0)))
+        .map(|normal| widen(narrow(normal)))
         .map(|normal| (normal, reach(normal) + ROUNDING * size))
         .collect();
     sides.sort_by(|one, other| turn(one.0).total_cmp(&turn(other.0)));

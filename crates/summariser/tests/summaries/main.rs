@@ -6,4 +6,5 @@ mod feeder;
 mod forecast_error;
 mod hard_cases;
 mod judge;
+mod outer;
 mod properties;
