@@ -1,0 +1,155 @@
+"""The events that the audit plays. Each scenario fills a script for a fleet."""
+
+import random
+from collections.abc import Callable
+
+from fleet import WEATHERS, Fleet
+
+FAULTS = ("kill", "pause", "cut", "wipe", "rollback")
+
+
+class Script:
+    def __init__(self, fleet: Fleet, replicas: int, seed: int) -> None:
+        self.fleet, self.replicas, self.rng = fleet, replicas, random.Random(seed)
+        self.rows: list[tuple[float, str, str, object]] = []
+
+    def add(self, at_s: float, event: str, target: str = "", value: object = "") -> None:
+        self.rows.append((round(at_s, 3), event, target, value))
+
+    def storm(self, at_s: float, over_s: float = 0) -> None:
+        for area in self.fleet.areas:
+            file = f"weather/{area}-{self.rng.randrange(WEATHERS)}.csv"
+            self.add(at_s + self.rng.uniform(0, over_s), "weather", area, file)
+
+    def switch(self, at_s: float, tie: str) -> None:
+        self.add(at_s, "switch", tie, self.rng.choice(self.fleet.ties[tie]))
+
+    def csv(self) -> str:
+        ordered = sorted(self.rows, key=lambda row: row[0])
+        lines = (",".join(map(str, row)) + "\n" for row in ordered)
+        return "at_s,event,target,value\n" + "".join(lines)
+
+
+def empty(script: Script) -> None:
+    """No rows at all."""
+
+
+def calm(script: Script) -> None:
+    """No faults: a storm, weather that changes nothing, a switch, then gates back to back."""
+    script.storm(0)
+    script.add(0, "gate", value="ready")
+    for tie, pair in script.fleet.ties.items():
+        script.add(6, "switch", tie, pair[1])
+    script.add(6, "gate", value="ready")
+    for _ in range(4):
+        script.add(12, "gate")
+    for area in script.fleet.areas * 2:
+        script.add(16, "weather", area, f"weather/{area}-same.csv")
+    script.add(16, "gate", value="ready")
+    script.add(16, "gate", value="ready")
+
+
+def leaders(script: Script) -> None:
+    """Each fault hits the leader in a storm and at a gate, and then the active scheduler."""
+    for index, fault in enumerate(FAULTS):
+        at_s = 12 * index
+        script.storm(at_s, 2)
+        script.add(at_s + 1, fault, "leader", 1.5)
+        script.add(at_s + 6, "gate")
+        script.add(at_s + 6 + script.rng.choice((0, 0.01, 0.05)), fault, "leader", 2)
+        script.add(at_s + 10, "gate")
+        script.add(at_s + 10, fault, "active-scheduler", 3)
+    script.add(66, "gate", value="ready")
+
+
+def majority(script: Script) -> None:
+    """A minority loses its disks together, a majority stops, and then everything dies."""
+    replicas = [f"registry-{number}" for number in range(1, script.replicas + 1)]
+    minority = script.replicas // 2
+    for index, fault in enumerate(FAULTS):
+        at_s = 12 * index
+        script.storm(at_s, 3)
+        count = minority if fault in ("wipe", "rollback") else minority + 1
+        for replica in script.rng.sample(replicas, count):
+            script.add(at_s + 2, fault, replica, 3)
+        script.add(at_s + 2 + script.rng.uniform(-0.1, 1), "gate")
+    script.storm(60, 1)
+    script.add(62, "gate")
+    for process in [*replicas, "scheduler-1", "scheduler-2", *script.fleet.areas]:
+        script.add(62.05, "kill", process, script.rng.randint(1, 4))
+    script.add(70, "gate", value="ready")
+
+
+def rolling(script: Script) -> None:
+    """Every replica in turn loses its disk, twice over, while storms never stop."""
+    for turn in range(2 * script.replicas):
+        at_s, replica = 5 * turn, f"registry-{turn % script.replicas + 1}"
+        script.storm(at_s, 1)
+        script.add(at_s + script.rng.uniform(1, 2), script.rng.choice(FAULTS[3:]), replica, 0.5)
+        if turn % 2:
+            script.add(at_s + 4.5, "gate")
+    script.add(10 * script.replicas + 2, "gate", value="ready")
+
+
+def areas(script: Script) -> None:
+    """Areas fail around gates, some for several cycles, while others are slow."""
+    for area in script.fleet.areas[-3:]:
+        script.add(0, "slow", area, 30)
+    for at_s in range(0, 36, 6):
+        script.storm(at_s, 2)
+        script.add(at_s + 4, "gate")
+        for area in script.rng.sample(script.fleet.areas, len(script.fleet.areas) // 3):
+            when = at_s + 4 + script.rng.choice((-2, -0.01, 0, 0.05, 0.1, 0.2, 0.4))
+            script.add(when, script.rng.choice(FAULTS), area, script.rng.choice((0, 1, 3, 14)))
+    for area in script.fleet.areas[-3:]:
+        script.add(36, "slow", area, 1)
+    script.add(50, "gate", value="ready")
+
+
+def ties(script: Script) -> None:
+    """Ties flap and switch before, at and after gates, with one or both neighbours down."""
+    for at_s in range(0, 42, 6):
+        script.add(at_s + 4, "gate")
+        for tie, pair in script.fleet.ties.items():
+            when = at_s + 4 + script.rng.choice((-3, -0.3, -0.01, 0, 0.02, 0.1, 0.5))
+            for flap in range(script.rng.choice((1, 1, 2, 9))):
+                script.switch(when + 0.03 * flap, tie)
+            for area in script.rng.sample(pair, script.rng.choice((0, 0, 1, 2))):
+                script.add(when - 0.5, script.rng.choice(FAULTS), area, 2)
+    script.add(22, "kill", "leader", 2)
+    script.add(46, "gate", value="ready")
+
+
+def infeasible(script: Script) -> None:
+    """An area's forecast becomes impossible for two gates, and then possible again."""
+    area = script.fleet.areas[0]
+    script.add(0, "weather", area, f"weather/{area}-impossible.csv")
+    script.add(4, "gate")
+    script.add(5, "kill", area, 1)
+    script.add(9, "gate")
+    script.add(12, "weather", area, f"weather/{area}-0.csv")
+    script.add(12, "gate", value="ready")
+
+
+def chaos(script: Script) -> None:
+    """Everything at once, except that only a fixed minority of replicas ever loses its disk."""
+    fragile = [f"registry-{number}" for number in range(1, script.replicas // 2 + 1)]
+    servers = ["leader", "active-scheduler", "scheduler-1", "scheduler-2", "registry-3"]
+    for at_s in range(0, 48, 6):
+        script.storm(at_s, 4)
+        script.add(at_s + 5, "gate")
+        for _ in range(3):
+            when = at_s + script.rng.uniform(0, 6)
+            script.add(when, script.rng.choice(FAULTS), script.rng.choice(script.fleet.areas), 3)
+            script.switch(when, script.rng.choice(list(script.fleet.ties)))
+        for when in (at_s + script.rng.uniform(0, 4), at_s + 5 + script.rng.uniform(0, 0.2)):
+            script.add(when, script.rng.choice(FAULTS[:3]), script.rng.choice(servers), 2)
+        disk_fault = script.rng.choice(FAULTS[3:])
+        script.add(at_s + script.rng.uniform(0, 6), disk_fault, script.rng.choice(fragile), 1)
+    script.add(54, "gate", value="ready")
+
+
+SCENARIOS: dict[str, Callable[[Script], None]] = {
+    scenario.__name__: scenario
+    for scenario in (empty, calm, leaders, majority, rolling, areas, ties, infeasible, chaos)
+}

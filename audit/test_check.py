@@ -1,0 +1,186 @@
+"""Each check passes a real drill's record, and catches that record once it is falsified.
+
+Run with `pytest`, after `cargo build`. FLEXGATE names another binary.
+"""
+
+import os
+import subprocess
+from dataclasses import replace
+from pathlib import Path
+
+import conduct
+import faults
+import formats
+import promises
+import pytest
+from check import CHECKS
+from fleet import TIE_LOAD, build
+from record import Record
+
+FLEXGATE = os.environ.get("FLEXGATE", Path(__file__).parents[1] / "target/debug/flexgate")
+# The tie moves from n001 to n002 before cycle 2. In cycle 3, n004's forecast is impossible.
+EVENTS = """at_s,event,target,value
+0,gate,,ready
+0,wait,,results
+0,switch,t0,n002
+0,kill,registry-1,0
+0,wait,,healed
+0,gate,,ready
+0,wait,,results
+0,kill,n004,3
+0,weather,n004,weather/n004-impossible.csv
+0,wait,,healed
+0,gate,,
+0,wait,,results
+0,weather,n004,weather/n004-0.csv
+0,gate,,ready
+"""
+
+
+@pytest.fixture(scope="module")
+def folders(tmp_path_factory):
+    root = tmp_path_factory.mktemp("audit")
+    fleet, run = build(root / "fleet", 4, 1, [], None).folder, root / "run"
+    (fleet / "events.csv").write_text(EVENTS)
+    command = [FLEXGATE, "drill", fleet, "--out", run, "--replicas", "3", "--export"]
+    subprocess.run(command, check=True)
+    return fleet, run
+
+
+@pytest.fixture
+def record(folders):
+    return Record.read(*folders)
+
+
+def part(record, cycle, area):
+    return record.schedules[cycle - 1]["areas"][area]
+
+
+def named_submit(record, cycle, area):
+    return record.calls("submit", area, version=part(record, cycle, area)["version"])[0]
+
+
+def add_call(record, at_ns, answer=None, **request):
+    call = f"added-{len(record.lines)}"
+    record.lines.append({"call": call, "at_ns": at_ns, **request})
+    record.lines.append({"call": call, "at_ns": at_ns + 1, "outcome": "ok", **(answer or {})})
+
+
+def lose_a_version(record):
+    record.final["versions"]["n001"].pop()
+
+
+def invent_a_version(record):
+    record.final["versions"]["n001"].append([999, "digest"])
+
+
+def supersede_a_named_version(record):
+    invent_a_version(record)
+    fields = {"area": "n001", "version": 999, "cycle": 4, "digest": "digest", "ties": {}}
+    add_call(record, record.closing(4) - 9, op="submit", **fields)
+
+
+def leave_the_set(record):
+    part(record, 1, "n001")["setpoints"][50][0] += 50
+
+
+def withdraw_before_the_gate(record):
+    add_call(record, named_submit(record, 1, "n003").done + 1, op="withdraw", area="n003")
+
+
+def name_the_last_cycles_version(record):
+    part(record, 2, "n003")["version"] = part(record, 1, "n003")["version"]
+
+
+def fall_back_without_cause(record):
+    part(record, 1, "n003").update(version=None, reason="none", setpoints=[[0.0, 0.0]] * 96)
+
+
+def deliver_other_setpoints(record):
+    next(call for call in record.calls("receive") if call.ok).answer["setpoints"][95][1] += 1e-12
+
+
+def lose_a_schedule(record):
+    record.schedules.pop()
+
+
+def lose_a_result(record):
+    part(record, 2, "n001")["result"] = None
+
+
+def fail_without_cause(record):
+    part(record, 1, "n003")["result"] = "failed"
+
+
+def mix_tie_states(record):
+    named_submit(record, 2, "n001").request["ties"]["t0"] = "n001"
+
+
+def serve_with_an_empty_log(record):
+    last = max(record.probes, key=lambda probe: (probe["serving"], probe["started_ns"]))
+    last["last_index"] = 0
+
+
+def count_a_section_twice(record):
+    part(record, 3, "n004")["setpoints"][0][0] += TIE_LOAD.real
+
+
+def omit_a_field(record):
+    del record.calls("submit")[0].request["ties"]
+
+
+def miscount_fallbacks(record):
+    record.report["cycles"][3]["on_fallback"] += 1
+
+
+def shorten_a_timing(record):
+    record.report["cycles"][0]["gate_to_verified_s"] -= 1
+
+
+def work_while_stopped(record):
+    kill = record.calls("event", event="kill", target="n004")[0]
+    kill.request["value"] = "600"
+
+
+def save_with_a_minority(record):
+    for replica in ("registry-1", "registry-2"):
+        at_ns = record.closing(1) - 9
+        add_call(record, at_ns, {"hit": replica}, op="event", event="cut", value="600")
+
+
+@pytest.mark.parametrize("check", CHECKS)
+def test_a_true_record_passes(record, check):
+    assert list(check(record)) == []
+
+
+@pytest.mark.parametrize(
+    ("falsify", "check"),
+    [
+        (lose_a_version, promises.versions_are_kept),
+        (invent_a_version, promises.versions_are_kept),
+        (supersede_a_named_version, promises.named_versions_are_sound),
+        (leave_the_set, promises.named_versions_are_sound),
+        (withdraw_before_the_gate, promises.staleness_means_fallback),
+        (name_the_last_cycles_version, promises.staleness_means_fallback),
+        (fall_back_without_cause, promises.staleness_means_fallback),
+        (deliver_other_setpoints, promises.schedules_never_change),
+        (lose_a_schedule, promises.schedules_never_change),
+        (lose_a_result, promises.results_are_reported),
+        (fail_without_cause, promises.results_are_reported),
+        (mix_tie_states, promises.ties_agree),
+        (serve_with_an_empty_log, promises.replicas_catch_up),
+        (omit_a_field, formats.history_form),
+        (miscount_fallbacks, formats.report_and_summaries),
+        (lose_a_schedule, conduct.events_are_played),
+        (miscount_fallbacks, conduct.last_gate_is_clean),
+        (mix_tie_states, conduct.plans_match_inputs),
+        (count_a_section_twice, conduct.fallbacks_hold_the_exchange),
+        (fail_without_cause, conduct.results_have_causes),
+        (shorten_a_timing, conduct.timings_match_history),
+        (work_while_stopped, faults.stopped_areas_are_silent),
+        (save_with_a_minority, faults.writes_need_a_majority),
+    ],
+)
+def test_a_false_record_is_caught(record, falsify, check):
+    falsify(record)
+    assert list(check(replace(record)))
