@@ -11,10 +11,13 @@
 //! With shares of stock, room and pattern taken at their worst over the stores:
 //!
 //! ```text
-//! sum of use_t z_t <= 1                                      z never spends more than the stock
-//! 0 <= banked_t <= banked_(t-1) + gain_t y_t - loss_t x_t    x releases only what y has banked
-//! 1 >= filled_t >= filled_(t-1) + fill_t z_t + in_t y_t - out_t x_t    and all of it has room
+//! sum of use_t z_t <= 1,  sum of fill_t z_t <= 1          z keeps within the stock and the room
+//! 0 <= banked_t <= banked_(t-1) - loan use_t z_t + gain_t y_t - loss_t x_t,  from banked = loan
+//! 1 >= filled_t >= filled_(t-1) + fill_t z_t + in_t y_t - out_t x_t,         from filled = 0
 //! ```
+//!
+//! So x releases only what y has banked, or what z has left of the `loan`: the share of its pattern
+//! that every store has in stock. `docs/energy.md` has the proof.
 
 use grid::{Day, PERIOD_HOURS, Period, Store};
 use serde::{Deserialize, Serialize};
@@ -40,6 +43,8 @@ pub const FILLED: usize = 6;
 
 /// What the links keep back, as a share, for setpoints that pass them by the solver's tolerance.
 const RESERVE: f64 = 1e-4;
+/// The most patterns that may be released before any is banked.
+pub const MOST_LOAN: f64 = 4.0;
 /// How far rounding may take an anchor past an energy limit, in per-unit hours.
 const ROUNDING: f64 = 1e-9;
 
@@ -157,6 +162,8 @@ pub struct Weights {
     pub shares: Vec<[f64; 2]>,
     /// The pattern over the first period's room.
     pub pattern: f64,
+    /// The least of the first period's stock over the pattern.
+    pub loan: f64,
 }
 
 impl Weights {
@@ -165,6 +172,7 @@ impl Weights {
         let mut weights = Self {
             shares: vec![[0.0; 2]; frames.len()],
             pattern: 0.0,
+            loan: MOST_LOAN,
         };
         let raise = |weight: &mut f64, allowance: f32, headroom: f64| {
             if allowance > 0.0 {
@@ -180,6 +188,11 @@ impl Weights {
                 return Err(Rejected::Energy(day.devices[store.device].id.clone()));
             }
             raise(&mut weights.pattern, pattern, headroom[0][1]);
+            if pattern > 0.0 {
+                weights.loan = weights
+                    .loan
+                    .min(headroom[0][0].max(0.0) / f64::from(pattern));
+            }
             for ((shares, frame), [stock, room]) in
                 weights.shares.iter_mut().zip(frames).zip(headroom)
             {
@@ -213,13 +226,12 @@ impl Weights {
                 max: 1.0,
             }
         };
-        if poles.is_empty() {
-            return vec![total(0), total(1)];
-        }
-        let mut links = vec![total(0)];
+        let mut links = vec![total(0), total(1)];
+        let loan = -round_up(-self.loan);
         for (period, ([charge, release], shares)) in poles.iter().zip(&self.shares).enumerate() {
             let mut banked = vec![
                 (period, BANKED, 1.0),
+                (period, USE, round_up(loan * shares[0])),
                 (period, CHARGE, round_up(-charge[0])),
                 (period, RELEASE, round_up(-release[0])),
             ];
@@ -233,7 +245,9 @@ impl Weights {
                 banked.push((before, BANKED, -1.0));
                 filled.push((before, FILLED, 1.0));
             }
-            links.extend([banked, filled].map(|terms| Link { terms, max: 0.0 }));
+            let opening = if period == 0 { loan } else { 0.0 };
+            links
+                .extend([(banked, opening), (filled, 0.0)].map(|(terms, max)| Link { terms, max }));
         }
         links
     }

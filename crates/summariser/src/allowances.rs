@@ -10,6 +10,8 @@ use crate::Effort;
 const FILL_SHARE: f64 = 0.9;
 /// A store's pattern takes at most this many periods to release.
 const RELEASE_PERIODS: f64 = 8.0;
+/// The share of all patterns that must be left once some are cut for the sake of lending.
+const KEPT_PATTERN: f32 = 0.985;
 /// Headroom below this share of one period at full power isn't worth offering.
 const NEGLIGIBLE: f64 = 1e-3;
 /// No allowance need exceed what a store's whole range of power moves in this many days.
@@ -39,6 +41,7 @@ pub fn frames(day: &Day, anchors: Vec<Vec<f64>>) -> Vec<Frame> {
             .collect()
     };
     let least = (1..day.periods).fold(first.p_min.clone(), lower);
+    let mut stocks = Vec::new();
     for (index, store) in day.stores.iter().enumerate() {
         let anchor = || frames.iter().map(|frame| frame.anchor[index]);
         let (headroom, highest) = (headroom(store, anchor()), anchor().fold(0.0, f64::max));
@@ -56,13 +59,37 @@ pub fn frames(day: &Day, anchors: Vec<Vec<f64>>) -> Vec<Frame> {
             Kind::Battery => headroom[0][1].min(RELEASE_PERIODS * store.drain(most - highest)),
             _ => 0.0,
         };
+        stocks.push(headroom[0][0]);
         for (frame, [stock, room]) in frames.iter_mut().zip(headroom) {
             frame.up.push(allowance(stock.min(ample)));
             frame.down.push(allowance((FILL_SHARE * room).min(ample)));
             frame.pattern.push(allowance(pattern));
         }
     }
+    let pattern = lendable(&frames[0].pattern, &stocks);
     frames
+        .iter_mut()
+        .for_each(|frame| frame.pattern.clone_from(&pattern));
+    frames
+}
+
+/// A series may release before it has charged, as far as the store with least stock for its pattern
+/// allows. Cutting a few such stores' patterns lets all the others lend much more.
+fn lendable(pattern: &[f32], stocks: &[f64]) -> Vec<f32> {
+    let cut = |loan: f64| -> Vec<f32> {
+        let most = stocks
+            .iter()
+            .map(|stock| shorten((stock / loan).max(0.0)).max(0.0));
+        pattern
+            .iter()
+            .zip(most)
+            .map(|(own, most)| own.min(most))
+            .collect()
+    };
+    let total = |pattern: &[f32]| pattern.iter().sum::<f32>();
+    let mut cuts = (0..16).map(|step| cut(2.0 * 0.8_f64.powi(step)));
+    cuts.find(|cut| total(cut) >= KEPT_PATTERN * total(pattern))
+        .unwrap_or_else(|| pattern.to_vec())
 }
 
 /// Rounds down to a few bits, which compress well and are precise enough.

@@ -28,8 +28,17 @@ struct Candidate {
     heights: [f64; 3],
 }
 
-/// `None` if the sheet is flat.
+/// Facets that the sheet supports. `None` if it is flat, or surrounds nothing.
 pub fn choose(sheet: &Sheet) -> Option<Vec<Facet>> {
+    // In a thin set an edge's cheapest wall may be the opposite one, and then the rim surrounds
+    // nothing. But a short edge may run backwards, so its direction decides only as a last resort.
+    let mut choices = [false, true]
+        .into_iter()
+        .filter_map(|is_thin| assign(sheet, is_thin));
+    choices.find(|facets| sheet.supports(facets).is_ok())
+}
+
+fn assign(sheet: &Sheet, is_thin: bool) -> Option<Vec<Facet>> {
     let mut candidates = candidates(sheet)?;
     let walls = candidates
         .iter()
@@ -39,6 +48,7 @@ pub fn choose(sheet: &Sheet) -> Option<Vec<Facet>> {
         sheet,
         sheet.rim().iter().map(|edge| &edge[..]),
         &mut candidates[..walls],
+        is_thin,
     );
     let uses_energy = |cell: &&[u8; 3]| {
         cell.iter()
@@ -52,6 +62,7 @@ pub fn choose(sheet: &Sheet) -> Option<Vec<Facet>> {
             .filter(uses_energy)
             .map(|cell| &cell[..]),
         &mut candidates,
+        is_thin,
     );
     let used = candidates
         .iter()
@@ -63,6 +74,8 @@ fn candidates(sheet: &Sheet) -> Option<Vec<Candidate>> {
     let mut used: Vec<u8> = sheet.triangles.concat();
     used.sort_unstable();
     used.dedup();
+    // The centre is no part of the outline, and may lie outside a lowest ring that falls short.
+    used.retain(|&corner| corner != 0);
     let exchange = |corner: &u8| sheet.corners[usize::from(*corner)].exchange;
     let middle = used
         .iter()
@@ -134,13 +147,18 @@ fn candidates(sheet: &Sheet) -> Option<Vec<Candidate>> {
 }
 
 /// Cells that need the largest moves go first, so that the rest can often share them.
-fn charge<'a>(sheet: &Sheet, cells: impl Iterator<Item = &'a [u8]>, candidates: &mut [Candidate]) {
+fn charge<'a>(
+    sheet: &Sheet,
+    cells: impl Iterator<Item = &'a [u8]>,
+    candidates: &mut [Candidate],
+    is_thin: bool,
+) {
     let mut cells: Vec<_> = cells
-        .filter_map(|cell| Some((cheapest(sheet, cell, candidates)?.0, cell)))
+        .filter_map(|cell| Some((cheapest(sheet, cell, candidates, is_thin)?.0, cell)))
         .collect();
     cells.sort_by(|a, b| b.0.total_cmp(&a.0));
     for (_, cell) in cells {
-        if let Some((_, index, heights)) = cheapest(sheet, cell, candidates) {
+        if let Some((_, index, heights)) = cheapest(sheet, cell, candidates, is_thin) {
             let candidate = &mut candidates[index];
             candidate.heights = [0, 1, 2].map(|part| candidate.heights[part].min(heights[part]));
         }
@@ -152,10 +170,10 @@ fn cheapest(
     sheet: &Sheet,
     cell: &[u8],
     candidates: &[Candidate],
+    is_thin: bool,
 ) -> Option<(f64, usize, [f64; 3])> {
-    // In a thin set the opposite wall is near too, but a rim that took it would surround nothing.
     let outward = match *cell {
-        [tail, head] => {
+        [tail, head] if is_thin => {
             let [tail, head] =
                 [tail, head].map(|corner| sheet.corners[usize::from(corner)].exchange[0]);
             (tail - head) * Complex::I

@@ -18,14 +18,18 @@ pub fn fan(centre: u8, ring: &Ring) -> Vec<[u8; 3]> {
 /// The triangles between two rings that blend in as little of the outer one as short edges allow.
 ///
 /// Each triangle takes one step along one ring, so a band is a path through the grid of pairs of
-/// corners. It starts and ends at the pair that exports most.
+/// corners. It starts and ends at a tip of the inner ring, which is the only place
+/// where a thin ring's two sides can't be mistaken for each other.
 pub fn band(inner: &Ring, outer: &Ring) -> Vec<[u8; 3]> {
-    let [inner, outer] = [inner, outer].map(|ring| {
+    let middle = inner.iter().map(|corner| corner.0).sum::<Complex>() / inner.len() as f64;
+    let from_best = |ring: &Ring, merit: &dyn Fn(Complex) -> f64| {
         let first = (0..ring.len())
-            .min_by(|&a, &b| ring[a].0.re.total_cmp(&ring[b].0.re))
+            .max_by(|&a, &b| merit(ring[a].0).total_cmp(&merit(ring[b].0)))
             .unwrap_or(0);
         [&ring[first..], &ring[..=first]].concat()
-    });
+    };
+    let inner = from_best(inner, &|corner| (corner - middle).norm_sqr());
+    let outer = from_best(outer, &|corner| -(corner - inner[0].0).norm_sqr());
     let (last_inner, last_outer) = (inner.len() - 1, outer.len() - 1);
     let area = |a: Complex, b: Complex, c: Complex| cross(b - a, c - a) / 2.0;
     // For each pair, the least cost of reaching it, and whether its last step was on the inner ring.

@@ -68,18 +68,21 @@ pub struct Sketch {
 }
 
 impl Sketch {
-    /// Puts the plan in the lowest ring, unless it lies well inside already.
+    /// Puts the plan in the lowest ring, unless it lies well inside already. It curtails nothing,
+    /// so it belongs on the side of most export, however near the other side is.
     pub fn include(&mut self, plan: Point) {
         let ring = &mut self.rings[0];
         let side = |place: usize| {
             let [tail, head] =
                 [place, place + 1].map(|place| self.points[ring[place % ring.len()]].exchange);
             let nearest = tail + (head - tail) * nearest_along(tail, head, plan.exchange);
-            let inside =
+            let is_inside =
                 cross(head - tail, plan.exchange - tail) > WELL_INSIDE * (head - tail).norm_sqr();
-            (place, (nearest - plan.exchange).norm(), inside)
+            (head.im <= tail.im).then_some((place, (nearest - plan.exchange).norm(), is_inside))
         };
-        let nearest = (0..ring.len()).map(side).min_by(|a, b| a.1.total_cmp(&b.1));
+        let nearest = (0..ring.len())
+            .filter_map(side)
+            .min_by(|a, b| a.1.total_cmp(&b.1));
         if let Some((place, _, false)) = nearest {
             ring.insert(place + 1, self.points.len());
             self.points.push(plan);

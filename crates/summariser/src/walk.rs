@@ -330,7 +330,6 @@ impl Walker<'_> {
         let least = least_use(&facets)
             .filter(|least| *least <= most_use)
             .ok_or(Setback::Thin(swing))?;
-        sheet.supports(&facets).map_err(|_| Setback::Thin(swing))?;
         let walls = facets.iter().filter(|facet| facet.slope == 0.0);
         let area = Polygon::within(walls.map(|wall| wall.side(0.0))).area();
         Ok(Attempt {

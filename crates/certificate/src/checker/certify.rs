@@ -4,7 +4,7 @@ use grid::Complex;
 use summary::{Digest, Facets, JsonFormat, Quality, Summary};
 
 use super::{Checker, FREE_NUDGE_MVA, ProvenPeriod};
-use crate::energy::{BANKED, CHARGE, COLUMNS, FILLED, RELEASE, USE, Weights};
+use crate::energy::{BANKED, CHARGE, COLUMNS, FILLED, MOST_LOAN, RELEASE, USE, Weights};
 use crate::polygon::Polygon;
 use crate::{Certified, Evidence, Facet, Frame, Rejected};
 
@@ -83,7 +83,8 @@ impl Checker<'_> {
         limit(&[USE], 1.0, 1.0);
         limit(&[CHARGE, RELEASE], 1.0, 1.0);
         limit(&[FILLED], 1.0, 1.0);
-        for column in [CHARGE, RELEASE, BANKED, FILLED] {
+        limit(&[FILLED], -1.0, MOST_LOAN);
+        for column in [CHARGE, RELEASE, BANKED] {
             limit(&[column], -1.0, 0.0);
         }
 

@@ -4,7 +4,7 @@ use clarabel::algebra::CscMatrix;
 use clarabel::solver::{DefaultSettings, DefaultSolver, IPSolver, NonnegativeConeT};
 use summary::Summary;
 
-use crate::energy::USE;
+use crate::energy::{BANKED, USE};
 
 /// Among equally near series, prefer the one that moves the stores least.
 const THRIFT: f64 = 1e-7;
@@ -19,7 +19,7 @@ pub fn complete(summary: &Summary, exchanges: &[[f64; 2]]) -> Option<Vec<Vec<f64
     nearest(summary, exchanges)
 }
 
-/// Each period at its least energy use, with nothing banked.
+/// Each period at its least energy use, with neither pole in play.
 fn without_poles(summary: &Summary, exchanges: &[[f64; 2]]) -> Vec<Vec<f64>> {
     let setpoint = |(period, &[p, q]): (&summary::Period, &[f64; 2])| {
         let floors = period.facets.iter().filter(|(row, _)| row[USE] < 0.0);
@@ -34,13 +34,13 @@ fn without_poles(summary: &Summary, exchanges: &[[f64; 2]]) -> Vec<Vec<f64>> {
         .zip(exchanges)
         .map(setpoint)
         .collect();
-    // A link with a negative first term sets the least value of that column from the others.
+    // Each chain link leads with the running total that it sets.
     for link in &summary.links {
-        if let [(period, column, -1.0), ref others @ ..] = link.terms[..] {
+        if let [(period, column @ BANKED.., sign), ref others @ ..] = link.terms[..] {
             let terms = others
                 .iter()
                 .map(|&(period, column, weight)| weight * setpoints[period][column]);
-            setpoints[period][column] = terms.sum();
+            setpoints[period][column] = sign * (link.max - terms.sum::<f64>());
         }
     }
     setpoints

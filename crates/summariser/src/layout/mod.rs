@@ -23,7 +23,7 @@ const INNER_TOLERANCE: f64 = 7.0;
 /// A ring that is thinner than this share of the outermost is judged as if it were not.
 const THIN_SHARE: f64 = 0.35;
 /// Each level keeps its directions at most this far apart, so it notices when a side opens up.
-const WIDEST_TURN: f64 = 0.33 * TAU;
+const WIDEST_TURN: f64 = 0.3 * TAU;
 /// The share of a ring's tolerance that a new probe must gain, and that an old one must hold.
 const WORTH_ADDING: f64 = 0.07;
 const WORTH_KEEPING: f64 = 0.03;
@@ -277,6 +277,11 @@ impl Layout {
 
     /// Whether its level's directions stay close enough together without it.
     fn is_spare(&self, lane: usize) -> bool {
+        self.turns_to_neighbours(lane).iter().sum::<f64>() <= WIDEST_TURN
+    }
+
+    /// The angles from its direction to the nearest of its level: clockwise, then anticlockwise.
+    fn turns_to_neighbours(&self, lane: usize) -> [f64; 2] {
         let own = self.probes[lane];
         let others = self
             .probes
@@ -288,10 +293,9 @@ impl Layout {
                 .arg()
                 .rem_euclid(TAU)
         });
-        let (next, last) = turns.fold((TAU, 0.0_f64), |(next, last), turn| {
-            (next.min(turn), last.max(turn))
-        });
-        next + TAU - last <= WIDEST_TURN
+        turns.fold([TAU; 2], |[back, on], turn| {
+            [back.min(TAU - turn), on.min(turn)]
+        })
     }
 
     fn copy_lane(&mut self, from: usize, to: usize) {
@@ -314,7 +318,11 @@ impl Layout {
                 let chord = after.point - before.point;
                 if chord.norm() > 1e-3 * diameter {
                     let turn = (probe.direction.conj() * chord * -Complex::I).arg();
-                    probe.direction *= Complex::cis((0.6 * turn).clamp(-most_turn, most_turn));
+                    // Its neighbours may turn away from it too, so it takes half of the angle to spare.
+                    let [on, back] = self
+                        .turns_to_neighbours(lane)
+                        .map(|gap| ((WIDEST_TURN - gap) / 2.0).clamp(0.0, most_turn));
+                    probe.direction *= Complex::cis((0.6 * turn).clamp(-back, on));
                 }
                 let along = probe.direction * Complex::I;
                 let point = probe.point

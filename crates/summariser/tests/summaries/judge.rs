@@ -78,7 +78,7 @@ fn setpoint(
     ];
     row.truncate(period.columns.len());
     let state = |row: &[f64], link: usize| {
-        let terms = &summary.links[1 + 2 * index + link].terms;
+        let summary::Link { terms, max } = &summary.links[2 + 2 * index + link];
         let value = |at: usize, column: usize| {
             if at == index {
                 row[column]
@@ -86,11 +86,12 @@ fn setpoint(
                 earlier[at][column]
             }
         };
-        -terms[0].2
-            * terms[1..]
-                .iter()
-                .map(|&(at, column, weight)| weight * value(at, column))
-                .sum::<f64>()
+        terms[0].2
+            * (max
+                - terms[1..]
+                    .iter()
+                    .map(|&(at, column, weight)| weight * value(at, column))
+                    .sum::<f64>())
     };
     if row.len() > 3 && state(&row, 0) < 0.0 {
         row[4] = 0.0;
@@ -103,7 +104,7 @@ fn setpoint(
         Some(corners).filter(|corners| !corners.is_empty())
     })?;
     if row.len() > 3 {
-        (row[5], row[6]) = (state(&row, 0), state(&row, 1).max(0.0));
+        (row[5], row[6]) = (state(&row, 0), state(&row, 1));
     }
     let place = (wish[3] * corners.len() as f64) as usize;
     let exchange =

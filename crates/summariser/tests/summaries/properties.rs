@@ -82,7 +82,11 @@ fn a_plan_that_the_network_carries_is_in_the_set_and_uses_almost_no_energy() {
             .zip(&plans)
             .all(|(setpoint, plan)| setpoint[..2] == *plan)
     );
-    assert!(setpoints.iter().map(|setpoint| setpoint[2]).sum::<f64>() < 0.03);
+    let of_stock = certified.summary().links[0].terms.iter();
+    let used: f64 = of_stock
+        .map(|&(period, column, weight)| weight * setpoints[period][column])
+        .sum();
+    assert!(used < 0.03, "{used}");
 }
 
 /// The battery holds 1 of its 2 MWh.
@@ -106,10 +110,38 @@ fn charging_first_lets_a_battery_give_more_than_it_holds_but_never_more_than_fit
         let series: Vec<_> = summary.periods.iter().enumerate().map(exchange).collect();
         dispatch(&day, summary, evidence, &series, day.middle_voltage())
     };
-    assert!(follow(0.33, 0.53).is_ok());
+    follow(0.33, 0.53).unwrap();
     assert!(matches!(follow(0.0, 0.53), Err(Refusal::Outside { .. })));
     assert!(matches!(follow(0.33, 0.66), Err(Refusal::Outside { .. })));
     assert!(matches!(follow(0.42, 0.53), Err(Refusal::Outside { .. })));
+}
+
+#[test]
+fn a_battery_can_give_what_it_holds_refill_and_give_again() {
+    let day = feeder::day(&[feeder::BATTERY]);
+    let certified = full(&day).unwrap();
+    let follow = |charge_mw: f64| {
+        let exchange = |(index, period): (usize, &summary::Period)| {
+            let change = [-0.55, charge_mw, charge_mw, -0.55][index / 6];
+            [period.plan[0] + change, period.plan[1]]
+        };
+        let series: Vec<_> = certified
+            .summary()
+            .periods
+            .iter()
+            .enumerate()
+            .map(exchange)
+            .collect();
+        dispatch(
+            &day,
+            certified.summary(),
+            certified.evidence(),
+            &series,
+            day.band[0],
+        )
+    };
+    follow(0.33).unwrap();
+    assert!(matches!(follow(0.2), Err(Refusal::Outside { .. })));
 }
 
 #[test]
