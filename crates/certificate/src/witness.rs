@@ -94,13 +94,13 @@ impl Ranges {
     /// The outputs at one end's positions, per unit.
     pub fn decode(&self, positions: &[i16]) -> Vec<Complex32> {
         let count = self.p_min.len();
-        let (in_p, in_q) = (&positions[..count], &positions[count..][..count]);
         let mut outputs = vec![Complex32::ZERO; count];
         dispatch!(_simd => {
-            let view = self.view(count);
-            for index in 0..count {
+            let count = outputs.len();
+            let (view, in_p, in_q) = (self.view(count), &positions[..count], &positions[count..][..count]);
+            for (index, output) in outputs.iter_mut().enumerate() {
                 let p = place(view.p_range(index), in_p[index]);
-                outputs[index] = Complex32::new(p, place(view.q_range(index, p), in_q[index]));
+                *output = Complex32::new(p, place(view.q_range(index, p), in_q[index]));
             }
         });
         outputs

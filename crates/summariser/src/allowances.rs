@@ -170,12 +170,7 @@ pub fn levels(day: &Day, frames: &[Frame], effort: &Effort) -> Vec<f32> {
             best[high] = (total, [&best[low].1[..], &[shares[high]]].concat());
         }
     }
-    let mut levels = best.swap_remove(top).1;
-    // Where the network binds before the stores do, the lowest level already wastes energy.
-    if levels.len() > 3 {
-        levels.insert(1, levels[1] / 2.0);
-    }
-    levels
+    best.swap_remove(top).1
 }
 
 /// Where the top level needs only a small share of the allowances, halves them until it doesn't.

@@ -21,14 +21,15 @@ pub fn shrinking() -> Vec<Retreat> {
 
 /// For a set with no inside, in order of preference. The first nudge needs no tolerance.
 ///
-/// Nudges grow while the set stays large, until they cover twice the centre's `swing` across the
-/// band. From there on the set shrinks, down to the centre alone, before they grow any more.
+/// The set shrinks little until the nudge covers twice the centre's `swing` across the band, and
+/// down to the centre alone only at the largest nudge that a summary may declare.
 pub fn nudging(swing_mva: f64, most_mva: f64) -> Vec<Retreat> {
     let (mut retreats, mut nudge_mva) = (Vec::new(), 0.999 * FREE_NUDGE_MVA);
     loop {
         let is_last = nudge_mva >= 0.999 * most_mva;
-        let keeps: &[f32] = match is_last || nudge_mva >= 2.0 * swing_mva {
-            true => &[1.0, 0.5, 0.25, 0.12, 0.05, 0.0],
+        let keeps: &[f32] = match nudge_mva >= 2.0 * swing_mva {
+            _ if is_last => &[1.0, 0.5, 0.25, 0.12, 0.05, 0.0],
+            true => &[1.0, 0.5, 0.25, 0.12],
             false => &[1.0, 0.4],
         };
         retreats.extend(keeps.iter().map(|&keep| Retreat { keep, nudge_mva }));

@@ -37,6 +37,7 @@ const TOP_MARGIN: Margin = Margin {
 const MOST_STANDING_USE: f64 = 0.04;
 /// What all periods together may need beyond their own shares.
 const SPARE_USE: f64 = 0.2;
+const STRAINED_PULL: f64 = 0.05;
 /// A probe that breaks a limit by more than this is not worth pulling back within it.
 const HOPELESS_SLACK: f64 = -0.3;
 
@@ -58,8 +59,8 @@ struct Walker<'a> {
     across: Across<'a>,
     prover: Prover<'a>,
     layout: Layout,
-    /// How far down the list of nudges the last thin period had to go.
-    last_retreat: usize,
+    /// What the last thin period needed.
+    last_nudge_mva: f64,
     /// The share of its traced outline that a period has lately kept.
     usually_kept: f64,
     /// The share of the day's energy that its periods may still need beyond their own shares.
@@ -80,6 +81,8 @@ struct Attempt {
 enum Setback {
     /// The set has no inside. Across the band, its centre's exchange swings by this many MVA.
     Thin(f64),
+    /// The same, but after the proof had to pull the rings far in. A smaller copy strains it less.
+    Strained(f64),
     Rejected(Rejected),
 }
 
@@ -90,7 +93,7 @@ impl Job<'_> {
             job: self,
             across: Across::new(self.model, self.meter),
             prover: Prover::new(self.checker.model()),
-            last_retreat: 0,
+            last_nudge_mva: 0.0,
             usually_kept: 1.0,
             spare_use: SPARE_USE * periods.len() as f64 / self.day.periods as f64,
             layout: Layout::new(
@@ -273,7 +276,7 @@ impl Walker<'_> {
             Ok(proven) => return Ok(proven),
             Err(setback) => setback,
         };
-        if let Setback::Rejected(_) = setback {
+        if !matches!(setback, Setback::Thin(_)) {
             for retreat in retreat::shrinking() {
                 self.job.meter.pulse()?;
                 match self.attempt(period, figures, &traced.retreated(retreat)) {
@@ -286,16 +289,19 @@ impl Walker<'_> {
             }
         }
         let swing = match setback {
-            Setback::Thin(swing) => swing,
+            Setback::Thin(swing) | Setback::Strained(swing) => swing,
             Setback::Rejected(cause) => return Err(cause.into()),
         };
         // Thin periods come in runs, so start just short of what the last one needed.
         let retreats = retreat::nudging(swing, self.job.checker.most_nudge_mva());
-        let first = self.last_retreat.saturating_sub(2).min(retreats.len() - 1);
-        for (place, &retreat) in retreats.iter().enumerate().skip(first) {
+        let least_mva = 0.4 * self.last_nudge_mva.min(self.job.checker.most_nudge_mva());
+        for retreat in retreats
+            .into_iter()
+            .filter(|retreat| retreat.nudge_mva >= least_mva)
+        {
             self.job.meter.pulse()?;
             if let Ok(proven) = self.attempt(period, figures, &traced.retreated(retreat)) {
-                self.last_retreat = place;
+                self.last_nudge_mva = retreat.nudge_mva;
                 return Ok(proven);
             }
         }
@@ -323,13 +329,23 @@ impl Walker<'_> {
         self.learn(sketch, sheet);
         let [low, high] = sheet.corners[0].exchange;
         let swing = (high - low).norm() / 2.0 + sheet.corners[0].error;
+        let of_rings = &sheet.corners[..sheet.corners.len() - sheet.poles.len()];
+        let mean_pull =
+            of_rings.iter().map(|corner| corner.pull).sum::<f64>() / of_rings.len() as f64;
+        let setback = || {
+            if mean_pull > STRAINED_PULL {
+                Setback::Strained(swing)
+            } else {
+                Setback::Thin(swing)
+            }
+        };
         // Each period has its share of the standing use, and a few may draw on the spare.
         let own_use = self.job.effort.standing_use / day.periods as f64;
-        let facets = facets::choose(sheet).ok_or(Setback::Thin(swing))?;
+        let facets = facets::choose(sheet).ok_or_else(setback)?;
         let most_use = (own_use + self.spare_use).min(own_use.max(MOST_STANDING_USE));
         let least = least_use(&facets)
             .filter(|least| *least <= most_use)
-            .ok_or(Setback::Thin(swing))?;
+            .ok_or_else(setback)?;
         let walls = facets.iter().filter(|facet| facet.slope == 0.0);
         let area = Polygon::within(walls.map(|wall| wall.side(0.0))).area();
         Ok(Attempt {

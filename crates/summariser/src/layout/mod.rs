@@ -19,7 +19,7 @@ use tracer::{Goal, LANES, Ring};
 use rings::{LONGEST_SIDE, sides};
 
 /// Inner rings may leave out this many times the share that the outermost may.
-const INNER_TOLERANCE: f64 = 7.0;
+const INNER_TOLERANCE: f64 = 9.0;
 /// A ring that is thinner than this share of the outermost is judged as if it were not.
 const THIN_SHARE: f64 = 0.35;
 /// Each level keeps its directions at most this far apart, so it notices when a side opens up.
