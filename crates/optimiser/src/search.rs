@@ -15,6 +15,10 @@ const MOST_PROOFS: usize = 8;
 
 /// The share of the possible savings that may be left unproven.
 const SAVINGS_LEFT: f64 = 1e-3;
+/// The share after this many steps, and steps times areas, so that a hard day is still on time.
+const SAVINGS_LEFT_LATE: f64 = 6e-3;
+const LATE_STEPS: usize = 26;
+const LATE_AREA_STEPS: usize = 6_000;
 /// Below this share of the whole cost, differences are rounding.
 const COST_RESOLUTION: f64 = 1e-9;
 /// The complementarity gap to aim for at first, and at least, as a multiple of what may be left.
@@ -37,6 +41,7 @@ pub fn optimise(
         cost_on_plan: on_plan.cost,
         best: on_plan,
         bound: f64::NEG_INFINITY,
+        savings_left: SAVINGS_LEFT,
     };
     let mut joint = Joint::new(&day, starts);
     search.run(&mut joint, should_stop);
@@ -48,6 +53,7 @@ struct Search {
     cost_on_plan: f64,
     best: Candidate,
     bound: f64,
+    savings_left: f64,
 }
 
 impl Search {
@@ -66,6 +72,11 @@ impl Search {
                 let gap = joint.improve(wanted_gap);
                 if !gap.is_finite() {
                     return;
+                }
+                if joint.steps >= LATE_STEPS
+                    && joint.steps * self.best.points.len() >= LATE_AREA_STEPS
+                {
+                    self.savings_left = SAVINGS_LEFT_LATE;
                 }
                 wanted_gap = multiple * self.allowance(joint.cost());
                 let is_overdue = joint.steps >= PATIENT_STEPS && taken >= STEPS_A_LATE_PROOF;
@@ -95,7 +106,7 @@ impl Search {
         let savings = self.cost_on_plan - cost;
         // Penalties on plan inflate the savings, which must not excuse wasting real money.
         let at_stake = savings.min(cost.abs() + 1e-4 * savings);
-        (SAVINGS_LEFT * at_stake).max(COST_RESOLUTION * cost.abs().max(1e3))
+        (self.savings_left * at_stake).max(COST_RESOLUTION * cost.abs().max(1e3))
     }
 
     fn is_optimal(&self) -> bool {

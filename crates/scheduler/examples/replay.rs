@@ -21,6 +21,7 @@ struct Args {
 
 fn main() -> anyhow::Result<()> {
     let args = Args::parse();
+    flexgate_scheduler::grow_heaps_in_large_steps();
     let inputs = Inputs::read(&args.fleet)?;
     let folders = std::fs::read_dir(args.fleet.join("areas"))?.map(|entry| Ok(entry?.path()));
     let mut folders = folders.collect::<std::io::Result<Vec<_>>>()?;

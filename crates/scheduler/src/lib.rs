@@ -7,6 +7,7 @@ mod clock;
 mod config;
 mod gate;
 mod inputs;
+mod memory;
 mod metrics;
 mod outputs;
 mod plan;
@@ -24,6 +25,7 @@ use tokio::sync::watch;
 pub use clock::Clock;
 pub use config::Config;
 pub use inputs::Inputs;
+pub use memory::grow_heaps_in_large_steps;
 
 use gate::Gate;
 use inputs::InputReader;
@@ -36,6 +38,7 @@ const SURVEY_LIMIT: Duration = Duration::from_millis(400);
 
 /// Runs until the process is stopped. It fails only while starting.
 pub fn run(config: Config) -> anyhow::Result<()> {
+    grow_heaps_in_large_steps();
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     runtime
         .worker_threads(4)

@@ -5,10 +5,10 @@ use std::time::Instant;
 
 use anyhow::Context;
 use clap::Parser;
-use flexgate_optimiser::{Area, AreaSet, Offer, Outlook, Transmission, optimise};
 use grid::Forecast;
 use grid::matpower::Case;
 use jiff::Timestamp;
+use optimiser::{Area, AreaSet, Offer, Outlook, Transmission, optimise};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -32,6 +32,7 @@ struct Args {
 
 fn main() -> anyhow::Result<()> {
     let args = Args::parse();
+    flexgate_scheduler::grow_heaps_in_large_steps();
     let mut random = ChaCha8Rng::seed_from_u64(args.seed);
     let start: Timestamp = "2027-06-01T10:00:00Z".parse()?;
     let times: Vec<_> = (0..args.periods)
