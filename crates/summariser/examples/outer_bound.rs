@@ -40,7 +40,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             day.network.loops(),
             errors[PERIODS / 2],
             errors[PERIODS - 1],
-            milliseconds(&day, 32)?,
+            milliseconds(&day, 16)?,
             milliseconds(&day, 0)?,
         );
     }

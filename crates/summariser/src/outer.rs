@@ -6,10 +6,10 @@ use tracer::Prices;
 
 /// The limits with the most weight that a hint keeps. The rest only make the evidence larger.
 const MOST_PRICES: usize = 96;
-/// Two batches. One would add about 0.3% of the region's diameter to the error.
-const MOST_HINTS: usize = 32;
+/// One batch. A second would take only about 0.4% of the diameter off the error.
+const MOST_HINTS: usize = 16;
 /// A straight side counts as turning by this much, since losses bend what a hint proves.
-const LEAST_TURN: f64 = 0.1;
+const LEAST_TURN: f64 = 0.2;
 
 /// The hint from one lane's prices, if they have a direction.
 ///

@@ -15,7 +15,7 @@ use crate::physics::{narrow, widen};
 
 pub const LANES: usize = F32s::LANES;
 /// Rounds towards the state, towards its prices, and towards those that allow for the ceilings.
-const FLOW_ROUNDS: usize = 4;
+const FLOW_ROUNDS: usize = 3;
 const TANGENT_ROUNDS: usize = 2;
 const CAPPED_ROUNDS: usize = 3;
 
