@@ -32,6 +32,10 @@ large just beside it, so its over-estimate is not zero where it matters.
 Links as prefix sums have thousands of terms, and whole hours of charging go uncounted if they are
 thinned. Two state columns make them exact with four terms each.
 
+The first version of B could release only what it had charged. Trading a day with two price peaks on
+`tiny`, it kept 0.58 of a central AC optimisation's savings, which the four-hour test doesn't show.
+Opening `banked` at the share that every store has in stock needs no new column, and gives SAVINGS.
+
 ## What failed
 
 - **Poles with the usual margins.** Their edges to the far side of the rim are the longest in the

@@ -35,6 +35,8 @@ slack, and pulls that spare the rim.
 - Adding probes wherever the proof found a dent ran away to 66 on one ring. Short sides are now exempt.
 - Halving the inner rings' tolerance added 7 witnesses and 1 to 4 points to the slices. The rest of
   their loss lies between levels, so 0.95 would need more rings as well. We kept the time.
+- A fifth ring, at half the lowest level, gained about two points on the lowest slices for an eighth
+  of the time. It went when the fleet's cycle proved to be the larger gap.
 
 ## What is left on urban
 
@@ -48,10 +50,12 @@ gained nothing more. Overlapping sheets, one for each choice, would remove it.
 
 A ring that is only a curve has no order by angle, and a wrong order made a few ordinary evenings
 look thin; they then lost 10 to 80% of their area to the fallback. The lowest ring is now ordered by
-direction. A period that keeps clearly less than those before it is also traced a second time.
+direction, keeps its directions spread, and is joined to the next at its tip. Making each edge of the
+rim take a wall that faces its own way fixed thin sets but broke wide ones: one short edge that ran
+backwards pulled the opposite wall across the set. It is now the second try. A period that keeps clearly less than those before it is also traced a second time.
 
 The fallback first shrank the set twelvefold before it raised the tolerance. It now doubles the
-tolerance first, up to twice the centre's swing across the band.
+tolerance first.
 
 ## The size of the evidence
 
