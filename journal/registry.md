@@ -47,7 +47,18 @@ In the log, every byte goes through the leader, in order, and a small write wait
   then a file's existence wouldn't prove it whole, and repair would have to read everything.
 - The benchmark first made its small writes from the runtime that was also encrypting 350 MB, and so
   timed its own queue as well. They now have a thread of their own, for etcd too. The tables above are
-  from before that change and the one to drafts.
+  from before that change and the one to drafts. After both, five runs gave 837 ms, 9 ms and 71 ms, and
+  the 80 kB burst 494 ms.
+
+Three goals are missed. The burst takes 0.84 s against 0.7 s, of which files and syncs are most. The p99
+is 71 ms against 20 ms. It is probably the start of the burst, when every replica takes in and decodes
+its 70 MB at once, but that was not traced. Holding uploads back before their bodies are read would need
+narrow HTTP/2 windows, which cost round trips on distant links. Memory is 167 MB in the burst, but
+366 MB against 250 MB once a scheduler has fetched everything from one replica. Two malloc arenas
+brought that to 218 MB, and doubled the p99 and the time to publish.
+
+Elections held through a 380-area drill that kept all 32 cores busy for over three minutes: one leader
+from start to end.
 
 ## One file for each payload
 
