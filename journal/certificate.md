@@ -47,7 +47,7 @@ Smaller trials:
   loop and loses 1.1% of the reach, and 5% on tiny at noon. Coverage wins. The patch is
   `alternatives/certificate-shared-carry.patch`, against commit "Work through near and far edges in strips".
 - The rim's spokes over a box: tiny falls from 0.97 to 0.83 at noon. The inner spokes over a box
-  changed little on average, but made the worst periods worse.
+  lose about 0.5% of the slices, and more in the worst periods. We took that once the storm proved too slow.
 - Poles are still pulled by 34 to 46% on two generated areas, and by 2 to 14% on two samples. With no
   tube they would hardly be pulled, and with 0.6 of it by 11 to 26%. Most of that tube is probably
   error in the voltage's angle, which harms no limit. A tube that told angle from magnitude is the next thing to try.

@@ -3,8 +3,8 @@
 use grid::lanes::{C32, C32s, F32s, Simd, prelude::*};
 
 use super::skeleton::{Edge, Rank};
-use super::terms::{Scene, Terms, change};
-use super::tile::{LANES, STRIP, in_blocks, strips, turn, turn_complex};
+use super::terms::{Found, Scene, Terms, change};
+use super::tile::{LANES, STRIP, in_blocks, strips, turn_complex};
 use super::witness::{inside_band, larger};
 
 impl Terms {
@@ -25,7 +25,7 @@ impl Terms {
         } = scene;
         let (buses, lows) = (stage.bus_blocks(), stage.quantity_blocks());
         let mut bends = [[C32s::ZERO; LANES]; STRIP];
-        let [mut uppers, mut lowers, mut mismatches] = [[[F32s::ZERO; LANES]; STRIP]; 3];
+        let mut found = Found::default();
         for strip in strips(lows) {
             for (lane, edge) in edges.iter().enumerate() {
                 let [j, k] = edge.ends;
@@ -43,13 +43,13 @@ impl Terms {
                     let longer = chords[0].max(chords[1]);
                     let (stride, carried_b) = (longer.sqrt(), largest[block].load(simd) * carries);
                     let ends = g_from[block].load(simd) + g_to[block].load(simd);
-                    uppers[place][lane]
+                    found.uppers[place][lane]
                         .store(stride.mul_add(carried_b, ends - chords[0].min(chords[1])));
                     if block >= buses {
                         continue;
                     }
                     let ends = g_from[lows + block].load(simd) + g_to[lows + block].load(simd);
-                    lowers[place][lane].store(stride.mul_add(carried_b, ends + longer));
+                    found.lowers[place][lane].store(stride.mul_add(carried_b, ends + longer));
 
                     let i = change(simd, &from.currents[block], &to.currents[block]);
                     let products = [i[0].mul_conj(x[0]), i[1].mul_conj(x[1])];
@@ -63,23 +63,19 @@ impl Terms {
                     let quartic = a.norm_sqr() * range.quartic[block][0].load(simd);
                     let power = cubic + between_ends + carried + quartic;
                     bends[place][lane].store(a);
-                    mismatches[place][lane].store(
+                    found.mismatches[place][lane].store(
                         power * tube.per_power[block].load(simd) + size * (2.0 * stage.rounding),
                     );
                 }
             }
-            for (place, block) in strip.enumerate() {
-                turn(simd, &uppers[place], &mut self.sums[block * LANES..]);
-                if block < buses {
-                    turn(
-                        simd,
-                        &lowers[place],
-                        &mut self.sums[(lows + block) * LANES..],
-                    );
-                    turn(simd, &mismatches[place], &mut self.radii[block * LANES..]);
-                    turn_complex(simd, &bends[place], &mut self.response[block * LANES..]);
-                }
+            for (place, block) in strip
+                .clone()
+                .enumerate()
+                .filter(|&(_, block)| block < buses)
+            {
+                turn_complex(simd, &bends[place], &mut self.response[block * LANES..]);
             }
+            self.take(simd, stage, strip, &found);
         }
     }
 

@@ -170,7 +170,7 @@ impl<'a> Prover<'a> {
             witnesses: &witnesses,
         };
         quadratics.clear(stage, witnesses.len());
-        self.terms.clear(stage, witnesses.len());
+        self.terms.clear(stage, &skeleton.ranks);
         let radii = self.terms.vertices(simd, scene, quadratics);
         quadratics.check_centre(stage)?;
 

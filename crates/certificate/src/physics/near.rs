@@ -2,9 +2,9 @@
 
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
-use super::skeleton::Edge;
-use super::terms::{Largest, Scene, Terms, change};
-use super::tile::{LANES, STRIP, strips, turn, turn_complex};
+use super::skeleton::{Edge, Rank};
+use super::terms::{Found, Largest, Scene, Terms, change};
+use super::tile::{LANES, STRIP, strips, turn_complex};
 use super::witness::{inside_band, larger, load_ends};
 
 /// One of a witness's values at both ends of the band, in blocks.
@@ -65,7 +65,7 @@ impl Terms {
         } = scene;
         let (buses, lows) = (stage.bus_blocks(), stage.quantity_blocks());
         let [mut bends, mut responses] = [[[C32s::ZERO; LANES]; STRIP]; 2];
-        let [mut uppers, mut lowers, mut mismatches] = [[[F32s::ZERO; LANES]; STRIP]; 3];
+        let mut found = Found::default();
         let values = |&vertex: &usize| {
             [
                 &scene.witnesses[vertex].quantities[..],
@@ -99,12 +99,13 @@ impl Terms {
                     let (stride, carried_b) = (larger(x), sizes.exchange(block, b.norm()));
                     let [up, down] = curvatures(simd, around, block, x, b);
                     let ends = g_from[block].load(simd) + g_to[block].load(simd);
-                    uppers[place][lane].store(ends + up + b.norm_sqr() * 0.5 + stride * carried_b);
+                    found.uppers[place][lane]
+                        .store(ends + up + b.norm_sqr() * 0.5 + stride * carried_b);
                     if block >= buses {
                         continue;
                     }
                     let ends = g_from[lows + block].load(simd) + g_to[lows + block].load(simd);
-                    lowers[place][lane].store(ends + down + stride * carried_b);
+                    found.lowers[place][lane].store(ends + down + stride * carried_b);
 
                     let (i, a) = (
                         change(simd, &from[1][block], &to[1][block]),
@@ -118,20 +119,11 @@ impl Terms {
                     let quartic = a.norm_sqr() * per_a.load(simd) + b.norm_sqr() * per_b.load(simd);
                     let power = cubic + carried + quartic + inside_band(x, i);
                     let noise = a.norm() * (2.0 * stage.rounding);
-                    mismatches[place][lane].store(power * tube.per_power[block].load(simd) + noise);
+                    found.mismatches[place][lane]
+                        .store(power * tube.per_power[block].load(simd) + noise);
                 }
             }
-            for (place, block) in strip.enumerate() {
-                turn(simd, &uppers[place], &mut self.sums[block * LANES..]);
-                if block < buses {
-                    turn(
-                        simd,
-                        &lowers[place],
-                        &mut self.sums[(lows + block) * LANES..],
-                    );
-                    turn(simd, &mismatches[place], &mut self.radii[block * LANES..]);
-                }
-            }
+            self.take(simd, stage, strip, &found);
         }
     }
 }
@@ -144,24 +136,27 @@ struct Sizes<'a> {
 
 impl<'a> Sizes<'a> {
     #[inline(always)]
-    fn new(edge: &Edge, of_all: &'a mut Largest, at_vertices: &'a mut [Vec<Largest>; 2]) -> Self {
-        let (lower, rest) = at_vertices.split_at_mut(edge.rank as usize);
-        let raised = match rest.first_mut().map(|own| own.get_disjoint_mut(edge.ends)) {
-            Some(Ok([one, other])) => [
-                Some(&mut of_all[..]),
-                Some(&mut one[..]),
-                Some(&mut other[..]),
-            ],
-            _ => [Some(&mut of_all[..]), None, None],
+    fn new(edge: &Edge, of_all: &'a mut Largest, at_vertices: &'a mut [[Largest; 2]]) -> Self {
+        let [first, second] = at_vertices
+            .get_disjoint_mut(edge.ends)
+            .expect("an edge has two ends");
+        let ([on_rim, in_faces], of_all) = (first, Some(&mut of_all[..]));
+        let (raised, carried) = match (edge.lower_rank, edge.rank) {
+            (Rank::Rim, Rank::Rim) => (
+                [of_all, Some(&mut on_rim[..]), Some(&mut second[0][..])],
+                [None; 2],
+            ),
+            (Rank::Rim, Rank::Inner) => (
+                [of_all, Some(&mut in_faces[..]), None],
+                [Some(&on_rim[..]), None],
+            ),
+            (Rank::Rim, _) => (
+                [of_all, None, None],
+                [Some(&on_rim[..]), Some(&in_faces[..])],
+            ),
+            _ => ([of_all, None, None], [None; 2]),
         };
-        let mut carried = lower
-            .iter()
-            .skip(edge.lower_rank as usize)
-            .map(|table| &table[edge.ends[0]][..]);
-        Self {
-            raised,
-            carried: [carried.next(), carried.next()],
-        }
+        Self { raised, carried }
     }
 
     /// Enters the edge's own size. Returns the largest that edges of a lower rank have at its first end.

@@ -22,6 +22,7 @@ pub enum Rank {
 pub struct Skeleton {
     /// Each vertex's slot. The centre is first.
     pub vertices: Vec<usize>,
+    pub ranks: Vec<Rank>,
     /// Each comes after the edges of a lower rank that share a vertex with it, and far ones come last.
     pub edges: Vec<Edge>,
 }
@@ -41,8 +42,9 @@ pub struct Edge {
 }
 
 impl Edge {
+    /// Whether it lies in a face, or joins the rim to the centre. Those shape the region.
     pub fn is_near(&self) -> bool {
-        self.rank <= Rank::Centre
+        self.rank < Rank::Centre || (self.lower_rank, self.rank) == (Rank::Rim, Rank::Centre)
     }
 
     fn later(&self) -> usize {
@@ -113,14 +115,18 @@ impl Skeleton {
         }
         edges.sort_by_key(|edge| match edge.rank {
             Rank::Inner => (Rank::Inner, edge.later(), false),
-            Rank::Centre => (Rank::Inner, last[edge.ends[0]], true),
+            Rank::Centre if edge.is_near() => (Rank::Inner, last[edge.ends[0]], true),
             rank => (rank, edge.later(), false),
         });
         for edge in &mut edges {
             edge.around.sort_unstable();
             edge.around.dedup();
         }
-        Self { vertices, edges }
+        Self {
+            vertices,
+            ranks,
+            edges,
+        }
     }
 }
 

@@ -8,7 +8,7 @@
 //!
 //! This file finds each vertex's g and each edge's c, 16 at a time. Some of an edge's terms depend
 //! on the other vertices of its cells. `near` bounds those vertex by vertex, for the edges that
-//! shape the region. The poles' *far* edges use the range of all witnesses, at a third of the cost.
+//! shape the region. The other, *far* edges use the range of all witnesses, at a third of the cost.
 
 use grid::Complex;
 use grid::lanes::{C32, C32s, F32s, Simd, prelude::*};
@@ -16,9 +16,9 @@ use grid::lanes::{C32, C32s, F32s, Simd, prelude::*};
 use super::model::FORMULA_ROUNDING;
 use super::pull::Quadratics;
 use super::range::Range;
-use super::skeleton::Edge;
+use super::skeleton::{Edge, Rank};
 use super::stage::Stage;
-use super::tile::{LANES, in_blocks, refill, resize, turn};
+use super::tile::{LANES, STRIP, in_blocks, refill, resize, turn};
 use super::tube::Tube;
 use super::witness::{Witness, load_ends};
 
@@ -43,8 +43,8 @@ pub struct Terms {
     /// For `near`: a copy of the bends, and what each loses for a unit of b*.
     pub(super) bends: Vec<C32s>,
     pub(super) feedback: Vec<C32s>,
-    /// For each vertex, the largest bends of its edges on the rim, and of its other edges in faces.
-    pub(super) at_vertices: [Vec<Largest>; 2],
+    /// For each vertex of the rim, the largest bends of its edges on the rim, and of its other edges in faces.
+    pub(super) at_vertices: Vec<[Largest; 2]>,
     /// The largest bends of all edges in faces, and of all the centre's near edges.
     pub(super) largest: [Largest; 2],
 }
@@ -52,27 +52,63 @@ pub struct Terms {
 /// In blocks: the largest |b| for each quantity, then the largest |a| for each bus.
 pub type Largest = Vec<F32s>;
 
+/// For each block of a strip and each edge: the sums of its two limits, and its mismatch.
+#[derive(Default)]
+pub struct Found {
+    pub uppers: [[F32s; LANES]; STRIP],
+    pub lowers: [[F32s; LANES]; STRIP],
+    pub mismatches: [[F32s; LANES]; STRIP],
+}
+
 /// What an edge adds to the current that reaches the interface, and the tube's radius there.
 pub type Arriving = (Complex, f64);
 
 impl Terms {
-    /// Clears the working space for a proof with this many vertices.
-    pub fn clear(&mut self, stage: &Stage, vertices: usize) {
+    /// Clears the working space for a proof whose vertices have these ranks.
+    pub fn clear(&mut self, stage: &Stage, ranks: &[Rank]) {
         refill(&mut self.response, stage.sweep.slots);
         refill(&mut self.radii, stage.sweep.slots);
         resize(&mut self.sums, stage.limit_blocks() * LANES);
         resize(&mut self.bends, stage.bus_blocks() * LANES);
         resize(&mut self.feedback, stage.bus_blocks() * LANES);
-        for table in &mut self.at_vertices {
-            table.resize_with(vertices, Vec::new);
+        self.at_vertices.resize_with(ranks.len(), Default::default);
+        for (records, &rank) in self.at_vertices.iter_mut().zip(ranks) {
+            for record in records {
+                refill(
+                    record,
+                    if rank == Rank::Rim {
+                        stage.limit_blocks()
+                    } else {
+                        0
+                    },
+                );
+            }
         }
-        for largest in self
-            .at_vertices
-            .iter_mut()
-            .flatten()
-            .chain(&mut self.largest)
-        {
-            refill(largest, stage.limit_blocks());
+        for record in &mut self.largest {
+            refill(record, stage.limit_blocks());
+        }
+    }
+
+    /// Moves one strip's results to the lanes.
+    #[inline(always)]
+    pub(super) fn take<S: Simd>(
+        &mut self,
+        simd: S,
+        stage: &Stage,
+        strip: std::ops::Range<usize>,
+        found: &Found,
+    ) {
+        for (place, block) in strip.enumerate() {
+            turn(simd, &found.uppers[place], &mut self.sums[block * LANES..]);
+            if block < stage.bus_blocks() {
+                let lowers = &mut self.sums[(stage.quantity_blocks() + block) * LANES..];
+                turn(simd, &found.lowers[place], lowers);
+                turn(
+                    simd,
+                    &found.mismatches[place],
+                    &mut self.radii[block * LANES..],
+                );
+            }
         }
     }
 
