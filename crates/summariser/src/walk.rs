@@ -243,6 +243,7 @@ impl Walker<'_> {
                 },
                 one_dispatch: !(effort.is_full && is_top(probe)),
                 rough: !(effort.is_full && is_top(probe)),
+                hasty: true,
                 ..Task::new(period, probe.goal)
             });
             let tasks: Vec<Task> = tasks.collect();

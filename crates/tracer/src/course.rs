@@ -115,8 +115,9 @@ impl Course {
             self.retreats += 1;
             return Decision::Retreat;
         }
-        let feasible = sound && excess <= self.plan.excess && moved <= EXACT_MOVE;
-        let found = feasible && self.heat == 1.0 && gap <= self.plan.gap;
+        let leniency = self.leniency();
+        let feasible = sound && excess <= self.plan.excess * leniency && moved <= EXACT_MOVE;
+        let found = feasible && self.heat == 1.0 && gap <= self.plan.gap * leniency;
         let hopeless = !feasible && report.limits.largest_multiplier.0[lane] > HOPELESS;
         let stuck = !sound || hopeless || self.age >= MOST_ITERATIONS;
         let has_nothing = self.answer.status == Status::Infeasible;
@@ -141,6 +142,16 @@ impl Course {
             slack: report.limits.slack.0[lane],
         };
         Decision::Keep
+    }
+
+    /// What a hasty lane's tolerances are multiplied by. Most lanes are done in two steps.
+    fn leniency(&self) -> f32 {
+        let overdue = if self.plan.hasty {
+            self.age.saturating_sub(2).min(4)
+        } else {
+            0
+        };
+        (1 + 3 * overdue) as f32
     }
 
     fn grow_older(&mut self, calm: bool) {

@@ -18,7 +18,9 @@ const GAP: f32 = 5e-4;
 /// A rough task multiplies those by this, and the aim by its square root.
 const ROUGH: f32 = 4.0;
 /// A follower's price is gone this share of the region's size beyond the leader.
-const FOLLOWER_LEAD: f32 = 0.033;
+const FOLLOWER_LEAD: f32 = 0.02;
+/// A follower has room to spare, so it can be this much rougher than its leader.
+const FOLLOWER_EASE: f32 = 8.0;
 /// The weight that draws a follower's devices towards the leader's.
 pub const FOLLOWER_PULL: f32 = 0.3;
 /// What a change of places must promise, as a share of the region's size.
@@ -48,6 +50,8 @@ pub struct Plan {
     pub excess: f32,
     /// How large a gap may remain.
     pub gap: f32,
+    /// Whether those two grow as the lane ages.
+    pub hasty: bool,
     /// Whether the lane is to be solved at all.
     pub active: bool,
 }
@@ -70,6 +74,7 @@ impl Plan {
             limit_barrier: LIMIT_BARRIER * ease,
             excess: aim,
             gap: GAP * ease * size,
+            hasty: task.hasty,
             active: true,
         }
     }
@@ -96,12 +101,18 @@ impl Plan {
         let Some(direction) = self.goal.normal(exchange) else {
             return self;
         };
+        let further = self.excess * (FOLLOWER_EASE.sqrt() - 1.0);
         Self {
             goal: Goal::Tethered {
                 direction,
                 point: exchange,
                 stiffness: f64::from(FOLLOWER_LEAD * self.size).recip(),
             },
+            limit_barrier: self.limit_barrier * FOLLOWER_EASE,
+            gap: self.gap * FOLLOWER_EASE,
+            excess: self.excess + further,
+            voltage_aim: self.voltage_aim + further,
+            current_aim: self.current_aim + further,
 
             ..self
         }

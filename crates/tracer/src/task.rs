@@ -24,6 +24,9 @@ pub struct Task<'a> {
     pub one_dispatch: bool,
     /// Stops about 0.1% of the diameter further from the boundary, in two thirds of the steps.
     pub rough: bool,
+    /// Lets a slow lane end early, up to 1 or 2% of a rating past its margin, so that it doesn't hold
+    /// up the others. It suits callers whose proof pulls such a witness back.
+    pub hasty: bool,
 }
 
 impl Task<'_> {
@@ -38,6 +41,7 @@ impl Task<'_> {
             margin: Margin::default(),
             one_dispatch: false,
             rough: false,
+            hasty: false,
         }
     }
 }

@@ -48,6 +48,29 @@ fn devices_that_could_collapse_the_network_still_give_witnesses() {
 }
 
 #[test]
+fn hasty_lanes_take_fewer_steps_and_break_limits_only_a_little() {
+    let day = congested(7, 800, false);
+    let model = Model::new(&day);
+    let [careful, hasty] = [false, true].map(|hasty| {
+        let (mut tracer, mut ring) = (Tracer::new(&model), Ring::default());
+        for period in 0..day.periods {
+            let tasks: Vec<Task> = compass(period)
+                .into_iter()
+                .map(|task| Task { hasty, ..task })
+                .collect();
+            assert!(
+                tracer
+                    .trace(&mut ring, &tasks)
+                    .iter()
+                    .all(|witness| witness.slack > -0.05)
+            );
+        }
+        tracer.steps()
+    });
+    assert!(10 * hasty < 9 * careful, "{hasty} steps for {careful}");
+}
+
+#[test]
 fn a_warm_lane_reaches_as_far_as_a_cold_one() {
     let day = congested(8, 500, true);
     let model = Model::new(&day);
