@@ -8,7 +8,7 @@ mod api;
 mod archive;
 mod config;
 mod enrolment;
-mod memory;
+mod os;
 mod station;
 mod status;
 
@@ -38,7 +38,7 @@ pub fn run(config: Config) -> anyhow::Result<()> {
         "{} is not a folder",
         config.folder.display()
     );
-    memory::share_arenas(config.threads());
+    os::share_arenas(config.threads());
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;

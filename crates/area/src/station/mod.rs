@@ -101,7 +101,7 @@ impl Station {
         let station = self.clone();
         let done = tokio::task::spawn_blocking(move || {
             let done = work(&station);
-            crate::memory::release();
+            crate::os::release();
             done
         });
         let done = done.await;

@@ -97,7 +97,7 @@ impl Solver {
                     Ok((files.map(PathBuf::from).collect(), finish(certified)?))
                 });
             sender.send(outcome).ok();
-            crate::memory::release();
+            crate::os::release();
         });
         let crashed = |_| Err("the summariser stopped unexpectedly".to_owned());
         let (files, finished) = receiver.await.unwrap_or_else(crashed)?;
@@ -109,15 +109,13 @@ impl Solver {
 }
 
 /// Where areas share a machine, verification and the registry come first, then every area's coarse
-/// summary, then the full ones. Only Linux gives each thread its own priority.
+/// summary, then the full ones.
 fn lower_priority(quality: Quality) {
     let niceness = match quality {
         Quality::Coarse => 3,
         Quality::Full => 10,
     };
-    if cfg!(target_os = "linux") {
-        rustix::process::setpriority_process(None, niceness).ok();
-    }
+    crate::os::work_in_background(niceness);
 }
 
 /// Plays a drill's `slow` event, by sleeping in proportion to the time spent working.

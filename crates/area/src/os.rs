@@ -1,0 +1,42 @@
+//! Asks the allocator and the kernel to suit an area, which works hard for a second or two in every
+//! 15 minutes, often beside many others. These are hints: nothing depends on them but speed and size.
+
+#![allow(unsafe_code)]
+
+/// Each run has a new thread, and glibc would keep every one's peak. Call before any thread starts.
+pub fn share_arenas(threads: usize) {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: it takes no pointers, and only changes where later allocations come from.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, threads.try_into().unwrap_or(1));
+    }
+}
+
+/// Gives freed memory back to the system.
+pub fn release() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: it takes no pointers, and touches only memory that is free.
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
+
+/// Gives the calling thread a lower priority, and long turns, since each turn begins by refilling
+/// the caches. Linux before 6.12 ignores the length.
+pub fn work_in_background(niceness: i32) {
+    #[cfg(target_os = "linux")]
+    {
+        let attributes = libc::sched_attr {
+            size: size_of::<libc::sched_attr>() as u32,
+            sched_policy: libc::SCHED_BATCH as u32,
+            sched_flags: 0,
+            sched_nice: niceness,
+            sched_priority: 0,
+            sched_runtime: 100_000_000,
+            sched_deadline: 0,
+            sched_period: 0,
+        };
+        // SAFETY: the kernel only reads `attributes`, which outlives the call and states its size.
+        unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
+    }
+}
