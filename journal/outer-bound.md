@@ -1,0 +1,69 @@
+# The outer bound
+
+## The problem
+
+`error_mva` must stay under 6% of a region's diameter in every period, on radial and meshed networks, and
+the bound may take only a small share of a summary's time. Errors below are in percent of the diameter,
+with ample energy. Times are for 96 periods, and were taken on a busy machine, so compare them only in pairs.
+
+## First design: one quadratic form
+
+The Lagrangian was a Hermitian form in the voltages, proved concave by its pivots, in eight `f64` lanes.
+Its last commit is "Curve the outer bound by the link that feeds the area".
+
+| step | `tiny` | `rural` | `meshed` | generated |
+| --- | --- | --- | --- | --- |
+| a ceiling on every line, 16 hints | 12.5 | 5.4 | 10.6 | 6.5 to 15 |
+| the feed's losses as a curvature, the direction turned to cancel the mean shift in prices, about 24 hints | 3.2 | 2.2 | 2.5 | 1.6 to 1.8 |
+
+The transformer's ceiling had shifted the prices that devices see, so they left the hint's outputs.
+Hints also had to carry the tracer's own price at the interface: the task's direction gave 4 to 15.
+
+## A wrong guess, and a real bug
+
+Whole days of generated areas had periods at 11 to 35. We expected loose discs on loops. Splitting each
+hint's gap into its terms showed the loops to cost 0.1 MVA of 10. The causes were others:
+
+- On two meshed areas, the code took the first link for the feed. On a meshed network it need not be, so the
+  curvature belonged to a street cable. That was unsound as well as loose. The tests' networks had at most
+  14 buses, and random prices leave too much slack to show such an error.
+- The remaining periods were the certified set's own: a rim that had collapsed to nine witnesses, and facets
+  that cut off four.
+
+Two tests came of it. One makes every limit bind at a network's only state, so that no term has slack to
+hide an error. The other judges every period of generated areas, radial and meshed.
+
+## Second design, chosen: a linear bound on each line
+
+The form needed `f64`, since it subtracts large admittances, and up to three attempts to be definite. In
+branch-flow variables nothing large cancels, every line is bounded alone, and there is no attempt to fail.
+Loops lose their exact angle equation to an inequality on the enclosed area. We expected that to cost a point or two. It cost nothing.
+
+| the same 22 to 27 hints | form: median, worst, ms | lines: median, worst, ms |
+| --- | --- | --- |
+| radial, 2,966 buses | 2.0, 3.5, 702 | 1.9, 3.5, 166 |
+| 12 loops, 2,748 buses | 2.6, 3.7, 704 | 2.4, 3.5, 160 |
+| 10 loops, 2,368 buses | 3.1, 4.2, 512 | 2.9, 3.4, 140 |
+| `urban` | 3.4, 3.9, 379 | 3.7, 4.2, 96 |
+
+## What else was tried
+
+Figures are the mean over 10 to 12 areas of the day's median.
+
+| change | effect | kept |
+| --- | --- | --- |
+| each bus's exact share of a loop's current, in place of M | 1.94 to 1.61 on meshed areas | yes |
+| using each set of prices at both ends of the band | 1.93 to 1.91, for free | yes |
+| 16 hints in place of 32 | 1.72 to 2.10, for half the time and half the hints in the evidence | yes |
+| 64 or 128 prices a hint, in place of all | 1.95 or 1.93, against 1.93 | 96 |
+| two sweeps for the state, in place of three | 2.42 to 2.59 | no |
+| one round of prices before the ceilings, in place of two | 2.42 to 5.50 | no |
+| five, four and six rounds, in place of three, two and three | 2.42 to 2.38 | no |
+| a disc for the feed where its losses lower the bound (`alternatives/outer-feed-disc.patch`) | 2.12 to 2.10 | no |
+| lowering the trunk's ceilings from a first batch's polygon (`alternatives/outer-trunk.patch`) | 9.9 to 8.1 on the 85-bus feeder, nothing on 14 others, and it needs two batches | no |
+
+Reusing a neighbouring period's prices was not built. One batch is already about a hundredth of a summary's
+time, and a period's proof would no longer stand alone.
+
+Of the gap at a hint, the largest part is devices that the tracer's smoothing leaves short of their best
+response, and the next is the margin at the limits. Ceilings come third.
