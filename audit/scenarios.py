@@ -149,7 +149,22 @@ def chaos(script: Script) -> None:
     script.add(54, "gate", value="ready")
 
 
+def peak(script: Script) -> None:
+    """For large fleets: few gates, with the faults inside one storm and at the gate after it."""
+    script.storm(0)
+    for tie in script.fleet.ties:
+        script.switch(script.rng.uniform(0, 12), tie)
+    for area in script.rng.sample(script.fleet.areas, len(script.fleet.areas) // 10):
+        script.add(script.rng.uniform(0, 12), script.rng.choice(FAULTS), area, 3)
+    script.add(2, "wipe", "leader", 2)
+    script.add(7, "pause", "leader", 2)
+    script.add(10, "gate")
+    script.add(10, "kill", "active-scheduler", 3)
+    script.add(10.1, "cut", "leader", 3)
+    script.add(18, "gate", value="ready")
+
+
 SCENARIOS: dict[str, Callable[[Script], None]] = {
     scenario.__name__: scenario
-    for scenario in (empty, calm, leaders, majority, rolling, areas, ties, infeasible, chaos)
+    for scenario in (empty, calm, leaders, majority, rolling, areas, ties, infeasible, chaos, peak)
 }
