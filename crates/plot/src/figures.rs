@@ -31,11 +31,7 @@ pub fn region(summary: &Summary, index: usize, setpoints: &[Vec<f64>]) -> Docume
         series: Vec::new(),
         ticks: Vec::new(),
     };
-    chart.add(
-        "Certified, at most",
-        CERTIFIED,
-        shape::reach(period),
-    );
+    chart.add("Certified, at most", CERTIFIED, shape::reach(period));
     if !period.outer.is_empty() {
         let outer = shape::slice(&period.outer, &[]);
         chart.add("Outer bound", Style::Outline { dashes: "6 4" }, outer);
