@@ -34,7 +34,9 @@ thinned. Two state columns make them exact with four terms each.
 
 The first version of B could release only what it had charged. Trading a day with two price peaks on
 `tiny`, it kept 0.58 of a central AC optimisation's savings, which the four-hour test doesn't show.
-Opening `banked` at the share that every store has in stock needs no new column, and gives SAVINGS.
+Opening `banked` at the share that every store has in stock needs no new column, but gave only 0.59
+there. We have not found where the rest goes. The suspects are the chargers, which cycle only once, and
+the poles at noon, which the proof slows by up to 70%.
 
 ## What failed
 

@@ -68,3 +68,10 @@ For one period of a 1,781-bus area, in kB after zstd:
 
 Six bits cost two points of coverage on the SimBench samples, whose low-voltage feeders have few and
 large devices. Positions have eight bits, and eleven for the largest devices.
+
+## Scaling for other people's solvers
+
+With unit normals, the referee's warm-started simplex returned points up to 5e-6 outside a facet in 4
+of 24 runs, and then gave no verdict. The state columns were not the cause: prefix sums did the same.
+The error grows with a row's size, so facets are divided by up to 128, which brings their largest
+coefficient near 1. Dividing by 64 still left 2 of 24 just over the referee's 1e-7.

@@ -14,6 +14,9 @@ const WALL_WORTH: f64 = 5e-4;
 /// The same for a face that only says how much energy some distance from the anchor takes.
 const FLOOR_WORTH: f64 = 6e-3;
 
+/// A setpoint may pass a facet by 1e-6, which must stay well within the 1 kVA that it may miss by.
+const MOST_DIVISOR: f64 = 128.0;
+
 /// A face of the hull, and how far in its cells have pushed it.
 struct Candidate {
     normal: Complex,
@@ -67,7 +70,26 @@ fn assign(sheet: &Sheet, is_thin: bool) -> Option<Vec<Facet>> {
     let used = candidates
         .iter()
         .filter(|candidate| candidate.heights[0].is_finite());
-    Some(used.map(Candidate::facet).collect())
+    Some(balanced(used.map(Candidate::facet).collect()))
+}
+
+/// Divides the facets by a power of two that brings their largest coefficient near 1, like the
+/// links'. A simplex solver's rounding error in a row grows with the row's size.
+fn balanced(mut facets: Vec<Facet>) -> Vec<Facet> {
+    let coefficients = facets
+        .iter()
+        .flat_map(|facet| [facet.slope, facet.poles[0], facet.poles[1]]);
+    let largest = coefficients.map(f64::abs).fold(1.0, f64::max);
+    let divisor = largest.log2().ceil().exp2().min(MOST_DIVISOR);
+    for facet in &mut facets {
+        *facet = Facet {
+            normal: facet.normal / divisor,
+            slope: facet.slope / divisor,
+            poles: facet.poles.map(|weight| weight / divisor),
+            bound: facet.bound / divisor,
+        };
+    }
+    facets
 }
 
 fn candidates(sheet: &Sheet) -> Option<Vec<Candidate>> {

@@ -20,7 +20,7 @@ const ALLOWED_MISS: f64 = 1e-3;
 /// The search stops at this miss.
 const FINE_MISS: f64 = 2e-6;
 /// A larger miss calls for the slow search.
-const FAIR_MISS: f64 = 1e-4;
+const FAIR_MISS: f64 = 1.5e-4;
 /// How far rounding may take a voltage, a loading or a store's energy past its limit, per unit.
 const ROUNDING: f64 = 1e-7;
 
