@@ -54,8 +54,8 @@ Figures are the mean over 10 to 12 areas of the day's median.
 | --- | --- | --- |
 | each bus's exact share of a loop's current, in place of M | 1.94 to 1.61 on meshed areas | yes |
 | using each set of prices at both ends of the band | 1.93 to 1.91, for free | yes |
-| 16 hints in place of 32 | 1.72 to 2.10, for half the time and half the hints in the evidence | yes |
-| 64 or 128 prices a hint, in place of all | 1.95 or 1.93, against 1.93 | 96 |
+| 16 hints in place of 32 | 1.72 to 2.10, for half the time and half the hints in the evidence | above 600 buses |
+| 64 or 128 prices a hint, in place of all | 1.95 or 1.93, against 1.93. With 16,000 buses, 48 in place of 96 added 3 points | 96, and more on large networks |
 | two sweeps for the state, in place of three | 2.42 to 2.59 | no |
 | one round of prices before the ceilings, in place of two | 2.42 to 5.50 | no |
 | five, four and six rounds, in place of three, two and three | 2.42 to 2.38 | no |

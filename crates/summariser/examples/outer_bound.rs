@@ -17,7 +17,7 @@ const PERIODS: usize = 96;
 const SEEDS: std::ops::Range<u64> = 2_000..2_008;
 
 fn main() -> Result<(), Box<dyn Error>> {
-    println!(" buses loops  median   worst (% of the diameter)  full  coarse (ms a day)");
+    println!(" buses loops  median   worst (% of the diameter)  16 hints  none (ms a day)");
     for (buses, seed) in SIZES
         .into_iter()
         .flat_map(|buses| SEEDS.map(move |seed| (buses, seed)))
@@ -35,7 +35,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             .collect();
         errors.sort_by(f64::total_cmp);
         println!(
-            "{:6} {:5} {:7.1} {:7.1} {:25.0} {:7.0}",
+            "{:6} {:5} {:7.1} {:7.1} {:29.0} {:5.0}",
             day.network.buses.len(),
             day.network.loops(),
             errors[PERIODS / 2],

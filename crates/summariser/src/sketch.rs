@@ -207,7 +207,10 @@ impl Sketch {
             witnesses: points.iter().map(witness).collect(),
             triangles,
             poles,
-            hints: outer::spread(rings[rings.len() - 1].iter().filter_map(hint).collect()),
+            hints: outer::spread(
+                day,
+                rings[rings.len() - 1].iter().filter_map(hint).collect(),
+            ),
         }
     }
 }

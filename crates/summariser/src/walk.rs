@@ -250,7 +250,7 @@ impl Walker<'_> {
             let witnesses = self.across.tracer.trace(batch, &tasks);
             for (lane, (probe, witness)) in probes.iter_mut().zip(witnesses).enumerate() {
                 let hint = (effort.is_full && is_top(probe))
-                    .then(|| outer::hint(self.across.tracer.prices(lane)));
+                    .then(|| outer::hint(day, self.across.tracer.prices(lane)));
                 let point = match witness.slack > HOPELESS_SLACK {
                     true => Point {
                         hint: hint.flatten(),
