@@ -15,6 +15,21 @@ registry was down. A process that had just been killed could be counted as a cra
 The generator could cut a replica off from itself, which does nothing, and drew no fault longer than
 3 s, while idle connections are dropped after 6 s. It now draws a few of 6 to 10 s.
 
+The campaign of 100 drills ran at `fc6136e`, with all of these fixed but the outputs, and found nothing more.
+
+## A slow failover
+
+With 380 areas, losing the active scheduler at the gate delayed the schedule by about 5 s, against a
+limit of 3 s. With 8 areas it cost 1.4 s. The standby fetched no summaries until it became active.
+Letting it prefetch was tried on a saturated machine, with three gates of each kind:
+
+| gate to published, s | no fault | active scheduler killed |
+| --- | --- | --- |
+| only the active one prefetches | 7.9, 6.7, 5.8 | 7.3, 10.0, 10.4 |
+| both prefetch | 6.5, 11.3, 8.6 | 8.0, 11.8, 10.9 |
+
+The mean delay fell from 2.4 s to 1.4 s, which is less than the noise. It needs a quiet machine.
+
 ## A test that was wrong
 
 `a_section_that_moves_while_its_neighbours_are_paused_is_counted_once` first asked that one
