@@ -5,15 +5,16 @@
 //! further change in the exchanges, with the periods' own matrices as the preconditioner.
 
 use grid::Complex;
-use rayon::prelude::*;
 
 use crate::area::stretch;
+use crate::crew::Crew;
 use crate::joint::Member;
 use crate::network::{GridIterate, along};
 
 const MOST_ROUNDS: usize = 60;
 
-pub struct Coupling {
+pub struct Coupling<'a> {
+    crew: &'a Crew,
     /// For each period and site.
     terms: Vec<Vec<Term>>,
     pub rounds: usize,
@@ -34,10 +35,14 @@ struct Term {
     image: Complex,
 }
 
-impl Coupling {
-    pub fn new(periods: usize, sites: usize) -> Self {
-        let terms = vec![vec![Term::default(); sites]; periods];
-        Self { terms, rounds: 0 }
+impl<'a> Coupling<'a> {
+    pub fn new(crew: &'a Crew, periods: usize, sites: usize) -> Self {
+        let terms = crew.map(0..periods, |_| vec![Term::default(); sites]);
+        Self {
+            crew,
+            terms,
+            rounds: 0,
+        }
     }
 
     /// A site's change in prices, period by period.
@@ -124,7 +129,7 @@ impl Coupling {
             }
             falls
         };
-        areas.par_iter().map(answer).collect()
+        self.crew.map(areas, answer)
     }
 
     fn each<T: Send>(
@@ -132,10 +137,10 @@ impl Coupling {
         periods: &mut [GridIterate],
         work: impl Fn(usize, &mut GridIterate, &mut [Term]) -> T + Sync,
     ) -> Vec<T> {
-        let periods = periods.par_iter_mut().zip(&mut self.terms).enumerate();
-        periods
-            .map(|(index, (period, terms))| work(index, period, terms))
-            .collect()
+        let periods = periods.iter_mut().zip(&mut self.terms).enumerate();
+        self.crew.map(periods, |(index, (period, terms))| {
+            work(index, period, terms)
+        })
     }
 }
 

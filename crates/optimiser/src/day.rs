@@ -1,13 +1,14 @@
 //! The day's problem, and what it costs with every area's setpoints given.
 
 use grid::Complex;
-use rayon::prelude::*;
 
 use crate::area::{AreaSet, Point};
+use crate::crew::Crew;
 use crate::network::{Dispatch, GridIterate, Model, Site};
 use crate::{Area, Bus, Offer, Outlook, Transmission};
 
 pub struct Day<'a> {
+    pub crew: &'a Crew,
     pub model: Model<'a>,
     pub outlooks: &'a [Outlook],
     pub flexible: Vec<Flexible<'a>>,
@@ -31,7 +32,12 @@ pub struct Candidate {
 }
 
 impl<'a> Day<'a> {
-    pub fn new(grid: &'a Transmission, outlooks: &'a [Outlook], areas: &[Area<'a>]) -> Self {
+    pub fn new(
+        crew: &'a Crew,
+        grid: &'a Transmission,
+        outlooks: &'a [Outlook],
+        areas: &[Area<'a>],
+    ) -> Self {
         let mut buses: Vec<Bus> = areas.iter().map(|area| area.bus).collect();
         buses.sort_unstable();
         buses.dedup();
@@ -66,6 +72,7 @@ impl<'a> Day<'a> {
         }
         let model = Model::new(grid, sites, flexible.iter().map(|area| area.price));
         Self {
+            crew,
             model,
             outlooks,
             flexible,
@@ -105,7 +112,11 @@ impl<'a> Day<'a> {
             self.model
                 .dispatch(outlook, &self.exchanges(&points, period), warmth)
         };
-        let (periods, starts) = self.outlooks.par_iter().enumerate().map(solve).unzip();
+        let (periods, starts) = self
+            .crew
+            .map(self.outlooks.iter().enumerate(), solve)
+            .into_iter()
+            .unzip();
         (self.candidate(points, periods), starts)
     }
 

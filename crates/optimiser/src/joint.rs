@@ -3,9 +3,6 @@
 //! All share one Newton direction, but each area and each period takes as long a step as it can,
 //! and one that lags keeps a higher barrier. The next step puts right what that leaves unbalanced.
 
-use grid::Complex;
-use rayon::prelude::*;
-
 use crate::area::{AreaIterate, Elasticity};
 use crate::barrier::{Aim, Gap, Newton, Reach};
 use crate::coupling::Coupling;
@@ -55,7 +52,7 @@ impl<'a> Joint<'a> {
 
     pub fn new(day: &'a Day<'a>, periods: Vec<GridIterate<'a>>) -> Self {
         let barrier = FIRST_BARRIER_MW * day.model.dearest_mwh;
-        let areas = day.flexible.par_iter().map(|area| {
+        let areas = day.crew.map(&day.flexible, |area| {
             let prices = periods
                 .iter()
                 .map(|period| period.price(area.site))
@@ -68,7 +65,7 @@ impl<'a> Joint<'a> {
         });
         Self {
             day,
-            areas: areas.collect(),
+            areas,
             periods,
             barrier,
             grid_weight: grid_weight(day),
@@ -82,7 +79,11 @@ impl<'a> Joint<'a> {
     /// Takes one predictor-corrector step, aiming no lower than `wanted_gap` needs. Returns the gap.
     pub fn improve(&mut self, wanted_gap: f64) -> f64 {
         let count = self.areas.len();
-        let mut coupling = Coupling::new(self.periods.len(), self.day.model.sites.len());
+        let mut coupling = Coupling::new(
+            self.day.crew,
+            self.periods.len(),
+            self.day.model.sites.len(),
+        );
         let scale = (count as f64 / COUPLED_AREAS).max(1.0);
         let [rough, fine] = [COUPLING_ERRORS[0], self.coupling_error].map(|error| scale * error);
         let predictors = self.predict(&mut coupling, rough * self.barrier);
@@ -119,7 +120,8 @@ impl<'a> Joint<'a> {
     /// The cost of an hour of each period, as if the grid were in balance.
     pub fn cost(&self) -> f64 {
         let points = self.areas.iter().map(|area| &area.iterate.point);
-        self.day.payments(points) + sum(self.periods.par_iter().map(GridIterate::cost))
+        let grid = self.day.crew.map(&self.periods, GridIterate::cost);
+        self.day.payments(points) + grid.iter().sum::<f64>()
     }
 
     /// Holds the areas where they are, and balances the grid around them.
@@ -135,12 +137,7 @@ impl<'a> Joint<'a> {
             }
             .clone()
         };
-        let points: Vec<_> = day
-            .flexible
-            .par_iter()
-            .zip(&self.areas)
-            .map(point)
-            .collect();
+        let points = day.crew.map(day.flexible.iter().zip(&self.areas), point);
         let settle = |(index, period): (usize, &GridIterate)| {
             let exchanges = day.exchanges(&points, index);
             let settled = period.settle(&exchanges, self.grid_weight * self.barrier);
@@ -150,33 +147,26 @@ impl<'a> Joint<'a> {
             dispatch.state.prices = period.prices();
             dispatch
         };
-        let periods = self
-            .periods
-            .par_iter()
-            .enumerate()
-            .with_max_len(1)
-            .map(settle)
-            .collect();
+        let periods = day.crew.map(self.periods.iter().enumerate(), settle);
         day.candidate(points, periods)
     }
 
     /// The Lagrangian bound at the grid's present prices.
     pub fn lower_bound(&self) -> f64 {
-        let areas = self
-            .day
-            .flexible
-            .par_iter()
-            .zip(&self.areas)
-            .with_max_len(1)
-            .map(|(area, member)| {
+        let day = self.day;
+        let areas = day
+            .crew
+            .map(day.flexible.iter().zip(&self.areas), |(area, member)| {
                 let prices = self.periods.iter().map(|period| period.price(area.site));
                 area.set
                     .least_cost(&member.iterate, area.price, prices.collect(), self.barrier)
             });
-        let periods = self.periods.par_iter().enumerate();
-        sum(areas)
-            + sum(periods
-                .map(|(index, period)| period.lower_bound_with(&self.day.exchanges([], index))))
+        let periods = day
+            .crew
+            .map(self.periods.iter().enumerate(), |(index, period)| {
+                period.lower_bound_with(&day.exchanges([], index))
+            });
+        areas.iter().chain(&periods).sum()
     }
 
     /// The bound with every price at zero, which is weak but can't break down.
@@ -200,12 +190,10 @@ impl<'a> Joint<'a> {
             area.elasticities = area.iterate.elasticities();
             area.iterate.take_aim(aim)
         };
-        let drifts: Vec<Vec<Complex>> = self.areas.par_iter_mut().map(start_area).collect();
+        let drifts = day.crew.map(&mut self.areas, start_area);
         let areas = &self.areas;
-        self.periods
-            .par_iter_mut()
-            .enumerate()
-            .for_each(|(index, period)| {
+        day.crew
+            .map(self.periods.iter_mut().enumerate(), |(index, period)| {
                 period.set_exchanges(
                     day.exchanges(areas.iter().map(|area| &area.iterate.point), index),
                 );
@@ -219,50 +207,38 @@ impl<'a> Joint<'a> {
                 period.take_aim(aim);
             });
         coupling.reconcile(&self.areas, &mut self.periods, &drifts, tolerance);
-        let coupling = &*coupling;
-        let areas = self
-            .areas
-            .par_iter_mut()
-            .map(|area| area.iterate.respond(coupling.rises(area.site), aim));
-        areas
-            .chain(
-                self.periods
-                    .par_iter_mut()
-                    .map(|period| period.respond(aim)),
-            )
-            .collect()
+        let areas = day.crew.map(&mut self.areas, |area| {
+            area.iterate.respond(coupling.rises(area.site), aim)
+        });
+        [
+            areas,
+            day.crew
+                .map(&mut self.periods, |period| period.respond(aim)),
+        ]
+        .concat()
     }
 
     /// Finds the direction for these aims, which have the areas first, and steps along it.
     fn correct(&mut self, aims: &[Aim], coupling: &mut Coupling, tolerance: f64) -> Gap {
-        let (of_areas, of_periods) = aims.split_at(self.areas.len());
-        let areas = self.areas.par_iter_mut().zip(of_areas);
-        let periods = self.periods.par_iter_mut().zip(of_periods);
-        let (drifts, ()): (Vec<_>, _) = rayon::join(
-            || {
-                areas
-                    .map(|(area, aim)| area.iterate.take_aim(*aim))
-                    .collect()
-            },
-            || periods.for_each(|(period, aim)| period.take_aim(*aim)),
-        );
+        let (crew, (of_areas, of_periods)) = (self.day.crew, aims.split_at(self.areas.len()));
+        let drifts = crew.map(self.areas.iter_mut().zip(of_areas), |(area, aim)| {
+            area.iterate.take_aim(*aim)
+        });
+        crew.map(self.periods.iter_mut().zip(of_periods), |(period, aim)| {
+            period.take_aim(*aim)
+        });
         coupling.reconcile(&self.areas, &mut self.periods, &drifts, tolerance);
-        let coupling = &*coupling;
-        let areas = self.areas.par_iter_mut().zip(of_areas).map(|(area, aim)| {
+        let areas = crew.map(self.areas.iter_mut().zip(of_areas), |(area, aim)| {
             let reach = area.iterate.respond(coupling.rises(area.site), *aim);
             area.iterate.advance(reach.step());
             reach
         });
-        let periods = self
-            .periods
-            .par_iter_mut()
-            .zip(of_periods)
-            .map(|(period, aim)| {
-                let reach = period.respond(*aim);
-                period.advance(reach.step());
-                reach
-            });
-        total(&areas.chain(periods).collect::<Vec<_>>())
+        let periods = crew.map(self.periods.iter_mut().zip(of_periods), |(period, aim)| {
+            let reach = period.respond(*aim);
+            period.advance(reach.step());
+            reach
+        });
+        total(&areas).plus(total(&periods))
     }
 }
 
@@ -279,9 +255,4 @@ fn total(reaches: &[Reach]) -> Gap {
         .iter()
         .map(Reach::gap)
         .fold(Gap::default(), Gap::plus)
-}
-
-/// Adds in a fixed order, so that the answer doesn't depend on the threads.
-fn sum(parts: impl IndexedParallelIterator<Item = f64>) -> f64 {
-    parts.collect::<Vec<_>>().iter().sum()
 }

@@ -7,6 +7,7 @@
 mod area;
 mod barrier;
 mod coupling;
+mod crew;
 mod day;
 mod joint;
 mod network;

@@ -3,10 +3,14 @@
 use grid::PERIOD_HOURS;
 use summary::Costs;
 
+use crate::crew::Crew;
 use crate::day::{Candidate, Day};
 use crate::joint::Joint;
 use crate::{Area, Ending, Offer, Outcome, Outlook, Transmission, Violations};
 
+/// Threads with less to do than this would mostly wait.
+const AREAS_A_THREAD: usize = 6;
+const BUSES_A_THREAD: usize = 40;
 const MOST_STEPS: usize = 70;
 /// After this many steps it looks for a proof every few steps, whatever the gap.
 const PATIENT_STEPS: usize = 36;
@@ -27,25 +31,29 @@ const GAP_MULTIPLES: [f64; 2] = [1.8, 0.7];
 
 /// Minimises the cost of generation plus each area's price for leaving its plan.
 ///
-/// Work is spread over the current rayon pool, and the answer doesn't depend on its size. Soon
+/// It uses up to `most_threads`, and the answer doesn't depend on how many. Soon
 /// after `should_stop` says so, it returns the best schedule that it has.
 pub fn optimise(
     grid: &Transmission,
     outlooks: &[Outlook],
     areas: &[Area],
-    should_stop: &(dyn Fn() -> bool + Sync),
+    most_threads: usize,
+    should_stop: &dyn Fn() -> bool,
 ) -> Outcome {
-    let day = Day::new(grid, outlooks, areas);
-    let (on_plan, starts) = day.on_plan(Joint::warmth(&day));
-    let mut search = Search {
-        cost_on_plan: on_plan.cost,
-        best: on_plan,
-        bound: f64::NEG_INFINITY,
-        savings_left: SAVINGS_LEFT,
-    };
-    let mut joint = Joint::new(&day, starts);
-    search.run(&mut joint, should_stop);
-    search.outcome(&joint, areas)
+    let useful = 1 + areas.len() / AREAS_A_THREAD + grid.buses.len() / BUSES_A_THREAD;
+    Crew::with(useful.min(most_threads), |crew| {
+        let day = Day::new(crew, grid, outlooks, areas);
+        let (on_plan, starts) = day.on_plan(Joint::warmth(&day));
+        let mut search = Search {
+            cost_on_plan: on_plan.cost,
+            best: on_plan,
+            bound: f64::NEG_INFINITY,
+            savings_left: SAVINGS_LEFT,
+        };
+        let mut joint = Joint::new(&day, starts);
+        search.run(&mut joint, should_stop);
+        search.outcome(&joint, areas)
+    })
 }
 
 /// Costs are for an hour a period.

@@ -66,7 +66,13 @@ fn main() -> anyhow::Result<()> {
     let mut seconds = Vec::new();
     let mut solve = || {
         let started = Instant::now();
-        let outcome = optimise(&inputs.grid, &outlooks, &areas, &|| false);
+        let outcome = optimise(
+            &inputs.grid,
+            &outlooks,
+            &areas,
+            rayon::current_num_threads(),
+            &|| false,
+        );
         seconds.push(started.elapsed().as_secs_f64());
         outcome
     };

@@ -90,7 +90,13 @@ fn main() -> anyhow::Result<()> {
         });
     }
     let started = Instant::now();
-    let outcome = optimise(&grid, &outlooks, &areas, &|| false);
+    let outcome = optimise(
+        &grid,
+        &outlooks,
+        &areas,
+        rayon::current_num_threads(),
+        &|| false,
+    );
     let optimise_s = started.elapsed().as_secs_f64();
 
     for (summary, setpoints) in summaries.iter().zip(&outcome.setpoints) {

@@ -15,7 +15,7 @@ use jiff::Timestamp;
 use ledger::{Cycle, Frozen, Overview, Rule};
 use optimiser::{Ending, Outcome};
 use protocol::Client;
-use rayon::{ThreadPool, ThreadPoolBuilder};
+
 use summary::{Basis, Quality, Schedule};
 use tokio::sync::{oneshot, watch};
 use tokio::task::spawn_blocking;
@@ -30,8 +30,6 @@ use crate::{Clock, Inputs, outputs, plan};
 const STANDBY_PATIENCE: Duration = Duration::from_secs(10);
 /// The optimiser's time when no clock sets a deadline.
 const UNCLOCKED_SOLVE: Duration = Duration::from_secs(60);
-const AREAS_A_THREAD: usize = 6;
-const BUSES_A_THREAD: usize = 40;
 const PREFETCH_PAUSE: Duration = Duration::from_millis(50);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
@@ -206,13 +204,12 @@ impl Gate {
             Basis::Fallback(_) => None,
         });
         let sets = self.cache.load(&self.client, digests.collect()).await?;
-        let inputs = self.inputs()?;
-        let pool = pool(self.threads, sets.len(), &inputs)?;
+        let (inputs, threads) = (self.inputs()?, self.threads);
         let (sender, receiver) = oneshot::channel();
         spawn_blocking(move || {
             // The receiver is dropped once another scheduler has published.
             let should_stop = || sender.is_closed() || Instant::now() >= deadline;
-            let planned = pool.install(|| plan::plan(&inputs, &frozen, &sets, &should_stop));
+            let planned = plan::plan(&inputs, &frozen, &sets, threads, &should_stop);
             sender
                 .send(planned.map(|(schedule, outcome)| Made {
                     inputs,
@@ -263,14 +260,6 @@ impl Gate {
     }
 }
 
-/// Threads with too little to do would only spin between the optimiser's many short phases.
-fn pool(most_threads: usize, areas: usize, inputs: &Inputs) -> anyhow::Result<ThreadPool> {
-    let useful = 1 + areas / AREAS_A_THREAD + inputs.grid.case().buses.len() / BUSES_A_THREAD;
-    Ok(ThreadPoolBuilder::new()
-        .num_threads(useful.min(most_threads))
-        .build()?)
-}
-
 async fn read_back(
     client: &Client,
     inputs: Arc<Inputs>,
@@ -279,8 +268,7 @@ async fn read_back(
 ) -> anyhow::Result<Made> {
     let (frozen, schedule) = (client.frozen(cycle).await?, client.schedule(cycle).await?);
     let carry = move || {
-        let outcome =
-            pool(threads, 0, &inputs)?.install(|| plan::carry(&inputs, &frozen, &schedule))?;
+        let outcome = plan::carry(&inputs, &frozen, &schedule, threads)?;
         Ok(Made {
             inputs,
             schedule,

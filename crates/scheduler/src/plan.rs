@@ -20,7 +20,8 @@ pub fn plan(
     inputs: &Inputs,
     frozen: &Frozen,
     sets: &Sets,
-    should_stop: &(dyn Fn() -> bool + Sync),
+    threads: usize,
+    should_stop: &dyn Fn() -> bool,
 ) -> grid::Result<(Schedule, Outcome)> {
     let periods = frozen.cycle.periods as usize;
     let outlooks = inputs.outlooks(frozen.cycle.start, periods)?;
@@ -45,7 +46,7 @@ pub fn plan(
         usable.push(set.ok().flatten());
     }
     let (connected, areas) = connect(inputs, frozen, &parts, &usable);
-    let mut outcome = optimise(&inputs.grid, &outlooks, &areas, should_stop);
+    let mut outcome = optimise(&inputs.grid, &outlooks, &areas, threads, should_stop);
     for (index, setpoints) in connected
         .into_iter()
         .zip(std::mem::take(&mut outcome.setpoints))
@@ -62,7 +63,12 @@ pub fn plan(
 }
 
 /// The generation and flows that carry a schedule made elsewhere.
-pub fn carry(inputs: &Inputs, frozen: &Frozen, schedule: &Schedule) -> grid::Result<Outcome> {
+pub fn carry(
+    inputs: &Inputs,
+    frozen: &Frozen,
+    schedule: &Schedule,
+    threads: usize,
+) -> grid::Result<Outcome> {
     let outlooks = inputs.outlooks(frozen.cycle.start, frozen.cycle.periods as usize)?;
     let (_, areas) = connect(
         inputs,
@@ -70,7 +76,9 @@ pub fn carry(inputs: &Inputs, frozen: &Frozen, schedule: &Schedule) -> grid::Res
         schedule.parts(),
         &vec![None; frozen.areas.len()],
     );
-    Ok(optimise(&inputs.grid, &outlooks, &areas, &|| false))
+    Ok(optimise(&inputs.grid, &outlooks, &areas, threads, &|| {
+        false
+    }))
 }
 
 /// `None` for an area that the gate put on fallback.

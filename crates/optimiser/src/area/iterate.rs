@@ -43,7 +43,11 @@ struct PeriodState {
     facets: Vec<Group>,
     /// The cost of P, and of Q, away from the plan, where there is one.
     deviations: [Option<Soft>; 2],
+    /// The facets' part of `D`. Like `pushes`, it is found early, while the facets are in the cache.
+    curvature: Square,
     inverse: Square,
+    /// After a predictor, the facets' push for each unit of a corrector's target, and of its correction.
+    pushes: [Columns; 2],
     pull: Columns,
 }
 
@@ -60,8 +64,11 @@ impl<'a> AreaIterate<'a> {
             let away = x.exchange() - period.plan;
             let deviation =
                 |away, price| (price > 0.0).then(|| Soft::absolute(away, price, barrier));
+            let facets = period.facets.start(x, relaxation, barrier);
             PeriodState {
-                facets: period.facets.start(x, relaxation, barrier),
+                curvature: dispatch!(simd => period.facets.curvature(simd, &facets)),
+                facets,
+                pushes: Default::default(),
                 deviations: [
                     deviation(away.re, deviation_prices[0]),
                     deviation(away.im, deviation_prices[1]),
@@ -177,7 +184,7 @@ impl<'a> AreaIterate<'a> {
     }
 
     #[inline(always)]
-    fn factor_with<S: Simd>(&mut self, simd: S) {
+    fn factor_inline(&mut self) {
         self.matrix.entries.fill(0.0);
         for (entry, link) in self.matrix.entries.iter_mut().zip(&self.links) {
             *entry = 1.0 / link.weight();
@@ -191,7 +198,7 @@ impl<'a> AreaIterate<'a> {
             .zip(&mut self.periods)
             .zip(&self.point)
         {
-            let mut curvature = period.facets.curvature(simd, &state.facets);
+            let mut curvature = state.curvature;
             let away = Columns::of_exchange(x.exchange() - period.plan);
             for (axis, deviation) in state.deviations.iter_mut().enumerate() {
                 curvature.0[axis].0[axis] += self.damping;
@@ -230,12 +237,17 @@ impl<'a> AreaIterate<'a> {
                 .deviations
                 .map(|soft| soft.map_or(0.0, |soft| soft.signed_dual() + soft.shift(aim)));
             state.pull = Columns::of_exchange(-price - Complex::new(p, q));
-            state.pull.add(
-                -1.0,
-                &period
-                    .facets
-                    .push(simd, &state.facets, aim, self.relaxation),
-            );
+            if aim.correction > 0.0 && self.relaxation == 0.0 {
+                state.pull.add(-aim.target, &state.pushes[0]);
+                state.pull.add(-aim.correction, &state.pushes[1]);
+            } else {
+                state.pull.add(
+                    -1.0,
+                    &period
+                        .facets
+                        .push(simd, &state.facets, aim, self.relaxation),
+                );
+            }
             period.subtract_links(|link| self.links[link].dual, &mut state.pull);
         }
         let strain = |link: &Hard| (link.force(aim) - link.dual) / link.weight() + self.relaxation;
@@ -277,6 +289,13 @@ impl<'a> AreaIterate<'a> {
                 self.relaxation,
                 &mut tally,
             );
+            if aim.target == 0.0 {
+                let push = |target, correction| Aim { target, correction };
+                state.pushes = [
+                    period.facets.push(simd, &state.facets, push(1.0, 0.0), 0.0),
+                    period.facets.push(simd, &state.facets, push(0.0, 1.0), 0.0),
+                ];
+            }
         }
         let mut reach = tally.reach();
         for (state, direction) in self.periods.iter_mut().zip(&self.direction) {
@@ -306,7 +325,7 @@ impl<'a> AreaIterate<'a> {
 
 impl Newton for AreaIterate<'_> {
     fn factor(&mut self) {
-        dispatch!(simd => self.factor_with(simd));
+        dispatch!(_ => self.factor_inline());
     }
 
     fn direction(&mut self, aim: Aim) -> Reach {
@@ -318,11 +337,13 @@ impl Newton for AreaIterate<'_> {
 
     fn advance(&mut self, step: Step) {
         dispatch!(simd => {
-            for ((state, x), direction) in self.periods.iter_mut().zip(&mut self.point).zip(&self.direction) {
+            let periods = self.shape.periods.iter().zip(&mut self.periods);
+            for (((period, state), x), direction) in periods.zip(&mut self.point).zip(&self.direction) {
                 x.add(step.primal, direction);
                 for group in &mut state.facets {
                     group.advance(simd, step);
                 }
+                state.curvature = period.facets.curvature(simd, &state.facets);
                 state.deviations.iter_mut().flatten().for_each(|soft| soft.advance(step));
             }
         });

@@ -184,7 +184,7 @@ fn with_every_area_on_fallback_only_the_generators_move() {
         supply_pu: None,
         offer: Offer::Fixed(&held),
     };
-    let outcome = optimise(&grid, &fleet.outlooks, &[area], &|| false);
+    let outcome = optimise(&grid, &fleet.outlooks, &[area], 1, &|| false);
     assert_eq!(
         (outcome.ending, &outcome.setpoints[0]),
         (Ending::Optimal, &held)
@@ -195,7 +195,7 @@ fn with_every_area_on_fallback_only_the_generators_move() {
 
 #[test]
 fn stopped_at_once_it_still_has_a_schedule() {
-    let outcome = Fleet::generated(4, 8, 1).solve_until(&|| true);
+    let outcome = Fleet::generated(4, 8, 1).solve_with(2, &|| true);
     assert_eq!(
         (outcome.ending, outcome.violations),
         (Ending::Stopped, Default::default())

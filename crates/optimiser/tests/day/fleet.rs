@@ -57,11 +57,11 @@ impl Fleet {
     }
 
     pub fn solve(&self) -> Outcome {
-        self.solve_until(&|| false)
+        self.solve_with(2, &|| false)
     }
 
     /// Whatever else happens, every setpoint must lie in its set and the costs must be in order.
-    pub fn solve_until(&self, should_stop: &(dyn Fn() -> bool + Sync)) -> Outcome {
+    pub fn solve_with(&self, threads: usize, should_stop: &dyn Fn() -> bool) -> Outcome {
         let grid = Transmission::new("case", self.case.clone()).unwrap();
         let sets: Vec<_> = self
             .members
@@ -77,7 +77,7 @@ impl Fleet {
             },
         };
         let areas: Vec<_> = self.members.iter().zip(&sets).map(area).collect();
-        let outcome = optimise(&grid, &self.outlooks, &areas, should_stop);
+        let outcome = optimise(&grid, &self.outlooks, &areas, threads, should_stop);
         for (member, setpoints) in self.members.iter().zip(&outcome.setpoints) {
             member.summary.contains(setpoints).unwrap();
         }

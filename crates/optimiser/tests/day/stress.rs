@@ -29,12 +29,7 @@ fn from_no_load_to_far_too_much_nearly_all_savings_are_kept() {
 
 #[test]
 fn the_answer_does_not_depend_on_the_threads() {
-    let [one, three] = [1, 3].map(|threads| {
-        let pool = rayon::ThreadPoolBuilder::new()
-            .num_threads(threads)
-            .build()
-            .unwrap();
-        pool.install(|| loaded(9, 1.0))
-    });
+    let fleet = Fleet::generated(18, 8, 2);
+    let [one, three] = [1, 3].map(|threads| fleet.solve_with(threads, &|| false));
     assert_eq!((one.setpoints, one.costs), (three.setpoints, three.costs));
 }
