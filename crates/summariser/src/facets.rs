@@ -14,6 +14,9 @@ const WALL_WORTH: f64 = 5e-4;
 /// The same for a face that only says how much energy some distance from the anchor takes.
 const FLOOR_WORTH: f64 = 6e-3;
 
+/// How much more a cut counts where it takes from the period's whole reach.
+const RIM_WEIGHT: f64 = 3.0;
+const FAR_PULL: f64 = 0.02;
 /// A setpoint may pass a facet by 1e-6, which must stay well within the 1 kVA that it may miss by.
 const MOST_DIVISOR: f64 = 128.0;
 
@@ -25,6 +28,8 @@ struct Candidate {
     corners: Vec<f64>,
     /// The greatest of those, at which it cuts nothing off.
     start: f64,
+    /// The greatest among the corners of the rim, at which it leaves the period's reach whole.
+    rim_start: f64,
     /// It is used only to save moving another face in by this much.
     worth: f64,
     /// The least heights of its cells, and of the poles when joined to them.
@@ -124,6 +129,7 @@ fn candidates(sheet: &Sheet) -> Option<Vec<Candidate>> {
     };
     let points: Vec<_> = used.iter().map(point).collect();
     let hull = lower_hull(&points)?;
+    let rim = sheet.rim();
     let candidate = |normal: Complex, slope: f64, worth: f64| {
         let length = normal.norm();
         let narrow = |value: f64| f64::from((value / length) as f32);
@@ -138,7 +144,12 @@ fn candidates(sheet: &Sheet) -> Option<Vec<Candidate>> {
             .iter()
             .map(|&k| corners[usize::from(k)])
             .fold(f64::NEG_INFINITY, f64::max);
+        let rim_start = rim
+            .iter()
+            .map(|edge| corners[usize::from(edge[0])])
+            .fold(f64::NEG_INFINITY, f64::max);
         (length > 0.0 && slope >= 0.0).then_some(Candidate {
+            rim_start,
             normal,
             slope,
             corners,
@@ -154,17 +165,29 @@ fn candidates(sheet: &Sheet) -> Option<Vec<Candidate>> {
             WALL_WORTH,
         )
     });
-    let floors = hull.triangles.iter().filter_map(|triangle| {
-        let [a, b, c] = triangle.map(|point| points[point]);
-        let (u, v) = (b.0 - a.0, c.0 - a.0);
-        let uphill = (u * (c.1 - a.1) - v * (b.1 - a.1)) * Complex::I;
-        let is_grounded = a.1.min(b.1).min(c.1) == 0.0;
-        candidate(
-            uphill,
-            cross(u, v),
-            if is_grounded { WALL_WORTH } else { FLOOR_WORTH },
-        )
-    });
+    // An inner corner that was pulled far in would push the hull's face through the rim. The plane of
+    // its own triangle turns about the rim instead.
+    let is_pulled = |corner: &u8| sheet.corners[usize::from(*corner)].pull > FAR_PULL;
+    let strained = sheet
+        .triangles
+        .iter()
+        .filter(|triangle| triangle.iter().any(is_pulled) && !triangle.contains(&0));
+    let faces = hull
+        .triangles
+        .iter()
+        .map(|triangle| triangle.map(|index| points[index]));
+    let floors = faces
+        .chain(strained.map(|triangle| triangle.each_ref().map(point)))
+        .filter_map(|[a, b, c]| {
+            let (u, v) = (b.0 - a.0, c.0 - a.0);
+            let uphill = (u * (c.1 - a.1) - v * (b.1 - a.1)) * Complex::I;
+            let is_grounded = a.1.min(b.1).min(c.1) == 0.0;
+            candidate(
+                uphill,
+                cross(u, v),
+                if is_grounded { WALL_WORTH } else { FLOOR_WORTH },
+            )
+        });
     Some(walls.chain(floors).collect())
 }
 
@@ -233,14 +256,13 @@ fn cheapest(
 impl Candidate {
     /// What the set loses if this face moves in to a height. The part cut off widens as it goes.
     fn loss(&self, height: f64) -> f64 {
-        let cut = |height: f64| {
-            let depth = (self.start - height).max(0.0);
-            depth * depth.sqrt()
-        };
+        let part = |depth: f64| depth.max(0.0) * depth.max(0.0).sqrt();
+        let cut =
+            |height: f64| part(self.start - height) + RIM_WEIGHT * part(self.rim_start - height);
         let opening = if self.heights[0].is_finite() {
             0.0
         } else {
-            cut(self.start - self.worth)
+            part(self.worth)
         };
         opening + (cut(height) - cut(self.heights[0])).max(0.0)
     }
