@@ -230,27 +230,28 @@ impl Walker<'_> {
         let Layout {
             probes, batches, ..
         } = &mut self.layout;
-        let is_top = |probe: &Probe| probe.level + 1 == levels.len();
+        // Only the outermost ring of a full summary sets the coverage.
+        let is_fine = |probe: &Probe| effort.is_full && probe.level + 1 == levels.len();
         sketch.points.clear();
         for (batch, probes) in batches.iter_mut().zip(probes.chunks_mut(LANES)) {
             meter.pulse()?;
             let tasks = probes.iter().map(|probe| Task {
                 store_power: &powers[probe.level],
-                margin: if is_top(probe) {
+                margin: if is_fine(probe) {
                     TOP_MARGIN
                 } else {
                     Margin::default()
                 },
-                one_dispatch: !(effort.is_full && is_top(probe)),
-                rough: !(effort.is_full && is_top(probe)),
-                hasty: true,
+                one_dispatch: !is_fine(probe),
+                rough: !is_fine(probe),
+                hasty: !is_fine(probe),
                 ..Task::new(period, probe.goal)
             });
             let tasks: Vec<Task> = tasks.collect();
             let witnesses = self.across.tracer.trace(batch, &tasks);
             for (lane, (probe, witness)) in probes.iter_mut().zip(witnesses).enumerate() {
-                let hint = (effort.is_full && is_top(probe))
-                    .then(|| outer::hint(day, self.across.tracer.prices(lane)));
+                let hint =
+                    is_fine(probe).then(|| outer::hint(day, self.across.tracer.prices(lane)));
                 let point = match witness.slack > HOPELESS_SLACK {
                     true => Point {
                         hint: hint.flatten(),
