@@ -4,7 +4,7 @@
 //! that has to move least to be cleared by it, and a candidate with no cell is left out.
 
 use certificate::polygon::{cross, dot};
-use certificate::{Facet, Sheet};
+use certificate::{Facet, Sheet, least_use};
 use grid::Complex;
 
 use crate::hull::lower_hull;
@@ -16,6 +16,8 @@ const FLOOR_WORTH: f64 = 6e-3;
 
 /// How much more a cut counts where it takes from the period's whole reach.
 const RIM_WEIGHT: f64 = 3.0;
+/// The same where it takes from what costs no energy.
+const GROUND_WEIGHT: f64 = 10.0;
 const FAR_PULL: f64 = 0.02;
 /// A setpoint may pass a facet by 1e-6, which must stay well within the 1 kVA that it may miss by.
 const MOST_DIVISOR: f64 = 128.0;
@@ -30,24 +32,54 @@ struct Candidate {
     start: f64,
     /// The greatest among the corners of the rim, at which it leaves the period's reach whole.
     rim_start: f64,
+    /// The greatest among the corners that use no energy.
+    ground_start: f64,
     /// It is used only to save moving another face in by this much.
     worth: f64,
     /// The least heights of its cells, and of the poles when joined to them.
     heights: [f64; 3],
 }
 
-/// Facets that the sheet supports. `None` if it is flat, or surrounds nothing.
-pub fn choose(sheet: &Sheet) -> Option<Vec<Facet>> {
-    // In a thin set an edge's cheapest wall may be the opposite one, and then the rim surrounds
-    // nothing. But a short edge may run backwards, so its direction decides only as a last resort.
-    let mut choices = [false, true]
-        .into_iter()
-        .filter_map(|is_thin| assign(sheet, is_thin));
-    choices.find(|facets| sheet.supports(facets).is_ok())
+/// What an assignment of cells to faces looks after.
+#[derive(Clone, Copy, PartialEq)]
+enum Care {
+    Reach,
+    /// Also what costs no energy, which may be thin already.
+    Ground,
+    /// Also that the rim surrounds the set. In a thin one, an edge's cheapest wall may be the
+    /// opposite one. But a short edge may run backwards, so its direction is a last resort.
+    Winding,
 }
 
-fn assign(sheet: &Sheet, is_thin: bool) -> Option<Vec<Facet>> {
+/// Facets that the sheet supports, with the least energy use at which they leave any exchange. It
+/// tries harder while that is over `enough`. `None` if the sheet is flat, or surrounds nothing.
+pub fn choose(sheet: &Sheet, enough: f64) -> Option<(Vec<Facet>, f64)> {
+    let mut best: Option<(Vec<Facet>, f64)> = None;
+    for care in [Care::Reach, Care::Ground, Care::Winding] {
+        let facets = assign(sheet, care)?;
+        let least = sheet
+            .supports(&facets)
+            .ok()
+            .and_then(|()| least_use(&facets));
+        if let Some(least) = least.filter(|least| best.as_ref().is_none_or(|best| *least < best.1))
+        {
+            best = Some((facets, least));
+            if least <= enough {
+                break;
+            }
+        }
+    }
+    best
+}
+
+fn assign(sheet: &Sheet, care: Care) -> Option<Vec<Facet>> {
+    let is_thin = care == Care::Winding;
     let mut candidates = candidates(sheet)?;
+    if care == Care::Reach {
+        candidates
+            .iter_mut()
+            .for_each(|candidate| candidate.ground_start = f64::NEG_INFINITY);
+    }
     let walls = candidates
         .iter()
         .take_while(|candidate| candidate.slope == 0.0)
@@ -144,12 +176,20 @@ fn candidates(sheet: &Sheet) -> Option<Vec<Candidate>> {
             .iter()
             .map(|&k| corners[usize::from(k)])
             .fold(f64::NEG_INFINITY, f64::max);
+        let grounded = used
+            .iter()
+            .map(|&k| usize::from(k))
+            .filter(|&k| sheet.corners[k].share == 0.0);
+        let ground_start = grounded
+            .map(|k| corners[k])
+            .fold(f64::NEG_INFINITY, f64::max);
         let rim_start = rim
             .iter()
             .map(|edge| corners[usize::from(edge[0])])
             .fold(f64::NEG_INFINITY, f64::max);
         (length > 0.0 && slope >= 0.0).then_some(Candidate {
             rim_start,
+            ground_start,
             normal,
             slope,
             corners,
@@ -257,8 +297,11 @@ impl Candidate {
     /// What the set loses if this face moves in to a height. The part cut off widens as it goes.
     fn loss(&self, height: f64) -> f64 {
         let part = |depth: f64| depth.max(0.0) * depth.max(0.0).sqrt();
-        let cut =
-            |height: f64| part(self.start - height) + RIM_WEIGHT * part(self.rim_start - height);
+        let cut = |height: f64| {
+            part(self.start - height)
+                + RIM_WEIGHT * part(self.rim_start - height)
+                + GROUND_WEIGHT * part(self.ground_start - height)
+        };
         let opening = if self.heights[0].is_finite() {
             0.0
         } else {

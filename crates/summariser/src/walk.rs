@@ -2,9 +2,7 @@
 
 use certificate::physics::Prover;
 use certificate::polygon::{Polygon, dot};
-use certificate::{
-    Checker, Facet, Frame, ProvenPeriod, ProvenSheet, Rejected, Role, Sheet, least_use,
-};
+use certificate::{Checker, Facet, Frame, ProvenPeriod, ProvenSheet, Rejected, Role, Sheet};
 use grid::{Complex, Day, Period};
 use tracer::{LANES, Margin, Task};
 
@@ -343,11 +341,9 @@ impl Walker<'_> {
         };
         // Each period has its share of the standing use, and a few may draw on the spare.
         let own_use = self.job.effort.standing_use / day.periods as f64;
-        let facets = facets::choose(sheet).ok_or_else(setback)?;
         let most_use = (own_use + self.spare_use).min(own_use.max(MOST_STANDING_USE));
-        let least = least_use(&facets)
-            .filter(|least| *least <= most_use)
-            .ok_or_else(setback)?;
+        let chosen = facets::choose(sheet, own_use).filter(|(_, least)| *least <= most_use);
+        let (facets, least) = chosen.ok_or_else(setback)?;
         let walls = facets.iter().filter(|facet| facet.slope == 0.0);
         let area = Polygon::within(walls.map(|wall| wall.side(0.0))).area();
         Ok(Attempt {
