@@ -42,6 +42,19 @@ takes twice as long, because one facet in three million stops everyone.
 - **Iterating until the grid balanced** took 10 to 14 more steps for the last 0.02% of the savings.
   Holding the areas and settling each period alone takes about one step's time.
 
+## On 32 cores
+
+One core took 11 s, so the guess for 32 was under half a second. A drill measured 3 to 8.6 s.
+
+- glibc grew each thread's heap by a page or two, with 95,000 `mprotect` calls in two solves. Padding
+  the heaps left 48.
+- With rayon, 32 threads were slower than 16: 4.6 to 7.0 s against 2.3 to 3.0 s, for a day of 26 steps
+  and 976 rounds. Each round is three phases of under a millisecond, and the pool slept between them.
+  Threads that spin, and keep to their own items, replaced it in the commit "Run the optimiser's
+  phases on spinning threads".
+- An idle standby saved little, and taking over cost 5 s, since it had to fetch 113 MB first. Both
+  schedulers now prefetch.
+
 ## Wrong answers that were found
 
 - A small complementarity gap passed for optimal while an area was still far from its best response:

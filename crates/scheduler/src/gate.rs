@@ -93,10 +93,10 @@ impl Gate {
     }
 
     /// A coarse summary is left until the gate, because a full one usually replaces it.
+    /// The standby does this too, or taking over would have to fetch the whole fleet first.
     async fn prefetch(&self) -> anyhow::Result<Infallible> {
         let mut revision = 0;
         loop {
-            self.is_active.clone().wait_for(|active| *active).await?;
             let overview = self.client.watch_fleet(revision).await?;
             revision = overview.revision;
             let full = overview.areas.iter().filter_map(|area| match area.basis {
