@@ -42,3 +42,19 @@ disagree would switch the tie back and forth for ever, and a restart would undo 
 
 **A bad network file withdraws, and a bad forecast doesn't.** The last good forecast is still roughly
 true until its age limit. A broken `switching.csv` says that something changed, and not what.
+
+**Verification decompresses only the witnesses that it blends.** Every area verifies at the same
+moment, and a profile put a quarter of the time in unpacking about 60 witnesses a period to use a
+handful. They are now compressed in fours. Device limits are worked out once a period, and device ids
+matched once a day. CPU for `certificate::verify` on three areas of `generate --areas 8 --seed 77`,
+as the median of 32 runs on a busy machine:
+
+| area | before, ms | after, ms | evidence before, MB | after, MB |
+| --- | --- | --- | --- | --- |
+| a001 | 120 | 52 | 15.1 | 17.9 |
+| a002 | 112 | 36 | 15.9 | 18.5 |
+| a006 | 32 | 16 | 6.2 | 7.4 |
+
+A period of a001 takes 189 kB with each witness alone, 151 in fours, 139 in eights and 122 all
+together. Alone was no faster, within the noise. The search still runs to a miss of 2e-6 MVA: a looser
+one could add up over 96 periods in a store's energy, past the 1e-3 that is allowed.

@@ -73,6 +73,7 @@ fn tangent(store: &Store, anchor: f64) -> f64 {
 
 impl Frame {
     /// A store's range of power under a role, within its `own` range.
+    #[inline]
     pub fn power(&self, day: &Day, index: usize, role: Role, own: [f64; 2]) -> [f64; 2] {
         let (store, anchor) = (&day.stores[index], self.anchor[index]);
         let after = |drained: f64| match drained {

@@ -11,7 +11,7 @@ use crate::witness::Packed;
 use crate::{Frame, Rejected, Sheet, Spool};
 
 const MAGIC: &[u8; 4] = b"FGEV";
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const DAMAGED: Rejected = Rejected::Unreadable("it is damaged");
 
 /// What an area needs to prove its summary again, and to follow setpoints within it.
@@ -87,7 +87,9 @@ impl Evidence {
     pub fn from_bytes(bytes: &[u8], folder: Option<&Path>) -> Result<Self, Rejected> {
         let body = match bytes.strip_prefix(MAGIC) {
             Some([VERSION, body @ ..]) => body,
-            Some([_, ..]) => return Err(Rejected::Unreadable("it needs a newer flexgate")),
+            Some([_, ..]) => {
+                return Err(Rejected::Unreadable("it needs another version of flexgate"));
+            }
             _ => return Err(Rejected::Unreadable("it is another kind of file")),
         };
         let (summary, devices, pages): Stored = match bytes.split_last_chunk() {

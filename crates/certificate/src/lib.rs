@@ -93,7 +93,8 @@ pub fn check(day: &Day, summary: Summary, evidence: Evidence) -> Result<Certifie
             witnesses: page
                 .witnesses
                 .unpack(day.devices.len())
-                .map_or(Vec::new(), |all| all.witnesses()),
+                .witnesses()
+                .unwrap_or_default(),
             triangles: page.sheet.triangles.clone(),
             poles: page.sheet.poles.clone(),
             hints: page.hints,

@@ -3,10 +3,14 @@
 //! A witness holds positions, not powers. Each says where a device stands within the range that the
 //! period and the witness's [`Role`] leave it, so every pattern of bits decodes to lawful outputs.
 
+use std::cell::{OnceCell, RefCell};
+use std::sync::Arc;
+
 use grid::lanes::dispatch;
-use grid::{Complex, Day, Period};
+use grid::{Complex, Day, Period, Store};
 use num_complex::Complex32;
 use serde::{Deserialize, Serialize};
+use zstd::bulk::{Compressor, Decompressor};
 
 use crate::Frame;
 
@@ -14,6 +18,8 @@ use crate::Frame;
 const TOP: f32 = 31.0 * 1024.0;
 /// Keeps single-precision rounding from leaving an inverter's circle.
 const CIRCLE_SHARE: f64 = 1.0 - 1e-6;
+/// How many witnesses are compressed together. More are smaller, but a dispatch needs only a few.
+const BUNDLE: usize = 4;
 
 /// What a witness may do with the stores.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -55,12 +61,13 @@ impl Witness {
 pub struct Ranges {
     p_min: Vec<f32>,
     p_max: Vec<f32>,
-    q_min: Vec<f32>,
-    q_max: Vec<f32>,
-    s_squared: Vec<f32>,
+    q_min: Arc<[f32]>,
+    q_max: Arc<[f32]>,
+    s_squared: Arc<[f32]>,
 }
 
 /// A device's range of active power, less the part at which its circle leaves it no lawful Q.
+#[inline]
 pub fn power_range(day: &Day, period: &Period, index: usize) -> [f64; 2] {
     let device = &day.devices[index];
     let (low, high) = (period.p_min[index], period.p_max[index]);
@@ -73,22 +80,19 @@ pub fn power_range(day: &Day, period: &Period, index: usize) -> [f64; 2] {
 }
 
 impl Ranges {
-    pub fn new(day: &Day, period: &Period, frame: &Frame, role: Role) -> Self {
-        let mut ranges = Self::default();
-        for (index, device) in day.devices.iter().enumerate() {
-            let own = power_range(day, period, index);
-            let [low, high] = match device.store {
-                Some(store) => frame.power(day, store, role, own),
-                None => own,
-            };
-            ranges.p_min.push(low as f32);
-            ranges.p_max.push(high as f32);
-            ranges.q_min.push(device.q_min as f32);
-            ranges.q_max.push(device.q_max as f32);
-            let radius = device.s_max * CIRCLE_SHARE;
-            ranges.s_squared.push((radius * radius) as f32);
+    /// The devices' own limits, before a role narrows the stores'.
+    fn own(day: &Day, period: &Period) -> Self {
+        let devices = || day.devices.iter();
+        let in_p = (0..day.devices.len()).map(|index| power_range(day, period, index));
+        let (p_min, p_max) = in_p.map(|[low, high]| (low as f32, high as f32)).unzip();
+        let s_squared = devices().map(|it| (it.s_max * CIRCLE_SHARE).powi(2) as f32);
+        Self {
+            p_min,
+            p_max,
+            q_min: devices().map(|device| device.q_min as f32).collect(),
+            q_max: devices().map(|device| device.q_max as f32).collect(),
+            s_squared: s_squared.collect(),
         }
-        ranges
     }
 
     /// The outputs at one end's positions, per unit.
@@ -181,7 +185,10 @@ fn position([low, high]: [f32; 2], value: f32, step: f32) -> i16 {
 
 /// One period's witnesses, compressed: they are nearly all of an area's memory and private file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Packed {
+pub(crate) struct Packed(Vec<Bundle>);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Bundle {
     /// Each witness's role, number of ends and nudge.
     heads: Vec<(Role, u8, [f32; 2])>,
     /// The high bytes of all positions, then the low bytes. Each device's lie together, since
@@ -192,6 +199,26 @@ pub(crate) struct Packed {
 
 impl Packed {
     pub fn new(witnesses: &[Witness]) -> Self {
+        let mut zstd = Compressor::new(1).expect("1 is a valid level");
+        let bundles = witnesses.chunks(BUNDLE);
+        Self(
+            bundles
+                .map(|bundle| Bundle::new(bundle, &mut zstd))
+                .collect(),
+        )
+    }
+
+    pub fn unpack(self, devices: usize) -> Unpacked {
+        Unpacked {
+            planes: vec![OnceCell::new(); self.0.len()],
+            bundles: self.0,
+            devices,
+        }
+    }
+}
+
+impl Bundle {
+    fn new(witnesses: &[Witness], zstd: &mut Compressor) -> Self {
         let ends: Vec<&[i16]> = witnesses
             .iter()
             .flat_map(|witness| &witness.ends)
@@ -209,8 +236,9 @@ impl Packed {
                 [*low, *high] = end[place].to_le_bytes();
             }
         }
-        let compressed =
-            zstd::bulk::compress(&planes, 1).expect("compressing in memory can't fail");
+        let compressed = zstd
+            .compress(&planes)
+            .expect("compressing in memory can't fail");
         let head = |witness: &Witness| (witness.role, witness.ends.len() as u8, witness.nudge);
         Self {
             heads: witnesses.iter().map(head).collect(),
@@ -218,14 +246,12 @@ impl Packed {
         }
     }
 
-    /// `None` if the bytes are not the witnesses of this many devices.
-    pub fn unpack(&self, devices: usize) -> Option<Unpacked> {
-        let ends = count_ends(&self.heads);
-        let planes = zstd::bulk::decompress(&self.bytes, 4 * devices * ends).ok()?;
-        (planes.len() == 4 * devices * ends).then_some(Unpacked {
-            heads: self.heads.clone(),
-            planes,
-        })
+    fn planes(&self, devices: usize) -> Option<Vec<u8>> {
+        // Making one asks the processor for its features, which is slow in a virtual machine.
+        thread_local!(static ZSTD: RefCell<Decompressor<'static>> = RefCell::default());
+        let length = 4 * devices * count_ends(&self.heads);
+        let planes = ZSTD.with_borrow_mut(|zstd| zstd.decompress(&self.bytes, length));
+        planes.ok().filter(|planes| planes.len() == length)
     }
 }
 
@@ -233,50 +259,66 @@ fn count_ends(heads: &[(Role, u8, [f32; 2])]) -> usize {
     heads.iter().map(|head| usize::from(head.1)).sum()
 }
 
-/// A dispatch needs only a few witnesses, so each is read when asked for.
+/// Decompresses each bundle when one of its witnesses is first asked for.
 pub(crate) struct Unpacked {
-    heads: Vec<(Role, u8, [f32; 2])>,
-    planes: Vec<u8>,
+    bundles: Vec<Bundle>,
+    planes: Vec<OnceCell<Option<Vec<u8>>>>,
+    devices: usize,
 }
 
 impl Unpacked {
-    pub fn witness(&self, slot: usize) -> Witness {
-        let (role, ends, nudge) = self.heads[slot];
-        let (first, stride) = (count_ends(&self.heads[..slot]), count_ends(&self.heads));
-        let (highs, lows) = self.planes.split_at(self.planes.len() / 2);
+    pub fn nudge_mva(&self, slot: usize) -> Complex {
+        let (.., [p, q]) = self.bundles[slot / BUNDLE].heads[slot % BUNDLE];
+        Complex::new(p.into(), q.into())
+    }
+
+    /// `None` if its bytes are not a witness of this many devices.
+    pub fn witness(&self, slot: usize) -> Option<Witness> {
+        let (bundle, within) = (self.bundles.get(slot / BUNDLE)?, slot % BUNDLE);
+        let &(role, ends, nudge) = bundle.heads.get(within)?;
+        let planes = self.planes[slot / BUNDLE].get_or_init(|| bundle.planes(self.devices));
+        let planes = planes.as_ref()?;
+        let (first, stride) = (
+            count_ends(&bundle.heads[..within]),
+            count_ends(&bundle.heads),
+        );
+        let (highs, lows) = planes.split_at(planes.len() / 2);
         let end = |end: usize| {
             let rows = highs.chunks_exact(stride).zip(lows.chunks_exact(stride));
             rows.map(|(highs, lows)| i16::from_le_bytes([lows[end], highs[end]]))
                 .collect()
         };
-        Witness {
+        Some(Witness {
             role,
             ends: (first..first + usize::from(ends)).map(end).collect(),
             nudge,
-        }
+        })
     }
 
-    pub fn witnesses(&self) -> Vec<Witness> {
-        (0..self.heads.len())
-            .map(|slot| self.witness(slot))
-            .collect()
+    pub fn witnesses(&self) -> Option<Vec<Witness>> {
+        let count = self.bundles.iter().map(|bundle| bundle.heads.len()).sum();
+        (0..count).map(|slot| self.witness(slot)).collect()
     }
 }
 
 /// Decodes witnesses of one period, working out each role's ranges once.
 pub struct Decoder<'a> {
     day: &'a Day,
-    period: &'a Period,
     frame: &'a Frame,
+    own: Ranges,
+    /// Each store's own range of active power.
+    stores: Vec<[f64; 2]>,
     known: Vec<(Role, Ranges)>,
 }
 
 impl<'a> Decoder<'a> {
-    pub fn new(day: &'a Day, period: &'a Period, frame: &'a Frame) -> Self {
+    pub fn new(day: &'a Day, period: &Period, frame: &'a Frame) -> Self {
+        let own = |store: &Store| power_range(day, period, store.device);
         Self {
             day,
-            period,
             frame,
+            own: Ranges::own(day, period),
+            stores: day.stores.iter().map(own).collect(),
             known: Vec::new(),
         }
     }
@@ -284,7 +326,12 @@ impl<'a> Decoder<'a> {
     pub fn ranges(&mut self, role: Role) -> &Ranges {
         let found = self.known.iter().position(|(known, _)| *known == role);
         let index = found.unwrap_or_else(|| {
-            let ranges = Ranges::new(self.day, self.period, self.frame, role);
+            let mut ranges = self.own.clone();
+            for (index, (store, &own)) in self.day.stores.iter().zip(&self.stores).enumerate() {
+                let [low, high] = self.frame.power(self.day, index, role, own);
+                (ranges.p_min[store.device], ranges.p_max[store.device]) =
+                    (low as f32, high as f32);
+            }
             self.known.push((role, ranges));
             self.known.len() - 1
         });
@@ -300,5 +347,26 @@ impl<'a> Decoder<'a> {
             .get(1)
             .map_or_else(|| low.clone(), |end| ranges.decode(end));
         [low, high]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{BUNDLE, Packed, Role, Witness};
+
+    #[test]
+    fn witnesses_unpack_only_for_their_own_number_of_devices() {
+        let witness = |slot: i16| Witness {
+            role: Role::Share(slot.into()),
+            ends: (0..=slot % 2)
+                .map(|end| vec![slot, -300 * slot, end, i16::MIN])
+                .collect(),
+            nudge: [slot.into(), 0.5],
+        };
+        let witnesses: Vec<_> = (0..).map(witness).take(2 * BUNDLE + 1).collect();
+        let unpack = |devices| Packed::new(&witnesses).unpack(devices);
+        assert_eq!(unpack(2).witnesses().as_ref(), Some(&witnesses));
+        assert_eq!(unpack(2).nudge_mva(5), witnesses[5].nudge_mva());
+        assert_eq!((unpack(1).witness(0), unpack(3).witness(0)), (None, None));
     }
 }

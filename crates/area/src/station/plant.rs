@@ -3,6 +3,7 @@
 //! It lives outside every area's state, since wiping a disk doesn't empty a battery. A tie
 //! section's stores have a file of their own, which whichever neighbour feeds it keeps up.
 
+use std::collections::HashSet;
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -72,7 +73,7 @@ impl Plant {
         own.sort();
         let mut groups = Vec::new();
         for tie in &self.ties {
-            let behind = area.devices_behind(tie.branch)?;
+            let behind = HashSet::<_>::from_iter(area.devices_behind(tie.branch)?);
             groups.push(own.extract_if(.., |id| behind.contains(id)).collect());
         }
         groups.push(own);

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use grid::lanes::dispatch;
 use grid::{Complex, Day, Period};
 use num_complex::Complex32;
 
@@ -10,30 +11,52 @@ use crate::evidence::Page;
 use crate::witness::Unpacked;
 use crate::{Decoder, Evidence, Frame, Sheet, Witness};
 
+/// Where a device stood at the proof: among the devices, and among the stores.
+type Place = (usize, Option<usize>);
+
+/// Each of the day's devices' place in the evidence, or `None` if the devices are unchanged.
+pub fn places(day: &Day, evidence: &Evidence) -> Option<Vec<Option<Place>>> {
+    let now = day.devices.iter().map(|device| (&device.id, &device.store));
+    if now
+        .clone()
+        .eq(evidence.devices.iter().map(|(id, store)| (id, store)))
+    {
+        return None;
+    }
+    let before = evidence.devices.iter().enumerate();
+    let before: HashMap<_, _> = before
+        .map(|(index, (id, store))| (id, (index, *store)))
+        .collect();
+    Some(now.map(|(id, _)| before.get(id).copied()).collect())
+}
+
 /// The witnesses of one period, read against the devices and the forecast as they are now.
-pub struct Opened {
+pub struct Opened<'a> {
     pub figures: Period,
     pub sheet: Sheet,
     frame: Frame,
     witnesses: Unpacked,
-    /// Where the devices have changed since the proof: each one's place among the old.
-    places: Option<Vec<Option<usize>>>,
+    places: Option<&'a [Option<Place>]>,
 }
 
-impl Opened {
+impl<'a> Opened<'a> {
     /// `None` if the page is damaged.
-    pub fn new(day: &Day, evidence: &Evidence, period: usize) -> Option<Self> {
+    pub fn new(
+        day: &Day,
+        evidence: &Evidence,
+        places: Option<&'a [Option<Place>]>,
+        period: usize,
+    ) -> Option<Self> {
         let page = Page::load(&evidence.pages[period])?;
         let mut opened = Self {
             figures: day.period(period),
             sheet: page.sheet,
             frame: page.frame,
-            witnesses: page.witnesses.unpack(evidence.devices.len())?,
-            places: None,
+            witnesses: page.witnesses.unpack(evidence.devices.len()),
+            places,
         };
-        let now = day.devices.iter().map(|device| (&device.id, &device.store));
-        if !now.eq(evidence.devices.iter().map(|(id, store)| (id, store))) {
-            opened.match_devices(day, evidence);
+        if let Some(places) = places {
+            opened.match_stores(day, places);
         }
         opened.keep_firm_powers(day, period, &page.firm_powers);
         Some(opened)
@@ -44,8 +67,7 @@ impl Opened {
         for index in (0..day.devices.len()).filter(|&index| day.devices[index].store.is_none()) {
             let place = self
                 .places
-                .as_ref()
-                .map_or(Some(index), |places| places[index]);
+                .map_or(Some(index), |places| Some(places[index]?.0));
             if let Some(&firm) = place.and_then(|place| firm_powers.get(place)) {
                 let most = day.available(period, index).min(firm.into());
                 self.figures.p_max[index] = most;
@@ -55,40 +77,25 @@ impl Opened {
     }
 
     /// Devices that have gone since the proof are dropped, and new ones stay on their plan.
-    fn witness(&self, slot: usize) -> Witness {
-        let mut witness = self.witnesses.witness(slot);
+    fn witness(&self, slot: usize) -> Option<Witness> {
+        let mut witness = self.witnesses.witness(slot)?;
         for (end, places) in witness.ends.iter_mut().zip(self.places.iter().cycle()) {
             let (in_p, in_q) = end.split_at(end.len() / 2);
             let in_p = places
                 .iter()
-                .map(|place| place.map_or(i16::MAX, |place| in_p[place]));
+                .map(|place| place.map_or(i16::MAX, |place| in_p[place.0]));
             let in_q = places
                 .iter()
-                .map(|place| place.map_or(0, |place| in_q[place]));
+                .map(|place| place.map_or(0, |place| in_q[place.0]));
             *end = in_p.chain(in_q).collect();
         }
-        witness
+        Some(witness)
     }
 
-    fn match_devices(&mut self, day: &Day, evidence: &Evidence) {
-        let places = evidence.devices.iter().enumerate();
-        let places: HashMap<_, _> = places
-            .map(|(index, (id, store))| (id, (index, *store)))
-            .collect();
-        let before: Vec<_> = day
-            .devices
-            .iter()
-            .map(|device| places.get(&device.id))
-            .collect();
-        self.places = Some(
-            before
-                .iter()
-                .map(|place| place.map(|place| place.0))
-                .collect(),
-        );
+    fn match_stores(&mut self, day: &Day, places: &[Option<Place>]) {
         let old = std::mem::take(&mut self.frame);
         for store in &day.stores {
-            let index = before[store.device].and_then(|place| place.1);
+            let index = places[store.device].and_then(|place| place.1);
             let allowance = |list: &[f32]| index.map_or(0.0, |index| list[index]);
             let planned = self.figures.plan[store.device].re;
             self.frame
@@ -104,10 +111,12 @@ impl Opened {
 /// Blends at one voltage and one pair of pole weights, decoding each witness when first needed.
 pub struct Blender<'a> {
     sheet: &'a Sheet,
-    opened: &'a Opened,
+    opened: &'a Opened<'a>,
     decoder: Decoder<'a>,
-    /// Each witness's outputs at the ends of the band, and its nudge.
-    decoded: Vec<Option<([Vec<Complex32>; 2], Complex)>>,
+    /// Each witness's outputs at the ends of the band.
+    decoded: Vec<Option<[Vec<Complex32>; 2]>>,
+    /// Whether a witness that a blend needed could not be read.
+    pub is_damaged: bool,
     along_band: f64,
     poles: [f64; 2],
 }
@@ -119,6 +128,7 @@ impl<'a> Blender<'a> {
             opened,
             decoder: Decoder::new(day, &opened.figures, &opened.frame),
             decoded: vec![None; opened.sheet.corners.len()],
+            is_damaged: false,
             along_band,
             poles,
         }
@@ -136,7 +146,7 @@ impl<'a> Blender<'a> {
             let pull = self.sheet.corners[index].pull;
             parts.push((index, weight * (1.0 - pull)));
             centre += weight * pull;
-            nudge += self.decode(index).1 * weight;
+            nudge += self.opened.witnesses.nudge_mva(index) * weight;
         }
         parts.push((0, centre));
         (self.blend(&parts), nudge)
@@ -147,23 +157,28 @@ impl<'a> Blender<'a> {
         self.blend(&[(0, 1.0)])
     }
 
-    fn decode(&mut self, slot: usize) -> &([Vec<Complex32>; 2], Complex) {
-        self.decoded[slot].get_or_insert_with(|| {
+    fn decode(&mut self, slot: usize) -> Option<&[Vec<Complex32>; 2]> {
+        if self.decoded[slot].is_none() {
             let witness = self.opened.witness(slot);
-            (self.decoder.outputs(&witness), witness.nudge_mva())
-        })
+            self.is_damaged |= witness.is_none();
+            self.decoded[slot] = Some(self.decoder.outputs(&witness?));
+        }
+        self.decoded[slot].as_ref()
     }
 
     fn blend(&mut self, parts: &[(usize, f64)]) -> Vec<Complex> {
         let mut outputs = vec![Complex::ZERO; self.opened.figures.plan.len()];
-        let shares = [1.0 - self.along_band, self.along_band];
+        let widen = |output: &Complex32| Complex::new(output.re.into(), output.im.into());
         for &(index, weight) in parts.iter().filter(|(_, weight)| *weight > 0.0) {
-            let (ends, _) = self.decode(index);
-            for (end, share) in ends.iter().zip(shares) {
-                for (sum, output) in outputs.iter_mut().zip(end) {
-                    *sum += Complex::new(output.re.into(), output.im.into()) * (weight * share);
+            let (at_low, at_high) = (weight * (1.0 - self.along_band), weight * self.along_band);
+            let Some([lows, highs]) = self.decode(index) else {
+                continue;
+            };
+            dispatch!(_simd => {
+                for ((sum, low), high) in outputs.iter_mut().zip(lows).zip(highs) {
+                    *sum += widen(low) * at_low + widen(high) * at_high;
                 }
-            }
+            });
         }
         outputs
     }

@@ -134,16 +134,12 @@ fn follow(
     };
     let mut flows = Flows::new(day, voltage);
     let mut energies: Vec<f64> = day.stores.iter().map(|store| store.energy).collect();
+    let places = blender::places(day, evidence);
     let mut outputs = Vec::new();
     for first in (0..day.periods).step_by(LANES) {
         let periods = first..day.periods.min(first + LANES);
         let open = |period| {
-            let damaged = || Failure {
-                period,
-                limit: "damaged evidence".into(),
-                shortfall_mw: 0.0,
-            };
-            Opened::new(day, evidence, period).ok_or_else(damaged)
+            Opened::new(day, evidence, places.as_deref(), period).ok_or_else(|| damaged(period))
         };
         let opened = periods.clone().map(open).collect::<Result<Vec<_>, _>>()?;
         let mut lanes: Vec<Lane> = periods
@@ -171,6 +167,9 @@ fn follow(
         for (index, lane) in lanes.iter_mut().enumerate() {
             lane.search_if_needed(day, voltage);
             let (mut blend, nudge) = lane.blender.at(lane.best.0);
+            if lane.blender.is_damaged {
+                return Err(damaged(lane.period));
+            }
             let spent = keep_limits(day, lane, &mut blend, &mut energies)?;
             flows.load(index, lane.figures, &blend);
             settled.push((blend, nudge, spent));
@@ -213,6 +212,14 @@ fn follow(
         }
     }
     Ok(outputs)
+}
+
+fn damaged(period: usize) -> Failure {
+    Failure {
+        period,
+        limit: "damaged evidence".into(),
+        shortfall_mw: 0.0,
+    }
 }
 
 fn pole_weights(setpoint: &[f64]) -> [f64; 2] {

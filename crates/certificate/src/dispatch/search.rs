@@ -71,8 +71,11 @@ impl Surface {
             }
             joined
         };
+        let mut known = vec![None; sheet.corners.len()];
+        let mut joined =
+            |corner: u8| *known[usize::from(corner)].get_or_insert_with(|| joined(corner));
         let patch = |&[a, b, c]: &[u8; 3]| Patch {
-            corners: [a, b, c].map(joined),
+            corners: [a, b, c].map(&mut joined),
             bends: [[b, c], [c, a], [a, b]].map(|[j, k]| sheet.edge(j, k).bend() * (own * own)),
         };
         Self(sheet.triangles.iter().map(patch).collect())
