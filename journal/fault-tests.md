@@ -28,7 +28,10 @@ Letting it prefetch was tried on a saturated machine, with three gates of each k
 | only the active one prefetches | 7.9, 6.7, 5.8 | 7.3, 10.0, 10.4 |
 | both prefetch | 6.5, 11.3, 8.6 | 8.0, 11.8, 10.9 |
 
-The mean delay fell from 2.4 s to 1.4 s, which is less than the noise. It needs a quiet machine.
+The mean delay fell from 2.4 s to 1.4 s, which is less than the noise. On an idle machine at
+`df42042`, without that change, the scheduler's faults cost at most 1.7 s over a gate of 6.2 s, but the
+leader's cost up to 6.3 s. Each gate solves another cycle, and solves alone took from 6 to 11 s in the
+runs above, so this benchmark can't yet tell a slow failover from a slow solve. The cause is not found.
 
 ## A test that was wrong
 
