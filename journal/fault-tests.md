@@ -33,6 +33,9 @@ The mean delay fell from 2.4 s to 1.4 s, which is less than the noise. On an idl
 leader's cost up to 6.3 s. Each gate solves another cycle, and solves alone took from 6 to 11 s in the
 runs above, so this benchmark can't yet tell a slow failover from a slow solve. The cause is not found.
 
+The standby has since been made to prefetch, and the solver's threads have changed. Failover has not
+been timed again.
+
 ## A test that was wrong
 
 `a_section_that_moves_while_its_neighbours_are_paused_is_counted_once` first asked that one
