@@ -52,6 +52,8 @@ One core took 11 s, so the guess for 32 was under half a second. A drill measure
   and 976 rounds. Each round is three phases of under a millisecond, and the pool slept between them.
   Threads that spin, and keep to their own items, replaced it in the commit "Run the optimiser's
   phases on spinning threads".
+  On 8 cores a solve fell from 2.45 to 1.34 s. With other work on the machine, 16 such threads took
+  1.2 to 1.7 s and 32 took 2.0 to 3.0 s, so 380 areas get 16. They weren't compared on an idle one.
 - An idle standby saved little, and taking over cost 5 s, since it had to fetch 113 MB first. Both
   schedulers now prefetch.
 

@@ -11,6 +11,9 @@ use crate::{Area, Ending, Offer, Outcome, Outlook, Transmission, Violations};
 /// Threads with less to do than this would mostly wait.
 const AREAS_A_THREAD: usize = 6;
 const BUSES_A_THREAD: usize = 40;
+/// Past this, memory is the limit, and each thread is one more that can be set aside in mid-item.
+/// Only a fleet with eight times the work for each gets more.
+const ENOUGH_THREADS: usize = 16;
 const MOST_STEPS: usize = 70;
 /// After this many steps it looks for a proof every few steps, whatever the gap.
 const PATIENT_STEPS: usize = 36;
@@ -41,6 +44,7 @@ pub fn optimise(
     should_stop: &dyn Fn() -> bool,
 ) -> Outcome {
     let useful = 1 + areas.len() / AREAS_A_THREAD + grid.buses.len() / BUSES_A_THREAD;
+    let useful = useful.min(ENOUGH_THREADS.max(useful / 8));
     Crew::with(useful.min(most_threads), |crew| {
         let day = Day::new(crew, grid, outlooks, areas);
         let (on_plan, starts) = day.on_plan(Joint::warmth(&day));
