@@ -37,6 +37,14 @@ slack, and pulls that spare the rim.
   their loss lies between levels, so 0.95 would need more rings as well. We kept the time.
 - A fifth ring, at half the lowest level, gained about two points on the lowest slices for an eighth
   of the time. It went when the fleet's cycle proved to be the larger gap.
+- Ending the outermost ring's slow lanes early cost up to 0.7 points, so only inner lanes do that.
+
+## Charging cells to faces
+
+An inner corner that the proof pulls far in lies above the hull, and pushed the face beside it through
+the rim: up to 22% of the diameter on large areas. Its triangle's own plane is now a candidate, and a
+cut at the rim counts four times. Weighting the lowest ring as well lowered `of_ceiling` by 0.03 on
+one area and raised it by 0.05 on another, so that is only a second try for thin periods.
 
 ## What is left on urban
 
@@ -75,3 +83,7 @@ With unit normals, the referee's warm-started simplex returned points up to 5e-6
 of 24 runs, and then gave no verdict. The state columns were not the cause: prefix sums did the same.
 The error grows with a row's size, so facets are divided by up to 128, which brings their largest
 coefficient near 1. Dividing by 64 still left 2 of 24 just over the referee's 1e-7.
+
+After that the bound on `charge` failed instead, on `meshed`. The two chains weighed the poles alike up
+to rounding, which makes nearly singular bases. Coarser weights gained about a digit, and the bound is
+scaled by a quarter. Then 58 runs in a row gave a verdict. It is rarer now, and may not be gone.

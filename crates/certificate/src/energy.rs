@@ -233,14 +233,14 @@ impl Weights {
             let mut banked = vec![
                 (period, BANKED, 1.0),
                 (period, USE, round_up(loan * shares[0])),
-                (period, CHARGE, round_up(-charge[0])),
-                (period, RELEASE, round_up(-release[0])),
+                (period, CHARGE, coarsely_up(-charge[0])),
+                (period, RELEASE, coarsely_up(-release[0])),
             ];
             let mut filled = vec![
                 (period, FILLED, -1.0),
                 (period, USE, round_up(shares[1])),
-                (period, CHARGE, round_up(self.pattern * charge[1])),
-                (period, RELEASE, round_up(self.pattern * release[1])),
+                (period, CHARGE, coarsely_up(self.pattern * charge[1])),
+                (period, RELEASE, coarsely_up(self.pattern * release[1])),
             ];
             if let Some(before) = period.checked_sub(1) {
                 banked.push((before, BANKED, -1.0));
@@ -257,4 +257,11 @@ impl Weights {
 /// A coefficient with the reserve added, as an `f32`. No column that a link weighs is negative.
 fn round_up(coefficient: f64) -> f64 {
     f64::from((coefficient + RESERVE * coefficient.abs()) as f32)
+}
+
+/// The same, to nine bits. The two chains weigh the poles almost alike, and weights that differ
+/// only by rounding would hand a simplex solver nearly singular bases.
+fn coarsely_up(coefficient: f64) -> f64 {
+    let step = (coefficient.abs().max(1e-12).log2().floor() - 8.0).exp2();
+    (round_up(coefficient) / step).ceil() * step
 }

@@ -84,9 +84,10 @@ impl Checker<'_> {
         limit(&[CHARGE, RELEASE], 1.0, 1.0);
         limit(&[FILLED], 1.0, 1.0);
         limit(&[FILLED], -1.0, MOST_LOAN);
-        for column in [CHARGE, RELEASE, BANKED] {
-            limit(&[column], -1.0, 0.0);
-        }
+        limit(&[BANKED], -1.0, 0.0);
+        // A pole's weight moves the exchange by tens of MVA, so these rows are scaled down like the facets.
+        limit(&[CHARGE], -0.25, 0.0);
+        limit(&[RELEASE], -0.25, 0.0);
 
         let reach = slice(&proven.facets, most_use);
         let outer = Polygon::within(
