@@ -95,6 +95,29 @@ Once the proof took most of a summary's time, we spent steps on accuracy. Barrie
 smaller and a tighter gap cut the loss from 0.083 to 0.029, for a third more steps. `rough` tasks keep
 the cheap settings.
 
+## In a whole summary
+
+The tracer was 25 to 32% of a generated area's summary, so we measured its settings there: steps in
+56 periods, and the change in certified (P, Q) area, on three generated areas and `meshed`. Any small
+change moves the area by about 0.2%, since the witnesses' layout then differs.
+
+| setting | steps | area | kept |
+| --- | --- | --- | --- |
+| as it was | 2,197 | | |
+| a follower eight times rougher | 1,798 | −0.3 to +0.3% | yes |
+| and slow lanes ending early (`hasty`) | 1,564 | −0.3 to +0.3% | yes |
+| one dispatch for every ring | 1,244 | −0.25 to +0.7% | the summariser's choice |
+| sections of 0.01 pu | 2,374 | down to −0.9%, one collapsed period aside | no |
+| every task rough | 1,593 | −0.1 to −1.7% | no |
+| watching limits only within 5% | 2,550 | none | no |
+
+Sections cost more area here than their loss of support suggested, and we didn't find out why.
+
+Congested areas lost up to a tenth of their area at night. Behind a full transformer the price is about
+zero, so we suspected that small gains in losses set devices against each other, differently in each
+lane. A spring of 0.012 towards the middle of each range gained 0 to 1.9% there, on average over the
+periods, and nothing elsewhere. At 0.1 it cost 1 to 2% on ordinary areas. Most of that loss remains.
+
 ## Near collapse
 
 Generated areas have ratings that keep them far from collapse. We removed the ratings of one, made its

@@ -77,7 +77,7 @@ impl<'a> Tracer<'a> {
             .map(|(lane, task)| self.lane(lane, task, ring))
             .collect();
         for round in 1..=MOST_ROUNDS {
-            self.search.devices.cost_stores(&padded);
+            self.search.devices.set_costs(&padded);
             self.lead(ring);
             self.follow(ring);
             let mut again = false;

@@ -16,6 +16,10 @@ use crate::{LANES, Task};
 use answer::{Range, advance};
 use draws::Draws;
 
+/// Draws every unit towards the middle of its range. Behind a full transformer the price is about
+/// zero, and devices would otherwise work against each other, which the proof pays for.
+const SPRING: f32 = 0.012;
+
 /// Which limits a unit has in any lane.
 #[derive(Clone, Copy, PartialEq)]
 enum Shape {
@@ -51,7 +55,7 @@ struct Move {
 /// A cost of `slope · u + weight / 2 * u²` for each unit of half range.
 #[derive(Default)]
 struct Costs {
-    /// One for each unit, or none if nothing has a cost.
+    /// One for each unit, or none if all are zero.
     slopes: Vec<C32s>,
     /// The weight on every position, and what stores have on P beyond that.
     weight: F32s,
@@ -160,11 +164,17 @@ impl Devices {
             .resize(self.moves.len().max(self.units.len()), Move::default());
     }
 
-    /// Sets the costs that the tasks put on stores.
-    pub fn cost_stores(&mut self, tasks: &[Task; LANES]) {
+    /// Sets the costs on positions: a task's pull on its stores, or else the spring.
+    pub fn set_costs(&mut self, tasks: &[Task; LANES]) {
         let costs = &mut self.costs;
         costs.slopes.clear();
-        costs.weight = F32s::ZERO;
+        costs.weight = F32s(tasks.map(|task| {
+            if task.store_pull.is_some() {
+                0.0
+            } else {
+                SPRING
+            }
+        }));
         costs.store_weight =
             F32s(tasks.map(|task| task.store_pull.map_or(0.0, |pull| pull.weight as f32)));
         for (lane, task) in tasks.iter().enumerate() {

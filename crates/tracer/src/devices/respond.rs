@@ -27,9 +27,9 @@ impl Devices {
                 },
                 weight,
             );
-            let mut price = cell.price.load(simd);
+            let mut price = cell.price.load(simd) - by_parts(weights, position);
             if let Some(slope) = self.costs.slopes.get(index) {
-                price -= by_parts(weights, position) + slope.load(simd);
+                price -= slope.load(simd);
             }
             let damping = C32::new(weights.re + damping, weights.im + damping);
             let (half, response) = (range.half.load(simd), &mut cell.response);
