@@ -105,7 +105,7 @@ change moves the area by about 0.2%, since the witnesses' layout then differs.
 | --- | --- | --- | --- |
 | as it was | 2,197 | | |
 | a follower eight times rougher | 1,798 | −0.3 to +0.3% | yes |
-| and slow lanes ending early (`hasty`) | 1,564 | −0.3 to +0.3% | yes |
+| and slow lanes ending early (`hasty`) | 1,564 | −0.3 to +0.3% | for inner rings |
 | one dispatch for every ring | 1,244 | −0.25 to +0.7% | the summariser's choice |
 | sections of 0.01 pu | 2,374 | down to −0.9%, one collapsed period aside | no |
 | every task rough | 1,593 | −0.1 to −1.7% | no |
@@ -117,6 +117,8 @@ Congested areas lost up to a tenth of their area at night. Behind a full transfo
 zero, so we suspected that small gains in losses set devices against each other, differently in each
 lane. A spring of 0.012 towards the middle of each range gained 0 to 1.9% there, on average over the
 periods, and nothing elsewhere. At 0.1 it cost 1 to 2% on ordinary areas. Most of that loss remains.
+
+With the spring, `hasty` saves only 4% of the steps on fixed directions. It pays where lanes are moved.
 
 ## Near collapse
 

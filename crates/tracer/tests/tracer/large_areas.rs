@@ -54,10 +54,12 @@ fn hasty_lanes_take_fewer_steps_and_break_limits_only_a_little() {
     let [careful, hasty] = [false, true].map(|hasty| {
         let (mut tracer, mut ring) = (Tracer::new(&model), Ring::default());
         for period in 0..day.periods {
-            let tasks: Vec<Task> = compass(period)
+            // One lane jumps to the opposite side each period, as when a witness is moved.
+            let mut tasks: Vec<Task> = compass(period)
                 .into_iter()
                 .map(|task| Task { hasty, ..task })
                 .collect();
+            tasks[0].goal = tasks[period % 2 * LANES / 2].goal;
             assert!(
                 tracer
                     .trace(&mut ring, &tasks)
