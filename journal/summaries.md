@@ -87,3 +87,10 @@ coefficient near 1. Dividing by 64 still left 2 of 24 just over the referee's 1e
 After that the bound on `charge` failed instead, on `meshed`. The two chains weighed the poles alike up
 to rounding, which makes nearly singular bases. Coarser weights gained about a digit, and the bound is
 scaled by a quarter. Then 58 runs in a row gave a verdict. It is rarer now, and may not be gone.
+
+## A failure that did not come back
+
+In one longer run of the random-area test, during development, seed 528 gave a device's active power
+outside its exact range, by an amount that the test didn't print. After the later fixes, seeds 500 to
+1,499 pass, and so do seeds 515 to 544 at every length from 1 to 8 periods. The cause was not found.
+The test now prints the device and the figures.

@@ -156,7 +156,11 @@ fn replay(
         for (index, (device, output)) in day.devices.iter().zip(outputs).enumerate() {
             assert!(
                 (figures.p_min[index]..=figures.p_max[index]).contains(&output.re),
-                "{place}"
+                "{place}: {} gives {}, outside {} to {}",
+                device.id,
+                output.re,
+                figures.p_min[index],
+                figures.p_max[index]
             );
             assert!(
                 (device.q_min..=device.q_max).contains(&output.im),
