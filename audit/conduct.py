@@ -86,17 +86,19 @@ def fallbacks_hold_the_exchange(record: Record) -> Iterator[str]:
                 gaps = [abs(exchange - base - load) for base in bases for load in loads]
                 if min(gaps, default=0) > 0.01:
                     yield f"{area}'s fallback in cycle {index + 1} is {min(gaps):.3f} MVA off"
-            elif part["result"] == "passed":
-                reports = record.calls("report", area, schedule_id=schedule["id"])
-                reported = min((call.done for call in reports), default=math.inf)
-                if switched(record, area, record.closing(index + 1), reported):
-                    loads = [0, TIE_LOAD]
-                # An area declares its new exchange before it saves the next cycle's summary.
-                later = saved_submits(record, area, cycle=index + 2)
-                if later and reported < later[-1].sent:
-                    bases = [exchange - load for load in loads]
-                elif bases:
-                    bases += [exchange - load for load in loads]
+            if part["result"] != "passed":
+                continue
+            reports = record.calls("report", area, schedule_id=schedule["id"])
+            reported = min((call.done for call in reports), default=math.inf)
+            if switched(record, area, record.closing(index + 1), reported):
+                # It may have verified and followed this exchange under either state of its tie.
+                loads = [0, TIE_LOAD]
+            # An area declares its new exchange before it saves the next cycle's summary.
+            later = saved_submits(record, area, cycle=index + 2)
+            if later and reported < later[-1].sent:
+                bases = [exchange - load for load in loads]
+            elif bases:
+                bases += [exchange - load for load in loads]
 
 
 def results_have_causes(record: Record) -> Iterator[str]:

@@ -59,6 +59,15 @@ Two things may surprise. An `events.csv` of zero bytes is refused, while a heade
 and no file means one. And a `ready` gate with no rows left doesn't wait its 10 minutes for an
 infeasible area.
 
+## Second pass
+
+Ten drills on a later build (7,458 calls, 66 schedules) broke no promise. The same check raised the
+same kind of alarm, in `ties --areas 24 --seed 25`. Two neighbours were down while their tie flapped
+past publication. Back up, each verified its *fallback* under the new state, passed, and followed it.
+When the tie moved back, both fallbacks moved by the section's load, and their sum stayed the same.
+That is the rule of the last setpoint followed, which the check had applied only to named versions.
+It now applies it to a fallback that passed too. The saved record was judged again, not played again.
+
 ## Fault tests that were replaced
 
 | test | verdict |
