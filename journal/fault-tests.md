@@ -33,8 +33,11 @@ The mean delay fell from 2.4 s to 1.4 s, which is less than the noise. On an idl
 leader's cost up to 6.3 s. Each gate solves another cycle, and solves alone took from 6 to 11 s in the
 runs above, so this benchmark can't yet tell a slow failover from a slow solve. The cause is not found.
 
-The standby has since been made to prefetch, and the solver's threads have changed. Failover has not
-been timed again.
+The standby has since been made to prefetch, and the solver's threads have changed. On 380 areas a
+scheduler's fault then cost under 1 s. One of two killed leaders still gave 7.5 s, while compilers and tests
+shared the machine. Its logs were not kept. Eight more gave 2.0 to 2.6 s, against solves of 0.8 to 1.2 s, and
+their logs show no wait but the election. A solve beside 300 busy areas took 5.5 s, so load could explain it.
+With the roles on machines of their own, the four faults cost 0.9 to 2.0 s.
 
 ## A test that was wrong
 
