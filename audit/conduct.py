@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from fleet import TIE_LOAD
 from inputs import area_ids, is_own_feeder, lossless_plan, neighbours, read_csv
-from promises import assumed_feeders, possible_feeders, saved_submits
+from promises import assumed_feeders, feeders_between, possible_feeders, saved_submits
 from record import Json, Record
 
 LOSSES_MW = 0.08
@@ -70,35 +70,49 @@ def fed_loads(record: Record, area: str, schedule: Json) -> list[complex]:
     return [0]
 
 
-def switched(record: Record, area: str, start: float, end: float) -> bool:
-    ties = (tie for tie, pair in neighbours(record.fleet).items() if area in pair)
-    return any(c.done > start and c.sent < end for t in ties for c in record.calls("switch", t))
+def verified_loads(record: Record, area: str, schedule: Json, reported: float) -> list[complex]:
+    """The same, for the states that its tie may have had while the area verified the schedule."""
+    receives = record.calls("receive", area)
+    received = min(
+        (call.sent for call in receives if call.answer.get("schedule_id") == schedule["id"]),
+        default=0,
+    )
+    for tie, pair in neighbours(record.fleet).items():
+        if area in pair:
+            feeders = feeders_between(record, tie, pair[0], received, reported)
+            return [TIE_LOAD * (feeder == area) for feeder in feeders]
+    return [0]
 
 
 def fallbacks_hold_the_exchange(record: Record) -> Iterator[str]:
     """A fallback is the last setpoint followed, plus or minus a tie section that has moved."""
+    counted: dict[tuple[str, int], set[complex]] = {}
     for area in area_ids(record.fleet):
         bases: list[complex] = []
         for index, schedule in enumerate(record.schedules):
             part, loads = schedule["areas"][area], fed_loads(record, area, schedule)
             exchange = complex(*part["setpoints"][0][:2])
-            if part["version"] is None:
-                gaps = [abs(exchange - base - load) for base in bases for load in loads]
-                if min(gaps, default=0) > 0.01:
-                    yield f"{area}'s fallback in cycle {index + 1} is {min(gaps):.3f} MVA off"
+            if part["version"] is None and bases:
+                fits = {x for x in loads if any(abs(exchange - base - x) < 0.01 for base in bases)}
+                counted[area, index + 1] = fits
+                if not fits:
+                    yield f"{area}'s fallback in cycle {index + 1} isn't its last exchange"
             if part["result"] != "passed":
                 continue
             reports = record.calls("report", area, schedule_id=schedule["id"])
             reported = min((call.done for call in reports), default=math.inf)
-            if switched(record, area, record.closing(index + 1), reported):
-                # It may have verified and followed this exchange under either state of its tie.
-                loads = [0, TIE_LOAD]
+            loads = verified_loads(record, area, schedule, reported)
             # An area declares its new exchange before it saves the next cycle's summary.
             later = saved_submits(record, area, cycle=index + 2)
             if later and reported < later[-1].sent:
                 bases = [exchange - load for load in loads]
             elif bases:
                 bases += [exchange - load for load in loads]
+    for tie, pair in neighbours(record.fleet).items():
+        for cycle in range(1, len(record.schedules) + 1):
+            one, other = (counted.get((area, cycle)) for area in pair)
+            if one and other and not any(TIE_LOAD - load in other for load in one):
+                yield f"cycle {cycle}'s fallbacks don't count {tie}'s section exactly once"
 
 
 def results_have_causes(record: Record) -> Iterator[str]:

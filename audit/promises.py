@@ -130,16 +130,21 @@ def results_are_reported(record: Record) -> Iterator[str]:
             yield f"{area}'s result for cycle {schedule['cycle']} changed"
 
 
-def possible_feeders(record: Record, tie: str, first: str, schedule: Json) -> set[str]:
-    """Who may have fed the tie at some moment between the gate and publication."""
-    switches, ended = record.calls("switch", tie), record.ended(schedule)
-    settled = [call for call in switches if call.done < record.closing(schedule["cycle"])]
+def feeders_between(record: Record, tie: str, first: str, start: float, end: float) -> set[str]:
+    """Who may have fed the tie at some moment in that span."""
+    switches = record.calls("switch", tie)
+    settled = [call for call in switches if call.done < start]
     feeders = {
         call["feeder"]
         for call in switches
-        if call.sent < ended and not any(call.done < later.sent for later in settled)
+        if call.sent < end and not any(call.done < later.sent for later in settled)
     }
     return feeders if settled else feeders | {first}
+
+
+def possible_feeders(record: Record, tie: str, first: str, schedule: Json) -> set[str]:
+    closing = record.closing(schedule["cycle"])
+    return feeders_between(record, tie, first, closing, record.ended(schedule))
 
 
 def assumed_feeders(record: Record, tie: str, pair: list[str], schedule: Json) -> set[str]:

@@ -18,7 +18,7 @@ from fleet import TIE_LOAD, build
 from record import Record
 
 FLEXGATE = os.environ.get("FLEXGATE", Path(__file__).parents[1] / "target/debug/flexgate")
-# The tie moves from n001 to n002 before cycle 2. In cycle 3, n004's forecast is impossible.
+# The tie moves from n001 to n002 before cycle 2. In cycle 3, n002's forecast is impossible.
 EVENTS = """at_s,event,target,value
 0,gate,,ready
 0,wait,,results
@@ -27,12 +27,12 @@ EVENTS = """at_s,event,target,value
 0,wait,,healed
 0,gate,,ready
 0,wait,,results
-0,kill,n004,3
-0,weather,n004,weather/n004-impossible.csv
+0,kill,n002,3
+0,weather,n002,weather/n002-impossible.csv
 0,wait,,healed
 0,gate,,
 0,wait,,results
-0,weather,n004,weather/n004-0.csv
+0,weather,n002,weather/n002-0.csv
 0,gate,,ready
 """
 
@@ -122,7 +122,15 @@ def serve_with_an_empty_log(record):
 
 
 def count_a_section_twice(record):
-    part(record, 3, "n004")["setpoints"][0][0] += TIE_LOAD.real
+    fallback = part(record, 3, "n002")["setpoints"][0]
+    fallback[0] += TIE_LOAD.real
+    fallback[1] += TIE_LOAD.imag
+
+
+def count_it_twice_after_a_settled_switch(record):
+    """A switch that was saved before the area got its schedule leaves no doubt about the tie."""
+    add_call(record, record.closing(2) + 1, op="switch", tie="t0", feeder="n002")
+    count_a_section_twice(record)
 
 
 def omit_a_field(record):
@@ -138,7 +146,7 @@ def shorten_a_timing(record):
 
 
 def work_while_stopped(record):
-    kill = record.calls("event", event="kill", target="n004")[0]
+    kill = record.calls("event", event="kill", target="n002")[0]
     kill.request["value"] = "600"
 
 
@@ -175,6 +183,7 @@ def test_a_true_record_passes(record, check):
         (miscount_fallbacks, conduct.last_gate_is_clean),
         (mix_tie_states, conduct.plans_match_inputs),
         (count_a_section_twice, conduct.fallbacks_hold_the_exchange),
+        (count_it_twice_after_a_settled_switch, conduct.fallbacks_hold_the_exchange),
         (fail_without_cause, conduct.results_have_causes),
         (shorten_a_timing, conduct.timings_match_history),
         (work_while_stopped, faults.stopped_areas_are_silent),

@@ -68,6 +68,14 @@ When the tie moved back, both fallbacks moved by the section's load, and their s
 That is the rule of the last setpoint followed, which the check had applied only to named versions.
 It now applies it to a fallback that passed too. The saved record was judged again, not played again.
 
+A separate review agreed that the first check was wrong and the system right, but found the new check
+weaker: any switch between the gate and the report admitted both states, even one that had settled
+before the area verified. 12 of 312 corrupted fallbacks got past it that the first had caught. Now it
+admits only the states possible between the area's `receive` and its `report`, and a test that fails
+under the weaker form holds that. It also requires two neighbours' fallbacks to count their section
+exactly once between them. Of 104 ways to add or drop a section in that record, it catches 98. Four of
+the rest are in cycle 1, where it has no earlier setpoint to compare with.
+
 ## Fault tests that were replaced
 
 | test | verdict |
