@@ -54,6 +54,13 @@ passes through its zero flow. That dents the wall by about 0.6 Mvar however near
 a dented probe from its neighbour gained about a point. Restarting the whole side from one corner
 gained nothing more. Overlapping sheets, one for each choice, would remove it.
 
+A later look found that the rim is not the main loss: the wall lay up to 0.5 Mvar inside it, because
+sagging triangles behind the rim were charged to the wall. Counting a triangle's cut of a wall 100
+times, not 3, raised urban from 0.969 to 0.982, left the other three samples level, and added up to
+2% more facets. It is not in yet. The worst `error_mva` with real stores rose by 10% on urban and 4% on
+meshed, and on urban's one-thread summary the referee ran for nine minutes with no verdict, for a
+cause we had no time to find. Extra faces that lean about the rim gained nothing more.
+
 ## Thin sets
 
 A ring that is only a curve has no order by angle, and a wrong order made a few ordinary evenings
