@@ -58,3 +58,10 @@ as the median of 32 runs on a busy machine:
 A period of a001 takes 189 kB with each witness alone, 151 in fours, 139 in eights and 122 all
 together. Alone was no faster, within the noise. The search still runs to a miss of 2e-6 MVA: a looser
 one could add up over 96 periods in a store's energy, past the 1e-3 that is allowed.
+
+**An area pauses before the next cycle's summary.** Verifying takes 20 to 40 ms, yet with 380 areas on
+32 cores the last result came 4 to 5 s after publication. Areas that had finished were already
+computing, saving and uploading the next summary, and a low priority didn't keep that out of the way.
+An area now waits four times as long as its own result took, up to 1.5 s. Gate to last result fell
+from 5.2 and 6.6 s to 2.4 to 2.6 s, and the next cycle from 11.5 s to 10.2 and 11.0 s. That is one drill
+each, on different seeds. A fixed wait would have cost a small fleet more than its whole cycle.
