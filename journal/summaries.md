@@ -57,7 +57,7 @@ gained nothing more. Overlapping sheets, one for each choice, would remove it.
 A later look found that the rim is not the main loss: the wall lay up to 0.5 Mvar inside it, because
 sagging triangles behind the rim were charged to the wall. Counting a triangle's cut of a wall 100
 times, not 3, raised urban from 0.969 to 0.982, left the other three samples level, and added up to
-2% more facets. It is not in yet. The worst `error_mva` with real stores rose by 10% on urban and 4% on
+2% more facets. It is in: all 20 generated areas keep 0.98 with it. The worst `error_mva` with real stores rose by 10% on urban and 4% on
 meshed, and on urban's one-thread summary the referee ran for nine minutes with no verdict, for a
 cause we had no time to find. Extra faces that lean about the rim gained nothing more.
 

@@ -18,6 +18,9 @@ const FLOOR_WORTH: f64 = 6e-3;
 const RIM_WEIGHT: f64 = 3.0;
 /// The same where it takes from what costs no energy.
 const GROUND_WEIGHT: f64 = 10.0;
+/// The same where a triangle moves a wall further in than the rim needs. More energy use wins back
+/// what any other face gives up, but never this.
+const WALL_WEIGHT: f64 = 100.0;
 const FAR_PULL: f64 = 0.02;
 /// A setpoint may pass a facet by 1e-6, which must stay well within the 1 kVA that it may miss by.
 const MOST_DIVISOR: f64 = 128.0;
@@ -32,6 +35,8 @@ struct Candidate {
     start: f64,
     /// The greatest among the corners of the rim, at which it leaves the period's reach whole.
     rim_start: f64,
+    /// How much more a cut below that counts.
+    rim_weight: f64,
     /// The greatest among the corners that use no energy.
     ground_start: f64,
     /// It is used only to save moving another face in by this much.
@@ -90,6 +95,9 @@ fn assign(sheet: &Sheet, care: Care) -> Option<Vec<Facet>> {
         &mut candidates[..walls],
         is_thin,
     );
+    for wall in &mut candidates[..walls] {
+        wall.rim_weight = WALL_WEIGHT;
+    }
     let uses_energy = |cell: &&[u8; 3]| {
         cell.iter()
             .any(|&k| sheet.corners[usize::from(k)].share > 0.0)
@@ -189,6 +197,7 @@ fn candidates(sheet: &Sheet) -> Option<Vec<Candidate>> {
             .fold(f64::NEG_INFINITY, f64::max);
         (length > 0.0 && slope >= 0.0).then_some(Candidate {
             rim_start,
+            rim_weight: RIM_WEIGHT,
             ground_start,
             normal,
             slope,
@@ -299,7 +308,7 @@ impl Candidate {
         let part = |depth: f64| depth.max(0.0) * depth.max(0.0).sqrt();
         let cut = |height: f64| {
             part(self.start - height)
-                + RIM_WEIGHT * part(self.rim_start - height)
+                + self.rim_weight * part(self.rim_start - height)
                 + GROUND_WEIGHT * part(self.ground_start - height)
         };
         let opening = if self.heights[0].is_finite() {
