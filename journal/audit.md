@@ -76,6 +76,29 @@ under the weaker form holds that. It also requires two neighbours' fallbacks to 
 exactly once between them. Of 104 ways to add or drop a section in that record, it catches 98. Four of
 the rest are in cycle 1, where it has no earlier setpoint to compare with.
 
+## Final pass, at `1a19520`
+
+Each drill was played once, and the checker was not changed. It found nothing in 11,864 calls and 68 schedules.
+
+| scenario | areas | replicas | seed | calls | schedules |
+| --- | --- | --- | --- | --- | --- |
+| `leaders` | 12 | 5 | 11 | 619 | 11 |
+| `majority` | 16 | 5 | 12 | 679 | 7 |
+| `chaos`, on the hard cases | 18 | 5 | 13 | 1,089 | 9 |
+| `rolling` | 24 | 3 | 14 | 722 | 4 |
+| `ties` | 24 | 5 | 15 | 1,035 | 8 |
+| `areas` | 16 | 3 | 16 | 642 | 7 |
+| `chaos` | 40 | 3 | 17 | 2,120 | 9 |
+| `calm`, on sample areas and PEGASE | 8 | 5 | 1 | 284 | 8 |
+| `infeasible` | 4 | 5 | 1 | 58 | 3 |
+| `empty` | 4 | 5 | 1 | 8 | 0 |
+| `peak` | 380 | 5 | 18 | 4,608 | 2 |
+
+The scripts for charge, two ties, signals and odd inputs gave the same outcomes as in the first pass.
+In `peak`, the active scheduler was killed and the leader cut off at one gate while ties switched. That
+schedule took 7.1 s to publish, and the next, with no fault, 1.1 s. It has several faults at once, so
+it neither confirms nor refutes the 3 s limit for one.
+
 ## Fault tests that were replaced
 
 | test | verdict |
