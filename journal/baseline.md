@@ -31,3 +31,26 @@ The first commit to run a small fleet (`ed27088`) could not run 380 areas. On 24
 process averaged 284 MB after two cycles, though `summarize` alone peaked at 50 to 118 MB. One glibc
 arena in place of one for each thread brought that to 166 MB. The rest was proofs held in memory,
 which areas then kept on disk instead.
+
+## Against the baseline
+
+The two commits ran alternately on an idle 32-core machine, with fresh seeds.
+
+| seed | storm cycle, s: `fc6136e` | `cf4e717` | next cycle, s: `fc6136e` | `cf4e717` | gate to published, s: `fc6136e` | `cf4e717` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 11 | 114.1 | 64.6 | 18.7 | 13.3 | 3.1 | 1.1 |
+| 12 | 104.4 | 54.8 | 18.0 | 13.9 | 4.6 | 0.8 |
+| 13 | 118.4 | 66.6 | 24.9 | 12.6 | 4.8 | 1.0 |
+
+Each commit generated its own fleet, and the generated transmission ratings were tightened between them.
+Two things got worse. The share of savings kept fell in five cycles of six, at worst from 99.94% to 99.58%,
+because a large fleet's solve now stops sooner. A scheduler's peak rose from 690 to 820 MB.
+
+## What to try next
+
+- One dispatch for both ends of the band on the outermost ring saves about 15%, and costs up to a quarter of
+  a point of coverage. The worst areas have only a tenth of a point to spare.
+- The two poles are a third of the proof's edges. Offer them only in periods where cycling can pay.
+- Seed the full summary from the coarse one, which is now thrown away.
+- After a weather update, keep the old witnesses wherever a period barely changed, and only prove them again.
+- Prove passive subtrees once for a period, not once for each edge.
