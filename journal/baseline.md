@@ -46,6 +46,9 @@ Each commit generated its own fleet, and the generated transmission ratings were
 Two things got worse. The share of savings kept fell in five cycles of six, at worst from 99.94% to 99.58%,
 because a large fleet's solve now stops sooner. A scheduler's peak rose from 690 to 820 MB.
 
+The last commit, `1a19520`, took 42.8, 40.2 and 43.0 s for the same seeds on the development machine. It was not
+run beside the baseline, and that machine is faster, so only the 3 s after the gate is a gain that we can show.
+
 ## What to try next
 
 - One dispatch for both ends of the band on the outermost ring saves about 15%, and costs up to a quarter of
