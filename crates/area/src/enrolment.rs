@@ -11,10 +11,10 @@ use crate::Tie;
 
 pub fn terms(area: &Area) -> Terms {
     Terms {
-        price_per_mwh: area.price_per_mwh,
-        supply_voltage_pu: area.supply_voltage,
-        interface_voltage_pu: area.band,
-        forecast_error: area.forecast_error.map(|error| ForecastError {
+        price_per_mwh: area.settings.price_per_mwh,
+        supply_voltage_pu: area.settings.supply_voltage,
+        interface_voltage_pu: area.settings.band,
+        forecast_error: area.settings.forecast_error.map(|error| ForecastError {
             load: error.load,
             solar: error.solar,
         }),

@@ -62,9 +62,9 @@ fn read_area(fleet: &Fleet, index: usize, start: Timestamp) -> Result<(Enrol, us
     let area_files = AreaFiles::read(&listed.folder)?;
     let area = grid::Area::parse(&area_files)?;
     ensure!(
-        area.id == listed.id,
+        area.settings.id == listed.id,
         "area.toml has the id {:?}, which must be its folder's name",
-        area.id
+        area.settings.id
     );
     for event in &fleet.events {
         match &event.action {
@@ -93,8 +93,8 @@ fn read_area(fleet: &Fleet, index: usize, start: Timestamp) -> Result<(Enrol, us
     let fed = fleet.ties.iter().filter(|tie| tie.ends[0].area == index);
     let fed = fed.map(|tie| tie.id.clone()).collect();
     let enrol = Enrol {
-        area: area.id.clone(),
-        operator: area.operator.clone(),
+        area: area.settings.id.clone(),
+        operator: area.settings.operator.clone(),
         terms: area::terms(&area),
         fallback: area::first_fallback(&area, start, &fleet.ties_of(index), &fed)?,
     };

@@ -26,7 +26,7 @@ pub mod table;
 pub mod testing;
 mod text;
 
-pub use area::{Area, AreaFiles, Conditions, DEVICE_COLUMNS, ForecastError, Survey};
+pub use area::{Area, AreaFiles, Conditions, DEVICE_COLUMNS, ForecastError, Settings, Survey};
 pub use day::{Day, Flexible, Period};
 pub use device::{Device, Kind, Profile};
 pub use error::{Error, Problem, Result};

@@ -28,7 +28,7 @@ fn main() -> anyhow::Result<()> {
     folders.sort();
     let read = |folder: &PathBuf| {
         let area = grid::Area::read(folder)?;
-        let path = args.summaries.join(&area.id).join("summary.json");
+        let path = args.summaries.join(&area.settings.id).join("summary.json");
         let bytes = std::fs::read(&path).with_context(|| path.display().to_string())?;
         let summary: Summary = serde_json::from_slice(&bytes)?;
         summary.validate()?;
@@ -44,16 +44,18 @@ fn main() -> anyhow::Result<()> {
     let started = Instant::now();
     let sets = fleet
         .par_iter()
-        .map(|(area, summary)| AreaSet::new(summary).context(area.id.clone()));
+        .map(|(area, summary)| AreaSet::new(summary).context(area.settings.id.clone()));
     let sets: Vec<_> = sets.collect::<anyhow::Result<_>>()?;
     let prepare_s = started.elapsed().as_secs_f64();
     let connect = |((area, _), set): (&(grid::Area, _), _)| {
         Ok(Area {
-            bus: inputs.bus(&area.id).context("an area has no interface")?,
-            supply_pu: area.supply_voltage,
+            bus: inputs
+                .bus(&area.settings.id)
+                .context("an area has no interface")?,
+            supply_pu: area.settings.supply_voltage,
             offer: Offer::Flexible {
                 set,
-                price_per_mwh: area.price_per_mwh,
+                price_per_mwh: area.settings.price_per_mwh,
             },
         })
     };

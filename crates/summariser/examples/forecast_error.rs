@@ -11,7 +11,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     for folder in std::env::args_os().skip(1) {
         let mut area = Area::read(folder.as_ref())?;
         for (load, solar) in [(0.0, 0.0), (0.02, 0.05), (0.05, 0.1), (0.1, 0.2)] {
-            area.forecast_error = Some(ForecastError { load, solar });
+            area.settings.forecast_error = Some(ForecastError { load, solar });
             let day = area.day(&Conditions::new(area.forecast.start, 96))?;
             let certified = summarise(&day, &Settings::default(), &mut WarmStart::default(), &())?;
             let regions: Vec<Polygon> = certified.summary().periods.iter().map(region).collect();
@@ -30,7 +30,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             let (export, import, size) = (reach(-1.0), reach(1.0), mean(&Polygon::area));
             println!(
                 "{:8}  {load:4}  {solar:5}  {export:14.2}  {import:14.2}  {size:11.1}",
-                area.id
+                area.settings.id
             );
         }
     }

@@ -69,10 +69,10 @@ impl Reader {
             Some((before, inputs)) => reread(&model, &area_files(before)?, &inputs.area)?,
             None => Arc::new(Area::parse(&model)?),
         };
-        if area.id != self.area {
+        if area.settings.id != self.area {
             let cause = format!(
                 "its id is {}, but the certificate is for {}",
-                area.id, self.area
+                area.settings.id, self.area
             );
             return Err(Error::new(AreaFiles::SETTINGS, "", cause));
         }

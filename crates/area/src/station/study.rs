@@ -85,7 +85,7 @@ impl Station {
         for tie in ties {
             let feeder = setting.feeders.get(&tie.tie);
             let feeder = feeder.ok_or_else(|| format!("tie {} is not enrolled", tie.tie))?;
-            branches.insert(tie.branch, *feeder == inputs.area.id);
+            branches.insert(tie.branch, *feeder == inputs.area.settings.id);
         }
         let simulated = self.plant.as_ref().map(|(plant, readings)| {
             let charges = plant.charges(&inputs.area, &*readings.snapshot().value.clone()?);

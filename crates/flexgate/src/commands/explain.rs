@@ -32,7 +32,7 @@ pub fn run(args: Args) -> Result<()> {
     if folder.is_dir() {
         let area = Area::read(folder)?;
         if has_cluster {
-            let ask = async |client| fallback(&client, &area.id, args.cycle).await;
+            let ask = async |client| fallback(&client, &area.settings.id, args.cycle).await;
             args.cluster.run(ask)?;
         }
         let periods = area.forecast.periods.min(96.max(args.period + 1));

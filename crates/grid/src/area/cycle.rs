@@ -16,7 +16,7 @@ impl Area {
     pub fn day(&self, conditions: &Conditions) -> Result<Day> {
         self.check(conditions)?;
         let rows = self.forecast.rows(conditions.start, conditions.periods)?;
-        let band = self.band.unwrap_or([self.circuit.setpoint; 2]);
+        let band = self.settings.band.unwrap_or([self.circuit.setpoint; 2]);
         let (network, buses) = self.circuit.energise(&conditions.branches, band)?;
         let flow = PowerFlow::new(&network).map_err(|bus| {
             let cause = "the admittances that meet here cancel, so there is no power flow";
@@ -59,7 +59,7 @@ impl Area {
             devices.push(flexible);
         }
         Ok(Day {
-            area: self.id.clone(),
+            area: self.settings.id.clone(),
             start: conditions.start,
             periods: conditions.periods,
             band,
@@ -67,7 +67,7 @@ impl Area {
             flow,
             devices,
             stores,
-            forecast_error: self.forecast_error.unwrap_or_default(),
+            forecast_error: self.settings.forecast_error.unwrap_or_default(),
             loads,
             profiles: profiles.rows,
         })
@@ -139,9 +139,9 @@ impl Area {
             }
         } else {
             // A battery that starts below its reserve gives nothing more, but needn't charge at once.
-            let floor = least.max((self.battery_reserve * most).min(store.energy));
+            let floor = least.max((self.settings.battery_reserve * most).min(store.energy));
             store.energy_min.fill(floor);
-            store.energy_min[periods - 1] = floor.max(self.battery_end_charge * most);
+            store.energy_min[periods - 1] = floor.max(self.settings.battery_end_charge * most);
         }
         store.fit(&ranges);
         store

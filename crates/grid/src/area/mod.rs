@@ -19,7 +19,7 @@ use crate::{
     read_file,
 };
 pub use devices::COLUMNS as DEVICE_COLUMNS;
-use settings::Settings;
+pub use settings::{ForecastError, Settings};
 pub use survey::Survey;
 
 const SETTINGS: &str = "area.toml";
@@ -86,29 +86,10 @@ impl AreaFiles {
     }
 }
 
-/// How far each forecast may be off, as a share of its value.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct ForecastError {
-    pub load: f64,
-    /// Of solar and wind plants.
-    pub solar: f64,
-}
-
 /// A validated area, independent of time and switching.
 #[derive(Clone, Debug)]
 pub struct Area {
-    pub id: String,
-    pub operator: String,
-    /// The interface's voltage band, if the area states one.
-    pub band: Option<[f64; 2]>,
-    /// The transmission voltages at which the tap changer keeps the band.
-    pub supply_voltage: Option<[f64; 2]>,
-    pub price_per_mwh: f64,
-    pub forecast_error: Option<ForecastError>,
-    /// The share of its capacity that a battery always keeps.
-    pub battery_reserve: f64,
-    /// The share of its capacity that a battery holds after the last period.
-    pub battery_end_charge: f64,
+    pub settings: Settings,
     /// The network file's own devices, then those of `devices.csv`.
     pub devices: Vec<Device>,
     pub forecast: Forecast,
@@ -175,14 +156,7 @@ impl Area {
             return Err(problems.into_error());
         };
         problems.or(Self {
-            id: settings.id,
-            operator: settings.operator,
-            band: settings.band,
-            supply_voltage: settings.supply_voltage,
-            price_per_mwh: settings.price_per_mwh,
-            forecast_error: settings.forecast_error,
-            battery_reserve: settings.battery_reserve,
-            battery_end_charge: settings.battery_end_charge,
+            settings,
             devices,
             forecast,
             warnings: circuit.warnings.clone(),

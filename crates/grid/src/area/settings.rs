@@ -2,23 +2,38 @@
 
 use std::path::{Component, Path};
 
+use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 
 use super::SETTINGS;
 use crate::error::{Problems, quoted};
-use crate::{Error, ForecastError, Result, limits, text};
+use crate::{Error, Result, limits, text};
 
 const DEFAULT_PRICE: f64 = 50.0;
 
-pub(super) struct Settings {
+/// What `area.toml` states.
+#[derive(Clone, Debug)]
+pub struct Settings {
     pub id: String,
     pub operator: String,
+    /// The interface's voltage band, if the area states one.
     pub band: Option<[f64; 2]>,
+    /// The transmission voltages at which the tap changer keeps the band.
     pub supply_voltage: Option<[f64; 2]>,
     pub price_per_mwh: f64,
     pub forecast_error: Option<ForecastError>,
+    /// The share of its capacity that a battery always keeps.
     pub battery_reserve: f64,
+    /// The share of its capacity that a battery holds after the last period.
     pub battery_end_charge: f64,
+}
+
+/// How far each forecast may be off, as a share of its value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ForecastError {
+    pub load: f64,
+    /// Of solar and wind plants.
+    pub solar: f64,
 }
 
 /// A value's meaning, or what it should have been.
@@ -86,7 +101,7 @@ pub(super) fn network_file(bytes: &[u8]) -> Result<String> {
 }
 
 impl Settings {
-    pub fn parse(bytes: &[u8]) -> Result<Self> {
+    pub(super) fn parse(bytes: &[u8]) -> Result<Self> {
         let mut keys = Keys::parse(bytes)?;
         keys.required("network", path);
         let states_error = keys

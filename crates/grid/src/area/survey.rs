@@ -109,7 +109,10 @@ impl Survey {
             .filter(|(node, _)| node.number.is_some());
         let (on, off): (Vec<_>, Vec<_>) = nodes.partition(|(_, on)| **on);
         let network = &day.network;
-        self.note("area", format!("{}, run by {}", area.id, area.operator));
+        self.note(
+            "area",
+            format!("{}, run by {}", area.settings.id, area.settings.operator),
+        );
         self.note(
             "periods",
             format!(
@@ -278,12 +281,12 @@ impl Survey {
             unlimited.map(|(_, node)| &node.bus.name),
         );
         let mut warn = |cause: &str| self.warnings.push(Problem::new(SETTINGS, "", cause));
-        if area.band.is_none() {
+        if area.settings.band.is_none() {
             warn(
                 "with no interface_voltage_pu, the set holds at the network file's setpoint only, and the area can't enrol",
             );
         }
-        if area.forecast_error.is_none() {
+        if area.settings.forecast_error.is_none() {
             warn(
                 "with no forecast_error, the set holds only if the forecast comes true, and the area can't enrol",
             );

@@ -8,7 +8,11 @@ use crate::sample::sample;
 fn defaults_apply_and_stated_values_replace_them() {
     let plain = sample().area();
     assert_eq!(
-        (plain.band, plain.price_per_mwh, plain.forecast_error),
+        (
+            plain.settings.band,
+            plain.settings.price_per_mwh,
+            plain.settings.forecast_error
+        ),
         (None, 50.0, None)
     );
     assert_eq!(sample().day().band, [1.03, 1.03]);
@@ -16,9 +20,12 @@ fn defaults_apply_and_stated_values_replace_them() {
     let mut stated = sample().setting("Interface_Voltage_PU = [1, 1.02]\r\nprice_per_mwh = 7\n[forecast_error]\nload = 0.1\nsolar = 0\n");
     stated.settings.insert(0, '\u{feff}');
     let area = stated.area();
-    assert_eq!((area.band, area.price_per_mwh), (Some([1.0, 1.02]), 7.0));
     assert_eq!(
-        area.forecast_error,
+        (area.settings.band, area.settings.price_per_mwh),
+        (Some([1.0, 1.02]), 7.0)
+    );
+    assert_eq!(
+        area.settings.forecast_error,
         Some(ForecastError {
             load: 0.1,
             solar: 0.0

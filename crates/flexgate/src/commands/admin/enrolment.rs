@@ -85,8 +85,8 @@ impl Command {
                 let area = grid::Area::read(&area)?;
                 let enrol = Enrol {
                     terms: area::terms(&area),
-                    area: area.id,
-                    operator: area.operator,
+                    area: area.settings.id,
+                    operator: area.settings.operator,
                     fallback: Fallback {
                         base,
                         sections: section.into_iter().collect(),
