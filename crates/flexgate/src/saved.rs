@@ -1,20 +1,35 @@
-//! The folder that `summarize` writes, and `check` and `dispatch` read.
+//! The folder that `summarize` writes, and `check`, `dispatch` and `plot` read.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use certificate::{Certified, Evidence};
 use grid::{Area, Conditions, Day};
 use summary::Summary;
 
-const SUMMARY: &str = "summary.json";
+pub const SUMMARY: &str = "summary.json";
 const EVIDENCE: &str = "evidence.bin";
 
-/// A saved summary, with its area over the same periods. Nothing in it has been proved yet.
-pub struct Saved {
-    pub day: Day,
-    pub summary: Summary,
-    pub evidence: Evidence,
+/// Where an area and its saved summary are.
+#[derive(clap::Args)]
+pub struct Folders {
+    /// An area's folder
+    area: PathBuf,
+    /// The folder that summarize wrote
+    #[arg(long, value_name = "DIR")]
+    summary: PathBuf,
+}
+
+impl Folders {
+    /// The summary, with its area over the same periods. Nothing in it has been proved yet.
+    pub fn read(&self) -> anyhow::Result<(Day, Summary, Evidence)> {
+        let summary = read_summary(&self.summary.join(SUMMARY))?;
+        let evidence = read_with(&self.summary.join(EVIDENCE), |bytes| {
+            Ok(Evidence::from_bytes(bytes, None)?)
+        })?;
+        let conditions = Conditions::new(summary.periods[0].start, summary.periods.len());
+        Ok((Area::read(&self.area)?.day(&conditions)?, summary, evidence))
+    }
 }
 
 /// The evidence goes first, so that a new summary never stands without its proof.
@@ -28,21 +43,11 @@ pub fn write(folder: &Path, certified: &Certified) -> anyhow::Result<()> {
     write().with_context(|| format!("can't write to {}", folder.display()))
 }
 
-pub fn read(area: &Path, folder: &Path) -> anyhow::Result<Saved> {
-    let summary = read_with(&folder.join(SUMMARY), |bytes| {
+pub fn read_summary(file: &Path) -> anyhow::Result<Summary> {
+    read_with(file, |bytes| {
         let summary: Summary = serde_json::from_slice(bytes)?;
         summary.validate()?;
         Ok(summary)
-    })?;
-    let evidence = read_with(&folder.join(EVIDENCE), |bytes| {
-        Ok(Evidence::from_bytes(bytes, None)?)
-    })?;
-    let conditions = Conditions::new(summary.periods[0].start, summary.periods.len());
-    let day = Area::read(area)?.day(&conditions)?;
-    Ok(Saved {
-        day,
-        summary,
-        evidence,
     })
 }
 

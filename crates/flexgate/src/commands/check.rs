@@ -1,24 +1,15 @@
 //! `flexgate check`.
 
-use std::path::PathBuf;
-
-use crate::saved::{self, Saved};
+use crate::saved::{self, Folders};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// An area's folder
-    area: PathBuf,
-    /// The folder that summarize wrote
-    #[arg(long, value_name = "DIR")]
-    summary: PathBuf,
+    #[command(flatten)]
+    folders: Folders,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let Saved {
-        day,
-        summary,
-        evidence,
-    } = saved::read(&args.area, &args.summary)?;
+    let (day, summary, evidence) = args.folders.read()?;
     let certified = certificate::check(&day, summary, evidence)?;
     println!("Proved {}", saved::describe(certified.summary()));
     Ok(())

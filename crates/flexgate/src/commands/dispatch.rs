@@ -7,15 +7,12 @@ use anyhow::{Context, ensure};
 use grid::table::{Cell, Table, Writer};
 use grid::{Complex, Day};
 
-use crate::saved::{self, Saved};
+use crate::saved::Folders;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// An area's folder
-    area: PathBuf,
-    /// The folder that summarize wrote
-    #[arg(long, value_name = "DIR")]
-    summary: PathBuf,
+    #[command(flatten)]
+    folders: Folders,
     /// A table of time,p_mw,q_mvar with one row for each period
     #[arg(long, value_name = "FILE")]
     setpoints: PathBuf,
@@ -28,11 +25,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let Saved {
-        day,
-        summary,
-        evidence,
-    } = saved::read(&args.area, &args.summary)?;
+    let (day, summary, evidence) = args.folders.read()?;
     let exchanges = read_setpoints(&args.setpoints, &day)?;
     let voltage = args.interface_voltage.unwrap_or(day.middle_voltage());
     let outputs = certificate::dispatch(&day, &summary, &evidence, &exchanges, voltage)?;

@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use summary::Summary;
+
+use crate::saved;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -20,17 +21,15 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let mut file = args.summary;
     if file.is_dir() {
-        file.push("summary.json");
+        file.push(saved::SUMMARY);
     }
-    let bytes = grid::read_file(&file)?;
-    let read = || {
-        let summary: Summary = serde_json::from_slice(&bytes)?;
-        summary.validate()?;
-        let last = summary.periods.len() - 1;
-        ensure!(args.period <= last, "its periods are 0 to {last}");
-        Ok(summary)
-    };
-    let summary = read().with_context(|| file.display().to_string())?;
+    let summary = saved::read_summary(&file)?;
+    let last = summary.periods.len() - 1;
+    ensure!(
+        args.period <= last,
+        "{}: its periods are 0 to {last}",
+        file.display()
+    );
     let svg = plot::sheet(&summary, args.period).to_string();
     std::fs::write(&args.out, svg).with_context(|| args.out.display().to_string())
 }
