@@ -22,24 +22,10 @@
 use grid::{Day, PERIOD_HOURS, Period, Store};
 use serde::{Deserialize, Serialize};
 use summary::Link;
+pub use summary::columns::{BANKED, CHARGE, COLUMNS, FILLED, RELEASE, USE};
 
 use crate::witness::power_range;
 use crate::{Rejected, Role};
-
-pub const COLUMNS: [&str; 7] = [
-    "p_mw",
-    "q_mvar",
-    "energy_use",
-    "charge",
-    "release",
-    "banked",
-    "filled",
-];
-pub const USE: usize = 2;
-pub const CHARGE: usize = 3;
-pub const RELEASE: usize = 4;
-pub const BANKED: usize = 5;
-pub const FILLED: usize = 6;
 
 /// What the links keep back, as a share, for setpoints that pass them by the solver's tolerance.
 const RESERVE: f64 = 1e-4;

@@ -12,7 +12,6 @@ mod evidence;
 mod flows;
 pub mod outer;
 pub mod physics;
-pub mod polygon;
 mod sheet;
 mod spool;
 mod witness;
@@ -26,6 +25,7 @@ pub use energy::{Frame, Weights, headroom};
 pub use evidence::Evidence;
 pub use sheet::{Corner, Edge, Facet, Sheet};
 pub use spool::Spool;
+pub use summary::polygon;
 pub use witness::{Decoder, Ranges, Role, Witness, power_range};
 
 /// A summary that the checker has proved, with the evidence that the area keeps to itself.

@@ -163,7 +163,7 @@ fn error_share(summary: &Summary) -> f64 {
     let largest = |measure: fn(&summary::Period) -> f64| {
         summary.periods.iter().map(measure).fold(0.0, f64::max)
     };
-    let width = largest(|period| plot::shape::diameter(&plot::shape::slice(&period.outer, &[])));
+    let width = largest(|period| period.outer.slice(&[], 0.0).diameter());
     largest(|period| period.error_mva) / width
 }
 

@@ -2,6 +2,6 @@
 
 mod chart;
 mod figures;
-pub mod shape;
+mod shape;
 
 pub use figures::{day, energy, region, sheet};

@@ -1,6 +1,8 @@
 //! From facets to polygons in (P, Q). These are for looking at: nothing is certified by them.
 
+use grid::Complex;
 use microlp::{ComparisonOp, OptimizationDirection, Problem};
+use summary::polygon::Polygon;
 use summary::{Facets, Period};
 
 pub type Point = [f64; 2];
@@ -10,28 +12,13 @@ const FAR: f64 = 1e6;
 /// Ends the search for corners on a set that is nearly round.
 const MOST_CORNERS: usize = 200;
 
-/// The polygon of the (P, Q) that meet every facet when the further columns have these values.
+/// The corners of the (P, Q) that count as inside when the further columns have these values.
 pub fn slice(facets: &Facets, further: &[f64]) -> Vec<Point> {
-    let square = vec![[-FAR, -FAR], [FAR, -FAR], [FAR, FAR], [-FAR, FAR]];
-    facets.iter().fold(square, |polygon, (normal, bound)| {
-        let used: f64 = normal[2..].iter().zip(further).map(|(a, x)| a * x).sum();
-        let room = bound - used + summary::CONTAINMENT_TOLERANCE;
-        clip(&polygon, |[p, q]| normal[0] * p + normal[1] * q - room)
-    })
-}
-
-fn clip(polygon: &[Point], excess: impl Fn(Point) -> f64) -> Vec<Point> {
-    let mut kept = Vec::new();
-    for (&from, &to) in polygon.iter().zip(polygon.iter().cycle().skip(1)) {
-        let (a, b) = (excess(from), excess(to));
-        if a <= 0.0 {
-            kept.push(from);
-        }
-        if (a <= 0.0) != (b <= 0.0) {
-            kept.push([0, 1].map(|axis| from[axis] + (to[axis] - from[axis]) * a / (a - b)));
-        }
-    }
-    kept
+    let corners = facets.slice(further, summary::CONTAINMENT_TOLERANCE).0;
+    corners
+        .iter()
+        .map(|corner| [corner.re, corner.im])
+        .collect()
 }
 
 /// The point that goes furthest in a direction, with the further columns free and links left aside.
@@ -70,11 +57,8 @@ pub fn reach(period: &Period) -> Vec<Point> {
     corners
 }
 
-pub fn diameter(polygon: &[Point]) -> f64 {
-    let pairs = polygon
-        .iter()
-        .flat_map(|a| polygon.iter().map(|b| distance(*a, *b)));
-    pairs.fold(0.0, f64::max)
+fn diameter(corners: &[Point]) -> f64 {
+    Polygon(corners.iter().map(|&[p, q]| Complex::new(p, q)).collect()).diameter()
 }
 
 fn distance(a: Point, b: Point) -> f64 {

@@ -3,11 +3,13 @@
 //! These are the only things that leave an area or a scheduler. Units are MW, Mvar and MVA, and an
 //! exchange (P, Q) is positive from the transmission grid into the area.
 
+pub mod columns;
 mod containment;
 mod digest;
 mod encoding;
 mod facets;
 mod merkle;
+pub mod polygon;
 mod schedule;
 mod summary;
 
@@ -15,9 +17,9 @@ pub use containment::{CONTAINMENT_TOLERANCE, Outside};
 pub use digest::Digest;
 pub use encoding::{DecodeError, MAX_SUMMARY_BYTES};
 pub use facets::Facets;
+pub use grid::PERIOD;
+pub use grid::limits::PERIODS as MAX_PERIODS;
 pub use schedule::{
     Basis, Congestion, Costs, Delivery, FallbackReason, Header, Part, Schedule, ScheduleId,
 };
-pub use summary::{
-    Invalid, JsonFormat, Link, MAX_COLUMNS, MAX_PERIODS, PERIOD, Period, Quality, Summary, Term,
-};
+pub use summary::{Invalid, JsonFormat, Link, MAX_COLUMNS, Period, Quality, Summary, Term};

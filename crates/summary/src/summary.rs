@@ -2,15 +2,11 @@
 
 use std::fmt;
 
-use jiff::{SignedDuration, Timestamp};
+use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use crate::Facets;
+use crate::{Facets, MAX_PERIODS, PERIOD};
 
-/// The length of a period.
-pub const PERIOD: SignedDuration = SignedDuration::from_mins(15);
-/// A week.
-pub const MAX_PERIODS: usize = 672;
 pub const MAX_COLUMNS: usize = 32;
 /// Far past any real exchange, and small enough that no dot product overflows.
 const MAX_MAGNITUDE: f64 = 1e12;

@@ -7,22 +7,9 @@ use std::f64::consts::TAU;
 use jiff::Timestamp;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use summary::columns::{BANKED, CHARGE, COLUMNS, FILLED, RELEASE, USE};
 use summary::{Facets, JsonFormat, Link, PERIOD, Period, Quality, Summary};
 
-const COLUMNS: [&str; 7] = [
-    "p_mw",
-    "q_mvar",
-    "energy_use",
-    "charge",
-    "release",
-    "banked",
-    "room_used",
-];
-const USE: usize = 2;
-const CHARGE: usize = 3;
-const RELEASE: usize = 4;
-const BANKED: usize = 5;
-const ROOM_USED: usize = 6;
 const DIRECTIONS: usize = 24;
 /// The stores' reach is concave in their energy use: the least of these intercepts and slopes.
 const REACHES: [(f64, f64); 4] = [(0.0, 12.0), (0.15, 6.0), (0.5, 2.0), (1.0, 0.0)];
@@ -97,17 +84,17 @@ fn links(periods: usize) -> Vec<Link> {
     }];
     for t in 0..periods {
         let mut banked = vec![(t, BANKED, 1.0), (t, CHARGE, -0.07), (t, RELEASE, 0.08)];
-        let mut room = vec![
-            (t, ROOM_USED, -1.0),
+        let mut filled = vec![
+            (t, FILLED, -1.0),
             (t, USE, 0.3),
             (t, CHARGE, 0.07),
             (t, RELEASE, -0.08),
         ];
         if t > 0 {
             banked.push((t - 1, BANKED, -1.0));
-            room.push((t - 1, ROOM_USED, 1.0));
+            filled.push((t - 1, FILLED, 1.0));
         }
-        links.extend([banked, room].map(|terms| Link { terms, max: 0.0 }));
+        links.extend([banked, filled].map(|terms| Link { terms, max: 0.0 }));
     }
     links
 }

@@ -15,14 +15,7 @@ pub fn full(day: &Day) -> Result<Certified, Error> {
 
 /// The exchanges that a period allows once its further columns are fixed.
 pub fn slice(period: &Period, further: &[f64]) -> Polygon {
-    Polygon::within(period.facets.iter().map(|(row, bound)| {
-        let fixed: f64 = row[2..]
-            .iter()
-            .zip(further)
-            .map(|(weight, value)| weight * value)
-            .sum();
-        (Complex::new(row[0], row[1]), bound - fixed)
-    }))
+    period.facets.slice(further, 0.0)
 }
 
 /// Setpoints on the boundary of each period's slice, for further columns that nearly fill a link.

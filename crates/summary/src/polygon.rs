@@ -2,6 +2,8 @@
 
 use grid::Complex;
 
+use crate::Facets;
+
 /// Half the side of the square from which polygons are cut, in MVA: beyond any area's exchange.
 const FAR: f64 = 1e6;
 
@@ -15,6 +17,7 @@ pub fn cross(a: Complex, b: Complex) -> f64 {
 }
 
 /// How far along the segment from `tail` to `head` the point nearest to `point` lies, from 0 to 1.
+#[inline]
 pub fn nearest_along(tail: Complex, head: Complex, point: Complex) -> f64 {
     let along = head - tail;
     (dot(point - tail, along) / along.norm_sqr().max(f64::MIN_POSITIVE)).clamp(0.0, 1.0)
@@ -63,11 +66,31 @@ impl Polygon {
             / 2.0
     }
 
+    /// The greatest distance between two corners.
+    pub fn diameter(&self) -> f64 {
+        let spans = self
+            .0
+            .iter()
+            .flat_map(|one| self.0.iter().map(move |other| one - other));
+        spans.map(Complex::norm).fold(0.0, f64::max)
+    }
+
     /// The distance from a point to the polygon's boundary.
     pub fn distance(&self, point: Complex) -> f64 {
         let gap = |(tail, head): (Complex, Complex)| {
             (tail + (head - tail) * nearest_along(tail, head, point) - point).norm_sqr()
         };
         self.sides().map(gap).fold(f64::INFINITY, f64::min).sqrt()
+    }
+}
+
+impl Facets {
+    /// The exchanges that pass no facet by more than `slack`, when the columns after P and Q have
+    /// the values `further`. Any that it leaves out count as zero.
+    pub fn slice(&self, further: &[f64], slack: f64) -> Polygon {
+        Polygon::within(self.iter().map(|(normal, bound)| {
+            let used: f64 = normal[2..].iter().zip(further).map(|(a, x)| a * x).sum();
+            (Complex::new(normal[0], normal[1]), bound - used + slack)
+        }))
     }
 }
