@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use summary::Digest;
 
 use crate::outer::Hint;
+use crate::packed::Packed;
 use crate::spool::{Blob, Saved};
-use crate::witness::Packed;
 use crate::{Frame, Rejected, Sheet, Spool};
 
 const MAGIC: &[u8; 4] = b"FGEV";

@@ -11,6 +11,7 @@ mod energy;
 mod evidence;
 mod flows;
 pub mod outer;
+mod packed;
 pub mod physics;
 mod sheet;
 mod spool;

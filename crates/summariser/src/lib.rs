@@ -10,6 +10,8 @@
 mod across;
 mod allowances;
 mod anchor;
+mod attempt;
+mod coarse;
 mod error;
 mod facets;
 mod hold;
@@ -21,19 +23,19 @@ mod poles;
 mod progress;
 mod retreat;
 mod reuse;
+mod run;
 mod sketch;
 mod walk;
 
-use certificate::{Certified, Checker, ProvenPeriod};
+use certificate::{Certified, ProvenPeriod, Spool};
 use grid::Day;
 use summary::Quality;
 
-use across::{Across, Traced};
 pub use error::Error;
 pub use hold::{Held, hold};
-use progress::Meter;
 pub use progress::Progress;
 pub use reuse::WarmStart;
+pub use run::Run;
 use walk::Job;
 
 /// A thread's first period starts cold, which a shorter walk wouldn't repay.
@@ -58,7 +60,7 @@ impl Default for Settings {
     }
 }
 
-/// What a quality and a tolerance come to.
+/// What a tolerance comes to.
 #[derive(Clone, Copy, Debug)]
 struct Effort {
     tolerance: f64,
@@ -69,32 +71,17 @@ struct Effort {
     settling_rounds: usize,
     /// The share of the day's energy that thin periods may need between them, even on plan.
     standing_use: f64,
-    /// Whether to offer the poles, and to tighten the outer bound.
-    is_full: bool,
 }
 
 impl Settings {
     fn effort(&self) -> Effort {
-        let tolerance = self.tolerance;
-        match self.quality {
-            Quality::Coarse => Effort {
-                tolerance,
-                reach: 0.6,
-                most_rings: 2,
-                most_probes: 9,
-                settling_rounds: 1,
-                standing_use: 0.6,
-                is_full: false,
-            },
-            Quality::Full => Effort {
-                tolerance,
-                reach: 0.998,
-                most_rings: 4,
-                most_probes: 8 * tracer::LANES,
-                settling_rounds: 4,
-                standing_use: 0.25,
-                is_full: true,
-            },
+        Effort {
+            tolerance: self.tolerance,
+            reach: 0.998,
+            most_rings: 4,
+            most_probes: 8 * tracer::LANES,
+            settling_rounds: 4,
+            standing_use: 0.25,
         }
     }
 }
@@ -106,57 +93,49 @@ pub fn summarise(
     warm: &mut WarmStart,
     progress: &dyn Progress,
 ) -> Result<Certified, Error> {
-    let (checker, mut model) = (
-        Checker::new(day)?.spooling_to(warm.spool.clone()),
-        tracer::Model::new(day),
-    );
-    for period in 0..day.periods {
-        if let Some(reserves) = checker.model().reserves(period) {
-            model.reserve(period, |limit| reserves.at(limit));
-        }
+    let run = Run::new(day, Spool::default(), progress)?;
+    match settings.quality {
+        Quality::Coarse => run.coarse(),
+        Quality::Full => run.full(settings, warm),
     }
-    let (meter, effort) = (Meter::new(progress, day.periods), settings.effort());
-    let anchor = anchor::find(day, &mut Across::new(&model, &meter))?;
-    let mut frames = allowances::frames(day, anchor.outputs);
-    let mut levels = allowances::levels(day, &frames, &effort);
-    allowances::rescale(&mut frames, &mut levels);
+}
 
-    let mut cold = WarmStart::default();
-    let warm = if effort.is_full { warm } else { &mut cold };
-    let proven = warm.carry(day, settings.tolerance, &checker, &mut frames);
-    let open = anchor
-        .centres
-        .into_iter()
-        .enumerate()
-        .filter(|(period, _)| proven[*period].is_none());
-    let open: Vec<_> = open.collect();
-    meter.finish(day.periods - open.len())?;
-    let job = Job {
-        day,
-        effort,
-        checker: &checker,
-        model: &model,
-        meter: &meter,
-        frames: &frames,
-        levels,
-        has_poles: effort.is_full && frames[0].pattern.iter().any(|energy| *energy > 0.0),
-        steps: sketch::steps(day),
-    };
-    for (period, fresh) in share_out(&job, open, settings.threads)? {
-        proven[period] = Some(fresh);
+impl Run<'_> {
+    /// The full summary, whatever quality `settings` name.
+    pub fn full(&self, settings: &Settings, warm: &mut WarmStart) -> Result<Certified, Error> {
+        let (day, effort) = (self.day, settings.effort());
+        let mut frames = allowances::frames(day, self.anchor.outputs.clone());
+        let mut levels = allowances::levels(day, &frames, &effort);
+        allowances::rescale(&mut frames, &mut levels);
+
+        let proven = warm.carry(day, settings.tolerance, &self.checker, &mut frames);
+        let open: Vec<usize> = (0..day.periods)
+            .filter(|&period| proven[period].is_none())
+            .collect();
+        self.meter.finish(day.periods - open.len())?;
+        let job = Job {
+            run: self,
+            effort,
+            frames: &frames,
+            levels,
+            has_poles: frames[0].pattern.iter().any(|energy| *energy > 0.0),
+        };
+        for (period, fresh) in share_out(&job, open, settings.threads)? {
+            proven[period] = Some(fresh);
+        }
+        let periods: Vec<ProvenPeriod> = proven.iter().flatten().cloned().collect();
+        Ok(self.checker.certify(Quality::Full, &periods)?)
     }
-    let periods: Vec<ProvenPeriod> = proven.iter().flatten().cloned().collect();
-    Ok(checker.certify(settings.quality, &periods)?)
 }
 
 /// Gives each thread a run of consecutive periods. The first failure stops them all.
 fn share_out(
     job: &Job,
-    mut periods: Vec<(usize, Traced)>,
+    mut periods: Vec<usize>,
     threads: usize,
 ) -> Result<Vec<(usize, ProvenPeriod)>, Error> {
     let length = periods.len().div_ceil(threads.max(1)).max(SHORTEST_WALK);
-    let walk = |run| job.walk(run).inspect_err(|_| job.meter.stop());
+    let walk = |run| job.walk(run).inspect_err(|_| job.run.meter.stop());
     let walks = std::thread::scope(|scope| {
         let mut others = Vec::new();
         while periods.len() > length {

@@ -13,8 +13,6 @@ const ENOUGH: f64 = 0.88;
 /// What one run leaves to speed up the next.
 #[derive(Clone, Debug, Default)]
 pub struct WarmStart {
-    /// Where the next run puts its evidence.
-    pub spool: certificate::Spool,
     start: Timestamp,
     tolerance: f64,
     periods: Vec<Option<ProvenPeriod>>,

@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use certificate::{Certified, Spool};
 use grid::Day;
-use summariser::{Settings, WarmStart};
+use summariser::{Run, Settings, WarmStart};
 use summary::Quality;
 use tokio::sync::oneshot;
 
@@ -78,7 +78,7 @@ impl Solver {
         std::thread::spawn(move || {
             lower_priority(quality);
             let mut warm = warm.lock().unwrap_or_else(PoisonError::into_inner);
-            warm.spool = Spool::in_folder(&pages).unwrap_or_default();
+            let spool = Spool::in_folder(&pages).unwrap_or_default();
             let pace = Pace::new(slow_file);
             let progress = |done: usize, periods: usize| {
                 pace.sleep();
@@ -88,7 +88,10 @@ impl Solver {
                 nearly_done.store(2 * done > periods, Relaxed);
                 ControlFlow::Continue(())
             };
-            let certified = summariser::summarise(&day, &settings, &mut warm, &progress);
+            let certified = Run::new(&day, spool, &progress).and_then(|run| match quality {
+                Quality::Coarse => run.coarse(),
+                Quality::Full => run.full(&settings, &mut warm),
+            });
             drop(warm);
             let outcome = certified
                 .map_err(|error| error.to_string())

@@ -8,7 +8,7 @@ use num_complex::Complex32;
 
 use super::search::Spot;
 use crate::evidence::Page;
-use crate::witness::Unpacked;
+use crate::packed::Unpacked;
 use crate::{Decoder, Evidence, Frame, Sheet, Witness};
 
 /// Where a device stood at the proof: among the devices, and among the stores.

@@ -1,0 +1,159 @@
+//! Takes a period's sketch to a proof, giving up as little of it as the checker needs.
+
+use certificate::physics::Prover;
+use certificate::polygon::Polygon;
+use certificate::{Facet, Frame, ProvenPeriod, ProvenSheet, Rejected, Sheet};
+use grid::Period;
+
+use crate::sketch::Sketch;
+use crate::{Error, Run, facets, retreat};
+
+/// The most of the day's energy that one period may need however it is scheduled.
+const MOST_STANDING_USE: f64 = 0.04;
+/// What all periods together may need beyond their own shares.
+const SPARE_USE: f64 = 0.2;
+const STRAINED_PULL: f64 = 0.05;
+
+/// Hears of each sheet that is proved, with its sketch.
+pub type Learn<'a> = &'a mut dyn FnMut(&Sketch, &Sheet);
+
+/// One thread's attempts, over a run of periods.
+pub struct Attempts<'a> {
+    run: &'a Run<'a>,
+    frames: &'a [Frame],
+    prover: Prover<'a>,
+    /// What the last thin period needed.
+    last_nudge_mva: f64,
+    /// The share of the day's energy that thin periods may need between them, even on plan.
+    standing_use: f64,
+    /// The share of the day's energy that its periods may still need beyond their own shares.
+    spare_use: f64,
+}
+
+/// A period that is ready for the checker to bound.
+pub struct Attempt {
+    proven: ProvenSheet,
+    facets: Vec<Facet>,
+    /// Within its walls, in MVA².
+    pub area: f64,
+    /// The standing use that it needs beyond its own share.
+    spare_use: f64,
+}
+
+/// Why an attempt at a proof failed.
+pub enum Setback {
+    /// The set has no inside. Across the band, its centre's exchange swings by this many MVA.
+    Thin(f64),
+    /// The same, but after the proof had to pull the rings far in. A smaller copy strains it less.
+    Strained(f64),
+    Rejected(Rejected),
+}
+
+impl<'a> Attempts<'a> {
+    pub fn new(run: &'a Run<'a>, frames: &'a [Frame], standing_use: f64, periods: usize) -> Self {
+        Self {
+            run,
+            frames,
+            prover: Prover::new(run.checker.model()),
+            last_nudge_mva: 0.0,
+            standing_use,
+            spare_use: SPARE_USE * periods as f64 / run.day.periods as f64,
+        }
+    }
+
+    /// Settles on an attempt, and has the checker bound it.
+    pub fn accept(&mut self, attempt: Attempt) -> Result<ProvenPeriod, Error> {
+        self.spare_use -= attempt.spare_use;
+        Ok(self.run.checker.bound(attempt.proven, attempt.facets)?)
+    }
+
+    /// Proves a sketch. One that can't be proved is shrunk, and one with no inside is nudged.
+    pub fn prove(
+        &mut self,
+        period: usize,
+        figures: &Period,
+        traced: &Sketch,
+        learn: Learn,
+    ) -> Result<Attempt, Error> {
+        let mut setback = match self.attempt(period, figures, traced, learn) {
+            Ok(proven) => return Ok(proven),
+            Err(setback) => setback,
+        };
+        if !matches!(setback, Setback::Thin(_)) {
+            for retreat in retreat::shrinking() {
+                self.run.meter.pulse()?;
+                match self.attempt(period, figures, &traced.retreated(retreat), learn) {
+                    Ok(proven) => return Ok(proven),
+                    Err(next) => setback = next,
+                }
+                if let Setback::Thin(_) = setback {
+                    break;
+                }
+            }
+        }
+        let swing = match setback {
+            Setback::Thin(swing) | Setback::Strained(swing) => swing,
+            Setback::Rejected(cause) => return Err(cause.into()),
+        };
+        // Thin periods come in runs, so start just short of what the last one needed.
+        let retreats = retreat::nudging(swing, self.run.checker.most_nudge_mva());
+        let least_mva = 0.4 * self.last_nudge_mva.min(self.run.checker.most_nudge_mva());
+        for retreat in retreats
+            .into_iter()
+            .filter(|retreat| retreat.nudge_mva >= least_mva)
+        {
+            self.run.meter.pulse()?;
+            if let Ok(proven) = self.attempt(period, figures, &traced.retreated(retreat), learn) {
+                self.last_nudge_mva = retreat.nudge_mva;
+                return Ok(proven);
+            }
+        }
+        Err(Error::TooRigid { period })
+    }
+
+    pub fn attempt(
+        &mut self,
+        period: usize,
+        figures: &Period,
+        sketch: &Sketch,
+        learn: Learn,
+    ) -> Result<Attempt, Setback> {
+        let Run {
+            day,
+            checker,
+            steps,
+            ..
+        } = self.run;
+        let draft = sketch.draft(day, figures, &self.frames[period], steps);
+        let proven = checker
+            .prove(&mut self.prover, period, draft)
+            .map_err(Setback::Rejected)?;
+        let sheet = proven.sheet();
+        learn(sketch, sheet);
+        let [low, high] = sheet.corners[0].exchange;
+        let swing = (high - low).norm() / 2.0 + sheet.corners[0].error;
+        let of_rings = &sheet.corners[..sheet.corners.len() - sheet.poles.len()];
+        let mean_pull =
+            of_rings.iter().map(|corner| corner.pull).sum::<f64>() / of_rings.len() as f64;
+        let setback = || {
+            if mean_pull > STRAINED_PULL {
+                Setback::Strained(swing)
+            } else {
+                Setback::Thin(swing)
+            }
+        };
+        // Each period has its share of the standing use, and a few may draw on the spare.
+        let own_use = self.standing_use / day.periods as f64;
+        let most_use = (own_use + self.spare_use).min(own_use.max(MOST_STANDING_USE));
+        let chosen = facets::choose(sheet, own_use).filter(|(_, least)| *least <= most_use);
+        let (facets, least) = chosen.ok_or_else(setback)?;
+        let walls = facets.iter().filter(|facet| facet.slope == 0.0);
+        let area = Polygon::within(walls.map(|wall| wall.side(0.0))).area();
+        Ok(Attempt {
+            proven,
+            facets,
+            area,
+            spare_use: (least - own_use).max(0.0),
+        })
+    }
+}

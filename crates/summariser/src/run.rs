@@ -1,0 +1,71 @@
+//! What a day's coarse and full summaries both need, worked out once.
+
+use certificate::{Checker, Role, Spool};
+use grid::{Complex, Day, Period};
+
+use crate::across::Across;
+use crate::anchor::{self, Anchor};
+use crate::progress::Meter;
+use crate::sketch::{self, Point};
+use crate::{Error, Progress};
+
+/// A day that is ready for [`Run::coarse`], [`Run::full`], or one and then the other.
+pub struct Run<'a> {
+    pub(crate) day: &'a Day,
+    pub(crate) checker: Checker<'a>,
+    pub(crate) model: tracer::Model,
+    pub(crate) meter: Meter<'a>,
+    pub(crate) anchor: Anchor,
+    /// Each device's step between positions.
+    pub(crate) steps: Vec<f32>,
+}
+
+impl<'a> Run<'a> {
+    /// Fails if some period has no feasible dispatch. Both summaries' evidence goes to `spool`.
+    pub fn new(day: &'a Day, spool: Spool, progress: &'a dyn Progress) -> Result<Self, Error> {
+        let checker = Checker::new(day)?.spooling_to(spool);
+        let mut model = tracer::Model::new(day);
+        for period in 0..day.periods {
+            if let Some(reserves) = checker.model().reserves(period) {
+                model.reserve(period, |limit| reserves.at(limit));
+            }
+        }
+        let meter = Meter::new(progress, day.periods);
+        let anchor = anchor::find(day, &mut Across::new(&model, &meter))?;
+        Ok(Self {
+            day,
+            checker,
+            model,
+            meter,
+            anchor,
+            steps: sketch::steps(day),
+        })
+    }
+
+    /// A period's dispatch with slack at every limit.
+    pub(crate) fn centre(&self, period: usize) -> Point {
+        let witness = self.anchor.centres[period].witness.clone();
+        Point::new(self.day, Role::Share(0.0), witness)
+    }
+
+    /// The plan as a point, where it uses no energy and the network carries it.
+    pub(crate) fn on_plan(&self, period: usize, figures: &Period) -> Option<Point> {
+        let planned = self.checker.planned(period);
+        let mut stores = self.day.stores.iter().zip(&self.anchor.outputs[period]);
+        (planned.is_feasible && stores.all(|(store, anchor)| store.plan[period] == *anchor)).then(
+            || Point {
+                role: Role::Share(0.0),
+                ends: vec![
+                    figures
+                        .plan
+                        .iter()
+                        .map(|output| [output.re as f32, output.im as f32])
+                        .collect(),
+                ],
+                exchange: planned.exchange,
+                nudge: Complex::ZERO,
+                hint: None,
+            },
+        )
+    }
+}
