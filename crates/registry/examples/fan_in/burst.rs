@@ -5,12 +5,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;
 
 use crate::Figures;
 
-const SMALL_WRITE_EVERY: Duration = Duration::from_millis(10);
+pub const SMALL_WRITE_EVERY: Duration = Duration::from_millis(10);
 
 /// Runs the small writes and their connections. They come from other processes in real life, so
 /// they mustn't queue behind this one's own work on the uploads.
@@ -22,49 +23,75 @@ pub static APART: LazyLock<Runtime> = LazyLock::new(|| {
     runtime.expect("a thread can be started")
 });
 
+/// A call whose time is taken.
+pub trait Call: Future<Output = Result<()>> + Send + 'static {}
+
+impl<F: Future<Output = Result<()>> + Send + 'static> Call for F {}
+
+/// How long each call of a burst took, in ms.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Times {
+    pub uploads: Vec<f64>,
+    pub small_writes: Vec<f64>,
+}
+
+impl Times {
+    pub fn figures(mut self) -> Figures {
+        let mut upload = |share| quantile(&mut self.uploads, share);
+        let mut small = |share| quantile(&mut self.small_writes, share);
+        vec![
+            ("all saved, ms", upload(1.0)),
+            ("one upload, p50, ms", upload(0.5)),
+            ("a small write meanwhile, p50, ms", small(0.5)),
+            ("a small write meanwhile, p99, ms", small(0.99)),
+        ]
+    }
+}
+
 /// Starts all the uploads at once. Until they are done, starts a small write every 10 ms, whether
 /// or not the last has been answered.
-pub async fn run<U, W>(
-    uploads: impl IntoIterator<Item = U>,
+pub async fn run<W: Call>(
+    uploads: impl IntoIterator<Item = impl Call>,
+    small_write: impl FnMut(usize) -> W,
+) -> Result<Figures> {
+    let times = run_paced(uploads, small_write, Duration::ZERO, SMALL_WRITE_EVERY);
+    Ok(times.await?.figures())
+}
+
+/// [`run`], with the `first` small write after that long, and then one `every` so often.
+pub async fn run_paced<W: Call>(
+    uploads: impl IntoIterator<Item = impl Call>,
     mut small_write: impl FnMut(usize) -> W,
-) -> Result<Figures>
-where
-    U: Future<Output = Result<()>> + Send + 'static,
-    W: Future<Output = Result<()>> + Send + 'static,
-{
+    first: Duration,
+    every: Duration,
+) -> Result<Times> {
     let start = Instant::now();
-    let uploads: Vec<_> = uploads.into_iter().map(timed).collect();
+    let uploads = uploads.into_iter().map(|call| timed_from(start, call));
+    let uploads = uploads.collect();
     let mut small_writes = Vec::new();
     let probing = async {
-        let mut ticks = tokio::time::interval(SMALL_WRITE_EVERY);
+        let mut ticks = tokio::time::interval_at((start + first).into(), every);
         loop {
             ticks.tick().await;
             let _apart = APART.enter();
             small_writes.push(timed(small_write(small_writes.len())));
         }
     };
-    let mut uploads = tokio::select! {
+    let uploads = tokio::select! {
         times = all(uploads) => times?,
         never = probing => never,
     };
-    let total = millis(start.elapsed());
-    let mut small_writes = all(small_writes).await?;
-    Ok(vec![
-        ("all saved, ms", total),
-        ("one upload, p50, ms", quantile(&mut uploads, 0.5)),
-        (
-            "a small write meanwhile, p50, ms",
-            quantile(&mut small_writes, 0.5),
-        ),
-        (
-            "a small write meanwhile, p99, ms",
-            quantile(&mut small_writes, 0.99),
-        ),
-    ])
+    Ok(Times {
+        uploads,
+        small_writes: all(small_writes).await?,
+    })
 }
 
-pub fn timed(call: impl Future<Output = Result<()>> + Send + 'static) -> JoinHandle<Result<f64>> {
-    let start = Instant::now();
+pub fn timed(call: impl Call) -> JoinHandle<Result<f64>> {
+    timed_from(Instant::now(), call)
+}
+
+fn timed_from(start: Instant, call: impl Call) -> JoinHandle<Result<f64>> {
     tokio::spawn(async move { call.await.map(|()| millis(start.elapsed())) })
 }
 
@@ -78,5 +105,6 @@ pub fn millis(time: Duration) -> f64 {
 
 pub fn quantile(values: &mut [f64], share: f64) -> f64 {
     values.sort_by(f64::total_cmp);
-    values[((values.len() - 1) as f64 * share).round() as usize]
+    let index = (values.len().saturating_sub(1) as f64 * share).round() as usize;
+    values.get(index).copied().unwrap_or(f64::NAN)
 }

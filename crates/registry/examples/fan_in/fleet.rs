@@ -30,17 +30,30 @@ pub fn name(area: usize) -> String {
     format!("a{area:04}")
 }
 
-/// Valid summaries of about this size: in each period, a polygon around the origin.
 pub fn summaries(areas: usize, bytes: usize) -> Vec<Bytes> {
-    let sides = (bytes / PERIODS).saturating_sub(80) / size_of::<[f64; 3]>();
+    let areas = (0..areas).map(name);
+    areas.map(|area| summary(&area, START, bytes)).collect()
+}
+
+/// A valid summary of about this size.
+pub fn summary(area: &str, start: Timestamp, bytes: usize) -> Bytes {
+    const TRIAL_SIDES: usize = 100;
+    let sides = TRIAL_SIDES * bytes / polygons(area, start, TRIAL_SIDES).len();
+    let sides = sides * bytes / polygons(area, start, sides.max(3)).len();
+    polygons(area, start, sides.max(3)).into()
+}
+
+/// A summary whose set in each period is a polygon around the origin.
+fn polygons(area: &str, start: Timestamp, sides: usize) -> Vec<u8> {
     let period = |index| {
         let mut facets = Facets::new(2);
-        for side in 0..sides.max(3) {
-            let (sin, cos) = (TAU * side as f64 / sides as f64).sin_cos();
+        let turn: f64 = rand::random();
+        for side in 0..sides {
+            let (sin, cos) = (TAU * (side as f64 + turn) / sides as f64).sin_cos();
             facets.push(&[cos, sin], rand::rng().random_range(5.0..5.001));
         }
         Period {
-            start: START + PERIOD * index as i32,
+            start: start + PERIOD * index as i32,
             plan: [0.0; 2],
             columns: vec!["p_mw".into(), "q_mvar".into()],
             facets,
@@ -49,17 +62,15 @@ pub fn summaries(areas: usize, bytes: usize) -> Vec<Bytes> {
             tolerance_mva: None,
         }
     };
-    let summary = |area| Summary {
+    let summary = Summary {
         format: Default::default(),
-        area: name(area),
+        area: area.into(),
         quality: Quality::Full,
         interface_voltage_pu: [1.0, 1.01],
         periods: (0..PERIODS).map(period).collect(),
         links: Vec::new(),
     };
-    (0..areas)
-        .map(|area| summary(area).encode().into())
-        .collect()
+    summary.encode()
 }
 
 /// A running cluster. It has a few more areas than were asked for, for the small writes.

@@ -7,6 +7,7 @@ mod burst;
 mod clients;
 mod etcd;
 mod fleet;
+mod remote;
 mod replay;
 mod servers;
 
@@ -49,6 +50,13 @@ struct Args {
 enum Mode {
     /// Replay a drill's summaries from many more clients, with a real scheduler
     Replay(replay::Replay),
+    /// Send one machine's share of the burst to a registry elsewhere, and print its times as JSON
+    Share(remote::Share),
+    /// Give the figures of a whole burst, from what each machine printed
+    Total {
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+    },
 }
 
 /// Named measurements, in the order to print them.
@@ -62,6 +70,18 @@ fn main() -> Result<()> {
     let runtime = tokio::runtime::Runtime::new()?;
     let (summaries, interfaces) = match &args.mode {
         Some(Mode::Replay(replay)) => replay.load()?,
+        Some(Mode::Share(share)) => {
+            let times = runtime.block_on(share.run(args.kilobytes * 1000))?;
+            println!("{}", serde_json::to_string(&times)?);
+            return Ok(());
+        }
+        Some(Mode::Total { files }) => {
+            let times = remote::total(files)?;
+            let (uploads, small) = (times.uploads.len(), times.small_writes.len());
+            let name = format!("{uploads} summaries and {small} small writes");
+            print(&name, &[times.figures()]);
+            return Ok(());
+        }
         None => (
             fleet::summaries(args.areas, args.kilobytes * 1000),
             String::new(),
