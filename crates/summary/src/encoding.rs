@@ -1,217 +1,190 @@
 //! The binary form of a summary, which the registry stores and addresses by its digest.
 //!
-//! It is lossless and little-endian. A list of numbers takes four bytes each where every one is
-//! exactly an `f32`, so a producer that rounds inwards to `f32` halves its size.
+//! It is lossless. Each column of a period's facets is [`Packed`] on its own, so a producer that
+//! rounds a column inwards to multiples of a power of two makes it several times smaller.
 
-use bytes::{Buf, BufMut};
 use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
 
+use crate::envelope::Envelope;
+use crate::packing::Packed;
 use crate::{
-    Facets, Invalid, JsonFormat, Link, MAX_COLUMNS, MAX_PERIODS, Period, Quality, Summary,
+    DecodeError, Facets, JsonFormat, Link, MAX_COLUMNS, MAX_PERIODS, Period, Quality, Summary,
 };
 
 pub const MAX_SUMMARY_BYTES: usize = 4_000_000;
-const MAGIC: [u8; 4] = *b"FGSM";
-const VERSION: u8 = 1;
+/// Equal numbers pack into almost nothing, so their count needs a limit of its own.
+const MAX_NUMBERS: usize = 1_000_000;
+const ENVELOPE: Envelope = Envelope {
+    magic: *b"FGSM",
+    version: 2,
+};
 
-#[derive(Clone, Debug, PartialEq, thiserror::Error)]
-pub enum DecodeError {
-    #[error("the summary has {0} bytes, and the limit is {MAX_SUMMARY_BYTES}")]
-    TooLarge(usize),
-    #[error("format {0} needs a newer flexgate")]
-    Version(u8),
-    #[error("the bytes are malformed: {0}")]
-    Malformed(&'static str),
-    #[error(transparent)]
-    Invalid(#[from] Invalid),
+#[derive(Serialize, Deserialize)]
+struct StoredSummary {
+    area: String,
+    quality: Quality,
+    interface_voltage_pu: [f64; 2],
+    periods: Vec<StoredPeriod>,
+    /// Each link's number of terms, and its `max`.
+    links: Table,
+    /// Every link's terms, end to end.
+    terms: Table,
 }
 
-const CUT_SHORT: DecodeError = DecodeError::Malformed("they end too soon");
+#[derive(Serialize, Deserialize)]
+struct StoredPeriod {
+    start_s: i64,
+    plan: [f64; 2],
+    /// Empty if they are the last period's.
+    columns: Vec<String>,
+    facets: Table,
+    outer: Table,
+    error_mva: f64,
+    tolerance_mva: Option<f64>,
+}
 
-impl From<bytes::TryGetError> for DecodeError {
-    fn from(_: bytes::TryGetError) -> Self {
-        CUT_SHORT
-    }
+/// Rows of equal length, column by column.
+#[derive(Serialize, Deserialize)]
+struct Table {
+    rows: usize,
+    columns: Vec<Packed>,
 }
 
 impl Summary {
     /// Encodes a summary that passes [`Summary::validate`].
     pub fn encode(&self) -> Vec<u8> {
-        let mut out = MAGIC.to_vec();
-        out.put_u8(VERSION);
-        put_name(&mut out, &self.area);
-        out.put_u8(u8::from(self.quality == Quality::Full));
-        put_numbers(&mut out, &self.interface_voltage_pu);
-        out.put_u32_le(self.periods.len() as u32);
-        for period in &self.periods {
-            put_period(&mut out, period);
-        }
-        out.put_u32_le(self.links.len() as u32);
-        for link in &self.links {
-            put_link(&mut out, link);
-        }
-        out
+        let mut last_columns = &[][..];
+        let periods = self.periods.iter().map(|period| {
+            let is_new = std::mem::replace(&mut last_columns, &period.columns) != period.columns;
+            StoredPeriod {
+                start_s: period.start.as_second(),
+                plan: period.plan,
+                columns: if is_new {
+                    period.columns.clone()
+                } else {
+                    Vec::new()
+                },
+                facets: Table::of_facets(&period.facets),
+                outer: Table::of_facets(&period.outer),
+                error_mva: period.error_mva,
+                tolerance_mva: period.tolerance_mva,
+            }
+        });
+        let links = self.links.iter();
+        let heads = (links.clone()).flat_map(|link| [link.terms.len() as f64, link.max]);
+        let terms = links.flat_map(|link| &link.terms);
+        let terms = terms.flat_map(|&(period, column, a)| [period as f64, column as f64, a]);
+        ENVELOPE.seal(&StoredSummary {
+            area: self.area.clone(),
+            quality: self.quality,
+            interface_voltage_pu: self.interface_voltage_pu,
+            periods: periods.collect(),
+            links: Table::new(&heads.collect::<Vec<_>>(), 2),
+            terms: Table::new(&terms.collect::<Vec<_>>(), 3),
+        })
     }
 
-    /// Decodes and validates untrusted bytes, in time and memory proportional to their length.
-    pub fn decode(mut bytes: &[u8]) -> Result<Self, DecodeError> {
+    /// Decodes and validates untrusted bytes, in bounded time and memory.
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         if bytes.len() > MAX_SUMMARY_BYTES {
             return Err(DecodeError::TooLarge(bytes.len()));
         }
-        let input = &mut bytes;
-        expect_format(input, MAGIC, VERSION)?;
+        let stored: StoredSummary = ENVELOPE.open(bytes)?;
+        stored.check_size()?;
         let summary = Self {
             format: JsonFormat,
-            area: get_name(input)?,
-            quality: match input.try_get_u8()? {
-                0 => Quality::Coarse,
-                1 => Quality::Full,
-                _ => return Err(DecodeError::Malformed("the quality is unknown")),
-            },
-            interface_voltage_pu: get_numbers(input)?.try_into().map_err(|_| MISCOUNTED)?,
-            periods: get_list(input, MAX_PERIODS, get_period)?,
-            links: get_list(input, usize::MAX, get_link)?,
+            area: stored.area,
+            quality: stored.quality,
+            interface_voltage_pu: stored.interface_voltage_pu,
+            periods: periods(stored.periods)?,
+            links: links(&stored.links, &stored.terms)?,
         };
-        if !input.is_empty() {
-            return Err(DecodeError::Malformed("they go on past the end"));
-        }
         summary.validate()?;
         Ok(summary)
     }
 }
 
-const MISCOUNTED: DecodeError = DecodeError::Malformed("a list has the wrong length");
-
-pub(crate) fn expect_format(
-    input: &mut &[u8],
-    magic: [u8; 4],
-    version: u8,
-) -> Result<(), DecodeError> {
-    if take(input, magic.len())? != magic {
-        return Err(DecodeError::Malformed("they are of another kind"));
-    }
-    match input.try_get_u8()? {
-        found if found == version => Ok(()),
-        found => Err(DecodeError::Version(found)),
-    }
-}
-
-fn put_period(out: &mut Vec<u8>, period: &Period) {
-    out.put_i64_le(period.start.as_second());
-    let mut scalars = vec![period.plan[0], period.plan[1], period.error_mva];
-    scalars.extend(period.tolerance_mva);
-    put_numbers(out, &scalars);
-    out.put_u32_le(period.columns.len() as u32);
-    for name in &period.columns {
-        put_name(out, name);
-    }
-    put_numbers(out, period.facets.values());
-    put_numbers(out, period.outer.values());
-}
-
-fn get_period(input: &mut &[u8]) -> Result<Period, DecodeError> {
-    let start = Timestamp::from_second(input.try_get_i64_le()?)
-        .map_err(|_| DecodeError::Malformed("a time is out of range"))?;
-    let (plan, error_mva, tolerance_mva) = match get_numbers(input)?[..] {
-        [p, q, error] => ([p, q], error, None),
-        [p, q, error, tolerance] => ([p, q], error, Some(tolerance)),
-        _ => return Err(MISCOUNTED),
-    };
-    let columns = get_list(input, MAX_COLUMNS, get_name)?;
-    Ok(Period {
-        start,
-        plan,
-        facets: get_facets(input, columns.len())?,
-        outer: get_facets(input, 2)?,
-        columns,
-        error_mva,
-        tolerance_mva,
-    })
-}
-
-fn get_facets(input: &mut &[u8], columns: usize) -> Result<Facets, DecodeError> {
-    let values = get_numbers(input)?;
-    if values.len() % (columns + 1) != 0 {
-        return Err(MISCOUNTED);
-    }
-    Ok(Facets::from_values(columns, values))
-}
-
-fn put_link(out: &mut Vec<u8>, link: &Link) {
-    out.put_f64_le(link.max);
-    let coefficients: Vec<f64> = link.terms.iter().map(|term| term.2).collect();
-    put_numbers(out, &coefficients);
-    for &(period, column, _) in &link.terms {
-        out.put_u16_le(period as u16);
-        out.put_u8(column as u8);
+impl StoredSummary {
+    fn check_size(&self) -> Result<(), DecodeError> {
+        let of_periods = self.periods.iter().flat_map(|p| [&p.facets, &p.outer]);
+        let tables = of_periods.chain([&self.links, &self.terms]);
+        let sizes = tables.map(|table| table.rows.saturating_mul(table.columns.len()));
+        if sizes.fold(0, usize::saturating_add) > MAX_NUMBERS {
+            return Err(DecodeError::Malformed("they hold over a million numbers"));
+        }
+        let name_bytes = |period: &StoredPeriod| period.columns.iter().map(String::len).sum();
+        let most_name_bytes = self.periods.iter().map(name_bytes).fold(0, usize::max);
+        if self.periods.len() > MAX_PERIODS || most_name_bytes > MAX_COLUMNS * usize::from(u8::MAX)
+        {
+            return Err(DecodeError::Malformed(
+                "they hold too many periods or columns",
+            ));
+        }
+        Ok(())
     }
 }
 
-fn get_link(input: &mut &[u8]) -> Result<Link, DecodeError> {
-    let max = input.try_get_f64_le()?;
-    let terms = get_numbers(input)?
-        .into_iter()
-        .map(|a| {
-            Ok((
-                input.try_get_u16_le()?.into(),
-                input.try_get_u8()?.into(),
-                a,
-            ))
+fn periods(stored: Vec<StoredPeriod>) -> Result<Vec<Period>, DecodeError> {
+    let mut columns = Vec::new();
+    let period = |stored: StoredPeriod| {
+        if !stored.columns.is_empty() {
+            columns = stored.columns;
+        }
+        Ok(Period {
+            start: Timestamp::from_second(stored.start_s)
+                .map_err(|_| DecodeError::Malformed("a time is out of range"))?,
+            plan: stored.plan,
+            facets: stored.facets.facets(columns.len())?,
+            outer: stored.outer.facets(2)?,
+            columns: columns.clone(),
+            error_mva: stored.error_mva,
+            tolerance_mva: stored.tolerance_mva,
         })
-        .collect::<Result<_, DecodeError>>()?;
-    Ok(Link { terms, max })
+    };
+    stored.into_iter().map(period).collect()
 }
 
-fn put_numbers(out: &mut Vec<u8>, numbers: &[f64]) {
-    let narrow = numbers.iter().all(|&x| f64::from(x as f32) == x);
-    out.put_u32_le(numbers.len() as u32);
-    if narrow {
-        out.put_u8(4);
-        out.extend(numbers.iter().flat_map(|&x| (x as f32).to_le_bytes()));
-    } else {
-        out.put_u8(8);
-        out.extend(numbers.iter().flat_map(|x| x.to_le_bytes()));
+fn links(heads: &Table, terms: &Table) -> Result<Vec<Link>, DecodeError> {
+    let (heads, terms) = (heads.values(2)?, terms.values(3)?);
+    let mut terms: &[[f64; 3]] = terms.as_chunks().0;
+    let link = |&[count, max]: &[f64; 2]| {
+        let own = terms.split_off(..count as usize).ok_or(MISSHAPEN)?;
+        let term = |&[period, column, a]: &[f64; 3]| (period as usize, column as usize, a);
+        let terms = own.iter().map(term).collect();
+        Ok(Link { terms, max })
+    };
+    heads.as_chunks().0.iter().map(link).collect()
+}
+
+const MISSHAPEN: DecodeError = DecodeError::Malformed("a table has the wrong shape");
+
+impl Table {
+    /// Takes rows of `width` numbers, laid end to end.
+    fn new(values: &[f64], width: usize) -> Self {
+        let column = |index| Packed::new(values.iter().skip(index).step_by(width).copied());
+        Self {
+            rows: values.len() / width,
+            columns: (0..width).map(column).collect(),
+        }
     }
-}
 
-fn get_numbers(input: &mut &[u8]) -> Result<Vec<f64>, DecodeError> {
-    let count = input.try_get_u32_le()? as usize;
-    let width = input.try_get_u8()?;
-    let bytes = take(input, count.saturating_mul(width.into()))?;
-    match width {
-        4 => Ok(from_chunks(bytes, |x| f32::from_le_bytes(x).into())),
-        8 => Ok(from_chunks(bytes, f64::from_le_bytes)),
-        _ => Err(DecodeError::Malformed("a number has an unknown width")),
+    fn of_facets(facets: &Facets) -> Self {
+        Self::new(facets.values(), facets.columns() + 1)
     }
-}
 
-fn from_chunks<const N: usize>(bytes: &[u8], read: impl Fn([u8; N]) -> f64) -> Vec<f64> {
-    bytes.as_chunks().0.iter().copied().map(read).collect()
-}
-
-fn put_name(out: &mut Vec<u8>, name: &str) {
-    out.put_u8(name.len() as u8);
-    out.put_slice(name.as_bytes());
-}
-
-fn get_name(input: &mut &[u8]) -> Result<String, DecodeError> {
-    let length = input.try_get_u8()?;
-    String::from_utf8(take(input, length.into())?.to_vec())
-        .map_err(|_| DecodeError::Malformed("a name is not UTF-8"))
-}
-
-fn get_list<T>(
-    input: &mut &[u8],
-    limit: usize,
-    get: fn(&mut &[u8]) -> Result<T, DecodeError>,
-) -> Result<Vec<T>, DecodeError> {
-    let count = input.try_get_u32_le()? as usize;
-    if count > limit {
-        return Err(DecodeError::Malformed("it has too many periods or columns"));
+    fn values(&self, width: usize) -> Result<Vec<f64>, DecodeError> {
+        if self.columns.len() != width {
+            return Err(MISSHAPEN);
+        }
+        let mut values = vec![0.0; self.rows * width];
+        for (index, column) in self.columns.iter().enumerate() {
+            column.unpack_into(values.get_mut(index..).unwrap_or_default(), width)?;
+        }
+        Ok(values)
     }
-    (0..count).map(|_| get(input)).collect()
-}
 
-fn take<'a>(input: &mut &'a [u8], length: usize) -> Result<&'a [u8], DecodeError> {
-    input.split_off(..length).ok_or(CUT_SHORT)
+    fn facets(&self, columns: usize) -> Result<Facets, DecodeError> {
+        Ok(Facets::from_values(columns, self.values(columns + 1)?))
+    }
 }

@@ -7,17 +7,21 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use jiff::Timestamp;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::expect_format;
+use crate::envelope::{Envelope, to_bytes};
 use crate::{DecodeError, Digest, Quality, merkle};
 
 pub type ScheduleId = Digest;
 
-const SCHEDULE_MAGIC: [u8; 4] = *b"FGSC";
-const DELIVERY_MAGIC: [u8; 4] = *b"FGDL";
-const VERSION: u8 = 1;
+const SCHEDULE: Envelope = Envelope {
+    magic: *b"FGSC",
+    version: 1,
+};
+const DELIVERY: Envelope = Envelope {
+    magic: *b"FGDL",
+    version: 1,
+};
 
 /// What every area is told. Keep it small: its size is multiplied by the fleet's.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -178,11 +182,13 @@ impl Schedule {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        encode(SCHEDULE_MAGIC, &(&self.header, &self.parts))
+        SCHEDULE.seal(&(&self.header, &self.parts))
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        decode(SCHEDULE_MAGIC, bytes).map(|(header, parts)| Self::new(header, parts))
+        SCHEDULE
+            .open(bytes)
+            .map(|(header, parts)| Self::new(header, parts))
     }
 
     fn position(&self, area: &str) -> Option<usize> {
@@ -206,11 +212,11 @@ impl Delivery {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        encode(DELIVERY_MAGIC, self)
+        DELIVERY.seal(self)
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        decode(DELIVERY_MAGIC, bytes)
+        DELIVERY.open(bytes)
     }
 }
 
@@ -219,21 +225,5 @@ fn identify(header: &Header, root: Digest) -> ScheduleId {
 }
 
 fn leaf(value: &impl Serialize) -> Digest {
-    merkle::leaf(&append(Vec::new(), value))
-}
-
-fn encode(magic: [u8; 4], value: &impl Serialize) -> Vec<u8> {
-    append([&magic[..], &[VERSION]].concat(), value)
-}
-
-fn append(bytes: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
-    postcard::to_extend(value, bytes).expect("these types always encode")
-}
-
-fn decode<T: DeserializeOwned>(magic: [u8; 4], mut bytes: &[u8]) -> Result<T, DecodeError> {
-    expect_format(&mut bytes, magic, VERSION)?;
-    match postcard::take_from_bytes(bytes) {
-        Ok((value, [])) => Ok(value),
-        _ => Err(DecodeError::Malformed("they are not a whole schedule")),
-    }
+    merkle::leaf(&to_bytes(value))
 }

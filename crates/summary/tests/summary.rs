@@ -31,13 +31,23 @@ fn both_encodings_are_lossless() {
 }
 
 #[test]
-fn later_formats_are_refused() {
+fn other_formats_are_refused() {
     let mut bytes = sample().encode();
-    bytes[4] = 2;
-    assert_eq!(Summary::decode(&bytes), Err(DecodeError::Version(2)));
+    for version in [1, 3] {
+        bytes[4] = version;
+        assert_eq!(Summary::decode(&bytes), Err(DecodeError::Version(version)));
+    }
     let json = serde_json::to_string(&sample()).unwrap();
     let later = json.replace("\"format\":1", "\"format\":2");
     assert!(serde_json::from_str::<Summary>(&later).is_err());
+}
+
+#[test]
+fn few_bytes_cannot_stand_for_a_huge_summary() {
+    let mut summary = sample();
+    summary.periods[0].facets = Facets::from_values(3, vec![0.0; 1_000_000]);
+    let refusal = Summary::decode(&summary.encode()).unwrap_err();
+    assert!(refusal.to_string().contains("over a million numbers"));
 }
 
 #[test]
