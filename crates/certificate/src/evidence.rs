@@ -11,7 +11,7 @@ use crate::spool::{Blob, Saved};
 use crate::{Frame, Rejected, Sheet, Spool};
 
 const MAGIC: &[u8; 4] = b"FGEV";
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 const DAMAGED: Rejected = Rejected::Unreadable("it is damaged");
 
 /// What an area needs to prove its summary again, and to follow setpoints within it.

@@ -1,136 +1,165 @@
-//! The stored form of a period's witnesses.
+//! The stored form of a period's witnesses, which are nearly all of an area's private file.
+//!
+//! Eight dispatches make a bundle, and a *column* is one device's P or Q in all of them. Columns
+//! repeat, since like devices on one feeder move together, and few need their positions' low bytes.
+//! So each is a tag, which names a column seen lately or says how many bytes a new one has. That is
+//! a third larger than zstd's output, for a twentieth of its time.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::OnceCell;
 
 use grid::Complex;
+use grid::lanes::dispatch;
 use serde::{Deserialize, Serialize};
-use zstd::bulk::{Compressor, Decompressor};
+use serde_bytes::ByteBuf;
 
 use crate::{Role, Witness};
 
-/// How many witnesses are compressed together. More are smaller, but a dispatch needs only a few.
-const BUNDLE: usize = 4;
+const BUNDLE: usize = size_of::<u64>();
+/// The tags of a new column, without and with its low bytes. Each lower tag is a place in [`Recent`].
+const NARROW: u8 = 254;
+const WIDE: u8 = 255;
 
-/// One period's witnesses, compressed: they are nearly all of an area's memory and private file.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Packed(Vec<Bundle>);
+/// The high bytes of a column's positions, and the low bytes.
+type Column = [u64; 2];
+
+/// The last column with each hash.
+struct Recent([Column; 256]);
+
+impl Recent {
+    const EMPTY: Self = Self([[0; 2]; 256]);
+
+    /// Returns the column's place, and whether it was there already.
+    #[inline(always)]
+    fn enter(&mut self, column: Column) -> (u8, bool) {
+        let hash = column[0].wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56;
+        let place = (hash as u8).min(NARROW - 1);
+        let [high, low] = std::mem::replace(&mut self.0[usize::from(place)], column);
+        (place, (high == column[0]) & (low == column[1]))
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Bundle {
+pub(crate) struct Packed {
     /// Each witness's role, number of ends and nudge.
     heads: Vec<(Role, u8, [f32; 2])>,
-    /// The high bytes of all positions, then the low bytes. Each device's lie together, since
-    /// they take few values and neighbouring devices often repeat them.
-    #[serde(with = "serde_bytes")]
-    bytes: Box<[u8]>,
+    /// Of all witnesses' ends in turn: each column's tag, and then the new columns' bytes.
+    bundles: Vec<ByteBuf>,
 }
 
 impl Packed {
+    /// Every end must have the same length.
     pub fn new(witnesses: &[Witness]) -> Self {
-        let mut zstd = Compressor::new(1).expect("1 is a valid level");
-        let bundles = witnesses.chunks(BUNDLE);
-        Self(
-            bundles
-                .map(|bundle| Bundle::new(bundle, &mut zstd))
-                .collect(),
-        )
+        let ends = witnesses.iter().flat_map(|witness| &witness.ends);
+        let ends: Vec<&[i16]> = ends.map(|end| &end[..]).collect();
+        let head = |witness: &Witness| (witness.role, witness.ends.len() as u8, witness.nudge);
+        Self {
+            heads: witnesses.iter().map(head).collect(),
+            bundles: ends.chunks(BUNDLE).map(|ends| pack(ends).into()).collect(),
+        }
     }
 
     pub fn unpack(self, devices: usize) -> Unpacked {
         Unpacked {
-            planes: vec![OnceCell::new(); self.0.len()],
-            bundles: self.0,
+            columns: vec![OnceCell::new(); self.bundles.len()],
+            packed: self,
             devices,
         }
     }
 }
 
-impl Bundle {
-    fn new(witnesses: &[Witness], zstd: &mut Compressor) -> Self {
-        let ends: Vec<&[i16]> = witnesses
-            .iter()
-            .flat_map(|witness| &witness.ends)
-            .map(|end| &end[..])
-            .collect();
-        let total = ends.iter().map(|end| end.len()).sum();
-        let mut planes = vec![0; 2 * total];
-        let (highs, lows) = planes.split_at_mut(total);
-        for (place, (highs, lows)) in highs
-            .chunks_mut(ends.len())
-            .zip(lows.chunks_mut(ends.len()))
-            .enumerate()
-        {
-            for ((high, low), end) in highs.iter_mut().zip(lows).zip(&ends) {
-                [*low, *high] = end[place].to_le_bytes();
+fn pack(ends: &[&[i16]]) -> Vec<u8> {
+    let count = ends[0].len();
+    let [mut highs, mut lows] = [0; 2].map(|zero: u64| vec![zero; count]);
+    dispatch!(_simd => {
+        for (end, shift) in ends.iter().zip((0..).step_by(8)) {
+            for ((high, low), &position) in highs.iter_mut().zip(&mut lows).zip(*end) {
+                *high |= u64::from(position as u16 >> 8) << shift;
+                *low |= u64::from(position as u8) << shift;
             }
         }
-        let compressed = zstd
-            .compress(&planes)
-            .expect("compressing in memory can't fail");
-        let head = |witness: &Witness| (witness.role, witness.ends.len() as u8, witness.nudge);
-        Self {
-            heads: witnesses.iter().map(head).collect(),
-            bytes: compressed.as_slice().into(),
-        }
+    });
+    let mut bytes = vec![0; count * (1 + size_of::<Column>())];
+    let (tags, news) = bytes.split_at_mut(count);
+    let (news, mut written, mut recent) = (news.as_chunks_mut().0, 0, Recent::EMPTY);
+    // Whether a column is new can't be predicted, so this writes every one and doesn't branch.
+    for ((tag, high), low) in tags.iter_mut().zip(highs).zip(lows) {
+        let ((place, is_known), is_wide) = (recent.enter([high, low]), low != 0);
+        news[written..written + 2].copy_from_slice(&[high, low].map(u64::to_le_bytes));
+        written += usize::from(!is_known) << usize::from(is_wide);
+        *tag = std::hint::select_unpredictable(is_known, place, NARROW + u8::from(is_wide));
     }
-
-    fn planes(&self, devices: usize) -> Option<Vec<u8>> {
-        // Making one asks the processor for its features, which is slow in a virtual machine.
-        thread_local!(static ZSTD: RefCell<Decompressor<'static>> = RefCell::default());
-        let length = 4 * devices * count_ends(&self.heads);
-        let planes = ZSTD.with_borrow_mut(|zstd| zstd.decompress(&self.bytes, length));
-        planes.ok().filter(|planes| planes.len() == length)
-    }
+    bytes.truncate(count + BUNDLE * written);
+    bytes
 }
 
-fn count_ends(heads: &[(Role, u8, [f32; 2])]) -> usize {
-    heads.iter().map(|head| usize::from(head.1)).sum()
+/// `None` unless the bytes hold exactly `count` columns.
+fn unpack(bytes: &[u8], count: usize) -> Option<Vec<Column>> {
+    let (tags, news) = bytes.split_at_checked(count)?;
+    let (words, mut read, mut recent) = (news.as_chunks().0, 0, Recent::EMPTY);
+    let word = |index: usize| words.get(index).map_or(0, |&it| u64::from_le_bytes(it));
+    let column = |&tag: &u8| {
+        let (is_new, is_wide) = (tag >= NARROW, tag == WIDE);
+        let new = [word(read), word(read + 1) * u64::from(is_wide)];
+        let column = std::hint::select_unpredictable(is_new, new, recent.0[usize::from(tag)]);
+        read += usize::from(is_new) + usize::from(is_wide);
+        recent.enter(column);
+        column
+    };
+    let columns = tags.iter().map(column).collect();
+    (BUNDLE * read == news.len()).then_some(columns)
 }
 
-/// Decompresses each bundle when one of its witnesses is first asked for.
+/// Unpacks each bundle when one of its witnesses is first asked for.
 pub(crate) struct Unpacked {
-    bundles: Vec<Bundle>,
-    planes: Vec<OnceCell<Option<Vec<u8>>>>,
+    packed: Packed,
+    columns: Vec<OnceCell<Option<Vec<Column>>>>,
     devices: usize,
 }
 
 impl Unpacked {
     pub fn nudge_mva(&self, slot: usize) -> Complex {
-        let (.., [p, q]) = self.bundles[slot / BUNDLE].heads[slot % BUNDLE];
+        let (.., [p, q]) = self.packed.heads[slot];
         Complex::new(p.into(), q.into())
     }
 
     /// `None` if its bytes are not a witness of this many devices.
     pub fn witness(&self, slot: usize) -> Option<Witness> {
-        let (bundle, within) = (self.bundles.get(slot / BUNDLE)?, slot % BUNDLE);
-        let &(role, ends, nudge) = bundle.heads.get(within)?;
-        let planes = self.planes[slot / BUNDLE].get_or_init(|| bundle.planes(self.devices));
-        let planes = planes.as_ref()?;
-        let (first, stride) = (
-            count_ends(&bundle.heads[..within]),
-            count_ends(&bundle.heads),
-        );
-        let (highs, lows) = planes.split_at(planes.len() / 2);
-        let end = |end: usize| {
-            let rows = highs.chunks_exact(stride).zip(lows.chunks_exact(stride));
-            rows.map(|(highs, lows)| i16::from_le_bytes([lows[end], highs[end]]))
-                .collect()
-        };
+        let heads = &self.packed.heads;
+        let &(role, ends, nudge) = heads.get(slot)?;
+        let first: usize = heads[..slot].iter().map(|head| usize::from(head.1)).sum();
+        let ends = (first..first + usize::from(ends)).map(|end| self.end(end));
         Some(Witness {
             role,
-            ends: (first..first + usize::from(ends)).map(end).collect(),
+            ends: ends.collect::<Option<_>>()?,
             nudge,
         })
     }
 
     pub fn witnesses(&self) -> Option<Vec<Witness>> {
-        let count = self.bundles.iter().map(|bundle| bundle.heads.len()).sum();
-        (0..count).map(|slot| self.witness(slot)).collect()
+        let slots = 0..self.packed.heads.len();
+        slots.map(|slot| self.witness(slot)).collect()
+    }
+
+    fn end(&self, index: usize) -> Option<Vec<i16>> {
+        let (bundle, shift) = (index / BUNDLE, 8 * (index % BUNDLE));
+        let bytes = self.packed.bundles.get(bundle)?;
+        let columns = self.columns[bundle].get_or_init(|| unpack(bytes, 2 * self.devices));
+        let columns = columns.as_ref()?;
+        let mut positions = vec![0; columns.len()];
+        dispatch!(_simd => {
+            for (position, [high, low]) in positions.iter_mut().zip(columns) {
+                *position = ((high >> shift) << 8 | (low >> shift) & 0xff) as i16;
+            }
+        });
+        Some(positions)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
     use super::{BUNDLE, Packed, Role, Witness};
 
     #[test]
@@ -147,5 +176,25 @@ mod tests {
         assert_eq!(unpack(2).witnesses().as_ref(), Some(&witnesses));
         assert_eq!(unpack(2).nudge_mva(5), witnesses[5].nudge_mva());
         assert_eq!((unpack(1).witness(0), unpack(3).witness(0)), (None, None));
+    }
+
+    proptest! {
+        #[test]
+        fn repeated_narrow_and_wide_columns_come_back_exactly(
+            kinds in vec((vec(any::<i16>(), 11), 0..3), 1..400),
+            picks in vec(any::<prop::sample::Index>(), 600),
+        ) {
+            let position = |pick: &prop::sample::Index, slot: usize| {
+                let (column, width) = pick.get(&kinds);
+                column[slot] & [!0, !0xff, 0xff][*width as usize]
+            };
+            let witness = |slot| Witness {
+                role: Role::Pole(0.5),
+                ends: vec![picks.iter().map(|pick| position(pick, slot)).collect()],
+                nudge: [0.0; 2],
+            };
+            let witnesses: Vec<_> = (0..11).map(witness).collect();
+            prop_assert_eq!(Packed::new(&witnesses).unpack(300).witnesses(), Some(witnesses));
+        }
     }
 }

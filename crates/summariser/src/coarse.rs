@@ -1,69 +1,175 @@
-//! The coarse summary: a few witnesses in fixed directions, for an answer before the full one.
+//! The coarse summary: seven or eight witnesses a period, for an answer before the full one.
+//!
+//! Four corners use no stored energy, and two tips add the stores' power each way. They are traced
+//! only in a few *key* periods. A witness is a position within each device's range, so it carries
+//! over to the periods nearby, where the proof pulls it in as far as it must.
 
-use std::f64::consts::TAU;
-
-use certificate::{Certified, Role};
-use grid::Complex;
+use certificate::{Certified, Decoder, Frame, Role};
+use grid::{Complex, Period};
 use summary::Quality;
-use tracer::{Goal, Ring, Task, Tracer};
+use tracer::{Goal, Margin, Task};
 
+use crate::across::{Across, Traced};
 use crate::attempt::Attempts;
 use crate::sketch::{Point, Sketch};
 use crate::{Error, Run, allowances};
 
-/// The `energy_use` of each ring, and its number of witnesses.
-const RINGS: [(f32, usize); 2] = [(0.0, 4), (0.125, 6)];
+/// At a tip, a store may spend its headroom in two hours. A higher level reaches further, but loses
+/// more of what the stores can give over the whole day.
+const TIP: Role = Role::Share(0.125);
+const CORNER: Role = Role::Share(0.0);
+/// Each witness's direction in degrees, anticlockwise from that of most import.
+const RIM: [(f64, Role); 6] = [
+    (0.0, TIP),
+    (45.0, CORNER),
+    (135.0, CORNER),
+    (180.0, TIP),
+    (225.0, CORNER),
+    (315.0, CORNER),
+];
+/// How many periods share a key period.
+const STRIDE: usize = 12;
+/// A period whose centre has less slack is its own key, since it can't afford to be pulled.
+const SHARING_SLACK: f64 = 0.1;
+/// The room that witnesses leave for the periods nearby, for each unit of their centre's slack.
+const ROOM: Margin = Margin {
+    voltage: 0.004,
+    current: 0.04,
+};
 /// The share of the day's energy that thin periods may need between them, even on plan.
 const STANDING_USE: f64 = 0.6;
 /// A witness that breaks a limit by more than this is not worth pulling back within it.
 const HOPELESS_SLACK: f64 = -0.3;
+
+/// A key period's witness, in the form that other periods can use.
+struct Stance {
+    role: Role,
+    positions: Vec<i16>,
+    /// In MVA.
+    losses: Complex,
+}
 
 impl Run<'_> {
     /// A smaller set than the full summary's, proved in the same way.
     pub fn coarse(&self) -> Result<Certified, Error> {
         let day = self.day;
         let frames = allowances::frames(day, self.anchor.outputs.clone());
+        let mut keys: Vec<usize> = (0..day.periods).map(|period| self.key(period)).collect();
+        keys.sort_unstable();
+        keys.dedup();
+        let rims = self.trace_rims(&keys, &frames)?;
+
         let mut attempts = Attempts::new(self, &frames, STANDING_USE, day.periods);
-        let (mut tracer, mut lanes) = (Tracer::new(&self.model), Ring::default());
         let mut proven = Vec::new();
         for (period, frame) in frames.iter().enumerate() {
             self.meter.pulse()?;
             let figures = day.period(period);
-            let powers = RINGS.map(|(level, _)| frame.powers(day, &figures, Role::Share(level)));
-            let (mut tasks, mut roles, mut rings) = (Vec::new(), Vec::new(), Vec::new());
-            for ((level, count), store_power) in RINGS.into_iter().zip(&powers) {
-                rings.push((tasks.len()..).take(count).collect());
-                for place in 0..count {
-                    let direction = Complex::cis(TAU * (place as f64 + 0.5) / count as f64);
-                    roles.push(Role::Share(level));
-                    tasks.push(Task {
-                        store_power,
-                        one_dispatch: true,
-                        rough: true,
-                        hasty: true,
-                        ..Task::new(period, Goal::Support([direction.re, direction.im]))
-                    });
-                }
-            }
-            let centre = self.centre(period);
-            let point =
-                |(witness, role): (tracer::Witness, Role)| match witness.slack > HOPELESS_SLACK {
-                    true => Point::new(day, role, witness),
-                    false => centre.clone(),
-                };
-            let traced = tracer.trace(&mut lanes, &tasks).into_iter().zip(roles);
-            let mut sketch = Sketch {
-                points: traced.map(point).collect(),
-                centre,
-                rings,
-                poles: Vec::new(),
-            };
-            if let Some(plan) = self.on_plan(period, &figures) {
-                sketch.include(plan);
-            }
+            let rim = &rims[keys.partition_point(|&key| key < self.key(period))];
+            let sketch = self.sketch(period, &figures, frame, rim);
             let attempt = attempts.prove(period, &figures, &sketch, &mut |_, _| ())?;
             proven.push(attempts.accept(attempt)?);
         }
         Ok(self.checker.certify(Quality::Coarse, &proven)?)
+    }
+
+    /// The period whose witnesses this one uses.
+    fn key(&self, period: usize) -> usize {
+        let first = period - period % STRIDE;
+        match self.anchor.centres[period].slack() < SHARING_SLACK {
+            true => period,
+            false => first.midpoint(self.day.periods.min(first + STRIDE)),
+        }
+    }
+
+    /// Each key period's rim. A witness is missing where the tracer found nothing of use.
+    fn trace_rims(
+        &self,
+        keys: &[usize],
+        frames: &[Frame],
+    ) -> Result<Vec<Vec<Option<Stance>>>, Error> {
+        let day = self.day;
+        let figures: Vec<Period> = keys.iter().map(|&key| day.period(key)).collect();
+        let powers = |(&key, figures): (&usize, &Period)| {
+            [CORNER, TIP].map(|role| frames[key].powers(day, figures, role))
+        };
+        let powers: Vec<_> = keys.iter().zip(&figures).map(powers).collect();
+        // One direction after another, so that a lane mostly moves only through time.
+        let items: Vec<usize> = (0..RIM.len() * keys.len()).collect();
+        let traced = Across::new(&self.model, &self.meter).trace(&items, |item| {
+            let (index, (degrees, role)) = (item % keys.len(), RIM[item / keys.len()]);
+            let slack = self.anchor.centres[keys[index]].slack();
+            let direction = Complex::cis(degrees.to_radians());
+            Task {
+                store_power: &powers[index][usize::from(role == TIP)],
+                margin: Margin {
+                    voltage: ROOM.voltage * slack,
+                    current: ROOM.current * slack,
+                },
+                one_dispatch: true,
+                rough: true,
+                hasty: true,
+                ..Task::new(keys[index], Goal::Support([direction.re, direction.im]))
+            }
+        })?;
+        let rim = |(index, figures): (usize, &Period)| {
+            let mut decoder = Decoder::new(day, figures, &frames[keys[index]]);
+            let stance = |(Traced { witness, .. }, (_, role)): (&Traced, (f64, Role))| {
+                let ([p, q], outputs) = (witness.exchange, &witness.ends[0].outputs);
+                (witness.slack > HOPELESS_SLACK).then(|| Stance {
+                    role,
+                    positions: decoder.ranges(role).encode(outputs, &self.steps),
+                    losses: Complex::new(p, q) * day.network.base_mva
+                        - self.lossless_exchange(figures.fixed.iter().sum(), outputs),
+                })
+            };
+            let own = traced.iter().skip(index).step_by(keys.len());
+            own.zip(RIM).map(stance).collect()
+        };
+        Ok(figures.iter().enumerate().map(rim).collect())
+    }
+
+    /// A key period's rim, read against one period's ranges.
+    fn sketch(
+        &self,
+        period: usize,
+        figures: &Period,
+        frame: &Frame,
+        rim: &[Option<Stance>],
+    ) -> Sketch {
+        let (centre, fixed) = (self.centre(period), figures.fixed.iter().sum());
+        let mut decoder = Decoder::new(self.day, figures, frame);
+        let point = |stance: &Option<Stance>| {
+            let Some(stance) = stance else {
+                return centre.clone();
+            };
+            let outputs = decoder.ranges(stance.role).decode(&stance.positions);
+            let outputs: Vec<_> = outputs.into_iter().map(|it| [it.re, it.im]).collect();
+            Point {
+                role: stance.role,
+                exchange: self.lossless_exchange(fixed, &outputs) + stance.losses,
+                ends: vec![outputs],
+                nudge: Complex::ZERO,
+                hint: None,
+            }
+        };
+        let corners = (0..RIM.len()).filter(|&place| RIM[place].1 == CORNER);
+        let mut sketch = Sketch {
+            points: rim.iter().map(point).collect(),
+            centre,
+            rings: vec![corners.collect(), (0..RIM.len()).collect()],
+            poles: Vec::new(),
+        };
+        if let Some(plan) = self.on_plan(period, figures) {
+            sketch.include(plan);
+        }
+        sketch
+    }
+
+    /// In MVA, given what all loads inject together.
+    fn lossless_exchange(&self, fixed: Complex, outputs: &[[f32; 2]]) -> Complex {
+        let given = outputs
+            .iter()
+            .map(|&[p, q]| Complex::new(p.into(), q.into()));
+        -(fixed + given.sum::<Complex>()) * self.day.network.base_mva
     }
 }
