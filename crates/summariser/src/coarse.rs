@@ -4,7 +4,7 @@
 //! only in a few *key* periods. A witness is a position within each device's range, so it carries
 //! over to the periods nearby, where the proof pulls it in as far as it must.
 
-use certificate::{Certified, Decoder, Frame, Role};
+use certificate::{Certified, Decoder, Role};
 use grid::{Complex, Period};
 use summary::Quality;
 use tracer::{Goal, Margin, Task};
@@ -12,7 +12,7 @@ use tracer::{Goal, Margin, Task};
 use crate::across::{Across, Traced};
 use crate::attempt::Attempts;
 use crate::sketch::{Point, Sketch};
-use crate::{Error, Run, allowances};
+use crate::{Error, Run};
 
 /// At a tip, a store may spend its headroom in two hours. A higher level reaches further, but loses
 /// more of what the stores can give over the whole day.
@@ -53,19 +53,18 @@ impl Run<'_> {
     /// A smaller set than the full summary's, proved in the same way.
     pub fn coarse(&self) -> Result<Certified, Error> {
         let day = self.day;
-        let frames = allowances::frames(day, self.anchor.outputs.clone());
         let mut keys: Vec<usize> = (0..day.periods).map(|period| self.key(period)).collect();
         keys.sort_unstable();
         keys.dedup();
-        let rims = self.trace_rims(&keys, &frames)?;
+        let rims = self.trace_rims(&keys)?;
 
-        let mut attempts = Attempts::new(self, &frames, STANDING_USE, day.periods);
+        let mut attempts = Attempts::new(self, &self.frames, STANDING_USE, day.periods);
         let mut proven = Vec::new();
-        for (period, frame) in frames.iter().enumerate() {
+        for period in 0..day.periods {
             self.meter.pulse()?;
             let figures = day.period(period);
             let rim = &rims[keys.partition_point(|&key| key < self.key(period))];
-            let sketch = self.sketch(period, &figures, frame, rim);
+            let sketch = self.sketch(period, &figures, rim);
             let attempt = attempts.prove(period, &figures, &sketch, &mut |_, _| ())?;
             proven.push(attempts.accept(attempt)?);
         }
@@ -75,29 +74,25 @@ impl Run<'_> {
     /// The period whose witnesses this one uses.
     fn key(&self, period: usize) -> usize {
         let first = period - period % STRIDE;
-        match self.anchor.centres[period].slack() < SHARING_SLACK {
+        match self.centres[period].slack() < SHARING_SLACK {
             true => period,
             false => first.midpoint(self.day.periods.min(first + STRIDE)),
         }
     }
 
     /// Each key period's rim. A witness is missing where the tracer found nothing of use.
-    fn trace_rims(
-        &self,
-        keys: &[usize],
-        frames: &[Frame],
-    ) -> Result<Vec<Vec<Option<Stance>>>, Error> {
+    fn trace_rims(&self, keys: &[usize]) -> Result<Vec<Vec<Option<Stance>>>, Error> {
         let day = self.day;
         let figures: Vec<Period> = keys.iter().map(|&key| day.period(key)).collect();
         let powers = |(&key, figures): (&usize, &Period)| {
-            [CORNER, TIP].map(|role| frames[key].powers(day, figures, role))
+            [CORNER, TIP].map(|role| self.frames[key].powers(day, figures, role))
         };
         let powers: Vec<_> = keys.iter().zip(&figures).map(powers).collect();
         // One direction after another, so that a lane mostly moves only through time.
         let items: Vec<usize> = (0..RIM.len() * keys.len()).collect();
         let traced = Across::new(&self.model, &self.meter).trace(&items, |item| {
             let (index, (degrees, role)) = (item % keys.len(), RIM[item / keys.len()]);
-            let slack = self.anchor.centres[keys[index]].slack();
+            let slack = self.centres[keys[index]].slack();
             let direction = Complex::cis(degrees.to_radians());
             Task {
                 store_power: &powers[index][usize::from(role == TIP)],
@@ -112,7 +107,7 @@ impl Run<'_> {
             }
         })?;
         let rim = |(index, figures): (usize, &Period)| {
-            let mut decoder = Decoder::new(day, figures, &frames[keys[index]]);
+            let mut decoder = Decoder::new(day, figures, &self.frames[keys[index]]);
             let stance = |(Traced { witness, .. }, (_, role)): (&Traced, (f64, Role))| {
                 let ([p, q], outputs) = (witness.exchange, &witness.ends[0].outputs);
                 (witness.slack > HOPELESS_SLACK).then(|| Stance {
@@ -129,15 +124,9 @@ impl Run<'_> {
     }
 
     /// A key period's rim, read against one period's ranges.
-    fn sketch(
-        &self,
-        period: usize,
-        figures: &Period,
-        frame: &Frame,
-        rim: &[Option<Stance>],
-    ) -> Sketch {
+    fn sketch(&self, period: usize, figures: &Period, rim: &[Option<Stance>]) -> Sketch {
         let (centre, fixed) = (self.centre(period), figures.fixed.iter().sum());
-        let mut decoder = Decoder::new(self.day, figures, frame);
+        let mut decoder = Decoder::new(self.day, figures, &self.frames[period]);
         let point = |stance: &Option<Stance>| {
             let Some(stance) = stance else {
                 return centre.clone();

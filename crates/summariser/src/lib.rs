@@ -27,7 +27,7 @@ mod run;
 mod sketch;
 mod walk;
 
-use certificate::{Certified, ProvenPeriod, Spool};
+use certificate::{Certified, Frame, ProvenPeriod, Spool};
 use grid::Day;
 use summary::Quality;
 
@@ -101,13 +101,18 @@ pub fn summarise(
 }
 
 impl Run<'_> {
+    /// The frames of a full summary, and its rings' levels of energy use.
+    fn frames_and_levels(&self, effort: &Effort) -> (Vec<Frame>, Vec<f32>) {
+        let mut frames = self.frames.clone();
+        let mut levels = allowances::levels(self.day, &frames, effort);
+        allowances::rescale(&mut frames, &mut levels);
+        (frames, levels)
+    }
+
     /// The full summary, whatever quality `settings` name.
     pub fn full(&self, settings: &Settings, warm: &mut WarmStart) -> Result<Certified, Error> {
         let (day, effort) = (self.day, settings.effort());
-        let mut frames = allowances::frames(day, self.anchor.outputs.clone());
-        let mut levels = allowances::levels(day, &frames, &effort);
-        allowances::rescale(&mut frames, &mut levels);
-
+        let (mut frames, levels) = self.frames_and_levels(&effort);
         let proven = warm.carry(day, settings.tolerance, &self.checker, &mut frames);
         let open: Vec<usize> = (0..day.periods)
             .filter(|&period| proven[period].is_none())

@@ -7,6 +7,8 @@ use certificate::{Checker, Frame, ProvenPeriod};
 use grid::{Day, PERIOD};
 use jiff::Timestamp;
 
+use crate::{Run, Settings};
+
 /// An old period is kept while it offers this share of the energy that a fresh one would.
 const ENOUGH: f64 = 0.88;
 
@@ -16,6 +18,21 @@ pub struct WarmStart {
     start: Timestamp,
     tolerance: f64,
     periods: Vec<Option<ProvenPeriod>>,
+}
+
+impl Run<'_> {
+    /// How many periods [`Run::full`] would have to prove, which is what its time depends on.
+    pub fn open_periods(&self, settings: &Settings, warm: &WarmStart) -> usize {
+        let mut holding = warm
+            .holding(self.day, settings.tolerance, &self.checker)
+            .peekable();
+        if holding.peek().is_none() {
+            return self.day.periods;
+        }
+        let (frames, _) = self.frames_and_levels(&settings.effort());
+        let kept = holding.filter(|(period, old)| is_as_good(old.frame(), &frames[*period]));
+        self.day.periods - kept.count()
+    }
 }
 
 impl WarmStart {
@@ -28,28 +45,33 @@ impl WarmStart {
         checker: &Checker,
         frames: &mut [Frame],
     ) -> &mut [Option<ProvenPeriod>] {
-        let shift = day.start.duration_since(self.start).as_secs() / PERIOD.as_secs();
-        let is_comparable = tolerance == self.tolerance && shift >= 0;
-        let old = std::mem::take(&mut self.periods)
-            .into_iter()
-            .filter(|_| is_comparable)
-            .skip(shift as usize);
-        let keep = |((period, fresh), old): ((usize, &Frame), Option<ProvenPeriod>)| {
-            old.filter(|old| checker.still_holds(period, old) && is_as_good(old.frame(), fresh))
-        };
-        let periods: Vec<_> = frames
-            .iter()
-            .enumerate()
-            .zip(old.chain(std::iter::repeat(None)))
-            .map(keep)
-            .collect();
+        let mut periods = vec![None; day.periods];
+        for (period, old) in self.holding(day, tolerance, checker) {
+            periods[period] = is_as_good(old.frame(), &frames[period]).then(|| old.clone());
+        }
         if let Some(kept) = periods.iter().flatten().next() {
-            frames
-                .iter_mut()
-                .for_each(|frame| frame.pattern.clone_from(&kept.frame().pattern));
+            for frame in frames {
+                frame.pattern.clone_from(&kept.frame().pattern);
+            }
         }
         (self.start, self.tolerance, self.periods) = (day.start, tolerance, periods);
         &mut self.periods
+    }
+
+    /// The periods whose proofs hold in a day, each with its place there.
+    fn holding(
+        &self,
+        day: &Day,
+        tolerance: f64,
+        checker: &Checker,
+    ) -> impl Iterator<Item = (usize, &ProvenPeriod)> {
+        let shift = day.start.duration_since(self.start).as_secs() / PERIOD.as_secs();
+        let is_comparable = tolerance == self.tolerance && shift >= 0;
+        let old = self.periods.iter().filter(move |_| is_comparable);
+        (0..day.periods)
+            .zip(old.skip(shift as usize))
+            .filter_map(|(period, old)| Some((period, old.as_ref()?)))
+            .filter(|(period, old)| checker.still_holds(*period, old))
     }
 }
 

@@ -1,13 +1,12 @@
 //! What a day's coarse and full summaries both need, worked out once.
 
-use certificate::{Checker, Role, Spool};
+use certificate::{Checker, Frame, Role, Spool};
 use grid::{Complex, Day, Period};
 
-use crate::across::Across;
-use crate::anchor::{self, Anchor};
+use crate::across::{Across, Traced};
 use crate::progress::Meter;
 use crate::sketch::{self, Point};
-use crate::{Error, Progress};
+use crate::{Error, Progress, allowances, anchor};
 
 /// A day that is ready for [`Run::coarse`], [`Run::full`], or one and then the other.
 pub struct Run<'a> {
@@ -15,7 +14,9 @@ pub struct Run<'a> {
     pub(crate) checker: Checker<'a>,
     pub(crate) model: tracer::Model,
     pub(crate) meter: Meter<'a>,
-    pub(crate) anchor: Anchor,
+    /// For each period, a dispatch with slack, and what the stores may do around it.
+    pub(crate) centres: Vec<Traced>,
+    pub(crate) frames: Vec<Frame>,
     /// Each device's step between positions.
     pub(crate) steps: Vec<f32>,
 }
@@ -37,21 +38,22 @@ impl<'a> Run<'a> {
             checker,
             model,
             meter,
-            anchor,
+            centres: anchor.centres,
+            frames: allowances::frames(day, anchor.outputs),
             steps: sketch::steps(day),
         })
     }
 
     /// A period's dispatch with slack at every limit.
     pub(crate) fn centre(&self, period: usize) -> Point {
-        let witness = self.anchor.centres[period].witness.clone();
+        let witness = self.centres[period].witness.clone();
         Point::new(self.day, Role::Share(0.0), witness)
     }
 
     /// The plan as a point, where it uses no energy and the network carries it.
     pub(crate) fn on_plan(&self, period: usize, figures: &Period) -> Option<Point> {
         let planned = self.checker.planned(period);
-        let mut stores = self.day.stores.iter().zip(&self.anchor.outputs[period]);
+        let mut stores = self.day.stores.iter().zip(&self.frames[period].anchor);
         (planned.is_feasible && stores.all(|(store, anchor)| store.plan[period] == *anchor)).then(
             || Point {
                 role: Role::Share(0.0),

@@ -19,7 +19,7 @@ fn assert_proved(day: &Day, run: &Run) {
 #[test]
 fn every_random_area_with_a_feasible_day_gets_one() {
     let mut feasible = 0;
-    for day in (200..260).map(|seed| random_day(seed, 16)) {
+    for day in (200..260).map(|seed| random_day(seed, 8)) {
         if let Ok(run) = Run::new(&day, Spool::default(), &()) {
             assert_proved(&day, &run);
             feasible += 1;

@@ -1,7 +1,7 @@
 //! From one cycle to the next: reusing periods, and verifying against an area that has changed.
 
-use certificate::{Certified, check, complete, verify};
-use flexgate_summariser::{Settings, WarmStart, summarise};
+use certificate::{Certified, Spool, check, complete, verify};
+use flexgate_summariser::{Run, Settings, WarmStart, summarise};
 use grid::{Area, Conditions, Day};
 
 use crate::feeder::{self, BATTERY, CHARGER, PERIODS, SOLAR};
@@ -33,13 +33,17 @@ fn periods_kept(extra_mw: f64) -> usize {
         ..Conditions::new(day.time(1), PERIODS)
     };
     let next: Day = area.day(&conditions).unwrap();
-    let second = summarise(&next, &settings, &mut warm, &()).unwrap();
+    let run = Run::new(&next, Spool::default(), &()).unwrap();
+    let open = run.open_periods(&settings, &warm);
+    let second = run.full(&settings, &mut warm).unwrap();
     assert_safe(&next, &second, 6);
     check(&next, second.summary().clone(), second.evidence().clone()).unwrap();
     let pairs = first.summary().periods[1..]
         .iter()
         .zip(&second.summary().periods);
-    pairs.filter(|(old, new)| old.facets == new.facets).count()
+    let kept = pairs.filter(|(old, new)| old.facets == new.facets).count();
+    assert_eq!(kept + open, PERIODS);
+    kept
 }
 
 #[test]
