@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 
-use crate::PERIOD_HOURS;
+use crate::{Flexible, Kind, PERIOD_HOURS};
 
 /// A device whose energy links the periods, in per-unit hours.
 ///
@@ -17,13 +17,58 @@ pub struct Store {
     pub efficiency: f64,
     /// The energy when the first period starts.
     pub energy: f64,
+    #[serde(skip)]
     pub energy_min: Vec<f64>,
+    #[serde(skip)]
     pub energy_max: Vec<f64>,
     /// The planned active power, clipped so that it keeps the power and energy limits.
+    #[serde(skip)]
     pub plan: Vec<f64>,
+    /// The three series follow from these, the device and its profiles, so a digest can skip them.
+    limits: EnergyLimits,
+}
+
+/// The limits on a battery's charge, or on how far a charger is ahead of its plan.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub(crate) struct EnergyLimits {
+    pub least: f64,
+    /// The least after the last period.
+    pub least_at_end: f64,
+    pub most: f64,
 }
 
 impl Store {
+    /// The store of `device`, which is at `index` in its day. `profiles` has one row a period.
+    pub(crate) fn new(
+        (index, device): (usize, &Flexible),
+        efficiency: f64,
+        energy: f64,
+        limits: EnergyLimits,
+        profiles: &[Vec<f64>],
+    ) -> Self {
+        let periods = profiles.len();
+        let ranges: Vec<(f64, f64)> = profiles.iter().map(|row| device.range(row)).collect();
+        let plan = profiles
+            .iter()
+            .map(|row| device.power.re * row[device.profile]);
+        let mut store = Self {
+            device: index,
+            efficiency,
+            energy,
+            energy_min: vec![limits.least; periods],
+            energy_max: vec![limits.most; periods],
+            plan: plan.collect(),
+            limits,
+        };
+        store.energy_min[periods - 1] = limits.least_at_end;
+        if device.kind == Kind::Charger {
+            store.follow_plan(&ranges);
+        }
+        store.fit_bounds(&ranges);
+        store.fit_plan(&ranges);
+        store
+    }
+
     /// The energy that giving `p` for one period takes out of the store.
     #[inline]
     pub fn drain(&self, p: f64) -> f64 {
@@ -45,12 +90,21 @@ impl Store {
         }) / PERIOD_HOURS
     }
 
-    /// Makes the bounds and the plan agree with each period's least and greatest output.
-    ///
+    /// Raises a charger's bounds by what it plans to have drawn.
+    fn follow_plan(&mut self, ranges: &[(f64, f64)]) {
+        let (mut planned, mut missed) = (0.0, 0.0);
+        for (period, (&plan, &(limit, _))) in self.plan.iter().zip(ranges).enumerate() {
+            planned -= PERIOD_HOURS * plan.max(limit);
+            // The vehicles still want what the limit clips off, so it uses up their leeway.
+            missed = (missed + PERIOD_HOURS * (limit - plan).max(0.0)).min(self.limits.most);
+            self.energy_min[period] += planned + missed;
+            self.energy_max[period] += planned;
+        }
+    }
+
     /// A lower bound that charging at full power can't reach is lowered until it can. One that
-    /// needs charging ahead is carried back to the earlier periods. Then the plan is clipped,
-    /// first period first.
-    pub(crate) fn fit(&mut self, ranges: &[(f64, f64)]) {
+    /// needs charging ahead is carried back to the earlier periods.
+    fn fit_bounds(&mut self, ranges: &[(f64, f64)]) {
         let mut fullest = self.energy;
         for (period, &(least, _)) in ranges.iter().enumerate() {
             fullest = (fullest - self.drain(least)).min(self.energy_max[period]);
@@ -58,16 +112,26 @@ impl Store {
         }
         for period in (1..ranges.len()).rev() {
             let needed = self.energy_min[period] + self.drain(ranges[period].0);
-            self.energy_min[period - 1] = self.energy_min[period - 1].max(needed);
+            if needed > self.energy_min[period - 1] {
+                self.energy_min[period - 1] = needed;
+            }
         }
+    }
+
+    /// Clips the plan to the energy bounds and each period's range of output, first period first.
+    fn fit_plan(&mut self, ranges: &[(f64, f64)]) {
         let mut energy = self.energy;
         for (period, &(least, most)) in ranges.iter().enumerate() {
-            self.plan[period] = self.plan[period]
-                .max(self.output_for(energy - self.energy_max[period]))
-                .min(self.output_for(energy - self.energy_min[period]))
-                .max(least)
-                .min(most);
-            energy -= self.drain(self.plan[period]);
+            let mut p = self.plan[period].max(least).min(most);
+            let (lowest, highest) = (self.energy_min[period], self.energy_max[period]);
+            let after = energy - self.drain(p);
+            // Most plans fit, and then no period waits for the divisions of the one before.
+            if after < lowest || after > highest {
+                let bound = after.min(highest).max(lowest);
+                p = self.output_for(energy - bound).max(least).min(most);
+            }
+            self.plan[period] = p;
+            energy -= self.drain(p);
         }
     }
 }

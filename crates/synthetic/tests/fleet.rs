@@ -162,10 +162,10 @@ fn a_tie_is_one_section_in_two_networks_and_fed_by_one() {
             let behind = area.devices_behind(*row).unwrap();
             let devices = area
                 .devices
-                .into_iter()
+                .iter()
                 .filter(|device| behind.contains(&device.id));
             devices
-                .map(|device| (device.id, device.power, device.energy_max))
+                .map(|device| (device.id.clone(), device.power, device.energy_max))
                 .collect::<Vec<_>>()
         };
         assert!(ends.len() == 2 && ends[0].2 != ends[1].2 && section(&ends[0]).len() >= 3);

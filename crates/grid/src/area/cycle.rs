@@ -6,9 +6,10 @@ use std::ops::Range;
 use super::{Area, Conditions, DEVICES, PROFILES};
 use crate::day::Load;
 use crate::error::quoted;
+use crate::store::EnergyLimits;
 use crate::{
-    Complex, Day, Device, Error, Flexible, Forecast, Kind, PERIOD_HOURS, PowerFlow, Profile,
-    Result, Store, limits,
+    Complex, Day, Device, Error, Flexible, Forecast, Kind, PowerFlow, Profile, Result, Store,
+    limits,
 };
 
 impl Area {
@@ -50,11 +51,18 @@ impl Area {
                     .get(&device.id)
                     .copied()
                     .unwrap_or(device.energy);
-                let energies = [state, device.energy_min, device.energy_max].map(|mwh| mwh / base);
+                let energy =
+                    (state / base).clamp(device.energy_min / base, device.energy_max / base);
+                let limits = self.energy_limits(device, energy, base);
                 flexible.store = Some(stores.len());
-                let mut store = self.store(&flexible, energies, device.efficiency, &profiles.rows);
-                store.device = devices.len();
-                stores.push(store);
+                let placed = (devices.len(), &flexible);
+                stores.push(Store::new(
+                    placed,
+                    device.efficiency,
+                    energy,
+                    limits,
+                    &profiles.rows,
+                ));
             }
             devices.push(flexible);
         }
@@ -108,43 +116,20 @@ impl Area {
         }
     }
 
-    fn store(
-        &self,
-        device: &Flexible,
-        [state, least, most]: [f64; 3],
-        efficiency: f64,
-        profiles: &[Vec<f64>],
-    ) -> Store {
-        let periods = profiles.len();
-        let ranges: Vec<(f64, f64)> = profiles.iter().map(|row| device.range(row)).collect();
-        let mut store = Store {
-            device: 0,
-            efficiency,
-            energy: state.clamp(least, most),
-            energy_min: vec![least; periods],
-            energy_max: vec![most; periods],
-            plan: profiles
-                .iter()
-                .map(|row| device.power.re * row[device.profile])
-                .collect(),
-        };
-        if device.kind == Kind::Charger {
-            let (mut planned, mut missed) = (0.0, 0.0);
-            for (period, (&plan, &(limit, _))) in store.plan.iter().zip(&ranges).enumerate() {
-                planned -= PERIOD_HOURS * plan.max(limit);
-                // The vehicles still want what the limit clips off, so it uses up their leeway.
-                missed = most.min(missed + PERIOD_HOURS * (limit - plan).max(0.0));
-                store.energy_min[period] += planned + missed;
-                store.energy_max[period] += planned;
-            }
-        } else {
+    /// Per unit, for a store that starts with `energy`.
+    fn energy_limits(&self, device: &Device, energy: f64, base: f64) -> EnergyLimits {
+        let (mut least, most) = (device.energy_min / base, device.energy_max / base);
+        let mut least_at_end = least;
+        if device.kind == Kind::Battery {
             // A battery that starts below its reserve gives nothing more, but needn't charge at once.
-            let floor = least.max((self.settings.battery_reserve * most).min(store.energy));
-            store.energy_min.fill(floor);
-            store.energy_min[periods - 1] = floor.max(self.settings.battery_end_charge * most);
+            least = least.max((self.settings.battery_reserve * most).min(energy));
+            least_at_end = least.max(self.settings.battery_end_charge * most);
         }
-        store.fit(&ranges);
-        store
+        EnergyLimits {
+            least,
+            least_at_end,
+            most,
+        }
     }
 }
 
@@ -195,6 +180,9 @@ impl<'a> Profiles<'a> {
     }
 
     fn column(&mut self, profile: &'a Profile) -> Result<usize> {
+        if *profile == Profile::Constant {
+            return Ok(0);
+        }
         if let Some(&column) = self.columns.get(profile) {
             return Ok(column);
         }

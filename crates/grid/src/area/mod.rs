@@ -91,7 +91,7 @@ impl AreaFiles {
 pub struct Area {
     pub settings: Settings,
     /// The network file's own devices, then those of `devices.csv`.
-    pub devices: Vec<Device>,
+    pub devices: Arc<[Device]>,
     pub forecast: Forecast,
     /// What was accepted, but may not be what the operator meant.
     pub warnings: Vec<Problem>,
@@ -157,7 +157,7 @@ impl Area {
         };
         problems.or(Self {
             settings,
-            devices,
+            devices: devices.into(),
             forecast,
             warnings: circuit.warnings.clone(),
             circuit: Arc::new(circuit),
@@ -225,7 +225,7 @@ fn check_profiles(devices: &[Device], forecast: &Forecast) -> Result<()> {
     for device in devices {
         let signed = matches!(device.kind, Kind::Load | Kind::Battery);
         for profile in [&device.profile, &device.limit_profile] {
-            if !seen.insert((profile, signed)) {
+            if *profile == Profile::Constant || !seen.insert((profile, signed)) {
                 continue;
             }
             match (forecast.profile(profile), profile) {

@@ -197,9 +197,17 @@ fn the_digest_changes_with_the_day_and_with_nothing_else() {
         ("0.04 0.02 0 5", "0.04 0.02 0 6"),
         ("2,0.5,0.8", "2,0.4,0.8"),
         ("load,0.25", "load,0.26"),
+        ("2,0.5,0.8", "4,0.25,0.8"),
     ];
     for (old, new) in changes {
         assert_ne!(digest(sample().with(old, new)), digest(sample()), "{new}");
+    }
+    for setting in ["battery_reserve = 0.2", "battery_end_charge = 0.2"] {
+        assert_ne!(
+            digest(sample().setting(setting)),
+            digest(sample()),
+            "{setting}"
+        );
     }
 }
 
