@@ -1,6 +1,6 @@
 # An independent audit of the promises
 
-The audit is model-written, from the brief and the manuals, without reading `crates/promises` or
+The audit is model-written, from the requirements and the manuals, without reading `crates/promises` or
 `crates/ledger`. Its fleets follow the file formats, and owe nothing to `flexgate generate`.
 [audit/README.md](../audit/README.md) has the commands.
 
@@ -38,7 +38,7 @@ rollback; and what operations.md and api.md promise about access, revocation, li
 
 On builds from during development, with the machine's load at 80 to 350 on 32 cores. 19 drills, 21,643
 calls and 131 schedules, on three and five replicas with 4 to 380 areas, broke no promise. Three of
-them used the brief's sample areas and hard cases, one of those on the 1,354-bus PEGASE grid.
+them used outside sample areas and hard cases, one of those on the 1,354-bus PEGASE grid.
 
 The checker raised one alarm, and was wrong. A tie switched between publication and the areas'
 reports. Both passed and followed their setpoints, so those were their metered exchanges under the new

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use certificate::{Certified, Evidence};
 use grid::{Area, Conditions, Day};
 use summary::Summary;
@@ -28,7 +28,15 @@ impl Folders {
             Ok(Evidence::from_bytes(bytes, None)?)
         })?;
         let conditions = Conditions::new(summary.periods[0].start, summary.periods.len());
-        Ok((Area::read(&self.area)?.day(&conditions)?, summary, evidence))
+        let day = Area::read(&self.area)?.day(&conditions)?;
+        ensure!(
+            day.area == summary.area,
+            "the summary is of area {:?}, but {} holds {:?}",
+            summary.area,
+            self.area.display(),
+            day.area
+        );
+        Ok((day, summary, evidence))
     }
 }
 

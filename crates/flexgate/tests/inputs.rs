@@ -1,4 +1,4 @@
-//! `generate` and `validate`, as a user runs them.
+//! The commands that need no cluster, as a user runs them.
 
 use std::path::Path;
 use std::process::Command;
@@ -51,4 +51,51 @@ fn a_size_that_cannot_be_generated_is_refused() {
             flexgate(folder.path(), &format!("generate --out fleet {option}"));
         assert!(!succeeded && message.contains(words), "{message}");
     }
+}
+
+/// A folder with a fleet of two small areas.
+fn with_fleet() -> tempfile::TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    assert!(flexgate(folder.path(), "generate --areas 2 --buses 30 --out fleet").0);
+    folder
+}
+
+#[test]
+fn a_summary_is_checked_only_against_its_own_area() {
+    let folder = with_fleet();
+    let run = |arguments| flexgate(folder.path(), arguments);
+    assert!(run("summarize fleet/areas/a001 --periods 2 --out saved").0);
+    assert!(run("check fleet/areas/a001 --summary saved").0);
+    let (succeeded, message) = run("check fleet/areas/a002 --summary saved");
+    assert!(
+        !succeeded && message.contains("of area \"a001\""),
+        "{message}"
+    );
+}
+
+#[test]
+fn an_application_needs_one_finite_figure_for_each_part() {
+    let folder = with_fleet();
+    for (figures, words) in [
+        ("--base nan,1", "finite"),
+        ("--base 1,1 --section t=1,1 --section t=2,2", "tie t twice"),
+    ] {
+        let apply = format!("admin apply fleet/areas/a001 --out application {figures}");
+        let (succeeded, message) = flexgate(folder.path(), &apply);
+        assert!(!succeeded && message.contains(words), "{message}");
+    }
+}
+
+#[test]
+fn a_folder_is_explained_with_no_cluster_and_no_reader() {
+    let folder = with_fleet();
+    std::fs::write(folder.path().join("flexgate.toml"), "").unwrap();
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    let status = Command::new(env!("CARGO_BIN_EXE_flexgate"))
+        .current_dir(&folder)
+        .args(["explain", "fleet/areas/a001"])
+        .stdout(writer)
+        .status();
+    assert!(status.unwrap().success());
 }

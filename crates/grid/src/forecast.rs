@@ -98,7 +98,7 @@ impl Forecast {
         let left = self.periods.saturating_sub(first);
         if left < periods.max(1) {
             return refuse(format!(
-                "the forecast is too short: it has {left} periods from {start}, and {periods} are needed"
+                "the forecast is too short: it has {left} periods from {start}, but needs {periods}"
             ));
         }
         Ok(first..first + periods)

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use anstream::println;
 use anyhow::{Context, Result, ensure};
 use disk::Format;
 use ledger::Frozen;
@@ -14,6 +15,7 @@ use super::cluster::Cluster;
 
 #[derive(clap::Args)]
 pub struct Args {
+    /// The schedule's whole ID, as `status` shows it
     schedule_id: ScheduleId,
     /// Check this file from an earlier --save, with no cluster
     #[arg(long, value_name = "FILE", conflicts_with_all = ["config", "save"])]

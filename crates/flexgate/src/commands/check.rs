@@ -1,5 +1,7 @@
 //! `flexgate check`.
 
+use anstream::println;
+
 use crate::saved::{self, Folders};
 
 #[derive(clap::Args)]

@@ -2,10 +2,12 @@
 
 use std::path::PathBuf;
 
+use anstream::println;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The console's TOML config file
-    #[arg(long)]
+    #[arg(long, value_name = "FILE")]
     config: PathBuf,
 }
 

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use anstream::println;
 use anyhow::Result;
 use clap::value_parser;
 use drill::Report;
@@ -10,9 +11,9 @@ use synthetic::{Fleet, events};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A fleet folder. Default: a small generated fleet
+    /// A fleet folder [default: a small generated fleet]
     fleet: Option<PathBuf>,
-    /// Where to leave the report, the history and every process's files. Default: nowhere
+    /// Where to leave the report, the history and every process's files [default: nowhere]
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
     /// Also write each summary that a schedule names
@@ -27,7 +28,7 @@ pub struct ClusterArgs {
     /// How many registry replicas
     #[arg(long, value_name = "N", default_value_t = 5, value_parser = value_parser!(u8).range(1..=9))]
     replicas: u8,
-    /// Threads for each area. Default: an even share of the cores
+    /// Threads for each area [default: an even share of the cores]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     area_threads: Option<u16>,
     /// Areas save only full summaries

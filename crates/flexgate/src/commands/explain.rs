@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use anstream::println;
 use anyhow::{Result, ensure};
 use grid::{Area, Conditions, Day};
 use ledger::{AreaView, EventKind};
@@ -16,7 +17,7 @@ const EVENTS_SHOWN: u32 = 30;
 pub struct Args {
     /// An area's ID, to ask the registry, or its folder, to study it with no cluster
     area: String,
-    /// The cycle whose fallback to explain. Default: the last that had one
+    /// The cycle whose fallback to explain [default: the last that had one]
     #[arg(long)]
     cycle: Option<u64>,
     /// The period whose limits to name, from 0
@@ -28,19 +29,17 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let folder = Path::new(&args.area);
-    let has_cluster = args.cluster.config().exists();
     if folder.is_dir() {
         let area = Area::read(folder)?;
-        if has_cluster {
-            let ask = async |client| fallback(&client, &area.settings.id, args.cycle).await;
-            args.cluster.run(ask)?;
-        }
-        let periods = area.forecast.periods.min(96.max(args.period + 1));
+        let periods = area
+            .forecast
+            .periods
+            .min(96.max(args.period.saturating_add(1)));
         let day = area.day(&Conditions::new(area.forecast.start, periods))?;
         return limits(&day, args.period);
     }
     ensure!(
-        has_cluster,
+        args.cluster.config().exists(),
         "{} is not a folder. To ask a cluster about an area, give its ID and --config",
         args.area
     );

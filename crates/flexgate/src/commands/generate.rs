@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
+use anstream::println;
 use synthetic::{Fleet, Options, events};
 
 #[derive(clap::Args)]

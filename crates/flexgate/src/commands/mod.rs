@@ -1,4 +1,6 @@
 //! One module for each subcommand.
+//!
+//! They print with `anstream`'s macros, which don't panic when the reader has gone, as in `| head`.
 
 mod admin;
 mod area;
@@ -19,6 +21,8 @@ mod status;
 mod summarize;
 mod up;
 mod validate;
+
+use clap::builder::RangedU64ValueParser;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -85,5 +89,30 @@ impl Command {
             Self::Audit(args) => audit::run(args),
             Self::Reprove(args) => reprove::run(args),
         }
+    }
+}
+
+/// Reads a number of periods.
+fn period_count() -> RangedU64ValueParser<usize> {
+    (1..=summary::MAX_PERIODS as u64).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Subcommand;
+
+    fn check_help(command: &clap::Command) {
+        for argument in command.get_arguments() {
+            let name = argument.get_id();
+            assert!(argument.get_help().is_some(), "{command} {name}");
+        }
+        command.get_subcommands().for_each(check_help);
+    }
+
+    #[test]
+    fn every_argument_has_help() {
+        let program = super::Command::augment_subcommands(clap::Command::new("flexgate"));
+        check_help(&program);
+        program.debug_assert();
     }
 }

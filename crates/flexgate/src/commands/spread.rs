@@ -28,13 +28,22 @@ enum Step {
     /// Write every process's keys and config
     Prepare,
     /// Run one host's processes until Ctrl-C
-    Run { host: String },
+    Run {
+        /// Its name in the hosts file
+        host: String,
+    },
     /// Form the cluster and enrol the fleet, once the replicas run and before the areas do
     Form,
     /// Give one host's areas their weather, from an RFC 3339 time
-    Feed { host: String, at: Timestamp },
+    Feed {
+        /// Its name in the hosts file
+        host: String,
+        /// When the events start
+        at: Timestamp,
+    },
     /// Play the switches and gates from the same time, and read the registry back
     Conduct {
+        /// When the events start
         at: Timestamp,
         /// Also write each summary that a schedule names
         #[arg(long)]

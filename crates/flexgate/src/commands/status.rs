@@ -1,9 +1,9 @@
 //! `flexgate status`.
 
 use std::fmt::{self, Display, Formatter};
-use std::io::{self, Write};
 use std::time::Duration;
 
+use anstream::print;
 use anyhow::Result;
 use ledger::{AreaStatus, Ended, Overview, Verdict};
 use protocol::{Health, Member, Survey};
@@ -59,7 +59,7 @@ pub fn run(args: Args) -> Result<()> {
         true => serde_json::to_string_pretty(&status)? + "\n",
         false => status.to_string(),
     };
-    io::stdout().write_all(text.as_bytes())?;
+    print!("{text}");
     Ok(overview.map(drop)?)
 }
 

@@ -4,10 +4,11 @@ use std::num::NonZeroUsize;
 use std::ops::ControlFlow;
 use std::path::PathBuf;
 
+use anstream::println;
 use grid::{Area, Conditions};
 use jiff::Timestamp;
 use summariser::{Settings, WarmStart, summarise};
-use summary::{MAX_PERIODS, Quality};
+use summary::Quality;
 
 use crate::saved;
 
@@ -22,9 +23,9 @@ pub struct Args {
     #[arg(long, value_name = "TIME")]
     start: Option<Timestamp>,
     /// How many periods of 15 minutes
-    #[arg(long, value_name = "N", default_value_t = 96, value_parser = clap::value_parser!(u16).range(1..=MAX_PERIODS as i64))]
-    periods: u16,
-    /// [default: one for each core, up to 8]
+    #[arg(long, value_name = "N", default_value_t = 96, value_parser = super::period_count())]
+    periods: usize,
+    /// How many threads [default: one for each core, up to 8]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
     /// The share of each period's region that may be lost between witnesses, from 0.001 to 0.5
@@ -46,7 +47,7 @@ fn tolerance(text: &str) -> Result<f64, &'static str> {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let area = Area::read(&args.area)?;
     let start = args.start.unwrap_or(area.forecast.start);
-    let day = area.day(&Conditions::new(start, args.periods.into()))?;
+    let day = area.day(&Conditions::new(start, args.periods))?;
     let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
     let settings = Settings {
         quality: if args.coarse {
@@ -57,7 +58,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         threads: args.threads.map_or(cores, NonZeroUsize::get),
         tolerance: args.tolerance,
     };
-    let bar = indicatif::ProgressBar::new(args.periods.into());
+    let bar = indicatif::ProgressBar::new(args.periods as u64);
     let progress = |done: usize, _: usize| {
         bar.set_position(done as u64);
         ControlFlow::Continue(())

@@ -4,6 +4,8 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use anstream::println;
+
 use super::drill::{ClusterArgs, small_fleet};
 
 /// The generated fleet's forecasts last for a week of gates.
@@ -11,15 +13,15 @@ const CYCLES: usize = 7 * 96;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A fleet folder, whose events are not played. Default: a small generated fleet
+    /// A fleet folder, whose events are not played [default: a small generated fleet]
     fleet: Option<PathBuf>,
-    /// Where every process keeps its files. Default: a temporary folder
+    /// Where every process keeps its files [default: a temporary folder]
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
     /// The time between gates. Each moves the forecasts on by one period
     #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
     every: u32,
-    /// The console's address. Default: a free port on loopback
+    /// The console's address [default: a free port on loopback]
     #[arg(
         long,
         value_name = "ADDRESS",

@@ -1,8 +1,8 @@
 //! `flexgate validate`.
 
-use std::io::Write;
 use std::path::PathBuf;
 
+use anstream::print;
 use grid::{Area, Conditions, Problem};
 use jiff::Timestamp;
 
@@ -16,7 +16,7 @@ pub struct Args {
     #[arg(long, value_name = "TIME")]
     start: Option<Timestamp>,
     /// How many periods to look at [default: 96, or as many as the forecast has]
-    #[arg(long, value_name = "N")]
+    #[arg(long, value_name = "N", value_parser = super::period_count())]
     periods: Option<usize>,
 }
 
@@ -34,5 +34,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             .warnings
             .push(Problem::new("profiles.csv", "", cause));
     }
-    Ok(write!(std::io::stdout(), "{survey}")?)
+    print!("{survey}");
+    Ok(())
 }

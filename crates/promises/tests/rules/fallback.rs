@@ -1,3 +1,5 @@
+//! Promise 3: an area with no current summary gets its fallback.
+
 use flexgate_promises::Promise::Fallback;
 
 use crate::story::{Story, submit, switch, withdraw};

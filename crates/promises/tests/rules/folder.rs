@@ -1,3 +1,5 @@
+//! Reading a history from a drill's folder.
+
 use std::fs;
 
 use flexgate_promises::{Folder, Promise, check, parse_history};

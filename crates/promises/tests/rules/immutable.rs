@@ -1,3 +1,5 @@
+//! Promise 4: a published schedule never changes.
+
 use flexgate_promises::Promise::Immutable;
 use serde_json::{Value, json};
 

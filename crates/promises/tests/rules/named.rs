@@ -1,3 +1,5 @@
+//! Promise 2: a schedule names an acknowledged version, and keeps within its set.
+
 use flexgate_promises::Promise::Named;
 use flexgate_promises::{CertifiedSet, check_setpoints};
 use serde_json::json;

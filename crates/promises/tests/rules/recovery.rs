@@ -1,3 +1,5 @@
+//! Promise 7: a replica catches up before it answers.
+
 use flexgate_promises::Probe;
 use flexgate_promises::Promise::Recovery;
 

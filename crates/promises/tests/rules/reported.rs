@@ -1,3 +1,5 @@
+//! Promise 5: every result is reported, and the first stands.
+
 use flexgate_promises::Promise::Reported;
 use flexgate_promises::Verdict;
 use serde_json::json;

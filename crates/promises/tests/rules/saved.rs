@@ -1,3 +1,5 @@
+//! Promise 1: an acknowledged version is never lost.
+
 use flexgate_promises::Promise::Saved;
 
 use crate::story::{Story, submit};

@@ -1,3 +1,5 @@
+//! Promise 6: no schedule mixes two states of a tie.
+
 use flexgate_promises::Promise::Ties;
 
 use crate::story::{Story, switch, withdraw};

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use anstream::println;
 use anyhow::{Context, Result, ensure};
 use ledger::{Revoke, SetStanding, Standing};
 use protocol::pki::{self, Authority};
@@ -13,7 +14,10 @@ use super::Order;
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Make the exchange's certificate authority in a new folder
-    CreateCa { folder: PathBuf },
+    CreateCa {
+        /// Where to keep its key, and its record of what it signs
+        folder: PathBuf,
+    },
     /// Make a key, and a request for its certificate. The key never leaves its folder
     Request {
         /// ROLE:NAME. The roles are admin, replica, scheduler, area, operator and viewer
@@ -27,7 +31,9 @@ pub enum Command {
     },
     /// Sign a request, if it asks for exactly this identity
     Sign {
+        /// ROLE:NAME, the identity that you mean to grant
         identity: Identity,
+        /// The file that `request` wrote
         request: PathBuf,
         /// The authority's folder
         #[arg(long, value_name = "DIR")]
@@ -35,12 +41,13 @@ pub enum Command {
         /// Where to write the certificate
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
-        /// How long it is valid
+        /// For how many days it is valid
         #[arg(long, default_value_t = pki::DEFAULT_VALID_DAYS)]
         days: u32,
     },
     /// Install a signed certificate. A running process starts using it by itself
     Accept {
+        /// The file that `sign` wrote
         certificate: PathBuf,
         /// The folder in which the request was made
         #[arg(long, value_name = "DIR")]
@@ -48,6 +55,7 @@ pub enum Command {
     },
     /// Request, sign and accept at once, on the authority's own machine
     Issue {
+        /// ROLE:NAME, as for `request`
         identity: Identity,
         /// The authority's folder
         #[arg(long, value_name = "DIR")]
@@ -68,6 +76,7 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct Revocation {
+    /// ROLE:NAME
     identity: Identity,
     /// The authority's folder
     #[arg(long, value_name = "DIR")]

@@ -1,7 +1,9 @@
 //! Bringing areas and ties into the exchange, and an area's standing in it.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
+use anstream::println;
 use anyhow::{Context, Result, ensure};
 use ledger::{AddTie, Enrol, Fallback, SetStanding, Standing};
 use serde::{Deserialize, Serialize};
@@ -28,6 +30,7 @@ pub enum Command {
     },
     /// Enrol areas from their applications
     Enrol {
+        /// The files that `apply` wrote
         #[arg(required = true)]
         applications: Vec<PathBuf>,
         /// The operator that sent them. An application that names another is refused
@@ -38,6 +41,7 @@ pub enum Command {
     },
     /// Add a feeder section that either of two areas can feed
     AddTie {
+        /// Its ID, as in both areas' config files
         tie: String,
         /// The area that feeds it now
         #[arg(long, value_name = "AREA")]
@@ -58,6 +62,7 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct Ruling {
+    /// The area's ID
     area: String,
     #[command(flatten)]
     order: Order,
@@ -83,13 +88,21 @@ impl Command {
                 out,
             } => {
                 let area = grid::Area::read(&area)?;
+                let mut sections = BTreeMap::new();
+                for (tie, load) in section {
+                    ensure!(
+                        !sections.contains_key(&tie),
+                        "--section gives tie {tie} twice"
+                    );
+                    sections.insert(tie, load);
+                }
                 let enrol = Enrol {
                     terms: area::terms(&area),
                     area: area.settings.id,
                     operator: area.settings.operator,
                     fallback: Fallback {
                         base,
-                        sections: section.into_iter().collect(),
+                        sections,
                         metered_at: protocol::clock::now(),
                     },
                 };
@@ -177,7 +190,12 @@ impl Ruling {
 
 fn exchange(text: &str) -> Result<[f64; 2]> {
     let (p, q) = text.split_once(',').context("give MW,MVAR")?;
-    Ok([p.trim().parse()?, q.trim().parse()?])
+    let exchange: [f64; 2] = [p.trim().parse()?, q.trim().parse()?];
+    ensure!(
+        exchange.iter().all(|part| part.is_finite()),
+        "give two finite numbers"
+    );
+    Ok(exchange)
 }
 
 fn section(text: &str) -> Result<(String, [f64; 2])> {

@@ -1,5 +1,6 @@
 //! Working the gate by hand. Schedulers do all of this by the clock.
 
+use anstream::println;
 use anyhow::Result;
 use ledger::{Delay, Skip};
 
@@ -11,8 +12,9 @@ use crate::commands::cluster::Cluster;
 pub enum Command {
     /// Close an open gate later than it is due, within the exchange's limit
     Delay {
+        /// The cycle's number, as `status` shows it
         cycle: u64,
-        /// The whole delay
+        /// The whole delay, counted from when the gate was due
         #[arg(long)]
         seconds: u32,
         #[command(flatten)]
@@ -20,15 +22,17 @@ pub enum Command {
     },
     /// Close a gate now
     Close {
+        /// The cycle's number, as `status` shows it
         cycle: u64,
         #[command(flatten)]
         cluster: Cluster,
     },
     /// End a closed cycle with no schedule. Every area holds its exchange
     Skip {
+        /// The cycle's number, as `status` shows it
         cycle: u64,
         /// How many periods later the next cycle starts
-        #[arg(long, default_value_t = 1)]
+        #[arg(long, value_name = "PERIODS", default_value_t = 1)]
         advance: u32,
         #[command(flatten)]
         order: Order,

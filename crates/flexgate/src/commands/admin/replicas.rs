@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use anstream::println;
 use anyhow::{Context, Result, ensure};
 use jiff::{RoundMode, Timestamp, TimestampRound, Unit};
 use ledger::{Begin, Settings};
@@ -21,6 +22,7 @@ pub enum Command {
     Form(Founding),
     /// Add a running replica. It votes once it has copied the history
     AddReplica {
+        /// The replica's number
         id: u64,
         /// HOST:PORT, as the other replicas reach it
         address: String,
@@ -29,6 +31,7 @@ pub enum Command {
     },
     /// Remove a replica, dead or alive
     RemoveReplica {
+        /// The replica's number
         id: u64,
         #[command(flatten)]
         cluster: Cluster,
@@ -41,21 +44,31 @@ pub enum Command {
         order: Order,
     },
     /// Copy a replica's state folder, even while it runs. Repeating it copies only what is new
-    BackUp { state: PathBuf, backup: PathBuf },
+    BackUp {
+        /// The replica's state folder
+        state: PathBuf,
+        /// A new folder, or an earlier backup of the same replica
+        backup: PathBuf,
+    },
     /// Copy a backup into a stopped replica's empty state folder, checking every byte
-    Restore { backup: PathBuf, state: PathBuf },
+    Restore {
+        /// The folder that `back-up` wrote
+        backup: PathBuf,
+        /// The replica's state folder
+        state: PathBuf,
+    },
 }
 
 #[derive(clap::Args)]
 pub struct Founding {
-    /// When the first cycle's first period starts. Default: the quarter-hour after next
+    /// When the first cycle's first period starts [default: the quarter-hour after next]
     #[arg(long, value_name = "TIME")]
     start: Option<Timestamp>,
     /// How many periods each cycle covers
-    #[arg(long, default_value_t = Settings::default().periods)]
+    #[arg(long, value_name = "N", default_value_t = Settings::default().periods)]
     periods: u32,
     /// The longest that one gate may be delayed
-    #[arg(long, default_value_t = Settings::default().max_delay_s)]
+    #[arg(long, value_name = "SECONDS", default_value_t = Settings::default().max_delay_s)]
     max_delay_s: u32,
     /// For studies only: take areas that state no voltage band or forecast error
     #[arg(long)]
