@@ -11,6 +11,7 @@ mod enrolment;
 mod os;
 mod station;
 mod status;
+mod turns;
 
 use std::sync::Arc;
 

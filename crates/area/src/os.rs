@@ -21,16 +21,17 @@ pub fn release() {
     }
 }
 
-/// Gives the calling thread a lower priority, and long turns, since each turn begins by refilling
-/// the caches. Linux before 6.12 ignores the length.
-pub fn work_in_background(niceness: i32) {
+/// Gives the calling thread a lower priority than it has, and long slices, since each begins by
+/// refilling the caches. Linux before 6.12 ignores the length.
+pub fn work_in_background() {
     #[cfg(target_os = "linux")]
     {
+        let niceness = rustix::process::getpriority_process(None).unwrap_or(0) + 5;
         let attributes = libc::sched_attr {
             size: size_of::<libc::sched_attr>() as u32,
             sched_policy: libc::SCHED_BATCH as u32,
             sched_flags: 0,
-            sched_nice: niceness,
+            sched_nice: niceness.min(19),
             sched_priority: 0,
             sched_runtime: 100_000_000,
             sched_deadline: 0,

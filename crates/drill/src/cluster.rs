@@ -140,8 +140,7 @@ impl Cluster {
         // A small machine may take long over a large fleet. It has stalled only if none finishes.
         let mut working = fleet.areas.len();
         while working > 0 {
-            let before =
-                std::mem::replace(&mut working, control.ready(patience.limit, || false).await?);
+            let before = std::mem::replace(&mut working, control.answered(patience.limit).await?);
             ensure!(
                 working < before,
                 "gave up on the first summaries, after {:?} with none saved",

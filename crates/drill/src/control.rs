@@ -75,22 +75,32 @@ impl Control {
         Ok(())
     }
 
-    /// Waits until every area is ready, or `limit` has passed. Returns how many are still working.
-    ///
-    /// An area that can't certify its input is waited for only while more input may come.
-    pub async fn ready(&self, limit: Duration, input_may_come: impl Fn() -> bool) -> Result<usize> {
+    /// Waits until every area is ready, or `limit` has passed.
+    pub async fn ready(&self, limit: Duration) -> Result<()> {
+        let is_ready = |state: &State| *state == State::Ready;
+        self.await_areas(limit, is_ready).await.map(drop)
+    }
+
+    /// Waits until every area is ready or has said why it can't be, or `limit` has passed. Returns
+    /// how many are still working.
+    pub async fn answered(&self, limit: Duration) -> Result<usize> {
+        let has_answered = |state: &State| *state != State::Working;
+        self.await_areas(limit, has_answered).await
+    }
+
+    /// Returns how many are not done.
+    async fn await_areas(&self, limit: Duration, is_done: fn(&State) -> bool) -> Result<usize> {
         let deadline = Instant::now() + limit;
         let areas = &self.host.layout.fleet.areas;
         let mut progress = Progress::new("full summaries", areas.len());
         let mut states = vec![State::Working; areas.len()];
-        let count = |states: &[State], wanted| states.iter().filter(|it| **it == wanted).count();
+        let done = |states: &[State]| states.iter().filter(|state| is_done(state)).count();
         while let Ok(overview) = timeout_at(deadline, self.client.overview()).await {
             states = self.readiness.states(&self.host, &overview?).await;
-            let settled = count(&states, State::Working) == 0 && !input_may_come();
-            if settled || count(&states, State::Ready) == areas.len() {
+            if done(&states) == areas.len() {
                 break;
             }
-            progress.set(count(&states, State::Ready));
+            progress.set(done(&states));
             sleep(POLL).await;
         }
         for (Area { id, .. }, state) in areas.iter().zip(&states) {
@@ -100,7 +110,7 @@ impl Control {
                 State::Uncertified(cause) => tracing::warn!("{id} has no summary: {cause}"),
             }
         }
-        Ok(count(&states, State::Working))
+        Ok(areas.len() - done(&states))
     }
 
     /// Gives an area a new file. If it runs on another machine, that one does the writing.

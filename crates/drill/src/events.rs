@@ -140,12 +140,12 @@ impl Event {
         })
     }
 
-    /// The only event of a fleet that lists none.
-    pub fn ready_gate() -> Self {
+    /// The only event of a fleet that lists none. Events begin once every area has answered.
+    pub fn only_gate() -> Self {
         Self {
             at: Duration::ZERO,
-            action: Action::Gate { ready: true },
-            cells: ["gate", "", "ready"].map(String::from),
+            action: Action::Gate { ready: false },
+            cells: ["gate", "", ""].map(String::from),
         }
     }
 }

@@ -158,7 +158,7 @@ impl Fleet {
     fn read_events(&self) -> Result<Vec<Event>> {
         let file = self.folder.join("events.csv");
         let events = read_table(&file, &Event::COLUMNS, |row| Event::parse(row, self))?;
-        let mut events = events.unwrap_or_else(|| vec![Event::ready_gate()]);
+        let mut events = events.unwrap_or_else(|| vec![Event::only_gate()]);
         events.sort_by_key(|event| event.at);
         Ok(events)
     }
@@ -195,6 +195,10 @@ pub fn read_table<T>(
     if !file.exists() {
         return Ok(None);
     }
-    let table = Table::parse(&file.to_string_lossy(), &grid::read_file(file)?, columns)?;
+    let bytes = grid::read_file(file)?;
+    if bytes.trim_ascii().is_empty() {
+        return Ok(None);
+    }
+    let table = Table::parse(&file.to_string_lossy(), &bytes, columns)?;
     table.rows().map(parse).collect::<Result<_, _>>().map(Some)
 }

@@ -19,7 +19,7 @@ use crate::report::Role;
 
 /// In a deployment, replicas and schedulers have machines of their own. Here hundreds of busy
 /// areas would starve their heartbeats, so areas yield to them.
-const AREA_NICE: i32 = 15;
+const AREA_NICE: i32 = 10;
 /// A process that exits this often by itself will never do its job.
 const CRASHES_ALLOWED: usize = 3;
 const RESTART_DELAY: Duration = Duration::from_millis(500);

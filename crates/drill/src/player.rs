@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -66,8 +65,6 @@ struct Player {
     failures: mpsc::UnboundedSender<anyhow::Error>,
     /// The instant that `at_s` counts from.
     origin: Instant,
-    /// Cleared while no row will be played until the gates have closed.
-    playing: Arc<AtomicBool>,
     /// The last gate's cycle, and its publication.
     gate: (u64, Done),
     /// Each tie's last switch.
@@ -87,7 +84,6 @@ pub async fn play(stage: Arc<Stage>, origin: Instant, last: Milestone) -> Result
         history: History::file(&layout.own_history(), "event")?.into(),
         failures,
         origin,
-        playing: Arc::new(true.into()),
         gate: (open - 1, ready(()).boxed().shared()),
         switches: BTreeMap::new(),
         heals: Vec::new(),
@@ -179,16 +175,14 @@ impl Player {
             let healed = self.heals.iter().filter(|(end, _)| *end <= due);
             before.extend(healed.map(|(_, healed)| healed.clone()));
         }
-        let (stage, playing) = (self.stage.clone(), self.playing.clone());
+        let stage = self.stage.clone();
         let closed = self.spawn(async move {
             let Stage {
                 control, patience, ..
             } = &*stage;
             join_all(before).await;
             if ready {
-                control
-                    .ready(patience.limit, || playing.load(Relaxed))
-                    .await?;
+                control.ready(patience.limit).await?;
             }
             patience
                 .wait("closing the gate", control.close(cycle))
@@ -218,7 +212,6 @@ impl Player {
             faults,
             patience,
         } = &*self.stage;
-        self.playing.store(false, Relaxed);
         self.gate.1.clone().await;
         if milestone >= Milestone::Results {
             patience.wait("the results", control.results()).await?;
@@ -230,7 +223,6 @@ impl Player {
                 .wait("the replicas' recovery", faults.probes.whole())
                 .await?;
         }
-        self.playing.store(true, Relaxed);
         Ok(())
     }
 }

@@ -164,7 +164,7 @@ impl Spread {
         sleep_until(origin).await;
         let stalled = play(stage.clone(), origin, Milestone::Results).await.err();
         // The areas can't be stopped from here, but once they are ready they save nothing more.
-        stage.control.ready(stage.patience.limit, || false).await?;
+        stage.control.answered(stage.patience.limit).await?;
         files::append(&self.layout.evidence().probes())?;
         take_notes(&stage, at, stalled, export).await
     }

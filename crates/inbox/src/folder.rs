@@ -10,9 +10,6 @@ use std::time::{Duration, SystemTime};
 use disk::RealDisk;
 use tokio::sync::watch;
 
-/// Polling works on every file system, and Linux allows each user only 128 inotify instances.
-const POLL: Duration = Duration::from_millis(50);
-
 #[derive(Clone, Debug, PartialEq)]
 pub struct File {
     pub bytes: Arc<[u8]>,
@@ -25,6 +22,9 @@ pub type Files = BTreeMap<String, File>;
 /// What a role makes of its input files.
 pub trait Reader: Send + Sync + 'static {
     type Value: Send + Sync + 'static;
+
+    /// Polling works on every file system, and Linux allows each user only 128 inotify instances.
+    const POLL: Duration = Duration::from_millis(50);
 
     /// The files to watch. It is asked again whenever one of them changes.
     fn names(&self, folder: &Path) -> Vec<String>;
@@ -79,7 +79,7 @@ impl<R: Reader> Inbox<R> {
 
     fn poll(inbox: &Weak<Self>) {
         while inbox.upgrade().map(|inbox| inbox.scan()).is_some() {
-            std::thread::sleep(POLL);
+            std::thread::sleep(R::POLL);
         }
     }
 

@@ -8,7 +8,7 @@ use area::agent::{Input, Progress, Proof, Setting, Site, Study};
 use jiff::Timestamp;
 use ledger::{Fallback, Terms, Verdict, Verification};
 use summary::{Basis, Delivery, Digest, Facets, PERIOD, Period, Quality, Summary};
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use tokio::time::sleep;
 
 /// Every summary allows P and Q within this of the plan, and no more.
@@ -109,21 +109,23 @@ impl Site for BoxSite {
         }
     }
 
-    async fn summarise(&self, day: &Self::Day, quality: Quality) -> Result<Proof, String> {
+    async fn summarise(
+        &self,
+        day: &Self::Day,
+        coarse: Option<oneshot::Sender<Proof>>,
+    ) -> Result<Proof, String> {
+        let prove = |quality| {
+            let summary = self.summary(&day.0, day.1, quality).encode();
+            let private = Digest::of(&summary).0.into();
+            Proof { summary, private }
+        };
         let full = self.plant().solve_time;
-        sleep(if quality == Quality::Full {
-            full
-        } else {
-            full / 10
-        })
-        .await;
-        let summary = self.summary(&day.0, day.1, quality).encode();
-        let private = Digest::of(&summary).0.into();
-        Ok(Proof { summary, private })
-    }
-
-    fn nearly_done(&self) -> bool {
-        false
+        sleep(full / 10).await;
+        if let Some(coarse) = coarse {
+            coarse.send(prove(Quality::Coarse)).ok();
+        }
+        sleep(full - full / 10).await;
+        Ok(prove(Quality::Full))
     }
 
     fn progress(&self, _: Digest, _: Progress) {}

@@ -11,15 +11,14 @@ use std::time::Duration;
 use ledger::{AreaView, Rule};
 use protocol::{Error, Submission};
 use summary::{Basis, Digest, FallbackReason, Quality};
+use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use super::{Agent, Input, Progress, Proof, RETRY, Setting, Site, Study, persist, survive};
 use crate::Saved;
 
-/// How long a full summary gets before a coarse one starts beside it. New input may come just
-/// before a gate, while a cycle that has just opened has its whole length ahead.
-const COARSE_AFTER_NEW_INPUT: Duration = Duration::from_millis(300);
-const COARSE_AFTER_NEW_CYCLE: Duration = Duration::from_secs(3);
+/// A coarse summary is saved only if the full one takes longer than this.
+const COARSE_AFTER: Duration = Duration::from_millis(100);
 
 /// One question put to the area. Any difference calls for a new summary.
 #[derive(Clone, PartialEq)]
@@ -50,7 +49,6 @@ impl<S: Site> Agent<'_, S> {
             version: last_version.map_or(0, |last| last.number).into(),
             current_in: 0.into(),
         };
-        let mut last_cycle = None;
         loop {
             let view = self.settled_view().await;
             let setting = Setting::of(&view);
@@ -59,10 +57,6 @@ impl<S: Site> Agent<'_, S> {
                 cycle: view.cycle.number,
                 ties: tie_revisions(&view),
                 input: digest(&input),
-            };
-            let coarse_after = match last_cycle.replace(task.cycle) {
-                Some(last) if last < task.cycle => COARSE_AFTER_NEW_CYCLE,
-                _ => COARSE_AFTER_NEW_INPUT,
             };
             self.site.progress(input.files, Progress::Working);
             let work = Work {
@@ -76,7 +70,7 @@ impl<S: Site> Agent<'_, S> {
             tokio::select! {
                 biased;
                 () = work.outdated() => {}
-                stop = work.answer(input.study, coarse_after) => return stop,
+                stop = work.answer(input.study) => return stop,
             }
         }
     }
@@ -143,13 +137,9 @@ impl<S: Site> Work<'_, S> {
         }
     }
 
-    async fn answer(
-        &self,
-        study: Result<Study<S::Day>, String>,
-        coarse_after: Duration,
-    ) -> Result<Infallible, Error> {
+    async fn answer(&self, study: Result<Study<S::Day>, String>) -> Result<Infallible, Error> {
         let cause = match study {
-            Ok(study) => self.summarise(&study, coarse_after).await?,
+            Ok(study) => self.summarise(&study).await?,
             Err(cause) => cause,
         };
         tracing::warn!(cause, "there is no summary");
@@ -159,40 +149,48 @@ impl<S: Site> Work<'_, S> {
     }
 
     /// Returns only if there is no summary, with the cause.
-    async fn summarise(
-        &self,
-        study: &Study<S::Day>,
-        coarse_after: Duration,
-    ) -> Result<String, Error> {
-        let site = self.agent.site;
+    async fn summarise(&self, study: &Study<S::Day>) -> Result<String, Error> {
         if self.may_be_current() {
             self.withdraw(false, "its input changed").await?;
         }
-        let mut full = pin!(site.summarise(&study.day, Quality::Full));
-        let mut saved_coarse = false;
-        let coarse = async {
-            sleep(coarse_after).await;
-            if self.agent.coarse
-                && !site.nearly_done()
-                && let Ok(proof) = site.summarise(&study.day, Quality::Coarse).await
-            {
-                self.save(study, Quality::Coarse, proof).await?;
-                saved_coarse = true;
-            }
-            pending().await
-        };
-        let full = tokio::select! {
-            biased;
-            full = &mut full => full,
-            stop = coarse => return stop,
-        };
-        match full {
-            Ok(proof) => self.save(study, Quality::Full, proof).await?,
+        match self.work_towards_full(study).await? {
+            (Ok(proof), _) => self.save(study, Quality::Full, proof).await?,
             // The coarse summary is just as proven, and better than a fallback.
-            Err(cause) if saved_coarse => tracing::warn!(cause, "only a coarse summary stands"),
-            Err(cause) => return Ok(cause),
+            (Err(cause), true) => tracing::warn!(cause, "only a coarse summary stands"),
+            (Err(cause), false) => return Ok(cause),
         }
         pending().await
+    }
+
+    /// Gives the full summary and, if that failed, whether a coarse one was saved.
+    async fn work_towards_full(
+        &self,
+        study: &Study<S::Day>,
+    ) -> Result<(Result<Proof, String>, bool), Error> {
+        let (sender, coarse) = oneshot::channel();
+        let sender = self.agent.coarse.then_some(sender);
+        let mut full = pin!(self.agent.site.summarise(&study.day, sender));
+        let mut save_coarse = pin!(async {
+            sleep(COARSE_AFTER).await;
+            match coarse.await {
+                Ok(proof) => self
+                    .save(study, Quality::Coarse, proof)
+                    .await
+                    .map(|()| true),
+                Err(_) => Ok(false),
+            }
+        });
+        Ok(tokio::select! {
+            biased;
+            full = &mut full => match full {
+                Ok(_) => (full, false),
+                Err(_) => (full, save_coarse.await?),
+            },
+            saved = &mut save_coarse => {
+                let saved = saved?;
+                (full.await, saved)
+            }
+        })
     }
 
     /// After a switch there is nothing left to withdraw, and the reason on record should stand.

@@ -1,19 +1,13 @@
 //! Verifies each schedule, reports the result, and follows only after an acknowledged pass.
 
 use std::convert::Infallible;
-use std::time::Duration;
 
 use ledger::{Ended, Verdict, Verification};
 use protocol::Error;
 use summary::{Basis, Delivery};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::{Agent, RETRY, Setting, Site, persist, survive};
-
-/// Every area verifies at the same moment, and the next cycle is 15 minutes off. So before it takes
-/// the processors, disks and links again, an area waits this many times as long as its result took.
-const COURTESY: u32 = 4;
-const LONGEST_COURTESY: Duration = Duration::from_millis(1500);
 
 impl<S: Site> Agent<'_, S> {
     pub(super) async fn report_results(&self) -> Result<Infallible, Error> {
@@ -24,13 +18,11 @@ impl<S: Site> Agent<'_, S> {
             reported.retain(|cycle| view.owed.contains(cycle));
             let owed = view.owed.iter().find(|cycle| !reported.contains(*cycle));
             let outcome = if *self.settled.borrow() < view.cycle.number {
-                let began = Instant::now();
                 let outcome = match &view.last_ended {
                     Some(ended) => self.settle(ended, &view.owed).await,
                     None => Ok(None),
                 };
                 if outcome.is_ok() {
-                    sleep((began.elapsed() * COURTESY).min(LONGEST_COURTESY)).await;
                     self.settled.send_replace(view.cycle.number);
                 }
                 outcome

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use jiff::Timestamp;
 use ledger::{AreaView, Fallback, Terms, Verification};
-use summary::{Delivery, Digest, Quality};
-use tokio::sync::watch;
+use summary::{Delivery, Digest};
+use tokio::sync::{oneshot, watch};
 
 use crate::Saved;
 
@@ -73,14 +73,12 @@ pub trait Site: Send + Sync {
 
     fn input(&self, setting: &Setting) -> impl Future<Output = Input<Self::Day>> + Send;
 
+    /// Gives the full summary. It sends a coarse one first, unless that would gain little.
     fn summarise(
         &self,
         day: &Self::Day,
-        quality: Quality,
+        coarse: Option<oneshot::Sender<Proof>>,
     ) -> impl Future<Output = Result<Proof, String>> + Send;
-
-    /// Whether a full summary is so far along that a coarse one would gain little.
-    fn nearly_done(&self) -> bool;
 
     fn progress(&self, files: Digest, progress: Progress);
 

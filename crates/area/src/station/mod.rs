@@ -4,6 +4,7 @@ mod followed;
 mod freshness;
 mod inputs;
 mod outputs;
+mod pace;
 mod plant;
 mod recheck;
 mod solver;
@@ -15,16 +16,15 @@ mod verify;
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use certificate::Certified;
 use disk::RealDisk;
 use inbox::Inbox;
 use jiff::Timestamp;
 use ledger::{Fallback, Verification};
 use summary::{Delivery, Digest, Quality};
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 
 use crate::agent::{Input, Progress, Proof, Setting, Site};
-use crate::archive::{Origin, Private};
+use crate::turns::{Claim, Urgency};
 use crate::{Config, Status};
 use followed::Followed;
 use plant::Plant;
@@ -41,7 +41,7 @@ pub struct Station {
     state: RealDisk,
     outputs: Option<RealDisk>,
     plant: Option<(Plant, Arc<Inbox<Plant>>)>,
-    solver: Solver,
+    solver: Arc<Solver>,
     changes: watch::Sender<()>,
     /// The setting that the agent last asked about.
     setting: watch::Sender<Option<Setting>>,
@@ -83,7 +83,7 @@ impl Station {
             config: config.clone(),
             outputs,
             plant: plant.map(|plant| (plant.clone(), Inbox::open(plant.folder.clone(), plant))),
-            solver: Solver::new(config),
+            solver: Solver::new(config).into(),
             changes: watch::Sender::new(()),
             setting: watch::Sender::new(None),
             last_case: Mutex::default(),
@@ -106,6 +106,15 @@ impl Station {
         });
         let done = done.await;
         done.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+    }
+
+    /// It blocks. The turn lasts until the claim is dropped, or lapses.
+    fn await_turn(&self, urgency: Urgency) -> Claim {
+        let last = lock(&self.last_case).as_ref().map(|case| case.day.clone());
+        let buses = last.map_or(0, |day| day.network.buses.len());
+        let mut claim = self.solver.board.claim(buses);
+        claim.await_turn(urgency);
+        claim
     }
 
     fn metered(&self, setting: &Setting, since: Timestamp) -> Result<Option<Fallback>, String> {
@@ -140,15 +149,12 @@ impl Site for Arc<Station> {
         self.blocking(move |station| station.study(&setting)).await
     }
 
-    async fn summarise(&self, case: &Case, quality: Quality) -> Result<Proof, String> {
-        let archived = self.config.archive.is_some().then(|| case.clone());
-        let finish = move |certified| pack(&certified, archived).map_err(|e| format!("{e:#}"));
-        let day = case.day.clone();
-        self.solver.summarise(day, quality, finish).await
-    }
-
-    fn nearly_done(&self) -> bool {
-        self.solver.nearly_done()
+    async fn summarise(
+        &self,
+        case: &Case,
+        coarse: Option<oneshot::Sender<Proof>>,
+    ) -> Result<Proof, String> {
+        self.solver.summarise(case.clone(), coarse).await
     }
 
     fn progress(&self, files: Digest, progress: Progress) {
@@ -172,8 +178,11 @@ impl Site for Arc<Station> {
         private: Option<Vec<u8>>,
     ) -> (Verification, Option<Passed>) {
         let (setting, delivery) = (setting.clone(), delivery.clone());
-        self.blocking(move |station| station.check(&setting, delivery, private))
-            .await
+        self.blocking(move |station| {
+            let _turn = station.await_turn(Urgency::Verification);
+            station.check(&setting, delivery, private)
+        })
+        .await
     }
 
     async fn follow(
@@ -183,7 +192,11 @@ impl Site for Arc<Station> {
         passed: Option<Passed>,
     ) -> Result<(), String> {
         let setting = setting.clone();
-        let acted = self.blocking(move |station| station.act(cycle, &setting, passed));
+        let acted = self.blocking(move |station| {
+            // The next cycle's work starts from here, and must not slow the others' verification.
+            drop(station.await_turn(Urgency::FirstSummary));
+            station.act(cycle, &setting, passed)
+        });
         acted.await.map_err(|error| format!("{error:#}"))
     }
 
@@ -205,22 +218,4 @@ impl Site for Arc<Station> {
             None
         })
     }
-}
-
-/// `archived` has the inputs to keep with the proof.
-fn pack(certified: &Certified, archived: Option<Case>) -> anyhow::Result<Proof> {
-    let summary = certified.summary().encode();
-    let origin = archived.map(|case| {
-        anyhow::Ok(Origin {
-            files: inputs::area_files(&case.snapshot.files)?,
-            conditions: (*case.conditions).clone(),
-            summary: summary.clone().into(),
-        })
-    });
-    let private = Private {
-        evidence: certified.evidence().to_index()?.into(),
-        origin: origin.transpose()?,
-    };
-    let private = private.encode()?;
-    Ok(Proof { summary, private })
 }

@@ -6,6 +6,7 @@
 use std::collections::HashSet;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use disk::{Format, RealDisk};
 use grid::Area;
@@ -44,6 +45,9 @@ pub type Readings = Vec<Option<Reading>>;
 
 impl inbox::Reader for Plant {
     type Value = Readings;
+
+    /// Only a neighbour's writes are found this way, and each study looks for them first.
+    const POLL: Duration = Duration::from_millis(500);
 
     fn names(&self, _: &Path) -> Vec<String> {
         self.files().collect()

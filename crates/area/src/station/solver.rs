@@ -1,30 +1,38 @@
 //! Runs the summariser on a thread that can be abandoned, and that yields to more urgent work.
 
-use std::cell::Cell;
 use std::collections::BTreeSet;
-use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, PoisonError};
-use std::time::Instant;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use certificate::{Certified, Spool};
-use grid::Day;
-use summariser::{Run, Settings, WarmStart};
-use summary::Quality;
+use summariser::{Error, Run, Settings, WarmStart};
 use tokio::sync::oneshot;
 
+use super::pace::Pace;
+use super::study::Case;
+use super::{inputs, lock};
 use crate::Config;
+use crate::agent::Proof;
+use crate::archive::{Origin, Private};
+use crate::turns::Board;
+
+/// Input is restless if it has come this soon after the last, twice running. It has settled once
+/// it has stood this long.
+const SETTLING: Duration = Duration::from_secs(1);
 
 pub struct Solver {
     /// The folder that evidence is spooled to.
     pub pages: PathBuf,
-    /// The files in it that the last full summary needs.
-    needed: Mutex<BTreeSet<PathBuf>>,
+    pub board: Board,
+    /// The files that the last full summary needs, until the others have been removed.
+    needed: Mutex<Option<BTreeSet<PathBuf>>>,
     settings: Settings,
-    /// Its lock also makes a new full run wait until an abandoned one has let go of its memory.
-    warm: Arc<Mutex<WarmStart>>,
-    nearly_done: Arc<AtomicBool>,
+    archives: bool,
+    /// Its lock also makes a new run wait until an abandoned one has let go of its memory.
+    warm: Mutex<WarmStart>,
+    /// When the last two runs began.
+    began: Mutex<[Option<Instant>; 2]>,
     slow_file: Option<PathBuf>,
 }
 
@@ -35,21 +43,21 @@ impl Solver {
         settings.tolerance = config.tolerance.unwrap_or(settings.tolerance);
         Self {
             pages: config.state.join("pages"),
+            board: Board::of_this_machine(),
             needed: Mutex::default(),
             settings,
-            warm: Arc::default(),
-            nearly_done: Arc::default(),
+            archives: config.archive.is_some(),
+            warm: Mutex::default(),
+            began: Mutex::default(),
             slow_file: config.simulation.as_ref().map(|it| it.slow_file.clone()),
         }
     }
 
-    pub fn nearly_done(&self) -> bool {
-        self.nearly_done.load(Relaxed)
-    }
-
     /// Call once the last full summary is saved, when no schedule can name an earlier one.
     pub fn remove_other_pages(&self) {
-        let needed = super::lock(&self.needed);
+        let Some(needed) = lock(&self.needed).take() else {
+            return;
+        };
         let files = self.pages.read_dir().into_iter().flatten().flatten();
         let others = files.filter(|file| !needed.contains(Path::new(&file.file_name())));
         // Listed now, since the next run may begin before they are gone.
@@ -57,95 +65,90 @@ impl Solver {
         tokio::task::spawn_blocking(|| others.into_iter().try_for_each(std::fs::remove_file));
     }
 
-    /// `finish` runs on the same thread, since encoding a proof takes a while.
-    pub async fn summarise<T: Send + 'static>(
-        &self,
-        day: Arc<Day>,
-        quality: Quality,
-        finish: impl FnOnce(Certified) -> Result<T, String> + Send + 'static,
-    ) -> Result<T, String> {
-        let settings = Settings {
-            quality,
-            ..self.settings
-        };
-        let (warm, nearly_done) = match quality {
-            Quality::Full => (self.warm.clone(), self.nearly_done.clone()),
-            Quality::Coarse => Default::default(),
-        };
-        nearly_done.store(false, Relaxed);
-        let (slow_file, pages) = (self.slow_file.clone(), self.pages.clone());
+    /// As [`crate::agent::Site::summarise`].
+    pub async fn summarise(
+        self: &Arc<Self>,
+        case: Case,
+        coarse: Option<oneshot::Sender<Proof>>,
+    ) -> Result<Proof, String> {
+        let (solver, restless_until) = (self.clone(), self.note_new_run());
         let (sender, receiver) = oneshot::channel();
         std::thread::spawn(move || {
-            lower_priority(quality);
-            let mut warm = warm.lock().unwrap_or_else(PoisonError::into_inner);
-            let spool = Spool::in_folder(&pages).unwrap_or_default();
-            let pace = Pace::new(slow_file);
-            let progress = |done: usize, periods: usize| {
-                pace.sleep();
-                if sender.is_closed() {
-                    return ControlFlow::Break(());
-                }
-                nearly_done.store(2 * done > periods, Relaxed);
-                ControlFlow::Continue(())
-            };
-            let certified = Run::new(&day, spool, &progress).and_then(|run| match quality {
-                Quality::Coarse => run.coarse(),
-                Quality::Full => run.full(&settings, &mut warm),
+            crate::os::work_in_background();
+            let claim = solver.board.claim(case.day.network.buses.len());
+            let is_abandoned = || sender.is_closed();
+            let slow_file = solver.slow_file.clone();
+            let pace = Pace::new(claim, restless_until, slow_file, &is_abandoned);
+            let outcome = solver.solve(&case, &pace, coarse).and_then(|full| {
+                let files = full.evidence().files().filter_map(Path::file_name);
+                let files = files.map(PathBuf::from).collect();
+                Ok((files, solver.pack(&full, &case)?))
             });
-            drop(warm);
-            let outcome = certified
-                .map_err(|error| error.to_string())
-                .and_then(|certified| {
-                    let files = certified.evidence().files().filter_map(Path::file_name);
-                    Ok((files.map(PathBuf::from).collect(), finish(certified)?))
-                });
+            drop(pace);
             sender.send(outcome).ok();
             crate::os::release();
         });
-        let crashed = |_| Err("the summariser stopped unexpectedly".to_owned());
-        let (files, finished) = receiver.await.unwrap_or_else(crashed)?;
-        if quality == Quality::Full {
-            *super::lock(&self.needed) = files;
-        }
-        Ok(finished)
-    }
-}
-
-/// Where areas share a machine, verification and the registry come first, then every area's coarse
-/// summary, then the full ones.
-fn lower_priority(quality: Quality) {
-    let niceness = match quality {
-        Quality::Coarse => 3,
-        Quality::Full => 10,
-    };
-    crate::os::work_in_background(niceness);
-}
-
-/// Plays a drill's `slow` event, by sleeping in proportion to the time spent working.
-struct Pace {
-    file: Option<PathBuf>,
-    started: Instant,
-}
-
-impl Pace {
-    fn new(file: Option<PathBuf>) -> Self {
-        let started = Instant::now();
-        Self { file, started }
+        let crashed = |_| Err(anyhow::anyhow!("the summariser stopped unexpectedly"));
+        let outcome = receiver.await.unwrap_or_else(crashed);
+        let (files, proof) = outcome.map_err(|error| format!("{error:#}"))?;
+        *lock(&self.needed) = Some(files);
+        Ok(proof)
     }
 
-    fn sleep(&self) {
-        thread_local!(static WOKE: Cell<Option<Instant>> = const { Cell::new(None) });
-        let Some(file) = &self.file else { return };
-        let text = std::fs::read_to_string(file).unwrap_or_default();
-        if let Some(factor) = text
-            .trim()
-            .parse()
-            .ok()
-            .filter(|x: &f64| (1.0..1e6).contains(x))
-        {
-            let worked = WOKE.get().max(Some(self.started)).map(|at| at.elapsed());
-            std::thread::sleep(worked.unwrap_or_default().mul_f64(factor - 1.0));
+    /// Returns the instant from which its input counts as settled.
+    fn note_new_run(&self) -> Instant {
+        let (mut began, now) = (lock(&self.began), Instant::now());
+        let runs = [began[0], began[1], Some(now)];
+        *began = [runs[1], runs[2]];
+        match runs {
+            [Some(first), Some(second), _] if (second - first).max(now - second) < SETTLING => {
+                now + SETTLING
+            }
+            _ => now,
         }
-        WOKE.set(Some(Instant::now()));
+    }
+
+    fn solve(
+        &self,
+        case: &Case,
+        pace: &Pace,
+        coarse: Option<oneshot::Sender<Proof>>,
+    ) -> anyhow::Result<Certified> {
+        let mut warm = lock(&self.warm);
+        pace.await_turn()?;
+        let spool = Spool::in_folder(&self.pages).unwrap_or_default();
+        let run = Run::new(&case.day, spool, pace)?;
+        if let Some(sender) = coarse {
+            match run.coarse() {
+                Ok(coarse) => {
+                    let proof = self.pack(&coarse, case)?;
+                    pace.await_turn()?;
+                    sender.send(proof).ok();
+                    pace.refine()?;
+                }
+                Err(Error::Cancelled) => return Err(Error::Cancelled.into()),
+                Err(error) => tracing::warn!(%error, "there is no coarse summary"),
+            }
+        }
+        let full = run.full(&self.settings, &mut warm)?;
+        pace.await_turn()?;
+        Ok(full)
+    }
+
+    fn pack(&self, certified: &Certified, case: &Case) -> anyhow::Result<Proof> {
+        let summary = certified.summary().encode();
+        let origin = self.archives.then(|| {
+            anyhow::Ok(Origin {
+                files: inputs::area_files(&case.snapshot.files)?,
+                conditions: (*case.conditions).clone(),
+                summary: summary.clone().into(),
+            })
+        });
+        let private = Private {
+            evidence: certified.evidence().to_index()?.into(),
+            origin: origin.transpose()?,
+        };
+        let private = private.encode()?;
+        Ok(Proof { summary, private })
     }
 }

@@ -88,6 +88,7 @@ impl Station {
             branches.insert(tie.branch, *feeder == inputs.area.settings.id);
         }
         let simulated = self.plant.as_ref().map(|(plant, readings)| {
+            readings.scan();
             let charges = plant.charges(&inputs.area, &*readings.snapshot().value.clone()?);
             charges.map_err(|error| error.to_string())
         });

@@ -151,7 +151,7 @@ async fn a_pass_is_followed_archived_and_verified_again() {
     let rig = Rig::with_readings();
     let (station, now) = (&rig.station, setting(0));
     let case = station.input(&now).await.study.unwrap().day;
-    let proof = station.summarise(&case, Quality::Full).await.unwrap();
+    let proof = station.summarise(&case, None).await.unwrap();
     let digest = Digest::of(&proof.summary);
     let summary = summary::Summary::decode(&proof.summary).unwrap();
     // Half a megawatt more export than the sun gives, so the battery must give the rest.

@@ -35,10 +35,11 @@ fn a_section_that_moves_while_its_neighbours_are_paused_is_counted_once() {
 }
 
 #[test]
-fn an_area_with_no_feasible_day_falls_back_without_stalling_the_drill() {
+fn an_area_with_no_feasible_day_falls_back_once_a_ready_gate_has_waited_its_limit() {
     let rig = Rig::playing(&["0,gate,,ready"]);
     rig.write("fleet/areas/a003/network.m", &rig.weak_network("a003"));
-    let left = rig.drill(3);
+    let left = rig.drill_with("--patience 30 --replicas 3");
+    assert!(left.cycle(1)["cycle_s"].as_f64().unwrap() >= 30.0);
     assert_eq!(left.on_fallback(1), ["a003"]);
     assert_eq!(left.cycle(1)["cannot_hold"], 1);
     let setpoints = left.entry(1, "a003")["setpoints"].as_array().unwrap();
@@ -88,4 +89,13 @@ fn with_no_majority_the_schedule_is_delayed() {
         |wanted: &dyn Fn(&serde_json::Value) -> bool| history.iter().rposition(wanted).unwrap();
     let close = &history[position(&|line| line["op"] == "close")]["call"];
     assert!(position(&|line| line["event"] == "heal") < position(&|line| line["call"] == *close));
+}
+
+#[test]
+fn an_empty_events_file_is_one_gate() {
+    let rig = Rig::playing(&[]);
+    rig.write("fleet/events.csv", "");
+    let left = rig.drill(1);
+    assert_eq!(left.report["cycles"].as_array().unwrap().len(), 1);
+    left.assert_recovered();
 }

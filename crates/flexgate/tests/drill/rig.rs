@@ -148,9 +148,12 @@ impl Rig {
     /// Runs the drill, which must keep every promise.
     #[track_caller]
     pub fn drill(&self, replicas: usize) -> Left {
-        self.succeed(&format!(
-            "drill fleet --out out --export --patience 120 --replicas {replicas}"
-        ));
+        self.drill_with(&format!("--patience 120 --replicas {replicas}"))
+    }
+
+    #[track_caller]
+    pub fn drill_with(&self, options: &str) -> Left {
+        self.succeed(&format!("drill fleet --out out --export {options}"));
         let (report, end) = (self.json("out/report.json"), self.json("out/final.json"));
         Left { report, end }
     }
