@@ -13,14 +13,16 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 const LEASE: Duration = Duration::from_secs(1);
 /// How long a claim waits between looks, at the front of the queue and at the back.
 const SHORTEST_WAIT: Duration = Duration::from_millis(2);
-const LONGEST_WAIT: Duration = Duration::from_millis(100);
-/// The least time in which a round of turns is expected to pass.
-const ROUND: Duration = Duration::from_millis(8);
+const LONGEST_WAIT: Duration = Duration::from_millis(200);
+/// A round of turns is taken to last at least this long, and at least this share of the time that
+/// a claim has waited. So a queue that moves slowly is seldom looked at.
+const SHORTEST_ROUND: Duration = Duration::from_millis(6);
+const ROUND_SHARE: f64 = 1.0 / 32.0;
 /// Claims beyond this many still wait their turn, but nobody waits for them.
 const SLOTS: usize = 1024;
 /// The largest areas go first, so that the last to finish are short and keep every core busy. A
@@ -111,6 +113,7 @@ impl Board {
             made,
             slot: made as usize % SLOTS,
             posted: Entry::FREE,
+            waiting_since: None,
         }
     }
 
@@ -142,6 +145,7 @@ pub struct Claim {
     made: u64,
     slot: usize,
     posted: Entry,
+    waiting_since: Option<Instant>,
 }
 
 impl Claim {
@@ -154,10 +158,15 @@ impl Claim {
 
     /// Returns how long to wait before asking again, or `None` if it is this claim's turn.
     pub fn renew(&mut self, urgency: Urgency) -> Option<Duration> {
-        self.renew_at(urgency, microseconds(SystemTime::now()))
+        let since = self.waiting_since.take().unwrap_or_else(Instant::now);
+        let rounds = self.rounds_to_wait(urgency, microseconds(SystemTime::now()))?;
+        self.waiting_since = Some(since);
+        let round = since.elapsed().mul_f64(ROUND_SHARE).max(SHORTEST_ROUND);
+        Some((SHORTEST_WAIT + round.mul_f64(rounds)).min(LONGEST_WAIT))
     }
 
-    fn renew_at(&mut self, urgency: Urgency, now: u64) -> Option<Duration> {
+    /// Posts the claim, and counts those that wait before it for each one that runs.
+    fn rounds_to_wait(&mut self, urgency: Urgency, now: u64) -> Option<f64> {
         let mut slots = [Entry::FREE.encode(); SLOTS];
         self.board.read(0, &mut slots)?;
         if Entry::decode(&slots[self.slot]) == self.posted {
@@ -174,8 +183,7 @@ impl Claim {
         // A few more than cores, so that no core idles while a turn is handed on.
         let at_once = self.board.cores + self.board.cores / 8;
         let waiting_ahead = ahead.count().checked_sub(at_once)?;
-        let rounds = waiting_ahead as f64 / at_once as f64;
-        Some((SHORTEST_WAIT + ROUND.mul_f64(rounds)).min(LONGEST_WAIT))
+        Some(waiting_ahead as f64 / at_once as f64)
     }
 
     /// Lets others pass until the next renewal, which resumes the same place.
@@ -211,11 +219,12 @@ mod tests {
             made: NOW + index as u64,
             slot: SLOTS - 1,
             posted: Entry::FREE,
+            waiting_since: None,
         })
     }
 
     fn runs(claim: &mut Claim, urgency: Urgency) -> bool {
-        claim.renew_at(urgency, NOW).is_none()
+        claim.rounds_to_wait(urgency, NOW).is_none()
     }
 
     #[test]
@@ -249,10 +258,10 @@ mod tests {
         let [mut paused, mut next, mut last] = queue(1);
         assert!(runs(&mut paused, Refinement));
         let later = NOW + LEASE.as_micros() as u64;
-        assert_eq!(next.renew_at(Refinement, later), None);
+        assert_eq!(next.rounds_to_wait(Refinement, later), None);
         assert_eq!(next.slot, paused.slot);
         drop(paused);
-        assert!(last.renew_at(Refinement, later).is_some());
+        assert!(last.rounds_to_wait(Refinement, later).is_some());
     }
 
     #[test]
@@ -268,7 +277,7 @@ mod tests {
     fn nobody_waits_for_a_clock_that_was_set_back_or_without_a_board() {
         let [mut first, mut second] = queue(1);
         assert!(runs(&mut first, Refinement));
-        assert_eq!(second.renew_at(Refinement, NOW - 3_600_000_000), None);
+        assert_eq!(second.rounds_to_wait(Refinement, NOW - 3_600_000_000), None);
 
         let folder = tempfile::tempdir().unwrap();
         let board = Board::open(&folder.path().join("missing/board"), 1);

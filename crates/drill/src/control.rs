@@ -20,6 +20,11 @@ use crate::readiness::{Readiness, State};
 
 const ENROLMENTS_AT_ONCE: usize = 32;
 
+/// Each look costs the leader an overview, and many areas can't all finish in a moment.
+fn look_again(areas_left: usize) -> Duration {
+    Duration::from_millis(10 + areas_left.min(400) as u64 / 2)
+}
+
 pub struct Control {
     pub host: Arc<Host>,
     pub client: Client,
@@ -101,7 +106,7 @@ impl Control {
                 break;
             }
             progress.set(done(&states));
-            sleep(POLL).await;
+            sleep(look_again(areas.len() - done(&states))).await;
         }
         for (Area { id, .. }, state) in areas.iter().zip(&states) {
             match state {
@@ -158,7 +163,7 @@ impl Control {
                 return Ok(());
             }
             progress.set(done);
-            sleep(POLL).await;
+            sleep(look_again(areas.len() - done)).await;
         }
     }
 }

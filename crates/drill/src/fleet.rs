@@ -186,7 +186,7 @@ fn list_areas(folder: &Path) -> Result<Vec<Area>> {
     Ok(areas)
 }
 
-/// None if there is no such file.
+/// None if there is no such file, or it is blank.
 pub fn read_table<T>(
     file: &Path,
     columns: &[&str],

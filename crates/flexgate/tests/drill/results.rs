@@ -14,7 +14,7 @@ fn an_area_whose_network_changes_after_publication_reports_a_failure_and_holds()
         "0,gate,,ready",
     ]);
     rig.write("fleet/weak.m", &rig.weak_network("a003"));
-    let left = rig.drill(3);
+    let left = rig.drill_with("--patience 30 --replicas 3");
     let failed = left.entry(1, "a003");
     assert_eq!(failed["result"], "failed");
     assert_eq!(left.cycle(1)["verification_failed"], 1);
