@@ -95,7 +95,7 @@ fn with_no_majority_the_schedule_is_delayed() {
 fn an_empty_events_file_is_one_gate() {
     let rig = Rig::playing(&[]);
     rig.write("fleet/events.csv", "");
-    let left = rig.drill(1);
+    let left = rig.drill(3);
     assert_eq!(left.report["cycles"].as_array().unwrap().len(), 1);
     left.assert_recovered();
 }
