@@ -21,6 +21,9 @@ use crate::turns::Board;
 /// it has stood this long.
 const SETTLING: Duration = Duration::from_secs(1);
 
+/// A full summary with no more periods than this left to prove is too quick to need a coarse one.
+const SHORT_RUN: usize = 16;
+
 pub struct Solver {
     /// The folder that evidence is spooled to.
     pub pages: PathBuf,
@@ -118,7 +121,8 @@ impl Solver {
         pace.await_turn()?;
         let spool = Spool::in_folder(&self.pages).unwrap_or_default();
         let run = Run::new(&case.day, spool, pace)?;
-        if let Some(sender) = coarse {
+        let is_long = || run.open_periods(&self.settings, &warm) > SHORT_RUN;
+        if let Some(sender) = coarse.filter(|_| is_long()) {
             match run.coarse() {
                 Ok(coarse) => {
                     let proof = self.pack(&coarse, case)?;
