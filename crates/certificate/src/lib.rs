@@ -24,7 +24,7 @@ pub use checker::{Checker, Draft, FREE_NUDGE_MVA, Planned, ProvenPeriod, ProvenS
 pub use dispatch::{Failure, Refusal, complete, dispatch, verify};
 pub use energy::{Frame, Weights, headroom};
 pub use evidence::Evidence;
-pub use sheet::{Corner, Edge, Facet, Sheet};
+pub use sheet::{Cell, Corner, Edge, Facet, Sheet};
 pub use spool::Spool;
 pub use summary::polygon;
 pub use witness::{Decoder, Ranges, Role, Witness, power_range};

@@ -5,19 +5,18 @@
 //! such blend keeps the network's limits, and that with weights m its exchange is within
 //! `sum m_k error_k + sum m_j m_k error_jk` of `sum m_k exchange_k + sum m_j m_k bend_jk`.
 //!
-//! A cell *clears* a facet if none of its blends lies strictly inside that facet. The facets are
-//! safe if
+//! A cell *clears* a facet if none of its blends lies strictly inside that facet. A facet's *wall*
+//! is where it stands when `energy_use` has its greatest value, 1 - y - x. The facets are safe if
 //!
-//! 1. every edge of the sheet's rim clears a *wall*, a facet that ignores `energy_use`;
+//! 1. every edge of the sheet's rim clears a wall;
 //! 2. those walls' normals turn through a nonzero angle on the way round the rim; and
-//! 3. every triangle clears a facet that more `energy_use` can only relax.
+//! 3. every triangle clears a facet.
 //!
-//! Take a point inside all facets, and fix its y, x and interface voltage. By 1, the vector from
-//! the point to the rim's exchange is always within a right angle of the local wall's normal, so by
-//! 2 it winds round the point. The exchange is continuous on the sheet, so some blend makes exactly
-//! that point. By 3, that blend uses no more energy than the point declares.
-
-use std::collections::BTreeMap;
+//! Take a point inside all facets, and fix its y, x and interface voltage. More `energy_use` only
+//! relaxes a facet, so the point is inside all walls too. By 1, the vector from the point to the
+//! rim's exchange is always within a right angle of the local wall's normal, so by 2 it winds round
+//! the point. The exchange is continuous on the sheet, so some blend makes exactly that point. By 3,
+//! that blend uses no more energy than the point declares.
 
 use grid::Complex;
 use serde::{Deserialize, Serialize};
@@ -38,6 +37,18 @@ pub struct Corner {
     pub share: f64,
     /// The centre's weight in its dispatch.
     pub pull: f64,
+    /// Its edges to the charging and the releasing pole.
+    pub to_poles: [Edge; 2],
+}
+
+impl Corner {
+    /// The least that `normal · exchange - slope × energy_use` can be here.
+    #[inline]
+    pub fn height(&self, normal: Complex, slope: f64) -> f64 {
+        let [low, high] = self.exchange;
+        let error = self.error + ROUNDING * (1.0 + low.l1_norm());
+        dot(normal, low).min(dot(normal, high)) - normal.l1_norm() * error - slope * self.share
+    }
 }
 
 /// How the exchange strays from the straight line between two corners, in MVA.
@@ -57,11 +68,13 @@ impl Edge {
         }
     }
 
+    #[inline]
     pub fn bend(self) -> Complex {
         Complex::new(self.bend[0].into(), self.bend[1].into())
     }
 
     /// How far it may stray against a normal of the given length. Never negative.
+    #[inline]
     pub fn sag(self, normal: Complex, length: f64) -> f64 {
         (length * f64::from(self.error) - dot(normal, self.bend())).max(0.0)
     }
@@ -123,131 +136,127 @@ impl Facet {
     }
 }
 
+/// A triangle, or an edge as a triangle whose last two corners are the same.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Cell {
+    pub corners: [u8; 3],
+    /// The side that faces each corner.
+    pub sides: [Edge; 3],
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Sheet {
     /// One for each witness. The first is the centre.
     pub corners: Vec<Corner>,
     /// All turn the same way.
     pub triangles: Vec<[u8; 3]>,
+    /// For each triangle, the side that faces each corner.
+    pub(crate) sides: Vec<[Edge; 3]>,
     /// The charging and the releasing pole, or neither.
     pub poles: Vec<u8>,
-    /// By their corners, the lower first, in order.
-    pub(crate) edges: Vec<([u8; 2], Edge)>,
 }
 
 impl Sheet {
-    /// The edge between two corners of one cell.
-    pub fn edge(&self, j: u8, k: u8) -> Edge {
-        let key = [j.min(k), j.max(k)];
-        let found = self.edges.binary_search_by_key(&key, |(key, _)| *key);
-        self.edges[found.expect("every edge of a cell was proved")].1
+    #[inline]
+    pub fn corner(&self, slot: u8) -> &Corner {
+        &self.corners[usize::from(slot)]
+    }
+
+    /// The triangles.
+    pub fn cells(&self) -> impl Iterator<Item = Cell> {
+        let cell = |(&corners, &sides)| Cell { corners, sides };
+        self.triangles.iter().zip(&self.sides).map(cell)
     }
 
     /// The directed edges that are left once opposite ones have cancelled.
-    pub fn rim(&self) -> Vec<[u8; 2]> {
-        let mut counts = BTreeMap::new();
+    pub fn rim(&self) -> Vec<Cell> {
+        let count = self.corners.len();
+        let place = |tail: u8, head: u8| usize::from(tail) * count + usize::from(head);
+        let mut surplus = vec![0_i32; count * count];
         for &[a, b, c] in &self.triangles {
-            for (tail, head) in [(a, b), (b, c), (c, a)] {
-                *counts
-                    .entry([tail.min(head), tail.max(head)])
-                    .or_insert(0_isize) += if tail < head { 1 } else { -1 };
+            for (tail, head) in [(b, c), (c, a), (a, b)] {
+                surplus[place(tail, head)] += 1;
+                surplus[place(head, tail)] -= 1;
             }
         }
-        let left = |([low, high], count): ([u8; 2], isize)| {
-            std::iter::repeat_n(
-                if count > 0 { [low, high] } else { [high, low] },
-                count.unsigned_abs(),
-            )
-        };
-        counts.into_iter().flat_map(left).collect()
-    }
-
-    /// The least that `normal · exchange - slope × energy_use` can be at one corner.
-    pub fn height(&self, corner: u8, normal: Complex, slope: f64) -> f64 {
-        let Corner {
-            exchange: [low, high],
-            error,
-            share,
-            ..
-        } = self.corners[usize::from(corner)];
-        let error = error + ROUNDING * (1.0 + low.l1_norm());
-        dot(normal, low).min(dot(normal, high)) - normal.l1_norm() * error - slope * share
-    }
-
-    /// The least such height over a triangle or an edge, then each pole's. Over their blends, the
-    /// height is at least the blend of these three.
-    pub fn heights(&self, cell: &[u8], normal: Complex, slope: f64) -> [f64; 3] {
-        let length = normal.l1_norm();
-        let sag = |j, k| self.edge(j, k).sag(normal, length);
-        let height = |corner| self.height(corner, normal, slope);
-        let own = match *cell {
-            [a, b] => least_on_edge(height(a), height(b), sag(a, b)),
-            [a, b, c] => {
-                least_on_triangle([a, b, c].map(height), [sag(b, c), sag(c, a), sag(a, b)])
+        let mut rim = Vec::new();
+        for (&[a, b, c], sides) in self.triangles.iter().zip(&self.sides) {
+            for ((tail, head), &side) in [(b, c), (c, a), (a, b)].into_iter().zip(sides) {
+                if surplus[place(tail, head)] > 0 {
+                    surplus[place(tail, head)] -= 1;
+                    rim.push(Cell {
+                        corners: [tail, head, head],
+                        sides: [Edge::default(), side, side],
+                    });
+                }
             }
-            _ => f64::NEG_INFINITY,
-        };
+        }
+        rim
+    }
+
+    /// The least height over a cell, with neither pole in play.
+    pub fn height(&self, cell: &Cell, normal: Complex, slope: f64) -> f64 {
+        least_on_triangle(
+            cell.corners.map(|k| self.corner(k).height(normal, slope)),
+            cell.sides.map(|side| side.sag(normal, normal.l1_norm())),
+        )
+    }
+
+    /// Each pole's height when it is joined to a cell. Over their blends, the height is at least
+    /// the blend of these two and the cell's own.
+    pub fn pole_heights(&self, cell: &Cell, normal: Complex) -> [f64; 2] {
         let [charge, release] = self.poles[..] else {
-            return [own, f64::INFINITY, f64::INFINITY];
+            return [f64::INFINITY; 2];
         };
-        let between = sag(charge, release) / 2.0;
-        let of_pole = |pole| {
-            height(pole)
-                - cell
-                    .iter()
-                    .map(|&corner| sag(corner, pole))
-                    .fold(between, f64::max)
-        };
-        [own, of_pole(charge), of_pole(release)]
+        let sag =
+            |corner, side: usize| self.corner(corner).to_poles[side].sag(normal, normal.l1_norm());
+        let between = sag(charge, 1) / 2.0;
+        [(charge, 0), (release, 1)].map(|(pole, side)| {
+            let sags = cell.corners.map(|corner| sag(corner, side));
+            self.corner(pole).height(normal, 0.0) - sags.into_iter().fold(between, f64::max)
+        })
     }
 
-    fn clears(&self, cell: &[u8], facet: &Facet) -> bool {
-        let Facet {
-            normal,
-            slope,
-            poles,
-            bound,
-        } = *facet;
+    /// Whether a cell clears a facet, or with `is_wall` its wall.
+    fn clears(&self, cell: &Cell, facet: &Facet, is_wall: bool) -> bool {
+        let (normal, bound) = (facet.normal, facet.bound);
+        let (slope, least) = match is_wall {
+            true => (0.0, bound + facet.slope),
+            false => (facet.slope, bound),
+        };
         // Most facets fail at a corner, which is quick to see.
-        cell.iter()
-            .all(|&corner| self.height(corner, normal, slope) >= bound)
-            && {
-                let [own, charge, release] = self.heights(cell, normal, slope);
-                own >= bound && charge + poles[0] >= bound && release + poles[1] >= bound
-            }
+        facet.slope >= 0.0
+            && (cell.corners.iter()).all(|&k| self.corner(k).height(normal, slope) >= least)
+            && self.height(cell, normal, slope) >= least
+            && (self.pole_heights(cell, normal).iter().zip(facet.poles))
+                .all(|(height, weight)| height + weight >= bound)
     }
 
     /// Checks the three conditions.
     pub fn supports(&self, facets: &[Facet]) -> Result<(), &'static str> {
-        let floors = || {
-            [&Facet::GROUND]
-                .into_iter()
-                .chain(facets)
-                .filter(|facet| facet.slope >= 0.0)
+        let is_covered = |cell| {
+            let mut facets = [&Facet::GROUND].into_iter().chain(facets);
+            facets.any(|facet| self.clears(&cell, facet, false))
         };
-        if !self
-            .triangles
-            .iter()
-            .all(|cell| floors().any(|facet| self.clears(cell, facet)))
-        {
+        if !self.cells().all(is_covered) {
             return Err("its facets allow less energy use than a witness needs");
         }
         let rim = self.rim();
         let mut leaving = vec![None; self.corners.len()];
         let mut normals = Vec::new();
         for edge in &rim {
-            let mut walls = facets
-                .iter()
-                .filter(|facet| facet.slope == 0.0 && facet.normal != Complex::ZERO);
-            let wall = walls.find(|wall| self.clears(edge, wall));
+            let mut walls = facets.iter().filter(|facet| facet.normal != Complex::ZERO);
+            let wall = walls.find(|wall| self.clears(edge, wall, true));
             let normal = wall.ok_or("its facets reach beyond the witnesses")?.normal;
-            if leaving[usize::from(edge[0])].replace(normal).is_some() {
+            let tail = usize::from(edge.corners[0]);
+            if leaving[tail].replace(normal).is_some() {
                 return Err("the rim of its triangles crosses itself");
             }
             normals.push(normal);
         }
-        let turn = |(edge, &before): (&[u8; 2], &Complex)| {
-            let after = leaving[usize::from(edge[1])].expect("a rim is made of closed loops");
+        let turn = |(edge, &before): (&Cell, &Complex)| {
+            let head = usize::from(edge.corners[1]);
+            let after = leaving[head].expect("a rim is made of closed loops");
             cross(before, after).atan2(dot(before, after))
         };
         let angle: f64 = rim.iter().zip(&normals).map(turn).sum();

@@ -147,8 +147,7 @@ impl<'a> Attempts<'a> {
         let most_use = (own_use + self.spare_use).min(own_use.max(MOST_STANDING_USE));
         let chosen = facets::choose(sheet, own_use).filter(|(_, least)| *least <= most_use);
         let (facets, least) = chosen.ok_or_else(setback)?;
-        let walls = facets.iter().filter(|facet| facet.slope == 0.0);
-        let area = Polygon::within(walls.map(|wall| wall.side(0.0))).area();
+        let area = Polygon::within(facets.iter().map(|facet| facet.side(1.0))).area();
         Ok(Attempt {
             proven,
             facets,

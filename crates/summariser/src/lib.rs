@@ -15,7 +15,6 @@ mod coarse;
 mod error;
 mod facets;
 mod hold;
-mod hull;
 mod join;
 mod layout;
 mod outer;
@@ -67,7 +66,6 @@ struct Effort {
     /// The share of the stores' joint range of power that the outermost ring must reach.
     reach: f64,
     most_rings: usize,
-    most_probes: usize,
     settling_rounds: usize,
     /// The share of the day's energy that thin periods may need between them, even on plan.
     standing_use: f64,
@@ -79,7 +77,6 @@ impl Settings {
             tolerance: self.tolerance,
             reach: 0.998,
             most_rings: 4,
-            most_probes: 8 * tracer::LANES,
             settling_rounds: 4,
             standing_use: 0.25,
         }

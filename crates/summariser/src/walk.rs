@@ -1,13 +1,13 @@
 //! One thread's walk along its periods: trace, draft, prove, and carry the lanes forward.
 
-use certificate::polygon::dot;
+use certificate::polygon::{dot, length};
 use certificate::{Frame, ProvenPeriod, Role, Sheet};
 use grid::{Complex, Period};
-use tracer::{LANES, Margin, Task};
+use tracer::{Margin, Task};
 
 use crate::across::Across;
 use crate::attempt::{Attempt, Attempts};
-use crate::layout::{Layout, Pace, Probe};
+use crate::layout::{Kind, Layout, Pace};
 use crate::sketch::{Point, Sketch};
 use crate::{Effort, Error, Run, outer, poles};
 
@@ -67,11 +67,7 @@ impl Job<'_> {
                 periods.len(),
             ),
             usually_kept: 1.0,
-            layout: Layout::new(
-                self.levels.len(),
-                self.effort.tolerance,
-                self.effort.most_probes,
-            ),
+            layout: Layout::new(self.levels.len(), self.effort.tolerance),
         };
         let poled = if self.has_poles { &periods[..] } else { &[] };
         let mut poles = poles::trace(day, self.frames, poled, &mut walker.across)?.into_iter();
@@ -175,31 +171,27 @@ impl Walker<'_> {
             .iter()
             .map(|&level| frames[period].powers(day, figures, Role::Share(level)));
         let powers: Vec<_> = powers.collect();
-        let Layout {
-            probes, batches, ..
-        } = &mut self.layout;
-        // Only the outermost ring sets the coverage.
-        let is_fine = |probe: &Probe| probe.level + 1 == levels.len();
         sketch.points.clear();
-        for (batch, probes) in batches.iter_mut().zip(probes.chunks_mut(LANES)) {
+        for (kind, batch, probes) in self.layout.batches() {
             meter.pulse()?;
+            // Only the rim sets the coverage.
+            let is_fine = kind == Kind::Rim;
             let tasks = probes.iter().map(|probe| Task {
                 store_power: &powers[probe.level],
-                margin: if is_fine(probe) {
+                margin: if is_fine {
                     TOP_MARGIN
                 } else {
                     Margin::default()
                 },
-                one_dispatch: !is_fine(probe),
-                rough: !is_fine(probe),
-                hasty: !is_fine(probe),
+                one_dispatch: !is_fine,
+                rough: !is_fine,
+                hasty: !is_fine,
                 ..Task::new(period, probe.goal)
             });
             let tasks: Vec<Task> = tasks.collect();
             let witnesses = self.across.tracer.trace(batch, &tasks);
             for (lane, (probe, witness)) in probes.iter_mut().zip(witnesses).enumerate() {
-                let hint =
-                    is_fine(probe).then(|| outer::hint(day, self.across.tracer.prices(lane)));
+                let hint = is_fine.then(|| outer::hint(day, self.across.tracer.prices(lane)));
                 let point = match witness.slack > HOPELESS_SLACK {
                     true => Point {
                         hint: hint.flatten(),
@@ -221,19 +213,19 @@ fn learn(layout: &mut Layout, base: f64, sketch: &Sketch, sheet: &Sheet) {
     let ring = &sketch.rings[sketch.rings.len() - 1];
     let first_slot = sheet.corners.len() - sheet.poles.len() - ring.len();
     let (mut bends, mut squares) = (Complex::ZERO, f64::MIN_POSITIVE);
-    for place in 0..ring.len() {
-        let places = [place, (place + 1) % ring.len()];
-        let slots = places.map(|place| (first_slot + place) as u8);
+    for edge in sheet.rim() {
+        let ([tail, head, _], side) = (edge.corners, edge.sides[2]);
+        let pulled = [tail, head].map(|slot| sheet.corner(slot).pull);
+        let places = [tail, head].map(|slot| usize::from(slot) - first_slot);
         let [tail, head] = places.map(|place| &sketch.points[ring[place]]);
         let chord = head.exchange - tail.exchange;
         if tail.nudge != Complex::ZERO || chord == Complex::ZERO {
             continue;
         }
-        bends -= sheet.edge(slots[0], slots[1]).bend();
+        bends -= side.bend();
         squares += chord.norm_sqr();
-        let normal = chord * -Complex::I / chord.norm();
-        let sag = sheet.edge(slots[0], slots[1]).sag(normal, 1.0) / 4.0;
-        let pulled = slots.map(|slot| sheet.corners[usize::from(slot)].pull);
+        let normal = chord * -Complex::I / length(chord);
+        let sag = side.sag(normal, 1.0) / 4.0;
         let depth =
             sag + pulled[0].min(pulled[1]) * dot(normal, tail.exchange - sketch.centre.exchange);
         layout.note_dent(places.map(|place| ring[place]), depth / base);

@@ -7,11 +7,19 @@ use crate::Facets;
 /// Half the side of the square from which polygons are cut, in MVA: beyond any area's exchange.
 const FAR: f64 = 1e6;
 
+#[inline]
 pub fn dot(a: Complex, b: Complex) -> f64 {
     a.re * b.re + a.im * b.im
 }
 
+/// Quicker than `norm`, which guards against an overflow that no exchange comes near.
+#[inline]
+pub fn length(vector: Complex) -> f64 {
+    vector.norm_sqr().sqrt()
+}
+
 /// Positive when `b` lies anticlockwise of `a`.
+#[inline]
 pub fn cross(a: Complex, b: Complex) -> f64 {
     a.re * b.im - a.im * b.re
 }
@@ -31,32 +39,36 @@ impl Polygon {
     /// The points with `normal · point <= bound` for every side.
     pub fn within(sides: impl IntoIterator<Item = (Complex, f64)>) -> Self {
         let square = [(-FAR, -FAR), (FAR, -FAR), (FAR, FAR), (-FAR, FAR)];
-        let mut polygon = Self(square.map(|(p, q)| Complex::new(p, q)).to_vec());
+        Self(square.map(|(p, q)| Complex::new(p, q)).to_vec()).cut(sides)
+    }
+
+    /// Its points with `normal · point <= bound` for every side.
+    #[must_use]
+    pub fn cut(mut self, sides: impl IntoIterator<Item = (Complex, f64)>) -> Self {
+        let mut kept = Vec::new();
         for (normal, bound) in sides {
-            if polygon.0.iter().any(|&corner| dot(normal, corner) > bound) {
-                polygon = polygon.cut(normal, bound);
+            if !self.0.iter().any(|&corner| dot(normal, corner) > bound) {
+                continue;
             }
+            kept.clear();
+            for (tail, head) in self.sides() {
+                let [before, after] = [tail, head].map(|corner| dot(normal, corner) - bound);
+                if before <= 0.0 {
+                    kept.push(tail);
+                }
+                if (before <= 0.0) != (after <= 0.0) {
+                    kept.push(tail + (head - tail) * (before / (before - after)));
+                }
+            }
+            std::mem::swap(&mut self.0, &mut kept);
         }
-        polygon
+        self
     }
 
-    fn cut(&self, normal: Complex, bound: f64) -> Self {
-        let mut corners = Vec::with_capacity(self.0.len() + 1);
-        for (tail, head) in self.sides() {
-            let [before, after] = [tail, head].map(|corner| dot(normal, corner) - bound);
-            if before <= 0.0 {
-                corners.push(tail);
-            }
-            if (before <= 0.0) != (after <= 0.0) {
-                corners.push(tail + (head - tail) * (before / (before - after)));
-            }
-        }
-        Self(corners)
-    }
-
+    #[inline]
     fn sides(&self) -> impl Iterator<Item = (Complex, Complex)> {
-        let corners = self.0.iter().copied();
-        corners.clone().zip(corners.cycle().skip(1))
+        let heads = self.0.iter().skip(1).chain(self.0.first());
+        self.0.iter().copied().zip(heads.copied())
     }
 
     pub fn area(&self) -> f64 {

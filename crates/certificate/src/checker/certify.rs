@@ -8,6 +8,9 @@ use crate::energy::{BANKED, CHARGE, COLUMNS, FILLED, MOST_LOAN, RELEASE, USE, We
 use crate::polygon::Polygon;
 use crate::{Certified, Evidence, Facet, Frame, Rejected};
 
+/// How far above the least `energy_use` of a period its bound may be.
+const USE_PRECISION: f64 = 2e-6;
+
 impl Checker<'_> {
     /// Joins the day's periods with the links that keep the stores within their limits.
     pub fn certify(
@@ -80,8 +83,7 @@ impl Checker<'_> {
                 facets.push(&row[..columns.len()], bound);
             }
         };
-        limit(&[USE], 1.0, 1.0);
-        limit(&[CHARGE, RELEASE], 1.0, 1.0);
+        limit(&[USE, CHARGE, RELEASE], 1.0, 1.0);
         limit(&[FILLED], 1.0, 1.0);
         limit(&[FILLED], -1.0, MOST_LOAN);
         limit(&[BANKED], -1.0, 0.0);
@@ -121,18 +123,19 @@ fn slice(facets: &[Facet], energy_use: f64) -> Polygon {
 
 /// An `energy_use` whose slice isn't empty, and hardly more than the least such.
 pub fn least_use(facets: &[Facet]) -> Option<f64> {
-    let is_enough = |energy_use| !slice(facets, energy_use).0.is_empty();
-    if is_enough(0.0) {
+    if !slice(facets, 0.0).0.is_empty() {
         return Some(0.0);
     }
-    let (mut low, mut high) = (0.0, 1.0);
-    for _ in 0..20 {
-        let middle = f64::midpoint(low, high);
-        *(if is_enough(middle) {
-            &mut high
+    // Slices are nested, so each is cut from the last that wasn't empty.
+    let (mut low, mut high, mut least) = (0.0, 1.0, slice(facets, 1.0));
+    while high - low > USE_PRECISION && !least.0.is_empty() {
+        let middle = low + (high - low) / if low == 0.0 { 16.0 } else { 2.0 };
+        let smaller = least.clone().cut(facets.iter().map(|it| it.side(middle)));
+        if smaller.0.is_empty() {
+            low = middle;
         } else {
-            &mut low
-        }) = middle;
+            (high, least) = (middle, smaller);
+        }
     }
-    is_enough(high).then_some(high)
+    (!least.0.is_empty()).then_some(high)
 }

@@ -18,18 +18,16 @@ pub struct Draft {
 }
 
 impl Draft {
-    /// Every pair of witnesses that share a cell, the lower first, in order.
-    pub(super) fn edges(&self) -> Vec<[u8; 2]> {
-        let mut edges = Vec::new();
-        for triangle in &self.triangles {
-            let cell = [&triangle[..], &self.poles].concat();
-            for (place, &j) in cell.iter().enumerate() {
-                edges.extend(cell[..place].iter().map(|&k| [j.min(k), j.max(k)]));
-            }
+    /// The slots of the centre and of every cell's corners, in order.
+    pub(super) fn used(&self) -> Vec<usize> {
+        let mut is_used = [false; 256];
+        for &slot in [&[0], self.triangles.as_flattened(), &self.poles]
+            .into_iter()
+            .flatten()
+        {
+            is_used[usize::from(slot)] = true;
         }
-        edges.sort_unstable();
-        edges.dedup();
-        edges
+        (0..is_used.len()).filter(|&slot| is_used[slot]).collect()
     }
 
     pub(super) fn is_well_formed(&self, day: &Day) -> bool {

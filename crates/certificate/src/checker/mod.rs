@@ -6,8 +6,6 @@
 mod certify;
 mod draft;
 
-use std::collections::BTreeSet;
-
 use grid::{Complex, Day};
 use num_complex::Complex32;
 use summary::Digest;
@@ -16,7 +14,7 @@ use crate::evidence::Page;
 use crate::flows::{Flows, LANES};
 use crate::outer::Bounder;
 use crate::packed::Packed;
-use crate::physics::{CENTRE, Model, Prover};
+use crate::physics::{Model, Prover};
 use crate::spool::Blob;
 use crate::{Corner, Decoder, Edge, Facet, Frame, Rejected, Sheet, Spool};
 pub use certify::least_use;
@@ -174,10 +172,7 @@ impl<'a> Checker<'a> {
             .map(|face| face.map(usize::from))
             .collect();
         let poles: Vec<usize> = draft.poles.iter().map(|&pole| pole.into()).collect();
-        let used: BTreeSet<usize> = [&[CENTRE], faces.as_flattened(), &poles]
-            .concat()
-            .into_iter()
-            .collect();
+        let used = draft.used();
         let slots: Vec<_> = used
             .iter()
             .map(|&slot| (slot, outputs[slot].each_ref().map(|end| &end[..])))
@@ -188,6 +183,10 @@ impl<'a> Checker<'a> {
             .and_then(|()| prover.prove(&faces, &poles));
         let proof = proof.map_err(|cause| Rejected::period(period, cause))?;
 
+        let edge = |j: usize, k: usize| {
+            let edge = proof.edge(j, k);
+            Edge::new(edge.bend, edge.error_mva)
+        };
         let mut corners = vec![Corner::default(); draft.witnesses.len()];
         for slot in used {
             let (witness, vertex) = (&draft.witnesses[slot], proof.vertex(slot));
@@ -198,17 +197,18 @@ impl<'a> Checker<'a> {
                 error: vertex.error_mva,
                 share: (1.0 - vertex.pull) * witness.role.energy_use(),
                 pull: vertex.pull,
+                to_poles: [0, 1].map(|side| match poles.get(side) {
+                    Some(&pole) if pole != slot => edge(slot, pole),
+                    _ => Edge::default(),
+                }),
             };
         }
-        let edges = draft.edges().into_iter().map(|[j, k]| {
-            let edge = proof.edge(j.into(), k.into());
-            ([j, k], Edge::new(edge.bend, edge.error_mva))
-        });
+        let sides = |&[a, b, c]: &[usize; 3]| [edge(b, c), edge(c, a), edge(a, b)];
         let sheet = Sheet {
             corners,
             triangles: draft.triangles.clone(),
             poles: draft.poles.clone(),
-            edges: edges.collect(),
+            sides: faces.iter().map(sides).collect(),
         };
         let gains = draft.poles.iter().map(|&pole| {
             let gains = draft

@@ -2,8 +2,8 @@
 
 use grid::Complex;
 
-use crate::Sheet;
 use crate::polygon::{cross, nearest_along};
+use crate::{Cell, Sheet};
 
 /// Weights on one triangle's corners.
 pub type Weights = [f64; 3];
@@ -63,22 +63,23 @@ impl Surface {
         let own = 1.0 - poles[0] - poles[1];
         let joined = |corner: u8| {
             let mut joined = exchange(corner) * own;
-            for (&pole, weight) in sheet.poles.iter().zip(poles) {
-                joined += (exchange(pole) + sheet.edge(corner, pole).bend() * own) * weight;
+            let edges = sheet.corner(corner).to_poles;
+            for ((&pole, weight), edge) in sheet.poles.iter().zip(poles).zip(edges) {
+                joined += (exchange(pole) + edge.bend() * own) * weight;
             }
-            if let [charge, release] = sheet.poles[..] {
-                joined += sheet.edge(charge, release).bend() * (poles[0] * poles[1]);
+            if let [charge, _] = sheet.poles[..] {
+                joined += sheet.corner(charge).to_poles[1].bend() * (poles[0] * poles[1]);
             }
             joined
         };
         let mut known = vec![None; sheet.corners.len()];
         let mut joined =
             |corner: u8| *known[usize::from(corner)].get_or_insert_with(|| joined(corner));
-        let patch = |&[a, b, c]: &[u8; 3]| Patch {
-            corners: [a, b, c].map(&mut joined),
-            bends: [[b, c], [c, a], [a, b]].map(|[j, k]| sheet.edge(j, k).bend() * (own * own)),
+        let patch = |cell: Cell| Patch {
+            corners: cell.corners.map(&mut joined),
+            bends: cell.sides.map(|side| side.bend() * (own * own)),
         };
-        Self(sheet.triangles.iter().map(patch).collect())
+        Self(sheet.cells().map(patch).collect())
     }
 
     pub fn at(&self, spot: Spot) -> Complex {

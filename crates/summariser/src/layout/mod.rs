@@ -7,15 +7,17 @@
 //! gain. From one period to the next, each probe turns towards its best place between its
 //! neighbours, and the least useful ones move to the largest gaps.
 
+mod lanes;
 mod rings;
 
-use std::collections::BTreeMap;
 use std::f64::consts::TAU;
 
-use certificate::polygon::{Polygon, dot};
+use certificate::polygon::{Polygon, dot, length};
 use grid::Complex;
-use tracer::{Goal, LANES, Ring};
+use tracer::{Goal, LANES, Seed};
 
+use lanes::Batches;
+pub use lanes::Kind;
 use rings::{LONGEST_SIDE, sides};
 
 /// Inner rings may leave out this many times the share that the outermost may.
@@ -38,6 +40,8 @@ pub struct Probe {
     pub level: usize,
     pub goal: Goal,
     direction: Complex,
+    /// The angle of its direction.
+    heading: f64,
     pub point: Complex,
     /// For how many more periods the side to the next probe is known to have nothing to gain.
     flat_for: usize,
@@ -46,11 +50,13 @@ pub struct Probe {
 }
 
 impl Probe {
-    fn new(level: usize, direction: Complex, point: Complex) -> Self {
+    fn new(level: usize, heading: f64, point: Complex) -> Self {
+        let direction = Complex::cis(heading);
         Self {
             level,
             goal: Goal::Support([direction.re, direction.im]),
             direction,
+            heading,
             point,
             flat_for: 0,
             dent: 0.0,
@@ -79,40 +85,45 @@ pub struct Pace {
     pub moves: usize,
 }
 
+/// A side of a ring, and what a probe across it would gain.
+struct Gap {
+    /// The lowest whose ring has it.
+    level: usize,
+    side: [usize; 2],
+    worth: f64,
+}
+
 pub struct Layout {
-    /// One for each lane.
-    pub probes: Vec<Probe>,
-    /// The warm state of the lanes.
-    pub batches: Vec<Ring>,
+    /// Those of the inner rings, then those of the rim.
+    probes: Vec<Probe>,
+    batches: Batches,
     /// Blending two exchanges that are d apart lowers them by up to `loss × |d|² / 4`.
     pub loss: Complex,
     /// The largest distance between two probes, when last adapted.
     diameter: f64,
     levels: usize,
     tolerance: f64,
-    most_probes: usize,
 }
 
 impl Layout {
-    /// A few evenly spread directions at each level, and twice as many at the top.
-    pub fn new(levels: usize, tolerance: f64, most_probes: usize) -> Self {
-        let each = (most_probes / (levels + 1)).min(8);
+    /// Evenly spread directions: a batch for the inner levels, and one and a half for the rim.
+    pub fn new(levels: usize, tolerance: f64) -> Self {
         let ring = |level: usize| {
-            let count = if level + 1 == levels { 2 * each } else { each };
-            let direction =
-                move |place: usize| Complex::cis(TAU * (place as f64 + 0.5) / count as f64);
-            (0..count).map(move |place| Probe::new(level, direction(place), Complex::ZERO))
+            let count = if level + 1 == levels {
+                LANES + LANES / 2
+            } else {
+                (LANES / (levels - 1)).min(8)
+            };
+            let heading = move |place: usize| TAU * (place as f64 + 0.5) / count as f64;
+            (0..count).map(move |place| Probe::new(level, heading(place), Complex::ZERO))
         };
-        let probes: Vec<Probe> = (0..levels).flat_map(ring).collect();
-        let batches = vec![Ring::default(); most_probes.div_ceil(LANES)];
         Self {
-            probes,
-            batches,
+            probes: (0..levels).flat_map(ring).collect(),
+            batches: Batches::default(),
             loss: Complex::ZERO,
             diameter: f64::MAX.sqrt(),
             levels,
             tolerance,
-            most_probes,
         }
     }
 
@@ -133,24 +144,39 @@ impl Layout {
         let weights = self.weigh(&rings);
         self.reconcile(&rings[self.levels - 1]);
         for _ in 0..pace.moves {
-            let Some(lane) = self.least_useful(&rings, &weights) else {
+            let Some(spare) = self.least_useful(&rings, &weights) else {
                 break;
             };
             if let Some([before, _]) =
-                sides(&rings[self.probes[lane].level]).find(|side| side[1] == lane)
+                sides(&rings[self.probes[spare].level]).find(|side| side[1] == spare)
             {
                 self.probes[before].flat_for = FLAT_PERIODS;
             }
-            self.probes.swap_remove(lane);
-            self.copy_lane(self.probes.len(), lane);
+            self.remove(spare);
             rings = self.rings();
         }
-        let free = (self.most_probes - self.probes.len()).min(pace.moves);
-        for (level, side) in self.best_gaps(&rings, &weights).take(free) {
-            self.split(level, side);
+        if self.fill_gaps(&rings, &weights, pace.moves) {
+            rings = self.rings();
         }
-        self.steer(pace.turn);
-        self.group_lanes();
+        self.steer(&rings, pace.turn);
+    }
+
+    /// Splits the best gaps that are worth their lanes. Returns whether there were any.
+    fn fill_gaps(&mut self, rings: &[Vec<usize>], weights: &[f64], most: usize) -> bool {
+        let mut prices = [Kind::Inner, Kind::Rim].map(|kind| self.price_of_another(kind));
+        let mut gaps = self.gaps(rings, weights);
+        gaps.retain(|gap| gap.worth > WORTH_ADDING * prices[self.kind(gap.level) as usize]);
+        gaps.sort_by(|a, b| b.worth.total_cmp(&a.worth));
+        gaps.truncate(most);
+        let splits: Vec<_> = gaps.iter().map(|gap| self.split(gap)).collect();
+        for (gap, (probe, seed)) in gaps.iter().zip(splits) {
+            let kind = self.kind(gap.level);
+            if gap.worth > WORTH_ADDING * prices[kind as usize] {
+                self.add(probe, &seed);
+                prices[kind as usize] = self.price_of_another(kind);
+            }
+        }
+        !gaps.is_empty()
     }
 
     /// Where losses are to be large, lanes can settle on different local optima, and their blend sags
@@ -160,10 +186,11 @@ impl Layout {
         let mut has_moved = None;
         for [tail, head] in sides(ring) {
             let chord = self.probes[head].point - self.probes[tail].point;
-            let typical = self.sag_area(chord, 0.0) / chord.norm();
+            let typical = self.sag_area(chord, 0.0) / length(chord);
             let is_dented = self.probes[tail].dent * chord.norm_sqr() > deepest + typical;
             if is_dented && has_moved != Some(tail) {
-                self.copy_lane(tail, head);
+                let seed = self.seed(tail);
+                self.restart(head, &seed);
                 has_moved = Some(head);
             }
         }
@@ -185,41 +212,33 @@ impl Layout {
         rings.iter().enumerate().map(weigh).collect()
     }
 
-    /// The sides worth a new probe, best first, each with the lowest level whose ring has it.
-    fn best_gaps(
-        &self,
-        rings: &[Vec<usize>],
-        weights: &[f64],
-    ) -> impl Iterator<Item = (usize, [usize; 2])> + use<> {
-        let mut gaps = BTreeMap::new();
+    /// What a new probe across each side would gain. Rings may share a side.
+    fn gaps(&self, rings: &[Vec<usize>], weights: &[f64]) -> Vec<Gap> {
+        let mut gaps: Vec<Gap> = Vec::new();
         for (level, ring) in rings.iter().enumerate() {
+            let lower = gaps.len();
             for side in sides(ring) {
-                gaps.entry(side).or_insert((0.0, level, side)).0 +=
-                    0.75 * weights[level] * self.gap(side);
+                let worth = 0.75 * weights[level] * self.gap(side);
+                match gaps[..lower].iter_mut().find(|gap| gap.side == side) {
+                    Some(shared) => shared.worth += worth,
+                    None => gaps.push(Gap { level, side, worth }),
+                }
             }
         }
-        let mut gaps: Vec<_> = gaps
-            .into_values()
-            .filter(|gap| gap.0 > WORTH_ADDING)
-            .collect();
-        gaps.sort_by(|a, b| b.0.total_cmp(&a.0));
-        gaps.into_iter().map(|(_, level, side)| (level, side))
+        gaps
     }
 
-    /// Adds a probe across a side. It starts from the neighbour most like it.
-    fn split(&mut self, level: usize, side: [usize; 2]) {
+    /// A probe across a gap. It starts from the neighbour most like it.
+    fn split(&mut self, &Gap { level, side, .. }: &Gap) -> (Probe, Seed) {
         let [tail, head] = side.map(|lane| self.probes[lane]);
-        let chord = head.point - tail.point;
-        let direction = chord * -Complex::I / chord.norm();
-        let likeness = |probe: Probe| (probe.level, dot(probe.direction, direction));
-        self.copy_lane(
-            side[usize::from(likeness(head) > likeness(tail))],
-            self.probes.len(),
-        );
-        self.probes.push(Probe {
+        let outward = (head.point - tail.point) * -Complex::I;
+        let likeness = |probe: Probe| (probe.level, dot(probe.direction, outward));
+        let probe = Probe {
             dent: tail.dent,
-            ..Probe::new(level, direction, (tail.point + head.point) / 2.0)
-        });
+            ..Probe::new(level, outward.arg(), (tail.point + head.point) / 2.0)
+        };
+        let like = side[usize::from(likeness(head) > likeness(tail))];
+        (probe, self.seed(like))
     }
 
     /// The probe that holds least area, if that isn't worth its lane.
@@ -246,7 +265,7 @@ impl Layout {
                     .map(|probe| self.held([before, probe, after]))
                     .fold(0.0, f64::max);
                 let is_needed = level + 1 == self.levels
-                    && (after.point - before.point).norm() > 0.9 * LONGEST_SIDE * self.diameter;
+                    && length(after.point - before.point) > 0.9 * LONGEST_SIDE * self.diameter;
                 worths[lane] += if is_needed {
                     f64::INFINITY
                 } else {
@@ -254,25 +273,18 @@ impl Layout {
                 };
             }
         }
+        // With no lane free, a probe also makes way for one that would gain far more.
+        let gaps = self.gaps(rings, weights);
+        let prices = [Kind::Inner, Kind::Rim].map(|kind| {
+            let own = gaps.iter().filter(|gap| self.kind(gap.level) == kind);
+            let offer = own.map(|gap| gap.worth / WORTH_ADDING).fold(0.0, f64::max);
+            (offer.min(self.price_of_another(kind))).max(self.price_of_last(kind))
+        });
+        let merit =
+            |lane: usize| worths[lane] / prices[self.kind(self.probes[lane].level) as usize];
         let spare =
-            (0..worths.len()).filter(|&lane| worths[lane] < WORTH_KEEPING && self.is_spare(lane));
-        spare.min_by(|&a, &b| worths[a].total_cmp(&worths[b]))
-    }
-
-    /// Keeps the top level's probes in the last lanes, since inner ones are cheaper in batches of their own.
-    fn group_lanes(&mut self) {
-        let is_top = |probe: &Probe| probe.level + 1 == self.levels;
-        while let (Some(top), Some(inner)) = (
-            self.probes.iter().position(is_top),
-            self.probes.iter().rposition(|probe| !is_top(probe)),
-        ) && top < inner
-        {
-            let seeds = [top, inner].map(|lane| self.batches[lane / LANES].seed(lane % LANES));
-            for (lane, seed) in [inner, top].into_iter().zip(&seeds) {
-                self.batches[lane / LANES].set(lane % LANES, seed);
-            }
-            self.probes.swap(top, inner);
-        }
+            (0..worths.len()).filter(|&lane| merit(lane) < WORTH_KEEPING && self.is_spare(lane));
+        spare.min_by(|&a, &b| merit(a).total_cmp(&merit(b)))
     }
 
     /// Whether its level's directions stay close enough together without it.
@@ -289,26 +301,20 @@ impl Layout {
             .enumerate()
             .filter(|(other, probe)| *other != lane && probe.level == own.level);
         let turns = others.map(|(_, probe)| {
-            (own.direction.conj() * probe.direction)
-                .arg()
-                .rem_euclid(TAU)
+            let turn = probe.heading - own.heading;
+            turn - TAU * (turn / TAU).floor()
         });
         turns.fold([TAU; 2], |[back, on], turn| {
             [back.min(TAU - turn), on.min(turn)]
         })
     }
 
-    fn copy_lane(&mut self, from: usize, to: usize) {
-        let seed = self.batches[from / LANES].seed(from % LANES);
-        self.batches[to / LANES].set(to % LANES, &seed);
-    }
-
     /// A probe holds most area where the boundary is parallel to its neighbours' chord. Where blends
     /// sag, a tether also draws it towards that chord's middle.
-    fn steer(&mut self, most_turn: f64) {
+    fn steer(&mut self, rings: &[Vec<usize>], most_turn: f64) {
         let diameter = self.diameter;
         let mut steered = self.probes.clone();
-        for (level, ring) in self.rings().iter().enumerate() {
+        for (level, ring) in rings.iter().enumerate() {
             for (place, &lane) in ring
                 .iter()
                 .enumerate()
@@ -316,13 +322,14 @@ impl Layout {
             {
                 let ([before, _, after], probe) = (self.around(ring, place), &mut steered[lane]);
                 let chord = after.point - before.point;
-                if chord.norm() > 1e-3 * diameter {
+                if length(chord) > 1e-3 * diameter {
                     let turn = (probe.direction.conj() * chord * -Complex::I).arg();
                     // Its neighbours may turn away from it too, so it takes half of the angle to spare.
                     let [on, back] = self
                         .turns_to_neighbours(lane)
                         .map(|gap| ((WIDEST_TURN - gap) / 2.0).clamp(0.0, most_turn));
-                    probe.direction *= Complex::cis((0.6 * turn).clamp(-back, on));
+                    probe.heading += (0.6 * turn).clamp(-back, on);
+                    probe.direction = Complex::cis(probe.heading);
                 }
                 let along = probe.direction * Complex::I;
                 let point = probe.point

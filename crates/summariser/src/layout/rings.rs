@@ -1,6 +1,6 @@
 //! The rings that the probes outline, and the area that each probe holds and each side loses.
 
-use certificate::polygon::{cross, dot};
+use certificate::polygon::{cross, dot, length};
 use grid::Complex;
 
 use super::{Layout, Probe};
@@ -44,7 +44,7 @@ impl Layout {
             let Probe {
                 point, direction, ..
             } = self.probes[lane];
-            ((point - middle + direction * (push * spread)).arg() * 1e15) as i64
+            (bearing(point - middle + direction * (push * spread)) * 1e15) as i64
         });
     }
 
@@ -89,7 +89,7 @@ impl Layout {
     pub(super) fn sag_area(&self, chord: Complex, dent: f64) -> f64 {
         let outward = chord * -Complex::I;
         let typical = dot(self.loss, outward).max(-0.5 * dot(self.loss, outward)) / 4.0;
-        let length = chord.norm_sqr().sqrt();
+        let length = length(chord);
         let found = if length > SHORTEST_SIDE * self.diameter {
             dent * length
         } else {
@@ -118,7 +118,7 @@ impl Layout {
             before * after / (before + after) / 3.0
         };
         let is_too_long =
-            tail.level + 1 == self.levels && chord.norm() > LONGEST_SIDE * self.diameter;
+            tail.level + 1 == self.levels && length(chord) > LONGEST_SIDE * self.diameter;
         chord.norm_sqr() * beyond.max(if is_too_long { 0.01 } else { 0.0 })
             + self.sag_area(chord, tail.dent)
     }
@@ -128,4 +128,9 @@ pub fn sides(ring: &[usize]) -> impl Iterator<Item = [usize; 2]> {
     ring.iter()
         .zip(ring.iter().cycle().skip(1))
         .map(|(&tail, &head)| [tail, head])
+}
+
+/// Rises with a vector's angle, from -2 to 2, and is much quicker to work out.
+fn bearing(vector: Complex) -> f64 {
+    (1.0 - vector.re / vector.l1_norm().max(f64::MIN_POSITIVE)).copysign(vector.im)
 }

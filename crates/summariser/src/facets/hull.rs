@@ -16,6 +16,33 @@ pub struct Hull {
     pub rim: Vec<[usize; 2]>,
 }
 
+/// Three corners, and the plane through them.
+struct Face {
+    corners: [usize; 3],
+    outward: [i128; 3],
+    level: i128,
+}
+
+impl Face {
+    fn new(corners: [usize; 3], outward: [i128; 3], through: [i64; 3]) -> Self {
+        Self {
+            corners,
+            outward,
+            level: along(outward, through),
+        }
+    }
+
+    fn is_seen(&self, from: [i64; 3]) -> bool {
+        along(self.outward, from) > self.level
+    }
+}
+
+fn along(direction: [i128; 3], point: [i64; 3]) -> i128 {
+    (0..3)
+        .map(|axis| direction[axis] * i128::from(point[axis]))
+        .sum()
+}
+
 /// `None` if the points lie on one line. Level parts get the Delaunay triangulation.
 pub fn lower_hull(points: &[(Complex, f64)]) -> Option<Hull> {
     let points = to_integers(points);
@@ -23,12 +50,19 @@ pub fn lower_hull(points: &[(Complex, f64)]) -> Option<Hull> {
         let (u, v) = (minus(points[b], points[a]), minus(points[c], points[a]));
         u[0] * v[1] - u[1] * v[0]
     };
-    let sees = |point: usize, [a, b, c]: [usize; 3]| match [a, b, c] {
-        [SKY, tail, head] | [head, SKY, tail] | [tail, head, SKY] => turn(tail, head, point) > 0,
-        _ => {
-            let [u, v, w] = [b, c, point].map(|corner| minus(points[corner], points[a]));
-            let across = |i: usize, j: usize| u[i] * v[j] - u[j] * v[i];
-            across(1, 2) * w[0] + across(2, 0) * w[1] + across(0, 1) * w[2] < 0
+    let face = |corners: [usize; 3]| match corners {
+        [SKY, tail, head] | [head, SKY, tail] | [tail, head, SKY] => {
+            let side = minus(points[head], points[tail]);
+            Face::new(corners, [-side[1], side[0], 0], points[tail])
+        }
+        [a, b, c] => {
+            let [u, v] = [b, c].map(|corner| minus(points[corner], points[a]));
+            let across = |i: usize, j: usize| u[j] * v[i] - u[i] * v[j];
+            Face::new(
+                corners,
+                [across(1, 2), across(2, 0), across(0, 1)],
+                points[a],
+            )
         }
     };
     let second = (0..points.len()).find(|&point| points[point][..2] != points[0][..2])?;
@@ -38,27 +72,36 @@ pub fn lower_hull(points: &[(Complex, f64)]) -> Option<Hull> {
     } else {
         [0, third, second]
     };
-    let mut faces = vec![[a, b, c], [b, a, SKY], [c, b, SKY], [a, c, SKY]];
-    for point in 0..points.len() {
-        let seen = faces.extract_if(.., |face| sees(point, *face));
-        let edges: Vec<_> = seen
-            .flat_map(|[a, b, c]| [[a, b], [b, c], [c, a]])
-            .collect();
-        let horizon = edges
-            .iter()
-            .filter(|&&[tail, head]| !edges.contains(&[head, tail]));
-        faces.extend(horizon.map(|&[tail, head]| [tail, head, point]));
+    let mut faces = Vec::from([[a, b, c], [b, a, SKY], [c, b, SKY], [a, c, SKY]].map(face));
+    let mut horizon: Vec<[usize; 2]> = Vec::new();
+    for (index, &point) in points.iter().enumerate() {
+        let mut place = 0;
+        while let Some(seen) = faces[place..].iter().position(|face| face.is_seen(point)) {
+            place += seen;
+            let [a, b, c] = faces.swap_remove(place).corners;
+            for [tail, head] in [[a, b], [b, c], [c, a]] {
+                match horizon.iter().position(|edge| *edge == [head, tail]) {
+                    Some(opposite) => drop(horizon.swap_remove(opposite)),
+                    None => horizon.push([tail, head]),
+                }
+            }
+        }
+        faces.extend(
+            horizon
+                .drain(..)
+                .map(|[tail, head]| face([tail, head, index])),
+        );
     }
     let mut hull = Hull {
         triangles: Vec::new(),
         rim: Vec::new(),
     };
-    for face in faces {
-        match face {
+    for Face { corners, .. } in faces {
+        match corners {
             [SKY, head, tail] | [tail, SKY, head] | [head, tail, SKY] => {
                 hull.rim.push([tail, head])
             }
-            _ => hull.triangles.push(face),
+            _ => hull.triangles.push(corners),
         }
     }
     Some(hull)
