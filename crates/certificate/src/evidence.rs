@@ -11,7 +11,7 @@ use crate::spool::{Blob, Saved};
 use crate::{Frame, Rejected, Sheet, Spool};
 
 const MAGIC: &[u8; 4] = b"FGEV";
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 const DAMAGED: Rejected = Rejected::Unreadable("it is damaged");
 
 /// What an area needs to prove its summary again, and to follow setpoints within it.
@@ -31,6 +31,8 @@ pub(crate) struct Page {
     pub frame: Frame,
     pub witnesses: Packed,
     pub sheet: Sheet,
+    /// Stored last, since only `check` reads them.
+    #[serde(skip)]
     pub hints: Vec<(u8, Hint)>,
     /// Each device's most power in the proof, if that leaves room for solar forecast error.
     pub firm_powers: Vec<f32>,
@@ -38,11 +40,18 @@ pub(crate) struct Page {
 
 impl Page {
     pub fn store(&self, spool: &Spool) -> Blob {
-        spool.put(postcard::to_stdvec(self).expect("a vector accepts any bytes"))
+        let room = Vec::with_capacity(self.witnesses.size() * 3 / 2);
+        let bytes = postcard::to_extend(&(self, &self.hints), room);
+        spool.put(bytes.expect("a vector accepts any bytes"))
     }
 
     /// `None` if it is lost or damaged.
     pub fn load(blob: &Blob) -> Option<Self> {
+        let (page, hints) = postcard::from_bytes(&blob.read()?).ok()?;
+        Some(Self { hints, ..page })
+    }
+
+    pub fn load_without_hints(blob: &Blob) -> Option<Self> {
         postcard::from_bytes(&blob.read()?).ok()
     }
 }

@@ -5,16 +5,21 @@
 //! So each is a tag, which names a column seen lately or says how many bytes a new one has. That is
 //! a third larger than zstd's output, for a twentieth of its time.
 
+use std::array::from_fn;
 use std::cell::OnceCell;
+use std::hint::select_unpredictable;
 
 use grid::Complex;
-use grid::lanes::dispatch;
+use grid::lanes::fearless_simd::{i16x32, u8x64};
+use grid::lanes::{Simd, dispatch, prelude::*};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::{Role, Witness};
 
 const BUNDLE: usize = size_of::<u64>();
+/// The columns in one vector of each end.
+const TILE: usize = 32;
 /// The tags of a new column, without and with its low bytes. Each lower tag is a place in [`Recent`].
 const NARROW: u8 = 254;
 const WIDE: u8 = 255;
@@ -54,8 +59,16 @@ impl Packed {
         let head = |witness: &Witness| (witness.role, witness.ends.len() as u8, witness.nudge);
         Self {
             heads: witnesses.iter().map(head).collect(),
-            bundles: ends.chunks(BUNDLE).map(|ends| pack(ends).into()).collect(),
+            bundles: ends
+                .chunks(BUNDLE)
+                .map(|ends| dispatch!(simd => pack(simd, ends)).into())
+                .collect(),
         }
+    }
+
+    /// In bytes, roughly.
+    pub fn size(&self) -> usize {
+        self.bundles.iter().map(|bundle| bundle.len()).sum()
     }
 
     pub fn unpack(self, devices: usize) -> Unpacked {
@@ -67,29 +80,52 @@ impl Packed {
     }
 }
 
-fn pack(ends: &[&[i16]]) -> Vec<u8> {
-    let count = ends[0].len();
-    let [mut highs, mut lows] = [0; 2].map(|zero: u64| vec![zero; count]);
-    dispatch!(_simd => {
-        for (end, shift) in ends.iter().zip((0..).step_by(8)) {
-            for ((high, low), &position) in highs.iter_mut().zip(&mut lows).zip(*end) {
-                *high |= u64::from(position as u16 >> 8) << shift;
-                *low |= u64::from(position as u8) << shift;
-            }
+/// A short bundle repeats its ends.
+#[inline(always)]
+fn pack<S: Simd>(simd: S, ends: &[&[i16]]) -> Vec<u8> {
+    let (count, mut recent) = (ends[0].len(), Recent::EMPTY);
+    let ends: [&[i16]; BUNDLE] = from_fn(|end| ends[end % ends.len()]);
+    let mut bytes = Vec::with_capacity(count * (1 + BUNDLE));
+    bytes.resize(count, 0);
+    let mut news = [[0; BUNDLE]; 2 * TILE + 1];
+    for first in (0..count).step_by(TILE) {
+        let (tile, mut written) = (turn(simd, ends, first), 0);
+        let columns = tile.as_flattened().as_chunks().0.as_chunks().0;
+        // Whether a column is new can't be predicted, so this writes every one and doesn't branch.
+        for (tag, &[low, high]) in bytes[first..count].iter_mut().zip(columns) {
+            let column = [high, low].map(u64::from_le_bytes);
+            let ((place, is_known), is_wide) = (recent.enter(column), column[1] != 0);
+            [news[written], news[written + 1]] = [high, low];
+            written += usize::from(!is_known) << usize::from(is_wide);
+            *tag = select_unpredictable(is_known, place, NARROW + u8::from(is_wide));
         }
-    });
-    let mut bytes = vec![0; count * (1 + size_of::<Column>())];
-    let (tags, news) = bytes.split_at_mut(count);
-    let (news, mut written, mut recent) = (news.as_chunks_mut().0, 0, Recent::EMPTY);
-    // Whether a column is new can't be predicted, so this writes every one and doesn't branch.
-    for ((tag, high), low) in tags.iter_mut().zip(highs).zip(lows) {
-        let ((place, is_known), is_wide) = (recent.enter([high, low]), low != 0);
-        news[written..written + 2].copy_from_slice(&[high, low].map(u64::to_le_bytes));
-        written += usize::from(!is_known) << usize::from(is_wide);
-        *tag = std::hint::select_unpredictable(is_known, place, NARROW + u8::from(is_wide));
+        bytes.extend_from_slice(news[..written].as_flattened());
     }
-    bytes.truncate(count + BUNDLE * written);
     bytes
+}
+
+/// The next [`TILE`] columns, each as its low bytes and then its high bytes.
+#[inline(always)]
+fn turn<S: Simd>(simd: S, ends: [&[i16]; BUNDLE], first: usize) -> [[u8; 2 * TILE]; BUNDLE] {
+    let mut rows = [u8x64::splat(simd, 0); BUNDLE];
+    for (row, end) in rows.iter_mut().zip(ends) {
+        let rest = &end[first..];
+        let padded = || from_fn(|index| rest.get(index).copied().unwrap_or(0));
+        let positions: [i16; TILE] = rest.first_chunk().copied().unwrap_or_else(padded);
+        *row = i16x32::load_array_ref(simd, &positions).bitcast();
+    }
+    // Each perfect shuffle moves one bit of a byte's row to the end of its place.
+    for _ in 0..BUNDLE.ilog2() {
+        let old = rows;
+        for row in 0..BUNDLE / 2 {
+            (rows[2 * row], rows[2 * row + 1]) = old[row].interleave(old[row + BUNDLE / 2]);
+        }
+    }
+    let mut tile = [[0; 2 * TILE]; BUNDLE];
+    for (bytes, row) in tile.iter_mut().zip(rows) {
+        row.store_array(bytes);
+    }
+    tile
 }
 
 /// `None` unless the bytes hold exactly `count` columns.
@@ -100,7 +136,7 @@ fn unpack(bytes: &[u8], count: usize) -> Option<Vec<Column>> {
     let column = |&tag: &u8| {
         let (is_new, is_wide) = (tag >= NARROW, tag == WIDE);
         let new = [word(read), word(read + 1) * u64::from(is_wide)];
-        let column = std::hint::select_unpredictable(is_new, new, recent.0[usize::from(tag)]);
+        let column = select_unpredictable(is_new, new, recent.0[usize::from(tag)]);
         read += usize::from(is_new) + usize::from(is_wide);
         recent.enter(column);
         column

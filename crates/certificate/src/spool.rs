@@ -1,9 +1,10 @@
 //! Where pages of evidence go as they are proved. A large area's day is tens of megabytes, most of
 //! which is never read again, so a running area keeps it in files.
 //!
-//! Nothing is synced. A page that a power cut loses fails its digest, and the area then reports that
+//! Nothing is synced. A page that a power cut loses fails its checksum, and the area then reports that
 //! it can't verify.
 
+use std::borrow::Cow;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -13,7 +14,6 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use summary::Digest;
 
 /// Takes one run's pages. The default holds them in memory.
 #[derive(Clone, Debug, Default)]
@@ -49,7 +49,7 @@ pub(crate) struct Place {
     file: String,
     offset: u64,
     length: u32,
-    digest: Digest,
+    checksum: u32,
 }
 
 /// A blob in saved evidence.
@@ -80,7 +80,7 @@ impl Spool {
                 file: pack.path.file_name()?.to_str()?.to_owned(),
                 offset,
                 length: bytes.len().try_into().ok()?,
-                digest: Digest::of(&bytes),
+                checksum: crc32fast::hash(&bytes),
             };
             Some(Blob::Spooled(pack.clone(), place))
         });
@@ -101,13 +101,13 @@ impl Pack {
 
 impl Blob {
     /// `None` if the bytes are lost or damaged.
-    pub fn read(&self) -> Option<Arc<[u8]>> {
+    pub fn read(&self) -> Option<Cow<'_, [u8]>> {
         match self {
-            Self::Held(bytes) => Some(bytes.clone()),
+            Self::Held(bytes) => Some(Cow::Borrowed(bytes)),
             Self::Spooled(pack, place) => {
                 let mut bytes = vec![0; place.length as usize];
                 pack.file.read_exact_at(&mut bytes, place.offset).ok()?;
-                (Digest::of(&bytes) == place.digest).then(|| bytes.into())
+                (crc32fast::hash(&bytes) == place.checksum).then(|| bytes.into())
             }
         }
     }
@@ -120,7 +120,7 @@ impl Blob {
     }
 
     pub fn copied(&self) -> Option<Saved> {
-        Some(Saved::Whole(self.read()?.to_vec().into()))
+        Some(Saved::Whole(self.read()?.into_owned().into()))
     }
 
     /// Refers to its pack, which from now on outlives this process.

@@ -76,7 +76,10 @@ fn no_hint_cuts_off_a_feasible_exchange() {
         let points: Vec<(Complex, Point)> = directions
             .filter_map(|direction| Some((direction, climb(random, &day, end, direction)?)))
             .collect();
-        let loose = beyond(&Bounder::new(&day).unwrap().facets(0, &[], 0.0), &points);
+        let loose = beyond(
+            &Bounder::new(&day).unwrap().facets(&day.period(0), &[], 0.0),
+            &points,
+        );
         assert!(
             loose <= 0.0,
             "seed {seed}: the loose bound cuts off {loose} MVA"
@@ -101,7 +104,7 @@ fn no_hint_cuts_off_a_feasible_exchange() {
                 .iter()
                 .zip(outputs.iter().map(Vec::as_slice))
                 .collect();
-            let tight = beyond(&bounder.facets(0, &hinted, 0.0), &points);
+            let tight = beyond(&bounder.facets(&day.period(0), &hinted, 0.0), &points);
             assert!(tight <= 0.0, "seed {seed}: the hints cut off {tight} MVA");
             tightened += usize::from(!is_priced && tight > 0.5 * loose);
         }
@@ -129,7 +132,10 @@ fn hints_that_are_not_numbers_leave_the_loose_bound() {
         hint([1.0, 0.0], f32::INFINITY),
     ];
     let hinted: Vec<_> = hints.iter().map(|hint| (hint, &outputs[..])).collect();
-    assert_eq!(bounder.facets(0, &hinted, 0.0), bounder.facets(0, &[], 0.0));
+    assert_eq!(
+        bounder.facets(&day.period(0), &hinted, 0.0),
+        bounder.facets(&day.period(0), &[], 0.0)
+    );
 }
 
 /// A random network without devices, and its exchange at each end of the band.
@@ -167,7 +173,9 @@ fn room(
     };
     let hints: Vec<Hint> = (0..20).map(hint).collect();
     let hinted: Vec<_> = hints.iter().map(|hint| (hint, &[][..])).collect();
-    let facets = Bounder::new(day).unwrap().facets(0, &hinted, tolerance_mva);
+    let facets = Bounder::new(day)
+        .unwrap()
+        .facets(&day.period(0), &hinted, tolerance_mva);
     let rooms = facets
         .iter()
         .map(|[p, q, bound]| bound - p * exchange.re - q * exchange.im);

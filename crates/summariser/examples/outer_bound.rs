@@ -72,7 +72,7 @@ fn milliseconds(day: &Day, hints: u8) -> Result<f64, Box<dyn Error>> {
     let start = Instant::now();
     let bounder = Bounder::new(day)?;
     for period in 0..day.periods {
-        std::hint::black_box(bounder.facets(period, &hinted, 0.0));
+        std::hint::black_box(bounder.facets(&day.period(period), &hinted, 0.0));
     }
     Ok(1e3 * start.elapsed().as_secs_f64())
 }

@@ -29,6 +29,7 @@ const MOST_TOLERANCE: f64 = 0.01;
 #[derive(Clone, Debug)]
 pub struct ProvenSheet {
     period: usize,
+    figures: grid::Period,
     inputs: Digest,
     draft: Draft,
     sheet: Sheet,
@@ -93,12 +94,12 @@ impl<'a> Checker<'a> {
             let batch: Vec<_> = (first..day.periods.min(first + LANES))
                 .map(|at| day.period(at))
                 .collect();
-            for (lane, period) in batch.iter().enumerate() {
-                flows.load(lane, period, &period.plan);
-                inputs.push(fingerprint(lasting, period));
-            }
-            for ((period, exchange), worst) in
-                batch.iter().zip(flows.solve()).zip(flows.worst_limits())
+            inputs.extend(batch.iter().map(|period| fingerprint(lasting, period)));
+            let cases: Vec<_> = batch.iter().map(|it| (it, &it.plan[..])).collect();
+            for ((period, exchange), worst) in batch
+                .iter()
+                .zip(flows.solve(&cases))
+                .zip(flows.worst_limits())
             {
                 let lossless = -period.fixed.iter().chain(&period.plan).sum::<Complex>();
                 plans.push(Planned {
@@ -220,6 +221,7 @@ impl<'a> Checker<'a> {
             period,
             inputs: self.inputs[period],
             gains: gains.collect(),
+            figures,
             draft,
             sheet,
             outputs,
@@ -230,6 +232,7 @@ impl<'a> Checker<'a> {
     pub fn bound(&self, proven: ProvenSheet, facets: Vec<Facet>) -> Result<ProvenPeriod, Rejected> {
         let ProvenSheet {
             period,
+            figures,
             inputs,
             draft,
             sheet,
@@ -249,14 +252,10 @@ impl<'a> Checker<'a> {
             .hints
             .iter()
             .map(|(slot, hint)| (hint, &outputs[usize::from(*slot)][hint.end][..]));
-        let outer = (self.bounder).facets(period, &hinted.collect::<Vec<_>>(), nudge_mva);
+        let outer = (self.bounder).facets(&figures, &hinted.collect::<Vec<_>>(), nudge_mva);
         let witnesses = Packed::new(&draft.witnesses);
         let is_firm = self.day.forecast_error.solar > 0.0;
-        let firm_powers = if is_firm {
-            self.day.period(period).p_max
-        } else {
-            Vec::new()
-        };
+        let firm_powers = if is_firm { figures.p_max } else { Vec::new() };
         let page = Page {
             firm_powers: firm_powers.iter().map(|&power| power as f32).collect(),
             frame: draft.frame,

@@ -47,7 +47,7 @@ impl<'a> Opened<'a> {
         places: Option<&'a [Option<Place>]>,
         period: usize,
     ) -> Option<Self> {
-        let page = Page::load(&evidence.pages[period])?;
+        let page = Page::load_without_hints(&evidence.pages[period])?;
         let mut opened = Self {
             figures: day.period(period),
             sheet: page.sheet,

@@ -2,25 +2,21 @@
 
 mod blender;
 mod columns;
+mod lane;
 mod search;
 
 pub use columns::complete;
 
-use grid::{Complex, Day, Period};
+use grid::{Complex, Day};
 use summary::{Digest, Summary};
 
-use self::blender::{Blender, Opened};
-use self::search::{Spot, Surface};
-use crate::energy::{CHARGE, RELEASE};
+use self::blender::Opened;
+use self::lane::Lane;
+use crate::Evidence;
 use crate::flows::{Flows, LANES};
-use crate::{Evidence, FREE_NUDGE_MVA};
 
-/// How far the exchange may miss, beyond any declared tolerance. All three are in MVA.
+/// How far the exchange may miss, beyond any declared tolerance. In MVA.
 const ALLOWED_MISS: f64 = 1e-3;
-/// The search stops at this miss.
-const FINE_MISS: f64 = 2e-6;
-/// A larger miss calls for the slow search.
-const FAIR_MISS: f64 = 1.5e-4;
 /// How far rounding may take a voltage, a loading or a store's energy past its limit, per unit.
 const ROUNDING: f64 = 1e-7;
 
@@ -126,12 +122,6 @@ fn follow(
     exchanges: &[[f64; 2]],
     voltage: f64,
 ) -> Result<Outputs, Failure> {
-    let [low, high] = day.band;
-    let along_band = if low < high {
-        ((voltage - low) / (high - low)).clamp(0.0, 1.0)
-    } else {
-        0.0
-    };
     let mut flows = Flows::new(day, voltage);
     let mut energies: Vec<f64> = day.stores.iter().map(|store| store.energy).collect();
     let places = blender::places(day, evidence);
@@ -141,71 +131,40 @@ fn follow(
         let open = |period| {
             Opened::new(day, evidence, places.as_deref(), period).ok_or_else(|| damaged(period))
         };
-        let opened = periods.clone().map(open).collect::<Result<Vec<_>, _>>()?;
-        let mut lanes: Vec<Lane> = periods
-            .zip(&opened)
-            .map(|(period, opened)| {
-                let (sheet, setpoint) = (&opened.sheet, &setpoints[period]);
-                let poles = pole_weights(if sheet.poles.is_empty() {
-                    &[]
-                } else {
-                    setpoint
-                });
-                Lane {
-                    period,
-                    figures: &opened.figures,
-                    blender: Blender::new(day, opened, along_band, poles),
-                    surface: Surface::new(sheet, along_band, poles),
-                    triangles: sheet.triangles.len(),
-                    target: Complex::new(setpoint[0], setpoint[1]),
-                    best: (Spot::default(), f64::INFINITY),
-                }
-            })
+        let opened = periods.map(open).collect::<Result<Vec<_>, _>>()?;
+        let lanes = opened.iter().zip(&setpoints[first..]);
+        let mut lanes: Vec<Lane> = lanes
+            .map(|(opened, setpoint)| Lane::new(day, opened, setpoint, voltage))
             .collect();
-        aim(&mut lanes, &mut flows);
-        let mut settled = Vec::new();
-        for (index, lane) in lanes.iter_mut().enumerate() {
-            lane.search_if_needed(day, voltage);
-            let (mut blend, nudge) = lane.blender.at(lane.best.0);
-            if lane.blender.is_damaged {
-                return Err(damaged(lane.period));
+        lane::aim(&mut lanes, &mut flows);
+        let mut spent = Vec::new();
+        for (period, lane) in (first..).zip(&mut lanes) {
+            if lane.is_damaged() {
+                return Err(damaged(period));
             }
-            let spent = keep_limits(day, lane, &mut blend, &mut energies)?;
-            flows.load(index, lane.figures, &blend);
-            settled.push((blend, nudge, spent));
+            spent.push(keep_limits(day, period, lane, &mut energies)?);
         }
-        let results = lanes.iter_mut().zip(settled).zip(flows.solve()).enumerate();
-        let worst = flows.worst_limits();
-        for (index, ((lane, (blend, nudge, spent)), made)) in results {
-            let [p, q] = exchanges[lane.period];
-            let miss = made.map_or(f64::INFINITY, |made| (made - Complex::new(p, q)).norm());
-            let tolerance = if nudge.norm() > FREE_NUDGE_MVA {
-                nudge.norm()
-            } else {
-                0.0
-            };
-            let worst = worst[index];
-            let (limit, shortfall_mw) = if made.is_none() {
-                (
-                    "voltage collapse".into(),
-                    lane.retreat(day, voltage, &blend),
-                )
-            } else if worst.amount > ROUNDING {
-                (
-                    day.network.describe(worst.limit),
-                    lane.retreat(day, voltage, &blend),
-                )
-            } else if miss > ALLOWED_MISS + tolerance {
-                (
+        let made = flows.solve(&lanes.iter().map(Lane::case).collect::<Vec<_>>());
+        let results = made.into_iter().zip(flows.worst_limits()).zip(spent);
+        for ((period, mut lane), ((made, worst), spent)) in (first..).zip(lanes).zip(results) {
+            let [p, q] = exchanges[period];
+            let miss = made.map(|made| (made - Complex::new(p, q)).norm());
+            let (limit, shortfall_mw) = match miss {
+                None => ("voltage collapse".into(), lane.retreat()),
+                Some(_) if worst.amount > ROUNDING => {
+                    (day.network.describe(worst.limit), lane.retreat())
+                }
+                Some(miss) if miss > ALLOWED_MISS + lane.tolerance_mva() => (
                     spent.unwrap_or_else(|| "the reach of its devices".into()),
                     miss,
-                )
-            } else {
-                outputs.push(blend);
-                continue;
+                ),
+                Some(_) => {
+                    outputs.push(lane.outputs);
+                    continue;
+                }
             };
             return Err(Failure {
-                period: lane.period,
+                period,
                 limit,
                 shortfall_mw,
             });
@@ -222,123 +181,15 @@ fn damaged(period: usize) -> Failure {
     }
 }
 
-fn pole_weights(setpoint: &[f64]) -> [f64; 2] {
-    let weights =
-        [CHARGE, RELEASE].map(|column| setpoint.get(column).map_or(0.0, |weight| weight.max(0.0)));
-    weights.map(|weight| weight / (weights[0] + weights[1]).max(1.0))
-}
-
-/// The search in one period.
-struct Lane<'a> {
-    period: usize,
-    figures: &'a Period,
-    blender: Blender<'a>,
-    surface: Surface,
-    triangles: usize,
-    target: Complex,
-    /// The best spot so far, and its miss.
-    best: (Spot, f64),
-}
-
-/// Reads a spot from the proof's model, runs its power flow, and moves the aim by the model's error.
-fn aim(lanes: &mut [Lane], flows: &mut Flows) {
-    let mut states: Vec<_> = lanes
-        .iter()
-        .map(|lane| (lane.target, Spot::default(), Complex::ZERO))
-        .collect();
-    for _ in 0..10 {
-        let is_open = |lane: &Lane| lane.best.1 > FINE_MISS;
-        if !lanes.iter().any(is_open) {
-            break;
-        }
-        for (index, (lane, (aim, spot, nudge))) in lanes.iter_mut().zip(&mut states).enumerate() {
-            if is_open(lane) {
-                *spot = lane.surface.locate(*aim, *spot);
-                let blend;
-                (blend, *nudge) = lane.blender.at(*spot);
-                flows.load(index, lane.figures, &blend);
-            }
-        }
-        for ((lane, (aim, spot, nudge)), made) in
-            lanes.iter_mut().zip(&mut states).zip(flows.solve())
-        {
-            let Some(made) = made else { continue };
-            let miss = lane.target - made - *nudge;
-            if miss.norm() < lane.best.1 {
-                lane.best = (*spot, miss.norm());
-            }
-            *aim = lane.surface.at(*spot) + miss;
-        }
-    }
-}
-
-impl Lane<'_> {
-    fn search_if_needed(&mut self, day: &Day, voltage: f64) {
-        for beam in [8, 64, 512] {
-            if self.best.1 <= FAIR_MISS {
-                return;
-            }
-            let mut flows = Flows::new(day, voltage);
-            let mut measure = |spots: &[Spot]| {
-                let load = |(lane, &spot): (usize, &Spot)| {
-                    let (blend, nudge) = self.blender.at(spot);
-                    flows.load(lane, self.figures, &blend);
-                    nudge
-                };
-                let nudges: Vec<Complex> = spots.iter().enumerate().map(load).collect();
-                let made = flows
-                    .solve()
-                    .map(|made| made.unwrap_or(f64::MAX.cbrt().into()));
-                nudges
-                    .into_iter()
-                    .zip(made)
-                    .map(|(nudge, made)| nudge + made)
-            };
-            let exchanges = |spots: &[Spot]| spots.chunks(LANES).flat_map(&mut measure).collect();
-            let found = search::quarter(self.triangles, self.target, beam, FINE_MISS, exchanges);
-            if found.1 < self.best.1 {
-                self.best = found;
-            }
-        }
-    }
-
-    /// How far the exchange moves, in MVA, on the way from a broken dispatch towards the centre's
-    /// until every limit holds. If none on the way does, it is the whole way.
-    fn retreat(&mut self, day: &Day, voltage: f64, broken: &[Complex]) -> f64 {
-        let (centre, mut flows) = (self.blender.centre(), Flows::new(day, voltage));
-        let (mut distance, mut range) = (self.target.norm(), 0.0..1.0);
-        for _ in 0..10 {
-            let share = f64::midpoint(range.start, range.end);
-            let blend: Vec<_> = broken
-                .iter()
-                .zip(&centre)
-                .map(|(from, to)| from + (to - from) * share)
-                .collect();
-            flows.load(0, self.figures, &blend);
-            let made = flows.solve()[0];
-            let is_safe = made.is_some() && flows.worst_limits()[0].amount <= 0.0;
-            if is_safe || range.end == 1.0 {
-                distance = made.map_or(distance, |made| (made - self.target).norm());
-            }
-            *(if is_safe {
-                &mut range.end
-            } else {
-                &mut range.start
-            }) = share;
-        }
-        distance
-    }
-}
-
 /// Holds every device to its exact limits, which takes out the rounding, and moves the stores'
 /// energies on. Returns the energy limit that changed an output most, if any did.
 fn keep_limits(
     day: &Day,
-    lane: &Lane,
-    outputs: &mut [Complex],
+    period: usize,
+    lane: &mut Lane,
     energies: &mut [f64],
 ) -> Result<Option<String>, Failure> {
-    let (period, figures) = (lane.period, lane.figures);
+    let (figures, outputs) = (lane.figures, &mut lane.outputs);
     let limit_of = |index: usize| format!("the energy limit of {}", day.devices[index].id);
     let mut most_changed = (None, ROUNDING);
     for (index, (device, output)) in day.devices.iter().zip(outputs).enumerate() {

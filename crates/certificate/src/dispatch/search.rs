@@ -11,6 +11,8 @@ pub type Weights = [f64; 3];
 const CORNERS: [Weights; 3] = [[1.0, 0.0, 0.0], [0.0, 1.0, 0.0], [0.0, 0.0, 1.0]];
 /// A miss, in MVA, that is not worth another step.
 const EXACT: f64 = 1e-9;
+/// One that is not worth another triangle.
+const FOUND: f64 = 100.0 * EXACT;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Spot {
@@ -82,19 +84,32 @@ impl Surface {
         Self(sheet.cells().map(patch).collect())
     }
 
+    pub fn triangles(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn at(&self, spot: Spot) -> Complex {
         self.0[spot.triangle].at(spot.weights)
     }
 
     /// The spot that the model puts nearest to `aim`. Where the sheet folds, it stays with `last`.
     pub fn locate(&self, aim: Complex, last: Spot) -> Spot {
-        let mut best = (last, f64::INFINITY);
-        for triangle in [last.triangle].into_iter().chain(0..self.0.len()) {
+        let nearest = |triangle: usize| {
             let (weights, miss) = self.0[triangle].nearest(aim);
-            if miss < best.1 {
-                best = (Spot { triangle, weights }, miss);
+            (Spot { triangle, weights }, miss)
+        };
+        let mut best = nearest(last.triangle);
+        if best.1 <= FOUND {
+            return best.0;
+        }
+        // Bends are small, so one of the nearest flat triangles nearly always has the answer.
+        let mut triangles: Vec<usize> = (0..self.triangles()).collect();
+        triangles.sort_by_cached_key(|&it| nearest_in_flat(self.0[it].corners, aim).1.to_bits());
+        for next in triangles.into_iter().map(nearest) {
+            if next.1 < best.1 {
+                best = next;
             }
-            if miss <= 100.0 * EXACT {
+            if best.1 <= FOUND {
                 break;
             }
         }

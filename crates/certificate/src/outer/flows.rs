@@ -85,17 +85,26 @@ fn radius<S: Simd>(polygon: F32<S>) -> f32 {
 }
 
 impl Lines {
+    /// The polygon alone needs no ceilings on the hanging lines, so only `is_hinted` gets them.
     #[inline(always)]
-    pub fn flows<S: Simd>(&self, simd: S, period: &Period, ranges: &[Range]) -> Flows {
+    pub fn flows<S: Simd>(
+        &self,
+        simd: S,
+        period: &Period,
+        ranges: &[Range],
+        is_hinted: bool,
+    ) -> Flows {
         let normals = Normals::new(simd);
         let mut injected = self.injections(simd, normals, period, ranges);
         let mut ceilings = vec![Ceiling::default(); self.lines.len()];
         for index in (self.core_lines..self.lines.len()).rev() {
             let line = &self.lines[index];
             let (flow, power) = self.within_rating(line, injected[line.child].load(simd));
-            ceilings[index] = self.ceiling(normals, line, flow, power);
-            let loss = normals.loss(line, ceilings[index].current, power);
-            injected[line.parent].accumulate(flow + loss);
+            let current = (line.rating).min((power / self.buses[line.child].voltages[0]).next_up());
+            if is_hinted {
+                ceilings[index] = self.ceiling(normals, line, flow, [power, current]);
+            }
+            injected[line.parent].accumulate(flow + normals.loss(line, current, power));
         }
 
         // The exchange is minus the core's injections and losses, which are summed in `f64`.
@@ -139,7 +148,7 @@ impl Lines {
         normals: Normals<S>,
         line: &Line,
         flow: F32<S>,
-        power: f32,
+        [power, current]: [f32; 2],
     ) -> Ceiling {
         let bus = &self.buses[line.child];
         let ((centre, radius), scale) = (normals.disc(flow), bus.squares[0].recip());
@@ -147,7 +156,7 @@ impl Lines {
         Ceiling {
             centre: centre * scale,
             bound: (radius * radius - centre.norm_sqr() + padding) * scale,
-            current: line.rating.min((power / bus.voltages[0]).next_up()),
+            current,
         }
     }
 

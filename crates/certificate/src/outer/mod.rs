@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use crate::physics::Unproven;
 use crate::physics::disc::abs;
 use flows::Flows;
-use lines::{Lines, up};
+use lines::Lines;
 use polygon::{Curve, Side};
 use reach::Range;
 use search::{LANES, Search};
@@ -67,7 +67,7 @@ struct Problem<'a> {
     band: [f64; 2],
     /// How far from an exchange the area may be, per unit.
     tolerance: f64,
-    period: Period,
+    period: &'a Period,
     ranges: Vec<Range>,
     flows: Flows,
 }
@@ -81,20 +81,19 @@ impl<'a> Bounder<'a> {
         })
     }
 
-    /// Facets `[a, b, c]`, which mean `a P + b Q <= c` in MVA, anticlockwise and with unit normals.
+    /// Facets `[a, b, c]`, which mean `a P + b Q <= c` in MVA, anticlockwise and with normals of about unit length.
     /// Each hint tightens them near its own point. Sixteen hints cost the same as one.
     /// An exchange counts as carried if the area comes within `tolerance_mva` of it.
     ///
     /// # Panics
     /// If a hint comes with fewer outputs than there are devices.
-    pub fn facets(&self, period: usize, hints: &[Hinted], tolerance_mva: f64) -> Vec<[f64; 3]> {
-        let period = self.day.period(period);
-        let ranges = Range::of_all(self.day, &period);
+    pub fn facets(&self, period: &Period, hints: &[Hinted], tolerance_mva: f64) -> Vec<[f64; 3]> {
+        let ranges = Range::of_all(self.day, period);
         let problem = Problem {
             lines: &self.lines,
             band: self.day.band,
             tolerance: tolerance_mva / self.day.network.base_mva,
-            flows: dispatch!(simd => self.lines.flows(simd, &period, &ranges)),
+            flows: dispatch!(simd => self.lines.flows(simd, period, &ranges, !hints.is_empty())),
             period,
             ranges,
         };
@@ -104,14 +103,7 @@ impl<'a> Bounder<'a> {
         let widen = |&(normal, reach): &Side| (normal, reach + problem.tolerance);
         let loose: Vec<Side> = problem.flows.exchange.iter().map(widen).collect();
         let sides = polygon::sides(&loose, &curves.collect::<Vec<_>>());
-        let facet = |(normal, reach): Side| {
-            [
-                normal.re,
-                normal.im,
-                up(reach * self.day.network.base_mva).into(),
-            ]
-        };
-        sides.into_iter().map(facet).collect()
+        polygon::facets(&sides, self.day.network.base_mva)
     }
 
     fn curves(&self, problem: &Problem, hints: &[Hinted]) -> impl Iterator<Item = Curve> + use<> {

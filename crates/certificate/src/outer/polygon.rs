@@ -3,7 +3,6 @@
 use grid::Complex;
 
 use crate::physics::disc::abs;
-use crate::physics::{narrow, widen};
 use crate::polygon::{Polygon, cross, dot};
 
 /// Covers the rounding of this file's arithmetic, as a share of the polygon's size.
@@ -13,7 +12,12 @@ const NEGLIGIBLE: f64 = 5e-4;
 /// Each cut by a curved bound lets its neighbours cut a little deeper.
 const PASSES: usize = 4;
 
-/// A unit normal, and how far the polygon reaches along it.
+/// A stored summary is far smaller if its numbers lie on grids. A bound's step is at most this
+/// share of the polygon's width.
+const NORMAL_STEP: f64 = 1.0 / 1024.0;
+const BOUND_STEP: f64 = 1.0 / 4096.0;
+
+/// A normal of about unit length, and how far the polygon reaches along it.
 pub type Side = (Complex, f64);
 
 /// Every feasible exchange S has `direction · (S - origin) - curvature |S - origin|² <= bound`.
@@ -62,7 +66,6 @@ impl Curve {
 }
 
 /// Sides, anticlockwise, that hold every point which is within `loose` and keeps all the curves.
-/// Their normals fit in `f32`, which halves them in a stored summary.
 pub fn sides(loose: &[Side], curves: &[Curve]) -> Vec<Side> {
     let mut corners = Polygon::within(loose.iter().copied()).0;
     if corners.is_empty() {
@@ -90,8 +93,9 @@ pub fn sides(loose: &[Side], curves: &[Curve]) -> Vec<Side> {
     let normals = chords
         .map(|chord| -Complex::I * chord / abs(chord))
         .filter(|normal| normal.is_finite());
+    let on_grid = |part: f64| (part / NORMAL_STEP).round_ties_even() * NORMAL_STEP + 0.0;
     let mut sides: Vec<Side> = (normals.chain(loose.iter().map(|side| side.0)))
-        .map(|normal| widen(narrow(normal)))
+        .map(|normal| Complex::new(on_grid(normal.re), on_grid(normal.im)))
         .map(|normal| (normal, reach(normal) + ROUNDING * size))
         .collect();
     sides.sort_by(|one, other| turn(one.0).total_cmp(&turn(other.0)));
@@ -104,6 +108,20 @@ pub fn sides(loose: &[Side], curves: &[Curve]) -> Vec<Side> {
             _ => return sides,
         };
     }
+}
+
+/// The sides as rows `[a, b, c]` in MVA, each moved out to the grid.
+pub fn facets(sides: &[Side], base_mva: f64) -> Vec<[f64; 3]> {
+    let corners = Polygon::within(sides.iter().copied()).0;
+    let spans = corners.iter().map(|corner| abs(corner - corners[0]));
+    let width = spans.fold(ROUNDING, f64::max);
+    // Clearing the fraction leaves a power of two.
+    let step = f64::from_bits((BOUND_STEP * width * base_mva).to_bits() >> 52 << 52);
+    let facet = |&(normal, reach): &Side| {
+        let bound = ((reach * base_mva).next_up() / step).ceil() * step;
+        [normal.re, normal.im, bound]
+    };
+    sides.iter().map(facet).collect()
 }
 
 /// Rises with the angle from 0 to 4. It needs no trigonometry, so every system gets the same order.

@@ -4,6 +4,8 @@
 //! state, and a few more find the prices that make it stationary: those of the drops add up
 //! towards the interface, as currents do, and those of power follow outwards, as voltages do.
 
+use std::array::from_fn;
+
 use grid::Limit;
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
@@ -56,8 +58,8 @@ impl Search {
         hints: &[Hinted],
     ) -> [[Curve; 2]; LANES] {
         let hint = |lane: usize| hints[lane.min(hints.len() - 1)].0;
-        let ends: [usize; LANES] = std::array::from_fn(|lane| hint(lane).end.min(1));
-        self.load(problem, hints);
+        let ends: [usize; LANES] = from_fn(|lane| hint(lane).end.min(1));
+        self.load(simd, problem, hints);
         self.find_state(
             simd,
             problem.lines,
@@ -92,15 +94,18 @@ impl Search {
     }
 
     #[inline(always)]
-    fn load(&mut self, problem: &Problem, hints: &[Hinted]) {
+    fn load<S: Simd>(&mut self, simd: S, problem: &Problem, hints: &[Hinted]) {
         for (power, &fixed) in self.powers.iter_mut().zip(&problem.period.fixed) {
             *power = C32s::splat(narrow(fixed));
         }
+        let count = problem.ranges.len();
+        let outputs: [_; LANES] = from_fn(|lane| &hints[lane.min(hints.len() - 1)].1[..count]);
         for (index, range) in problem.ranges.iter().enumerate() {
-            let power = &mut self.powers[range.bus];
-            for (lane, (_, outputs)) in hints.iter().enumerate().take(LANES) {
-                power.set_lane(lane, power.lane(lane) + outputs[index]);
+            let mut lanes = C32s::ZERO;
+            for (lane, outputs) in outputs.iter().enumerate() {
+                lanes.set_lane(lane, outputs[index]);
             }
+            self.powers[range.bus].accumulate(lanes.load(simd));
         }
     }
 

@@ -1,0 +1,161 @@
+//! Searches each period's sheet for the blend that makes its setpoint, with a period in each lane.
+
+use grid::{Complex, Day, Period};
+
+use super::blender::{Blender, Opened};
+use super::search::{self, Spot, Surface};
+use crate::FREE_NUDGE_MVA;
+use crate::energy::{CHARGE, RELEASE};
+use crate::flows::{Case, Flows, LANES};
+
+/// The search stops at this miss, in MVA.
+const FINE_MISS: f64 = 2e-6;
+/// A larger miss calls for the slow search.
+const FAIR_MISS: f64 = 1.5e-4;
+const MOST_AIMS: usize = 10;
+
+/// The search in one period.
+pub struct Lane<'a> {
+    day: &'a Day,
+    voltage: f64,
+    pub figures: &'a Period,
+    blender: Blender<'a>,
+    surface: Surface,
+    target: Complex,
+    /// The best spot so far, and its miss.
+    best: (Spot, f64),
+    /// Where it stands, with the outputs there and what the imaginary device adds, in MVA.
+    spot: Spot,
+    pub outputs: Vec<Complex>,
+    nudge: Complex,
+}
+
+/// Leaves each lane on its best spot. It reads a spot from the proof's model, runs its power flow,
+/// and moves the aim by the model's error.
+pub fn aim(lanes: &mut [Lane], flows: &mut Flows) {
+    let mut aims: Vec<Complex> = lanes.iter().map(|lane| lane.target).collect();
+    for _ in 0..MOST_AIMS {
+        let is_open = |lane: &Lane| lane.best.1 > FINE_MISS;
+        if !lanes.iter().any(is_open) {
+            break;
+        }
+        for (lane, &aim) in lanes.iter_mut().zip(&aims).filter(|it| is_open(it.0)) {
+            lane.stand(lane.surface.locate(aim, lane.spot));
+        }
+        let made = flows.estimate(&lanes.iter().map(Lane::case).collect::<Vec<_>>());
+        for ((lane, aim), made) in lanes.iter_mut().zip(&mut aims).zip(made) {
+            let Some(made) = made else { continue };
+            let miss = lane.target - made - lane.nudge;
+            if miss.norm() < lane.best.1 {
+                lane.best = (lane.spot, miss.norm());
+            }
+            *aim = lane.surface.at(lane.spot) + miss;
+        }
+    }
+    for lane in lanes {
+        lane.search_if_needed();
+        if lane.spot != lane.best.0 {
+            lane.stand(lane.best.0);
+        }
+    }
+}
+
+impl<'a> Lane<'a> {
+    pub fn new(day: &'a Day, opened: &'a Opened, setpoint: &[f64], voltage: f64) -> Self {
+        let [low, high] = day.band;
+        let along_band = if low < high {
+            ((voltage - low) / (high - low)).clamp(0.0, 1.0)
+        } else {
+            0.0
+        };
+        let has_poles = !opened.sheet.poles.is_empty();
+        let poles = pole_weights(if has_poles { setpoint } else { &[] });
+        Self {
+            day,
+            voltage,
+            figures: &opened.figures,
+            blender: Blender::new(day, opened, along_band, poles),
+            surface: Surface::new(&opened.sheet, along_band, poles),
+            target: Complex::new(setpoint[0], setpoint[1]),
+            best: (Spot::default(), f64::INFINITY),
+            spot: Spot::default(),
+            outputs: Vec::new(),
+            nudge: Complex::ZERO,
+        }
+    }
+
+    pub fn case(&self) -> Case<'_> {
+        (self.figures, &self.outputs)
+    }
+
+    /// Whether a witness that a blend needed could not be read.
+    pub fn is_damaged(&self) -> bool {
+        self.blender.is_damaged
+    }
+
+    /// The part of its period's declared tolerance that its spot uses.
+    pub fn tolerance_mva(&self) -> f64 {
+        let nudge = self.nudge.norm();
+        if nudge > FREE_NUDGE_MVA { nudge } else { 0.0 }
+    }
+
+    fn stand(&mut self, spot: Spot) {
+        self.spot = spot;
+        (self.outputs, self.nudge) = self.blender.at(spot);
+    }
+
+    fn search_if_needed(&mut self) {
+        for beam in [8, 64, 512] {
+            if self.best.1 <= FAIR_MISS {
+                return;
+            }
+            let (mut flows, triangles) =
+                (Flows::new(self.day, self.voltage), self.surface.triangles());
+            let mut measure = |spots: &[Spot]| {
+                let blends: Vec<_> = spots.iter().map(|&spot| self.blender.at(spot)).collect();
+                let cases: Vec<Case> = blends.iter().map(|it| (self.figures, &it.0[..])).collect();
+                let made = flows
+                    .solve(&cases)
+                    .map(|made| made.unwrap_or(f64::MAX.cbrt().into()));
+                blends
+                    .into_iter()
+                    .zip(made)
+                    .map(|((_, nudge), made)| nudge + made)
+            };
+            let exchanges = |spots: &[Spot]| spots.chunks(LANES).flat_map(&mut measure).collect();
+            let found = search::quarter(triangles, self.target, beam, FINE_MISS, exchanges);
+            if found.1 < self.best.1 {
+                self.best = found;
+            }
+        }
+    }
+
+    /// How far the exchange moves, in MVA, on the way from its broken outputs towards the centre's
+    /// until every limit holds. If none on the way does, it is the whole way.
+    pub fn retreat(&mut self) -> f64 {
+        let (centre, mut flows) = (self.blender.centre(), Flows::new(self.day, self.voltage));
+        let (mut distance, mut range) = (self.target.norm(), 0.0..1.0);
+        for _ in 0..10 {
+            let share = f64::midpoint(range.start, range.end);
+            let ways = self.outputs.iter().zip(&centre);
+            let blend: Vec<_> = ways.map(|(from, to)| from + (to - from) * share).collect();
+            let made = flows.solve(&[(self.figures, &blend)])[0];
+            let is_safe = made.is_some() && flows.worst_limits()[0].amount <= 0.0;
+            if is_safe || range.end == 1.0 {
+                distance = made.map_or(distance, |made| (made - self.target).norm());
+            }
+            *(if is_safe {
+                &mut range.end
+            } else {
+                &mut range.start
+            }) = share;
+        }
+        distance
+    }
+}
+
+fn pole_weights(setpoint: &[f64]) -> [f64; 2] {
+    let weights =
+        [CHARGE, RELEASE].map(|column| setpoint.get(column).map_or(0.0, |weight| weight.max(0.0)));
+    weights.map(|weight| weight / (weights[0] + weights[1]).max(1.0))
+}
