@@ -3,21 +3,28 @@
 //! A period's matrix knows how each area answers to that period's prices. It doesn't know that,
 //! through the links, the area also answers to other periods' prices. This module finds that
 //! further change in the exchanges, with the periods' own matrices as the preconditioner.
+//!
+//! A round has two phases, one over areas and one over periods: the curvature of a search direction
+//! follows from the last one's, as in Chronopoulos and Gear's form of the method.
 
 use grid::Complex;
 
-use crate::area::stretch;
-use crate::crew::Crew;
-use crate::joint::Member;
-use crate::network::{GridIterate, along};
+use crate::area::AreaIterate;
+use crate::day::Day;
+use crate::lanes::*;
+use crate::network::GridIterate;
 
 const MOST_ROUNDS: usize = 60;
 
-pub struct Coupling<'a> {
-    crew: &'a Crew,
-    /// For each period and site.
-    terms: Vec<Vec<Term>>,
-    pub rounds: usize,
+/// One period, with its part in the search. Its lists are by site.
+pub struct Period<'a> {
+    pub index: usize,
+    pub grid: GridIterate<'a>,
+    /// The change in prices from the last solve.
+    pub rises: Vec<Complex>,
+    terms: Vec<Term>,
+    /// Whether `rises` and the grid's direction take in all of `extra`.
+    is_steered: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -27,140 +34,171 @@ struct Term {
     extra: Complex,
     /// How far `extra` is from what the areas would do.
     residual: Complex,
-    /// The change in prices from the period's last solve.
-    rise: Complex,
-    /// The search direction in prices, the change in `extra` that gives it, and that in `residual`.
-    search: Complex,
+    /// The search direction as a change in `extra`, and the change in `residual` that it makes.
     cause: Complex,
     image: Complex,
 }
 
-impl<'a> Coupling<'a> {
-    pub fn new(crew: &'a Crew, periods: usize, sites: usize) -> Self {
-        let terms = crew.map(0..periods, |_| vec![Term::default(); sites]);
+/// A change in exchange for each area and period, in one piece, since every period reads across it.
+pub struct Changes<'a> {
+    day: &'a Day<'a>,
+    batches: usize,
+    values: Vec<C64s>,
+}
+
+impl<'a> Changes<'a> {
+    pub fn new(day: &'a Day<'a>) -> Self {
+        let batches = day.outlooks.len().div_ceil(LANES).max(1);
+        let values = vec![C64s::ZERO; batches * day.flexible.len()];
         Self {
-            crew,
-            terms,
-            rounds: 0,
+            day,
+            batches,
+            values,
         }
     }
 
-    /// A site's change in prices, period by period.
-    pub fn rises(&self, site: usize) -> impl Iterator<Item = Complex> {
-        self.terms.iter().map(move |terms| terms[site].rise)
+    pub fn of_each_area(&mut self) -> impl Iterator<Item = &mut [C64s]> {
+        self.values.chunks_mut(self.batches)
     }
 
-    /// Sets every period's direction, so that the error's effect on the cost is under `tolerance`.
-    /// `drifts` has a series for each area. It starts from the last call's answer.
-    pub fn reconcile(
-        &mut self,
-        areas: &[Member],
-        periods: &mut [GridIterate],
-        drifts: &[Vec<Complex>],
-        tolerance: f64,
-    ) {
-        self.each(periods, |index, period, terms| {
-            terms.iter_mut().for_each(|term| term.drift = Complex::ZERO);
-            for (area, drift) in areas.iter().zip(drifts) {
-                terms[area.site].drift += drift[index];
-            }
-            steer(period, terms)
-        });
-        let answers = self.across_periods(areas);
-        let mut errors = self.each(periods, |index, period, terms| {
-            terms
-                .iter_mut()
-                .for_each(|term| term.residual = -term.extra);
-            for (area, answer) in areas.iter().zip(&answers) {
-                terms[area.site].residual += answer[index];
-            }
-            probe(period, terms)
-        });
-        let mut previous = f64::INFINITY;
-        for _ in 0..MOST_ROUNDS {
-            // A period's part may be negative, since the AC equations aren't convex.
-            if errors.iter().map(|error| error.abs()).sum::<f64>() <= tolerance {
-                break;
-            }
-            let error: f64 = errors.iter().sum();
-            let length = error / self.turn(areas, periods, error / previous);
-            if !length.is_finite() {
-                break;
-            }
-            errors = self.each(periods, |_, period, terms| {
-                for term in &mut *terms {
-                    term.extra += term.cause * length;
-                    term.residual -= term.image * length;
-                }
-                probe(period, terms)
-            });
-            (previous, self.rounds) = (error, self.rounds + 1);
+    /// Each area's site and change.
+    fn in_period(&self, period: usize) -> impl Iterator<Item = (usize, Complex)> {
+        let batches = self
+            .values
+            .iter()
+            .skip(period / LANES)
+            .step_by(self.batches);
+        let areas = self.day.flexible.iter().zip(batches);
+        areas.map(move |(area, batch)| (area.site, batch.lane(period % LANES)))
+    }
+}
+
+/// Something of each period, in an area's lanes.
+pub fn series(periods: &[Period], value: impl Fn(&Period) -> Complex) -> Vec<C64s> {
+    let batch =
+        |periods: &[Period]| pairs_by_lane(|lane| periods.get(lane).map_or(Complex::ZERO, &value));
+    periods.chunks(LANES).map(batch).collect()
+}
+
+impl<'a> Period<'a> {
+    pub fn new(index: usize, grid: GridIterate<'a>, sites: usize) -> Self {
+        Self {
+            index,
+            grid,
+            rises: vec![Complex::ZERO; sites],
+            terms: vec![Term::default(); sites],
+            is_steered: false,
         }
-        self.each(periods, |_, period, terms| steer(period, terms));
     }
 
-    /// Makes the next search direction, and returns its curvature.
-    fn turn(&mut self, areas: &[Member], periods: &mut [GridIterate], keep: f64) -> f64 {
-        let answers = self.across_periods(areas);
-        let curvatures = self.each(periods, |index, _, terms| {
-            for term in &mut *terms {
-                term.search = term.search * keep + term.rise;
-                term.cause = term.cause * keep + term.residual;
-                term.image = term.image * keep + term.residual;
-            }
-            for (area, answer) in areas.iter().zip(&answers) {
-                terms[area.site].image -= answer[index];
-            }
-            terms
-                .iter()
-                .map(|term| along(term.search, term.image))
-                .sum::<f64>()
+    /// Forgets the last search's answer, which the next would start from.
+    pub fn forget(&mut self) {
+        self.terms.fill(Term::default());
+    }
+
+    /// Begins a search, once the grid has taken aim.
+    pub fn begin(&mut self, drifts: &Changes) {
+        for term in &mut self.terms {
+            *term = Term {
+                extra: term.extra,
+                residual: -term.extra,
+                ..Term::default()
+            };
+        }
+        for (site, drift) in drifts.in_period(self.index) {
+            self.terms[site].drift += drift;
+        }
+        self.steer();
+    }
+
+    /// Ends a search: sets the grid's direction, and `rises` to its change in prices.
+    pub fn finish(&mut self) {
+        if self.is_steered {
+            self.grid.read_rises(&mut self.rises);
+        } else {
+            self.steer();
+        }
+    }
+
+    fn steer(&mut self) {
+        self.grid
+            .steer(self.terms.iter().map(|term| term.drift + term.extra));
+        self.grid.read_rises(&mut self.rises);
+        self.is_steered = true;
+    }
+
+    /// Moves along the next search direction.
+    fn search(&mut self, answers: &Changes, keep: f64, length: f64) {
+        for term in &mut self.terms {
+            term.cause = term.cause * keep + term.residual;
+            term.image = term.image * keep + term.residual;
+        }
+        for (site, answer) in answers.in_period(self.index) {
+            self.terms[site].image -= answer;
+        }
+        for term in &mut self.terms {
+            term.extra += term.cause * length;
+            term.residual -= term.image * length;
+        }
+        self.is_steered = false;
+    }
+
+    /// Finds the rise in prices that the residual would cause, and returns what that would cost.
+    fn probe(&mut self) -> f64 {
+        let residuals = self.terms.iter().map(|term| term.residual);
+        self.grid.probe(residuals.clone(), &mut self.rises);
+        residuals
+            .zip(&self.rises)
+            .map(|(residual, rise)| along(residual, *rise))
+            .sum()
+    }
+}
+
+/// Searches until the error's effect on the cost is under `tolerance`, and returns the rounds taken.
+/// Each period must have begun, and is left to finish. `answers` is only room to work in.
+pub fn reconcile(
+    areas: &[AreaIterate],
+    periods: &mut [Period],
+    answers: &mut Changes,
+    tolerance: f64,
+) -> usize {
+    let crew = answers.day.crew;
+    ask(areas, periods, answers);
+    let mut errors = crew.map(&mut *periods, |period| {
+        for (site, answer) in answers.in_period(period.index) {
+            period.terms[site].residual += answer;
+        }
+        period.probe()
+    });
+    let (mut last_error, mut curvature) = (f64::INFINITY, 0.0);
+    for round in 0..MOST_ROUNDS {
+        // A period's part may be negative, since the AC equations aren't convex.
+        if errors.iter().map(|error| error.abs()).sum::<f64>() <= tolerance {
+            return round;
+        }
+        let error: f64 = errors.iter().sum();
+        let keep = error / last_error;
+        curvature = error - ask(areas, periods, answers) - keep * keep * curvature;
+        let length = error / curvature;
+        if !length.is_finite() {
+            return round;
+        }
+        errors = crew.map(&mut *periods, |period| {
+            period.search(answers, keep, length);
+            period.probe()
         });
-        curvatures.iter().sum()
+        last_error = error;
     }
-
-    /// For each area and period, the change in exchange that the other periods' rises cause.
-    fn across_periods(&self, areas: &[Member]) -> Vec<Vec<Complex>> {
-        let answer = |area: &Member| {
-            let rises: Vec<_> = self.rises(area.site).collect();
-            let mut falls = area.iterate.fall(&rises);
-            for ((fall, &own), rise) in falls.iter_mut().zip(&area.elasticities).zip(rises) {
-                *fall = stretch(own, rise) - *fall;
-            }
-            falls
-        };
-        self.crew.map(areas, answer)
-    }
-
-    fn each<T: Send>(
-        &mut self,
-        periods: &mut [GridIterate],
-        work: impl Fn(usize, &mut GridIterate, &mut [Term]) -> T + Sync,
-    ) -> Vec<T> {
-        let periods = periods.iter_mut().zip(&mut self.terms).enumerate();
-        self.crew.map(periods, |(index, (period, terms))| {
-            work(index, period, terms)
-        })
-    }
+    MOST_ROUNDS
 }
 
-fn steer(period: &mut GridIterate, terms: &mut [Term]) {
-    period.steer(terms.iter().map(|term| term.drift + term.extra));
-    read_rises(period, terms);
-}
-
-/// Finds the rise in prices that the residual would cause, and returns what that would cost.
-fn probe(period: &mut GridIterate, terms: &mut [Term]) -> f64 {
-    period.probe(terms.iter().map(|term| term.residual));
-    read_rises(period, terms);
-    terms
-        .iter()
-        .map(|term| along(term.residual, term.rise))
-        .sum()
-}
-
-fn read_rises(period: &GridIterate, terms: &mut [Term]) {
-    for (site, term) in terms.iter_mut().enumerate() {
-        term.rise = period.rise(site);
-    }
+/// Sets the areas' answers to other periods' rises, and returns the sum of their products.
+fn ask(areas: &[AreaIterate], periods: &[Period], answers: &mut Changes) -> f64 {
+    let day = answers.day;
+    let areas = areas.iter().zip(&day.flexible).zip(answers.of_each_area());
+    let products = day.crew.map(areas, |((iterate, area), answers)| {
+        let rises = series(periods, |period| period.rises[area.site]);
+        iterate.response.across_periods(&rises, answers)
+    });
+    products.iter().sum()
 }

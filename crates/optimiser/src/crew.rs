@@ -1,15 +1,18 @@
 //! Threads for thousands of phases that each last under a millisecond.
 //!
 //! A work-stealing pool sleeps between such phases, and waking it took longer than the work. These
-//! threads wait by spinning, and each returns to the same items, which are still in its cache. A
-//! phase ends when its items are done, so a thread that the system has set aside holds up nothing.
+//! threads spin through a short wait, and each returns to the same items, which are still in its
+//! cache. A phase ends when its items are done, so it waits for no thread that has not begun one.
 
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::sync::{Mutex, RwLock, TryLockError};
+use std::sync::{Condvar, Mutex, PoisonError, RwLock};
+use std::time::{Duration, Instant};
 
-/// After this many looks, a waiting thread offers its core to others between looks.
-const SPINS: usize = 2_000;
+/// A thread that has waited this long sleeps: on a busy machine, what it waits for needs its core.
+const PATIENCE: Duration = Duration::from_micros(200);
+/// The phase after the last.
+const DISMISSED: usize = usize::MAX;
 
 /// Takes the number of the thread that runs it.
 type Job<'a> = &'a (dyn Fn(usize) + Sync);
@@ -19,7 +22,8 @@ pub struct Crew {
     /// Threads hold the read lock while they run it.
     job: RwLock<Option<Job<'static>>>,
     phase: AtomicUsize,
-    is_dismissed: AtomicBool,
+    sleepers: Mutex<usize>,
+    bell: Condvar,
 }
 
 /// The next unclaimed item of one thread's share, on a cache line of its own.
@@ -42,10 +46,11 @@ impl Crew {
             size: size.max(1),
             job: RwLock::new(None),
             phase: AtomicUsize::new(0),
-            is_dismissed: AtomicBool::new(false),
+            sleepers: Mutex::new(0),
+            bell: Condvar::new(),
         };
         std::thread::scope(|scope| {
-            let _dismiss = OnExit(|| crew.is_dismissed.store(true, Release));
+            let _dismiss = OnExit(|| crew.announce(DISMISSED));
             for number in 1..crew.size {
                 scope.spawn(move || crew.serve(number));
             }
@@ -90,44 +95,57 @@ impl Crew {
         let unbounded = unsafe { std::mem::transmute::<Job, Job<'static>>(job) };
         let _withdraw = OnExit(|| self.post(None));
         self.post(Some(unbounded));
-        self.phase.fetch_add(1, Release);
+        self.announce(self.phase.load(Relaxed) + 1);
         job(0);
     }
 
     fn post(&self, job: Option<Job<'static>>) {
-        let mut posted = wait_for(|| match self.job.try_write() {
-            Ok(guard) => Some(guard),
-            Err(TryLockError::Poisoned(poisoned)) => Some(poisoned.into_inner()),
-            Err(TryLockError::WouldBlock) => None,
-        });
-        *posted = job;
+        let posted = spin(|| self.job.try_write().ok());
+        *posted.unwrap_or_else(|| self.job.write().unwrap_or_else(PoisonError::into_inner)) = job;
+    }
+
+    fn announce(&self, phase: usize) {
+        self.phase.store(phase, Release);
+        let sleepers = self.sleepers.lock().expect("no holder panics");
+        if *sleepers > 0 {
+            self.bell.notify_all();
+        }
     }
 
     fn serve(&self, number: usize) {
         let mut seen = 0;
         loop {
-            let has_news = || self.phase.load(Acquire) != seen || self.is_dismissed.load(Acquire);
-            wait_for(|| has_news().then_some(()));
-            if self.is_dismissed.load(Acquire) {
+            seen = self.next_phase(seen);
+            if seen == DISMISSED {
                 return;
             }
-            seen = self.phase.load(Acquire);
             if let Ok(posted) = self.job.try_read() {
                 posted.inspect(|job| job(number));
             }
         }
     }
+
+    fn next_phase(&self, seen: usize) -> usize {
+        let news = || Some(self.phase.load(Acquire)).filter(|&phase| phase != seen);
+        spin(news).unwrap_or_else(|| {
+            let mut sleepers = self.sleepers.lock().expect("no holder panics");
+            *sleepers += 1;
+            let woken = self.bell.wait_while(sleepers, |_| news().is_none());
+            *woken.expect("no holder panics") -= 1;
+            self.phase.load(Acquire)
+        })
+    }
 }
 
-fn wait_for<T>(mut look: impl FnMut() -> Option<T>) -> T {
-    let mut looks = 0;
+/// Looks until it finds something, or its patience runs out.
+fn spin<T>(mut look: impl FnMut() -> Option<T>) -> Option<T> {
+    let started = Instant::now();
     loop {
-        match look() {
-            Some(found) => return found,
-            None if looks < SPINS => std::hint::spin_loop(),
-            None => std::thread::yield_now(),
+        let found = look();
+        if found.is_some() || started.elapsed() > PATIENCE {
+            return found;
         }
-        looks += 1;
+        std::hint::spin_loop();
     }
 }
 

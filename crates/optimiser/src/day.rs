@@ -4,6 +4,7 @@ use grid::Complex;
 
 use crate::area::{AreaSet, Point};
 use crate::crew::Crew;
+use crate::lanes::LANES;
 use crate::network::{Dispatch, GridIterate, Model, Site};
 use crate::{Area, Bus, Offer, Outlook, Transmission};
 
@@ -21,6 +22,13 @@ pub struct Flexible<'a> {
     pub site: usize,
     pub set: &'a AreaSet,
     pub price: f64,
+}
+
+impl Flexible<'_> {
+    /// What the area is paid for leaving its plan.
+    pub fn payment(&self, point: &Point) -> f64 {
+        self.price * self.set.off_plan_mw(point)
+    }
 }
 
 /// A point for each flexible area, and the grid that carries them. Costs are for an hour a period.
@@ -88,17 +96,9 @@ impl<'a> Day<'a> {
     ) -> Vec<Complex> {
         let mut sums = self.fixed[period].clone();
         for (area, point) in self.flexible.iter().zip(points) {
-            sums[area.site] += point[period].exchange();
+            sums[area.site] += point[period / LANES].exchange(period % LANES);
         }
         sums
-    }
-
-    /// What the areas are paid for leaving their plans.
-    pub fn payments<'p>(&self, points: impl IntoIterator<Item = &'p Point>) -> f64 {
-        let areas = self.flexible.iter().zip(points);
-        areas
-            .map(|(area, point)| area.price * area.set.off_plan_mw(point))
-            .sum()
     }
 
     /// Every area as near its plan as its set allows. Also returns a warm start for each period.
@@ -121,8 +121,15 @@ impl<'a> Day<'a> {
     }
 
     pub fn candidate(&self, points: Vec<Point>, periods: Vec<Dispatch>) -> Candidate {
+        let payments = self
+            .flexible
+            .iter()
+            .zip(&points)
+            .map(|(area, point)| area.payment(point));
         Candidate {
-            cost: self.payments(&points) + periods.iter().map(|period| period.cost).sum::<f64>(),
+            cost: payments
+                .chain(periods.iter().map(|period| period.cost))
+                .sum(),
             is_balanced: periods.iter().all(|period| period.is_balanced),
             points,
             periods,

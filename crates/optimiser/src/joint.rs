@@ -5,8 +5,9 @@
 
 use crate::area::{AreaIterate, Elasticity};
 use crate::barrier::{Aim, Gap, Newton, Reach};
-use crate::coupling::Coupling;
+use crate::coupling::{Changes, Period, reconcile, series};
 use crate::day::{Candidate, Day, Flexible};
+use crate::lanes::{C64s, F64s, LANES};
 use crate::network::GridIterate;
 
 /// The areas' first barrier, in MW at the dearest price.
@@ -23,22 +24,23 @@ const SITE_GIVE: f64 = 1e-3;
 const DAMPINGS: [f64; 3] = [1e-3, 1e-5, 1e-2];
 const WANTED_ROUNDS: f64 = 12.0;
 
-pub struct Member<'a> {
-    pub site: usize,
-    pub iterate: AreaIterate<'a>,
-    /// For each period.
-    pub elasticities: Vec<Elasticity>,
-}
-
+/// Between steps, the areas are already factored, and aimed at zero. That is done as each one
+/// ends a step, while its facets are in the cache.
 pub struct Joint<'a> {
     day: &'a Day<'a>,
-    areas: Vec<Member<'a>>,
-    periods: Vec<GridIterate<'a>>,
+    areas: Vec<AreaIterate<'a>>,
+    /// For each area and batch of periods.
+    elasticities: Vec<Vec<Elasticity<F64s>>>,
+    /// The areas' drifts, and while a search runs, their answers.
+    changes: Changes<'a>,
+    periods: Vec<Period<'a>>,
     /// The last step's target for each of the areas' products.
     barrier: f64,
     grid_weight: f64,
     damping: f64,
     coupling_error: f64,
+    /// The cost of an hour of each period, as if the grid were in balance.
+    pub cost: f64,
     /// How many Newton steps, and conjugate-gradient rounds, have run.
     pub steps: usize,
     pub rounds: usize,
@@ -50,27 +52,31 @@ impl<'a> Joint<'a> {
         FIRST_BARRIER_MW * grid_weight(day)
     }
 
-    pub fn new(day: &'a Day<'a>, periods: Vec<GridIterate<'a>>) -> Self {
+    pub fn new(day: &'a Day<'a>, starts: Vec<GridIterate<'a>>) -> Self {
         let barrier = FIRST_BARRIER_MW * day.model.dearest_mwh;
-        let areas = day.crew.map(&day.flexible, |area| {
-            let prices = periods
-                .iter()
-                .map(|period| period.price(area.site))
-                .collect();
-            Member {
-                site: area.site,
-                iterate: area.set.start(area.price, prices, barrier),
-                elasticities: Vec::new(),
-            }
-        });
+        let period = |(index, grid)| Period::new(index, grid, day.model.sites.len());
+        let periods: Vec<_> = starts.into_iter().enumerate().map(period).collect();
+        let mut changes = Changes::new(day);
+        let start = |(area, drifts): (&Flexible<'a>, _)| {
+            let mut iterate = area.set.start(area.price, prices(&periods, area), barrier);
+            let elasticities = begin_step(&mut iterate, DAMPINGS[0], drifts);
+            (iterate, elasticities)
+        };
+        let started = day
+            .crew
+            .map(day.flexible.iter().zip(changes.of_each_area()), start);
+        let (areas, elasticities) = started.into_iter().unzip();
         Self {
             day,
             areas,
+            elasticities,
+            changes,
             periods,
             barrier,
             grid_weight: grid_weight(day),
             damping: DAMPINGS[0],
             coupling_error: COUPLING_ERRORS[1],
+            cost: f64::INFINITY,
             steps: 0,
             rounds: 0,
         }
@@ -78,76 +84,57 @@ impl<'a> Joint<'a> {
 
     /// Takes one predictor-corrector step, aiming no lower than `wanted_gap` needs. Returns the gap.
     pub fn improve(&mut self, wanted_gap: f64) -> f64 {
-        let count = self.areas.len();
-        let mut coupling = Coupling::new(
-            self.day.crew,
-            self.periods.len(),
-            self.day.model.sites.len(),
-        );
-        let scale = (count as f64 / COUPLED_AREAS).max(1.0);
-        let [rough, fine] = [COUPLING_ERRORS[0], self.coupling_error].map(|error| scale * error);
-        let predictors = self.predict(&mut coupling, rough * self.barrier);
+        let rounds_before = self.rounds;
+        let [of_areas, of_periods] = self.predict();
 
-        let mut gap = total(&predictors);
-        gap.limits +=
-            ((self.grid_weight - 1.0) * total(&predictors[count..]).limits as f64) as usize;
-        self.barrier = gap.target(wanted_gap);
-        let aim = |(index, reach): (usize, &Reach)| {
-            let weight = if index < count { 1.0 } else { self.grid_weight };
-            reach.corrector(reach.gap().target(0.0).max(weight * self.barrier))
-        };
-        let aims: Vec<Aim> = predictors.iter().enumerate().map(aim).collect();
-        let gap = self.correct(&aims, &mut coupling, fine * self.barrier);
+        let mut of_grid = total(&of_periods);
+        of_grid.limits = (self.grid_weight * of_grid.limits as f64) as usize;
+        self.barrier = total(&of_areas).plus(of_grid).target(wanted_gap);
+        self.aim_corrector(&of_areas, &of_periods);
 
         // Where the grid is concave, areas swing from step to step unless they are damped too.
-        let is_concave = self.periods.iter().any(GridIterate::is_concave);
-        let change = if is_concave {
+        let change = if self.periods.iter().any(|period| period.grid.is_concave()) {
             3.0
         } else {
-            (coupling.rounds as f64 / WANTED_ROUNDS).clamp(0.3, 3.0)
+            ((self.rounds - rounds_before) as f64 / WANTED_ROUNDS).clamp(0.3, 3.0)
         };
         self.damping = (self.damping * change).clamp(DAMPINGS[1], DAMPINGS[2]);
-        (self.steps, self.rounds) = (self.steps + 1, self.rounds + coupling.rounds);
-        gap.after
+        self.steps += 1;
+        self.advance().after
     }
 
     /// Puts more into balance, since where only areas can restore it, settling is dear.
     pub fn tighten(&mut self) {
         self.coupling_error /= 30.0;
-        self.periods.iter_mut().for_each(GridIterate::calm);
-    }
-
-    /// The cost of an hour of each period, as if the grid were in balance.
-    pub fn cost(&self) -> f64 {
-        let points = self.areas.iter().map(|area| &area.iterate.point);
-        let grid = self.day.crew.map(&self.periods, GridIterate::cost);
-        self.day.payments(points) + grid.iter().sum::<f64>()
+        self.periods
+            .iter_mut()
+            .for_each(|period| period.grid.calm());
     }
 
     /// Holds the areas where they are, and balances the grid around them.
     pub fn settle(&self) -> Candidate {
         let day = self.day;
-        let point = |(area, member): (&Flexible, &Member)| {
+        let point = |(area, iterate): (&Flexible, &AreaIterate)| {
             // Should rounding have pushed an area out of its set, it goes back to its plan.
-            let is_inside = area.set.contains(&member.iterate.point);
+            let is_inside = area.set.contains(&iterate.point);
             if is_inside {
-                &member.iterate.point
+                &iterate.point
             } else {
                 &area.set.nearest
             }
             .clone()
         };
         let points = day.crew.map(day.flexible.iter().zip(&self.areas), point);
-        let settle = |(index, period): (usize, &GridIterate)| {
-            let exchanges = day.exchanges(&points, index);
-            let settled = period.settle(&exchanges, self.grid_weight * self.barrier);
+        let settle = |Period { index, grid, .. }: &Period| {
+            let exchanges = day.exchanges(&points, *index);
+            let settled = grid.settle(&exchanges, self.grid_weight * self.barrier);
             let mut dispatch = settled
-                .unwrap_or_else(|| day.model.dispatch(&day.outlooks[index], &exchanges, 0.0).0);
+                .unwrap_or_else(|| day.model.dispatch(&day.outlooks[*index], &exchanges, 0.0).0);
             // An area that is held can't set a price, as it does in the optimum.
-            dispatch.state.prices = period.prices();
+            dispatch.state.prices = grid.prices();
             dispatch
         };
-        let periods = day.crew.map(self.periods.iter().enumerate(), settle);
+        let periods = day.crew.map(&self.periods, settle);
         day.candidate(points, periods)
     }
 
@@ -156,90 +143,127 @@ impl<'a> Joint<'a> {
         let day = self.day;
         let areas = day
             .crew
-            .map(day.flexible.iter().zip(&self.areas), |(area, member)| {
-                let prices = self.periods.iter().map(|period| period.price(area.site));
-                area.set
-                    .least_cost(&member.iterate, area.price, prices.collect(), self.barrier)
+            .map(day.flexible.iter().zip(&self.areas), |(area, iterate)| {
+                area.set.least_cost(iterate, area.price, self.barrier)
             });
-        let periods = day
-            .crew
-            .map(self.periods.iter().enumerate(), |(index, period)| {
-                period.lower_bound_with(&day.exchanges([], index))
-            });
+        let periods = day.crew.map(&self.periods, |period| {
+            period
+                .grid
+                .lower_bound_with(&day.exchanges([], period.index))
+        });
         areas.iter().chain(&periods).sum()
     }
 
     /// The bound with every price at zero, which is weak but can't break down.
     pub fn floor(&self) -> f64 {
-        self.periods
-            .iter()
-            .map(GridIterate::least_generation_cost)
+        let periods = self.periods.iter();
+        periods
+            .map(|period| period.grid.least_generation_cost())
             .sum()
     }
 
-    /// Factors, and finds the direction that aims at zero. Reaches have the areas first.
-    fn predict(&mut self, coupling: &mut Coupling, tolerance: f64) -> Vec<Reach> {
-        let (day, aim, damping, periods) = (self.day, Aim::default(), self.damping, &self.periods);
-        let start_area = |area: &mut Member| {
-            area.iterate.prices = periods
-                .iter()
-                .map(|period| period.price(area.site))
-                .collect();
-            area.iterate.damping = damping;
-            area.iterate.factor();
-            area.elasticities = area.iterate.elasticities();
-            area.iterate.take_aim(aim)
-        };
-        let drifts = day.crew.map(&mut self.areas, start_area);
-        let areas = &self.areas;
-        day.crew
-            .map(self.periods.iter_mut().enumerate(), |(index, period)| {
-                period.set_exchanges(
-                    day.exchanges(areas.iter().map(|area| &area.iterate.point), index),
-                );
-                period.elasticities.fill([SITE_GIVE, 0.0, SITE_GIVE]);
-                for area in areas {
-                    let sums = period.elasticities[area.site].iter_mut();
-                    sums.zip(area.elasticities[index])
-                        .for_each(|(sum, more)| *sum += more);
-                }
-                period.factor();
-                period.take_aim(aim);
-            });
-        coupling.reconcile(&self.areas, &mut self.periods, &drifts, tolerance);
-        let areas = day.crew.map(&mut self.areas, |area| {
-            area.iterate.respond(coupling.rises(area.site), aim)
+    /// Factors the periods, and finds the direction that aims at zero: the areas' reaches, and theirs.
+    fn predict(&mut self) -> [Vec<Reach>; 2] {
+        let day = self.day;
+        day.crew.map(&mut self.periods, |period| {
+            let (index, grid) = (period.index, &mut period.grid);
+            grid.set_exchanges(day.exchanges(self.areas.iter().map(|area| &area.point), index));
+            grid.elasticities.fill([SITE_GIVE, 0.0, SITE_GIVE]);
+            for (area, elasticities) in day.flexible.iter().zip(&self.elasticities) {
+                let sums = grid.elasticities[area.site].iter_mut();
+                sums.zip(&elasticities[index / LANES])
+                    .for_each(|(sum, more)| *sum += more.0[index % LANES]);
+            }
+            grid.factor();
+            grid.take_aim(Aim::default());
+            period.forget();
+            period.begin(&self.changes);
         });
-        [
-            areas,
-            day.crew
-                .map(&mut self.periods, |period| period.respond(aim)),
-        ]
-        .concat()
+        self.reconcile(COUPLING_ERRORS[0]);
+        let periods = day.crew.map(&mut self.periods, |period| {
+            period.finish();
+            period.grid.respond()
+        });
+        let areas = self.areas.iter_mut().zip(&day.flexible);
+        let areas = day.crew.map(areas, |(iterate, area)| {
+            iterate.respond(&rises(&self.periods, area))
+        });
+        [areas, periods]
     }
 
-    /// Finds the direction for these aims, which have the areas first, and steps along it.
-    fn correct(&mut self, aims: &[Aim], coupling: &mut Coupling, tolerance: f64) -> Gap {
-        let (crew, (of_areas, of_periods)) = (self.day.crew, aims.split_at(self.areas.len()));
-        let drifts = crew.map(self.areas.iter_mut().zip(of_areas), |(area, aim)| {
-            area.iterate.take_aim(*aim)
+    /// Aims at the barrier, given each area's and period's predictor. One that lags keeps a higher one.
+    fn aim_corrector(&mut self, of_areas: &[Reach], of_periods: &[Reach]) {
+        let aim =
+            |reach: &Reach, barrier: f64| reach.corrector(reach.gap().target(0.0).max(barrier));
+        let areas = self
+            .areas
+            .iter_mut()
+            .zip(of_areas)
+            .zip(self.changes.of_each_area());
+        self.day.crew.map(areas, |((iterate, reach), drifts)| {
+            iterate.take_aim(aim(reach, self.barrier));
+            iterate.drift(drifts);
         });
-        crew.map(self.periods.iter_mut().zip(of_periods), |(period, aim)| {
-            period.take_aim(*aim)
-        });
-        coupling.reconcile(&self.areas, &mut self.periods, &drifts, tolerance);
-        let areas = crew.map(self.areas.iter_mut().zip(of_areas), |(area, aim)| {
-            let reach = area.iterate.respond(coupling.rises(area.site), *aim);
-            area.iterate.advance(reach.step());
-            reach
-        });
-        let periods = crew.map(self.periods.iter_mut().zip(of_periods), |(period, aim)| {
-            let reach = period.respond(*aim);
-            period.advance(reach.step());
-            reach
-        });
-        total(&areas).plus(total(&periods))
+        self.day.crew.map(
+            self.periods.iter_mut().zip(of_periods),
+            |(period, reach)| {
+                period
+                    .grid
+                    .take_aim(aim(reach, self.grid_weight * self.barrier));
+                period.begin(&self.changes);
+            },
+        );
+        self.reconcile(self.coupling_error);
     }
+
+    /// Steps along the corrector.
+    fn advance(&mut self) -> Gap {
+        let day = self.day;
+        let periods = day.crew.map(&mut self.periods, |period| {
+            period.finish();
+            let reach = period.grid.respond();
+            period.grid.advance(reach.step());
+            (reach, period.grid.cost())
+        });
+        let areas = self.areas.iter_mut().zip(&mut self.elasticities);
+        let areas = areas.zip(day.flexible.iter().zip(self.changes.of_each_area()));
+        let areas = day
+            .crew
+            .map(areas, |((iterate, elasticities), (area, drifts))| {
+                let reach = iterate.respond(&rises(&self.periods, area));
+                iterate.advance(reach.step());
+                iterate.prices = prices(&self.periods, area);
+                *elasticities = begin_step(iterate, self.damping, drifts);
+                (reach, area.payment(&iterate.point))
+            });
+        let (reaches, costs): (Vec<_>, Vec<_>) = areas.into_iter().chain(periods).unzip();
+        self.cost = costs.iter().sum();
+        total(&reaches)
+    }
+
+    /// `error` is in barriers.
+    fn reconcile(&mut self, error: f64) {
+        let scale = (self.areas.len() as f64 / COUPLED_AREAS).max(1.0);
+        let tolerance = scale * error * self.barrier;
+        self.rounds += reconcile(&self.areas, &mut self.periods, &mut self.changes, tolerance);
+    }
+}
+
+/// Factors an area and aims it at zero. Sets its drifts, and returns its elasticities.
+fn begin_step(area: &mut AreaIterate, damping: f64, drifts: &mut [C64s]) -> Vec<Elasticity<F64s>> {
+    area.damping = damping;
+    area.factor();
+    area.take_aim(Aim::default());
+    area.drift(drifts);
+    area.elasticities()
+}
+
+fn prices(periods: &[Period], area: &Flexible) -> Vec<C64s> {
+    series(periods, |period| period.grid.price(area.site))
+}
+
+fn rises(periods: &[Period], area: &Flexible) -> Vec<C64s> {
+    series(periods, |period| period.rises[area.site])
 }
 
 /// How much higher the grid's barrier is than the areas'. Giving each side about half of the gap

@@ -10,6 +10,8 @@ mod coupling;
 mod crew;
 mod day;
 mod joint;
+mod lanes;
+mod limit;
 mod network;
 mod problem;
 mod search;

@@ -90,7 +90,7 @@ impl Search {
                 {
                     self.savings_left = SAVINGS_LEFT_LATE;
                 }
-                wanted_gap = multiple * self.allowance(joint.cost());
+                wanted_gap = multiple * self.allowance(joint.cost);
                 let is_overdue = joint.steps >= PATIENT_STEPS && taken >= STEPS_A_LATE_PROOF;
                 if (gap <= wanted_gap && taken > proofs) || is_overdue {
                     break;

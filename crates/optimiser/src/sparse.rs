@@ -2,7 +2,7 @@
 
 /// Where a symmetric matrix and its factor have entries below the diagonal, column by column.
 pub struct Pattern {
-    starts: Vec<usize>,
+    starts: Vec<u32>,
     rows: Vec<u32>,
 }
 
@@ -22,7 +22,7 @@ impl Pattern {
                 columns[parent as usize].extend(fill);
             }
             rows.extend(column);
-            starts.push(rows.len());
+            starts.push(rows.len() as u32);
         }
         Self { starts, rows }
     }
@@ -45,21 +45,13 @@ impl Pattern {
         self.size() + column.start + above
     }
 
-    /// The positions for the first of these ascending unknowns with each of them, itself included.
-    pub fn positions<'a>(&'a self, unknowns: &'a [u32]) -> impl Iterator<Item = usize> + 'a {
-        let first = unknowns[0] as usize;
-        let below = unknowns[1..].iter().scan(self.starts[first], |at, &row| {
-            *at = self.seek(*at, row);
-            Some(self.size() + *at)
-        });
-        std::iter::once(first).chain(below)
-    }
-
+    #[inline(always)]
     fn column(&self, index: usize) -> std::ops::Range<usize> {
-        self.starts[index]..self.starts[index + 1]
+        self.starts[index] as usize..self.starts[index + 1] as usize
     }
 
     /// The first place from `from` on that holds `row`. Fill guarantees that the column has it.
+    #[inline(always)]
     fn seek(&self, from: usize, row: u32) -> usize {
         let skipped = self.rows[from..].iter().take_while(|&&found| found != row);
         from + skipped.count()
@@ -107,7 +99,7 @@ impl<E: Entry> Matrix<E> {
                 let row = pattern.rows[at] as usize;
                 let multiplier = lower[at].times(&inverse);
                 diagonal[row].subtract_outer(&lower[at], &multiplier);
-                let mut target = pattern.starts[row];
+                let mut target = pattern.starts[row] as usize;
                 for below in at + 1..column.end {
                     target = pattern.seek(target, pattern.rows[below]);
                     let entry = lower[below];
@@ -141,6 +133,7 @@ impl<E: Entry> Matrix<E> {
 
 impl Matrix<f64> {
     /// The entries of a factored matrix's inverse that lie in the pattern, by Takahashi's recurrence.
+    #[inline(always)]
     pub fn partial_inverse(&self, pattern: &Pattern) -> Vec<f64> {
         let size = pattern.size();
         let mut inverse = vec![0.0; self.entries.len()];
@@ -152,7 +145,7 @@ impl Matrix<f64> {
             for at in column.clone() {
                 let row = pattern.rows[at] as usize;
                 lower[at] -= diagonal[row] * factor[at];
-                let mut shared = pattern.starts[row];
+                let mut shared = pattern.starts[row] as usize;
                 for below in at + 1..column.end {
                     shared = pattern.seek(shared, pattern.rows[below]);
                     lower[at] -= lower[shared] * factor[below];

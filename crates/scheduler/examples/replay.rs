@@ -1,6 +1,6 @@
 //! Times the scheduler's work at the gate on a fleet's real summaries, with no cluster.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::Context;
@@ -17,71 +17,77 @@ struct Args {
     summaries: PathBuf,
     #[arg(long, default_value_t = 1)]
     repeats: usize,
+    /// The most that the optimiser may use. Default: every core
+    #[arg(long)]
+    threads: Option<usize>,
+}
+
+/// An area, and its summary in the form that the registry serves.
+struct Member {
+    settings: grid::Settings,
+    payload: Vec<u8>,
 }
 
 fn main() -> anyhow::Result<()> {
     let args = Args::parse();
     flexgate_scheduler::grow_heaps_in_large_steps();
     let inputs = Inputs::read(&args.fleet)?;
-    let folders = std::fs::read_dir(args.fleet.join("areas"))?.map(|entry| Ok(entry?.path()));
-    let mut folders = folders.collect::<std::io::Result<Vec<_>>>()?;
-    folders.sort();
-    let read = |folder: &PathBuf| {
-        let area = grid::Area::read(folder)?;
-        let path = args.summaries.join(&area.settings.id).join("summary.json");
-        let bytes = std::fs::read(&path).with_context(|| path.display().to_string())?;
-        let summary: Summary = serde_json::from_slice(&bytes)?;
-        summary.validate()?;
-        Ok((area, summary))
-    };
-    let fleet: Vec<_> = folders
-        .par_iter()
-        .map(read)
-        .collect::<anyhow::Result<_>>()?;
-    let periods = &fleet.first().context("the fleet has no areas")?.1.periods;
+    let fleet = read_fleet(&args.fleet, &args.summaries)?;
+    let first = fleet.first().context("the fleet has no areas")?;
+    let periods = Summary::decode(&first.payload)?.periods;
     let outlooks = inputs.outlooks(periods[0].start, periods.len())?;
 
     let started = Instant::now();
-    let sets = fleet
-        .par_iter()
-        .map(|(area, summary)| AreaSet::new(summary).context(area.settings.id.clone()));
+    let prepare = |member: &Member| {
+        AreaSet::new(&Summary::decode(&member.payload)?).context(member.settings.id.clone())
+    };
+    let sets = fleet.par_iter().map(prepare);
     let sets: Vec<_> = sets.collect::<anyhow::Result<_>>()?;
     let prepare_s = started.elapsed().as_secs_f64();
-    let connect = |((area, _), set): (&(grid::Area, _), _)| {
+    let connect = |(Member { settings, .. }, set): (&Member, _)| {
         Ok(Area {
             bus: inputs
-                .bus(&area.settings.id)
+                .bus(&settings.id)
                 .context("an area has no interface")?,
-            supply_pu: area.settings.supply_voltage,
+            supply_pu: settings.supply_voltage,
             offer: Offer::Flexible {
                 set,
-                price_per_mwh: area.settings.price_per_mwh,
+                price_per_mwh: settings.price_per_mwh,
             },
         })
     };
-    let areas: Vec<_> = fleet
-        .iter()
-        .zip(&sets)
-        .map(connect)
-        .collect::<anyhow::Result<_>>()?;
+    let areas = fleet.iter().zip(&sets).map(connect);
+    let areas: Vec<_> = areas.collect::<anyhow::Result<_>>()?;
 
+    let threads = args.threads.unwrap_or_else(rayon::current_num_threads);
     let mut seconds = Vec::new();
     let mut solve = || {
         let started = Instant::now();
-        let outcome = optimise(
-            &inputs.grid,
-            &outlooks,
-            &areas,
-            rayon::current_num_threads(),
-            &|| false,
-        );
+        let outcome = optimise(&inputs.grid, &outlooks, &areas, threads, &|| false);
         seconds.push(started.elapsed().as_secs_f64());
         outcome
     };
     let outcome = (1..args.repeats).fold(solve(), |_, _| solve());
-    for ((_, summary), setpoints) in fleet.iter().zip(&outcome.setpoints) {
-        summary.contains(setpoints)?;
+    for (member, setpoints) in fleet.iter().zip(&outcome.setpoints) {
+        Summary::decode(&member.payload)?.contains(setpoints)?;
     }
-    println!("{outcome}, prepare {prepare_s:.3} s, optimise {seconds:.3?} s");
+    let megabytes = fleet.iter().map(|m| m.payload.len()).sum::<usize>() as f64 / 1e6;
+    println!("{outcome}\n{megabytes:.1} MB, prepare {prepare_s:.3} s, optimise {seconds:.3?} s");
     Ok(())
+}
+
+fn read_fleet(fleet: &Path, summaries: &Path) -> anyhow::Result<Vec<Member>> {
+    let folders = std::fs::read_dir(fleet.join("areas"))?.map(|entry| Ok(entry?.path()));
+    let mut folders = folders.collect::<std::io::Result<Vec<_>>>()?;
+    folders.sort();
+    let read = |folder: &PathBuf| {
+        let settings = grid::Area::read(folder)?.settings;
+        let path = summaries.join(&settings.id).join("summary.json");
+        let bytes = std::fs::read(&path).with_context(|| path.display().to_string())?;
+        let summary: Summary = serde_json::from_slice(&bytes)?;
+        summary.validate()?;
+        let payload = summary.encode();
+        Ok(Member { settings, payload })
+    };
+    folders.par_iter().map(read).collect()
 }

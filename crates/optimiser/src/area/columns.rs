@@ -1,77 +1,115 @@
-//! A period's columns as one fixed vector, so that the small algebra needs no loops over widths.
-
-use std::array::from_fn;
+//! The columns of eight periods, a period to a lane, and the small matrices over them.
 
 use grid::Complex;
+
+use crate::lanes::*;
 
 /// The most columns that a summary may have.
 pub const WIDTH: usize = 8;
 /// Keeps a column that nothing bounds from making a matrix singular.
 const LEAST_CURVATURE: f64 = 1e-12;
 
-/// Unused columns are zero.
+/// Unused columns are zero, and so are the lanes past the last period.
 #[derive(Clone, Copy, Default)]
-#[repr(align(64))]
-pub struct Columns(pub [f64; WIDTH]);
+pub struct Columns(pub [F64s; WIDTH]);
+
+/// [`Columns`] in registers.
+pub type Loaded<S> = [F64<S>; WIDTH];
 
 impl Columns {
-    #[inline(always)]
-    pub fn of_exchange(exchange: Complex) -> Self {
-        Self([exchange.re, exchange.im, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0])
+    pub fn of_exchange(exchange: C64s) -> Self {
+        let mut columns = Self::default();
+        (columns.0[0], columns.0[1]) = (exchange.re, exchange.im);
+        columns
     }
 
     #[inline(always)]
-    pub fn exchange(&self) -> Complex {
-        Complex::new(self.0[0], self.0[1])
+    pub fn exchange(&self, lane: usize) -> Complex {
+        Complex::new(self.0[0].0[lane], self.0[1].0[lane])
     }
 
     #[inline(always)]
-    pub fn add(&mut self, scale: f64, other: &Self) {
-        self.0 = from_fn(|i| self.0[i] + scale * other.0[i]);
-    }
-
-    #[inline(always)]
-    pub fn dot(&self, other: &Self) -> f64 {
-        sum(from_fn(|i| self.0[i] * other.0[i]))
-    }
-}
-
-/// Adds in pairs, an order that vectorises.
-#[inline(always)]
-pub fn sum(x: [f64; WIDTH]) -> f64 {
-    ((x[0] + x[4]) + (x[2] + x[6])) + ((x[1] + x[5]) + (x[3] + x[7]))
-}
-
-/// A symmetric matrix over a period's columns.
-#[derive(Clone, Copy, Default)]
-pub struct Square(pub [Columns; WIDTH]);
-
-impl Square {
-    #[inline(always)]
-    pub fn times(&self, x: &Columns) -> Columns {
-        let mut product = Columns::default();
-        for (row, &scale) in self.0.iter().zip(&x.0) {
-            product.add(scale, row);
+    pub fn load<S: Simd>(&self, simd: S) -> Loaded<S> {
+        let mut loaded = [zero(simd); WIDTH];
+        for (loaded, column) in loaded.iter_mut().zip(&self.0) {
+            *loaded = column.load(simd);
         }
-        product
+        loaded
     }
 
-    /// Inverts the leading `width` columns, which must be positive definite, by Gauss-Jordan.
     #[inline(always)]
-    pub fn invert(&mut self, width: usize) {
-        let floors: [f64; WIDTH] = from_fn(|i| 1e-15 * self.0[i].0[i] + LEAST_CURVATURE);
-        for (k, floor) in floors.into_iter().enumerate().take(width) {
-            let pivot = self.0[k].0;
-            let reciprocal = 1.0 / (pivot[k].max(0.0) + floor);
-            let scaled = Columns(from_fn(|j| {
-                reciprocal * if j == k { 1.0 } else { pivot[j] }
-            }));
-            for row in &mut self.0 {
-                let multiple = row.0[k];
-                row.0 = from_fn(|j| if j == k { 0.0 } else { row.0[j] });
-                row.add(-multiple, &scaled);
+    pub fn store<S: Simd>(&mut self, loaded: Loaded<S>) {
+        for (column, loaded) in self.0.iter_mut().zip(loaded) {
+            column.store(loaded);
+        }
+    }
+
+    /// Adds to the leading columns.
+    #[inline(always)]
+    pub fn accumulate<S: Simd>(&mut self, more: &[F64<S>]) {
+        for (column, more) in self.0.iter_mut().zip(more) {
+            column.accumulate(*more);
+        }
+    }
+}
+
+/// The lower triangle of a symmetric matrix. Factoring replaces it with `D⁻¹` and `L`.
+#[derive(Clone, Copy)]
+pub struct Triangle([F64s; WIDTH * (WIDTH + 1) / 2]);
+
+impl Triangle {
+    pub const ZERO: Self = Self([F64s::ZERO; _]);
+
+    #[inline(always)]
+    pub fn at(&mut self, row: usize, column: usize) -> &mut F64s {
+        &mut self.0[row * (row + 1) / 2 + column]
+    }
+
+    #[inline(always)]
+    fn get<S: Simd>(&self, simd: S, row: usize, column: usize) -> F64<S> {
+        self.0[row * (row + 1) / 2 + column].load(simd)
+    }
+
+    /// The matrix must be positive definite but for rounding.
+    #[inline(always)]
+    pub fn factor<S: Simd>(&mut self, simd: S) {
+        for row in 0..WIDTH {
+            let mut unscaled = [zero(simd); WIDTH];
+            let whole = self.get(simd, row, row);
+            let mut pivot = whole;
+            for column in 0..row {
+                let mut entry = self.get(simd, row, column);
+                for (k, earlier) in unscaled.iter().enumerate().take(column) {
+                    entry -= *earlier * self.get(simd, column, k);
+                }
+                unscaled[column] = entry;
+                let scaled = entry * self.get(simd, column, column);
+                self.at(row, column).store(scaled);
+                pivot -= scaled * entry;
             }
-            self.0[k] = scaled;
+            let floor = whole.mul_add(1e-15, LEAST_CURVATURE);
+            self.at(row, row).store((pivot.max(0.0) + floor).recip());
         }
+    }
+
+    /// Once factored.
+    #[inline(always)]
+    pub fn solve<S: Simd>(&self, simd: S, mut x: Loaded<S>) -> Loaded<S> {
+        for row in 1..WIDTH {
+            for column in 0..WIDTH {
+                if column < row {
+                    x[row] = (-x[column]).mul_add(self.get(simd, row, column), x[row]);
+                }
+            }
+        }
+        for column in (0..WIDTH).rev() {
+            x[column] *= self.get(simd, column, column);
+            for row in 0..WIDTH {
+                if row > column {
+                    x[column] = (-x[row]).mul_add(self.get(simd, row, column), x[column]);
+                }
+            }
+        }
+        x
     }
 }

@@ -3,16 +3,19 @@
 mod columns;
 mod facets;
 mod iterate;
+mod links;
+mod response;
 mod shape;
 
-use grid::Complex;
 use summary::Summary;
 
 use columns::Columns;
-pub(crate) use iterate::{AreaIterate, Elasticity, stretch};
+pub(crate) use iterate::AreaIterate;
+pub(crate) use response::Elasticity;
 use shape::Shape;
 
 use crate::barrier::Newton;
+use crate::lanes::{C64s, LANES};
 
 /// Every facet and link is moved out by this much, so that a flat set has an inside.
 const MARGIN: f64 = 0.25 * summary::CONTAINMENT_TOLERANCE;
@@ -35,7 +38,7 @@ pub enum Unusable {
     TooManyLinks,
 }
 
-/// Each period's columns.
+/// Each period's columns, eight periods at a time.
 pub(crate) type Point = Vec<Columns>;
 
 /// A summary's set, with two points that are known to lie in it.
@@ -54,14 +57,14 @@ impl AreaSet {
     pub fn new(summary: &Summary) -> Result<Self, Unusable> {
         let shape = Shape::new(summary)?;
         let size = shape
-            .periods
+            .batches
             .iter()
-            .map(|period| period.plan.norm())
+            .flat_map(|batch| (0..LANES).map(|lane| batch.plan.lane(lane).norm()))
             .fold(1.0, f64::max);
         let mut iterate = find_inside(&shape, 0.05 * size).ok_or(Unusable::Empty)?;
 
         let centre = iterate.point.clone();
-        let wanted_gap = NEARNESS * size * centre.len() as f64;
+        let wanted_gap = NEARNESS * size * shape.widths.len() as f64;
         let mut nearest = centre.clone();
         for _ in 0..MOST_STEPS {
             let gap = iterate.improve(wanted_gap).gap().after;
@@ -85,36 +88,30 @@ impl AreaSet {
     }
 
     pub fn periods(&self) -> usize {
-        self.shape.periods.len()
+        self.shape.widths.len()
     }
 
     /// Starts at the centre, with a barrier strong enough to stand up to the prices.
     pub(crate) fn start(
         &self,
         price: f64,
-        prices: Vec<Complex>,
+        prices: Vec<C64s>,
         least_barrier: f64,
     ) -> AreaIterate<'_> {
         let dearest = prices
             .iter()
-            .map(|price| price.l1_norm())
+            .flat_map(|prices| (0..LANES).map(|lane| prices.lane(lane).l1_norm()))
             .fold(price.max(1.0), f64::max);
         let barrier = least_barrier.max(FIRST_BARRIER_SHARE * dearest * self.size);
         let mut iterate =
-            AreaIterate::new(&self.shape, self.centre.clone(), [price, 0.0], 0.0, barrier);
+            AreaIterate::new(&self.shape, self.centre.clone(), &[price], 0.0, barrier);
         iterate.prices = prices;
         iterate
     }
 
-    /// No point of the set costs less, in payment for leaving the plan plus power at `prices`.
-    /// `near` is an iterate for much the same prices, and the bound is as tight as `barrier` allows.
-    pub(crate) fn least_cost(
-        &self,
-        near: &AreaIterate,
-        price: f64,
-        prices: Vec<Complex>,
-        barrier: f64,
-    ) -> f64 {
+    /// No point of the set costs less, in payment for leaving the plan plus power at the prices
+    /// of `near`, which is an iterate for them. The bound is as tight as `barrier` allows.
+    pub(crate) fn least_cost(&self, near: &AreaIterate, price: f64, barrier: f64) -> f64 {
         let mut bound = f64::NEG_INFINITY;
         let mut is_tight = |iterate: &AreaIterate| {
             let (value, doubt) = iterate.lagrangian();
@@ -122,7 +119,7 @@ impl AreaSet {
             doubt <= DOUBT_IN_BARRIERS * barrier
         };
         let mut iterate = near.clone();
-        (iterate.prices, iterate.damping) = (prices, 0.0);
+        iterate.damping = 0.0;
         // A full step for the multipliers leaves no gradient but for rounding.
         if (0..MOST_POLISHING_STEPS)
             .any(|_| iterate.centre(barrier).dual == 1.0 && is_tight(&iterate))
@@ -132,7 +129,7 @@ impl AreaSet {
         let (mut iterate, mut wanted_gap) = (self.start(price, iterate.prices, 0.0), 0.0);
         for _ in 0..MOST_STEPS / 2 {
             let reach = iterate.improve(wanted_gap);
-            wanted_gap = 2.0 * barrier * reach.limits as f64;
+            wanted_gap = 2.0 * barrier * reach.gap().limits as f64;
             if is_tight(&iterate) && reach.gap().after <= wanted_gap {
                 break;
             }
@@ -142,9 +139,9 @@ impl AreaSet {
 
     pub(crate) fn facets(&self) -> usize {
         self.shape
-            .periods
+            .batches
             .iter()
-            .map(|period| period.facets.count())
+            .map(|batch| batch.facets.rows() * LANES)
             .sum()
     }
 
@@ -154,29 +151,29 @@ impl AreaSet {
 
     /// How far P is from the plan, summed over the periods.
     pub(crate) fn off_plan_mw(&self, point: &[Columns]) -> f64 {
-        let periods = self.shape.periods.iter().zip(point);
-        periods
-            .map(|(period, x)| (x.exchange() - period.plan).re.abs())
-            .sum()
+        let batches = self.shape.batches.iter().zip(point);
+        let periods = batches.flat_map(|(batch, x)| x.0[0].0.iter().zip(&batch.plan.re.0));
+        periods.map(|(mw, plan)| (mw - plan).abs()).sum()
     }
 
     pub(crate) fn setpoints(&self, point: &[Columns]) -> Vec<Vec<f64>> {
-        let periods = self.shape.periods.iter().zip(point);
-        periods
-            .map(|(period, x)| x.0[..period.width].to_vec())
-            .collect()
+        let setpoint = |(period, &width): (usize, &usize)| {
+            let columns = point[period / LANES].0[..width].iter();
+            columns.map(|column| column.0[period % LANES]).collect()
+        };
+        self.shape.widths.iter().enumerate().map(setpoint).collect()
     }
 }
 
 /// Starts on the plan, in a set relaxed until it holds the plan, and centres as the set tightens.
 fn find_inside(shape: &Shape, barrier: f64) -> Option<AreaIterate<'_>> {
     let plan: Point = shape
-        .periods
+        .batches
         .iter()
-        .map(|period| Columns::of_exchange(period.plan))
+        .map(|batch| Columns::of_exchange(batch.plan))
         .collect();
     let relaxation = 2.0 * shape.excess(&plan) + barrier;
-    let mut iterate = AreaIterate::new(shape, plan, [1.0; 2], relaxation, barrier);
+    let mut iterate = AreaIterate::new(shape, plan, &[1.0; 2], relaxation, barrier);
     for _ in 0..MOST_STEPS {
         let was_inside = iterate.relaxation == 0.0;
         if iterate.centre(barrier).primal == 1.0 && was_inside {

@@ -17,14 +17,7 @@ pub struct Block(pub [Vector; 4]);
 
 impl Block {
     #[inline(always)]
-    pub fn add(&mut self, other: &Self) {
-        for (row, more) in self.0.iter_mut().zip(other.0) {
-            *row = from_fn(|i| row[i] + more[i]);
-        }
-    }
-
-    #[inline(always)]
-    pub fn transposed(&self) -> Self {
+    fn transposed(&self) -> Self {
         Self(from_fn(|row| from_fn(|column| self.0[column][row])))
     }
 

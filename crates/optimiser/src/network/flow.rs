@@ -1,159 +1,238 @@
-//! The power that enters one end of a branch, with its derivatives and its limit.
+//! The power that enters each end of eight branches, with its derivatives and its limit.
 //!
-//! Derivatives are in the angle across the branch, the near voltage and the far voltage. The limit
-//! is `(|S|² − rating²) / (2 · rating) ≤ 0`, which is smooth, and near the rating is in MVA.
+//! An end's derivatives are in the angle across the branch, the near voltage and the far voltage.
+//! Its limit is `(|S|² − rating²) / (2 · rating) ≤ 0`, which is smooth, and near the rating is in MVA.
 
 use grid::Complex;
 
 use super::block::{ANGLE, Block, PRICE, VOLTAGE, Vector};
-use crate::barrier::Soft;
-use crate::transmission::End;
+use crate::barrier::{Aim, Step, Tally};
+use crate::lanes::*;
+use crate::limit::Soft;
+use crate::transmission::Branches;
+
+/// The most that one step may change the angle across a branch by.
+const MOST_ANGLE_STEP: f64 = 0.6;
 
 #[derive(Clone)]
-pub struct Flow<'a> {
-    pub end: &'a End,
-    pub power: Complex,
-    pub limit: Option<Soft>,
+pub struct Flows<'a> {
+    pub branches: &'a Branches,
+    /// 1 for a branch that carries power in this period, and otherwise 0.
+    live: F64s,
+    pub power: [C64s; 2],
+    pub limits: [Soft; 2],
     /// The part of `power` that the far bus takes part in.
-    across: Complex,
-    /// The reciprocals of the near and far voltage.
-    reciprocals: [f64; 2],
+    across: [C64s; 2],
+    /// The reciprocal of each end's voltage.
+    reciprocals: [F64s; 2],
 }
 
-impl<'a> Flow<'a> {
-    pub fn new(end: &'a End) -> Self {
+impl<'a> Flows<'a> {
+    pub fn new(branches: &'a Branches, live: F64s, penalty: f64, barrier: f64) -> Self {
+        let unloaded = F64s(branches.half_rating.0.map(|half| -half));
         Self {
-            end,
-            power: Complex::ZERO,
-            limit: None,
-            across: Complex::ZERO,
-            reciprocals: [1.0; 2],
+            branches,
+            live,
+            power: [C64s::ZERO; 2],
+            limits: [Soft::new(unloaded, 0.0, penalty, barrier); 2],
+            across: [C64s::ZERO; 2],
+            reciprocals: [F64s::splat(1.0); 2],
         }
     }
 
-    /// Each bus is given as its phasor and the reciprocal of its magnitude.
+    /// Takes each bus's voltage, and adds to what is drawn from it.
     #[inline(always)]
-    pub fn measure(&mut self, near: (Complex, f64), far: (Complex, f64)) {
-        self.across = self.end.across * near.0 * far.0.conj();
-        self.power = self.end.own * near.0.norm_sqr() + self.across;
-        self.reciprocals = [near.1, far.1];
-        let excess = self.excess();
-        if let Some(limit) = &mut self.limit {
-            limit.value = excess;
-        }
-    }
-
-    #[inline(always)]
-    pub fn excess(&self) -> f64 {
-        0.5 * (self.power.norm_sqr() / self.end.rating - self.end.rating)
-    }
-
-    /// Adds this end's Jacobian and curvature. `damping` is extra curvature, as a price.
-    #[inline(always)]
-    pub fn assemble(&self, price: Complex, damping: f64, blocks: &mut [Block]) {
-        let slopes = self.slopes();
-        let dual = self.limit.as_ref().map_or(0.0, Soft::dual);
-        let price = self.with_limit(price, dual);
-        let [near, far] = self.reciprocals;
-        let (value, turned) = (along(price, self.across), along(price, slopes[0]));
-        let damping = damping * self.end.across.l1_norm();
-        let both = value * near * far - damping;
-        let mut curvature = [
-            [damping - value, turned * near, turned * far],
-            [
-                turned * near,
-                2.0 * along(price, self.end.own) + damping,
-                both,
-            ],
-            [turned * far, both, damping],
+    pub fn measure<S: Simd>(&mut self, simd: S, phasors: &[Complex], drawn: &mut [Complex]) {
+        let (branches, live) = (self.branches, self.live.load(simd));
+        let buses = &branches.buses;
+        let ends = [
+            gather_pairs(simd, &buses[0], phasors),
+            gather_pairs(simd, &buses[1], phasors),
         ];
-        if let Some(limit) = &self.limit {
-            let (rises, weight) = (self.limit_slopes(), 1.0 / limit.compliance());
-            let bend = dual / self.end.rating;
-            for (i, row) in curvature.iter_mut().enumerate() {
-                for (j, entry) in row.iter_mut().enumerate() {
-                    *entry += bend * along(slopes[i], slopes[j]) + weight * rises[i] * rises[j];
+        for end in 0..2 {
+            let square = ends[end].norm_sqr();
+            let across = branches.across[end].load(simd) * ends[end].mul_conj(ends[1 - end]) * live;
+            let power = branches.own[end].load(simd) * (square * live) + across;
+            self.across[end].store(across);
+            self.power[end].store(power);
+            self.reciprocals[end].store(square.sqrt().recip());
+            let loading = power.norm_sqr() * branches.per_rating.load(simd);
+            self.limits[end]
+                .value
+                .store(loading.mul_sub(0.5, branches.half_rating.load(simd)));
+            for (lane, &bus) in buses[end].iter().enumerate() {
+                drawn[bus as usize] += self.power[end].lane(lane);
+            }
+        }
+    }
+
+    /// Adds the Jacobian and the curvature. `damping` is extra curvature, as a price.
+    #[inline(always)]
+    pub fn assemble<S: Simd>(
+        &self,
+        simd: S,
+        prices: &[Complex],
+        damping: f64,
+        blocks: &mut [Block],
+    ) {
+        let ([aa0, an0, af0, nn0, nf0, ff0], [angle0, near0, far0]) = (
+            self.curvature(simd, 0, prices, damping),
+            self.slopes(simd, 0),
+        );
+        let ([aa1, an1, af1, nn1, nf1, ff1], [angle1, near1, far1]) = (
+            self.curvature(simd, 1, prices, damping),
+            self.slopes(simd, 1),
+        );
+        let (aa, a0, a1) = (aa0 + aa1, an0 - af1, af0 - an1);
+        let buses = &self.branches.buses;
+        add_diagonal(blocks, &buses[0], [aa, a0, nn0 + ff1], [angle0, near0]);
+        add_diagonal(blocks, &buses[1], [aa, -a1, ff0 + nn1], [angle1, near1]);
+        // Its rows are the first end's, and its columns the second's.
+        let joint = [
+            [-aa, a1, -angle1.re, -angle1.im],
+            [-a0, nf0 + nf1, far1.re, far1.im],
+            [-angle0.re, far0.re, zero(simd), zero(simd)],
+            [-angle0.im, far0.im, zero(simd), zero(simd)],
+        ];
+        for (lane, &position) in self.branches.positions.iter().enumerate() {
+            for (sums, row) in blocks[position as usize].0.iter_mut().zip(&joint) {
+                for (sum, lanes) in sums.iter_mut().zip(row) {
+                    *sum += lanes[lane];
                 }
             }
         }
-        let [[aa, an, af], [_, nn, nf], [_, _, ff]] = curvature;
-        let [by_angle, by_near, by_far] = slopes;
-        let own = [
-            [aa, an, by_angle.re, by_angle.im],
-            [an, nn, by_near.re, by_near.im],
-            [by_angle.re, by_near.re, 0.0, 0.0],
-            [by_angle.im, by_near.im, 0.0, 0.0],
+    }
+
+    /// Subtracts the gradient of the powers at their prices, and of the limits at their multipliers.
+    #[inline(always)]
+    pub fn pull<S: Simd>(
+        &self,
+        simd: S,
+        prices: &[Complex],
+        aim: Option<Aim>,
+        pull: &mut [Vector],
+    ) {
+        let (mut by_angle, mut by_voltage) = ([zero(simd); 2], [zero(simd); 2]);
+        for (end, limit) in self.limits.iter().enumerate() {
+            let price = self.price(simd, end, prices, limit.dual(simd) + limit.shift(simd, aim));
+            let [angle, near, far] = self.slopes(simd, end);
+            by_angle[end] += price.dot(angle);
+            by_angle[1 - end] -= price.dot(angle);
+            by_voltage[end] += price.dot(near);
+            by_voltage[1 - end] += price.dot(far);
+        }
+        for (end, buses) in self.branches.buses.iter().enumerate() {
+            for (lane, &bus) in buses.iter().enumerate() {
+                let pull = &mut pull[bus as usize];
+                pull[ANGLE] -= by_angle[end][lane];
+                pull[VOLTAGE] -= by_voltage[end][lane];
+            }
+        }
+    }
+
+    #[inline(always)]
+    pub fn respond<S: Simd>(&mut self, direction: &[Vector], aim: Aim, tally: &mut Tally<S>) {
+        let (simd, [first, second]) = (tally.simd, &self.branches.buses);
+        let turn = gather(simd, first, |bus| direction[bus][ANGLE])
+            - gather(simd, second, |bus| direction[bus][ANGLE]);
+        let rises = [
+            gather(simd, first, |bus| direction[bus][VOLTAGE]),
+            gather(simd, second, |bus| direction[bus][VOLTAGE]),
         ];
-        blocks[self.end.near].add(&Block(own));
-        let other = [[aa, -af, 0.0, 0.0], [-af, ff, 0.0, 0.0], [0.0; 4], [0.0; 4]];
-        blocks[self.end.far].add(&Block(other));
-        // Its rows are the near bus's, and its columns the far bus's.
-        let joint = Block([
-            [-aa, af, 0.0, 0.0],
-            [-an, nf, 0.0, 0.0],
-            [-by_angle.re, by_far.re, 0.0, 0.0],
-            [-by_angle.im, by_far.im, 0.0, 0.0],
-        ]);
-        if self.end.near > self.end.far {
-            blocks[self.end.position].add(&joint);
-        } else {
-            blocks[self.end.position].add(&joint.transposed());
+        for (end, turn) in [turn, -turn].into_iter().enumerate() {
+            let [angle, near, far] = self.limit_slopes(simd, end);
+            let change = angle * turn + near * rises[end] + far * rises[1 - end];
+            self.limits[end].respond(change, aim, tally);
         }
+        tally.restrict(turn * self.live.load(simd) * MOST_ANGLE_STEP.recip());
     }
 
-    /// Subtracts the gradient of this end's power at `price`, and of its limit at `dual`.
     #[inline(always)]
-    pub fn pull(&self, price: Complex, dual: f64, pull: &mut [Vector]) {
-        let price = self.with_limit(price, dual);
-        let [angle, near, far] = self.slopes();
-        pull[self.end.near][ANGLE] -= along(price, angle);
-        pull[self.end.far][ANGLE] += along(price, angle);
-        pull[self.end.near][VOLTAGE] -= along(price, near);
-        pull[self.end.far][VOLTAGE] -= along(price, far);
+    pub fn advance<S: Simd>(&mut self, simd: S, step: Step) {
+        self.limits[0].advance(simd, step);
+        self.limits[1].advance(simd, step);
     }
 
-    /// How the limit's value changes along a direction.
+    /// One end's second derivatives, in the order of an upper triangle's rows.
     #[inline(always)]
-    pub fn change(&self, direction: &[Vector]) -> f64 {
+    fn curvature<S: Simd>(
+        &self,
+        simd: S,
+        end: usize,
+        prices: &[Complex],
+        damping: f64,
+    ) -> [F64<S>; 6] {
+        let (branches, live, limit) = (self.branches, self.live.load(simd), &self.limits[end]);
+        let (slopes, rises) = (self.slopes(simd, end), self.limit_slopes(simd, end));
+        let price = self.price(simd, end, prices, limit.dual(simd));
         let (near, far) = (
-            &direction[self.end.near][..PRICE],
-            &direction[self.end.far][..PRICE],
+            self.reciprocals[end].load(simd),
+            self.reciprocals[1 - end].load(simd),
         );
-        let rises = self.limit_slopes();
-        rises[0] * (near[ANGLE] - far[ANGLE]) + rises[1] * near[VOLTAGE] + rises[2] * far[VOLTAGE]
-    }
-
-    #[inline(always)]
-    fn slopes(&self) -> [Complex; 3] {
-        [
-            Complex::new(-self.across.im, self.across.re),
-            (self.power * 2.0 - self.across) * self.reciprocals[0],
-            self.across * self.reciprocals[1],
-        ]
-    }
-
-    #[inline(always)]
-    fn limit_slopes(&self) -> [f64; 3] {
-        let (loading, [angle, near, far]) = (self.power * self.end.rating.recip(), self.slopes());
-        [
-            along(loading, angle),
-            along(loading, near),
-            along(loading, far),
-        ]
-    }
-
-    /// To first order, a limit only adds to the price of the power.
-    #[inline(always)]
-    fn with_limit(&self, price: Complex, dual: f64) -> Complex {
-        match self.limit {
-            Some(_) => price + self.power * (dual / self.end.rating),
-            None => price,
+        let (value, turned) = (price.dot(self.across[end].load(simd)), price.dot(slopes[0]));
+        let admittance = branches.across[end].load(simd);
+        let damping = (admittance.re.abs() + admittance.im.abs()) * live * damping;
+        let mut curvature = [
+            damping - value,
+            turned * near,
+            turned * far,
+            price.dot(branches.own[end].load(simd)) * live * 2.0 + damping,
+            value * near * far - damping,
+            damping,
+        ];
+        let bend = limit.dual(simd) * branches.per_rating.load(simd);
+        let weight = limit.compliance(simd).recip();
+        let pairs = [(0, 0), (0, 1), (0, 2), (1, 1), (1, 2), (2, 2)];
+        for (entry, (i, j)) in curvature.iter_mut().zip(pairs) {
+            *entry += bend * slopes[i].dot(slopes[j]) + weight * rises[i] * rises[j];
         }
+        curvature
+    }
+
+    #[inline(always)]
+    fn slopes<S: Simd>(&self, simd: S, end: usize) -> [C64<S>; 3] {
+        let (power, across) = (self.power[end].load(simd), self.across[end].load(simd));
+        [
+            C64::new(-across.im, across.re),
+            (power * 2.0 - across) * self.reciprocals[end].load(simd),
+            across * self.reciprocals[1 - end].load(simd),
+        ]
+    }
+
+    #[inline(always)]
+    fn limit_slopes<S: Simd>(&self, simd: S, end: usize) -> [F64<S>; 3] {
+        let (loading, [angle, near, far]) = (self.loading(simd, end), self.slopes(simd, end));
+        [loading.dot(angle), loading.dot(near), loading.dot(far)]
+    }
+
+    /// To first order, a limit with this multiplier only adds to the price of the power.
+    #[inline(always)]
+    fn price<S: Simd>(&self, simd: S, end: usize, prices: &[Complex], dual: F64<S>) -> C64<S> {
+        gather_pairs(simd, &self.branches.buses[end], prices) + self.loading(simd, end) * dual
+    }
+
+    #[inline(always)]
+    fn loading<S: Simd>(&self, simd: S, end: usize) -> C64<S> {
+        self.power[end].load(simd) * self.branches.per_rating.load(simd)
     }
 }
 
-/// Treats both as vectors of P and Q.
+/// Adds curvature in the angle and the voltage, and slopes in them, to the lower triangles.
 #[inline(always)]
-pub fn along(a: Complex, b: Complex) -> f64 {
-    a.re * b.re + a.im * b.im
+fn add_diagonal<S: Simd>(
+    blocks: &mut [Block],
+    buses: &Places,
+    [aa, av, vv]: [F64<S>; 3],
+    [angle, voltage]: [C64<S>; 2],
+) {
+    for (lane, &bus) in buses.iter().enumerate() {
+        let block = &mut blocks[bus as usize].0;
+        block[ANGLE][ANGLE] += aa[lane];
+        block[VOLTAGE][ANGLE] += av[lane];
+        block[VOLTAGE][VOLTAGE] += vv[lane];
+        block[PRICE][ANGLE] += angle.re[lane];
+        block[PRICE][VOLTAGE] += voltage.re[lane];
+        block[PRICE + 1][ANGLE] += angle.im[lane];
+        block[PRICE + 1][VOLTAGE] += voltage.im[lane];
+    }
 }

@@ -10,33 +10,34 @@
 //! ```
 
 use grid::Complex;
-use grid::lanes::dispatch;
 
 use super::Model;
-use super::block::{ANGLE, Block, PRICE, Vector};
-use super::flow::Flow;
-use super::node::Node;
-use super::output::Output;
+use super::block::{Block, PRICE, Vector};
+use super::flow::Flows;
+use super::node::Nodes;
+use super::output::Outputs;
 use crate::Outlook;
 use crate::area::Elasticity;
-use crate::barrier::{Aim, Newton, Reach, Soft, Step};
+use crate::barrier::{Aim, Newton, Reach, Step, Tally};
+use crate::lanes::*;
 use crate::sparse::Matrix;
 
-/// The most that one step may change the angle across a branch by.
-const MOST_ANGLE_STEP: f64 = 0.6;
 const LEAST_DAMPING: f64 = 1e-4;
 const MOST_DAMPING: f64 = 1e12;
 
 #[derive(Clone)]
 pub struct GridIterate<'a> {
     pub(super) model: &'a Model<'a>,
-    pub(super) nodes: Vec<Node>,
-    pub(super) flows: Vec<Flow<'a>>,
-    pub(super) outputs: Vec<Output>,
+    pub(super) nodes: Vec<Nodes>,
+    pub(super) flows: Vec<Flows<'a>>,
+    pub(super) outputs: Vec<Outputs<'a>>,
+    /// For each bus, copied from its node.
+    pub(super) prices: Vec<Complex>,
     /// For each site.
     pub(super) exchanges: Vec<Complex>,
     pub elasticities: Vec<Elasticity>,
     matrix: Matrix<Block>,
+    aim: Aim,
     pull: Vec<Vector>,
     direction: Vec<Vector>,
     /// The extra curvature that the last factorisation needed.
@@ -52,68 +53,20 @@ impl<'a> GridIterate<'a> {
         exchanges: Vec<Complex>,
         barrier: f64,
     ) -> Self {
-        let (grid, penalties) = (model.grid, model.penalties);
-        let islands = grid.islands(outlook);
-        let mut ranges: Vec<_> = grid
-            .buses
-            .iter()
-            .map(|bus| [bus.v_min, bus.v_max])
-            .collect();
-        for site in &model.sites {
-            let [low, high] = ranges[site.bus];
-            ranges[site.bus] = [low.max(site.supply_pu[0]), high.min(site.supply_pu[1])];
-        }
-        let price = 0.3 * model.dearest_mwh;
-        let nodes = (grid.buses.iter().zip(ranges).enumerate()).map(|(index, (bus, range))| {
-            let mut node = Node::new(range, price, penalties, barrier);
-            node.load = bus.load * outlook.load;
-            node.shunt = islands[index].map_or(Complex::ZERO, |_| bus.shunt.conj());
-            node.is_anchor = islands[index].is_none_or(|root| root == index);
-            node
-        });
-        let nodes: Vec<Node> = nodes.collect();
-        let live = grid
-            .ends
-            .iter()
-            .filter(|end| islands[end.near].is_some() && !outlook.branches_out.contains(&end.row));
-        let flows = live.map(|end| {
-            let mut flow = Flow::new(end);
-            let limit = || Soft::new(flow.excess(), 0.0, penalties.overload_per_mva, barrier);
-            flow.limit = (end.rating > 0.0).then(limit);
-            flow
-        });
-        let running = || {
-            grid.generators
-                .iter()
-                .filter(|g| !outlook.generators_out.contains(&g.row))
-        };
-        let demand: f64 = nodes
-            .iter()
-            .map(|node| node.load)
-            .chain(exchanges.iter().copied())
-            .map(|s| s.re)
-            .sum();
-        let share = demand
-            / running()
-                .map(|g| g.limits[0][1].max(0.0))
-                .sum::<f64>()
-                .max(1.0);
-        let outputs = running().flat_map(|g| {
-            let starts = [(0, g.cost, share * g.limits[0][1]), (1, [0.0; 3], 0.0)];
-            starts.map(|(axis, cost, wanted)| {
-                Output::new(g.row, g.bus, axis, g.limits[axis], cost, wanted, barrier)
-            })
-        });
+        let islands = model.grid.islands(outlook);
+        let size = islands.len();
         let mut iterate = Self {
             model,
-            flows: flows.collect(),
-            outputs: outputs.collect(),
+            nodes: model.flat_nodes(outlook, &islands, barrier),
+            flows: model.flat_flows(outlook, &islands, barrier),
+            outputs: model.flat_outputs(outlook, &exchanges, barrier),
+            prices: Vec::new(),
             elasticities: vec![[0.0; 3]; exchanges.len()],
             exchanges,
-            matrix: Matrix::zero(&grid.pattern),
-            pull: vec![[0.0; 4]; nodes.len()],
-            direction: vec![[0.0; 4]; nodes.len()],
-            nodes,
+            matrix: Matrix::zero(&model.grid.pattern),
+            aim: Aim::default(),
+            pull: vec![[0.0; 4]; size],
+            direction: vec![[0.0; 4]; size],
             damping: 0.0,
             least_damping: 0.0,
         };
@@ -123,7 +76,9 @@ impl<'a> GridIterate<'a> {
 
     pub fn set_exchanges(&mut self, exchanges: Vec<Complex>) {
         for ((site, new), old) in self.model.sites.iter().zip(&exchanges).zip(&self.exchanges) {
-            self.nodes[site.bus].draw(new - old);
+            let [p, q] = &mut self.nodes[site.bus / LANES].balance;
+            p.value.0[site.bus % LANES] += new.re - old.re;
+            q.value.0[site.bus % LANES] += new.im - old.im;
         }
         self.exchanges = exchanges;
     }
@@ -142,136 +97,151 @@ impl<'a> GridIterate<'a> {
     }
 
     pub fn price(&self, site: usize) -> Complex {
-        self.nodes[self.model.sites[site].bus].price()
+        self.prices[self.model.sites[site].bus]
     }
 
     /// Sets up the right-hand side of a direction.
     pub fn take_aim(&mut self, aim: Aim) {
         let mut pull = std::mem::take(&mut self.pull);
-        self.gradient(|limit| limit.dual() + limit.shift(aim), &mut pull);
-        for (node, pull) in self.nodes.iter().zip(&mut pull) {
-            pull[PRICE] = -node.balance[0].strain(aim);
-            pull[PRICE + 1] = -node.balance[1].strain(aim);
-        }
-        for output in &self.outputs {
-            let price = self.nodes[output.bus].balance[output.axis].signed_dual();
-            pull[output.bus][PRICE + output.axis] += output.change_at(price, aim);
-        }
-        self.pull = pull;
+        dispatch!(simd => {
+            self.gradient(simd, Some(aim), &mut pull);
+            for outputs in &self.outputs {
+                let changes = outputs.change_at(outputs.price(simd, &self.prices), aim);
+                for (supply, change) in outputs.supplies.iter().zip(changes.to_array()) {
+                    pull[supply.bus][PRICE + supply.axis] += change;
+                }
+            }
+        });
+        (self.aim, self.pull) = (aim, pull);
     }
 
     /// Finds the direction if each site's exchange changes by this much, besides its elasticity.
     pub fn steer(&mut self, changes: impl Iterator<Item = Complex>) {
-        self.direction.copy_from_slice(&self.pull);
-        self.solve_with(changes);
+        let mut direction = std::mem::take(&mut self.direction);
+        direction.copy_from_slice(&self.pull);
+        self.solve(&mut direction, changes);
+        self.direction = direction;
     }
 
-    /// Finds the effect of those changes alone.
-    pub fn probe(&mut self, changes: impl Iterator<Item = Complex>) {
-        self.direction.fill([0.0; 4]);
-        self.solve_with(changes);
+    /// Sets `rises` to the direction's change in each site's prices.
+    pub fn read_rises(&self, rises: &mut [Complex]) {
+        self.read_prices(&self.direction, rises);
     }
 
-    /// The change in a site's prices that the last `steer` or `probe` found.
-    pub fn rise(&self, site: usize) -> Complex {
-        let change = &self.direction[self.model.sites[site].bus];
-        Complex::new(change[PRICE], change[PRICE + 1])
+    /// Sets `rises` to the effect of those changes alone.
+    pub fn probe(&self, changes: impl Iterator<Item = Complex>, rises: &mut [Complex]) {
+        let mut effect = vec![[0.0; 4]; self.pull.len()];
+        self.solve(&mut effect, changes);
+        self.read_prices(&effect, rises);
     }
 
     /// Completes the direction after `steer`.
-    pub fn respond(&mut self, aim: Aim) -> Reach {
-        let mut reach = Reach::default();
-        for output in &mut self.outputs {
-            let price = self.nodes[output.bus].balance[output.axis].signed_dual();
-            output.respond(
-                price + self.direction[output.bus][PRICE + output.axis],
-                aim,
-                &mut reach,
-            );
-        }
-        for (node, change) in self.nodes.iter_mut().zip(&self.direction) {
-            node.respond(change, aim, &mut reach);
-        }
-        for flow in &mut self.flows {
-            let change = flow.change(&self.direction);
-            if let Some(limit) = &mut flow.limit {
-                limit.respond(change, aim, &mut reach);
+    pub fn respond(&mut self) -> Reach {
+        let (aim, direction) = (self.aim, &self.direction);
+        dispatch!(simd => {
+            let mut tally = Tally::new(simd);
+            for outputs in &mut self.outputs {
+                let supplies = outputs.supplies;
+                let rise = by_lane(|lane| direction[supplies[lane].bus][PRICE + supplies[lane].axis]);
+                outputs.respond(outputs.price(simd, &self.prices) + rise.load(simd), aim, &mut tally);
             }
-            let [near, far] = [flow.end.near, flow.end.far].map(|bus| self.direction[bus][ANGLE]);
-            reach.restrict(near - far, MOST_ANGLE_STEP);
-        }
-        reach
+            for (nodes, changes) in self.nodes.iter_mut().zip(direction.as_chunks().0) {
+                nodes.respond(changes, aim, &mut tally);
+            }
+            for flows in &mut self.flows {
+                flows.respond(direction, aim, &mut tally);
+            }
+            tally.reach()
+        })
     }
 
-    /// Sets `pull` to minus the Lagrangian's gradient in angles and voltages.
+    /// Sets `pull` to minus the Lagrangian's gradient in angles and voltages. With an aim, the
+    /// multipliers are those that it would give.
     #[inline(always)]
-    pub(super) fn gradient(&self, dual: impl Fn(&Soft) -> f64, pull: &mut [Vector]) {
-        for (node, pull) in self.nodes.iter().zip(&mut *pull) {
-            *pull = [0.0, node.pull(&dual), 0.0, 0.0];
+    pub(super) fn gradient<S: Simd>(&self, simd: S, aim: Option<Aim>, pull: &mut [Vector]) {
+        for (nodes, pull) in self.nodes.iter().zip(pull.as_chunks_mut().0) {
+            nodes.pull(simd, aim, pull);
         }
-        for flow in &self.flows {
-            flow.pull(
-                self.nodes[flow.end.near].price(),
-                flow.limit.as_ref().map_or(0.0, &dual),
-                pull,
-            );
+        for flows in &self.flows {
+            flows.pull(simd, &self.prices, aim, pull);
         }
+    }
+
+    pub(super) fn phasors(&self) -> Vec<Complex> {
+        let polar = self.nodes.iter();
+        let polar = polar.flat_map(|nodes| nodes.voltage.0.iter().zip(&nodes.angle.0));
+        polar
+            .map(|(&size, &angle)| Complex::from_polar(size, angle))
+            .collect()
     }
 
     /// Evaluates the exact AC equations, and every limit, at the present point.
-    fn measure(&mut self) {
-        let phasor = |node: &Node| {
-            (
-                Complex::from_polar(node.voltage, node.angle),
-                node.voltage.recip(),
-            )
-        };
-        let phasors: Vec<_> = self.nodes.iter().map(phasor).collect();
-        self.nodes.iter_mut().for_each(Node::measure);
-        for flow in &mut self.flows {
-            flow.measure(phasors[flow.end.near], phasors[flow.end.far]);
-            self.nodes[flow.end.near].draw(flow.power);
-        }
+    pub(super) fn measure(&mut self) {
+        let phasors = self.phasors();
+        let mut drawn = vec![Complex::ZERO; phasors.len()];
         for (site, exchange) in self.model.sites.iter().zip(&self.exchanges) {
-            self.nodes[site.bus].draw(*exchange);
+            drawn[site.bus] += exchange;
         }
-        for output in &self.outputs {
-            self.nodes[output.bus].balance[output.axis].value -= output.value;
+        for outputs in &self.outputs {
+            for (supply, value) in outputs.supplies.iter().zip(outputs.value.0) {
+                drawn[supply.bus] -= supply.power(value);
+            }
         }
+        self.prices.clear();
+        dispatch!(simd => {
+            for flows in &mut self.flows {
+                flows.measure(simd, &phasors, &mut drawn);
+            }
+            for (nodes, drawn) in self.nodes.iter_mut().zip(drawn.as_chunks::<LANES>().0) {
+                nodes.measure(simd, pairs_by_lane(|lane| drawn[lane]).load(simd));
+                let prices = C64s::from(nodes.price(simd));
+                self.prices.extend((0..LANES).map(|lane| prices.lane(lane)));
+            }
+        });
     }
 
+    /// Of a diagonal block, only the lower triangle counts.
     #[inline(always)]
-    fn assemble(&mut self) {
+    fn assemble<S: Simd>(&mut self, simd: S) {
         let blocks = &mut self.matrix.entries[..];
-        blocks[self.nodes.len()..].fill(Block::default());
+        blocks[self.pull.len()..].fill(Block::default());
         let damping = self.damping * self.model.grid.case().base_mva;
-        for (node, block) in self.nodes.iter().zip(&mut *blocks) {
-            *block = node.block(damping);
+        for (nodes, blocks) in self.nodes.iter().zip(blocks.as_chunks_mut().0) {
+            nodes.assemble(simd, damping, blocks);
         }
-        for flow in &self.flows {
-            flow.assemble(self.nodes[flow.end.near].price(), self.damping, blocks);
+        for flows in &self.flows {
+            flows.assemble(simd, &self.prices, self.damping, blocks);
         }
-        for output in &self.outputs {
-            let at = PRICE + output.axis;
-            blocks[output.bus].0[at][at] -= output.elasticity();
+        for outputs in &self.outputs {
+            for (supply, elasticity) in outputs
+                .supplies
+                .iter()
+                .zip(outputs.elasticity(simd).to_array())
+            {
+                let at = PRICE + supply.axis;
+                blocks[supply.bus].0[at][at] -= elasticity;
+            }
         }
         for (site, &[pp, pq, qq]) in self.model.sites.iter().zip(&self.elasticities) {
-            let prices = [
-                [0.0; 4],
-                [0.0; 4],
-                [0.0, 0.0, -pp, -pq],
-                [0.0, 0.0, -pq, -qq],
-            ];
-            blocks[site.bus].add(&Block(prices));
+            let block = &mut blocks[site.bus].0;
+            block[PRICE][PRICE] -= pp;
+            block[PRICE + 1][PRICE] -= pq;
+            block[PRICE + 1][PRICE + 1] -= qq;
         }
     }
 
-    fn solve_with(&mut self, changes: impl Iterator<Item = Complex>) {
+    fn solve(&self, x: &mut [Vector], changes: impl Iterator<Item = Complex>) {
         for (site, change) in self.model.sites.iter().zip(changes) {
-            self.direction[site.bus][PRICE] -= change.re;
-            self.direction[site.bus][PRICE + 1] -= change.im;
+            x[site.bus][PRICE] -= change.re;
+            x[site.bus][PRICE + 1] -= change.im;
         }
-        dispatch!(_ => self.matrix.solve(&self.model.grid.pattern, &mut self.direction));
+        dispatch!(_ => self.matrix.solve(&self.model.grid.pattern, x));
+    }
+
+    fn read_prices(&self, x: &[Vector], rises: &mut [Complex]) {
+        for (site, rise) in self.model.sites.iter().zip(rises) {
+            *rise = Complex::new(x[site.bus][PRICE], x[site.bus][PRICE + 1]);
+        }
     }
 }
 
@@ -286,11 +256,9 @@ impl Newton for GridIterate<'_> {
         };
         self.damping = self.damping.max(self.least_damping);
         loop {
-            let negatives = dispatch!(_ => {
-                self.assemble();
-                self.matrix.factor(&self.model.grid.pattern)
-            });
-            if negatives <= 2 * self.nodes.len() || self.damping > MOST_DAMPING {
+            dispatch!(simd => self.assemble(simd));
+            let negatives = dispatch!(_ => self.matrix.factor(&self.model.grid.pattern));
+            if negatives <= 2 * self.pull.len() || self.damping > MOST_DAMPING {
                 break;
             }
             self.damping = (8.0 * self.damping).max(100.0 * LEAST_DAMPING);
@@ -300,20 +268,21 @@ impl Newton for GridIterate<'_> {
     fn direction(&mut self, aim: Aim) -> Reach {
         self.take_aim(aim);
         self.steer(std::iter::empty());
-        self.respond(aim)
+        self.respond()
     }
 
     fn advance(&mut self, step: Step) {
-        for (node, change) in self.nodes.iter_mut().zip(&self.direction) {
-            node.advance(change, step);
-        }
-        self.flows
-            .iter_mut()
-            .flat_map(|flow| &mut flow.limit)
-            .for_each(|limit| limit.advance(step));
-        self.outputs
-            .iter_mut()
-            .for_each(|output| output.advance(step));
+        dispatch!(simd => {
+            for (nodes, changes) in self.nodes.iter_mut().zip(self.direction.as_chunks().0) {
+                nodes.advance(simd, changes, step);
+            }
+            for flows in &mut self.flows {
+                flows.advance(simd, step);
+            }
+            for outputs in &mut self.outputs {
+                outputs.advance(simd, step);
+            }
+        });
         self.measure();
     }
 }

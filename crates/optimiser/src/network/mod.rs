@@ -2,6 +2,7 @@
 
 mod block;
 mod dispatch;
+mod flat;
 mod flow;
 mod iterate;
 mod node;
@@ -9,7 +10,6 @@ mod output;
 mod state;
 
 pub(crate) use dispatch::Dispatch;
-pub(crate) use flow::along;
 pub(crate) use iterate::GridIterate;
 pub use state::{GridState, Violations};
 
@@ -63,6 +63,6 @@ impl<'a> Model<'a> {
 
     /// About how many products of a slack and a multiplier one period has.
     pub fn limits(&self) -> usize {
-        8 * self.grid.buses.len() + 2 * self.grid.ends.len()
+        8 * self.grid.buses.len() + 4 * self.grid.branches.len()
     }
 }

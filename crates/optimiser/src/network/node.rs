@@ -1,11 +1,10 @@
-//! One bus: its voltage, its balance of power, and its voltage limits.
-
-use grid::Complex;
+//! Eight buses: their voltages, their balances of power, and their voltage limits.
 
 use super::Penalties;
 use super::block::{ANGLE, Block, PRICE, VOLTAGE, Vector};
-use super::flow::along;
-use crate::barrier::{Aim, Reach, Soft, Step};
+use crate::barrier::{Aim, Step, Tally};
+use crate::lanes::*;
+use crate::limit::Soft;
 
 /// Voltage limits count in thousandths of a per unit, which are worth about as much as a MW.
 pub const PER_PU: f64 = 1e3;
@@ -18,123 +17,165 @@ const MOST_VOLTAGE_STEP: f64 = 0.15;
 const ANCHOR_WEIGHT: f64 = 1e12;
 
 #[derive(Clone)]
-pub struct Node {
-    pub angle: f64,
-    pub voltage: f64,
-    pub load: Complex,
-    /// What its shunt draws at 1 pu.
-    pub shunt: Complex,
-    pub is_anchor: bool,
-    /// The cost of any imbalance in P and in Q. Their multipliers are the bus's prices.
+pub struct Nodes {
+    pub angle: F64s,
+    pub voltage: F64s,
+    pub load: C64s,
+    /// What the shunts draw at 1 pu.
+    pub shunt: C64s,
+    pub is_anchor: [bool; LANES],
+    /// The cost of any imbalance in P and in Q. Their multipliers are the buses' prices.
     pub balance: [Soft; 2],
-    range: [f64; 2],
+    range: [F64s; 2],
     /// Below the range, and above it.
     pub limits: [Soft; 2],
 }
 
-impl Node {
+impl Nodes {
     /// At 1 pu, with no load or shunt.
-    pub fn new(range: [f64; 2], price: f64, penalties: Penalties, barrier: f64) -> Self {
+    pub fn new(range: [F64s; 2], price: F64s, penalties: Penalties, barrier: f64) -> Self {
         let most = penalties.unserved_per_mw;
-        let limit = |excess: f64| {
+        let limit = |end: F64s, sign: f64| {
+            let value = F64s(end.0.map(|end| sign * (end - 1.0) * PER_PU));
             Soft::new(
-                excess * PER_PU,
+                value,
                 0.05 * PER_PU,
                 penalties.voltage_per_pu / PER_PU,
                 barrier,
             )
         };
+        let balance = |price: F64s| {
+            let dual = F64s(price.0.map(|price| most + price));
+            Soft::with_dual(F64s::ZERO, dual, 2.0 * most, barrier)
+        };
         Self {
-            angle: 0.0,
-            voltage: 1.0,
-            load: Complex::ZERO,
-            shunt: Complex::ZERO,
-            is_anchor: false,
-            balance: [price, 0.0]
-                .map(|price| Soft::with_dual(0.0, most + price, 2.0 * most, barrier)),
+            angle: F64s::ZERO,
+            voltage: F64s::splat(1.0),
+            load: C64s::ZERO,
+            shunt: C64s::ZERO,
+            is_anchor: [false; LANES],
+            balance: [price, F64s::ZERO].map(balance),
             range,
-            limits: [limit(range[0] - 1.0), limit(1.0 - range[1])],
+            limits: [limit(range[0], 1.0), limit(range[1], -1.0)],
         }
     }
 
     #[inline(always)]
-    pub fn price(&self) -> Complex {
-        Complex::new(self.balance[0].signed_dual(), self.balance[1].signed_dual())
+    pub fn price<S: Simd>(&self, simd: S) -> C64<S> {
+        C64::new(
+            self.balance[0].signed_dual(simd),
+            self.balance[1].signed_dual(simd),
+        )
     }
 
     /// How far the voltage is below its range, and above it.
     #[inline(always)]
-    pub fn excesses(&self) -> [f64; 2] {
-        [self.range[0] - self.voltage, self.voltage - self.range[1]]
+    pub fn excesses<S: Simd>(&self, simd: S) -> [F64<S>; 2] {
+        let voltage = self.voltage.load(simd);
+        [
+            self.range[0].load(simd) - voltage,
+            voltage - self.range[1].load(simd),
+        ]
     }
 
-    /// Evaluates the limits, and starts the balance with the bus's own load and shunt.
+    /// Evaluates the limits and the balances, given what is drawn besides the load and the shunt.
     #[inline(always)]
-    pub fn measure(&mut self) {
-        let drawn = self.load + self.shunt * self.voltage.powi(2);
-        (self.balance[0].value, self.balance[1].value) = (drawn.re, drawn.im);
-        for (excess, limit) in self.excesses().into_iter().zip(&mut self.limits) {
-            limit.value = PER_PU * (excess + excess.max(0.0).powi(2) * (0.5 / STEEPENING_PU));
+    pub fn measure<S: Simd>(&mut self, simd: S, drawn: C64<S>) {
+        let voltage = self.voltage.load(simd);
+        let drawn = drawn + self.load.load(simd) + self.shunt.load(simd) * (voltage * voltage);
+        self.balance[0].value.store(drawn.re);
+        self.balance[1].value.store(drawn.im);
+        for (excess, limit) in self.excesses(simd).into_iter().zip(&mut self.limits) {
+            let steepening = excess.max(0.0) * excess * (0.5 / STEEPENING_PU);
+            limit.value.store((excess + steepening) * PER_PU);
+        }
+    }
+
+    /// Sets the lower triangles of the diagonal blocks to the buses' own parts.
+    #[inline(always)]
+    pub fn assemble<S: Simd>(&self, simd: S, damping: f64, blocks: &mut [Block; LANES]) {
+        let shunt = self.shunt.load(simd);
+        let mut bend = self.price(simd).dot(shunt).mul_add(2.0, damping);
+        for (limit, slope) in self.limits.iter().zip(self.slopes(simd)) {
+            let steepening = limit.dual(simd) * (PER_PU / STEEPENING_PU);
+            let is_passed = limit.value.load(simd).simd_gt(0.0);
+            bend +=
+                slope * slope / limit.compliance(simd) + is_passed.select(steepening, zero(simd));
+        }
+        let (bend, slope) = (
+            bend.to_array(),
+            C64s::from(shunt * (self.voltage.load(simd) * 2.0)),
+        );
+        let give_p = self.balance[0].compliance(simd).to_array();
+        let give_q = self.balance[1].compliance(simd).to_array();
+        for (lane, block) in blocks.iter_mut().enumerate() {
+            let anchor = if self.is_anchor[lane] {
+                ANCHOR_WEIGHT
+            } else {
+                0.0
+            };
+            *block = Block([
+                [anchor, 0.0, 0.0, 0.0],
+                [0.0, bend[lane], 0.0, 0.0],
+                [0.0, slope.re.0[lane], -give_p[lane], 0.0],
+                [0.0, slope.im.0[lane], 0.0, -give_q[lane]],
+            ]);
+        }
+    }
+
+    /// Sets the buses' own parts of a right-hand side: minus the gradient in the voltage, and with
+    /// an aim, minus the balances' strains.
+    #[inline(always)]
+    pub fn pull<S: Simd>(&self, simd: S, aim: Option<Aim>, pulls: &mut [Vector; LANES]) {
+        let mut pull = self.voltage.load(simd) * self.price(simd).dot(self.shunt.load(simd)) * -2.0;
+        for (limit, slope) in self.limits.iter().zip(self.slopes(simd)) {
+            pull -= (limit.dual(simd) + limit.shift(simd, aim)) * slope;
+        }
+        let mut strains = [F64s::ZERO; 2];
+        if let Some(aim) = aim {
+            strains[0].store(self.balance[0].strain(simd, aim));
+            strains[1].store(self.balance[1].strain(simd, aim));
+        }
+        for (lane, (whole, pull)) in pulls.iter_mut().zip(pull.to_array()).enumerate() {
+            *whole = [0.0, pull, -strains[0].0[lane], -strains[1].0[lane]];
         }
     }
 
     #[inline(always)]
-    pub fn draw(&mut self, power: Complex) {
-        self.balance[0].value += power.re;
-        self.balance[1].value += power.im;
-    }
-
-    /// The bus's own part of its diagonal block.
-    #[inline(always)]
-    pub fn block(&self, damping: f64) -> Block {
-        let mut bend = 2.0 * along(self.price(), self.shunt) + damping;
-        for (limit, slope) in self.limits.iter().zip(self.slopes()) {
-            bend += slope * slope / limit.compliance();
-            if limit.value > 0.0 {
-                bend += limit.dual() * (PER_PU / STEEPENING_PU);
-            }
+    pub fn respond<S: Simd>(&mut self, changes: &[Vector; LANES], aim: Aim, tally: &mut Tally<S>) {
+        let simd = tally.simd;
+        for (axis, balance) in self.balance.iter_mut().enumerate() {
+            balance.respond_to_dual(part(simd, changes, PRICE + axis), aim, tally);
         }
-        let slope = self.shunt * (2.0 * self.voltage);
-        let anchor = if self.is_anchor { ANCHOR_WEIGHT } else { 0.0 };
-        Block([
-            [anchor, 0.0, 0.0, 0.0],
-            [0.0, bend, slope.re, slope.im],
-            [0.0, slope.re, -self.balance[0].compliance(), 0.0],
-            [0.0, slope.im, 0.0, -self.balance[1].compliance()],
-        ])
-    }
-
-    /// Minus the gradient, in its voltage, of its shunt's cost and of its limits at `dual`.
-    #[inline(always)]
-    pub fn pull(&self, dual: impl Fn(&Soft) -> f64) -> f64 {
-        let ([below, above], slopes) = (&self.limits, self.slopes());
-        -dual(below) * slopes[0]
-            - dual(above) * slopes[1]
-            - 2.0 * self.voltage * along(self.price(), self.shunt)
-    }
-
-    #[inline(always)]
-    pub fn respond(&mut self, change: &Vector, aim: Aim, reach: &mut Reach) {
-        self.balance[0].respond_to_dual(change[PRICE], aim, reach);
-        self.balance[1].respond_to_dual(change[PRICE + 1], aim, reach);
-        for (slope, limit) in self.slopes().into_iter().zip(&mut self.limits) {
-            limit.respond(slope * change[VOLTAGE], aim, reach);
+        let rise = part(simd, changes, VOLTAGE);
+        for (slope, limit) in self.slopes(simd).into_iter().zip(&mut self.limits) {
+            limit.respond(slope * rise, aim, tally);
         }
-        reach.restrict(change[VOLTAGE], MOST_VOLTAGE_STEP * self.voltage);
+        tally.restrict(rise / (self.voltage.load(simd) * MOST_VOLTAGE_STEP));
     }
 
     #[inline(always)]
-    pub fn advance(&mut self, change: &Vector, step: Step) {
-        self.angle += step.primal * change[ANGLE];
-        self.voltage += step.primal * change[VOLTAGE];
-        self.balance.iter_mut().for_each(|soft| soft.advance(step));
-        self.limits.iter_mut().for_each(|soft| soft.advance(step));
+    pub fn advance<S: Simd>(&mut self, simd: S, changes: &[Vector; LANES], step: Step) {
+        self.angle
+            .accumulate(part(simd, changes, ANGLE) * step.primal);
+        self.voltage
+            .accumulate(part(simd, changes, VOLTAGE) * step.primal);
+        for soft in self.balance.iter_mut().chain(&mut self.limits) {
+            soft.advance(simd, step);
+        }
     }
 
     #[inline(always)]
-    fn slopes(&self) -> [f64; 2] {
-        let [below, above] = self.excesses();
-        let steepness = |excess: f64| PER_PU + excess.max(0.0) * (PER_PU / STEEPENING_PU);
-        [-steepness(below), steepness(above)]
+    fn slopes<S: Simd>(&self, simd: S) -> [F64<S>; 2] {
+        let [below, above] = self.excesses(simd);
+        [
+            -below.max(0.0).mul_add(PER_PU / STEEPENING_PU, PER_PU),
+            above.max(0.0).mul_add(PER_PU / STEEPENING_PU, PER_PU),
+        ]
     }
+}
+
+#[inline(always)]
+fn part<S: Simd>(simd: S, vectors: &[Vector; LANES], index: usize) -> F64<S> {
+    by_lane(|lane| vectors[lane][index]).load(simd)
 }

@@ -2,10 +2,11 @@
 
 use grid::Complex;
 
-use super::block::{ANGLE, VOLTAGE};
-use super::node::{Node, PER_PU};
-use super::{GridIterate, along};
-use crate::barrier::Soft;
+use super::GridIterate;
+use super::block::{ANGLE, VOLTAGE, Vector};
+use super::node::PER_PU;
+use crate::lanes::*;
+use crate::limit::Soft;
 
 /// The lower bound holds for angles, in radians, and voltages, in per unit, this near the iterate's.
 const ANGLE_RADIUS: f64 = 0.1;
@@ -28,9 +29,12 @@ pub struct GridState {
 impl GridState {
     /// The larger of the powers at a branch's two ends.
     pub fn loading_mva(&self, row: usize) -> f64 {
-        let [from, to] = self.flows[row];
-        from.norm_sqr().max(to.norm_sqr()).sqrt()
+        loading_mva(self.flows[row])
     }
+}
+
+fn loading_mva([from, to]: [Complex; 2]) -> f64 {
+    from.norm_sqr().max(to.norm_sqr()).sqrt()
 }
 
 /// The worst of each kind.
@@ -56,91 +60,87 @@ impl GridIterate<'_> {
     /// The cost of an hour: generation, and the penalty for every violation.
     pub fn cost(&self) -> f64 {
         let penalties = self.model.penalties;
-        let passed = |limit: &Soft| limit.excess().max(0.0);
-        let nodes = self.nodes.iter();
-        let unserved: f64 = nodes
-            .clone()
-            .flat_map(|n| &n.balance)
-            .map(|b| b.excess().abs())
-            .sum();
-        let voltage: f64 = nodes.flat_map(|node| &node.limits).map(passed).sum();
-        let overload: f64 = self
-            .flows
-            .iter()
-            .flat_map(|flow| &flow.limit)
-            .map(passed)
-            .sum();
-        self.outputs.iter().map(|output| output.cost()).sum::<f64>()
-            + penalties.unserved_per_mw * unserved
-            + penalties.voltage_per_pu * voltage / PER_PU
-            + penalties.overload_per_mva * overload
+        dispatch!(simd => {
+            let mut cost = zero(simd);
+            for outputs in &self.outputs {
+                cost += outputs.cost(simd);
+            }
+            for balance in self.balances() {
+                cost += balance.excess(simd).abs() * penalties.unserved_per_mw;
+            }
+            for limit in self.nodes.iter().flat_map(|nodes| &nodes.limits) {
+                cost += limit.excess(simd).max(0.0) * (penalties.voltage_per_pu / PER_PU);
+            }
+            for limit in self.flows.iter().flat_map(|flows| &flows.limits) {
+                cost += limit.excess(simd).max(0.0) * penalties.overload_per_mva;
+            }
+            cost.reduce_sum()
+        })
     }
 
-    /// The largest error in any bus's balance or any limit, in MW. It is infinite after a breakdown.
-    fn mismatch(&self) -> f64 {
-        let balances = self
-            .nodes
-            .iter()
-            .flat_map(|node| &node.balance)
-            .map(|b| b.residual().abs());
-        let errors = balances.chain(self.limits().map(Soft::unpaid));
-        errors.fold(0.0, |most, error| {
-            if error.is_nan() {
-                f64::INFINITY
-            } else {
-                most.max(error)
+    /// Whether every bus's balance and every limit is met, or paid for, but for rounding.
+    pub fn is_balanced(&self) -> bool {
+        dispatch!(simd => {
+            let mut mismatch = zero(simd);
+            for balance in self.balances() {
+                mismatch = worst(mismatch, balance.residual(simd).abs());
             }
+            for limit in self.limits() {
+                mismatch = worst(mismatch, limit.unpaid(simd));
+            }
+            mismatch.reduce_max() <= TOLERANCE
         })
     }
 
     /// What removing a small mismatch would cost, so that no tolerance passes for a saving.
     pub fn cost_of_mismatch(&self) -> f64 {
-        let balances = self.nodes.iter().flat_map(|node| &node.balance);
-        let limits = self
-            .limits()
-            .map(|limit| limit.dual() * limit.unpaid().max(0.0));
-        balances
-            .map(|balance| balance.signed_dual() * balance.residual())
-            .chain(limits)
-            .sum()
+        dispatch!(simd => {
+            let mut cost = zero(simd);
+            for balance in self.balances() {
+                cost += balance.signed_dual(simd) * balance.residual(simd);
+            }
+            for limit in self.limits() {
+                cost += limit.dual(simd) * limit.unpaid(simd).max(0.0);
+            }
+            cost.reduce_sum()
+        })
+    }
+
+    fn balances(&self) -> impl Iterator<Item = &Soft> {
+        self.nodes.iter().flat_map(|nodes| &nodes.balance)
     }
 
     fn limits(&self) -> impl Iterator<Item = &Soft> {
-        let voltages = self.nodes.iter().flat_map(|node| &node.limits);
-        voltages.chain(self.flows.iter().flat_map(|flow| &flow.limit))
+        let voltages = self.nodes.iter().flat_map(|nodes| &nodes.limits);
+        voltages.chain(self.flows.iter().flat_map(|flows| &flows.limits))
     }
 
     pub fn mean_price(&self) -> f64 {
-        self.nodes
-            .iter()
-            .map(|node| node.price().l1_norm())
-            .sum::<f64>()
-            / self.nodes.len() as f64
-    }
-
-    pub fn is_balanced(&self) -> bool {
-        self.mismatch() <= TOLERANCE
+        let prices = &self.prices[..self.model.grid.buses.len()];
+        prices.iter().map(Complex::l1_norm).sum::<f64>() / prices.len() as f64
     }
 
     /// With the equations linearised here and the exchanges as they are, no hour costs less.
     /// This is weak duality, so it holds for any multipliers within their penalties.
     pub fn lower_bound(&self) -> f64 {
-        let mut bound: f64 = self.limits().map(|limit| limit.dual() * limit.value).sum();
-        for output in &self.outputs {
-            let price = self.nodes[output.bus].balance[output.axis].signed_dual();
-            bound += output.cost() - output.regret(price);
-        }
-        let mut pull = vec![[0.0; 4]; self.nodes.len()];
-        self.gradient(Soft::dual, &mut pull);
-        for (node, left) in self.nodes.iter().zip(pull) {
-            bound += node
-                .balance
-                .iter()
-                .map(|b| b.signed_dual() * b.value)
-                .sum::<f64>();
-            bound -= ANGLE_RADIUS * left[ANGLE].abs() + VOLTAGE_RADIUS * left[VOLTAGE].abs();
-        }
-        bound
+        let mut pull = vec![[0.0; 4]; self.prices.len()];
+        let lagrangian = dispatch!(simd => {
+            let mut sum = zero(simd);
+            for limit in self.limits() {
+                sum += limit.dual(simd) * limit.value.load(simd);
+            }
+            for balance in self.balances() {
+                sum += balance.signed_dual(simd) * balance.value.load(simd);
+            }
+            for outputs in &self.outputs {
+                sum += outputs.cost(simd) - outputs.regret(outputs.price(simd, &self.prices));
+            }
+            self.gradient(simd, None, &mut pull);
+            sum.reduce_sum()
+        });
+        let doubt =
+            |left: &Vector| ANGLE_RADIUS * left[ANGLE].abs() + VOLTAGE_RADIUS * left[VOLTAGE].abs();
+        lagrangian - pull.iter().map(doubt).sum::<f64>()
     }
 
     /// The same for other exchanges, which only shift it by what they pay.
@@ -153,54 +153,74 @@ impl GridIterate<'_> {
     }
 
     pub fn least_generation_cost(&self) -> f64 {
-        self.outputs
-            .iter()
-            .map(|output| output.cost() - output.regret(0.0))
-            .sum()
+        dispatch!(simd => {
+            let mut cost = zero(simd);
+            for outputs in &self.outputs {
+                cost += outputs.cost(simd) - outputs.regret(zero(simd));
+            }
+            cost.reduce_sum()
+        })
     }
 
     pub fn prices(&self) -> Vec<f64> {
-        self.by_row(|node| node.price().re)
+        self.by_row(|bus| self.prices[bus].re)
     }
 
     /// A value for each of the case's buses.
-    fn by_row<T: Default>(&self, value: impl Fn(&Node) -> T) -> Vec<T> {
-        let grid = self.model.grid;
-        let buses = grid.case().buses.iter().map(|bus| grid.bus(bus.id));
-        buses
-            .map(|bus| bus.map_or_else(T::default, |bus| value(&self.nodes[bus.0])))
+    fn by_row<T: Default>(&self, value: impl Fn(usize) -> T) -> Vec<T> {
+        let numbers = self.model.grid.numbers.iter();
+        numbers
+            .map(|bus| bus.map_or_else(T::default, &value))
             .collect()
     }
 
     /// Violations come from the exact AC equations, so they are true even of an unfinished iterate.
     pub fn state(&self) -> GridState {
-        let case = self.model.grid.case();
+        let (grid, case) = (self.model.grid, self.model.grid.case());
         let beyond = |value: f64, tolerance: f64| if value > tolerance { value } else { 0.0 };
         let mut violations = Violations::default();
         let mut generation = vec![Complex::ZERO; case.generators.len()];
-        for output in &self.outputs {
-            generation[output.row] += [Complex::ONE, Complex::I][output.axis] * output.value;
+        for outputs in &self.outputs {
+            for (supply, value) in outputs.supplies.iter().zip(outputs.value.0) {
+                if let Some(row) = supply.row {
+                    generation[row] += supply.power(value);
+                }
+            }
         }
         let mut flows = vec![[Complex::ZERO; 2]; case.branches.len()];
-        for ends in self.flows.chunks_exact(2) {
-            flows[ends[0].end.row] = [ends[0].power, ends[1].power];
+        for (index, branch) in grid.branches.iter().enumerate() {
+            let mut ends = (self.flows[index / LANES].power).map(|end| end.lane(index % LANES));
+            if let Some(rating) = branch.rating {
+                let overload = beyond(loading_mva(ends) - rating, TOLERANCE);
+                violations.overload_mva = violations.overload_mva.max(overload);
+            }
+            if branch.is_reversed {
+                ends.reverse();
+            }
+            flows[branch.row] = ends;
         }
-        for flow in self.flows.iter().filter(|flow| flow.limit.is_some()) {
-            let overload = beyond(flow.power.norm() - flow.end.rating, TOLERANCE);
-            violations.overload_mva = violations.overload_mva.max(overload);
+        for nodes in &self.nodes {
+            let outside = dispatch!(simd => {
+                let [below, above] = nodes.excesses(simd);
+                below.max(above).reduce_max()
+            });
+            violations.voltage_pu = violations
+                .voltage_pu
+                .max(beyond(outside, TOLERANCE / PER_PU));
+            let [p, q] = &nodes.balance;
+            let mismatches = p
+                .value
+                .0
+                .iter()
+                .zip(q.value.0)
+                .map(|(p, q)| (p * p + q * q).sqrt());
+            violations.unserved_mva += mismatches
+                .map(|mva| beyond(mva, 2.0 * TOLERANCE))
+                .sum::<f64>();
         }
-        for node in &self.nodes {
-            let [below, above] = node.excesses();
-            let outside = beyond(below.max(above), TOLERANCE / PER_PU);
-            violations.voltage_pu = violations.voltage_pu.max(outside);
-            violations.unserved_mva += beyond(
-                node.balance[0].value.hypot(node.balance[1].value),
-                2.0 * TOLERANCE,
-            );
-        }
-
+        let phasors = self.phasors();
         GridState {
-            voltages: self.by_row(|node| Complex::from_polar(node.voltage, node.angle)),
+            voltages: self.by_row(|bus| phasors[bus]),
             prices: self.prices(),
             generation,
             flows,

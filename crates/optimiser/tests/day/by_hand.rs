@@ -203,6 +203,27 @@ fn stopped_at_once_it_still_has_a_schedule() {
 }
 
 #[test]
+fn a_piecewise_cost_is_followed_within_the_limits() {
+    // The second plant must run at 5 MW, and is the cheaper one from there up to 30 MW.
+    let mut fleet = pair(0.0, &[1.0]);
+    let points = vec![
+        (0.0, 7.0),
+        (2.0, 9.0),
+        (10.0, 49.0),
+        (30.0, 349.0),
+        (40.0, 599.0),
+    ];
+    fleet.case.generators.push(Generator {
+        p_min: 5.0,
+        cost: Some(Cost::Piecewise(points)),
+        ..plant(1, 80.0, 0.0)
+    });
+    let outcome = fleet.solve();
+    assert_near(outcome.periods[0].generation[1].re, 30.0, 1e-3);
+    assert_near(outcome.costs.cost, (349.0 + 70.0 * 20.0) / 4.0, 0.01);
+}
+
+#[test]
 fn a_case_that_cannot_be_optimised_is_refused_with_its_rows() {
     let mut case = pair(0.0, &[1.0]).case;
     case.generators.extend([
@@ -211,11 +232,16 @@ fn a_case_that_cannot_be_optimised_is_refused_with_its_rows() {
             ..plant(0, 1.0, 1.0)
         },
         plant(0, -1.0, 1.0),
+        Generator {
+            cost: Some(Cost::Piecewise(vec![(0.0, 0.0), (1.0, 9.0), (2.0, 10.0)])),
+            ..plant(0, 2.0, 1.0)
+        },
     ]);
     let message = Transmission::new("grid.m", case).err().unwrap().to_string();
     assert!(
-        message.contains("grid.m, generator 2: it needs a linear or quadratic cost"),
+        message.contains("grid.m, generator 2: it needs a cost"),
         "{message}"
     );
     assert!(message.contains("grid.m, generator 3: Pmin"), "{message}");
+    assert!(message.contains("generator 4: its piecewise"), "{message}");
 }

@@ -1,0 +1,205 @@
+//! Limits `g ≤ 0`, in lanes, with their slacks and multipliers.
+//!
+//! Linearised, the multiplier after a step is `force + weight · Δg`, so callers only assemble
+//! weights and forces.
+
+use crate::barrier::{Aim, Step, Tally};
+use crate::lanes::*;
+
+/// A soft limit gives by at least this, in MW for each unit of its multiplier, or its weight would
+/// swamp the losses' curvature in rounding. That curvature grows with prices, so the floor shrinks
+/// with multipliers above an ordinary price.
+const LEAST_COMPLIANCE: f64 = 1e-4;
+const ORDINARY_PRICE: f64 = 50.0;
+
+/// Limits that every iterate satisfies.
+#[derive(Clone, Copy)]
+pub struct Hard {
+    pub slack: F64s,
+    pub dual: F64s,
+    d_slack: F64s,
+    d_dual: F64s,
+}
+
+impl Hard {
+    pub fn centred(slack: F64s, barrier: f64) -> Self {
+        Self {
+            slack,
+            dual: by_lane(|lane| barrier / slack.0[lane]),
+            d_slack: F64s::ZERO,
+            d_dual: F64s::ZERO,
+        }
+    }
+
+    #[inline(always)]
+    pub fn weight<S: Simd>(&self, simd: S) -> F64<S> {
+        self.dual.load(simd) / self.slack.load(simd)
+    }
+
+    #[inline(always)]
+    pub fn force<S: Simd>(&self, simd: S, aim: Aim) -> F64<S> {
+        self.product(simd, aim) / self.slack.load(simd)
+    }
+
+    /// Takes the change in `g` along the new direction.
+    #[inline(always)]
+    pub fn respond<S: Simd>(&mut self, change: F64<S>, aim: Aim, tally: &mut Tally<S>) {
+        let (simd, dual) = (tally.simd, self.dual.load(tally.simd));
+        let d_dual = dual.mul_add(change, self.product(simd, aim)) / self.slack.load(simd) - dual;
+        self.point_along(-change, d_dual, tally);
+    }
+
+    #[inline(always)]
+    pub fn point_along<S: Simd>(&mut self, d_slack: F64<S>, d_dual: F64<S>, tally: &mut Tally<S>) {
+        self.d_slack.store(d_slack);
+        self.d_dual.store(d_dual);
+        let now = [self.slack.load(tally.simd), self.dual.load(tally.simd)];
+        tally.include(now, [d_slack, d_dual]);
+    }
+
+    #[inline(always)]
+    pub fn advance<S: Simd>(&mut self, simd: S, step: Step) {
+        self.slack.accumulate(self.d_slack.load(simd) * step.primal);
+        self.dual.accumulate(self.d_dual.load(simd) * step.dual);
+    }
+
+    /// Follows a change in the multiplier, whose reciprocal is given.
+    #[inline(always)]
+    fn follow<S: Simd>(
+        &mut self,
+        d_dual: F64<S>,
+        per_dual: F64<S>,
+        aim: Aim,
+        tally: &mut Tally<S>,
+    ) {
+        let slack = self.slack.load(tally.simd);
+        let d_slack = (self.product(tally.simd, aim) - slack * d_dual) * per_dual - slack;
+        self.point_along(d_slack, d_dual, tally);
+    }
+
+    #[inline(always)]
+    fn product<S: Simd>(&self, simd: S, aim: Aim) -> F64<S> {
+        (self.d_slack.load(simd) * self.d_dual.load(simd)).mul_add(-aim.correction, aim.target)
+    }
+}
+
+/// Limits that may be passed, at a penalty for each unit. The two multipliers sum to the penalty.
+#[derive(Clone, Copy)]
+pub struct Soft {
+    under: Hard,
+    over: Hard,
+    /// The limit's `g` at the present point.
+    pub value: F64s,
+}
+
+impl Soft {
+    /// Starts at least `room` from the limit, wherever `value` is.
+    pub fn new(value: F64s, room: f64, penalty: f64, barrier: f64) -> Self {
+        let slack = |lane: usize| (-value.0[lane]).max(room).max(2.0 * barrier / penalty);
+        Self::with_dual(
+            value,
+            by_lane(|lane| barrier / slack(lane)),
+            penalty,
+            barrier,
+        )
+    }
+
+    /// The cost `price · |g|`, which is `2 · price · max(g, 0) − price · g`.
+    pub fn absolute(value: F64s, price: f64, barrier: f64) -> Self {
+        let dual = by_lane(|lane| {
+            let scaled = price * value.0[lane] / barrier;
+            price * (1.0 + scaled / (1.0 + scaled.hypot(1.0)))
+        });
+        Self::with_dual(value, dual, 2.0 * price, barrier)
+    }
+
+    pub fn with_dual(value: F64s, dual: F64s, penalty: f64, barrier: f64) -> Self {
+        Self {
+            under: Hard::centred(by_lane(|lane| barrier / dual.0[lane]), barrier),
+            over: Hard::centred(by_lane(|lane| barrier / (penalty - dual.0[lane])), barrier),
+            value,
+        }
+    }
+
+    #[inline(always)]
+    pub fn dual<S: Simd>(&self, simd: S) -> F64<S> {
+        self.under.dual.load(simd)
+    }
+
+    /// The multiplier of an [`absolute`](Self::absolute) cost, between minus and plus its price.
+    #[inline(always)]
+    pub fn signed_dual<S: Simd>(&self, simd: S) -> F64<S> {
+        (self.dual(simd) - self.over.dual.load(simd)) * 0.5
+    }
+
+    /// What `value` will be once the iterates have converged.
+    #[inline(always)]
+    pub fn excess<S: Simd>(&self, simd: S) -> F64<S> {
+        self.over.slack.load(simd) - self.under.slack.load(simd)
+    }
+
+    #[inline(always)]
+    pub fn residual<S: Simd>(&self, simd: S) -> F64<S> {
+        self.value.load(simd) - self.excess(simd)
+    }
+
+    /// How much further the limit is passed than its penalty is paid for.
+    #[inline(always)]
+    pub fn unpaid<S: Simd>(&self, simd: S) -> F64<S> {
+        self.value.load(simd) - self.excess(simd).max(0.0)
+    }
+
+    /// The inverse of the weight.
+    #[inline(always)]
+    pub fn compliance<S: Simd>(&self, simd: S) -> F64<S> {
+        let [under, over] = self.reciprocals(simd);
+        self.under.slack.load(simd) * under
+            + self.over.slack.load(simd) * over
+            + (under * ORDINARY_PRICE).min(1.0) * LEAST_COMPLIANCE
+    }
+
+    /// The step changes the multiplier by `(strain + Δg) / compliance`.
+    #[inline(always)]
+    pub fn strain<S: Simd>(&self, simd: S, aim: Aim) -> F64<S> {
+        let [under, over] = self.reciprocals(simd);
+        self.value.load(simd) + self.under.product(simd, aim) * under
+            - self.over.product(simd, aim) * over
+    }
+
+    /// The change in the multiplier if `g` stayed as it is. With no aim, there is none.
+    #[inline(always)]
+    pub fn shift<S: Simd>(&self, simd: S, aim: Option<Aim>) -> F64<S> {
+        match aim {
+            Some(aim) => self.strain(simd, aim) / self.compliance(simd),
+            None => zero(simd),
+        }
+    }
+
+    /// Takes the change in `g` along the new direction.
+    #[inline(always)]
+    pub fn respond<S: Simd>(&mut self, change: F64<S>, aim: Aim, tally: &mut Tally<S>) {
+        let d_dual = (self.strain(tally.simd, aim) + change) / self.compliance(tally.simd);
+        self.respond_to_dual(d_dual, aim, tally);
+    }
+
+    #[inline(always)]
+    pub fn respond_to_dual<S: Simd>(&mut self, d_dual: F64<S>, aim: Aim, tally: &mut Tally<S>) {
+        let [under, over] = self.reciprocals(tally.simd);
+        self.under.follow(d_dual, under, aim, tally);
+        self.over.follow(-d_dual, over, aim, tally);
+    }
+
+    #[inline(always)]
+    pub fn advance<S: Simd>(&mut self, simd: S, step: Step) {
+        self.under.advance(simd, step);
+        self.over.advance(simd, step);
+    }
+
+    /// Of the two multipliers, with one division.
+    #[inline(always)]
+    fn reciprocals<S: Simd>(&self, simd: S) -> [F64<S>; 2] {
+        let (under, over) = (self.under.dual.load(simd), self.over.dual.load(simd));
+        let both = (under * over).recip();
+        [both * over, both * under]
+    }
+}

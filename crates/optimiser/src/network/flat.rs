@@ -1,0 +1,98 @@
+//! A period's flat start: every voltage at 1 pu, every angle at zero, and the load shared evenly.
+
+use grid::Complex;
+
+use super::Model;
+use super::flow::Flows;
+use super::node::Nodes;
+use super::output::Outputs;
+use crate::Outlook;
+use crate::lanes::*;
+use crate::transmission::Islands;
+
+/// The range of a spare bus.
+const ANY_RANGE: [f64; 2] = [0.9, 1.1];
+/// The first price of active power, as a share of the dearest.
+const FIRST_PRICE: f64 = 0.3;
+
+impl Model<'_> {
+    pub(super) fn flat_nodes(
+        &self,
+        outlook: &Outlook,
+        islands: &Islands,
+        barrier: f64,
+    ) -> Vec<Nodes> {
+        let buses = &self.grid.buses;
+        let mut ranges: Vec<_> = buses.iter().map(|bus| [bus.v_min, bus.v_max]).collect();
+        ranges.resize(islands.len(), ANY_RANGE);
+        for site in &self.sites {
+            let [low, high] = ranges[site.bus];
+            ranges[site.bus] = [low.max(site.supply_pu[0]), high.min(site.supply_pu[1])];
+        }
+        let nodes = |first: usize| {
+            let bus = |lane: usize| buses.get(first + lane);
+            let range = [0, 1].map(|end| by_lane(|lane| ranges[first + lane][end]));
+            let price = by_lane(|lane| bus(lane).map_or(0.0, |_| FIRST_PRICE * self.dearest_mwh));
+            let mut nodes = Nodes::new(range, price, self.penalties, barrier);
+            nodes.load = self.loads(first, outlook);
+            nodes.shunt = pairs_by_lane(|lane| {
+                let live = islands[first + lane].and(bus(lane));
+                live.map_or(Complex::ZERO, |bus| bus.shunt.conj())
+            });
+            nodes.is_anchor = std::array::from_fn(|lane| {
+                islands[first + lane].is_none_or(|root| root == first + lane)
+            });
+            nodes
+        };
+        (0..islands.len()).step_by(LANES).map(nodes).collect()
+    }
+
+    /// The own loads of eight buses, from this one on.
+    pub(super) fn loads(&self, first: usize, outlook: &Outlook) -> C64s {
+        let bus = |lane: usize| self.grid.buses.get(first + lane);
+        pairs_by_lane(|lane| bus(lane).map_or(Complex::ZERO, |bus| bus.load * outlook.load))
+    }
+
+    pub(super) fn flat_flows(
+        &self,
+        outlook: &Outlook,
+        islands: &Islands,
+        barrier: f64,
+    ) -> Vec<Flows<'_>> {
+        let groups = self
+            .grid
+            .groups
+            .iter()
+            .zip(self.grid.branches.chunks(LANES));
+        let flows = groups.map(|(group, branches)| {
+            let live = by_lane(|lane| {
+                let branch = branches.get(lane).filter(|b| islands[b.buses[0]].is_some());
+                f64::from(branch.is_some_and(|b| !outlook.branches_out.contains(&b.row)))
+            });
+            Flows::new(group, live, self.penalties.overload_per_mva, barrier)
+        });
+        flows.collect()
+    }
+
+    pub(super) fn flat_outputs(
+        &self,
+        outlook: &Outlook,
+        exchanges: &[Complex],
+        barrier: f64,
+    ) -> Vec<Outputs<'_>> {
+        let running: Vec<_> = self.grid.running(outlook).collect();
+        let loads = self.grid.buses.iter().map(|bus| bus.load.re * outlook.load);
+        let demand: f64 = loads.chain(exchanges.iter().map(|s| s.re)).sum();
+        let active = running.iter().filter(|supply| supply.axis == 0);
+        let capacity: f64 = active.map(|supply| supply.limits[1].max(0.0)).sum();
+        let outputs = running.chunks(LANES).map(|supplies| {
+            let supply = |lane: usize| supplies.get(lane).copied().unwrap_or(&self.grid.idle);
+            Outputs::new(
+                std::array::from_fn(supply),
+                demand / capacity.max(1.0),
+                barrier,
+            )
+        });
+        outputs.collect()
+    }
+}
