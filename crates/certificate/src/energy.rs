@@ -19,13 +19,11 @@
 //! So x releases only what y has banked, or what z has left of the `loan`: the share of its pattern
 //! that every store has in stock. `docs/energy.md` has the proof.
 
-use grid::{Day, PERIOD_HOURS, Period, Store};
-use serde::{Deserialize, Serialize};
+use grid::{Day, Store};
 use summary::Link;
 pub use summary::columns::{BANKED, CHARGE, COLUMNS, FILLED, RELEASE, USE};
 
-use crate::witness::power_range;
-use crate::{Rejected, Role};
+use crate::{Frame, Rejected};
 
 /// What the links keep back, as a share, for setpoints that pass them by the solver's tolerance.
 const RESERVE: f64 = 1e-4;
@@ -33,95 +31,6 @@ const RESERVE: f64 = 1e-4;
 pub const MOST_LOAN: f64 = 4.0;
 /// How far rounding may take an anchor past an energy limit, in per-unit hours.
 const ROUNDING: f64 = 1e-9;
-
-/// What the stores may do in one period. Each list has one entry a store, per unit.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Frame {
-    /// Its output when no energy is used.
-    pub anchor: Vec<f64>,
-    /// The energy that a whole share may take out of it.
-    pub up: Vec<f32>,
-    /// The energy that a whole share may put into it.
-    pub down: Vec<f32>,
-    /// The energy that the poles cycle through it. It is the same in every period.
-    pub pattern: Vec<f32>,
-}
-
-/// The slope of a store's drain at its anchor.
-fn tangent(store: &Store, anchor: f64) -> f64 {
-    PERIOD_HOURS
-        * if anchor > 0.0 {
-            store.efficiency.recip()
-        } else {
-            store.efficiency
-        }
-}
-
-impl Frame {
-    /// A store's range of power under a role, within its `own` range.
-    #[inline]
-    pub fn power(&self, day: &Day, index: usize, role: Role, own: [f64; 2]) -> [f64; 2] {
-        let (store, anchor) = (&day.stores[index], self.anchor[index]);
-        let after = |drained: f64| match drained {
-            0.0 => anchor,
-            _ => store.output_for(store.drain(anchor) + drained),
-        };
-        let times = |share: f32, energy: f32| f64::from(share) * f64::from(energy);
-        let range = match role {
-            Role::Share(share) => [
-                anchor - times(share, self.down[index]) / tangent(store, anchor),
-                after(times(share, self.up[index])),
-            ],
-            Role::Pole(share) => [after(-times(share, self.pattern[index])); 2],
-        };
-        range.map(|power| power.max(own[0]).min(own[1]))
-    }
-
-    /// Every store's range of power under a role.
-    pub fn powers(&self, day: &Day, period: &Period, role: Role) -> Vec<[f64; 2]> {
-        let stores = day.stores.iter().enumerate();
-        stores
-            .map(|(index, store)| {
-                self.power(day, index, role, power_range(day, period, store.device))
-            })
-            .collect()
-    }
-
-    /// Whether it has a lawful anchor and allowances for each of the day's stores.
-    pub(crate) fn fits(&self, day: &Day, period: &Period) -> bool {
-        let count = day.stores.len();
-        let is_allowance = |list: &Vec<f32>| {
-            list.len() == count && list.iter().all(|energy| (0.0..f32::MAX).contains(energy))
-        };
-        let is_lawful = |(store, anchor): (&Store, &f64)| {
-            let [low, high] = power_range(day, period, store.device);
-            (low..=high).contains(anchor)
-        };
-        [&self.up, &self.down, &self.pattern]
-            .into_iter()
-            .all(is_allowance)
-            && self.anchor.len() == count
-            && day.stores.iter().zip(&self.anchor).all(is_lawful)
-    }
-
-    /// The least and the most of its pattern that any store gains at a pole, under any blending.
-    pub(crate) fn gains(&self, day: &Day, period: &Period, pole: Role) -> [f64; 2] {
-        let (mut least, mut most) = (f64::INFINITY, f64::NEG_INFINITY);
-        for (index, [power, _]) in self.powers(day, period, pole).into_iter().enumerate() {
-            let (store, anchor) = (&day.stores[index], self.anchor[index]);
-            let pattern = f64::from(self.pattern[index]);
-            if pattern > 0.0 {
-                least = least.min((store.drain(anchor) - store.drain(power)) / pattern);
-                most = most.max(tangent(store, anchor) * (anchor - power) / pattern);
-            }
-        }
-        if least.is_finite() {
-            [least, most]
-        } else {
-            [0.0; 2]
-        }
-    }
-}
 
 /// A store's stock and room in each period, given its anchor.
 pub fn headroom(store: &Store, anchor: impl Iterator<Item = f64>) -> Vec<[f64; 2]> {

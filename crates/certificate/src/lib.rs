@@ -10,6 +10,7 @@ mod dispatch;
 mod energy;
 mod evidence;
 mod flows;
+mod frame;
 pub mod outer;
 mod packed;
 pub mod physics;
@@ -22,8 +23,9 @@ use summary::Summary;
 
 pub use checker::{Checker, Draft, FREE_NUDGE_MVA, Planned, ProvenPeriod, ProvenSheet, least_use};
 pub use dispatch::{Failure, Refusal, complete, dispatch, verify};
-pub use energy::{Frame, Weights, headroom};
+pub use energy::{Weights, headroom};
 pub use evidence::Evidence;
+pub use frame::{Frame, Leeway};
 pub use sheet::{Cell, Corner, Edge, Facet, Sheet};
 pub use spool::Spool;
 pub use summary::polygon;

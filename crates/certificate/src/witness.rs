@@ -6,14 +6,16 @@
 use std::sync::Arc;
 
 use grid::lanes::dispatch;
-use grid::{Complex, Day, Period, Store};
+use grid::{Complex, Day, Period};
 use num_complex::Complex32;
 use serde::{Deserialize, Serialize};
 
-use crate::Frame;
+use crate::{Frame, Leeway};
 
 /// The position at the top of a range. Its low bits are zero, so coarse positions compress well.
 const TOP: f32 = 31.0 * 1024.0;
+/// Adding this rounds a small number to a whole one, and leaves that in the low bits.
+const ROUNDER: f32 = 12_582_912.0;
 /// Keeps single-precision rounding from leaving an inverter's circle.
 const CIRCLE_SHARE: f64 = 1.0 - 1e-6;
 
@@ -79,8 +81,10 @@ impl Ranges {
     /// The devices' own limits, before a role narrows the stores'.
     fn own(day: &Day, period: &Period) -> Self {
         let devices = || day.devices.iter();
-        let in_p = (0..day.devices.len()).map(|index| power_range(day, period, index));
-        let (p_min, p_max) = in_p.map(|[low, high]| (low as f32, high as f32)).unzip();
+        let (mut p_min, mut p_max) = (vec![0.0; day.devices.len()], vec![0.0; day.devices.len()]);
+        for (index, (low, high)) in p_min.iter_mut().zip(&mut p_max).enumerate() {
+            [*low, *high] = power_range(day, period, index).map(|power| power as f32);
+        }
         let s_squared = devices().map(|it| (it.s_max * CIRCLE_SHARE).powi(2) as f32);
         Self {
             p_min,
@@ -99,8 +103,8 @@ impl Ranges {
             let count = outputs.len();
             let (view, in_p, in_q) = (self.view(count), &positions[..count], &positions[count..][..count]);
             for (index, output) in outputs.iter_mut().enumerate() {
-                let p = place(view.p_range(index), in_p[index]);
-                *output = Complex32::new(p, place(view.q_range(index, p), in_q[index]));
+                let p = place(view.p_range(index), in_p[index].into());
+                *output = Complex32::new(p, place(view.q_range(index, p), in_q[index].into()));
             }
         });
         outputs
@@ -109,17 +113,18 @@ impl Ranges {
     /// The positions nearest to `outputs`. Each device's are multiples of its step, a power of two.
     pub fn encode(&self, outputs: &[[f32; 2]], steps: &[f32]) -> Vec<i16> {
         let count = self.p_min.len();
-        let (outputs, steps) = (&outputs[..count], &steps[..count]);
         let mut positions = vec![0; 2 * count];
         let (in_p, in_q) = positions.split_at_mut(count);
-        let in_q = &mut in_q[..count];
         dispatch!(_simd => {
-            let view = self.view(count);
+            let count = in_p.len();
+            let (view, in_q) = (self.view(count), &mut in_q[..count]);
+            let (outputs, steps) = (&outputs[..count], &steps[..count]);
             for index in 0..count {
                 let ([p, q], step) = (outputs[index], steps[index]);
-                in_p[index] = position(view.p_range(index), p, step);
-                let p = place(view.p_range(index), in_p[index]);
-                in_q[index] = position(view.q_range(index, p), q, step);
+                let along = position(view.p_range(index), p, step);
+                let p = place(view.p_range(index), along);
+                in_p[index] = whole(along);
+                in_q[index] = whole(position(view.q_range(index, p), q, step));
             }
         });
         positions
@@ -154,59 +159,69 @@ impl View<'_> {
 
     #[inline(always)]
     fn q_range(&self, index: usize, p: f32) -> [f32; 2] {
-        let most = (self.s_squared[index] - p * p).max(0.0).sqrt();
-        let (low, high) = (self.q_min[index], self.q_max[index]);
-        [(-most).max(low).min(high), most.max(low).min(high)]
+        let most = within([0.0, f32::INFINITY], self.s_squared[index] - p * p).sqrt();
+        let own = [self.q_min[index], self.q_max[index]];
+        [within(own, -most), within(own, most)]
     }
 }
 
+/// Two instructions, where `max` and `min` take six. What isn't a number becomes `low`.
 #[inline(always)]
-fn place([low, high]: [f32; 2], position: i16) -> f32 {
-    let share = 0.5 + f32::from(position) / (2.0 * TOP);
-    (low + (high - low) * share).max(low).min(high)
+fn within([low, high]: [f32; 2], value: f32) -> f32 {
+    let value = if value > low { value } else { low };
+    if value < high { value } else { high }
 }
 
 #[inline(always)]
-fn position([low, high]: [f32; 2], value: f32, step: f32) -> i16 {
-    /// Adding this leaves a small whole number in the low bits, where a cast would not vectorise.
-    const SHIFT: f32 = 12_582_912.0;
-    let centred = (2.0 * value - low - high) / (high - low).max(f32::MIN_POSITIVE);
-    let exact = if high > low {
-        centred.clamp(-1.0, 1.0) * TOP
+fn place(range @ [low, high]: [f32; 2], position: f32) -> f32 {
+    within(range, low + (high - low) * (0.5 + position * (0.5 / TOP)))
+}
+
+#[inline(always)]
+fn position([low, high]: [f32; 2], value: f32, step: f32) -> f32 {
+    let exact = within([-TOP, TOP], (2.0 * value - low - high) * TOP / (high - low));
+    // A sum this large has no bits below the step.
+    let rounder = ROUNDER * step;
+    if high > low {
+        (exact + rounder) - rounder
     } else {
         0.0
-    };
-    ((exact / step).round_ties_even() * step + SHIFT).to_bits() as i16
+    }
+}
+
+/// A cast, for a whole number in range, that vectorises.
+#[inline(always)]
+fn whole(position: f32) -> i16 {
+    (position + ROUNDER).to_bits() as i16
 }
 
 /// Decodes witnesses of one period, working out each role's ranges once.
 pub struct Decoder<'a> {
     day: &'a Day,
-    frame: &'a Frame,
+    leeway: Leeway<'a>,
     own: Ranges,
-    /// Each store's own range of active power.
-    stores: Vec<[f64; 2]>,
     known: Vec<(Role, Ranges)>,
 }
 
 impl<'a> Decoder<'a> {
     pub fn new(day: &'a Day, period: &Period, frame: &'a Frame) -> Self {
-        let own = |store: &Store| power_range(day, period, store.device);
         Self {
             day,
-            frame,
+            leeway: frame.leeway(day, period),
             own: Ranges::own(day, period),
-            stores: day.stores.iter().map(own).collect(),
             known: Vec::new(),
         }
+    }
+
+    pub fn leeway(&self) -> &Leeway<'a> {
+        &self.leeway
     }
 
     pub fn ranges(&mut self, role: Role) -> &Ranges {
         let found = self.known.iter().position(|(known, _)| *known == role);
         let index = found.unwrap_or_else(|| {
             let mut ranges = self.own.clone();
-            for (index, (store, &own)) in self.day.stores.iter().zip(&self.stores).enumerate() {
-                let [low, high] = self.frame.power(self.day, index, role, own);
+            for (store, [low, high]) in self.day.stores.iter().zip(self.leeway.powers(role)) {
                 (ranges.p_min[store.device], ranges.p_max[store.device]) =
                     (low as f32, high as f32);
             }

@@ -2,7 +2,7 @@
 //! levels of energy use at which rings are traced.
 
 use certificate::{Frame, Role, headroom};
-use grid::{Day, Kind, Period};
+use grid::{Day, Kind};
 
 use crate::Effort;
 
@@ -33,14 +33,12 @@ pub fn frames(day: &Day, anchors: Vec<Vec<f64>>) -> Vec<Frame> {
         })
         .collect();
     let first = day.period(0);
-    let lower = |least: Vec<f64>, period| {
-        least
-            .iter()
-            .zip(day.period(period).p_min)
-            .map(|(a, b)| a.min(b))
-            .collect()
-    };
-    let least = (1..day.periods).fold(first.p_min.clone(), lower);
+    let mut least = first.p_min.clone();
+    for figures in (1..day.periods).map(|period| day.period(period)) {
+        for (least, own) in least.iter_mut().zip(figures.p_min) {
+            *least = least.min(own);
+        }
+    }
     let mut stocks = Vec::new();
     for (index, store) in day.stores.iter().enumerate() {
         let anchor = || frames.iter().map(|frame| frame.anchor[index]);
@@ -97,18 +95,6 @@ fn shorten(energy: f64) -> f32 {
     f32::from_bits((energy as f32).next_down().to_bits() & !0xfff)
 }
 
-/// The largest shares of the pattern that every store can gain, and release, in one period.
-pub fn fastest_cycle(day: &Day, figures: &Period, frame: &Frame) -> [f64; 2] {
-    let mut rates = [1.0_f64; 2];
-    for ((store, &anchor), &pattern) in day.stores.iter().zip(&frame.anchor).zip(&frame.pattern) {
-        let limits = [figures.p_min[store.device], figures.p_max[store.device]];
-        for (rate, limit) in rates.iter_mut().zip(limits).filter(|_| pattern > 0.0) {
-            *rate = rate.min((store.drain(limit) - store.drain(anchor)).abs() / f64::from(pattern));
-        }
-    }
-    [rates[0], -rates[1]]
-}
-
 /// The levels of energy use at which to trace rings, from 0 upwards.
 ///
 /// The stores' joint range of power is concave in the level, and slices between two rings follow
@@ -128,8 +114,9 @@ pub fn levels(day: &Day, frames: &[Frame], effort: &Effort) -> Vec<f32> {
             .zip(&figures.p_min)
             .map(|(high, low)| high - low)
             .sum::<f64>();
+        let leeway = frame.leeway(day, &figures);
         for (range, &share) in ranges.iter_mut().zip(&shares) {
-            let powers = frame.powers(day, &figures, Role::Share(share));
+            let powers = leeway.powers(Role::Share(share));
             *range += powers.iter().map(|[low, high]| high - low).sum::<f64>();
         }
     }

@@ -75,14 +75,16 @@ impl<'a> Attempts<'a> {
         traced: &Sketch,
         learn: Learn,
     ) -> Result<Attempt, Error> {
-        let mut setback = match self.attempt(period, figures, traced, learn) {
+        let mut setback = match self.attempt(period, traced, learn) {
             Ok(proven) => return Ok(proven),
             Err(setback) => setback,
         };
+        let (run, frame) = (self.run, &self.frames[period]);
+        let retreated = |retreat| traced.retreated(&mut run.scribe(figures, frame), retreat);
         if !matches!(setback, Setback::Thin(_)) {
             for retreat in retreat::shrinking() {
                 self.run.meter.pulse()?;
-                match self.attempt(period, figures, &traced.retreated(retreat), learn) {
+                match self.attempt(period, &retreated(retreat), learn) {
                     Ok(proven) => return Ok(proven),
                     Err(next) => setback = next,
                 }
@@ -103,7 +105,7 @@ impl<'a> Attempts<'a> {
             .filter(|retreat| retreat.nudge_mva >= least_mva)
         {
             self.run.meter.pulse()?;
-            if let Ok(proven) = self.attempt(period, figures, &traced.retreated(retreat), learn) {
+            if let Ok(proven) = self.attempt(period, &retreated(retreat), learn) {
                 self.last_nudge_mva = retreat.nudge_mva;
                 return Ok(proven);
             }
@@ -114,17 +116,11 @@ impl<'a> Attempts<'a> {
     pub fn attempt(
         &mut self,
         period: usize,
-        figures: &Period,
         sketch: &Sketch,
         learn: Learn,
     ) -> Result<Attempt, Setback> {
-        let Run {
-            day,
-            checker,
-            steps,
-            ..
-        } = self.run;
-        let draft = sketch.draft(day, figures, &self.frames[period], steps);
+        let Run { day, checker, .. } = self.run;
+        let draft = sketch.draft(day, &self.frames[period]);
         let proven = checker
             .prove(&mut self.prover, period, draft)
             .map_err(Setback::Rejected)?;

@@ -4,14 +4,15 @@
 //! only in a few *key* periods. A witness is a position within each device's range, so it carries
 //! over to the periods nearby, where the proof pulls it in as far as it must.
 
-use certificate::{Certified, Decoder, Role};
+use certificate::{Certified, Role};
 use grid::{Complex, Period};
 use summary::Quality;
 use tracer::{Goal, Margin, Task};
 
 use crate::across::{Across, Traced};
 use crate::attempt::Attempts;
-use crate::sketch::{Point, Sketch};
+use crate::point::Point;
+use crate::sketch::Sketch;
 use crate::{Error, Run};
 
 /// At a tip, a store may spend its headroom in two hours. A higher level reaches further, but loses
@@ -107,12 +108,12 @@ impl Run<'_> {
             }
         })?;
         let rim = |(index, figures): (usize, &Period)| {
-            let mut decoder = Decoder::new(day, figures, &self.frames[keys[index]]);
+            let mut scribe = self.scribe(figures, &self.frames[keys[index]]);
             let stance = |(Traced { witness, .. }, (_, role)): (&Traced, (f64, Role))| {
                 let ([p, q], outputs) = (witness.exchange, &witness.ends[0].outputs);
                 (witness.slack > HOPELESS_SLACK).then(|| Stance {
                     role,
-                    positions: decoder.ranges(role).encode(outputs, &self.steps),
+                    positions: scribe.positions(role, outputs),
                     losses: Complex::new(p, q) * day.network.base_mva
                         - self.lossless_exchange(figures.fixed.iter().sum(), outputs),
                 })
@@ -125,21 +126,16 @@ impl Run<'_> {
 
     /// A key period's rim, read against one period's ranges.
     fn sketch(&self, period: usize, figures: &Period, rim: &[Option<Stance>]) -> Sketch {
-        let (centre, fixed) = (self.centre(period), figures.fixed.iter().sum());
-        let mut decoder = Decoder::new(self.day, figures, &self.frames[period]);
+        let mut scribe = self.scribe(figures, &self.frames[period]);
+        let (centre, fixed) = (self.centre(period, &mut scribe), figures.fixed.iter().sum());
         let point = |stance: &Option<Stance>| {
             let Some(stance) = stance else {
                 return centre.clone();
             };
-            let outputs = decoder.ranges(stance.role).decode(&stance.positions);
+            let outputs = scribe.decoder.ranges(stance.role).decode(&stance.positions);
             let outputs: Vec<_> = outputs.into_iter().map(|it| [it.re, it.im]).collect();
-            Point {
-                role: stance.role,
-                exchange: self.lossless_exchange(fixed, &outputs) + stance.losses,
-                ends: vec![outputs],
-                nudge: Complex::ZERO,
-                hint: None,
-            }
+            let exchange = self.lossless_exchange(fixed, &outputs) + stance.losses;
+            Point::new(stance.role, vec![stance.positions.clone()], exchange)
         };
         let corners = (0..RIM.len()).filter(|&place| RIM[place].1 == CORNER);
         let mut sketch = Sketch {
@@ -148,7 +144,7 @@ impl Run<'_> {
             rings: vec![corners.collect(), (0..RIM.len()).collect()],
             poles: Vec::new(),
         };
-        if let Some(plan) = self.on_plan(period, figures) {
+        if let Some(plan) = self.on_plan(period, figures, &mut scribe) {
             sketch.include(plan);
         }
         sketch

@@ -18,6 +18,7 @@ mod hold;
 mod join;
 mod layout;
 mod outer;
+mod point;
 mod poles;
 mod progress;
 mod retreat;

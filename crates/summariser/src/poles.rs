@@ -1,13 +1,11 @@
 //! Traces the poles: the dispatches in which every battery charges, or releases, its pattern.
 
-use certificate::{Frame, Role};
+use certificate::{Frame, Leeway, Role};
 use grid::Day;
-use tracer::{Goal, Margin, Task};
+use tracer::{Goal, Margin, Task, Witness};
 
 use crate::Error;
 use crate::across::Across;
-use crate::allowances::fastest_cycle;
-use crate::sketch::Point;
 
 /// The shares of the stores' fastest rate to try, until the network carries one.
 const SHARES: [f64; 3] = [1.0, 0.7, 0.3];
@@ -17,57 +15,43 @@ const MARGIN: Margin = Margin {
     current: 0.05,
 };
 
-/// For each of `periods`, its charging and its releasing pole, where the network can carry one.
+/// A pole's role and dispatch, where the network can carry one.
+pub type Pole = Option<(Role, Witness)>;
+
+/// For each of `periods`, its charging and its releasing pole.
 /// Plants give all that they can, so that cycling the stores curtails nothing needlessly.
 pub fn trace(
     day: &Day,
     frames: &[Frame],
     periods: &[usize],
     across: &mut Across,
-) -> Result<Vec<[Option<Point>; 2]>, Error> {
-    let charging = trace_side(day, frames, periods, across, 0)?;
-    let releasing = trace_side(day, frames, periods, across, 1)?;
-    Ok(charging
+) -> Result<Vec<[Pole; 2]>, Error> {
+    let leeway = |&period: &usize| frames[period].leeway(day, &day.period(period));
+    let leeways: Vec<Leeway> = periods.iter().map(leeway).collect();
+    let rates: Vec<[f64; 2]> = leeways.iter().map(Leeway::fastest_cycle).collect();
+    let mut poles = vec![[None, None]; periods.len()];
+    for (side, share) in [0, 1]
         .into_iter()
-        .zip(releasing)
-        .map(<[_; 2]>::from)
-        .collect())
-}
-
-fn trace_side(
-    day: &Day,
-    frames: &[Frame],
-    periods: &[usize],
-    across: &mut Across,
-    side: usize,
-) -> Result<Vec<Option<Point>>, Error> {
-    let mut poles = vec![None; day.periods];
-    for share in SHARES {
-        let open: Vec<usize> = periods
-            .iter()
-            .copied()
-            .filter(|&period| poles[period].is_none())
+        .flat_map(|side| SHARES.map(|it| (side, it)))
+    {
+        let open: Vec<usize> = (0..periods.len())
+            .filter(|&place| poles[place][side].is_none())
             .collect();
-        let mut held = vec![(Role::Pole(0.0), Vec::new()); day.periods];
-        for &period in &open {
-            let (figures, frame) = (day.period(period), &frames[period]);
-            let role = Role::Pole((share * fastest_cycle(day, &figures, frame)[side]) as f32);
-            held[period] = (role, frame.powers(day, &figures, role));
+        let role = |place: usize| Role::Pole((share * rates[place][side]) as f32);
+        let mut powers = vec![Vec::new(); periods.len()];
+        for &place in &open {
+            powers[place] = leeways[place].powers(role(place));
         }
-        let found = across.trace(&open, |period| Task {
-            store_power: &held[period].1,
+        let found = across.trace(&open, |place| Task {
+            store_power: &powers[place],
             one_dispatch: true,
             rough: true,
             margin: MARGIN,
-            ..Task::new(period, Goal::Support([-1.0, 0.0]))
+            ..Task::new(periods[place], Goal::Support([-1.0, 0.0]))
         })?;
-        for (period, found) in open
-            .into_iter()
-            .zip(found)
-            .filter(|(_, found)| found.slack() > 0.0)
-        {
-            poles[period] = Some(Point::new(day, held[period].0, found.witness));
+        for (place, found) in open.into_iter().zip(found) {
+            poles[place][side] = (found.slack() > 0.0).then(|| (role(place), found.witness));
         }
     }
-    Ok(periods.iter().map(|&period| poles[period].take()).collect())
+    Ok(poles)
 }

@@ -1,11 +1,11 @@
 //! What a day's coarse and full summaries both need, worked out once.
 
 use certificate::{Checker, Frame, Role, Spool};
-use grid::{Complex, Day, Period};
+use grid::{Day, Period};
 
 use crate::across::{Across, Traced};
+use crate::point::{self, Point, Scribe};
 use crate::progress::Meter;
-use crate::sketch::{self, Point};
 use crate::{Error, Progress, allowances, anchor};
 
 /// A day that is ready for [`Run::coarse`], [`Run::full`], or one and then the other.
@@ -40,34 +40,33 @@ impl<'a> Run<'a> {
             meter,
             centres: anchor.centres,
             frames: allowances::frames(day, anchor.outputs),
-            steps: sketch::steps(day),
+            steps: point::steps(day),
         })
     }
 
+    pub(crate) fn scribe<'s>(&'s self, figures: &Period, frame: &'s Frame) -> Scribe<'s> {
+        Scribe::new(self.day, figures, frame, &self.steps)
+    }
+
     /// A period's dispatch with slack at every limit.
-    pub(crate) fn centre(&self, period: usize) -> Point {
-        let witness = self.centres[period].witness.clone();
-        Point::new(self.day, Role::Share(0.0), witness)
+    pub(crate) fn centre(&self, period: usize, scribe: &mut Scribe) -> Point {
+        scribe.point(Role::Share(0.0), &self.centres[period].witness)
     }
 
     /// The plan as a point, where it uses no energy and the network carries it.
-    pub(crate) fn on_plan(&self, period: usize, figures: &Period) -> Option<Point> {
+    pub(crate) fn on_plan(
+        &self,
+        period: usize,
+        figures: &Period,
+        scribe: &mut Scribe,
+    ) -> Option<Point> {
         let planned = self.checker.planned(period);
         let mut stores = self.day.stores.iter().zip(&self.frames[period].anchor);
-        (planned.is_feasible && stores.all(|(store, anchor)| store.plan[period] == *anchor)).then(
-            || Point {
-                role: Role::Share(0.0),
-                ends: vec![
-                    figures
-                        .plan
-                        .iter()
-                        .map(|output| [output.re as f32, output.im as f32])
-                        .collect(),
-                ],
-                exchange: planned.exchange,
-                nudge: Complex::ZERO,
-                hint: None,
-            },
-        )
+        let is_anchored = stores.all(|(store, anchor)| figures.plan[store.device].re == *anchor);
+        (planned.is_feasible && is_anchored).then(|| {
+            let outputs = figures.plan.iter().map(|it| [it.re as f32, it.im as f32]);
+            let positions = scribe.positions(Role::Share(0.0), &outputs.collect::<Vec<_>>());
+            Point::new(Role::Share(0.0), vec![positions], planned.exchange)
+        })
     }
 }

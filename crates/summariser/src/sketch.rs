@@ -2,60 +2,19 @@
 
 use std::f64::consts::TAU;
 
-use certificate::outer::Hint;
 use certificate::polygon::{Polygon, cross, dot, nearest_along};
-use certificate::{Decoder, Draft, Frame, Role, Witness};
-use grid::{Complex, Day, Period};
+use certificate::{Draft, Frame};
+use grid::{Complex, Day};
 
+use crate::point::{Point, Scribe};
 use crate::retreat::Retreat;
 use crate::{join, outer};
 
-/// The steps between positions: 248 to a range, and for large devices 1,984.
-const STEPS: [f32; 2] = [256.0, 32.0];
-/// A device is large if it has this share of all devices' range.
-const LARGE_SHARE: f64 = 0.004;
 /// A plan this far within a side, as a share of its length, is in the set without being a witness.
 const WELL_INSIDE: f64 = 0.01;
 /// A ring with this much area for its squared radius needs no nudge, unless it is to shrink.
 const WIDE_SHARE: f64 = 0.3;
 const NUDGE_DIRECTIONS: usize = 12;
-
-/// A dispatch on its way to becoming a witness.
-#[derive(Clone, Debug)]
-pub struct Point {
-    pub role: Role,
-    /// For one end of the band or both, each device's (P, Q) per unit.
-    pub ends: Vec<Vec<[f32; 2]>>,
-    /// In MVA, without the nudge.
-    pub exchange: Complex,
-    pub nudge: Complex,
-    pub hint: Option<Hint>,
-}
-
-impl Point {
-    pub fn new(day: &Day, role: Role, traced: tracer::Witness) -> Self {
-        let [p, q] = traced.exchange;
-        Self {
-            role,
-            ends: traced.ends.into_iter().map(|end| end.outputs).collect(),
-            exchange: Complex::new(p, q) * day.network.base_mva,
-            nudge: Complex::ZERO,
-            hint: None,
-        }
-    }
-
-    /// Keeps only a share of its distance from the centre.
-    fn draw_in(&mut self, centre: &Self, keep: f32) {
-        let (Role::Share(share) | Role::Pole(share)) = &mut self.role;
-        *share *= keep;
-        self.exchange = centre.exchange + (self.exchange - centre.exchange) * f64::from(keep);
-        for (own, centre) in self.ends.iter_mut().zip(centre.ends.iter().cycle()) {
-            for (own, centre) in own.as_flattened_mut().iter_mut().zip(centre.as_flattened()) {
-                *own = centre + (*own - centre) * keep;
-            }
-        }
-    }
-}
 
 /// All the points of one period.
 #[derive(Clone, Debug)]
@@ -101,14 +60,15 @@ impl Sketch {
         .max(f64::MIN_POSITIVE)
     }
 
-    pub fn retreated(&self, Retreat { keep, nudge_mva }: Retreat) -> Self {
+    pub fn retreated(&self, scribe: &mut Scribe, Retreat { keep, nudge_mva }: Retreat) -> Self {
         let mut sketch = if nudge_mva > 0.0 {
             self.nudged(nudge_mva, keep)
         } else {
             self.clone()
         };
-        for point in sketch.points.iter_mut().chain(&mut sketch.poles) {
-            point.draw_in(&self.centre, keep);
+        if keep < 1.0 {
+            let points = sketch.points.iter_mut().chain(&mut sketch.poles);
+            scribe.draw_in(points, &self.centre, keep);
         }
         sketch
     }
@@ -141,10 +101,9 @@ impl Sketch {
 
                 let farthest =
                     own().max_by(|a, b| dot(direction, a.exchange - b.exchange).total_cmp(&0.0));
-                points.push(Point {
-                    nudge: direction * mva,
-                    ..farthest.unwrap_or(&self.centre).clone()
-                });
+                let mut point = farthest.unwrap_or(&self.centre).clone();
+                point.witness.nudge = [direction.re, direction.im].map(|part| (part * mva) as f32);
+                points.push(point);
             }
         }
         Self {
@@ -155,9 +114,9 @@ impl Sketch {
         }
     }
 
-    /// Writes the points as witnesses, and joins the centre to the first ring and each ring to the next.
+    /// Joins the centre to the first ring and each ring to the next.
     /// Neighbours get neighbouring slots, since their differences compress best.
-    pub fn draft(&self, day: &Day, figures: &Period, frame: &Frame, steps: &[f32]) -> Draft {
+    pub fn draft(&self, day: &Day, frame: &Frame) -> Draft {
         let (mut points, mut slots) = (vec![&self.centre], vec![0; self.points.len()]);
         let mut corner = |&index: &usize| {
             let point = &self.points[index];
@@ -165,7 +124,7 @@ impl Sketch {
                 slots[index] = points.len() as u8;
                 points.push(point);
             }
-            (point.exchange + point.nudge, slots[index])
+            (point.exchange + point.witness.nudge_mva(), slots[index])
         };
         let rings: Vec<Vec<_>> = self
             .rings
@@ -182,19 +141,6 @@ impl Sketch {
         let poles = (points.len() as u8..).take(self.poles.len()).collect();
         points.extend(&self.poles);
 
-        let mut decoder = Decoder::new(day, figures, frame);
-        let witness = |point: &&Point| {
-            let ranges = decoder.ranges(point.role);
-            Witness {
-                role: point.role,
-                ends: point
-                    .ends
-                    .iter()
-                    .map(|outputs| ranges.encode(outputs, steps))
-                    .collect(),
-                nudge: [point.nudge.re as f32, point.nudge.im as f32],
-            }
-        };
         let hint = |&(_, slot): &(Complex, u8)| {
             Some((
                 points[usize::from(slot)].exchange,
@@ -204,7 +150,7 @@ impl Sketch {
         };
         Draft {
             frame: frame.clone(),
-            witnesses: points.iter().map(witness).collect(),
+            witnesses: points.iter().map(|point| point.witness.clone()).collect(),
             triangles,
             poles,
             hints: outer::spread(
@@ -213,21 +159,4 @@ impl Sketch {
             ),
         }
     }
-}
-
-/// Each device's step between positions. Small devices' rounding errors average out.
-pub fn steps(day: &Day) -> Vec<f32> {
-    let mut sizes = vec![0.0; day.devices.len()];
-    for period in (0..day.periods).step_by(8).map(|period| day.period(period)) {
-        for (index, (size, device)) in sizes.iter_mut().zip(&day.devices).enumerate() {
-            *size = (period.p_max[index] - period.p_min[index])
-                .max(device.q_max - device.q_min)
-                .max(*size);
-        }
-    }
-    let large = LARGE_SHARE * sizes.iter().sum::<f64>();
-    sizes
-        .iter()
-        .map(|&size| if size > large { STEPS[1] } else { STEPS[0] })
-        .collect()
 }

@@ -8,7 +8,8 @@ use tracer::{Margin, Task};
 use crate::across::Across;
 use crate::attempt::{Attempt, Attempts};
 use crate::layout::{Kind, Layout, Pace};
-use crate::sketch::{Point, Sketch};
+use crate::point::{Point, Scribe};
+use crate::sketch::Sketch;
 use crate::{Effort, Error, Run, outer, poles};
 
 /// While the first period's layout settles.
@@ -74,17 +75,17 @@ impl Job<'_> {
         let mut proven = Vec::new();
         for period in periods {
             let figures = day.period(period);
-            let centre = self.run.centre(period);
-            let idle = || Point {
-                role: Role::Pole(0.0),
-                ..centre.clone()
-            };
-            let poles = poles
-                .next()
-                .into_iter()
-                .flatten()
-                .map(|pole| pole.unwrap_or_else(idle))
-                .collect();
+            let mut scribe = self.run.scribe(&figures, &self.frames[period]);
+            let centre = self.run.centre(period, &mut scribe);
+            let poles = poles.next().into_iter().flatten().map(|pole| match pole {
+                Some((role, witness)) => scribe.point(role, &witness),
+                None => Point::new(
+                    Role::Pole(0.0),
+                    centre.witness.ends.clone(),
+                    centre.exchange,
+                ),
+            });
+            let poles = poles.collect();
             let mut sketch = Sketch {
                 centre,
                 points: Vec::new(),
@@ -92,9 +93,9 @@ impl Job<'_> {
                 poles,
             };
             if proven.is_empty() {
-                walker.settle(period, &figures, &mut sketch)?;
+                walker.settle(period, &mut scribe, &mut sketch)?;
             }
-            let best = walker.best_of_two(period, &figures, sketch)?;
+            let best = walker.best_of_two(period, &figures, &mut scribe, sketch)?;
             proven.push((period, walker.attempts.accept(best)?));
             walker.layout.adapt(WALKING);
             meter.finish(1)?;
@@ -108,17 +109,15 @@ impl Walker<'_> {
     fn settle(
         &mut self,
         period: usize,
-        figures: &Period,
+        scribe: &mut Scribe,
         sketch: &mut Sketch,
     ) -> Result<(), Error> {
         for round in 0..self.job.effort.settling_rounds {
-            self.trace(period, figures, sketch)?;
+            self.trace(period, scribe, sketch)?;
             if round % 2 == 0 {
                 let (layout, base) = (&mut self.layout, self.job.run.day.network.base_mva);
                 let mut learn = |sketch: &Sketch, sheet: &Sheet| learn(layout, base, sketch, sheet);
-                self.attempts
-                    .attempt(period, figures, sketch, &mut learn)
-                    .ok();
+                self.attempts.attempt(period, sketch, &mut learn).ok();
             }
             self.layout.adapt(SETTLING);
         }
@@ -131,11 +130,12 @@ impl Walker<'_> {
         &mut self,
         period: usize,
         figures: &Period,
+        scribe: &mut Scribe,
         mut sketch: Sketch,
     ) -> Result<Attempt, Error> {
         let mut go = |walker: &mut Self| {
-            walker.trace(period, figures, &mut sketch)?;
-            if let Some(plan) = walker.job.run.on_plan(period, figures) {
+            walker.trace(period, scribe, &mut sketch)?;
+            if let Some(plan) = walker.job.run.on_plan(period, figures, scribe) {
                 sketch.include(plan);
             }
             let (layout, base) = (&mut walker.layout, walker.job.run.day.network.base_mva);
@@ -160,16 +160,20 @@ impl Walker<'_> {
     }
 
     /// Runs every probe, and makes the sketch's rings of where they end.
-    fn trace(&mut self, period: usize, figures: &Period, sketch: &mut Sketch) -> Result<(), Error> {
+    fn trace(
+        &mut self,
+        period: usize,
+        scribe: &mut Scribe,
+        sketch: &mut Sketch,
+    ) -> Result<(), Error> {
         let Job {
             run: Run { day, meter, .. },
             levels,
-            frames,
             ..
         } = self.job;
         let powers = levels
             .iter()
-            .map(|&level| frames[period].powers(day, figures, Role::Share(level)));
+            .map(|&level| scribe.decoder.leeway().powers(Role::Share(level)));
         let powers: Vec<_> = powers.collect();
         sketch.points.clear();
         for (kind, batch, probes) in self.layout.batches() {
@@ -195,7 +199,7 @@ impl Walker<'_> {
                 let point = match witness.slack > HOPELESS_SLACK {
                     true => Point {
                         hint: hint.flatten(),
-                        ..Point::new(day, Role::Share(levels[probe.level]), witness)
+                        ..scribe.point(Role::Share(levels[probe.level]), &witness)
                     },
                     false => sketch.centre.clone(),
                 };
@@ -219,7 +223,7 @@ fn learn(layout: &mut Layout, base: f64, sketch: &Sketch, sheet: &Sheet) {
         let places = [tail, head].map(|slot| usize::from(slot) - first_slot);
         let [tail, head] = places.map(|place| &sketch.points[ring[place]]);
         let chord = head.exchange - tail.exchange;
-        if tail.nudge != Complex::ZERO || chord == Complex::ZERO {
+        if tail.witness.nudge != [0.0; 2] || chord == Complex::ZERO {
             continue;
         }
         bends -= side.bend();

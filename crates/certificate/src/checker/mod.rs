@@ -16,7 +16,7 @@ use crate::outer::Bounder;
 use crate::packed::Packed;
 use crate::physics::{Model, Prover};
 use crate::spool::Blob;
-use crate::{Corner, Decoder, Edge, Facet, Frame, Rejected, Sheet, Spool};
+use crate::{Corner, Decoder, Edge, Facet, Frame, Rejected, Sheet, Spool, Witness};
 pub use certify::least_use;
 pub use draft::Draft;
 
@@ -34,8 +34,8 @@ pub struct ProvenSheet {
     draft: Draft,
     sheet: Sheet,
     gains: Vec<[f64; 2]>,
-    /// Each witness's, at each end of the band.
-    outputs: Vec<[Vec<Complex32>; 2]>,
+    /// Each witness's, for one end of the band or both.
+    outputs: Vec<Vec<Vec<Complex32>>>,
 }
 
 /// A proven period. It stays valid for any period of any day that has the same inputs.
@@ -162,11 +162,11 @@ impl<'a> Checker<'a> {
             ));
         }
         let mut decoder = Decoder::new(day, &figures, &draft.frame);
-        let outputs: Vec<_> = draft
-            .witnesses
-            .iter()
-            .map(|witness| decoder.outputs(witness))
-            .collect();
+        let decode = |witness: &Witness| {
+            let ranges = decoder.ranges(witness.role);
+            witness.ends.iter().map(|end| ranges.decode(end)).collect()
+        };
+        let outputs: Vec<_> = draft.witnesses.iter().map(decode).collect();
         let faces: Vec<[usize; 3]> = draft
             .triangles
             .iter()
@@ -176,7 +176,7 @@ impl<'a> Checker<'a> {
         let used = draft.used();
         let slots: Vec<_> = used
             .iter()
-            .map(|&slot| (slot, outputs[slot].each_ref().map(|end| &end[..])))
+            .map(|&slot| (slot, at_ends(&outputs, slot)))
             .collect();
         prover.begin(period);
         let proof = prover
@@ -212,9 +212,7 @@ impl<'a> Checker<'a> {
             sides: faces.iter().map(sides).collect(),
         };
         let gains = draft.poles.iter().map(|&pole| {
-            let gains = draft
-                .frame
-                .gains(day, &figures, draft.witnesses[usize::from(pole)].role);
+            let gains = (decoder.leeway()).gains(draft.witnesses[usize::from(pole)].role);
             gains.map(|gain| gain * (1.0 - sheet.corners[usize::from(pole)].pull))
         });
         Ok(ProvenSheet {
@@ -251,7 +249,7 @@ impl<'a> Checker<'a> {
         let hinted = draft
             .hints
             .iter()
-            .map(|(slot, hint)| (hint, &outputs[usize::from(*slot)][hint.end][..]));
+            .map(|(slot, hint)| (hint, at_ends(&outputs, usize::from(*slot))[hint.end]));
         let outer = (self.bounder).facets(&figures, &hinted.collect::<Vec<_>>(), nudge_mva);
         let witnesses = Packed::new(&draft.witnesses);
         let is_firm = self.day.forecast_error.solar > 0.0;
@@ -276,15 +274,23 @@ impl<'a> Checker<'a> {
     }
 }
 
+/// A witness's outputs at the low and the high end of the band.
+fn at_ends(outputs: &[Vec<Vec<Complex32>>], slot: usize) -> [&[Complex32]; 2] {
+    let ends = &outputs[slot];
+    [&ends[0], &ends[ends.len() - 1]]
+}
+
 fn fingerprint(lasting: Digest, period: &grid::Period) -> Digest {
-    let fixed = period.fixed.iter().flat_map(|power| [&power.re, &power.im]);
     let mut bytes = lasting.0.to_vec();
-    for number in fixed
-        .chain(&period.uncertainty)
-        .chain(&period.p_min)
-        .chain(&period.p_max)
-    {
-        bytes.extend(number.to_le_bytes());
+    bytes.extend(
+        period
+            .fixed
+            .iter()
+            .flat_map(|power| [power.re, power.im])
+            .flat_map(f64::to_le_bytes),
+    );
+    for numbers in [&period.uncertainty, &period.p_min, &period.p_max] {
+        bytes.extend(numbers.iter().flat_map(|number| number.to_le_bytes()));
     }
     Digest::of(&bytes)
 }

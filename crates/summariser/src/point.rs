@@ -1,0 +1,101 @@
+//! Writes dispatches down as witnesses.
+
+use certificate::outer::Hint;
+use certificate::{Decoder, Frame, Role, Witness};
+use grid::{Complex, Day, Period};
+
+/// The steps between positions: 248 to a range, and for large devices 1,984.
+const STEPS: [f32; 2] = [256.0, 32.0];
+/// A device is large if it has this share of all devices' range.
+const LARGE_SHARE: f64 = 0.004;
+
+/// A witness, and what is known of it before the proof.
+#[derive(Clone, Debug)]
+pub struct Point {
+    pub witness: Witness,
+    /// In MVA, without the nudge.
+    pub exchange: Complex,
+    pub hint: Option<Hint>,
+}
+
+impl Point {
+    /// Takes the positions for one end of the band or both.
+    pub fn new(role: Role, ends: Vec<Vec<i16>>, exchange: Complex) -> Self {
+        let nudge = [0.0; 2];
+        Self {
+            witness: Witness { role, ends, nudge },
+            exchange,
+            hint: None,
+        }
+    }
+}
+
+/// Turns one period's outputs into positions.
+pub struct Scribe<'a> {
+    pub decoder: Decoder<'a>,
+    steps: &'a [f32],
+    base_mva: f64,
+}
+
+impl<'a> Scribe<'a> {
+    pub fn new(day: &'a Day, figures: &Period, frame: &'a Frame, steps: &'a [f32]) -> Self {
+        Self {
+            decoder: Decoder::new(day, figures, frame),
+            steps,
+            base_mva: day.network.base_mva,
+        }
+    }
+
+    pub fn positions(&mut self, role: Role, outputs: &[[f32; 2]]) -> Vec<i16> {
+        self.decoder.ranges(role).encode(outputs, self.steps)
+    }
+
+    pub fn point(&mut self, role: Role, traced: &tracer::Witness) -> Point {
+        let [p, q] = traced.exchange;
+        let ends = traced.ends.iter();
+        let ends = ends.map(|end| self.positions(role, &end.outputs)).collect();
+        Point::new(role, ends, Complex::new(p, q) * self.base_mva)
+    }
+
+    /// Leaves each point only a share of its distance from the centre.
+    pub fn draw_in<'p>(
+        &mut self,
+        points: impl Iterator<Item = &'p mut Point>,
+        centre: &Point,
+        keep: f32,
+    ) {
+        let central = self.decoder.outputs(&centre.witness);
+        for point in points {
+            let Witness { role, ends, .. } = &mut point.witness;
+            let before = *role;
+            let (Role::Share(share) | Role::Pole(share)) = role;
+            *share *= keep;
+            for (end, central) in ends.iter_mut().zip(&central) {
+                let own = self.decoder.ranges(before).decode(end).into_iter();
+                let drawn = own.zip(central).map(|(own, central)| {
+                    let output = central + (own - central) * keep;
+                    [output.re, output.im]
+                });
+                *end = self.positions(*role, &drawn.collect::<Vec<_>>());
+            }
+            point.exchange = centre.exchange + (point.exchange - centre.exchange) * f64::from(keep);
+        }
+    }
+}
+
+/// Each device's step between positions. Small devices' rounding errors average out.
+pub fn steps(day: &Day) -> Vec<f32> {
+    let mut sizes = vec![0.0; day.devices.len()];
+    for period in (0..day.periods).step_by(8).map(|period| day.period(period)) {
+        for (index, (size, device)) in sizes.iter_mut().zip(&day.devices).enumerate() {
+            *size = (period.p_max[index] - period.p_min[index])
+                .max(device.q_max - device.q_min)
+                .max(*size);
+        }
+    }
+    let large = LARGE_SHARE * sizes.iter().sum::<f64>();
+    sizes
+        .iter()
+        .map(|&size| if size > large { STEPS[1] } else { STEPS[0] })
+        .collect()
+}
