@@ -33,6 +33,9 @@ pub trait Disk: Send + Sync + 'static {
     /// Writes at an offset, creating the file and its folders if need be.
     fn write(&self, path: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
+    /// Writes at the end of a file, creating it and its folders if need be. Calls may overlap.
+    fn append(&self, path: &str, bytes: &[u8]) -> io::Result<()>;
+
     /// Makes everything written to the file so far durable.
     fn sync(&self, path: &str) -> io::Result<()>;
 

@@ -1,7 +1,7 @@
 //! A folder on the machine's own file system.
 
-use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -42,10 +42,13 @@ impl Disk for RealDisk {
 
     fn write(&self, path: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.at(path, |path| {
-            create_folder(folder_of(path))?;
-            let mut options = File::options();
-            let file = options.write(true).create(true).open(path)?;
-            file.write_all_at(bytes, offset)
+            create(path, File::options().write(true))?.write_all_at(bytes, offset)
+        })
+    }
+
+    fn append(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
+        self.at(path, |path| {
+            create(path, File::options().append(true))?.write_all(bytes)
         })
     }
 
@@ -87,6 +90,12 @@ impl Disk for RealDisk {
     fn spawn(&self, work: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
         tokio::task::spawn_blocking(work).map(drop).boxed()
     }
+}
+
+/// Opens a file, creating it and its folders if need be.
+fn create(path: &Path, options: &mut OpenOptions) -> io::Result<File> {
+    create_folder(folder_of(path))?;
+    options.create(true).open(path)
 }
 
 /// Creates a folder and its parents so that they survive a power cut.

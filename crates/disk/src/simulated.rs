@@ -168,6 +168,11 @@ impl Disk for SimulatedDisk {
         Ok(())
     }
 
+    fn append(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
+        let end = self.state().files.get(path).map_or(0, File::len);
+        self.write(path, end as u64, bytes)
+    }
+
     fn sync(&self, path: &str) -> io::Result<()> {
         let mut state = self.change()?;
         state.files.get_mut(path).ok_or(ErrorKind::NotFound)?.sync();

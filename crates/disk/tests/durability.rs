@@ -133,6 +133,9 @@ fn the_real_and_the_simulated_disk_agree() {
                 .all(|folder| disk.list(folder).unwrap().is_empty())
         );
         assert_eq!(disk.sync("none").unwrap_err().kind(), ErrorKind::NotFound);
+        disk.append("d/list", b"x").unwrap();
+        disk.append("d/list", b"y").unwrap();
+        assert_eq!(disk.read("d/list").unwrap().unwrap(), b"xy");
         for _ in 0..2 {
             disk.remove("b/c/file").unwrap();
             assert!(!disk.exists("b/c/file").unwrap());

@@ -172,6 +172,8 @@ pub struct Revoke {
     pub serial: String,
     pub expires: Timestamp,
     pub note: String,
+    /// For a replica's certificate: the authority's signed word, which clients can check.
+    pub notice: Option<String>,
 }
 
 /// Takes the incarnation after `previous`, which fences every earlier process of the area.

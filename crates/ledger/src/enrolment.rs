@@ -64,15 +64,17 @@ impl Ledger {
     pub(crate) fn revoke(&mut self, revoke: Revoke, step: &mut Step) -> Outcome {
         check_name(&revoke.serial)?;
         check_text(&revoke.note)?;
-        if self.revoked.contains_key(&revoke.serial) {
+        revoke.notice.as_deref().map_or(Ok(()), check_text)?;
+        let earlier = self.revoked.get(&revoke.serial);
+        if earlier.is_some_and(|earlier| earlier.notice.is_some() || revoke.notice.is_none()) {
             return Ok(Reply::Repeat);
         }
         // The cycle's start must agree too, so one replica's wrong clock can't lift a revocation.
         let start = self.cycle.as_ref().map(|cycle| cycle.start);
         let now = start.min(Some(step.at));
-        self.revoked.retain(|_, expires| Some(*expires) >= now);
+        self.revoked.retain(|_, it| Some(it.expires) >= now);
         let detail = format!("certificate {} revoked: {}", revoke.serial, revoke.note);
-        self.revoked.insert(revoke.serial, revoke.expires);
+        self.revoked.insert(revoke.serial.clone(), revoke);
         step.announce(EventKind::Revoked, detail);
         Ok(Reply::Done)
     }

@@ -17,7 +17,6 @@ mod view;
 
 use std::collections::BTreeMap;
 
-use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
 pub use command::*;
@@ -45,7 +44,7 @@ pub struct Ledger {
     areas: BTreeMap<String, Area>,
     ties: BTreeMap<String, Tie>,
     /// Revoked certificates by serial number, each kept until it would have expired.
-    revoked: BTreeMap<String, Timestamp>,
+    revoked: BTreeMap<String, Revoke>,
     /// Counts events. An entry that changes nothing records none, and so wakes no watcher.
     revision: u64,
     /// The revision at which the cycle last opened or closed, which concerns every area.

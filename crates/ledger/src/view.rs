@@ -6,7 +6,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use summary::Basis;
 
-use crate::{Cycle, Ended, Ledger, Report, Settings, Standing, Terms, Tie, Version};
+use crate::{Cycle, Ended, Ledger, Report, Revoke, Settings, Standing, Terms, Tie, Version};
 
 /// How many owed cycles one view lists. The rest appear as those are reported.
 const OWED_LISTED: usize = 100;
@@ -66,6 +66,11 @@ impl Ledger {
         self.cycle_revision
     }
 
+    /// `None` until the exchange has begun.
+    pub fn cycle(&self) -> Option<&Cycle> {
+        self.cycle.as_ref()
+    }
+
     pub fn last_ended(&self) -> Option<&Ended> {
         self.last_ended.as_ref()
     }
@@ -98,6 +103,10 @@ impl Ledger {
 
     pub fn is_revoked(&self, serial: &str) -> bool {
         self.revoked.contains_key(serial)
+    }
+
+    pub fn revocations(&self) -> impl Iterator<Item = &Revoke> {
+        self.revoked.values()
     }
 
     /// `None` unless the area is enrolled.

@@ -22,6 +22,8 @@ pub enum Bug {
     TiesUnchecked,
     /// 7: a starting replica trusts its own disk.
     VoteAfterWipe,
+    /// 7: a starting replica joins once it has the log.
+    VoteBeforePayloads,
 }
 
 #[cfg(feature = "enabled")]

@@ -66,6 +66,7 @@ calls! {
     Publish(Offer) -> Done;
     Skip(Skip) -> Done;
     Ping(Ping) -> Health;
+    ListRevocations(ListRevocations) -> Revocations;
     Watch(Watch) -> AreaView;
     WatchFleet(WatchFleet) -> Overview;
     ReadFrozen(ReadFrozen) -> Frozen;
@@ -114,6 +115,8 @@ plain! {
     /// A schedule to publish.
     Offer { refreezes: u32, payload: Bytes }
     Ping {}
+    ListRevocations {}
+    Revocations { notices: Vec<String> }
     Watch { area: String, after: u64, wait_ms: u32 }
     WatchFleet { after: u64, wait_ms: u32, gate_only: bool }
     ReadFrozen { cycle: u64 }
@@ -155,7 +158,7 @@ pub struct Health {
     pub committed_index: u64,
     pub payloads_missing: u64,
     pub members: Vec<Member>,
-    /// The schedulers that have just pinged it, the longest alive first.
+    /// The schedulers that have just pinged it, the active one first.
     pub schedulers: Vec<String>,
 }
 

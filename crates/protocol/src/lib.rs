@@ -12,6 +12,7 @@ mod grpc;
 mod identity;
 pub mod metrics;
 pub mod pki;
+mod revoked;
 mod transport;
 mod wire;
 
@@ -20,6 +21,7 @@ pub use client::{Client, Connection, History, Session, Survey};
 pub use error::Error;
 pub use grpc::{Grpc, serve};
 pub use identity::{Caller, Credentials, Identity, Role};
+pub use revoked::Revoked;
 pub use transport::{Admission, Handler, Transport};
 
 #[allow(clippy::large_enum_variant)]

@@ -10,14 +10,19 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
+use ledger::Revoke;
 use rcgen::{
-    BasicConstraints, CertificateParams, CertificateSigningRequestParams, DistinguishedName,
-    DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose, PublicKeyData,
-    SerialNumber,
+    BasicConstraints, CertificateParams, CertificateRevocationListParams,
+    CertificateSigningRequestParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
+    Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose, PublicKeyData, RevokedCertParams, SerialNumber,
 };
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, CertificateSigningRequestDer};
-use x509_parser::prelude::{FromDer, X509Certificate, X509CertificationRequest};
+use rustls::pki_types::{
+    CertificateDer, CertificateRevocationListDer, CertificateSigningRequestDer,
+};
+use x509_parser::prelude::{
+    CertificateRevocationList, FromDer, X509Certificate, X509CertificationRequest,
+};
 
 use crate::{Caller, Credentials, Identity, Role};
 
@@ -44,7 +49,7 @@ impl Authority {
         ensure!(!key_path.exists(), "{} exists", key_path.display());
         let mut params = parameters("flexgate authority", AUTHORITY_VALID_DAYS);
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         let key = new_key()?;
         let certificate = params.self_signed(&key)?.pem();
         write(&folder.join("ca.pem"), &certificate, PUBLIC)?;
@@ -93,6 +98,40 @@ impl Authority {
             .collect::<Result<Vec<_>>>()?;
         all.sort_by_key(|holder| (holder.identity.clone(), holder.expires));
         Ok(all)
+    }
+
+    /// The order that revokes a certificate.
+    ///
+    /// The registry refuses revoked callers, but only clients can refuse a revoked replica. They
+    /// can't take a replica's word for it, or a stolen key could revoke all the others.
+    pub fn revocation(&self, holder: &Caller, note: String) -> Result<Revoke> {
+        let notice = (holder.identity.role == Role::Replica).then(|| self.notice(holder));
+        Ok(Revoke {
+            serial: holder.serial.clone(),
+            expires: holder.expires,
+            note,
+            notice: notice.transpose()?,
+        })
+    }
+
+    /// A revocation list that names one certificate.
+    fn notice(&self, holder: &Caller) -> Result<String> {
+        let serial = u128::from_str_radix(&holder.serial, 16)?.to_be_bytes();
+        let (serial, now) = (SerialNumber::from_slice(&serial), SystemTime::now());
+        let list = CertificateRevocationListParams {
+            this_update: now.into(),
+            next_update: (now + DAY * AUTHORITY_VALID_DAYS).into(),
+            crl_number: serial.clone(),
+            issuing_distribution_point: None,
+            revoked_certs: vec![RevokedCertParams {
+                serial_number: serial,
+                revocation_time: now.into(),
+                reason_code: None,
+                invalidity_date: None,
+            }],
+            key_identifier_method: KeyIdMethod::Sha256,
+        };
+        Ok(list.signed_by(&self.issuer)?.pem()?)
     }
 
     fn certify(&self, key: &impl PublicKeyData, identity: &Identity, days: u32) -> Result<String> {
@@ -153,6 +192,18 @@ pub fn accept(credentials: &Credentials, answer: &str) -> Result<Caller> {
     install(credentials, &key, certificate, authority)?;
     fs::remove_file(pending_key(credentials))?;
     Ok(holder)
+}
+
+/// The serial numbers that a notice revokes, if this identity's authority signed it.
+pub fn read_notice(credentials: &Credentials, notice: &str) -> Result<Vec<String>> {
+    let authority = decode(&read(&credentials.authority())?)?;
+    let (_, authority) = X509Certificate::from_der(&authority)?;
+    let list = CertificateRevocationListDer::from_pem_slice(notice.as_bytes())?;
+    let (_, list) = CertificateRevocationList::from_der(&list)?;
+    list.verify_signature(authority.public_key())
+        .context("it was not signed by the authority")?;
+    let revoked = list.iter_revoked_certificates();
+    Ok(revoked.map(|it| it.serial().to_str_radix(16)).collect())
 }
 
 /// Who the first certificate in a file names.

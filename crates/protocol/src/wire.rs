@@ -200,7 +200,7 @@ structs! {
     Enrol = EnrolRequest { area, operator, terms, fallback }
     AddTie = AddTieRequest { tie, feeder, neighbour }
     SetStanding = SetStandingRequest { area, standing, note }
-    Revoke = RevokeRequest { serial, expires, note }
+    Revoke = RevokeRequest { serial, expires, note, notice }
 
     Done = Done {}
     Ping = PingRequest {}
@@ -208,6 +208,8 @@ structs! {
         id, serving, leader, term, last_log_index, committed_index, payloads_missing, members,
         schedulers
     }
+    ListRevocations = ListRevocationsRequest {}
+    Revocations = Revocations { notices }
     Watch = WatchRequest { area, after, wait_ms }
     WatchFleet = WatchFleetRequest { after, wait_ms, gate_only }
     ReadFrozen = ReadFrozenRequest { cycle }

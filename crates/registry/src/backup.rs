@@ -5,12 +5,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use disk::{Disk, RealDisk};
-use ledger::Record;
-use openraft::EntryPayload;
 use summary::Digest;
 
 use crate::archive::Page;
-use crate::consensus::{Image, LOG_FILE, State};
+use crate::consensus::{Image, LOG_FILE};
 use crate::payloads::{self, payload_path};
 
 /// How long a running replica gets to fetch a payload that its log already names.
@@ -48,22 +46,12 @@ pub fn copy_state(source: &dyn Disk, target: &dyn Disk) -> Result<Backup> {
     let image = Image::load(source)?;
     let last_log_index = image.last().context("its log is empty or damaged")?.index;
 
-    let snapshot = image.snapshot.as_ref().map(|it| State::decode(&it.state));
-    let mut state = snapshot.transpose()?.unwrap_or_default();
-    // Only the ledger knows which of the later entries were accepted.
-    let mut records = Vec::new();
-    for entry in &image.entries {
-        if let EntryPayload::Normal(proposal) = &entry.payload {
-            _ = state.ledger.apply(proposal.0.clone(), &mut records);
-        }
-    }
+    let (state, payloads) = image.replay()?;
     state
         .archive
         .pages()
         .try_for_each(|page| copier.copy(page, true))?;
-    let logged = records.iter().filter_map(Record::payload);
-    let mut payloads = state.archive.recent_payloads().chain(logged);
-    payloads.try_for_each(|payload| copier.copy(payload, false))?;
+    (payloads.into_iter()).try_for_each(|payload| copier.copy(payload, false))?;
     image.save(target)?;
     Ok(Backup {
         last_log_index,

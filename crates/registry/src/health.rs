@@ -99,8 +99,10 @@ impl Replica {
     }
 
     fn complaint(&self, health: &Health) -> Option<&'static str> {
-        if self.raft.get().is_none() {
-            Some("recovering: waiting for other replicas, or for the cluster to be formed")
+        if !self.has_joined() {
+            Some(
+                "recovering: waiting for other replicas or their payloads, or for the cluster to be formed",
+            )
         } else if !health.serving {
             Some("no leader is in touch")
         } else if health.payloads_missing > 0 {

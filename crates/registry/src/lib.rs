@@ -7,6 +7,7 @@
 pub mod api;
 mod archive;
 mod backup;
+mod barrier;
 mod config;
 mod consensus;
 mod health;
@@ -22,7 +23,7 @@ pub use backup::{Backup, back_up, copy_state};
 pub use config::{Config, Peer, Tuning};
 pub use consensus::LOG_FILE;
 pub use leader::Unavailable;
-pub use payloads::{PAYLOAD_FOLDER, Purpose, payload_path};
+pub use payloads::{Missing, PAYLOAD_FOLDER, payload_path};
 pub use peers::Lanes;
 pub use recovery::rule::ReplicaId;
 pub use replica::{Replica, Surroundings};

@@ -55,7 +55,7 @@ impl Replica {
             self.id
         );
         let turn = self.starting.lock().await;
-        if self.raft.get().is_none() {
+        if !self.has_joined() {
             // A replica with an empty disk has only its config to find the others by.
             let known = self.peers.others();
             for id in members.keys().filter(|&&id| id != self.id) {
@@ -115,9 +115,8 @@ impl Replica {
     /// Whatever was acknowledged and is held only by the silent replicas is lost.
     pub async fn force_join(&self) -> anyhow::Result<()> {
         self.forced.store(true, Ordering::Relaxed);
-        let joined = until(|| async { self.raft.get().is_some() }).await;
-        self.forced.store(false, Ordering::Relaxed);
-        joined.context("no replica that answers has a log to start from")
+        let joined = until(|| async { self.has_joined() }).await;
+        joined.context("the order stands, but the replica is still copying what it lacks")
     }
 
     /// If this replica leads, passes the lead on, so that stopping it costs no election timeout.

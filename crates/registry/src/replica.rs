@@ -8,14 +8,15 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use disk::Disk;
-use ledger::{Ledger, Record, Shelf};
+use ledger::{Cycle, Ledger, Record, Shelf};
+use protocol::Revoked;
 use summary::Digest;
-use tokio::sync::{Mutex, mpsc, oneshot, watch};
-use tokio::time::timeout;
+use tokio::sync::Mutex;
 
+use crate::barrier::{self, Barriers};
 use crate::consensus::{self, LogStore, Machine, Raft};
-use crate::leader::{Done, PATIENCE, Task, Unavailable};
-use crate::payloads::{LocalPayloads, Payloads, Purpose, Repair};
+use crate::leader::{Done, Task, Unavailable};
+use crate::payloads::{Destination, LocalPayloads, Missing, Payloads, Purpose, Repair, Upload};
 use crate::peers::{Lanes, Peers};
 use crate::recovery::rule::ReplicaId;
 use crate::{Tuning, archive};
@@ -27,6 +28,8 @@ pub struct Surroundings {
     pub addresses: BTreeMap<ReplicaId, String>,
     pub disk: Arc<dyn Disk>,
     pub lanes: Lanes,
+    /// The replica keeps this up to date, for the lanes to consult.
+    pub revoked: Revoked,
     /// A fresh random number for each start.
     pub boot: u128,
     pub tuning: Tuning,
@@ -35,8 +38,6 @@ pub struct Surroundings {
 /// A handle on a replica. Every call works on any replica, leader or not.
 #[derive(Clone)]
 pub struct Replica(Arc<Shared>);
-
-type Reader = oneshot::Sender<Result<(), Unavailable>>;
 
 pub struct Shared {
     pub id: ReplicaId,
@@ -51,7 +52,9 @@ pub struct Shared {
     pub(crate) starting: Mutex<()>,
     /// Whether an administrator has told recovery to stop waiting.
     pub(crate) forced: AtomicBool,
-    readers: mpsc::UnboundedSender<Reader>,
+    pub(crate) barriers: Barriers,
+    /// Unlike the ledger, it is filled before Raft starts.
+    pub(crate) revoked: Revoked,
 }
 
 impl Deref for Replica {
@@ -70,9 +73,11 @@ impl Replica {
             disk,
             boot,
             tuning,
+            revoked,
             ..
         } = world;
         let (log, log_writer) = LogStore::open(disk.clone(), tuning.log_room_bytes).await?;
+        log.image().replay()?.0.tell_revocations(&revoked);
         let peers = Arc::new(Peers::new(id, boot, world.addresses, world.lanes));
         peers.learn_addresses(log.addresses());
         let local = LocalPayloads::new(disk, tuning.reserve_bytes);
@@ -80,10 +85,16 @@ impl Replica {
             id,
             local,
             peers.clone(),
+            log.clone(),
             tuning.spreading_bytes,
         ));
-        let machine = Machine::new(log.clone(), payloads.clone(), tuning.page_bytes);
-        let (readers, waiting) = mpsc::unbounded_channel();
+        let machine = Machine::new(
+            log.clone(),
+            payloads.clone(),
+            revoked.clone(),
+            tuning.page_bytes,
+        );
+        let (barriers, waiting) = Barriers::new();
         let replica = Self(Arc::new(Shared {
             id,
             repair: Repair::new(payloads.clone(), machine.clone()),
@@ -94,7 +105,8 @@ impl Replica {
             raft: OnceLock::new(),
             starting: Mutex::new(()),
             forced: AtomicBool::new(false),
-            readers,
+            barriers,
+            revoked,
         }));
         let own = replica.clone();
         let run = async move {
@@ -109,12 +121,7 @@ impl Replica {
         Ok((replica, run))
     }
 
-    async fn run(
-        &self,
-        seed: u64,
-        tuning: &Tuning,
-        readers: mpsc::UnboundedReceiver<Reader>,
-    ) -> io::Error {
+    async fn run(&self, seed: u64, tuning: &Tuning, barriers: barrier::Queue) -> io::Error {
         let start = async {
             self.recover().await?;
             let (peers, log, machine) =
@@ -126,37 +133,35 @@ impl Replica {
             Err(error) => return error,
         };
         let own = self.clone();
-        tokio::spawn(async move { own.serve_readers(readers).await });
+        tokio::spawn(async move { own.serve_barriers(barriers).await });
         let own = self.clone();
         tokio::spawn(async move {
             while own.catch_up().await.is_err() {}
-            tokio::join!(own.repair.keep_whole(), own.repair.scrub())
+            tokio::join!(
+                own.repair.keep_whole(),
+                own.repair.scrub(),
+                own.remove_unused_uploads()
+            )
         });
-        consensus::supervise(raft, &self.peers).await
+        consensus::supervise(raft, &self.peers, &self.log, seed).await
+    }
+
+    /// Whether recovery is over, so that it may vote.
+    pub fn has_joined(&self) -> bool {
+        self.raft.get().is_some()
     }
 
     /// Commits an entry, and returns what the ledger made of it.
     ///
     /// The entry's payload, if any, must have been through [`Replica::store_payload`].
-    pub async fn propose(&self, entry: ledger::Entry) -> Result<ledger::Outcome, Unavailable> {
+    pub(crate) async fn propose(
+        &self,
+        entry: ledger::Entry,
+    ) -> Result<ledger::Outcome, Unavailable> {
         match self.ask_leader(Task::Write(Box::new(entry))).await? {
             Done::Written(outcome) => Ok(*outcome),
             _ => Err(Unavailable::in_doubt("the leader did some other task")),
         }
-    }
-
-    /// Waits until [`Replica::peek`] shows everything that was acknowledged before this call.
-    pub async fn catch_up(&self) -> Result<(), Unavailable> {
-        self.running()?;
-        let (reader, caught_up) = oneshot::channel();
-        self.readers.send(reader).map_err(Unavailable::because)?;
-        caught_up.await.map_err(Unavailable::because)?
-    }
-
-    /// A linearizable read.
-    pub async fn read<T>(&self, look: impl FnOnce(&Ledger) -> T) -> Result<T, Unavailable> {
-        self.catch_up().await?;
-        Ok(self.peek(look))
     }
 
     /// A read of this replica's own copy, which may be behind. It holds up writes while it runs.
@@ -164,30 +169,26 @@ impl Replica {
         look(&self.machine.applied().state.ledger)
     }
 
-    /// Changes after each batch of entries that this replica applies.
-    pub fn changes(&self) -> watch::Receiver<u64> {
-        self.machine.progress()
-    }
-
-    /// Returns once a majority of the replicas has synced the bytes.
-    pub async fn store_payload(
+    /// Returns once a majority of the replicas has synced the bytes, which only `cycle` can accept.
+    pub(crate) async fn store_payload(
         &self,
         bytes: Bytes,
         purpose: Purpose,
+        cycle: &Cycle,
     ) -> Result<Digest, Unavailable> {
         let membership = self.membership()?;
-        let stored = self
-            .payloads
-            .spread(membership.get_joint_config(), bytes, purpose);
+        let upload = Upload {
+            purpose,
+            destination: Destination::of(cycle),
+            bytes,
+        };
+        let stored = self.payloads.spread(membership.get_joint_config(), upload);
         stored.await.map_err(Unavailable::because)
     }
 
     /// The bytes with this digest, from this replica's disk or else from another's.
-    pub async fn payload(&self, digest: Digest) -> Result<Bytes, Unavailable> {
-        self.payloads
-            .get(digest)
-            .await
-            .map_err(Unavailable::because)
+    pub async fn payload(&self, digest: Digest) -> Result<Bytes, Missing> {
+        self.payloads.look_up(digest).await
     }
 
     /// The newest `limit` records on a shelf that are about these cycles and that `keep` picks,
@@ -203,30 +204,5 @@ impl Replica {
         let top = self.machine.applied().state.archive.top(shelf, keep);
         let found = archive::search(&self.payloads, top, &cycles, limit, keep);
         found.await.map_err(Unavailable::because)
-    }
-
-    /// Confirms the leadership once for all the readers that came since the last time.
-    async fn serve_readers(&self, mut readers: mpsc::UnboundedReceiver<Reader>) {
-        let mut batch = Vec::new();
-        while readers.recv_many(&mut batch, usize::MAX).await > 0 {
-            let result = self.reach_read_index().await;
-            for reader in batch.drain(..) {
-                _ = reader.send(result.clone());
-            }
-        }
-    }
-
-    async fn reach_read_index(&self) -> Result<(), Unavailable> {
-        let Done::MustSee(count) = self.ask_leader(Task::Read).await? else {
-            return Err(Unavailable::because("the leader did some other task"));
-        };
-        let mut progress = self.machine.progress();
-        match timeout(PATIENCE, progress.wait_for(|&applied| applied >= count)).await {
-            Ok(Ok(_)) => Ok(()),
-            _ => Err(Unavailable::because(format!(
-                "replica {} is behind",
-                self.id
-            ))),
-        }
     }
 }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use disk::RealDisk;
 use futures::future::BoxFuture;
 use protocol::calls::MAX_MESSAGE_BYTES;
-use protocol::{Admission, Caller, Error, Grpc, Handler, Role};
+use protocol::{Admission, Caller, Error, Grpc, Handler, Revoked, Role};
 use tokio::net::TcpSocket;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -42,9 +42,12 @@ pub fn run(config: Config) -> anyhow::Result<()> {
 
 async fn serve(config: Config) -> anyhow::Result<()> {
     let addresses = config.addresses()?;
+    let revoked = Revoked::default();
+    let lane =
+        |silence| Grpc::new(&config.identity, silence).map(|it| it.refusing(revoked.clone()));
     let lanes = Lanes {
-        control: Arc::new(Grpc::new(&config.identity, CONTROL_SILENCE)?),
-        bulk: Arc::new(Grpc::new(&config.identity, BULK_SILENCE)?),
+        control: Arc::new(lane(CONTROL_SILENCE)?),
+        bulk: Arc::new(lane(BULK_SILENCE)?),
     };
     let disk = Arc::new(RealDisk::open(&config.state_dir)?);
     let folder = File::open(&config.state_dir)?;
@@ -56,6 +59,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         addresses,
         disk,
         lanes,
+        revoked,
         boot: rand::random(),
         tuning: config.tuning(),
     })
@@ -109,10 +113,7 @@ impl<Clients: Handler> Handler for Front<Clients> {
         if caller.identity.role != Role::Replica {
             return Err(Error::Denied("only a replica replicates".into()));
         }
-        if self
-            .replica
-            .peek(|ledger| ledger.is_revoked(&caller.serial))
-        {
+        if self.replica.revoked.contains(&caller.serial) {
             return Err(Error::Denied("the certificate is revoked".into()));
         }
         Ok(Admission {

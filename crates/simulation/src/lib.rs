@@ -7,6 +7,7 @@
 mod conductor;
 mod faults;
 mod network;
+mod probes;
 mod process;
 mod scheduler;
 mod site;

@@ -93,6 +93,7 @@ impl World {
             end,
         };
         let mut violations = promises::check(&record);
+        violations.extend(self.early_votes);
         violations.extend(outside_their_sets(&record.end, &payloads));
         Verdict {
             violations,

@@ -1,19 +1,20 @@
 //! The machines of one run: starting, stopping and stepping their processes.
 
 use std::cell::OnceCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use disk::SimulatedDisk;
 use jiff::Timestamp;
-use promises::Probe;
+use promises::{Probe, Violation};
 use protocol::{Caller, Client, Error, Handler, Health, History, Identity, Role};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use registry::api::Service;
 use registry::{Front, Lanes, Replica, Surroundings, Tuning};
+use summary::Digest;
 use tokio::task::JoinHandle;
 
 use crate::network::{Arrival, SharedNetwork};
@@ -53,10 +54,12 @@ pub(crate) struct Running {
     process: Process,
     /// Ends with the cause if the process stops by itself.
     main: JoinHandle<String>,
-    started_ns: u64,
+    pub started_ns: u64,
+    /// The payloads that a replica must hold before it votes. Emptied once that has been checked.
+    pub owed: BTreeSet<Digest>,
     pub paused: bool,
     /// Set once a replica has read its disk.
-    server: Rc<OnceCell<(Replica, Front<Service>)>>,
+    pub server: Rc<OnceCell<(Replica, Front<Service>)>>,
 }
 
 /// A simulated exchange. Its processes are `registry-N`, `scheduler-N` and `aN`.
@@ -71,6 +74,9 @@ pub struct World {
     pub(crate) conductor: Process,
     pub(crate) history: Arc<Mutex<String>>,
     pub(crate) probes: Vec<Probe>,
+    /// The payloads that a replica has been seen to acknowledge.
+    pub(crate) saved: BTreeSet<Digest>,
+    pub(crate) early_votes: Vec<Violation>,
     /// What went wrong that no history shows.
     pub(crate) failures: Vec<String>,
     tuning: Tuning,
@@ -102,6 +108,8 @@ impl World {
             conductor: Process::new("conductor", random.random(), Duration::ZERO),
             history: Arc::default(),
             probes: Vec::new(),
+            saved: BTreeSet::new(),
+            early_votes: Vec::new(),
             failures: Vec::new(),
             tuning: Tuning {
                 snapshot_every: [10, 40, 5000][random.random_range(0..3)],
@@ -163,10 +171,12 @@ impl World {
             }
         };
         let started_ns = self.network.lock().stamp_ns();
+        let owed = self.saved.clone();
         self.machine(name).running = Some(Running {
             process,
             main,
             started_ns,
+            owed,
             paused: false,
             server,
         });
@@ -292,8 +302,10 @@ impl World {
             }
             self.kill(&name, Loss::Unsynced);
         }
+        self.check_joiners();
         if (now.as_millis() / TICK.as_millis()).is_multiple_of(PROBE_EVERY_TICKS) {
             self.probe();
+            self.note_saved();
             self.network.lock().cancel_abandoned();
         }
         self.network.lock().now += TICK;
@@ -326,21 +338,6 @@ impl World {
         self.network.lock().handled_by(call, handler.abort_handle());
     }
 
-    fn probe(&mut self) {
-        for (name, machine) in &self.machines {
-            if let (Some(running), Some(health)) = (&machine.running, self.health(name)) {
-                self.probes.push(Probe {
-                    replica: name.clone(),
-                    started_ns: running.started_ns,
-                    answered_ns: self.network.lock().stamp_ns(),
-                    serving: health.serving,
-                    last_index: health.last_log_index,
-                    committed_index: health.committed_index,
-                });
-            }
-        }
-    }
-
     fn surroundings(&mut self, name: &str) -> Surroundings {
         let id = (1..=self.replicas + 1).find(|&id| replica_name(id) == name);
         let socket = self
@@ -357,6 +354,7 @@ impl World {
                 control: socket.clone(),
                 bulk: socket,
             },
+            revoked: Default::default(),
             boot: self.random.random(),
             tuning: self.tuning.clone(),
         }

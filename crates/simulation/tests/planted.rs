@@ -57,6 +57,11 @@ fn a_vote_after_a_rollback_is_caught() {
     assert_caught(Bug::VoteAfterWipe, Promise::Recovery);
 }
 
+#[test]
+fn a_vote_before_the_payloads_are_back_is_caught() {
+    assert_caught(Bug::VoteBeforePayloads, Promise::Recovery);
+}
+
 /// For a bug whose moment is too brief for random faults to find soon.
 fn assert_caught_in(scenario: fn(&mut World), bug: Bug, promise: Promise) {
     let play = |bug| {

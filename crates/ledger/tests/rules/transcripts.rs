@@ -179,6 +179,7 @@ impl Player {
                 serial: serial.into(),
                 expires: jiff::Timestamp::MAX,
                 note: "lost".into(),
+                notice: None,
             }),
             [order, area] => Command::SetStanding(SetStanding {
                 area: area.into(),

@@ -8,6 +8,7 @@ mod reads;
 mod retry;
 mod session;
 mod survey;
+mod vetting;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -24,8 +25,9 @@ pub use session::Session;
 pub use survey::Survey;
 
 use crate::calls::{Call, Message, Offer};
-use crate::{Credentials, Error, Grpc, Transport};
+use crate::{Credentials, Error, Transport};
 use retry::Replicas;
+use vetting::Vetted;
 
 /// Generous, since pings already move calls away from a silent replica.
 const SILENCE: Duration = Duration::from_secs(6);
@@ -81,7 +83,7 @@ impl Client {
                 "the replica address {address:?} is not HOST:PORT"
             );
         }
-        let transport = Arc::new(Grpc::new(&connection.identity, SILENCE)?);
+        let transport = Arc::new(Vetted::new(connection)?);
         let name = connection.identity.holder()?.identity.name;
         let history = connection.history.as_ref();
         let history = history.map(|path| History::file(path, &name)).transpose()?;

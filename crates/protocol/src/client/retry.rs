@@ -15,11 +15,13 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::calls::{Call, Message, Ping};
+use crate::calls::{Call, Message, Ping, Watch};
 use crate::{Error, Health, Transport};
 
 /// How long a call waits before its replica is pinged, and the time between pings.
 const PING_AFTER: Duration = Duration::from_millis(400);
+/// The same for an area's poll. The whole fleet is always in one, and no schedule waits for it.
+const PING_POLL_AFTER: Duration = Duration::from_secs(1);
 /// How long a ping waits before other replicas are asked. It doubles with each move of a call.
 const PATIENCE: Duration = Duration::from_millis(400);
 /// Sooner than the others are, so that after an election a client usually stays where it is.
@@ -126,19 +128,23 @@ impl Replicas {
         moves: u32,
     ) -> Result<Result<Bytes, Error>, usize> {
         let stretch = 1 << moves.min(4);
+        let ping_after = match method {
+            Watch::METHOD => PING_POLL_AFTER,
+            _ => PING_AFTER,
+        };
         tokio::select! {
             biased;
             reply = self.transport.call(self.address(home), method, body) => Ok(reply),
-            next = self.find_better(home, PATIENCE * stretch) => Err(next),
+            next = self.find_better(home, ping_after, PATIENCE * stretch) => Err(next),
             () = sleep(ATTEMPT_LIMIT * stretch) => Err(home + 1),
         }
     }
 
     /// Waits until another replica says that it serves before the home replica does, though that
     /// one has a head start. A cluster that is slow all over therefore moves no one.
-    async fn find_better(&self, home: usize, head_start: Duration) -> usize {
+    async fn find_better(&self, home: usize, every: Duration, head_start: Duration) -> usize {
         loop {
-            sleep(PING_AFTER).await;
+            sleep(every).await;
             let race = (0..self.order.len()).map(|step| {
                 Box::pin(async move {
                     if step == 0 {

@@ -33,7 +33,7 @@ impl Survey {
         self.best()?.leader
     }
 
-    /// The live schedulers. The first has been alive longest, and is the active one.
+    /// The live schedulers. The first is the active one.
     pub fn schedulers(&self) -> &[String] {
         self.best().map_or(&[], |health| &health.schedulers)
     }

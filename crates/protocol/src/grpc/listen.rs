@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tonic::body::Body;
 
-use super::tls::{Keys, Reloading};
+use super::tls::{Keys, Reloading, holder};
 use super::{CONNECTION_WINDOW, FRAME_BYTES, Raw, STREAM_WINDOW, to_status};
 use crate::{Caller, Credentials, Error, Handler, Identity};
 
@@ -77,9 +77,7 @@ async fn converse(
 ) -> anyhow::Result<()> {
     socket.set_nodelay(true)?;
     let stream = timeout(HANDSHAKE_LIMIT, tls.accept(socket)).await??;
-    let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
-    let certificate = chain.first().context("no certificate")?;
-    let caller = Arc::new(Caller::from_certificate(certificate)?);
+    let caller = Arc::new(holder(stream.get_ref().1)?);
     let quota = (quotas.lock().expect("no holder panics"))
         .entry(caller.identity.clone())
         .or_insert_with(|| Arc::new(Semaphore::new(CONNECTIONS_AN_IDENTITY)))

@@ -9,9 +9,9 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
 use rustls::version::TLS13;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, CommonState, RootCertStore, ServerConfig};
 
-use crate::{Credentials, pki};
+use crate::{Caller, Credentials, pki};
 
 /// Builds the settings `T` again whenever the identity's file has changed.
 pub struct Reloading<T> {
@@ -53,6 +53,12 @@ fn fingerprint(credentials: &Credentials) -> Fingerprint {
 fn load<T>(credentials: &Credentials, build: fn(Keys) -> Result<T>) -> Result<Arc<T>> {
     let settings = Keys::read(credentials).and_then(build).map(Arc::new);
     settings.with_context(|| format!("the identity in {}", credentials.0.display()))
+}
+
+/// Who is at the far end of a connection.
+pub fn holder(connection: &CommonState) -> Result<Caller> {
+    let chain = connection.peer_certificates().unwrap_or_default();
+    Caller::from_certificate(chain.first().context("no certificate")?)
 }
 
 pub struct Keys {

@@ -11,7 +11,7 @@ fn roles(method: Method) -> &'static [Role] {
     use Method::*;
     use Role::*;
     match method {
-        Ping => &Role::ALL,
+        Ping | ListRevocations => &Role::ALL,
         Start | Declare | Withdraw | Submit | Switch | Report => &[Area],
         Publish => &[Scheduler],
         Delay | Close | Skip => &[Scheduler, Admin],
@@ -47,7 +47,7 @@ impl Visit<'_> {
     /// Reads this replica's own copy on the caller's behalf.
     pub fn peek<T>(self, look: impl FnOnce(&Ledger) -> Result<T, Error>) -> Result<T, Error> {
         self.replica.peek(|ledger| {
-            self.check_certificate(ledger)?;
+            self.check_certificate()?;
             self.check_enrolled(ledger)?;
             look(ledger)
         })
@@ -67,9 +67,9 @@ impl Visit<'_> {
         }
     }
 
-    pub fn check_certificate(self, ledger: &Ledger) -> Result<(), Error> {
+    pub fn check_certificate(self) -> Result<(), Error> {
         let serial = &self.caller.serial;
-        allow(!ledger.is_revoked(serial), || {
+        allow(!self.replica.revoked.contains(serial), || {
             format!("certificate {serial} is revoked")
         })
     }

@@ -88,7 +88,7 @@ impl Limits {
 fn cost(method: Method) -> f64 {
     use Method::*;
     match method {
-        Ping | Watch | WatchFleet | Receive | ReadSetpoints => 1.0,
+        Ping | ListRevocations | Watch | WatchFleet | Receive | ReadSetpoints => 1.0,
         _ => 10.0,
     }
 }

@@ -7,10 +7,7 @@ mod reads;
 mod schedulers;
 mod schedules;
 mod upkeep;
-mod waiters;
 mod writes;
-
-use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -19,11 +16,10 @@ use ledger::Command;
 use protocol::calls::{Call, Message, Method};
 use protocol::{Admission, Caller, Error, Handler};
 
-use crate::{Replica, Unavailable};
+use crate::{Missing, Replica, Unavailable};
 use limits::{Limits, Use};
 use schedulers::Schedulers;
 use schedules::Schedules;
-use waiters::Waiters;
 
 /// Answers the calls of `registry.proto` at one replica.
 pub struct Service {
@@ -31,7 +27,6 @@ pub struct Service {
     /// Stamps entries with the time of day.
     clock: fn() -> Timestamp,
     limits: Limits,
-    waiters: Arc<Waiters>,
     schedules: Schedules,
     schedulers: Schedulers,
 }
@@ -45,10 +40,8 @@ struct Visit<'a> {
 }
 
 impl Service {
-    /// Must be called within a tokio runtime.
     pub fn new(replica: Replica, clock: fn() -> Timestamp) -> Self {
         Self {
-            waiters: Waiters::start(replica.clone()),
             replica,
             clock,
             limits: Limits::default(),
@@ -108,6 +101,7 @@ impl<'a> Visit<'a> {
             Method::Publish => run(body, move |call| self.publish(call)),
             Method::Skip => run(body, move |call| self.commit(call, Command::Skip)),
             Method::Ping => run(body, move |call| self.ping(call)),
+            Method::ListRevocations => run(body, move |call| self.list_revocations(call)),
             Method::Watch => run(body, move |call| self.watch(call)),
             Method::WatchFleet => run(body, move |call| self.watch_fleet(call)),
             Method::ReadFrozen => run(body, move |call| self.read_frozen(call)),
@@ -147,6 +141,15 @@ impl From<Unavailable> for Error {
         match unavailable.in_doubt {
             true => Self::Unknown(unavailable.reason),
             false => Self::Unavailable(unavailable.reason),
+        }
+    }
+}
+
+impl From<Missing> for Error {
+    fn from(missing: Missing) -> Self {
+        match missing {
+            Missing::ForNow(_) => Self::Unavailable(missing.to_string()),
+            Missing::ForGood(_) => Self::NotFound(missing.to_string()),
         }
     }
 }

@@ -1,62 +1,87 @@
 //! Reads of the ledger, the archive and summaries.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use futures::future::try_join_all;
-use ledger::{AreaView, Frozen, Overview, Record, Rule, Shelf};
+use ledger::{AreaView, Frozen, Ledger, Overview, Record, Rule, Shelf};
 use protocol::calls::{
-    Cycles, Events, Fetch, ListCycles, ListEvents, ListReports, ListVersions, MAX_FETCH,
-    MAX_LISTED, Payloads, Ping, ReadFrozen, Reports, Versions, Watch, WatchFleet,
+    Cycles, Events, Fetch, ListCycles, ListEvents, ListReports, ListRevocations, ListVersions,
+    MAX_FETCH, MAX_LISTED, Payloads, Ping, ReadFrozen, Reports, Revocations, Versions, Watch,
+    WatchFleet,
 };
 use protocol::{Error, Health, Role, Span};
 use summary::Summary;
+use tokio::time::timeout;
 
 use super::Visit;
 use super::limits::Use;
-use super::waiters::Topic;
+use crate::consensus::Topic;
 
 const CHARGE_EVERY: usize = 1000;
+const MAX_WAIT: Duration = Duration::from_mins(1);
 
 impl Visit<'_> {
     pub async fn ping(self, _: Ping) -> Result<Health, Error> {
-        self.replica.peek(|ledger| self.check_certificate(ledger))?;
+        self.check_certificate()?;
         let identity = &self.caller.identity;
         let scheduler = (identity.role == Role::Scheduler).then_some(&*identity.name);
+        let schedulers = self.replica.peek(|ledger| {
+            let last = ledger.last_ended().and_then(|it| it.schedule.as_ref());
+            (self.service.schedulers).alive(scheduler, last.map(|it| &*it.scheduler))
+        });
         Ok(Health {
-            schedulers: self.service.schedulers.alive(scheduler),
+            schedulers,
             ..self.replica.health()
         })
     }
 
-    /// One barrier before the wait is enough: the replica's copy only moves on from there.
+    /// Any caller may have these, since a client needs them before it can trust a replica.
+    pub async fn list_revocations(self, _: ListRevocations) -> Result<Revocations, Error> {
+        let notices = self.replica.revoked.notices();
+        Ok(Revocations { notices })
+    }
+
     pub async fn watch(self, call: Watch) -> Result<AreaView, Error> {
         let area = &call.area;
-        self.read(|ledger| self.check_reads(ledger, area)).await?;
-        let (topic, waiters) = (Topic::Area(area.clone()), &self.service.waiters);
-        waiters.wait(topic, call.after, call.wait_ms).await;
+        let check = |ledger: &Ledger| self.check_reads(ledger, area);
+        self.wait(check, Topic::Area(area), call.after, call.wait_ms)
+            .await?;
         self.peek(|ledger| {
-            self.check_reads(ledger, area)?;
+            check(ledger)?;
             ledger.view(area).ok_or_else(not_begun)
         })
     }
 
     pub async fn watch_fleet(self, call: WatchFleet) -> Result<Overview, Error> {
-        self.read(|ledger| {
-            (ledger.cycle_revision() > 0)
-                .then_some(())
-                .ok_or_else(not_begun)
-        })
-        .await?;
         let topic = match call.gate_only {
             true => Topic::Gate,
             false => Topic::Anything,
         };
-        let waiters = &self.service.waiters;
-        waiters.wait(topic, call.after, call.wait_ms).await;
+        let check = |ledger: &Ledger| ledger.cycle().map(drop).ok_or_else(not_begun);
+        self.wait(check, topic, call.after, call.wait_ms).await?;
         self.peek(|ledger| {
             let overview = ledger.overview(|area| self.may_read(ledger, area));
             overview.ok_or_else(not_begun)
         })
+    }
+
+    /// Waits for a change, unless the caller fails `check`. Later peeks are then linearizable.
+    ///
+    /// The barrier passes during the wait, so that a change is usually answered with no round trip.
+    async fn wait(
+        self,
+        check: impl Fn(&Ledger) -> Result<(), Error>,
+        topic: Topic<'_>,
+        after: u64,
+        wait_ms: u32,
+    ) -> Result<(), Error> {
+        let barrier = self.replica.barrier()?;
+        if self.peek(check).is_ok() {
+            let limit = Duration::from_millis(wait_ms.into()).min(MAX_WAIT);
+            _ = timeout(limit, self.replica.machine.wait(topic, after)).await;
+        }
+        Ok(barrier.pass().await?)
     }
 
     pub async fn read_frozen(self, call: ReadFrozen) -> Result<Frozen, Error> {

@@ -15,8 +15,11 @@ const ALIVE_FOR: Duration = Duration::from_millis(1500);
 pub struct Schedulers(Mutex<Vec<(String, Instant)>>);
 
 impl Schedulers {
-    /// Notes a ping from the scheduler `from`, if any, and lists the live ones.
-    pub fn alive(&self, from: Option<&str>) -> Vec<String> {
+    /// Notes a ping from the scheduler `from`, if any, and lists the live ones, the active one first.
+    ///
+    /// That is the one that published last. Replicas differ on which has been alive longest, so by
+    /// that rule alone a change of leader could start a second solve beside the first.
+    pub fn alive(&self, from: Option<&str>, publisher: Option<&str>) -> Vec<String> {
         let mut alive = self.0.lock().expect("no holder panics");
         alive.retain(|(_, heard)| heard.elapsed() < ALIVE_FOR);
         if let Some(from) = from {
@@ -25,6 +28,8 @@ impl Schedulers {
                 None => alive.push((from.to_owned(), Instant::now())),
             }
         }
-        alive.iter().map(|(name, _)| name.clone()).collect()
+        let mut names: Vec<_> = alive.iter().map(|(name, _)| name.clone()).collect();
+        names.sort_by_key(|name| Some(&**name) != publisher);
+        names
     }
 }

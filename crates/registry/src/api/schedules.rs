@@ -14,7 +14,8 @@ use summary::{Basis, Digest, Schedule, ScheduleId};
 use tokio::sync::OnceCell;
 
 use super::Visit;
-use crate::{Purpose, Replica};
+use crate::Replica;
+use crate::payloads::Purpose;
 
 const CACHED: usize = 4;
 const CHECKS_AT_ONCE: usize = 16;
@@ -63,7 +64,7 @@ impl Visit<'_> {
         let stored = async {
             Ok(self
                 .replica
-                .store_payload(payload, Purpose::Schedule)
+                .store_payload(payload, Purpose::Schedule, &frozen.cycle)
                 .await?)
         };
         let checked = check_every_set(self.replica, &schedule);

@@ -9,7 +9,7 @@ use crate::Unavailable;
 
 impl Visit<'_> {
     pub async fn form(self, Form { members }: Form) -> Result<Done, Error> {
-        self.peek(|_| Ok(()))?;
+        self.check_certificate()?;
         let formed = self.replica.form_cluster(members).await;
         // It fails while a replica has yet to start, so it is worth repeating.
         formed.map_err(|error| Error::Unknown(format!("{error:#}")))?;
@@ -35,7 +35,10 @@ impl Visit<'_> {
 
     /// The cluster may have no leader until this is done, so it is checked and logged here first.
     pub async fn force_join(self, ForceJoin { note }: ForceJoin) -> Result<Done, Error> {
-        self.peek(|_| Ok(()))?;
+        self.check_certificate()?;
+        // This replica's own log may be too old to hold the caller's revocation.
+        self.replica.learn_revocations().await.map_err(explain)?;
+        self.check_certificate()?;
         let note = &note[..note.floor_char_boundary(MAX_TEXT_BYTES)];
         let (id, by) = (self.replica.id, &self.caller.identity);
         tracing::warn!(%by, note, "told to join without waiting for the other replicas");

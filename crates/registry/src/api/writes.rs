@@ -1,16 +1,16 @@
 //! The calls that end in a log entry, apart from publishing.
 
 use ledger::{
-    Close, Command, Declare, Entry, Frozen, Reply, Report, Rule, Start, Submit, Switch,
-    Verification, Version, Withdraw,
+    Close, Command, Cycle, Declare, Entry, Frozen, Ledger, Reply, Report, Rule, Start, Submit,
+    Switch, Verification, Version, Withdraw,
 };
 use protocol::calls::{Done, ListReports, Upload};
 use protocol::{Error, Span};
-use summary::Summary;
+use summary::{Digest, Summary};
 
 use super::Visit;
 use super::access::allow;
-use crate::Purpose;
+use crate::payloads::Purpose;
 
 impl Visit<'_> {
     pub async fn propose(self, command: Command) -> Result<Reply, Error> {
@@ -60,24 +60,48 @@ impl Visit<'_> {
         self.check_is(&area)?;
         let (start, count) = (periods[0].start, periods.len() as u32);
         let errors = periods.into_iter().map(|period| period.error_mva);
+        let bytes = payload.len() as u64;
+        let cycle = self.cycle_from(submission.cycle).await?;
+        let may_accept =
+            (cycle.number, cycle.start, cycle.closed_at) == (submission.cycle, start, None);
+        let digest = match may_accept {
+            // A majority holds the bytes before the log hears of them.
+            true => {
+                (self
+                    .replica
+                    .store_payload(payload, Purpose::Summary, &cycle))
+                .await?
+            }
+            // No gate opens again, so the log will refuse it, or find it a repeat.
+            false => Digest::of(&payload),
+        };
         let version = Version {
             number: submission.version,
             cycle: submission.cycle,
             ties: submission.ties,
             terms: submission.terms,
-            bytes: payload.len() as u64,
+            bytes,
             quality,
             start,
             periods: count,
             error_mva: errors.fold(0.0, f64::max),
-            // A majority holds the bytes before the log hears of them.
-            digest: self
-                .replica
-                .store_payload(payload, Purpose::Summary)
-                .await?,
+            digest,
         };
         let submit = Submit { stamp, version };
         self.commit(submit, Command::Submit).await
+    }
+
+    /// The present cycle, provided that it is this one or a later one.
+    async fn cycle_from(self, first: u64) -> Result<Cycle, Error> {
+        let look = |ledger: &Ledger| {
+            let cycle = ledger.cycle().filter(|cycle| cycle.number >= first);
+            let early = || Rule::Cycle.refuse(format_args!("cycle {first} has not opened"));
+            Ok(cycle.ok_or_else(early)?.clone())
+        };
+        match self.peek(look) {
+            Ok(cycle) => Ok(cycle),
+            Err(_) => self.read(look).await,
+        }
     }
 
     pub async fn switch(self, switch: Switch) -> Result<Done, Error> {

@@ -1,21 +1,23 @@
 //! All of a replica's Raft state as one value: what its log file holds, and what recovery copies.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 
 use bytes::Bytes;
 use disk::{Disk, Format, Log};
+use ledger::Record;
 use openraft::alias::{SnapshotMetaOf, SnapshotOf};
 use openraft::{BasicNode, EntryPayload};
 use serde::{Deserialize, Serialize};
+use summary::Digest;
 
-use super::{Entry, LOG_FILE, LogId, Membership, Types};
+use super::{Entry, LOG_FILE, LogId, Membership, State, Types};
 use crate::recovery::rule::{Ballot, Position, ReplicaId};
 
 /// The version covers the layout of the ledger, its entries and its records too.
 pub const FORMAT: Format = Format {
     name: "registry log",
-    version: 1,
+    version: 2,
 };
 
 /// The encoded state machine, and where in the log it stands.
@@ -114,6 +116,28 @@ impl Image {
                 },
                 index,
             })
+    }
+
+    /// The state after all its entries, committed or not, and the payloads on none of its pages.
+    pub fn replay(&self) -> io::Result<(State, Vec<Digest>)> {
+        let snapshot = self.snapshot.as_ref().map(|it| State::decode(&it.state));
+        let mut state = snapshot.transpose()?.unwrap_or_default();
+        let mut payloads: Vec<_> = state.archive.recent_payloads().collect();
+        // Only the ledger knows which of the entries were accepted.
+        for entry in &self.entries {
+            if let EntryPayload::Normal(proposal) = &entry.payload {
+                let mut records = Vec::new();
+                _ = state.ledger.apply(proposal.0.clone(), &mut records);
+                payloads.extend(records.iter().filter_map(Record::payload));
+            }
+        }
+        Ok((state, payloads))
+    }
+
+    /// One set, or two while they are being changed.
+    pub fn voters(&self) -> Vec<BTreeSet<ReplicaId>> {
+        let voters = self.membership().map(|it| it.get_joint_config().clone());
+        voters.unwrap_or_default()
     }
 
     /// The latest membership, committed or not.

@@ -3,17 +3,19 @@
 //! One file means that a snapshot, the purge that goes with it, and a log copied in recovery each
 //! take effect in one atomic step. Snapshots keep it to a few thousand entries.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 use std::io;
 use std::ops::RangeBounds;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use disk::{Disk, Log, offload};
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 use planted::Bug;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
 
 use super::image::{Change, FORMAT};
 use super::{Entry, Image, LogId, Snapshot, Types, Vote, addresses_of, ballot_of};
@@ -23,6 +25,10 @@ use crate::recovery::rule::{Answer, ReplicaId};
 pub const LOG_FILE: &str = "raft.log";
 
 const MAX_BATCH: usize = 1024;
+/// An election is given this long, and as long again as this many syncs of the ballot would take.
+/// With a fixed time, slow disks would let each election be overtaken by the next, for ever.
+const ELECTION: Duration = Duration::from_millis(300);
+const ELECTION_SYNCS: u32 = 3;
 
 /// A change to the file, and whom to tell once it is durable.
 type Write = (Change, Box<dyn FnOnce() + Send>);
@@ -39,6 +45,8 @@ struct Memory {
     purged: Option<LogId>,
     /// The ballot in the image, and whether it is known to have won.
     vote: Vote,
+    /// Until when the election of that ballot is left to run. `None` while it is being saved.
+    voting_until: Option<Instant>,
 }
 
 impl Memory {
@@ -46,6 +54,7 @@ impl Memory {
         Self {
             purged: image.snapshot_end(),
             vote: Vote::new(image.ballot.term, image.ballot.candidate),
+            voting_until: Some(Instant::now() + ELECTION),
             image,
         }
     }
@@ -108,12 +117,24 @@ impl LogStore {
     /// This replica's answer to one that is starting.
     pub fn answer(&self, running: bool) -> Answer {
         let image = self.image();
-        let voters = image.membership().map(|it| it.get_joint_config().clone());
         Answer {
             running,
             ballot: image.ballot,
             last: image.last(),
-            voters: voters.unwrap_or_default(),
+            voters: image.voters(),
+        }
+    }
+
+    pub fn voters(&self) -> Vec<BTreeSet<ReplicaId>> {
+        self.memory().image.voters()
+    }
+
+    /// Whether the election that this replica last voted in may still be under way.
+    pub fn is_voting(&self) -> bool {
+        let memory = self.memory();
+        match memory.voting_until {
+            Some(until) => !memory.vote.committed && Instant::now() < until,
+            None => true,
         }
     }
 
@@ -228,11 +249,14 @@ impl RaftLogStorage<Types> for LogStore {
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         let ballot = ballot_of(vote);
         if ballot != self.memory().image.ballot {
+            let began = Instant::now();
             self.change_durably(|memory| {
-                memory.image.ballot = ballot;
+                (memory.image.ballot, memory.voting_until) = (ballot, None);
                 Change::Ballot(ballot)
             })
             .await?;
+            let allowed = ELECTION + began.elapsed() * ELECTION_SYNCS;
+            self.memory().voting_until = Some(Instant::now() + allowed);
         }
         self.memory().vote = *vote;
         Ok(())

@@ -1,17 +1,20 @@
 //! The replicated state: the ledger, and the archive of what it has recorded.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
-use ledger::Ledger;
+use ledger::{Command, Ledger, Record};
 use openraft::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder};
+use protocol::Revoked;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use super::waiters::Waiters;
 use super::{Entry, LogId, LogStore, Snapshot, Types};
 use crate::archive::Archive;
 use crate::payloads::Payloads;
@@ -27,6 +30,12 @@ impl State {
     pub fn decode(bytes: &[u8]) -> io::Result<Self> {
         postcard::from_bytes(bytes).map_err(io::Error::other)
     }
+
+    pub fn tell_revocations(&self, revoked: &Revoked) {
+        for revoke in self.ledger.revocations() {
+            revoked.insert(revoke.serial.clone(), revoke.notice.clone());
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -34,6 +43,8 @@ pub struct Machine {
     applied: Arc<RwLock<Applied>>,
     /// How many entries have been applied.
     progress: watch::Sender<u64>,
+    pub waiters: Arc<Waiters>,
+    revoked: Revoked,
     log: LogStore,
     payloads: Arc<Payloads>,
     page_bytes: usize,
@@ -47,10 +58,17 @@ pub struct Applied {
 
 impl Machine {
     /// An empty machine. Raft installs the log's snapshot in it when it starts.
-    pub fn new(log: LogStore, payloads: Arc<Payloads>, page_bytes: usize) -> Self {
+    pub fn new(
+        log: LogStore,
+        payloads: Arc<Payloads>,
+        revoked: Revoked,
+        page_bytes: usize,
+    ) -> Self {
         Self {
             applied: Arc::default(),
             progress: watch::Sender::new(0),
+            waiters: Arc::default(),
+            revoked,
             log,
             payloads,
             page_bytes,
@@ -69,7 +87,12 @@ impl Machine {
         self.applied.write().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn apply_entry(&self, entry: Entry) -> io::Result<Option<ledger::Outcome>> {
+    /// Adds to `changed` the area of each event.
+    fn apply_entry(
+        &self,
+        entry: Entry,
+        changed: &mut BTreeSet<Option<String>>,
+    ) -> io::Result<Option<ledger::Outcome>> {
         let Applied { meta, state } = &mut *self.applied_mut();
         meta.last_log_id = Some(entry.log_id);
         match entry.payload {
@@ -81,8 +104,15 @@ impl Machine {
             }
             EntryPayload::Normal(proposal) => {
                 let mut records = Vec::new();
+                let revokes = matches!(proposal.0.command, Command::Revoke(_));
                 let outcome = state.ledger.apply(proposal.0, &mut records);
+                if revokes {
+                    state.tell_revocations(&self.revoked);
+                }
                 for record in records {
+                    if let Record::Event(event) = &record {
+                        changed.insert(event.area.clone());
+                    }
                     for page in state.archive.push(record, self.page_bytes)? {
                         self.payloads.local.keep_page(page);
                     }
@@ -92,9 +122,12 @@ impl Machine {
         }
     }
 
-    fn announce_progress(&self) {
+    fn announce(&self, changed: impl IntoIterator<Item = Option<String>>) {
         let count = self.applied().meta.last_log_id.next_index();
         self.progress.send_replace(count);
+        for area in changed {
+            self.waiters.wake(area.as_deref());
+        }
     }
 }
 
@@ -111,13 +144,14 @@ impl RaftStateMachine<Types> for Machine {
     where
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
+        let mut changed = BTreeSet::new();
         while let Some((entry, responder)) = entries.try_next().await? {
-            let outcome = self.apply_entry(entry)?;
+            let outcome = self.apply_entry(entry, &mut changed)?;
             if let Some(responder) = responder {
                 responder.send(outcome);
             }
         }
-        self.announce_progress();
+        self.announce(changed);
         Ok(())
     }
 
@@ -137,8 +171,9 @@ impl RaftStateMachine<Types> for Machine {
                 .save_snapshot(Snapshot { meta, state: bytes })
                 .await?;
         }
+        state.tell_revocations(&self.revoked);
         *self.applied_mut() = Applied { meta, state };
-        self.announce_progress();
+        self.announce([None]);
         Ok(())
     }
 

@@ -5,6 +5,7 @@ mod log_store;
 mod machine;
 mod network;
 mod supervisor;
+mod waiters;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,13 +21,14 @@ pub use log_store::{LOG_FILE, LogStore};
 pub use machine::{Machine, State};
 pub use network::{Append, Appended};
 pub use supervisor::{is_led, supervise};
+pub use waiters::Topic;
 
 use crate::Tuning;
 use crate::peers::Peers;
 use crate::recovery::rule::{Ballot, ReplicaId};
 
-/// A follower stands by its leader for this long after it last heard from it. It then waits from
-/// half as long to as long again before it campaigns, so a dead leader costs 1.05 to 1.4 s.
+/// A follower stands by its leader for this long after it last heard from it. A dead leader costs
+/// that, and the moment until the first follower next looks.
 pub const LEASE: Duration = Duration::from_millis(700);
 const HEARTBEAT: Duration = Duration::from_millis(70);
 
@@ -69,6 +71,7 @@ pub async fn start(
         heartbeat_interval: HEARTBEAT.as_millis() as u64,
         election_timeout_min: lease / 2,
         election_timeout_max: lease,
+        enable_elect: false,
         enable_pre_vote: Some(true),
         enable_leader_restore: Some(false),
         // A leader that sends but can't hear falls silent, so that the others can replace it.

@@ -1,18 +1,27 @@
-//! Watches a running Raft: renews a ballot that a new boot has made void, and notices a failure.
+//! Watches a running Raft: stands for election when no leader is heard or a new boot has made its
+//! ballot void, and notices a failure.
 
 use std::io;
+use std::ops::Range;
+use std::time::Duration;
 
 use openraft::Instant;
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::Fatal;
 use openraft::raft::VoteRequest;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tokio::time::sleep;
 
-use super::{LEASE, LogId, Raft, Types, Vote, addresses_of, ballot_of};
+use super::{LEASE, LogId, LogStore, Raft, Types, Vote, addresses_of, ballot_of};
 use crate::peers::Peers;
 use crate::recovery::rule::Ballot;
 
+/// Random, so that followers who lose their leader together seldom stand together.
+const LOOK_EVERY: Range<Duration> = Duration::from_millis(100)..Duration::from_millis(400);
+
 /// Runs until Raft stops, and returns why it did.
-pub async fn supervise(raft: &Raft, peers: &Peers) -> io::Error {
+pub async fn supervise(raft: &Raft, peers: &Peers, log: &LogStore, seed: u64) -> io::Error {
     let renewing = async {
         loop {
             if let Err(error) = renew(raft, peers.void_ballot().await).await {
@@ -24,6 +33,7 @@ pub async fn supervise(raft: &Raft, peers: &Peers) -> io::Error {
         biased;
         error = failure(raft, peers) => error,
         error = renewing => error,
+        error = stand_when_unled(raft, log, seed) => error,
     };
     io::Error::other(format!("Raft has stopped: {error}"))
 }
@@ -32,12 +42,30 @@ pub async fn supervise(raft: &Raft, peers: &Peers) -> io::Error {
 pub fn is_led(raft: &Raft) -> bool {
     let metrics = raft.metrics();
     let metrics = metrics.borrow_watched();
-    let contact = if metrics.state.is_leader() {
-        metrics.last_quorum_acked
-    } else {
-        metrics.last_leader_contact
+    let is_alone = || metrics.membership_config.voter_ids().eq([metrics.id]);
+    let contact = match metrics.state.is_leader() {
+        true if is_alone() => return true,
+        true => metrics.last_quorum_acked,
+        false => metrics.last_leader_contact,
     };
     contact.is_some_and(|at| at.elapsed() < LEASE)
+}
+
+/// Takes the place of openraft's election timer, which makes no allowance for slow disks, and
+/// leaves the cluster idle for a whole timeout once the lease has run out.
+async fn stand_when_unled(raft: &Raft, log: &LogStore, seed: u64) -> Fatal<Types> {
+    let mut random = StdRng::seed_from_u64(seed);
+    loop {
+        sleep(random.random_range(LOOK_EVERY)).await;
+        let leads = raft.server_metrics().borrow_watched().state.is_leader();
+        // A leader needs the library's timer, to end a hand-over that has failed.
+        raft.runtime_config().elect(leads);
+        if !(leads || is_led(raft) || log.is_voting())
+            && let Err(error) = raft.trigger().elect(true).await
+        {
+            return error;
+        }
+    }
 }
 
 /// Gives up a void ballot and stands again, which forgets every vote and acknowledgement counted

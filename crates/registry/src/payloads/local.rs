@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 use summary::Digest;
 use tokio::sync::Semaphore;
 
+use super::Destination;
+
 /// The folder of payloads, within a replica's state folder.
 pub const PAYLOAD_FOLDER: &str = "payloads";
 /// How many bytes of summaries go to the disk at once. A sync of the log waits behind all of them.
@@ -26,6 +28,14 @@ pub enum Purpose {
     Summary,
     /// May use the reserve, apart from a last quarter that is kept for the log.
     Schedule,
+}
+
+/// A payload that no entry names yet.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Upload {
+    pub purpose: Purpose,
+    pub destination: Destination,
+    pub bytes: Bytes,
 }
 
 pub struct LocalPayloads {
@@ -74,6 +84,21 @@ impl LocalPayloads {
 
     /// Saves a payload durably under its own hash, and returns that.
     pub async fn put(&self, bytes: Bytes, purpose: Purpose) -> io::Result<Digest> {
+        self.save(bytes, purpose, None).await
+    }
+
+    /// [`Self::put`], for a payload that is removed again unless its cycle accepts it.
+    pub async fn put_upload(&self, upload: Upload) -> io::Result<Digest> {
+        let destination = Some(upload.destination);
+        self.save(upload.bytes, upload.purpose, destination).await
+    }
+
+    async fn save(
+        &self,
+        bytes: Bytes,
+        purpose: Purpose,
+        destination: Option<Destination>,
+    ) -> io::Result<Digest> {
         let weight = bytes.len().clamp(LEAST_WRITE_BYTES, WRITING_BYTES) as u32;
         let (keep_free, _turn) = match purpose {
             Purpose::Summary => (
@@ -89,6 +114,7 @@ impl LocalPayloads {
                 return Err(io::Error::new(ErrorKind::StorageFull, message));
             }
             let digest = Digest::of(&bytes);
+            destination.map_or(Ok(()), |it| it.note(disk, digest))?;
             let _only_writer = shards[usize::from(digest.0[0])].lock();
             if Bug::PayloadAcknowledgedBeforeSync.is_planted() {
                 return disk

@@ -1,33 +1,33 @@
 //! Summaries and schedules, which are content-addressed and stay out of the log.
 
+mod fetch;
 mod local;
 mod repair;
 mod spread;
+mod stocktake;
+mod uploads;
 
-use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::AtomicBool;
 
-use bytes::Bytes;
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use summary::Digest;
-use tokio::time::timeout;
-
-pub use local::{LocalPayloads, PAYLOAD_FOLDER, Purpose, payload_path, read};
+pub use fetch::{Holding, Missing};
+pub use local::{LocalPayloads, PAYLOAD_FOLDER, Purpose, Upload, payload_path, read};
 pub use repair::Repair;
+pub use stocktake::Stocktake;
+pub use uploads::Destination;
 
-use crate::peers::{Peers, Request, Response};
+use crate::consensus::LogStore;
+use crate::peers::Peers;
 use crate::recovery::rule::ReplicaId;
 use spread::Traffic;
 
-/// How long one replica is given to supply a payload before the next is asked as well.
-const FETCH_PATIENCE: Duration = Duration::from_millis(100);
-
 pub struct Payloads {
     pub local: LocalPayloads,
+    /// Set once this replica has fetched all that it may have lost before it started.
+    pub recovered: AtomicBool,
     me: ReplicaId,
     peers: Arc<Peers>,
+    log: LogStore,
     traffic: Traffic,
 }
 
@@ -36,52 +36,16 @@ impl Payloads {
         me: ReplicaId,
         local: LocalPayloads,
         peers: Arc<Peers>,
+        log: LogStore,
         spreading_bytes: usize,
     ) -> Self {
         Self {
             local,
+            recovered: AtomicBool::new(false),
             me,
             peers,
+            log,
             traffic: Traffic::new(spreading_bytes),
-        }
-    }
-
-    /// A payload's bytes. One that is missing or damaged here is fetched, and saved again.
-    pub async fn get(&self, digest: Digest) -> io::Result<Bytes> {
-        if let Ok(Some(bytes)) = self.local.get(digest).await {
-            return Ok(bytes);
-        }
-        let bytes = self.fetch(digest).await?;
-        if let Err(error) = self.local.put(bytes.clone(), Purpose::Summary).await {
-            tracing::warn!(%digest, %error, "a fetched payload could not be saved");
-        }
-        Ok(bytes)
-    }
-
-    /// Asks the other replicas in turn, starting from one that depends on the payload.
-    async fn fetch(&self, digest: Digest) -> io::Result<Bytes> {
-        let mut others = self.peers.others();
-        let first = usize::from(digest.0[0]) % others.len().max(1);
-        others.rotate_left(first);
-        others.sort_by_key(|&id| !self.peers.is_in_touch(id));
-        let mut others = others.into_iter();
-        let mut calls = FuturesUnordered::new();
-        loop {
-            calls.extend(
-                others
-                    .next()
-                    .map(|id| self.peers.call(id, Request::Fetch(digest))),
-            );
-            match timeout(FETCH_PATIENCE, calls.next()).await {
-                Ok(Some(Ok(Response::Payload(Some(bytes))))) if Digest::of(&bytes) == digest => {
-                    return Ok(bytes);
-                }
-                Ok(None) => {
-                    let message = format!("no replica within reach has payload {digest}");
-                    return Err(io::Error::new(io::ErrorKind::NotFound, message));
-                }
-                _ => {}
-            }
         }
     }
 }

@@ -9,14 +9,13 @@ use std::io;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use summary::Digest;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use super::{Payloads, Purpose};
+use super::{Payloads, Purpose, Upload};
 use crate::peers::{Request, Response};
 use crate::recovery::rule::{ReplicaId, is_majority};
 
@@ -67,13 +66,12 @@ impl Payloads {
     pub async fn spread(
         self: &Arc<Self>,
         voters: &[BTreeSet<ReplicaId>],
-        bytes: Bytes,
-        purpose: Purpose,
+        upload: Upload,
     ) -> io::Result<Digest> {
         let traffic = &self.traffic;
-        let size = bytes.len().min(traffic.spreading_bytes) as u32;
+        let size = upload.bytes.len().min(traffic.spreading_bytes) as u32;
         let (_turn, mut sparing) = match traffic.spreading.try_acquire_many(size) {
-            Err(_) if purpose == Purpose::Summary => {
+            Err(_) if upload.purpose == Purpose::Summary => {
                 (traffic.spreading.acquire_many(size).await.ok(), true)
             }
             turn => (turn.ok(), false),
@@ -87,7 +85,7 @@ impl Payloads {
             {
                 hoped_for.insert(id);
                 let token = traffic.token(id);
-                let copy = self.clone().put_on(id, bytes.clone(), purpose);
+                let copy = self.clone().put_on(id, upload.clone());
                 copies.push(copy.map(move |copied| (id, copied, token)));
             }
             match timeout(PATIENCE, copies.next()).await {
@@ -125,16 +123,11 @@ impl Payloads {
         everyone
     }
 
-    async fn put_on(
-        self: Arc<Self>,
-        id: ReplicaId,
-        bytes: Bytes,
-        purpose: Purpose,
-    ) -> io::Result<Digest> {
+    async fn put_on(self: Arc<Self>, id: ReplicaId, upload: Upload) -> io::Result<Digest> {
         if id == self.me {
-            return self.local.put(bytes, purpose).await;
+            return self.local.put_upload(upload).await;
         }
-        match self.peers.call(id, Request::Store(purpose, bytes)).await? {
+        match self.peers.call(id, Request::Store(upload)).await? {
             Response::Stored(digest) => Ok(digest),
             other => Err(other.unexpected()),
         }

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-use bytes::Bytes;
 use openraft::raft::{
     SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
@@ -13,11 +12,11 @@ use summary::Digest;
 
 use crate::consensus::{Append, Appended, Image, Snapshot, Types, Vote};
 use crate::leader::{Task, TaskResult};
-use crate::payloads::Purpose;
+use crate::payloads::{Holding, Upload};
 use crate::recovery::rule::{Answer, Boots, Fingerprint, ReplicaId};
 
 /// The one method that replicas call on each other. Its name carries the messages' version.
-pub const METHOD: &str = "/flexgate.peer.v1.Replica/Call";
+pub const METHOD: &str = "/flexgate.peer.v2.Replica/Call";
 
 #[derive(Serialize, Deserialize)]
 pub struct Envelope {
@@ -40,7 +39,7 @@ pub enum Request {
     Recover,
     CopyLog,
     Lead(Task),
-    Store(Purpose, Bytes),
+    Store(Upload),
     Fetch(Digest),
     IsWhole,
 }
@@ -59,7 +58,7 @@ pub enum Response {
     Image(Box<Image>),
     Led(TaskResult),
     Stored(Digest),
-    Payload(Option<Bytes>),
+    Payload(Holding),
     IsWhole(bool),
 }
 

@@ -47,7 +47,10 @@ impl Replica {
                 Response::Appended(raft()?.append_entries(append).await?.into())
             }
             Request::Vote(request) => Response::Vote(raft()?.vote(request).await?),
-            Request::PreVote(request) => Response::Vote(raft()?.pre_vote(request).await?),
+            Request::PreVote(request) => {
+                ensure!(!self.log.is_voting(), "an election is under way");
+                Response::Vote(raft()?.pre_vote(request).await?)
+            }
             Request::HandOver(request) => {
                 Response::HandedOver(raft()?.handle_transfer_leader(request).await?)
             }
@@ -58,14 +61,14 @@ impl Replica {
                 Response::Installed(raft.install_full_snapshot(vote, (*snapshot).into()).await?)
             }
             Request::Recover => {
-                Response::Answer(self.log.answer(raft().is_ok()), self.log.addresses())
+                Response::Answer(self.log.answer(self.has_joined()), self.log.addresses())
             }
             Request::CopyLog => Response::Image(Box::new(self.log.image())),
             Request::Lead(task) => Response::Led(self.lead(task).await),
-            Request::Store(purpose, bytes) => {
-                Response::Stored(self.payloads.local.put(bytes, purpose).await?)
+            Request::Store(upload) => {
+                Response::Stored(self.payloads.local.put_upload(upload).await?)
             }
-            Request::Fetch(digest) => Response::Payload(self.payloads.local.get(digest).await?),
+            Request::Fetch(digest) => Response::Payload(self.payloads.holding(digest).await),
             Request::IsWhole => Response::IsWhole(self.repair.missing() == Some(0)),
         })
     }

@@ -9,14 +9,17 @@ use std::io;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use anyhow::Context;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use planted::Bug;
+use summary::Digest;
 use tokio::time::{Instant, sleep};
 
-use crate::Replica;
 use crate::consensus::{Image, State};
+use crate::payloads::{Purpose, Stocktake};
 use crate::peers::{Request, Response};
+use crate::{Replica, Unavailable};
 use rule::{Choice, ReplicaId, Round};
 
 const RETRY: Duration = Duration::from_millis(100);
@@ -27,8 +30,43 @@ const REPORT_EVERY: Duration = Duration::from_secs(10);
 const OVERRIDE_TERMS: u64 = 1 << 20;
 
 impl Replica {
-    /// Returns once this replica's log and ballot cover all that it may have forgotten.
+    /// Returns once this replica holds all that it may have forgotten.
     pub(crate) async fn recover(&self) -> io::Result<()> {
+        self.recover_log().await?;
+        let (state, recent) = self.log.image().replay()?;
+        state.tell_revocations(&self.revoked);
+        if !Bug::VoteBeforePayloads.is_planted() {
+            self.recover_payloads(state.archive.pages().collect(), recent)
+                .await;
+        }
+        self.payloads.recovered.store(true, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Fetches the payloads that the recovered log names, and not those of later entries, so this
+    /// ends however busy the cluster is. A replica gives out payloads whether it runs or not, so
+    /// those that start together never wait for each other here.
+    async fn recover_payloads(&self, pages: Vec<Digest>, recent: Vec<Digest>) {
+        // All disks fill together, so it may take the reserve to get a majority running.
+        let mut stocktake = Stocktake::load(&self.payloads, Purpose::Schedule).await;
+        let mut next_report = Instant::now();
+        loop {
+            let lack = stocktake.sweep(pages.clone(), recent.clone()).await;
+            if lack.delayed == 0 || self.forced.load(Ordering::Relaxed) {
+                if lack.total() > 0 {
+                    tracing::error!(count = lack.total(), "joining without some payloads");
+                }
+                return;
+            }
+            if Instant::now() >= next_report {
+                next_report = Instant::now() + REPORT_EVERY;
+                tracing::warn!(count = lack.delayed, lack.cause, "waiting for payloads");
+            }
+            sleep(RETRY).await;
+        }
+    }
+
+    async fn recover_log(&self) -> io::Result<()> {
         let mut next_report = Instant::now() + REPORT_EVERY;
         loop {
             let turn = self.starting.lock().await;
@@ -96,21 +134,11 @@ impl Replica {
 
     /// The chosen log under the chosen ballot, or `None` if it can't be had just now.
     async fn copy(&self, round: &Round, choice: Choice, forced: bool) -> io::Result<Option<Image>> {
-        let own = self.log.image();
-        if Bug::VoteAfterWipe.is_planted() && own.last().is_some() {
-            return Ok(Some(own));
+        if Bug::VoteAfterWipe.is_planted() && self.log.last_index().is_some() {
+            return Ok(Some(self.log.image()));
         }
-        let mut image = if choice.source == self.id {
-            own
-        } else {
-            let call = self
-                .peers
-                .call_under(round.boots(), choice.source, Request::CopyLog);
-            match call.await {
-                // A follower's log shrinks for a moment when a new leader overwrites its end.
-                Ok(Response::Image(image)) if image.last() >= Some(choice.last) => *image,
-                _ => return Ok(None),
-            }
+        let Some(mut image) = self.chosen_log(round, choice).await else {
+            return Ok(None);
         };
         image.ballot = image.ballot.max(choice.ballot);
         if let Some(snapshot) = &image.snapshot {
@@ -121,6 +149,29 @@ impl Replica {
             }
         }
         Ok(Some(image))
+    }
+
+    async fn chosen_log(&self, round: &Round, choice: Choice) -> Option<Image> {
+        if choice.source == self.id {
+            return Some(self.log.image());
+        }
+        let call = (self.peers).call_under(round.boots(), choice.source, Request::CopyLog);
+        match call.await {
+            // A follower's log shrinks for a moment when a new leader overwrites its end.
+            Ok(Response::Image(image)) if image.last() >= Some(choice.last) => Some(*image),
+            _ => None,
+        }
+    }
+
+    /// Takes in the revocations of the log that an override would start from.
+    pub(crate) async fn learn_revocations(&self) -> anyhow::Result<()> {
+        let round = self.ask_around().await;
+        let choice = round.best_so_far();
+        let choice = choice.context("no replica that answers has a log to start from")?;
+        let image = self.chosen_log(&round, choice).await;
+        let image = image.ok_or_else(|| Unavailable::because("the best log is out of reach"))?;
+        image.replay()?.0.tell_revocations(&self.revoked);
+        Ok(())
     }
 
     pub(crate) fn silent_in(&self, round: &Round) -> Vec<ReplicaId> {

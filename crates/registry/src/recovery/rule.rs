@@ -149,9 +149,8 @@ impl Round {
     pub fn safe_choice(&self) -> Option<Choice> {
         let choice = self.best_so_far()?;
         let voters = &self.answers[&choice.source].voters;
-        let running = |id| self.answers.get(&id).is_some_and(|answer| answer.running);
-        let all_answered = voters.iter().flatten().all(|&id| self.has_heard(id));
-        (is_majority(voters, running) || all_answered).then_some(choice)
+        let running = |id| self.answers.get(&id).map(|answer| answer.running);
+        are_enough(voters, running).then_some(choice)
     }
 
     /// Whether a majority has no log at all, so that acknowledged entries may be gone with them.
@@ -170,6 +169,16 @@ impl Round {
             ballot: self.answers.values().map(|answer| answer.ballot).max()?,
         })
     }
+}
+
+/// Whether answers cover all that was acknowledged: every voter has answered, or a majority that
+/// can't have forgotten. `remembers` is `None` for a replica that hasn't answered.
+pub fn are_enough(
+    voters: &[BTreeSet<ReplicaId>],
+    remembers: impl Fn(ReplicaId) -> Option<bool>,
+) -> bool {
+    is_majority(voters, |id| remembers(id) == Some(true))
+        || voters.iter().flatten().all(|&id| remembers(id).is_some())
 }
 
 /// Whether `counts` holds for more than half of each set of voters.

@@ -189,6 +189,16 @@ async fn the_longest_alive_scheduler_is_the_active_one() {
     assert_eq!(alive, ["2", "2 1", "2 1", "2 1", "2 1", "1", "1 2"]);
 }
 
+#[tokio::test]
+async fn every_replica_puts_the_last_publisher_first_while_it_is_alive() {
+    let exchange = Exchange::new().await;
+    close_and_publish(&exchange.client("scheduler:1"), 1).await;
+    let service = exchange.service();
+    tokio::time::pause();
+    assert_eq!(ping(&service, "2").await, ["2"]);
+    assert_eq!(ping(&service, "1").await, ["1", "2"]);
+}
+
 async fn ping(service: &impl protocol::Handler, scheduler: &str) -> Vec<String> {
     use protocol::calls::{Call, Message, Ping};
     let caller = caller(&format!("scheduler:{scheduler}"));

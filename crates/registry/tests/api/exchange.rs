@@ -48,6 +48,7 @@ impl Exchange {
                 control: lane.clone(),
                 bulk: lane,
             },
+            revoked: Default::default(),
             boot: 1,
             tuning: Tuning::default(),
         };

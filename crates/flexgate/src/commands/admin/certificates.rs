@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anstream::println;
 use anyhow::{Context, Result, ensure};
-use ledger::{Revoke, SetStanding, Standing};
+use ledger::{SetStanding, Standing};
 use protocol::pki::{self, Authority};
 use protocol::{Caller, Credentials, Identity, Role};
 
@@ -132,7 +132,8 @@ impl Command {
 impl Revocation {
     fn run(self) -> Result<()> {
         let (identity, Order { note, cluster }) = (&self.identity, &self.order);
-        let mut doomed = Authority::open(&self.ca)?.issued()?;
+        let authority = Authority::open(&self.ca)?;
+        let mut doomed = authority.issued()?;
         doomed.retain(|holder| holder.identity == *identity);
         ensure!(!doomed.is_empty(), "{identity} has no certificate");
         if let Some(file) = &self.keep {
@@ -148,11 +149,7 @@ impl Revocation {
         );
         cluster.run(async |client| {
             for holder in doomed {
-                let revoke = Revoke {
-                    serial: holder.serial.clone(),
-                    expires: holder.expires,
-                    note: format!("{identity}, {note}"),
-                };
+                let revoke = authority.revocation(&holder, format!("{identity}, {note}"))?;
                 client.call(revoke).await?;
                 println!("revoked certificate {}", holder.serial);
             }

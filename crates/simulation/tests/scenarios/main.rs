@@ -1,11 +1,15 @@
 //! Faults and upkeep played in a set order, each followed by the full check of the promises.
 
+mod elections;
+mod payloads;
+
 use std::time::Duration;
 
 use disk::{Disk, SimulatedDisk};
 use flexgate_simulation::{Loss, World};
+use ledger::Revoke;
 use protocol::calls::{ForceJoin, Form, RemoveReplica};
-use protocol::{Member, Span};
+use protocol::{Error, Member, Role, Span};
 use registry::{LOG_FILE, PAYLOAD_FOLDER, copy_state};
 use summary::Digest;
 
@@ -132,6 +136,44 @@ fn two_starting_replicas_wait_for_a_dead_one_until_an_administrator_overrides() 
     assert!(serves_within(&mut world, REPLICAS[1], LONG));
     world.run_cycle().unwrap();
     world.start(REPLICAS[4]);
+    assert_clean(world);
+}
+
+#[test]
+fn a_revoked_administrator_cannot_override_even_at_a_wiped_replica() {
+    let mut world = world(15, 5);
+    let (admin, thief) = (world.admin(), world.client(Role::Admin, "thief"));
+    let revoke = Revoke {
+        serial: "admin:thief".into(),
+        expires: jiff::Timestamp::MAX,
+        note: String::new(),
+        notice: None,
+    };
+    let revoked = world.call(LONG, async move { admin.call(revoke).await });
+    revoked.unwrap().unwrap();
+    world.run_for(Duration::from_secs(1));
+    world.kill(REPLICAS[4], Loss::Unsynced);
+    restart(&mut world, &REPLICAS[..1], Loss::Wipe);
+    restart(&mut world, &REPLICAS[1..2], Loss::Unsynced);
+    world.run_for(Duration::from_secs(1));
+    for name in &REPLICAS[..2] {
+        let (thief, note) = (thief.clone(), String::new());
+        let order = async move { thief.call_at(name, ForceJoin { note }).await };
+        assert!(matches!(
+            world.call(LONG, order),
+            Some(Err(Error::Denied(_)))
+        ));
+        assert!(!serves_within(&mut world, name, LONG));
+    }
+    world.start(REPLICAS[4]);
+    assert_clean(world);
+}
+
+#[test]
+fn a_lone_replica_keeps_serving() {
+    let mut world = world(16, 1);
+    world.run_for(LONG);
+    assert!(world.health(REPLICAS[0]).unwrap().serving);
     assert_clean(world);
 }
 

@@ -1,0 +1,210 @@
+//! Replica processes on real disks: what a wiped one may do, and whom a revoked one may serve.
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use jiff::Timestamp;
+use ledger::{Begin, Enrol, Settings};
+use protocol::calls::{Form, ListRevocations, Ping};
+use protocol::pki::Authority;
+use protocol::{Client, Connection, Credentials, Health, Member, Submission};
+use summary::Digest;
+use tempfile::TempDir;
+
+const LIMIT: Duration = Duration::from_secs(120);
+/// More than any disk has, so that no payload can be saved.
+const NO_ROOM_MB: u64 = 1 << 40;
+
+struct Cluster {
+    folder: TempDir,
+    authority: Authority,
+    members: Vec<Member>,
+    running: [Option<Process>; 3],
+}
+
+struct Process(Child);
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.0.kill().ok();
+        self.0.wait().ok();
+    }
+}
+
+impl Cluster {
+    async fn formed() -> Self {
+        let folder = TempDir::new().unwrap();
+        let held = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let addresses = held.map(|it| it.local_addr().unwrap().to_string());
+        let members = (1..)
+            .zip(addresses)
+            .map(|(id, address)| Member { id, address });
+        let mut cluster = Self {
+            authority: Authority::create(&folder.path().join("authority")).unwrap(),
+            folder,
+            members: members.collect(),
+            running: Default::default(),
+        };
+        (0..3).for_each(|index| cluster.start(index, 1));
+        let (admin, members) = (cluster.client("admin:admin"), cluster.members.clone());
+        admin.call(Form { members }).await.unwrap();
+        let (start, settings) = (Timestamp::UNIX_EPOCH, Settings::default());
+        admin.call(Begin { start, settings }).await.unwrap();
+        cluster
+    }
+
+    fn keys(&self, identity: &str) -> Credentials {
+        let folder = self.folder.path().join(identity);
+        self.authority
+            .issue(&identity.parse().unwrap(), &folder)
+            .unwrap()
+    }
+
+    fn state(&self, index: usize) -> PathBuf {
+        self.folder.path().join(format!("state-{index}"))
+    }
+
+    fn start(&mut self, index: usize, reserve_mb: u64) {
+        self.running[index] = None;
+        let Member { id, address } = &self.members[index];
+        let peers = self.members.iter().cloned();
+        let config = registry::Config {
+            id: *id,
+            listen: address.parse().unwrap(),
+            state_dir: self.state(index),
+            metrics_listen: None,
+            reserve_mb: Some(reserve_mb),
+            identity: self.keys(&format!("replica:{id}")),
+            replicas: peers
+                .map(|Member { id, address }| registry::Peer { id, address })
+                .collect(),
+        };
+        let file = self.folder.path().join(format!("{id}.toml"));
+        fs::write(&file, toml::to_string(&config).unwrap()).unwrap();
+        let mut command = Command::new(env!("CARGO_BIN_EXE_flexgate"));
+        command
+            .args(["registry", "--config"])
+            .arg(file)
+            .stderr(Stdio::null());
+        self.running[index] = Some(Process(command.spawn().unwrap()));
+    }
+
+    fn client(&self, identity: &str) -> Client {
+        let connection = Connection {
+            replicas: self.members.iter().map(|it| it.address.clone()).collect(),
+            identity: self.keys(identity),
+            history: None,
+        };
+        Client::connect(&connection).unwrap().giving_up_after(LIMIT)
+    }
+
+    async fn save_summaries(&self, count: u64) -> Vec<Digest> {
+        let enrol = Enrol {
+            area: "a".into(),
+            operator: "operator".into(),
+            terms: Default::default(),
+            fallback: Default::default(),
+        };
+        self.client("admin:admin").call(enrol).await.unwrap();
+        let session = self.client("area:a").start("a").await.unwrap();
+        let mut digests = Vec::new();
+        for version in 1..=count {
+            let summary = synthetic::summaries::stand_in("a", 10.0, Timestamp::UNIX_EPOCH, 96, version);
+            let submission = Submission {
+                version,
+                cycle: 1,
+                ties: Default::default(),
+                terms: Default::default(),
+                payload: summary.encode().into(),
+            };
+            digests.push(Digest::of(&submission.payload));
+            session.submit(submission).await.unwrap();
+        }
+        digests
+    }
+
+    async fn wait_for(&self, index: usize, holds: impl Fn(Health) -> bool) {
+        let (admin, address) = (self.client("admin:admin"), &self.members[index].address);
+        let poll = async {
+            while !admin.call_at(address, Ping {}).await.is_ok_and(&holds) {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        };
+        tokio::time::timeout(LIMIT, poll).await.unwrap();
+    }
+
+    /// Whether a read is answered in the time of several elections.
+    async fn answers(&self) -> bool {
+        let admin = self.client("admin:admin");
+        admin
+            .giving_up_after(Duration::from_secs(5))
+            .overview()
+            .await
+            .is_ok()
+    }
+}
+
+#[tokio::test]
+async fn a_wiped_replica_neither_votes_nor_answers_until_its_payloads_are_back() {
+    let mut cluster = Cluster::formed().await;
+    let digests = cluster.save_summaries(20).await;
+    cluster.running[0] = None;
+    fs::remove_dir_all(cluster.state(0)).unwrap();
+    cluster.start(0, NO_ROOM_MB);
+    cluster.wait_for(0, |it| it.last_log_index > 20).await;
+    // With its log but no vote, it can't make a majority with the one that is left.
+    cluster.running[1] = None;
+    assert!(!cluster.answers().await);
+
+    cluster.start(1, 1);
+    cluster.start(0, 1);
+    cluster.wait_for(0, |it| it.serving).await;
+    cluster.running[0] = None;
+    for digest in digests {
+        let file = cluster.state(0).join(registry::payload_path(digest));
+        assert_eq!(Digest::of(&fs::read(file).unwrap()), digest);
+    }
+}
+
+#[tokio::test]
+async fn a_revoked_replica_counts_for_neither_clients_nor_other_replicas() {
+    let mut cluster = Cluster::formed().await;
+    let holder = Credentials(cluster.folder.path().join("replica:1"))
+        .holder()
+        .unwrap();
+    let revoke = cluster
+        .authority
+        .revocation(&holder, "stolen".into())
+        .unwrap();
+    let admin = cluster.client("admin:admin");
+    admin.call(revoke).await.unwrap();
+    let poll = async {
+        let address = &cluster.members[0].address;
+        while cluster
+            .client("viewer:v")
+            .call_at(address, Ping {})
+            .await
+            .is_ok()
+        {}
+        // Each of the others must have applied it.
+        for Member { address, .. } in &cluster.members[1..] {
+            while admin
+                .call_at(address, ListRevocations {})
+                .await
+                .unwrap()
+                .notices
+                .is_empty()
+            {}
+        }
+    };
+    tokio::time::timeout(LIMIT, poll).await.unwrap();
+    admin.overview().await.unwrap();
+
+    cluster.running[1] = None;
+    assert!(!cluster.answers().await);
+    cluster.keys("replica:1");
+    admin.overview().await.unwrap();
+}

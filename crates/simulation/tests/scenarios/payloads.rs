@@ -1,0 +1,157 @@
+//! Payloads that a replica lacks, that none has, or that no entry names.
+
+use std::time::Duration;
+
+use disk::Disk;
+use flexgate_simulation::{Loss, World};
+use protocol::{Error, Role, Submission};
+use registry::payload_path;
+use summary::{Digest, Summary};
+
+use crate::{LONG, REPLICAS, assert_clean, restart, serves_within, world};
+
+/// The digest of the first area's summary, once every replica that can be reached has it.
+fn latest_summary(world: &mut World) -> Digest {
+    world.run_for(Duration::from_secs(3));
+    let admin = world.admin();
+    let view = world.call(LONG, async move { admin.view("a1").await });
+    view.unwrap().unwrap().status.last_version.unwrap().digest
+}
+
+fn holders(world: &World, digest: Digest) -> usize {
+    let holds = |name: &&&str| world.disk(name).exists(&payload_path(digest)).unwrap();
+    REPLICAS.iter().filter(holds).count()
+}
+
+fn has_joined(world: &World, name: &str) -> bool {
+    world.replica(name).unwrap().has_joined()
+}
+
+#[test]
+fn a_wiped_replica_waits_for_the_only_good_copy_of_a_payload() {
+    let mut world = world(20, 5);
+    let digest = latest_summary(&mut world);
+    for name in &REPLICAS[1..4] {
+        let damaged = world.disk(name).write(&payload_path(digest), 0, b"rot");
+        damaged.unwrap();
+    }
+    world.set_cut(REPLICAS[4], true);
+    restart(&mut world, &REPLICAS[..1], Loss::Wipe);
+    world.run_for(LONG);
+    assert!(world.health(REPLICAS[0]).unwrap().last_log_index > 0);
+    assert!(!has_joined(&world, REPLICAS[0]));
+
+    world.set_cut(REPLICAS[4], false);
+    assert!(serves_within(&mut world, REPLICAS[0], LONG));
+    assert_clean(world);
+}
+
+#[test]
+fn two_wiped_replicas_return_from_a_power_cut_with_one_copy_of_a_payload_left() {
+    let mut world = world(21, 5);
+    REPLICAS[3..]
+        .iter()
+        .for_each(|name| world.kill(name, Loss::Unsynced));
+    world.run_cycle().unwrap();
+    let digest = latest_summary(&mut world);
+    REPLICAS[..2]
+        .iter()
+        .for_each(|name| world.kill(name, Loss::Wipe));
+    assert_eq!(holders(&world, digest), 1);
+    restart(&mut world, &REPLICAS, Loss::Unsynced);
+    assert!(
+        REPLICAS
+            .iter()
+            .all(|name| serves_within(&mut world, name, LONG))
+    );
+    assert_eq!(holders(&world, digest), 5);
+    assert_clean(world);
+}
+
+#[test]
+fn a_payload_that_is_lost_everywhere_keeps_no_replica_out() {
+    let mut world = world(22, 5);
+    let digest = latest_summary(&mut world);
+    for name in REPLICAS {
+        world.disk(name).remove(&payload_path(digest)).unwrap();
+    }
+    for restarting in [&REPLICAS[..], &REPLICAS[..1]] {
+        restart(&mut world, restarting, Loss::Unsynced);
+        world.run_for(LONG);
+        let health = world.health(REPLICAS[0]).unwrap();
+        assert!(health.serving && health.payloads_missing == 1, "{health:?}");
+        world.kill(REPLICAS[4], Loss::Unsynced);
+    }
+}
+
+#[test]
+fn a_digest_is_not_found_only_if_no_silent_replica_can_have_it() {
+    let mut world = world(23, 5);
+    let digest = latest_summary(&mut world);
+    world.kill(REPLICAS[4], Loss::Unsynced);
+    for name in &REPLICAS[..2] {
+        world.disk(name).remove(&payload_path(digest)).unwrap();
+    }
+    for name in &REPLICAS[2..4] {
+        let damaged = world.disk(name).write(&payload_path(digest), 0, b"rot");
+        damaged.unwrap();
+    }
+    let mut fetch = |digest| {
+        let admin = world.admin().giving_up_after(LONG / 2);
+        world.call(LONG, async move { admin.fetch(&[digest]).await })
+    };
+    assert!(matches!(
+        fetch(Digest::of(b"never")),
+        Some(Err(Error::NotFound(_)))
+    ));
+    assert!(matches!(fetch(digest), Some(Err(error)) if error.is_transient()));
+}
+
+#[test]
+fn refused_uploads_are_removed_and_accepted_ones_stay() {
+    let mut world = world(24, 5);
+    let accepted = latest_summary(&mut world);
+    world.kill("a1", Loss::Unsynced);
+    let area = world.client(Role::Area, "a1");
+    let uploads = world.call(LONG, async move {
+        let (session, view) = (area.start("a1").await?, area.view("a1").await?);
+        let last = view.status.last_version.unwrap();
+        let saved = area.fetch(&[last.digest]).await?.remove(0);
+        let mut summary = Summary::decode(&saved).unwrap();
+        summary.periods[0].error_mva += 1.0;
+        let refused = summary.encode();
+        // Each has a version that is too low, and some another cycle.
+        for cycle in [last.cycle - 1, last.cycle, last.cycle + 1] {
+            for payload in [saved.clone(), refused.clone().into()] {
+                let submission = Submission {
+                    version: 0,
+                    cycle,
+                    ties: last.ties.clone(),
+                    terms: last.terms.clone(),
+                    payload,
+                };
+                assert!(
+                    session
+                        .submit(submission)
+                        .await
+                        .unwrap_err()
+                        .rule()
+                        .is_some()
+                );
+            }
+        }
+        Ok::<_, Error>(Digest::of(&refused))
+    });
+    let refused = uploads.unwrap().unwrap();
+    assert!(holders(&world, refused) >= 3);
+
+    world.start("a1");
+    (0..3).for_each(|_| world.run_cycle().unwrap());
+    world.run_for(Duration::from_secs(1));
+    assert_eq!(
+        (holders(&world, refused), holders(&world, accepted)),
+        (0, 5)
+    );
+    assert!(world.disk(REPLICAS[0]).list("uploads").unwrap().len() <= 2);
+    assert_clean(world);
+}
