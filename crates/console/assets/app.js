@@ -44,6 +44,7 @@ async function update(own) {
     if (own !== visit) return;
     if (error instanceof LoggedOut) return login();
     own.error = error.message;
+    if (!own.updated) main.replaceChildren();
   }
   showAge();
   own.timer = setTimeout(update, own.interval, own);

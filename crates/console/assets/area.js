@@ -64,7 +64,7 @@ function versions(id, all) {
     `${it.cycle}`,
     it.quality,
     number(it.error_mva, 3),
-    it.digest.slice(0, 12),
+    it.digest.slice(0, 8),
   ];
   return scrolling("Versions", ["Version", "Cycle", "Quality", "Error (MVA)", "Digest"], all.toReversed().map(row), "None");
 }

@@ -136,4 +136,11 @@ async fn the_guides_work_as_written_and_no_gate_is_missed() {
     let survey = admin.survey(STUCK).await;
     let members = survey.best().unwrap().members.iter().map(|it| it.id);
     assert!(members.eq([1, 2, 3, 4, 6]));
+
+    let mistyped = Command::new(env!("CARGO_BIN_EXE_flexgate"))
+        .args(["admin", "remove-replica", "7"])
+        .current_dir(top.join("northmark"))
+        .output();
+    let complaint = String::from_utf8(mistyped.unwrap().stderr).unwrap();
+    assert!(complaint.contains("not among the members"), "{complaint}");
 }

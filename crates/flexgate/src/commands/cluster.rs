@@ -5,6 +5,9 @@ use std::time::Duration;
 
 use protocol::{Client, Connection};
 
+/// How long to wait for a replica to say how it is.
+pub const PING_LIMIT: Duration = Duration::from_secs(2);
+
 #[derive(clap::Args)]
 pub struct Cluster {
     /// A TOML file with a [registry] table. Any role's config file will do

@@ -40,8 +40,9 @@ pub fn run(args: Args) -> Result<()> {
     }
     ensure!(
         args.cluster.config().exists(),
-        "{} is not a folder. To ask a cluster about an area, give its ID and --config",
-        args.area
+        "there is no folder {}, and no config file {} with which to ask a cluster about it",
+        args.area,
+        args.cluster.config().display()
     );
     let view =
         (args.cluster).run(async |client| fallback(&client, &args.area, args.cycle).await)?;

@@ -10,9 +10,8 @@ use protocol::{Health, Member, Survey};
 use serde::Serialize;
 use summary::{Basis, Quality};
 
-use super::cluster::Cluster;
+use super::cluster::{Cluster, PING_LIMIT};
 
-const PING_LIMIT: Duration = Duration::from_secs(2);
 /// How long to wait for a read when no replica says that it serves.
 const LAST_CHANCE: Duration = Duration::from_secs(2);
 const AREAS_LISTED: usize = 20;

@@ -11,7 +11,7 @@ use protocol::calls::{AddReplica, ForceJoin, Form, RemoveReplica};
 use protocol::{Client, Error, Member};
 
 use super::Order;
-use crate::commands::cluster::Cluster;
+use crate::commands::cluster::{Cluster, PING_LIMIT};
 
 /// How long `form` waits for replicas that are still starting.
 const STARTING: Duration = Duration::from_secs(10);
@@ -90,7 +90,7 @@ impl Command {
                 println!("replica {id} holds the history, and votes");
             }
             Self::RemoveReplica { id, cluster } => {
-                cluster.run(async |client| Ok(client.call(RemoveReplica { id }).await?))?;
+                cluster.run(async |client| remove(&client, id).await)?;
                 println!("replica {id} is no longer a member");
             }
             Self::ForceJoin {
@@ -145,6 +145,19 @@ impl Founding {
             max_delay_s: self.max_delay_s,
         }
     }
+}
+
+/// The registry takes a repeated removal as done, so a mistyped number would pass for one.
+async fn remove(client: &Client, id: u64) -> Result<()> {
+    if let Some(health) = client.survey(PING_LIMIT).await.best() {
+        let members: Vec<u64> = health.members.iter().map(|member| member.id).collect();
+        ensure!(
+            members.contains(&id),
+            "replica {id} is not among the members, which are {members:?}"
+        );
+    }
+    client.call(RemoveReplica { id }).await?;
+    Ok(())
 }
 
 /// Asks each configured replica for its number.
