@@ -9,7 +9,8 @@ Applying the links as well needs the whole day in each program, so the charts le
 show the slice at the scheduled energy beside the widest set.
 
 **Polling once a second, not a stream.** One overview of 380 areas is small, and a poll that fails is
-exactly what "this data is old" needs. A first draft would have rebuilt the page on each poll, which
+exactly what "this data is old" needs. It loaded in 0.34 to 0.38 s: three loads in headless Chromium,
+from navigation to the first tile. A first draft would have rebuilt the page on each poll, which
 drops the keyboard's focus. The page now changes only the nodes that differ, and a test holds the
 focus across an update.
 

@@ -35,6 +35,20 @@ The bounds satisfy both readings as long as the clipped energy is within `e_mwh`
 **A day keeps ratings and profiles, not their products.** Multiplied out, 96 periods at 3,000 buses take
 8 MB, or 13 MB with forecast error, and an area may hold two days. `Day::period` multiplies one on demand.
 
+## What a new forecast costs
+
+The `grid` crate was under 1% of a profile of `summarize`, but a ten-second cycle leaves an area only
+half a CPU second. These are means in ms over the 380 areas of seed 11, from four runs with old and new
+side by side on a busy machine. Every store's bounds and plan summed to the same figure.
+
+| step | before | after | how |
+| --- | --- | --- | --- |
+| `with_profiles` | 0.5 to 0.8 | 0.3 to 0.6 | The devices are shared, not copied |
+| `day` | 2.7 to 3.4 | 1.5 to 2.7 | A plan that fits is not clipped, which was a chain of divisions |
+| `digest` | 0.9 to 1.2 | 0.3 to 0.6 | It hashes what the stores' series follow from, not their 1.2 MB |
+
+`Day::period` takes about 8 µs. One loop in place of its three passes gained nothing beyond noise, and was dropped.
+
 ## Checks against other programs
 
 | input | reference | result |
