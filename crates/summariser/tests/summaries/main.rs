@@ -9,3 +9,4 @@ mod hard_cases;
 mod judge;
 mod outer;
 mod properties;
+mod updates;
