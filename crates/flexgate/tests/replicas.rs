@@ -112,7 +112,8 @@ impl Cluster {
         let session = self.client("area:a").start("a").await.unwrap();
         let mut digests = Vec::new();
         for version in 1..=count {
-            let summary = synthetic::summaries::stand_in("a", 10.0, Timestamp::UNIX_EPOCH, 96, version);
+            let summary =
+                synthetic::summaries::stand_in("a", 10.0, Timestamp::UNIX_EPOCH, 96, version);
             let submission = Submission {
                 version,
                 cycle: 1,

@@ -4,7 +4,7 @@
 //! only in a few *key* periods. A witness is a position within each device's range, so it carries
 //! over to the periods nearby, where the proof pulls it in as far as it must.
 
-use certificate::{Certified, Role};
+use certificate::{Certified, Frame, Role};
 use grid::{Complex, Period};
 use summary::Quality;
 use tracer::{Goal, Margin, Task};
@@ -17,16 +17,16 @@ use crate::{Error, Run};
 
 /// At a tip, a store may spend its headroom in two hours. A higher level reaches further, but loses
 /// more of what the stores can give over the whole day.
-const TIP: Role = Role::Share(0.125);
-const CORNER: Role = Role::Share(0.0);
-/// Each witness's direction in degrees, anticlockwise from that of most import.
-const RIM: [(f64, Role); 6] = [
-    (0.0, TIP),
-    (45.0, CORNER),
-    (135.0, CORNER),
-    (180.0, TIP),
-    (225.0, CORNER),
-    (315.0, CORNER),
+const TIP_LEVEL: f32 = 0.125;
+const GROUND: Role = Role::Share(0.0);
+/// Each witness's direction in degrees, anticlockwise from that of most import, and whether it is a tip.
+const RIM: [(f64, bool); 6] = [
+    (0.0, true),
+    (45.0, false),
+    (135.0, false),
+    (180.0, true),
+    (225.0, false),
+    (315.0, false),
 ];
 /// How many periods share a key period.
 const STRIDE: usize = 12;
@@ -84,19 +84,24 @@ impl Run<'_> {
     /// Each key period's rim. A witness is missing where the tracer found nothing of use.
     fn trace_rims(&self, keys: &[usize]) -> Result<Vec<Vec<Option<Stance>>>, Error> {
         let day = self.day;
+        let has_headroom = |frame: &Frame| frame.up.iter().chain(&frame.down).any(|it| *it > 0.0);
+        let roles = match self.frames.iter().any(has_headroom) {
+            true => [GROUND, Role::Share(TIP_LEVEL)],
+            false => [GROUND; 2],
+        };
         let figures: Vec<Period> = keys.iter().map(|&key| day.period(key)).collect();
         let powers = |(&key, figures): (&usize, &Period)| {
-            [CORNER, TIP].map(|role| self.frames[key].powers(day, figures, role))
+            roles.map(|role| self.frames[key].powers(day, figures, role))
         };
         let powers: Vec<_> = keys.iter().zip(&figures).map(powers).collect();
         // One direction after another, so that a lane mostly moves only through time.
         let items: Vec<usize> = (0..RIM.len() * keys.len()).collect();
         let traced = Across::new(&self.model, &self.meter).trace(&items, |item| {
-            let (index, (degrees, role)) = (item % keys.len(), RIM[item / keys.len()]);
+            let (index, (degrees, is_tip)) = (item % keys.len(), RIM[item / keys.len()]);
             let slack = self.centres[keys[index]].slack();
             let direction = Complex::cis(degrees.to_radians());
             Task {
-                store_power: &powers[index][usize::from(role == TIP)],
+                store_power: &powers[index][usize::from(is_tip)],
                 margin: Margin {
                     voltage: ROOM.voltage * slack,
                     current: ROOM.current * slack,
@@ -109,7 +114,8 @@ impl Run<'_> {
         })?;
         let rim = |(index, figures): (usize, &Period)| {
             let mut scribe = self.scribe(figures, &self.frames[keys[index]]);
-            let stance = |(Traced { witness, .. }, (_, role)): (&Traced, (f64, Role))| {
+            let stance = |(Traced { witness, .. }, (_, is_tip)): (&Traced, (f64, bool))| {
+                let role = roles[usize::from(is_tip)];
                 let ([p, q], outputs) = (witness.exchange, &witness.ends[0].outputs);
                 (witness.slack > HOPELESS_SLACK).then(|| Stance {
                     role,
@@ -137,11 +143,14 @@ impl Run<'_> {
             let exchange = self.lossless_exchange(fixed, &outputs) + stance.losses;
             Point::new(stance.role, vec![stance.positions.clone()], exchange)
         };
-        let corners = (0..RIM.len()).filter(|&place| RIM[place].1 == CORNER);
+        let points: Vec<Point> = rim.iter().map(point).collect();
+        let grounded = (0..RIM.len()).filter(|&place| points[place].witness.role == GROUND);
+        let mut rings: Vec<Vec<usize>> = vec![grounded.collect(), (0..RIM.len()).collect()];
+        rings.dedup();
         let mut sketch = Sketch {
-            points: rim.iter().map(point).collect(),
+            points,
             centre,
-            rings: vec![corners.collect(), (0..RIM.len()).collect()],
+            rings,
             poles: Vec::new(),
         };
         if let Some(plan) = self.on_plan(period, figures, &mut scribe) {
