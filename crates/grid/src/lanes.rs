@@ -65,6 +65,19 @@ macro_rules! dispatch_lanes {
 #[doc(inline)]
 pub use dispatch_lanes as dispatch;
 
+/// Swaps the rows and lanes of sixteen vectors of sixteen lanes. Each perfect shuffle rotates the
+/// 8 bits of an element's position by one.
+#[inline(always)]
+pub fn transposed<S: Simd, V: SimdBase<S> + Copy>(mut rows: [V; 16]) -> [V; 16] {
+    for _ in 0..4 {
+        let before = rows;
+        for row in 0..8 {
+            (rows[2 * row], rows[2 * row + 1]) = before[row].interleave(before[row + 8]);
+        }
+    }
+    rows
+}
+
 macro_rules! lanes_of {
     ($scalar:ident, $lanes:literal, $real:ident, $complex:ident, $reals:ident, $complexes:ident) => {
         /// Real lanes in memory, aligned to a cache line.

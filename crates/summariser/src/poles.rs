@@ -46,6 +46,7 @@ pub fn trace(
             store_power: &powers[place],
             one_dispatch: true,
             rough: true,
+            hasty: true,
             margin: MARGIN,
             ..Task::new(periods[place], Goal::Support([-1.0, 0.0]))
         })?;

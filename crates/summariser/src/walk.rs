@@ -189,7 +189,7 @@ impl Walker<'_> {
                 },
                 one_dispatch: !is_fine,
                 rough: !is_fine,
-                hasty: !is_fine,
+                hasty: true,
                 ..Task::new(period, probe.goal)
             });
             let tasks: Vec<Task> = tasks.collect();

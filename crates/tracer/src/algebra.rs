@@ -4,6 +4,10 @@ use std::ops::{Add, Mul, Neg, Sub};
 
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
+use crate::LANES;
+
+pub type Mask<S> = grid::lanes::fearless_simd::mask32x16<S>;
+
 /// `vector * scale + addend`.
 #[inline(always)]
 pub fn scale_add<S: Simd>(vector: C32<S>, scale: F32<S>, addend: C32<S>) -> C32<S> {
@@ -17,6 +21,21 @@ pub fn scale_add<S: Simd>(vector: C32<S>, scale: F32<S>, addend: C32<S>) -> C32<
 #[inline(always)]
 pub fn by_parts<S: Simd>(left: C32<S>, right: C32<S>) -> C32<S> {
     C32::new(left.re * right.re, left.im * right.im)
+}
+
+/// `first` in the lanes of a mask, and `second` in the others.
+#[inline(always)]
+pub fn choose<S: Simd>(mask: Mask<S>, first: C32<S>, second: C32<S>) -> C32<S> {
+    C32::new(
+        mask.select(first.re, second.re),
+        mask.select(first.im, second.im),
+    )
+}
+
+/// The mask of the lanes that are true.
+#[inline(always)]
+pub fn mask<S: Simd>(simd: S, lanes: [bool; LANES]) -> Mask<S> {
+    F32s(lanes.map(f32::from)).load(simd).simd_gt(0.0)
 }
 
 /// Lanes that all hold `value`.

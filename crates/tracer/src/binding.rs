@@ -1,86 +1,106 @@
 //! Which limits bind in the lanes of the last trace, and what they cost.
 
 use grid::Limit;
+use grid::lanes::{F32, F32s, Simd, prelude::*};
 
-use crate::limits::VOLTAGE_SLACK;
-use crate::solve::Solved;
+use crate::algebra::splat;
+use crate::limits::{Limits, Price, VOLTAGE_SLACK};
+use crate::model::Model;
 use crate::{Multiplier, Prices, Tracer};
 
-/// A limit near a lane's solution.
-struct Watched {
-    multiplier: Multiplier,
-    slack: f32,
-    /// What one unit of its slack is worth to the goal.
+/// What is worth keeping of a solve's limits. Each is named by a number: twice the member for a
+/// floor, one more for a ceiling, and −1 less the line for a current.
+#[derive(Default)]
+pub struct Binding {
+    /// The limit with the least slack, and that slack. It is infinite if all are far off.
+    tightest: F32s,
+    least_slack: F32s,
+    priced: Vec<Priced>,
+}
+
+/// A limit with a multiplier in some lane.
+struct Priced {
+    names: F32s,
+    prices: F32s,
+    /// What one unit of its slack is worth to the goal, for each unit of price.
     worth: f32,
 }
 
+impl Binding {
+    #[inline(always)]
+    pub fn record<S: Simd>(&mut self, simd: S, model: &Model, limits: &Limits) {
+        self.least_slack = F32s::splat(f32::INFINITY);
+        self.priced.clear();
+        for voltage in &limits.voltages {
+            let (section, [low, high]) = (&model.sections[voltage.section], &voltage.members);
+            let names = (voltage.side.load(simd).simd_gt(0.0))
+                .select(high.load(simd).mul_add(2.0, 1.0), low.load(simd) * 2.0);
+            let scale = section.strength / section.ratio;
+            self.add(names, &voltage.price, scale, VOLTAGE_SLACK);
+        }
+        for current in &limits.currents {
+            let names = splat(simd, -1.0) - current.line.load(simd);
+            let scale = model.current_limit(current.place).1 / 2.0;
+            self.add(names, &current.price, scale, 1.0);
+        }
+    }
+
+    #[inline(always)]
+    fn add<S: Simd>(&mut self, names: F32<S>, price: &Price, scale: f32, worth: f32) {
+        let simd = names.simd;
+        let (slack, least) = (price.slack.load(simd), self.least_slack.load(simd));
+        self.tightest
+            .store(slack.simd_lt(least).select(names, self.tightest.load(simd)));
+        self.least_slack.store(slack.min(least));
+        let prices = price.multiplier.load(simd) * scale;
+        if prices.simd_gt(0.0).any_true() {
+            self.priced.push(Priced {
+                names: names.into(),
+                prices: prices.into(),
+                worth,
+            });
+        }
+    }
+}
+
+fn limit(model: &Model, name: f32) -> Limit {
+    let number = name.abs() as usize;
+    match (name < 0.0, number % 2) {
+        (true, _) => Limit::Current(model.lines[number - 1].branch),
+        (false, 0) => Limit::LowVoltage(model.buses[number / 2]),
+        (false, _) => Limit::HighVoltage(model.buses[number / 2]),
+    }
+}
+
 impl Tracer<'_> {
-    fn watched(&self, lane: usize, solved: &Solved) -> Vec<Watched> {
-        let model = self.search.model;
-        let voltages = solved.limits.voltages.iter().map(|voltage| {
-            let section = &model.sections[voltage.section];
-            let bus = |side: usize| model.buses[voltage.members[side].0[lane] as usize];
-            let limit = if voltage.side.0[lane] > 0.0 {
-                Limit::HighVoltage(bus(1))
-            } else {
-                Limit::LowVoltage(bus(0))
-            };
-            let price = voltage.price.multiplier.0[lane] * section.strength / section.ratio;
-            let multiplier = Multiplier {
-                limit,
-                price: price.into(),
-            };
-            Watched {
-                multiplier,
-                slack: voltage.price.slack.0[lane],
-                worth: price * VOLTAGE_SLACK,
-            }
-        });
-        let currents = solved.limits.currents.iter().map(|current| {
-            let limit = Limit::Current(model.lines[current.line.0[lane] as usize].branch);
-            let price =
-                current.price.multiplier.0[lane] * model.current_limit(current.place).1 / 2.0;
-            let multiplier = Multiplier {
-                limit,
-                price: price.into(),
-            };
-            Watched {
-                multiplier,
-                slack: current.price.slack.0[lane],
-                worth: price,
-            }
-        });
-        voltages.chain(currents).collect()
-    }
-
-    /// The solves that served a lane.
-    fn solves(&self, lane: usize) -> impl Iterator<Item = &Solved> {
-        std::iter::once(&self.leader).chain(self.lanes[lane].followed.then_some(&self.follower))
-    }
-
     /// The limit with the least slack in a lane of the last trace, unless all are far off.
     pub fn tightest(&self, lane: usize) -> Option<Limit> {
-        let watched = self
-            .solves(lane)
-            .flat_map(|solved| self.watched(lane, solved));
-        watched
-            .min_by(|a, b| a.slack.total_cmp(&b.slack))
-            .map(|watched| watched.multiplier.limit)
+        let follower = self.lanes[lane].followed.then_some(&self.follower);
+        let bindings = std::iter::once(&self.leader).chain(follower);
+        bindings
+            .map(|solved| &solved.binding)
+            .filter(|binding| binding.least_slack.0[lane] < f32::INFINITY)
+            .min_by(|a, b| a.least_slack.0[lane].total_cmp(&b.least_slack.0[lane]))
+            .map(|binding| limit(self.search.model, binding.tightest.0[lane]))
     }
 
     /// The prices that hold a lane of the last trace where it is.
     pub fn prices(&self, lane: usize) -> Prices {
-        let mut priced = self.watched(lane, &self.leader);
-        priced.retain(|watched| watched.worth > 0.0);
-        priced.sort_unstable_by(|a, b| b.worth.total_cmp(&a.worth));
+        let all = self.leader.binding.priced.iter();
+        let mut priced: Vec<(f32, &Priced)> = all
+            .map(|priced| (priced.prices.0[lane] * priced.worth, priced))
+            .filter(|(worth, _)| *worth > 0.0)
+            .collect();
+        priced.sort_unstable_by(|a, b| b.0.total_cmp(&a.0));
+        let multiplier = |(_, priced): (f32, &Priced)| Multiplier {
+            limit: limit(self.search.model, priced.names.0[lane]),
+            price: priced.prices.0[lane].into(),
+        };
         let price = self.interface_price.lane(lane);
         Prices {
             end: self.lanes[lane].leading_end,
             direction: [(-price.re).into(), (-price.im).into()],
-            limits: priced
-                .into_iter()
-                .map(|watched| watched.multiplier)
-                .collect(),
+            limits: priced.into_iter().map(multiplier).collect(),
         }
     }
 }

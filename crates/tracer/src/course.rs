@@ -17,7 +17,11 @@ const MOST_ITERATIONS: u32 = 30;
 const SLOW_AGE: u32 = 10;
 const SLOW_SHARE: f32 = 0.7;
 /// The curvature added to every position. A slow lane adds three times as much each iteration.
-const DAMPING: f32 = 0.02;
+const DAMPING: f32 = 0.04;
+/// The damping of a lane whose gap is the size of the region. It goes with the gap's square root.
+const FAR_DAMPING: f32 = 1.0;
+/// The multiple of its gap that a hasty lane is allowed at first. Its age squared is added.
+const HASTY_GAP: f32 = 2.0;
 /// The devices' μ at a cold start, and the share of it that each calm iteration keeps.
 const COLD_BARRIER: f32 = 0.25;
 const COOLING: f32 = 0.3;
@@ -28,6 +32,7 @@ const MOST_RETREATS: u32 = 10;
 // An evaluation moves the squared voltages by what the last step failed to predict.
 /// Beyond this, the evaluation is too inexact to be judged.
 const EXACT_MOVE: f32 = 4e-3;
+const HASTY_MOVE: f32 = 0.01;
 /// Beyond this, or with a limit this far past its aim, an iteration is not calm.
 const CALM_MOVE: f32 = 0.02;
 const CALM_EXCESS: f32 = 0.1;
@@ -78,6 +83,10 @@ pub struct Course {
     caution: f32,
     /// Whether it started warm, and so may try again cold.
     may_restart: bool,
+    /// Whether the last iterate was good enough but for some broken limits.
+    pub awaits_mend: bool,
+    /// The gap that it was allowed.
+    allowed_gap: f32,
     pub finished: bool,
     pub answer: Answer,
 }
@@ -98,12 +107,15 @@ impl Course {
             retreats: 0,
             caution: 0.0,
             may_restart: warm,
+            awaits_mend: false,
+            allowed_gap: 0.0,
             finished: !plan.active,
             answer: Answer::default(),
         }
     }
 
     pub fn decide(&mut self, report: &Report, lane: usize) -> Decision {
+        self.awaits_mend = false;
         if self.finished {
             return Decision::Pass;
         }
@@ -111,13 +123,23 @@ impl Course {
         let (gap, exchange) = (report.gap.0[lane], report.exchange.lane(lane));
         let sound = gap.is_finite() && exchange.is_finite();
         self.caution = (0.7 * self.caution).max((20.0 * (moved - CALM_MOVE)).min(2.0));
+        let far_off = (gap / self.plan.size).min(1.0).sqrt();
+        self.caution = self.caution.max(FAR_DAMPING * far_off);
         if sound && (excess > WILD_EXCESS || moved > WILD_MOVE) && self.retreats < MOST_RETREATS {
             self.retreats += 1;
             return Decision::Retreat;
         }
-        let leniency = self.leniency();
-        let feasible = sound && excess <= self.plan.excess * leniency && moved <= EXACT_MOVE;
-        let found = feasible && self.heat == 1.0 && gap <= self.plan.gap * leniency;
+        self.allowed_gap = self.plan.gap * self.leniency();
+        let exact = sound
+            && moved
+                <= if self.plan.hasty {
+                    HASTY_MOVE
+                } else {
+                    EXACT_MOVE
+                };
+        let feasible = exact && excess <= self.plan.excess;
+        let settled = exact && self.heat == 1.0 && gap <= self.allowed_gap;
+        let found = feasible && settled;
         let hopeless = !feasible && report.limits.largest_multiplier.0[lane] > HOPELESS;
         let stuck = !sound || hopeless || self.age >= MOST_ITERATIONS;
         let has_nothing = self.answer.status == Status::Infeasible;
@@ -126,11 +148,12 @@ impl Course {
             return Decision::Restart;
         }
         self.finished = found || stuck;
+        self.awaits_mend = self.plan.hasty && settled && !self.finished;
         self.grow_older(moved < CALM_MOVE && excess < CALM_EXCESS);
         let status = match (found, feasible) {
             (true, _) => Status::Found,
             // A quick lane needs no answer to fall back on.
-            (false, true) if stuck || self.age > SLOW_AGE || self.caution > 0.0 => {
+            (false, true) if stuck || self.age > SLOW_AGE || self.caution > DAMPING => {
                 Status::Unsettled
             }
             (false, false) if stuck && sound && has_nothing => Status::Infeasible,
@@ -144,14 +167,29 @@ impl Course {
         Decision::Keep
     }
 
-    /// What a hasty lane's tolerances are multiplied by. Most lanes are done in two steps.
+    /// Ends the lane on a mend that leaves it good enough. Returns whether it does.
+    pub fn accept_mend(&mut self, report: &Report, lane: usize) -> bool {
+        let accepted = self.awaits_mend
+            && report.limits.excess.0[lane] <= self.plan.excess
+            && report.gap.0[lane] <= self.allowed_gap;
+        if accepted {
+            self.finished = true;
+            self.answer = Answer {
+                status: Status::Found,
+                exchange: report.exchange.lane(lane),
+                slack: report.limits.slack.0[lane],
+            };
+        }
+        accepted
+    }
+
+    /// What a hasty lane's gap is multiplied by.
     fn leniency(&self) -> f32 {
-        let overdue = if self.plan.hasty {
-            self.age.saturating_sub(2).min(4)
+        if self.plan.hasty {
+            HASTY_GAP + self.age.min(7).pow(2) as f32
         } else {
-            0
-        };
-        (1 + 3 * overdue) as f32
+            1.0
+        }
     }
 
     fn grow_older(&mut self, calm: bool) {

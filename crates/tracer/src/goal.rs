@@ -39,6 +39,12 @@ impl Goal {
         }
     }
 
+    /// The direction in which it pushes, apart from any tether.
+    pub(crate) fn direction(self) -> Complex32 {
+        let ([p, q], ..) = self.terms();
+        Complex32::new(p as f32, q as f32)
+    }
+
     /// The direction in which the goal pushes an exchange, if it seeks the boundary.
     pub(crate) fn normal(self, exchange: [f64; 2]) -> Option<[f64; 2]> {
         let (direction, point, stiffness) = self.terms();

@@ -14,6 +14,7 @@ mod course;
 mod devices;
 mod goal;
 mod limits;
+mod mend;
 mod mesh;
 mod model;
 mod plan;

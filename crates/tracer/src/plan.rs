@@ -18,13 +18,15 @@ const GAP: f32 = 5e-4;
 /// A rough task multiplies those by this, and the aim by its square root.
 const ROUGH: f32 = 4.0;
 /// A follower's price is gone this share of the region's size beyond the leader.
-const FOLLOWER_LEAD: f32 = 0.02;
+const FOLLOWER_LEAD: f32 = 0.005;
 /// A follower has room to spare, so it can be this much rougher than its leader.
-const FOLLOWER_EASE: f32 = 8.0;
+const FOLLOWER_EASE: f32 = 4.0;
+/// Its gap is mostly the distance from the leader's exchange, which costs coverage at corners.
+const FOLLOWER_GAP: f32 = 2.0;
 /// The weight that draws a follower's devices towards the leader's.
-pub const FOLLOWER_PULL: f32 = 0.3;
+pub const FOLLOWER_PULL: f32 = 8.0;
 /// What a change of places must promise, as a share of the region's size.
-const WORTH_SWAPPING: f32 = 2e-3;
+const WORTH_SWAPPING: f32 = 4e-3;
 /// How much of the other order's shortfall is remembered from one trace to the next.
 const MEMORY: f32 = 0.9;
 
@@ -50,7 +52,7 @@ pub struct Plan {
     pub excess: f32,
     /// How large a gap may remain.
     pub gap: f32,
-    /// Whether those two grow as the lane ages.
+    /// Whether the gap grows as the lane ages, and broken limits may be mended.
     pub hasty: bool,
     /// Whether the lane is to be solved at all.
     pub active: bool,
@@ -91,6 +93,7 @@ impl Plan {
             limit_barrier: 1e-3,
             excess: slack / 10.0,
             gap: 3e-3 * self.size,
+            hasty: false,
             ..self
         }
     }
@@ -109,7 +112,7 @@ impl Plan {
                 stiffness: f64::from(FOLLOWER_LEAD * self.size).recip(),
             },
             limit_barrier: self.limit_barrier * FOLLOWER_EASE,
-            gap: self.gap * FOLLOWER_EASE,
+            gap: self.gap * FOLLOWER_GAP,
             excess: self.excess + further,
             voltage_aim: self.voltage_aim + further,
             current_aim: self.current_aim + further,

@@ -1,9 +1,10 @@
 //! The state that lanes carry from one solve to the next.
 
-use grid::lanes::{C32s, F32s};
+use grid::lanes::{C32, C32s, F32s, Simd, dispatch, prelude::*};
 use num_complex::Complex32;
 
 use crate::LANES;
+use crate::algebra::{choose, mask, splat};
 use crate::limits::Limits;
 use crate::model::Model;
 use crate::plan::Order;
@@ -15,6 +16,16 @@ pub struct Ring {
     /// Its positions are offsets from the leader's.
     pub(crate) follower: Path,
     pub(crate) orders: [Order; LANES],
+    /// For each section, as the leader left it.
+    pub(crate) estimates: Vec<Estimate>,
+}
+
+/// A section's last voltage and price, which save the next solve its first sweep.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Estimate {
+    /// How far its `w` is above the interface's.
+    pub rise: F32s,
+    pub price: C32s,
 }
 
 /// One lane's solution, in about four bytes a device and end.
@@ -23,6 +34,7 @@ pub struct Seed {
     /// None for a path that is cold.
     paths: [Option<SeedPath>; 2],
     order: Order,
+    estimates: Vec<(f32, Complex32)>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -33,7 +45,7 @@ struct SeedPath {
     tether: Complex32,
 }
 
-/// The numbers of slots, sections and current limits. A solution is of no use to a model with others.
+/// The numbers of devices, sections and current limits. A solution is of no use to a model with others.
 type Shape = [usize; 3];
 
 /// Where a multiplier belongs.
@@ -65,8 +77,12 @@ impl Ring {
     pub fn seed(&self, lane: usize) -> Seed {
         let paths =
             [&self.leader, &self.follower].map(|path| path.warm[lane].then(|| path.seed(lane)));
+        let estimates = self.estimates.iter().filter(|_| self.leader.warm[lane]);
         Seed {
             paths,
+            estimates: estimates
+                .map(|estimate| (estimate.rise.0[lane], estimate.price.lane(lane)))
+                .collect(),
             order: self.orders[lane],
         }
     }
@@ -74,6 +90,11 @@ impl Ring {
     /// Makes a lane start from `seed`. The default seed makes it start cold.
     pub fn set(&mut self, lane: usize, seed: &Seed) {
         self.orders[lane] = seed.order;
+        lengthen(&mut self.estimates, seed.estimates.len());
+        for (estimate, &(rise, price)) in self.estimates.iter_mut().zip(&seed.estimates) {
+            estimate.rise.0[lane] = rise;
+            estimate.price.set_lane(lane, price);
+        }
         for (path, seed) in [&mut self.leader, &mut self.follower]
             .into_iter()
             .zip(&seed.paths)
@@ -88,13 +109,35 @@ impl Ring {
     /// Starts every lane cold unless its solution has this model's shape.
     pub(crate) fn fit(&mut self, model: &Model) {
         let shape = [
-            model.sections.len() + model.devices.len(),
+            model.devices.len(),
             model.sections.len(),
             model.current_limits(),
         ];
         self.leader.reshape(shape);
         self.follower.reshape(shape);
+        self.estimates
+            .resize(model.sections.len(), Estimate::default());
     }
+
+    /// Gives the cold lanes a flat profile, at the price that their goals set.
+    #[inline(always)]
+    pub(crate) fn flatten<S: Simd>(&mut self, simd: S, direction: &C32s) {
+        let warm = mask(simd, self.leader.warm);
+        for Estimate { rise, price } in &mut self.estimates {
+            rise.store(warm.select(rise.load(simd), splat(simd, 0.0)));
+            price.store(choose(warm, price.load(simd), -direction.load(simd)));
+        }
+    }
+
+    /// Makes room for the positions of this many slots.
+    pub(crate) fn widen(&mut self, slots: usize) {
+        lengthen(&mut self.leader.positions, slots);
+        lengthen(&mut self.follower.positions, slots);
+    }
+}
+
+fn lengthen<T: Clone + Default>(list: &mut Vec<T>, least: usize) {
+    list.resize(list.len().max(least), T::default());
 }
 
 impl Path {
@@ -102,32 +145,31 @@ impl Path {
         if shape != self.shape {
             *self = Self {
                 shape,
-                positions: vec![C32s::ZERO; shape[0]],
                 ..Self::default()
             };
         }
     }
 
-    pub fn clear_positions(&mut self, lane: usize) {
-        for position in self.positions.iter_mut().chain([&mut self.tether]) {
-            position.set_lane(lane, Complex32::ZERO);
+    /// Returns some lanes to the middle of every range, with no multipliers.
+    pub fn clear(&mut self, lanes: [bool; LANES]) {
+        if !lanes.contains(&true) {
+            return;
         }
-    }
-
-    fn clear_multipliers(&mut self, lane: usize) {
-        for (_, lanes) in &mut self.multipliers {
-            lanes.0[lane] = 0.0;
-        }
+        dispatch!(simd => {
+            let cleared = mask(simd, lanes);
+            for position in self.positions.iter_mut().chain([&mut self.tether]) {
+                position.store(choose(cleared, C32::zero(simd), position.load(simd)));
+            }
+            for (_, multiplier) in &mut self.multipliers {
+                multiplier.store(cleared.select(splat(simd, 0.0), multiplier.load(simd)));
+            }
+        });
     }
 
     /// Starts a follower's cold lanes from the leader's positions, which is as good as warm.
     pub fn warm_up(&mut self) {
-        for lane in 0..LANES {
-            if !std::mem::replace(&mut self.warm[lane], true) {
-                self.clear_positions(lane);
-                self.clear_multipliers(lane);
-            }
-        }
+        self.clear(self.warm.map(|warm| !warm));
+        self.warm = [true; LANES];
     }
 
     fn seed(&self, lane: usize) -> SeedPath {
@@ -151,12 +193,13 @@ impl Path {
 
     fn set(&mut self, lane: usize, seed: &SeedPath) {
         self.reshape(seed.shape);
+        self.clear(std::array::from_fn(|other| other == lane));
+        lengthen(&mut self.positions, seed.positions.len());
         self.warm[lane] = true;
         self.tether.set_lane(lane, seed.tether);
         for (position, &[p, q]) in self.positions.iter_mut().zip(&seed.positions) {
             position.set_lane(lane, Complex32::new(p.into(), q.into()) / POSITION_STEPS);
         }
-        self.clear_multipliers(lane);
         for &(site, multiplier) in &seed.multipliers {
             let place = self
                 .multipliers

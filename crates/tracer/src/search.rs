@@ -6,28 +6,37 @@
 
 use grid::lanes::{C32, C32s, F32, F32s, Simd, dispatch, prelude::*};
 
-use crate::algebra::splat;
+use crate::algebra::{mask, splat};
+use crate::course::Course;
 use crate::devices::Devices;
 use crate::goal::Goals;
 use crate::limits::{Limits, Verdict};
+use crate::mend::Mender;
 use crate::mesh::{flow::Flow, step::Step};
 use crate::model::Model;
 use crate::plan::Plan;
-use crate::ring::Path;
+use crate::ring::{Estimate, Path, Ring};
 use crate::tree::{self, Cell};
 use crate::walk::{SetAside, Walker};
 use crate::{LANES, Task};
+
+/// A first sweep that moves a squared voltage by more than this started too far off to be used.
+const STALE: f32 = 0.02;
 
 /// Working space, which holds nothing of value between solves.
 pub struct Search<'a> {
     pub model: &'a Model,
     pub devices: Devices,
-    pub goals: Goals,
+    pub limits: Limits,
+    goals: Goals,
     pub cells: Vec<Cell>,
     set_aside: Vec<SetAside>,
     exchange: C32s,
     core_flow: Flow,
     core_step: Step,
+    mender: Mender,
+    /// Whether nothing has been evaluated since the start.
+    is_fresh: bool,
 }
 
 /// What an evaluation says of each lane.
@@ -46,62 +55,89 @@ impl<'a> Search<'a> {
         Self {
             model,
             devices: Devices::default(),
+            limits: Limits::default(),
             goals: Goals::default(),
             cells: vec![Cell::default(); model.sections.len()],
             set_aside: Vec::new(),
             exchange: C32s::ZERO,
             core_flow: Flow::default(),
             core_step: Step::default(),
+            mender: Mender::default(),
+            is_fresh: true,
         }
     }
 
-    /// Sets each lane's loads and device ranges.
-    pub fn load(&mut self, tasks: &[Task; LANES]) {
-        dispatch!(simd => self.devices.load(simd, self.model, tasks));
+    /// Sets each lane's loads and device ranges, and fits the ring to them.
+    pub fn load(&mut self, tasks: &[Task; LANES], ring: &mut Ring) {
+        let mut direction = C32s::ZERO;
+        for (lane, task) in tasks.iter().enumerate() {
+            direction.set_lane(lane, task.goal.direction());
+        }
+        ring.fit(self.model);
+        dispatch!(simd => {
+            ring.flatten(simd, &direction);
+            self.devices.load(simd, self.model, tasks, &ring.estimates);
+        });
+        ring.widen(self.devices.ranges.len());
     }
 
-    /// Returns the `cold` lanes to the middle of every range, with no multipliers. Then makes a
-    /// first estimate of every lane's flows and prices, from a flat profile.
+    /// Starts from each section's estimate, or from a flat profile if there are none.
     pub fn start(
         &mut self,
         plans: &[Plan; LANES],
-        cold: [bool; LANES],
         path: &mut Path,
-        limits: &mut Limits,
+        estimates: Option<&[Estimate]>,
     ) {
-        for lane in (0..LANES).filter(|&lane| cold[lane]) {
-            path.clear_positions(lane);
-
-            for price in limits.prices() {
-                price.multiplier.0[lane] = 0.0;
-            }
-        }
         self.goals = Goals::new(plans);
+        self.limits.prepare(self.model, plans);
+        path.recall(&mut self.limits);
         let interface = F32s(plans.map(|plan| plan.interface));
         dispatch!(simd => {
-            let price = path.tether.load(simd) - self.goals.direction.load(simd);
-            for cell in &mut self.cells {
-                cell.voltage = interface;
-                cell.price.store(price);
+            let flat = Estimate {
+                rise: F32s::ZERO,
+                price: (path.tether.load(simd) - self.goals.direction.load(simd)).into(),
+            };
+            for (index, cell) in self.cells.iter_mut().enumerate() {
+                let estimate = estimates.map_or(&flat, |estimates| &estimates[index]);
+                cell.voltage.store(interface.load(simd) + estimate.rise.load(simd));
+                cell.price = estimate.price;
             }
             self.devices.admit(simd, &mut path.positions);
         });
         if let Some(mesh) = &self.model.mesh {
             self.core_flow.start(mesh, &interface);
         }
-        self.sweep(path, limits);
+        self.is_fresh = true;
+    }
+
+    /// Records where the last evaluation left each section.
+    pub fn estimate(&self, estimates: &mut [Estimate]) {
+        dispatch!(simd => {
+            let interface = self.cells[0].voltage.load(simd);
+            for (estimate, cell) in estimates.iter_mut().zip(&self.cells) {
+                estimate.rise.store(cell.voltage.load(simd) - interface);
+                estimate.price = cell.price;
+            }
+        });
     }
 
     /// Finds the flows and prices. Returns the most that this moved any squared voltage.
-    fn sweep(&mut self, path: &Path, limits: &mut Limits) -> F32s {
-        dispatch!(simd => self.sweep_lanes(simd, path, limits).into())
+    fn sweep(&mut self, path: &Path) -> F32s {
+        dispatch!(simd => self.sweep_lanes(simd, path).into())
     }
 
     /// Sweeps, and linearises the devices and limits there.
-    pub fn evaluate(&mut self, path: &Path, limits: &mut Limits) -> Report {
-        let moved = self.sweep(path, limits);
+    pub fn evaluate(&mut self, courses: &[Course; LANES], path: &Path) -> Report {
+        let each = |value: fn(&Course) -> f32| F32s(courses.each_ref().map(value));
+        self.devices.barrier = each(|course| course.plan.device_barrier * course.heat);
+        self.limits.aim.barrier = each(|course| course.plan.limit_barrier * course.heat);
+        self.devices.damping = each(Course::damping);
+        let mut moved = self.sweep(path);
+        if std::mem::take(&mut self.is_fresh) && moved.0.iter().any(|&moved| moved > STALE) {
+            moved = self.sweep(path);
+        }
         dispatch!(simd => {
-            let verdict = limits.judge(simd, self.model, &mut self.cells);
+            let verdict = self.limits.judge(simd, self.model, &mut self.cells);
             let devices = self.devices.respond(simd, &path.positions, &mut self.cells);
             let goal = self.goals.gap(simd, self.exchange.load(simd), self.cells[0].price.load(simd));
             let gap = (devices + goal + verdict.gap.load(simd)).into();
@@ -109,14 +145,35 @@ impl<'a> Search<'a> {
         })
     }
 
+    /// Plans how to bring every limit within each lane's `tolerance`, and reports as if it had been.
+    pub fn plan_mend(&mut self, tolerance: &F32s, path: &Path, report: &Report) -> Report {
+        dispatch!(simd => {
+            let tolerance = tolerance.load(simd);
+            let mended = self.mender.plan(self.model, &self.devices, &path.positions, &mut self.limits, tolerance);
+            let mut report = *report;
+            let cost = self.cells[0].price.load(simd).dot(mended.change);
+            report.gap.accumulate(cost.abs());
+            report.exchange.accumulate(mended.change);
+            report.limits.excess.store(tolerance.mul_add(0.9, mended.left));
+            report.limits.slack.store(self.limits.aim.slack_within(tolerance));
+            report
+        })
+    }
+
+    /// Copies the positions of some lanes, as the planned mend leaves them.
+    pub fn mend(&self, lanes: [bool; LANES], from: &[C32s], to: &mut [C32s]) {
+        dispatch!(simd => self.devices.mend(simd, mask(simd, lanes), &self.mender.retreats, from, to));
+    }
+
     /// Takes each lane's share of the step from the last evaluation.
-    pub fn step(&mut self, share: &F32s, path: &mut Path, limits: &mut Limits) {
-        dispatch!(simd => self.take_step(share.load(simd), path, limits));
+    pub fn step(&mut self, share: &F32s, path: &mut Path) {
+        dispatch!(simd => self.take_step(share.load(simd), path));
     }
 
     #[inline(always)]
-    fn sweep_lanes<S: Simd>(&mut self, simd: S, path: &Path, limits: &mut Limits) -> F32<S> {
+    fn sweep_lanes<S: Simd>(&mut self, simd: S, path: &Path) -> F32<S> {
         let (model, cells, devices) = (self.model, &mut self.cells[..], &self.devices);
+        let limits = &mut self.limits;
         cells[0]
             .price
             .store(path.tether.load(simd) - self.goals.direction.load(simd));
@@ -146,8 +203,9 @@ impl<'a> Search<'a> {
     }
 
     #[inline(always)]
-    fn take_step<S: Simd>(&mut self, share: F32<S>, path: &mut Path, limits: &mut Limits) {
+    fn take_step<S: Simd>(&mut self, share: F32<S>, path: &mut Path) {
         let (simd, model, cells) = (share.simd, self.model, &mut self.cells[..]);
+        let limits = &mut self.limits;
         tree::eliminate(simd, model, cells, limits);
         if let Some(mesh) = &model.mesh {
             self.core_step

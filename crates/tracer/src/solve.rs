@@ -1,13 +1,19 @@
 //! Iterating until every lane has its answer at one end of the band.
 
+use std::array::from_fn;
+
 use grid::lanes::{C32s, F32s, dispatch};
 
+use crate::algebra::mask;
+use crate::binding::Binding;
 use crate::course::{Answer, Course, Decision};
-use crate::limits::Limits;
 use crate::plan::Plan;
-use crate::ring::Path;
-use crate::search::Search;
+use crate::ring::{Estimate, Path};
+use crate::search::{Report, Search};
 use crate::{LANES, Status};
+
+/// A tolerance so wide that nothing needs mending.
+const UNMENDED: f32 = 1e9;
 
 /// What a solve leaves.
 #[derive(Default)]
@@ -16,60 +22,81 @@ pub struct Solved {
     /// By slot.
     pub positions: Vec<C32s>,
     /// As at the last iterate.
-    pub limits: Limits,
+    pub binding: Binding,
 }
 
 impl Solved {
     /// Solves the active lanes, from where `path` stands. Returns the number of steps taken.
-    pub fn solve(&mut self, search: &mut Search, path: &mut Path, plans: &[Plan; LANES]) -> usize {
-        let Self {
-            answers,
-            positions,
-            limits,
-        } = self;
-        positions.resize(path.positions.len(), C32s::ZERO);
-        limits.prepare(search.model, plans);
-        path.recall(limits);
-        let mut courses: [Course; LANES] =
-            std::array::from_fn(|lane| Course::new(plans[lane], path.warm[lane]));
+    pub fn solve(
+        &mut self,
+        search: &mut Search,
+        path: &mut Path,
+        estimates: &[Estimate],
+        plans: &[Plan; LANES],
+    ) -> usize {
+        self.positions.resize(path.positions.len(), C32s::ZERO);
+        let mut courses = from_fn(|lane| Course::new(plans[lane], path.warm[lane]));
         let mut steps = 0;
-        search.start(plans, path.warm.map(|warm| !warm), path, limits);
+        path.clear(path.warm.map(|warm| !warm));
+        search.start(plans, path, Some(estimates));
         loop {
-            search.devices.barrier =
-                F32s(courses.map(|course| course.plan.device_barrier * course.heat));
-            limits.aim.barrier =
-                F32s(courses.map(|course| course.plan.limit_barrier * course.heat));
-            search.devices.damping = F32s(courses.map(|course| course.damping()));
-            let report = search.evaluate(path, limits);
-            let decisions: [Decision; LANES] =
-                std::array::from_fn(|lane| courses[lane].decide(&report, lane));
+            let report = search.evaluate(&courses, path);
+            let decisions: [Decision; LANES] = from_fn(|lane| courses[lane].decide(&report, lane));
             let [keep, retreat, restart] = [Decision::Keep, Decision::Retreat, Decision::Restart]
                 .map(|kind| decisions.map(|decision| decision == kind));
-            if keep.contains(&true) {
-                let keep = F32s(keep.map(f32::from));
-                dispatch!(simd => search.devices.copy_lanes(keep.load(simd), &path.positions, positions));
-            }
+            self.keep(search, path, keep);
+            self.mend(search, path, &report, &mut courses);
             if courses.iter().all(|course| course.finished) {
                 break;
             } else if retreat.contains(&true) || restart.contains(&true) {
                 for lane in (0..LANES).filter(|&lane| retreat[lane]) {
                     search.devices.retreat(lane, &mut path.positions);
                 }
-                search.start(plans, restart, path, limits);
+                path.remember(&search.limits);
+                path.clear(restart);
+                search.start(plans, path, None);
             } else {
-                search.step(&F32s(courses.map(|course| course.share())), path, limits);
+                search.step(&F32s(courses.each_ref().map(Course::share)), path);
                 steps += 1;
             }
         }
-        path.remember(limits);
-        for (lane, course) in courses
-            .iter()
-            .enumerate()
-            .filter(|(_, course)| course.plan.active)
-        {
-            answers[lane] = course.answer;
-            path.warm[lane] = course.answer.status != Status::Infeasible;
+        path.remember(&search.limits);
+        dispatch!(simd => self.binding.record(simd, search.model, &search.limits));
+        for lane in (0..LANES).filter(|&lane| plans[lane].active) {
+            self.answers[lane] = courses[lane].answer;
+            path.warm[lane] = courses[lane].answer.status != Status::Infeasible;
         }
         steps
+    }
+
+    /// Makes the present positions some lanes' answers.
+    fn keep(&mut self, search: &Search, path: &Path, lanes: [bool; LANES]) {
+        if lanes.contains(&true) {
+            let (from, to) = (&path.positions, &mut self.positions);
+            dispatch!(simd => search.devices.copy_lanes(simd, mask(simd, lanes), from, to));
+        }
+    }
+
+    /// Ends the lanes that a mend would do for. While any other needs a step, they take it too.
+    fn mend(
+        &mut self,
+        search: &mut Search,
+        path: &Path,
+        report: &Report,
+        courses: &mut [Course; LANES],
+    ) {
+        let mut open = courses.iter().filter(|course| !course.finished).peekable();
+        if open.peek().is_none() || !open.all(|course| course.awaits_mend) {
+            return;
+        }
+        let tolerances = courses.each_ref().map(|course| match course.awaits_mend {
+            true => course.plan.excess,
+            false => UNMENDED,
+        });
+        let report = search.plan_mend(&F32s(tolerances), path, report);
+        let mended = from_fn(|lane| courses[lane].accept_mend(&report, lane));
+        if mended.contains(&true) {
+            search.mend(mended, &path.positions, &mut self.positions);
+        }
     }
 }

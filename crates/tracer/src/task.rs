@@ -24,8 +24,9 @@ pub struct Task<'a> {
     pub one_dispatch: bool,
     /// Stops about 0.1% of the diameter further from the boundary, in two thirds of the steps.
     pub rough: bool,
-    /// Lets a slow lane end early, up to 1 or 2% of a rating past its margin, so that it doesn't hold
-    /// up the others. It suits callers whose proof pulls such a witness back.
+    /// Ends as soon as the goal has settled, and mends any broken limits by a linear estimate, which
+    /// can leave one a little past its margin. It suits callers whose proof pulls such a witness back.
+    /// If all lanes are hasty, small devices are also pooled whatever their shape.
     pub hasty: bool,
 }
 

@@ -69,8 +69,7 @@ impl<'a> Tracer<'a> {
             "a trace takes 1 to {LANES} tasks"
         );
         let padded: [Task; LANES] = std::array::from_fn(|lane| tasks[lane.min(tasks.len() - 1)]);
-        self.search.load(&padded);
-        ring.fit(self.search.model);
+        self.search.load(&padded, ring);
         self.lanes = tasks
             .iter()
             .enumerate()
@@ -145,9 +144,10 @@ impl<'a> Tracer<'a> {
             interface: band[lane.leading_end],
             ..lane.plan
         });
-        self.steps += self
-            .leader
-            .solve(&mut self.search, &mut ring.leader, &plans);
+        self.steps +=
+            self.leader
+                .solve(&mut self.search, &mut ring.leader, &ring.estimates, &plans);
+        self.search.estimate(&mut ring.estimates);
         self.interface_price = self.search.cells[0].price;
     }
 
@@ -167,7 +167,9 @@ impl<'a> Tracer<'a> {
         let (path, led) = (&mut ring.follower, &self.leader.positions);
         path.warm_up();
         dispatch!(simd => self.search.devices.follow(simd, FOLLOWER_PULL, led, &mut path.positions));
-        self.steps += self.follower.solve(&mut self.search, path, &plans);
+        self.steps += self
+            .follower
+            .solve(&mut self.search, path, &ring.estimates, &plans);
         dispatch!(simd => self.search.devices.subtract(simd, led, &mut path.positions));
     }
 
@@ -219,8 +221,8 @@ impl<'a> Tracer<'a> {
     }
 
     fn witnesses(&self, tasks: &[Task]) -> Vec<Witness> {
-        let Search { model, devices, .. } = &self.search;
-        let outputs = |solved: &Solved| dispatch!(simd => devices.outputs(simd, model, &solved.positions, tasks.len()));
+        let devices = &self.search.devices;
+        let outputs = |solved: &Solved| dispatch!(simd => devices.outputs(simd, &solved.positions, tasks.len()));
         let any_followed = self.lanes.iter().any(|lane| lane.followed);
         let mut following = if any_followed {
             outputs(&self.follower)

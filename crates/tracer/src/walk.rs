@@ -70,20 +70,28 @@ impl<S: Simd> Heaviest<S> {
         voltage: F32<S>,
         inverse: F32<S>,
     ) {
-        let simd = voltage.simd;
-        for (charging, inverse_limit) in line.charging.into_iter().zip(line.inverse_limits) {
-            let flow = scale_add(C32::splat(simd, charging), voltage, series);
-            let value = flow.norm_sqr() * (inverse * inverse_limit);
-            let weight = (value - self.loading.value)
-                .mul_add(1.0 / BLEND, 0.5)
-                .min(1.0)
-                .max(0.0);
-            self.flow = scale_add(flow - self.flow, weight, self.flow);
-            self.loading = self.loading.or(Worst {
-                value,
-                site: splat(simd, index as f32),
-            });
+        let Some(ends) = &line.ends else {
+            return self.include(index, series, inverse * line.rating.powi(-2));
+        };
+        for end in ends {
+            let flow = scale_add(C32::splat(voltage.simd, end.charging), voltage, series);
+            self.include(index, flow, inverse * end.inverse_limit);
         }
+    }
+
+    /// Takes in a flow whose squared loading is `scale` times its square.
+    #[inline(always)]
+    fn include(&mut self, index: usize, flow: C32<S>, scale: F32<S>) {
+        let value = flow.norm_sqr() * scale;
+        let weight = (value - self.loading.value)
+            .mul_add(1.0 / BLEND, 0.5)
+            .min(1.0)
+            .max(0.0);
+        self.flow = scale_add(flow - self.flow, weight, self.flow);
+        self.loading = self.loading.or(Worst {
+            value,
+            site: splat(scale.simd, index as f32),
+        });
     }
 }
 
@@ -206,7 +214,7 @@ impl Walker<'_> {
             let z = C32::splat(simd, member.impedance);
             let current = (arriving.norm_sqr() * inverse).min(member.most_current);
             below.flow = scale_add(z, current, arriving);
-            let drop = z.dot(arriving + below.flow);
+            let drop = current.mul_add(member.impedance.norm_sqr(), arriving.dot(z) * 2.0);
             below.high = below.high.or(Worst::new(simd, -member.ceiling, site));
             below.low = below.low.or(Worst::new(simd, member.floor, site));
             below.high.value -= drop;

@@ -7,12 +7,12 @@
 
 use grid::lanes::{C32, C32s, F32, Simd, prelude::*};
 
-use crate::algebra::{Symmetric, by_parts, splat};
+use crate::algebra::{Symmetric, by_parts, choose, splat};
 
 /// Positions stay this far from ±1, where `f32` could no longer tell the distance.
 const EDGE: f32 = 1.0 - 2e-6;
 /// A step leaves at least this share of the distance to each bound.
-pub const ROOM_KEPT: f32 = 0.2;
+pub const ROOM_KEPT: f32 = 0.3;
 
 /// The ranges of P and Q.
 #[derive(Clone, Copy, Default)]
@@ -51,10 +51,7 @@ impl Range {
         let v = ((q - middle.im) / half.im.max(f32::MIN_POSITIVE))
             .min(EDGE)
             .max(-EDGE);
-        C32::new(
-            outside.select(u, position.re),
-            outside.select(v, position.im),
-        )
+        choose(outside, C32::new(u, v), position)
     }
 }
 

@@ -2,19 +2,22 @@
 //!
 //! A section's devices see one price. Those whose limits are a plain rectangle therefore give the
 //! same answer, each scaled to its range, and move as one **pool**. A device that could reach its
-//! apparent-power limit, or that has a cost of its own, moves as a **single**.
+//! apparent-power limit, or that has a cost of its own, moves as a **single**. In haste, a small one
+//! joins the pool anyway, with the rectangle that suits the price which it last saw.
 
+mod affine;
 mod answer;
-mod draws;
+mod load;
 mod respond;
 
-use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
+use grid::lanes::{C32, C32s, F32s, Simd, prelude::*, transposed};
 
-use crate::algebra::{Symmetrics, splat};
-use crate::model::{Device, Model};
+use crate::algebra::{Mask, Symmetrics, choose, splat};
+use crate::mend::Retreat;
+use crate::model::Pairs;
 use crate::{LANES, Task};
+use affine::Affines;
 use answer::{Range, advance};
-use draws::Draws;
 
 /// Draws every unit towards the middle of its range. Behind a full transformer the price is about
 /// zero, and devices would otherwise work against each other, which the proof pays for.
@@ -37,7 +40,7 @@ enum Shape {
 pub struct Unit {
     /// Where its range and position are kept. Each section has a slot, and then each device.
     pub slot: usize,
-    section: usize,
+    pub section: usize,
     /// A single's bus.
     pub member: usize,
     /// A single's place among the day's stores.
@@ -66,7 +69,10 @@ struct Costs {
 pub struct Devices {
     /// By slot.
     pub ranges: Vec<Range>,
-    pub draws: Draws,
+    /// By member: what it draws while its singles are at the middle of their ranges.
+    pub draws: Affines,
+    /// By device, in the day's order.
+    outputs: Affines,
     /// The singles in order of member, then the pools that can move.
     units: Vec<Unit>,
     singles: usize,
@@ -87,81 +93,8 @@ impl Devices {
         &self.units[..self.singles]
     }
 
-    /// Sets each lane's loads and ranges, and sorts the devices into units.
-    #[inline(always)]
-    pub fn load<S: Simd>(&mut self, simd: S, model: &Model, tasks: &[Task; LANES]) {
-        let sections = model.sections.len();
-        let one_period = tasks.iter().all(|task| task.period == tasks[0].period);
-        let costed = tasks.iter().any(|task| task.store_pull.is_some());
-        self.draws.start(model, tasks, one_period);
-        self.ranges
-            .resize(sections + model.devices.len(), Range::default());
-        self.ranges[..sections].fill(Range::default());
-        self.units.clear();
-        self.moves_with.clear();
-        let mut reach = splat(simd, 0.0);
-        for (device, slot) in model.devices.iter().zip(sections..) {
-            let (middle, half, rounded) = range(
-                simd,
-                device,
-                p_range(simd, model, device, tasks, one_period),
-            );
-            self.ranges[slot] = Range {
-                middle: middle.into(),
-                half: half.into(),
-            };
-            reach += half.re + half.im;
-            let single = rounded || (costed && device.store.is_some());
-            let pooled = if single { C32::zero(simd) } else { half };
-            self.draws.add(
-                device.member,
-                middle,
-                pooled,
-                !one_period || device.store.is_some(),
-            );
-            if single {
-                let shape = if rounded {
-                    Shape::Rounded {
-                        s_max: device.s_max,
-                    }
-                } else {
-                    Shape::Rectangle
-                };
-                self.units.push(Unit {
-                    slot,
-                    section: device.section,
-                    member: device.member,
-                    store: device.store,
-                    shape,
-                });
-                self.moves_with.push(slot);
-            } else {
-                self.ranges[device.section].middle.accumulate(middle);
-                self.ranges[device.section].half.accumulate(half);
-                self.moves_with.push(device.section);
-            }
-        }
-        self.reach.store(reach);
-        self.singles = self.units.len();
-        for (slot, range) in self.ranges[..sections].iter().enumerate() {
-            let half = range.half.load(simd);
-            let shape = if half.im.simd_gt(0.0).any_true() {
-                Shape::Rectangle
-            } else {
-                Shape::Segment
-            };
-            if (half.re + half.im).simd_gt(0.0).any_true() {
-                self.units.push(Unit {
-                    slot,
-                    section: slot,
-                    member: 0,
-                    store: None,
-                    shape,
-                });
-            }
-        }
-        self.moves
-            .resize(self.moves.len().max(self.units.len()), Move::default());
+    pub fn units(&self) -> &[Unit] {
+        &self.units
     }
 
     /// Sets the costs on positions: a task's pull on its stores, or else the spring.
@@ -240,7 +173,7 @@ impl Devices {
                 positions[unit.section].load(simd),
             );
             let new = own.norm_sqr().simd_eq(0.0);
-            let mut position = C32::new(new.select(pool.re, own.re), new.select(pool.im, own.im));
+            let mut position = choose(new, pool, own);
             if let Shape::Rounded { s_max } = unit.shape {
                 position = self.ranges[unit.slot]
                     .retract(position, splat(simd, s_max * s_max * (1.0 - 2e-4)));
@@ -249,16 +182,32 @@ impl Devices {
         }
     }
 
-    /// Copies every unit's position in the lanes where `chosen` is positive.
+    /// Copies every unit's position in the chosen lanes.
     #[inline(always)]
-    pub fn copy_lanes<S: Simd>(&self, chosen: F32<S>, from: &[C32s], to: &mut [C32s]) {
-        let (simd, chosen) = (chosen.simd, chosen.simd_gt(0.0));
+    pub fn copy_lanes<S: Simd>(&self, simd: S, chosen: Mask<S>, from: &[C32s], to: &mut [C32s]) {
         for unit in &self.units {
             let (new, old) = (from[unit.slot].load(simd), to[unit.slot].load(simd));
-            to[unit.slot].store(C32::new(
-                chosen.select(new.re, old.re),
-                chosen.select(new.im, old.im),
-            ));
+            to[unit.slot].store(choose(chosen, new, old));
+        }
+    }
+
+    /// Like [`Devices::copy_lanes`], but makes each section's units retreat.
+    #[inline(always)]
+    pub fn mend<S: Simd>(
+        &self,
+        simd: S,
+        chosen: Mask<S>,
+        retreats: &[Retreat],
+        from: &[C32s],
+        to: &mut [C32s],
+    ) {
+        for unit in &self.units {
+            let old = to[unit.slot].load(simd);
+            let mut new = retreats[unit.section].apply(from[unit.slot].load(simd));
+            if let Shape::Rounded { s_max } = unit.shape {
+                new = self.ranges[unit.slot].retract(new, splat(simd, s_max * s_max));
+            }
+            to[unit.slot].store(choose(chosen, new, old));
         }
     }
 
@@ -267,89 +216,26 @@ impl Devices {
     pub fn outputs<S: Simd>(
         &self,
         simd: S,
-        model: &Model,
         positions: &[C32s],
         lanes: usize,
     ) -> Vec<Vec<[f32; 2]>> {
-        let mut outputs = vec![vec![[0.0; 2]; model.devices.len()]; lanes];
-        let ranges = &self.ranges[model.sections.len()..];
-        for ((device, range), &slot) in model.devices.iter().zip(ranges).zip(&self.moves_with) {
-            let output = range.output(simd, positions[slot].load(simd));
-            let (low, high) = output.re.interleave(output.im);
-            let pairs = [low.to_array(), high.to_array()];
-            for (outputs, &pair) in outputs.iter_mut().zip(pairs.as_flattened().as_chunks().0) {
-                outputs[device.index] = pair;
+        let count = self.moves_with.len();
+        let room = count.next_multiple_of(Pairs::IN_TILE);
+        let mut outputs: Vec<Vec<[f32; 2]>> = (0..lanes).map(|_| vec![[0.0; 2]; room]).collect();
+        let mut rows = [splat(simd, 0.0); LANES];
+        for first in (0..count).step_by(Pairs::IN_TILE) {
+            for (device, pair) in (first..count).zip(rows.as_chunks_mut().0) {
+                let position = positions[self.moves_with[device]].load(simd);
+                let output = self.outputs.at(device, position);
+                *pair = [output.re, output.im];
             }
+            for (outputs, row) in outputs.iter_mut().zip(transposed(rows)) {
+                row.store_slice(outputs[first..][..Pairs::IN_TILE].as_flattened_mut());
+            }
+        }
+        for outputs in &mut outputs {
+            outputs.truncate(count);
         }
         outputs
     }
-}
-
-/// A device's least and most P in each lane.
-#[inline(always)]
-fn p_range<S: Simd>(
-    simd: S,
-    model: &Model,
-    device: &Device,
-    tasks: &[Task; LANES],
-    one_period: bool,
-) -> [F32<S>; 2] {
-    let [least, most] = model.periods[tasks[0].period].p_range[device.index];
-    let (mut least, mut most) = (F32s::splat(least), F32s::splat(most));
-    if !one_period {
-        for (lane, task) in tasks.iter().enumerate() {
-            [least.0[lane], most.0[lane]] = model.periods[task.period].p_range[device.index];
-        }
-    }
-    let (least, most) = (least.load(simd), most.load(simd));
-    let Some(store) = device.store else {
-        return [least, most];
-    };
-    let (mut low, mut high) = (least, most);
-    // Neighbouring lanes mostly share their bounds, which are then set together.
-    let mut lane = 0;
-    for run in tasks.chunk_by(|a, b| std::ptr::eq(a.store_power, b.store_power)) {
-        let [from, to] = run[0]
-            .store_power
-            .get(store)
-            .map_or([f32::MIN, f32::MAX], |asked| asked.map(|p| p as f32));
-        let onward = LANE_NUMBERS.load(simd).simd_ge(lane as f32);
-        (low, high) = (
-            onward.select(splat(simd, from), low),
-            onward.select(splat(simd, to), high),
-        );
-        lane += run.len();
-    }
-    [low.max(least).min(most), high.max(least).min(most)]
-}
-
-const LANE_NUMBERS: F32s = F32s([
-    0., 1., 2., 3., 4., 5., 6., 7., 8., 9., 10., 11., 12., 13., 14., 15.,
-]);
-
-/// The middle and half of a device's ranges, and whether its apparent-power limit cuts them.
-#[inline(always)]
-fn range<S: Simd>(simd: S, device: &Device, [least, most]: [F32<S>; 2]) -> (C32<S>, C32<S>, bool) {
-    let bound = device.s_max * device.s_max;
-    let (mut q_least, mut q_most) = (
-        splat(simd, device.q_range[0]),
-        splat(simd, device.q_range[1]),
-    );
-    let furthest = most.max(-least);
-    let mut rounded = C32::new(furthest, q_most.max(-q_least))
-        .norm_sqr()
-        .simd_gt(bound)
-        .any_true();
-    if rounded {
-        let nearest = least.max(-most).max(0.0);
-        let room = (-nearest).mul_add(nearest, bound).max(0.0).sqrt();
-        q_most = room.min(q_most).max(q_least);
-        q_least = (-room).max(q_least).min(q_most);
-        rounded = C32::new(furthest, q_most.max(-q_least))
-            .norm_sqr()
-            .simd_gt(bound * 1.000_001)
-            .any_true();
-    }
-    let half = C32::new((most - least).max(0.0), q_most - q_least) * 0.5;
-    (C32::new(least, q_least) + half, half, rounded)
 }

@@ -16,8 +16,8 @@ use crate::plan::Plan;
 use crate::response::Toll;
 use crate::tree::Cell;
 use crate::walk::{Heaviest, Worst};
-pub use price::{Aim, Verdict};
-use price::{Price, REACH};
+use price::REACH;
+pub use price::{Aim, Price, Verdict};
 
 /// `g` for each unit of squared voltage.
 pub const VOLTAGE_SCALE: f32 = 10.0;
@@ -46,7 +46,7 @@ pub struct Current {
     /// Its squared loading, times `w`.
     load: F32s,
     /// Its flow, and then the gradient of its current with respect to that flow.
-    gradient: C32s,
+    pub gradient: C32s,
     /// The curvature is `across * I + along * gradient * gradientᵀ`.
     across: F32s,
     along: F32s,
@@ -130,11 +130,6 @@ impl Limits {
     #[inline(always)]
     pub fn current(&mut self, place: usize) -> Option<&mut Current> {
         self.currents.get_mut(self.current_slots[place] as usize)
-    }
-
-    pub fn prices(&mut self) -> impl Iterator<Item = &mut Price> {
-        let voltages = self.voltages.iter_mut().map(|voltage| &mut voltage.price);
-        voltages.chain(self.currents.iter_mut().map(|current| &mut current.price))
     }
 
     #[inline(always)]

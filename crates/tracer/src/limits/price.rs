@@ -7,6 +7,7 @@
 
 use grid::lanes::{F32, F32s, Simd, prelude::*};
 
+use super::{VOLTAGE_SCALE, VOLTAGE_SLACK};
 use crate::algebra::splat;
 
 /// How far inside a limit its barrier ends.
@@ -19,7 +20,7 @@ const GIVE: f32 = 0.025;
 /// A step leaves at least this share of a multiplier.
 const LEAST_KEPT: f32 = 0.1;
 /// A step at most doubles a multiplier and adds this.
-const MOST_ADDED: f32 = 0.1;
+const MOST_ADDED: f32 = 0.25;
 
 /// How each lane treats the limits.
 #[derive(Clone, Copy, Default)]
@@ -33,6 +34,15 @@ pub struct Aim {
     pub softness: F32s,
     /// The barrier's μ.
     pub barrier: F32s,
+}
+
+impl Aim {
+    /// The least slack of limits that are at most `excess` past their aims.
+    #[inline(always)]
+    pub fn slack_within<S: Simd>(&self, excess: F32<S>) -> F32<S> {
+        let voltage = (self.voltage.load(excess.simd) - excess) / (VOLTAGE_SCALE * VOLTAGE_SLACK);
+        voltage.min((self.current.load(excess.simd) - excess) * 2.0)
+    }
 }
 
 /// What the limits say of an iterate.
@@ -53,6 +63,8 @@ pub struct Price {
     pub multiplier: F32s,
     pub target: F32s,
     stiffness: F32s,
+    /// How far the limit was past its aim at the last evaluation.
+    pub excess: F32s,
     /// The limit's slack at the last evaluation.
     pub slack: F32s,
 }
@@ -101,6 +113,7 @@ impl Price {
         let target = stiffness.mul_add(excess - softness * centred + centred_slack, centred);
         self.target.store(target);
         self.stiffness.store(stiffness);
+        self.excess.store(softened);
         self.slack.store(slack);
         (target, stiffness)
     }

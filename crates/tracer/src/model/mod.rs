@@ -4,6 +4,7 @@
 //! Newton step, are worked out on **sections** of several buses each, which is far cheaper.
 
 mod nodes;
+mod pairs;
 mod partition;
 mod sections;
 
@@ -12,9 +13,13 @@ use num_complex::Complex32;
 
 use crate::mesh::Mesh;
 pub(crate) use nodes::{Line, Nodes};
+pub(crate) use pairs::Pairs;
 use partition::Bounds;
 use sections::Sections;
 pub(crate) use sections::{Member, Section};
+
+/// A device is small if its apparent power is within this share of the area's flexibility.
+const SMALL_SHARE: f32 = 0.002;
 
 /// What the search knows of a [`Day`]. Threads share one.
 pub struct Model {
@@ -47,13 +52,20 @@ pub(crate) struct Device {
     pub store: Option<usize>,
     pub q_range: [f32; 2],
     pub s_max: f32,
+    /// The most P at which it still has all its range of Q.
+    pub p_at_full_q: f32,
+    /// Whether it is so small that a rectangle within its limits may stand in for them.
+    pub is_small: bool,
+    /// Where its position is kept if it moves alone. The sections have the first slots, and small
+    /// devices the last.
+    pub slot: usize,
 }
 
 pub(crate) struct Period {
     /// What each member's fixed loads and shunts draw.
-    pub demand: Vec<Complex32>,
-    /// Each device's least and most P, in the day's order.
-    pub p_range: Vec<[f32; 2]>,
+    pub demand: Pairs,
+    /// Each device's least and most P.
+    pub p_range: Pairs,
     /// For each current limit's place, the squared voltage and the loading to keep free there.
     /// Empty if there is nothing to keep.
     pub reserves: Vec<[f32; 2]>,
@@ -68,7 +80,7 @@ impl Model {
     pub fn new(day: &Day) -> Self {
         let nodes = Nodes::new(&day.network);
         let usual_voltage = day.middle_voltage().powi(2) as f32;
-        let (mut periods, bounds) = read_periods(day, &nodes, usual_voltage);
+        let (figures, bounds) = read_periods(day, &nodes, usual_voltage);
         let Sections {
             sections,
             members,
@@ -79,17 +91,18 @@ impl Model {
             .iter()
             .map(|&node| nodes.nodes[node].bus)
             .collect();
-        for period in &mut periods {
-            period.demand = member_nodes
-                .iter()
-                .map(|&node| period.demand[node])
-                .collect();
-        }
+        let devices = place_devices(day, &sections, &buses, bounds.whole_flexibility);
+        let arrange = |(demand, p_range): Figures| Period {
+            demand: Pairs::new(member_nodes.iter().map(|&node| demand[node])),
+            p_range: Pairs::new(devices.iter().map(|device| p_range[device.index])),
+            reserves: Vec::new(),
+        };
+        let periods = figures.into_iter().map(arrange).collect();
         let mesh = (nodes.core > 1).then(|| Mesh::new(&day.network, &nodes, lines.len()));
         lines.extend(&nodes.core_lines);
 
         Self {
-            devices: place_devices(day, &sections, &buses),
+            devices,
             carried_share: carried_share(&nodes, &bounds),
             core: nodes.core,
             sections,
@@ -146,8 +159,11 @@ impl Model {
     }
 }
 
-/// The periods, with demand by node, and the bounds that they set.
-fn read_periods(day: &Day, nodes: &Nodes, usual_voltage: f32) -> (Vec<Period>, Bounds) {
+/// A period's demand by node, and each device's least and most P in the day's order.
+type Figures = (Vec<Complex32>, Vec<Complex32>);
+
+/// The periods, and the bounds that they set.
+fn read_periods(day: &Day, nodes: &Nodes, usual_voltage: f32) -> (Vec<Figures>, Bounds) {
     let mut most_demand = vec![0.0_f32; nodes.nodes.len()];
     let mut most_doubt = vec![0.0_f64; nodes.nodes.len()];
     let mut widest = vec![[f32::INFINITY, f32::NEG_INFINITY]; day.devices.len()];
@@ -164,10 +180,10 @@ fn read_periods(day: &Day, nodes: &Nodes, usual_voltage: f32) -> (Vec<Period>, B
             .iter()
             .map(|node| node.shunt * usual_voltage - narrow(fixed[node.bus]))
             .collect();
-        let p_range: Vec<[f32; 2]> = p_min
+        let p_range: Vec<Complex32> = p_min
             .iter()
             .zip(&p_max)
-            .map(|(&least, &most)| [least as f32, most as f32])
+            .map(|(&least, &most)| Complex32::new(least as f32, most as f32))
             .collect();
         for (most, demand) in most_demand.iter_mut().zip(&demand) {
             *most = most.max(demand.norm_sqr());
@@ -176,13 +192,9 @@ fn read_periods(day: &Day, nodes: &Nodes, usual_voltage: f32) -> (Vec<Period>, B
             *most = most.max(radius);
         }
         for (widest, range) in widest.iter_mut().zip(&p_range) {
-            *widest = [widest[0].min(range[0]), widest[1].max(range[1])];
+            *widest = [widest[0].min(range.re), widest[1].max(range.im)];
         }
-        Period {
-            demand,
-            p_range,
-            reserves: Vec::new(),
-        }
+        (demand, p_range)
     };
     let periods = (0..day.periods).map(read).collect();
 
@@ -206,13 +218,14 @@ fn read_periods(day: &Day, nodes: &Nodes, usual_voltage: f32) -> (Vec<Period>, B
         .zip(&discs)
         .map(|(range, disc)| corner(range) + disc)
         .collect();
-    let flexibility = boxes
+    let flexibility: Vec<f32> = boxes
         .iter()
         .map(|[low, high]| (high - low).norm() / 2.0)
         .collect();
     (
         periods,
         Bounds {
+            whole_flexibility: flexibility[..nodes.core].iter().sum(),
             power,
             flexibility,
             fixed: discs,
@@ -220,7 +233,12 @@ fn read_periods(day: &Day, nodes: &Nodes, usual_voltage: f32) -> (Vec<Period>, B
     )
 }
 
-fn place_devices(day: &Day, sections: &[Section], buses: &[usize]) -> Vec<Device> {
+fn place_devices(
+    day: &Day,
+    sections: &[Section],
+    buses: &[usize],
+    flexibility: f32,
+) -> Vec<Device> {
     let mut places = vec![(0, 0); buses.len()];
     for (index, section) in sections.iter().enumerate() {
         for member in section.members.clone() {
@@ -234,8 +252,17 @@ fn place_devices(day: &Day, sections: &[Section], buses: &[usize]) -> Vec<Device
         store: device.store,
         q_range: [device.q_min as f32, device.q_max as f32],
         s_max: device.s_max as f32,
+        p_at_full_q: (device.s_max.powi(2) - device.q_max.max(-device.q_min).powi(2))
+            .clamp(0.0, 1e18)
+            .sqrt() as f32,
+        is_small: device.s_max as f32 <= SMALL_SHARE * flexibility,
+        slot: 0,
     };
     let mut devices: Vec<Device> = day.devices.iter().enumerate().map(place).collect();
+    devices.sort_by_key(|device| (device.s_max.is_infinite(), device.is_small));
+    for (device, slot) in devices.iter_mut().zip(sections.len()..) {
+        device.slot = slot;
+    }
     devices.sort_by_key(|device| device.member);
     devices
 }
@@ -245,6 +272,5 @@ fn carried_share(nodes: &Nodes, bounds: &Bounds) -> f32 {
     for (index, node) in nodes.nodes.iter().enumerate().skip(nodes.core).rev() {
         carried[node.parent] -= bounds.flexibility[index] - carried[index].min(node.line.rating);
     }
-    let of_core = |values: &[f32]| values[..nodes.core].iter().sum::<f32>();
-    (of_core(&carried) / of_core(&bounds.flexibility)).min(1.0)
+    (carried[..nodes.core].iter().sum::<f32>() / bounds.whole_flexibility).min(1.0)
 }

@@ -8,6 +8,9 @@ use num_complex::Complex32;
 
 use super::narrow;
 
+/// The share of a line's limit that may be given up to save judging its ends one by one.
+const NEGLIGIBLE: f64 = 3e-4;
+
 /// Nodes `0..core` are the interface and the loops. Every later one hangs from an earlier one.
 pub struct Nodes {
     pub nodes: Vec<Node>,
@@ -36,12 +39,18 @@ pub struct Node {
 pub struct Line {
     pub branch: usize,
     pub impedance: Complex32,
-    /// The ends carry the series flow plus these, times `w`.
-    pub charging: [Complex32; 2],
-    /// One over each end's squared limit. Zero means no limit.
-    pub inverse_limits: [f32; 2],
+    /// Its ends, unless their currents are so alike that its rating will do for both.
+    pub ends: Option<[LineEnd; 2]>,
     /// The series current that is sure to be within both limits. It may be infinite.
     pub rating: f32,
+}
+
+#[derive(Clone, Copy)]
+pub struct LineEnd {
+    /// It carries the series flow plus this, times `w`.
+    pub charging: Complex32,
+    /// One over its squared limit. Zero means no limit.
+    pub inverse_limit: f32,
 }
 
 impl Default for Line {
@@ -49,8 +58,7 @@ impl Default for Line {
         Self {
             branch: 0,
             impedance: Complex32::ZERO,
-            charging: [Complex32::ZERO; 2],
-            inverse_limits: [0.0; 2],
+            ends: None,
             rating: f32::INFINITY,
         }
     }
@@ -67,12 +75,17 @@ impl Line {
         let limits = [branch.limits[0] * branch.tap.norm(), branch.limits[1]]
             .map(|limit| limit * ratio.sqrt());
         let sure = |end: usize| (limits[end] - 1.2 * charging[end].norm()).max(0.1 * limits[end]);
+        let end = |end: usize| LineEnd {
+            charging: narrow(charging[end]),
+            inverse_limit: limits[end].powi(-2) as f32,
+        };
+        let rating = sure(0).min(sure(1));
+        let are_alike = rating >= (1.0 - NEGLIGIBLE) * limits[0].min(limits[1]);
         Self {
             branch: index,
             impedance: narrow(branch.impedance / ratio),
-            charging: charging.map(narrow),
-            inverse_limits: limits.map(|limit| limit.powi(-2) as f32),
-            rating: sure(0).min(sure(1)) as f32,
+            ends: (!are_alike).then(|| [end(0), end(1)]),
+            rating: rating as f32,
         }
     }
 }

@@ -6,8 +6,13 @@
 
 use super::nodes::Nodes;
 
-/// The most voltage, per unit, that may drop within a section below its top line.
+/// The most voltage, per unit, that may drop within a section below its top line, where a hundredth of
+/// the area's flexibility lies beyond. One price costs in step with the devices that share it, so a
+/// drop weighs by a power of that share: large devices get prices of their own, and small ones few.
 const MOST_SWING: f32 = 0.005;
+const WEIGHT_POWER: f32 = 0.75;
+/// However small the devices, the step must see roughly the right voltage.
+const LEAST_WEIGHT: f32 = 0.1;
 /// A loaded line must carry this share of the flexibility that its section's top line does.
 const LEAST_SHARE: f32 = 0.7;
 /// The fixed load and the flexibility between it and the top may be these shares of its rating.
@@ -24,6 +29,8 @@ pub struct Bounds {
     pub flexibility: Vec<f32>,
     /// On the size of the part that they can't move.
     pub fixed: Vec<f32>,
+    /// The flexibility of the whole area.
+    pub whole_flexibility: f32,
 }
 
 #[derive(Clone, Copy)]
@@ -75,7 +82,10 @@ pub fn partition(nodes: &Nodes, children: &[Vec<usize>], bounds: &Bounds) -> Vec
             let as_strong = below.rating >= 0.99 * nodes.nodes[index].line.rating;
             let alike = bounds.fixed[index] - below.fixed <= MOST_FIXED_BETWEEN * below.rating
                 && whole - below.flexibility <= MOST_FLEXIBLE_BETWEEN * below.rating;
-            swing(child) <= MOST_SWING
+            let percent =
+                100.0 * bounds.flexibility[child] / bounds.whole_flexibility.max(f32::MIN_POSITIVE);
+            let weight = percent.powf(WEIGHT_POWER).max(LEAST_WEIGHT);
+            swing(child) * weight <= MOST_SWING
                 && alike
                 && below.flexibility >= whole * if as_strong { LEAST_SHARE } else { 0.99 }
         };

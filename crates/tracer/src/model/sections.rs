@@ -18,6 +18,8 @@ pub struct Section {
     pub members: Range<usize>,
     /// From the middle of the parent's devices to the middle of its own.
     pub impedance: Complex32,
+    /// From the core to the middle of its devices.
+    pub path: Complex32,
     /// The power that its shunts draw for each unit of `w`.
     pub shunt: Complex32,
     /// The bottom bus's squared voltage over `w`.
@@ -106,6 +108,11 @@ impl Sections {
                 below += impedance * (1.0 - share);
                 bottom = node;
             }
+            section.path = section.impedance
+                + built
+                    .sections
+                    .get(parent)
+                    .map_or(Complex32::ZERO, |parent| parent.path);
             (section.ratio, section.strength) = (
                 nodes.nodes[bottom].ratio,
                 nodes.nodes[bottom].distance.recip(),
