@@ -57,11 +57,6 @@ impl Page {
 }
 
 impl Evidence {
-    /// The digest of the summary that this proves.
-    pub fn summary_digest(&self) -> Digest {
-        self.summary
-    }
-
     /// The spool files that its pages are in.
     pub fn files(&self) -> impl Iterator<Item = &Path> {
         self.pages.iter().filter_map(Blob::file)

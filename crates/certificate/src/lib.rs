@@ -14,11 +14,11 @@ mod frame;
 pub mod outer;
 mod packed;
 pub mod physics;
+mod recheck;
 mod sheet;
 mod spool;
 mod witness;
 
-use grid::Day;
 use summary::Summary;
 
 pub use checker::{Checker, Draft, FREE_NUDGE_MVA, Planned, ProvenPeriod, ProvenSheet, least_use};
@@ -26,6 +26,7 @@ pub use dispatch::{Failure, Refusal, complete, dispatch, verify};
 pub use energy::{Weights, headroom};
 pub use evidence::Evidence;
 pub use frame::{Frame, Leeway};
+pub use recheck::check;
 pub use sheet::{Cell, Corner, Edge, Facet, Sheet};
 pub use spool::Spool;
 pub use summary::polygon;
@@ -77,56 +78,5 @@ impl Rejected {
             period,
             cause: cause.to_string(),
         }
-    }
-}
-
-/// Proves a summary again, trusting nothing in it or in its evidence.
-pub fn check(day: &Day, summary: Summary, evidence: Evidence) -> Result<Certified, Rejected> {
-    summary.validate()?;
-    if [summary.periods.len(), evidence.pages.len()] != [day.periods; 2] {
-        return Err(Rejected::Differs("it covers other periods"));
-    }
-    let checker = Checker::new(day)?;
-    let mut prover = physics::Prover::new(checker.model());
-    let mut periods = Vec::new();
-    for (index, (claimed, page)) in summary.periods.iter().zip(&evidence.pages).enumerate() {
-        let page = evidence::Page::load(page).ok_or(Rejected::Unreadable("it is damaged"))?;
-        let draft = Draft {
-            frame: page.frame,
-            witnesses: page
-                .witnesses
-                .unpack(day.devices.len())
-                .witnesses()
-                .unwrap_or_default(),
-            triangles: page.sheet.triangles.clone(),
-            poles: page.sheet.poles.clone(),
-            hints: page.hints,
-        };
-        let proven = checker.prove(&mut prover, index, draft)?;
-        if *proven.sheet() != page.sheet {
-            let cause = "its witnesses no longer have the power flows on record, so the area's files or the evidence have changed";
-            return Err(Rejected::period(index, cause));
-        }
-        let facets = claimed.facets.iter().filter_map(Facet::from_row).collect();
-        periods.push(checker.bound(proven, facets)?);
-    }
-    let certified = checker.certify(summary.quality, &periods)?;
-    let proven = &certified.summary;
-    if proven.links != summary.links {
-        Err(Rejected::Differs(
-            "its links are not those that the stores need",
-        ))
-    } else if *proven != summary {
-        Err(Rejected::Differs(
-            "its area, band, times, plan, column limits or error bounds differ",
-        ))
-    } else if (certified.evidence.summary, &certified.evidence.devices)
-        != (evidence.summary, &evidence.devices)
-    {
-        Err(Rejected::Differs(
-            "the evidence names another summary or other devices",
-        ))
-    } else {
-        Ok(certified)
     }
 }
