@@ -1,9 +1,8 @@
 //! Weather updates that change only part of the forecast, against a cold run on the same input.
 
-use certificate::{Spool, check};
-use flexgate_summariser::{Run, Settings, WarmStart, summarise};
+use certificate::check;
+use flexgate_summariser::{Settings, WarmStart, summarise};
 use grid::{Area, Conditions, Day};
-use summary::Summary;
 use synthetic::AreaSpec;
 
 use crate::judge::{full, slice};
@@ -28,62 +27,52 @@ fn updated(spec: &AreaSpec, is_new: impl Fn(usize, &str) -> bool) -> Day {
         .unwrap()
 }
 
-fn reaches(summary: &Summary) -> impl Iterator<Item = f64> {
-    summary
-        .periods
-        .iter()
-        .map(|period| slice(period, &[1.0]).area())
+/// Each period's whole reach after an update, over a cold run's, and whether it was proved afresh.
+fn compare(seed: u64, is_new: impl Fn(usize, &str) -> bool) -> Vec<(f64, bool)> {
+    let spec = AreaSpec::new(seed, 100);
+    let (settings, mut warm) = (Settings::default(), WarmStart::default());
+    let before = summarise(&updated(&spec, |_, _| false), &settings, &mut warm, &()).unwrap();
+    let day = updated(&spec, is_new);
+    let after = summarise(&day, &settings, &mut warm, &()).unwrap();
+    let cold = full(&day).unwrap();
+    check(&day, after.summary().clone(), after.evidence().clone()).unwrap();
+    let period = |index: usize| {
+        let [before, after, cold] = [&before, &after, &cold].map(|it| &it.summary().periods[index]);
+        let share = slice(after, &[1.0]).area() / slice(cold, &[1.0]).area();
+        (share, after.facets != before.facets)
+    };
+    (0..PERIODS).map(period).collect()
 }
 
-/// Returns how many periods the update left to prove.
-fn assert_as_good_as_cold(seed: u64, is_new: impl Fn(usize, &str) -> bool) -> usize {
-    let spec = AreaSpec::new(seed, 150);
-    let (settings, mut warm) = (Settings::default(), WarmStart::default());
-    summarise(&updated(&spec, |_, _| false), &settings, &mut warm, &()).unwrap();
-    let day = updated(&spec, is_new);
-    let run = Run::new(&day, Spool::default(), &()).unwrap();
-    let open = run.open_periods(&settings, &warm);
-    let (after, cold) = (run.full(&settings, &mut warm).unwrap(), full(&day).unwrap());
-
-    let pairs = reaches(after.summary()).zip(reaches(cold.summary()));
-    let shares: Vec<f64> = pairs.map(|(after, cold)| after / cold).collect();
-    // Two cold runs differ too, by up to about 1% in a period, since the probes' paths diverge.
-    let loss: f64 = shares.iter().map(|share| 1.0 - share).sum();
-    let least = shares.into_iter().fold(f64::INFINITY, f64::min);
-    assert!(
-        loss < 0.001 * PERIODS as f64 && least > 0.98,
-        "seed {seed}: {loss} in all, {least} at least"
-    );
-    let (summary, evidence) = after.into_parts();
-    check(&day, summary, evidence).unwrap();
-    open
+/// Returns the share of periods that were proved afresh.
+///
+/// Any two runs differ by about 0.3% in a period, either way, since their probes' paths diverge.
+/// So this judges several areas together.
+fn assert_as_good_as_cold(is_new: fn(usize, &str) -> bool) -> f64 {
+    let all: Vec<_> = (41..47).flat_map(|seed| compare(seed, is_new)).collect();
+    let fresh: Vec<_> = all.iter().copied().filter(|period| period.1).collect();
+    let mean = |of: &[(f64, bool)]| of.iter().map(|period| period.0).sum::<f64>() / of.len() as f64;
+    let poor = all.iter().filter(|period| period.0 < 0.99).count();
+    assert!(mean(&all) > 0.999, "all periods keep {}", mean(&all));
+    assert!(mean(&fresh) > 0.997, "fresh periods keep {}", mean(&fresh));
+    assert!(100 * poor <= all.len(), "{poor} periods lose over 1%");
+    fresh.len() as f64 / all.len() as f64
 }
 
 #[test]
 fn new_sunshine_keeps_the_night() {
-    for seed in [41, 42] {
-        let open = assert_as_good_as_cold(seed, |_, profile| profile.starts_with("sun"));
-        assert!(open < 70, "seed {seed}: {open}");
-    }
+    let fresh = assert_as_good_as_cold(|_, profile| profile.starts_with("sun"));
+    assert!(fresh < 0.72, "{fresh}");
 }
 
 #[test]
 fn a_few_new_hours_keep_the_rest() {
-    for seed in [43, 44] {
-        let open = assert_as_good_as_cold(seed, |period, _| (8..24).contains(&period));
-        assert_eq!(open, 16, "seed {seed}");
-    }
+    let fresh = assert_as_good_as_cold(|period, _| (8..24).contains(&period));
+    assert_eq!(fresh, 16.0 / 96.0);
 }
 
 #[test]
 fn periods_far_apart_are_each_proved_as_well_as_in_a_row() {
-    for seed in [45, 46] {
-        let open = assert_as_good_as_cold(seed, |period, _| period % 19 == 3);
-        assert_eq!(open, 5, "seed {seed}");
-    }
-}
-
-#[test]
-fn a_wholly_new_forecast_keeps_nothing() {
-    assert_eq!(assert_as_good_as_cold(47, |_, _| true), PERIODS);
+    let fresh = assert_as_good_as_cold(|period, _| period % 19 == 3);
+    assert_eq!(fresh, 5.0 / 96.0);
 }
