@@ -12,6 +12,8 @@ use crate::point::{Point, Scribe};
 use crate::sketch::Sketch;
 use crate::{Effort, Error, Run, outer, poles};
 
+/// After a longer step past kept periods, the layout settles afresh.
+const LONGEST_STEP: usize = 6;
 /// While the first period's layout settles.
 const SETTLING: Pace = Pace {
     turn: 0.2,
@@ -92,7 +94,10 @@ impl Job<'_> {
                 rings: Vec::new(),
                 poles,
             };
-            if proven.is_empty() {
+            if proven
+                .last()
+                .is_none_or(|(last, _)| period > last + LONGEST_STEP)
+            {
                 walker.settle(period, &mut scribe, &mut sketch)?;
             }
             let best = walker.best_of_two(period, &figures, &mut scribe, sketch)?;
