@@ -36,6 +36,8 @@ pub struct Attempt {
     facets: Vec<Facet>,
     /// Within its walls, in MVA².
     pub area: f64,
+    /// Whether its set had no inside of its own.
+    pub is_nudged: bool,
     /// The standing use that it needs beyond its own share.
     spare_use: f64,
 }
@@ -97,17 +99,17 @@ impl<'a> Attempts<'a> {
             Setback::Thin(swing) | Setback::Strained(swing) => swing,
             Setback::Rejected(cause) => return Err(cause.into()),
         };
-        // Thin periods come in runs, so start just short of what the last one needed.
         let retreats = retreat::nudging(swing, self.run.checker.most_nudge_mva());
-        let least_mva = 0.4 * self.last_nudge_mva.min(self.run.checker.most_nudge_mva());
-        for retreat in retreats
-            .into_iter()
-            .filter(|retreat| retreat.nudge_mva >= least_mva)
-        {
+        // Thin periods come in runs, so start just short of what the last one needed.
+        let least_mva = 0.4 * self.last_nudge_mva;
+        for retreat in retreats.into_iter().filter(|it| it.nudge_mva >= least_mva) {
             self.run.meter.pulse()?;
             if let Ok(proven) = self.attempt(period, &retreated(retreat), learn) {
                 self.last_nudge_mva = retreat.nudge_mva;
-                return Ok(proven);
+                return Ok(Attempt {
+                    is_nudged: true,
+                    ..proven
+                });
             }
         }
         Err(Error::TooRigid { period })
@@ -148,6 +150,7 @@ impl<'a> Attempts<'a> {
             proven,
             facets,
             area,
+            is_nudged: false,
             spare_use: (least - own_use).max(0.0),
         })
     }

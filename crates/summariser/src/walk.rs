@@ -152,7 +152,8 @@ impl Walker<'_> {
         };
         let (mut kept, mut best) = go(self)?;
         let tolerance = self.job.effort.tolerance;
-        if kept < (self.usually_kept - tolerance / 2.0).min(1.0 - 1.5 * tolerance) {
+        let is_astray = kept < (self.usually_kept - tolerance / 2.0).min(1.0 - 1.5 * tolerance);
+        if is_astray && !best.is_nudged {
             self.layout.adapt(RETRYING);
             if let Ok(second) = go(self)
                 && second.1.area > best.area

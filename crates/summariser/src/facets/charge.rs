@@ -4,18 +4,8 @@ use certificate::{Cell, Sheet};
 use grid::Complex;
 use grid::lanes::dispatch;
 
+use super::face::Face;
 use super::shape::Shape;
-
-/// A plane that may become a facet.
-#[derive(Clone, Copy)]
-pub struct Candidate {
-    pub normal: Complex,
-    pub slope: f64,
-    /// It is used only to save moving another in by this many MVA.
-    pub worth: f64,
-    /// The least height of the cells that it has, or infinity.
-    pub height: f64,
-}
 
 /// How much more a cut counts where it takes from the period's whole reach, for a wall and for a
 /// sloping plane, and where it takes from what costs no energy.
@@ -55,10 +45,38 @@ fn part(depth: f32) -> f32 {
     depth * depth.sqrt()
 }
 
+/// Gives each cell to one of the candidates whose normals it `admits`, and returns those that have
+/// any. Cells that need the largest moves go first, so that the rest can often share them.
+pub fn charge(
+    sheet: &Sheet,
+    shape: &Shape,
+    candidates: Vec<Face>,
+    weights: Weights,
+    cells: &[Cell],
+    admits: impl Fn(&Cell, Complex) -> bool,
+) -> Option<Vec<Face>> {
+    let mut auction = Auction::new(sheet, shape, candidates, weights);
+    let mut order = Vec::with_capacity(cells.len());
+    for cell in cells {
+        order.push((auction.cheapest(cell, &admits)?.0, cell));
+    }
+    order.sort_unstable_by(|a, b| b.0.total_cmp(&a.0));
+    for (_, cell) in order {
+        let (_, index, height) = auction.cheapest(cell, &admits)?;
+        let face = &mut auction.candidates[index];
+        face.cells.push(*cell);
+        face.height = face.height.min(height);
+        auction.spent[index] = auction.costs[index].at(face.height);
+        auction.opening[index] = 0.0;
+    }
+    auction.candidates.retain(|face| !face.cells.is_empty());
+    Some(auction.candidates)
+}
+
 /// Candidates, and what each would lose by taking a cell.
-pub struct Auction<'a> {
+struct Auction<'a> {
     sheet: &'a Sheet,
-    pub candidates: Vec<Candidate>,
+    candidates: Vec<Face>,
     costs: Vec<Cost>,
     /// For each corner, every candidate's cost at that corner's height.
     at_corners: Vec<f32>,
@@ -70,12 +88,7 @@ pub struct Auction<'a> {
 }
 
 impl<'a> Auction<'a> {
-    pub fn new(
-        sheet: &'a Sheet,
-        shape: &Shape,
-        candidates: Vec<Candidate>,
-        weights: Weights,
-    ) -> Self {
+    fn new(sheet: &'a Sheet, shape: &Shape, candidates: Vec<Face>, weights: Weights) -> Self {
         let count = candidates.len();
         let mut at_corners = vec![0.0; sheet.corners.len() * count];
         let mut heights = vec![0.0; sheet.corners.len()];
@@ -107,8 +120,8 @@ impl<'a> Auction<'a> {
             }
             costs.push(cost);
         });
-        let spent = |(cost, it): (&Cost, &Candidate)| cost.at(it.height);
-        let opening = |it: &Candidate| match it.height.is_finite() {
+        let spent = |(cost, it): (&Cost, &Face)| cost.at(it.height);
+        let opening = |it: &Face| match it.height.is_finite() {
             true => 0.0,
             false => part(it.worth as f32),
         };
@@ -121,29 +134,6 @@ impl<'a> Auction<'a> {
             costs,
             at_corners,
         }
-    }
-
-    /// Returns each cell's candidate, among those whose normals it `admits`. Cells that need the
-    /// largest moves go first, so that the rest can often share them.
-    pub fn charge(
-        &mut self,
-        cells: &[Cell],
-        admits: impl Fn(&Cell, Complex) -> bool,
-    ) -> Option<Vec<usize>> {
-        let mut order = Vec::with_capacity(cells.len());
-        for (place, cell) in cells.iter().enumerate() {
-            order.push((self.cheapest(cell, &admits)?.0, place));
-        }
-        order.sort_unstable_by(|a, b| b.0.total_cmp(&a.0));
-        let mut owners = vec![0; cells.len()];
-        for (_, place) in order {
-            let (_, index, height) = self.cheapest(&cells[place], &admits)?;
-            let candidate = &mut self.candidates[index];
-            candidate.height = candidate.height.min(height);
-            self.spent[index] = self.costs[index].at(candidate.height);
-            (self.opening[index], owners[place]) = (0.0, index);
-        }
-        Some(owners)
     }
 
     /// The candidate that loses least by taking a cell, with that loss and the cell's height.
@@ -169,7 +159,7 @@ impl<'a> Auction<'a> {
             {
                 let index = at_least.iter().position(|loss| loss.to_bits() == least)?;
                 at_least[index] = f32::INFINITY;
-                let Candidate { normal, slope, .. } = self.candidates[index];
+                let Face { normal, slope, .. } = self.candidates[index];
                 if admits(cell, normal) {
                     let height = self.sheet.height(cell, normal, slope);
                     let lost = loss(self.costs[index].at(height), spent[index], opening[index]);

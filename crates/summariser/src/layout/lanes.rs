@@ -11,7 +11,9 @@ use tracer::{LANES, Ring, Seed};
 use super::{Layout, Probe};
 
 /// The most batches of either kind. Witnesses are numbered in one byte.
-const MOST_BATCHES: usize = 5;
+const MOST_BATCHES: usize = 7;
+/// A ring never needs more probes than this over the root of its tolerance, unless it is a mere curve.
+const AMPLE_PROBES: f64 = 4.3;
 /// A last batch with no more probes than this is worth closing.
 const STRAGGLERS: usize = 5;
 /// How many ordinary lanes each of those costs.
@@ -61,12 +63,24 @@ impl Layout {
 
     /// What one more probe of a kind would cost, in ordinary lanes.
     pub(super) fn price_of_another(&self, kind: Kind) -> f64 {
-        price(kind, self.members(kind).len() + 1)
+        self.price(kind, self.members(kind).len() + 1)
     }
 
     /// What one fewer would save.
     pub(super) fn price_of_last(&self, kind: Kind) -> f64 {
-        price(kind, self.members(kind).len())
+        self.price(kind, self.members(kind).len())
+    }
+
+    /// What the last of `count` probes costs.
+    fn price(&self, kind: Kind, count: usize) -> f64 {
+        let ample = (AMPLE_PROBES / self.tolerance.sqrt()) as usize;
+        if count > ample.clamp(LANES, MOST_BATCHES * LANES) {
+            f64::INFINITY
+        } else if count > LANES && (1..=STRAGGLERS).contains(&(count % LANES)) {
+            [INNER_OPENING, RIM_OPENING][kind as usize]
+        } else {
+            1.0
+        }
     }
 
     /// A probe's batch and lane.
@@ -105,16 +119,5 @@ impl Layout {
         }
         self.probes.swap(probe, last);
         self.probes.remove(last);
-    }
-}
-
-/// What the last of `count` probes costs.
-fn price(kind: Kind, count: usize) -> f64 {
-    if count > MOST_BATCHES * LANES {
-        f64::INFINITY
-    } else if count > LANES && (1..=STRAGGLERS).contains(&(count % LANES)) {
-        [INNER_OPENING, RIM_OPENING][kind as usize]
-    } else {
-        1.0
     }
 }
