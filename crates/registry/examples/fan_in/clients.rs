@@ -1,6 +1,5 @@
 //! What waiting clients cost, how soon they leave a paused replica, and what a flood costs others.
 
-use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -16,6 +15,7 @@ use tokio::time::sleep;
 use crate::Figures;
 use crate::burst::{all, millis, timed};
 use crate::fleet::{self, Fleet};
+use crate::servers::cpu_ms;
 
 const IDLE: Duration = Duration::from_secs(4);
 const SETTLE: Duration = Duration::from_secs(1);
@@ -27,7 +27,7 @@ pub async fn run(folder: &Path, replicas: usize, summaries: &[Bytes]) -> Result<
     let flooder = fleet.areas.pop().context("no area")?;
     let mut figures = Vec::new();
 
-    let before = cpu_ms(&fleet.servers.ids())?;
+    let before = fleet.servers.cpu_ms()?;
     let mut flood = JoinSet::new();
     for address in fleet.addresses.iter().cycle().take(FLOOD * replicas) {
         let (client, name) = (flooder.client.clone(), flooder.name.clone());
@@ -39,7 +39,7 @@ pub async fn run(folder: &Path, replicas: usize, summaries: &[Bytes]) -> Result<
         ));
     }
     sleep(IDLE).await;
-    let spent = cpu_ms(&fleet.servers.ids())? - before;
+    let spent = fleet.servers.cpu_ms()? - before;
     figures.push((
         "a flood: replicas' CPU, ms a second",
         spent / IDLE.as_secs_f64(),
@@ -85,12 +85,7 @@ async fn upload_for_ever(client: Client, area: String, address: String, payload:
 
 async fn idle(fleet: &Fleet) -> Result<Figures> {
     let polls = poll(fleet).await?;
-    let both = || {
-        anyhow::Ok([
-            cpu_ms(&[std::process::id()])?,
-            cpu_ms(&fleet.servers.ids())?,
-        ])
-    };
+    let both = || anyhow::Ok([cpu_ms(&[std::process::id()])?, fleet.servers.cpu_ms()?]);
     let before = both()?;
     sleep(IDLE).await;
     let after = both()?;
@@ -145,17 +140,4 @@ async fn poll(fleet: &Fleet) -> Result<Vec<JoinHandle<Result<f64>>>> {
     }
     sleep(SETTLE).await;
     Ok(polls)
-}
-
-/// The CPU time that these processes have used so far.
-fn cpu_ms(ids: &[u32]) -> Result<f64> {
-    let mut ticks = 0.0;
-    for id in ids {
-        let stat = fs::read_to_string(format!("/proc/{id}/stat"))?;
-        let (_, fields) = stat.rsplit_once(')').context("no name")?;
-        for time in fields.split_whitespace().skip(11).take(2) {
-            ticks += time.parse::<f64>()?;
-        }
-    }
-    Ok(ticks * 10.0)
 }

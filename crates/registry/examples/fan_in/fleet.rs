@@ -165,10 +165,11 @@ pub async fn run(folder: &Path, replicas: usize, summaries: &[Bytes]) -> Result<
     Ok(figures)
 }
 
+#[derive(Clone)]
 pub struct Area {
     pub name: String,
     pub client: Client,
-    session: Session,
+    pub session: Session,
 }
 
 async fn enrol(admin: Client, client: Client, name: String) -> Result<Area> {
@@ -230,7 +231,7 @@ async fn time_gate(scheduler: &Client, areas: Vec<Area>, saved: usize) -> Result
     let fetched = lap();
     scheduler.publish(&frozen, &on_plan(&frozen)).await?;
     let published = lap();
-    report_all(areas).await?;
+    report_all(&areas, 1).await?;
     Ok(vec![
         ("then closing the gate, ms", closed),
         ("fetching every summary, ms", fetched),
@@ -239,7 +240,7 @@ async fn time_gate(scheduler: &Client, areas: Vec<Area>, saved: usize) -> Result
     ])
 }
 
-fn on_plan(frozen: &Frozen) -> Schedule {
+pub fn on_plan(frozen: &Frozen) -> Schedule {
     let header = Header {
         cycle: frozen.cycle.number,
         start: frozen.cycle.start,
@@ -255,19 +256,22 @@ fn on_plan(frozen: &Frozen) -> Schedule {
     Schedule::new(header, parts.collect())
 }
 
-pub async fn report_all(areas: Vec<Area>) -> Result<()> {
-    all(areas.into_iter().map(|area| timed(report(area))).collect())
-        .await
-        .map(drop)
+pub async fn report_all(areas: &[Area], cycle: u64) -> Result<()> {
+    all(areas
+        .iter()
+        .map(|area| timed(report(area.clone(), cycle)))
+        .collect())
+    .await
+    .map(drop)
 }
 
-async fn report(area: Area) -> Result<()> {
-    let delivery = area.client.receive(&area.name, 1).await?;
+async fn report(area: Area, cycle: u64) -> Result<()> {
+    let delivery = area.client.receive(&area.name, cycle).await?;
     let passed = Verification {
         verdict: Verdict::Passed,
         detail: String::new(),
         nearest_safe: None,
     };
-    area.session.report(1, delivery.id(), passed).await?;
+    area.session.report(cycle, delivery.id(), passed).await?;
     Ok(())
 }

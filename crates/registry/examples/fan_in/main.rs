@@ -5,6 +5,7 @@
 
 mod burst;
 mod clients;
+mod cycles;
 mod etcd;
 mod fleet;
 mod remote;
@@ -15,8 +16,10 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::Result;
+use bytes::Bytes;
 use clap::Parser;
 use disk::RealDisk;
+use tokio::runtime::Runtime;
 
 #[derive(Parser)]
 struct Args {
@@ -50,6 +53,8 @@ struct Args {
 enum Mode {
     /// Replay a drill's summaries from many more clients, with a real scheduler
     Replay(replay::Replay),
+    /// Run whole cycles, and time the replicas' own part of them
+    Cycles(cycles::Cycles),
     /// Send one machine's share of the burst to a registry elsewhere, and print its times as JSON
     Share(remote::Share),
     /// Give the figures of a whole burst, from what each machine printed
@@ -67,64 +72,67 @@ fn main() -> Result<()> {
     if let Some(config) = &args.serve {
         return flexgate_registry::run(serde_json::from_str(config)?);
     }
-    let runtime = tokio::runtime::Runtime::new()?;
-    let (summaries, interfaces) = match &args.mode {
-        Some(Mode::Replay(replay)) => replay.load()?,
+    let runtime = Runtime::new()?;
+    let (replicas, bytes) = (args.replicas, args.kilobytes * 1000);
+    match &args.mode {
+        None => args.burst(&runtime, &fleet::summaries(args.areas, bytes)),
+        Some(Mode::Replay(replay)) => {
+            let (summaries, interfaces) = replay.load()?;
+            describe(&summaries);
+            args.report("replay", |folder| {
+                runtime.block_on(replay.run(folder, replicas, &summaries, &interfaces))
+            })
+        }
+        Some(Mode::Cycles(cycles)) => args.report("cycles", |folder| {
+            runtime.block_on(cycles.run(folder, replicas, args.areas, bytes))
+        }),
         Some(Mode::Share(share)) => {
-            let times = runtime.block_on(share.run(args.kilobytes * 1000))?;
+            let times = runtime.block_on(share.run(bytes))?;
             println!("{}", serde_json::to_string(&times)?);
-            return Ok(());
+            Ok(())
         }
         Some(Mode::Total { files }) => {
             let times = remote::total(files)?;
             let (uploads, small) = (times.uploads.len(), times.small_writes.len());
             let name = format!("{uploads} summaries and {small} small writes");
             print(&name, &[times.figures()]);
-            return Ok(());
+            Ok(())
         }
-        None => (
-            fleet::summaries(args.areas, args.kilobytes * 1000),
-            String::new(),
-        ),
-    };
-    let bytes: usize = summaries.iter().map(|summary| summary.len()).sum();
-    println!(
-        "{} summaries, {} MB, {} replicas",
-        summaries.len(),
-        bytes / 1_000_000,
-        args.replicas
-    );
-    let report = |name: &str, run: &dyn Fn(&Path) -> Result<Figures>| {
-        let in_fresh_folder = |_| run(tempfile::tempdir_in(&args.folder)?.path());
-        print(
-            name,
-            &(0..args.runs)
-                .map(in_fresh_folder)
-                .collect::<Result<Vec<_>>>()?,
-        );
-        anyhow::Ok(())
-    };
-    if let Some(Mode::Replay(replay)) = &args.mode {
-        return report("replay", &|folder| {
-            runtime.block_on(replay.run(folder, args.replicas, &summaries, &interfaces))
-        });
     }
-    if args.clients {
-        return report("clients", &|folder| {
-            runtime.block_on(clients::run(folder, args.replicas, &summaries))
-        });
-    }
-    report("the disk alone", &|folder| {
-        raw_copies(folder, args.replicas, &summaries.concat())
-    })?;
-    if let Some(program) = &args.etcd {
-        report("etcd", &|folder| {
-            runtime.block_on(etcd::run(program, folder, args.replicas, &summaries))
+}
+
+impl Args {
+    fn burst(&self, runtime: &Runtime, summaries: &[Bytes]) -> Result<()> {
+        describe(summaries);
+        if self.clients {
+            return self.report("clients", |folder| {
+                runtime.block_on(clients::run(folder, self.replicas, summaries))
+            });
+        }
+        self.report("the disk alone", |folder| {
+            raw_copies(folder, self.replicas, &summaries.concat())
         })?;
+        if let Some(program) = &self.etcd {
+            self.report("etcd", |folder| {
+                runtime.block_on(etcd::run(program, folder, self.replicas, summaries))
+            })?;
+        }
+        self.report("flexgate", |folder| {
+            runtime.block_on(fleet::run(folder, self.replicas, summaries))
+        })
     }
-    report("flexgate", &|folder| {
-        runtime.block_on(fleet::run(folder, args.replicas, &summaries))
-    })
+
+    fn report(&self, name: &str, run: impl Fn(&Path) -> Result<Figures>) -> Result<()> {
+        let in_fresh_folder = |_| run(tempfile::tempdir_in(&self.folder)?.path());
+        let runs: Result<Vec<_>> = (0..self.runs).map(in_fresh_folder).collect();
+        print(name, &runs?);
+        Ok(())
+    }
+}
+
+fn describe(summaries: &[Bytes]) {
+    let bytes: usize = summaries.iter().map(|summary| summary.len()).sum();
+    println!("{} summaries, {} MB", summaries.len(), bytes / 1_000_000);
 }
 
 /// Each copy is one file, written at once and synced once.

@@ -111,7 +111,7 @@ impl Replay {
             published.on_fallback as usize == WITHDRAWERS,
             "a summary went unused"
         );
-        fleet::report_all(areas).await?;
+        fleet::report_all(&areas, 1).await?;
         figures.push(("gate to the last result, ms", millis(gate.elapsed())));
         figures.push(servers.peak_memory()?);
         figures.push(("and of the scheduler, MB", scheduler.peak_memory()?.1));

@@ -19,6 +19,10 @@ impl Servers {
         self.0.iter().filter_map(Child::id).collect()
     }
 
+    pub fn cpu_ms(&self) -> Result<f64> {
+        cpu_ms(&self.ids())
+    }
+
     /// The most memory that any one of them has held, in MB.
     pub fn peak_memory(&self) -> Result<(&'static str, f64)> {
         let mut peak = 0.0_f64;
@@ -50,4 +54,17 @@ pub fn free_addresses(count: usize) -> Result<Vec<SocketAddr>> {
     held.iter()
         .map(|listener| Ok(listener.local_addr()?))
         .collect()
+}
+
+/// The CPU time that these processes have used so far.
+pub fn cpu_ms(ids: &[u32]) -> Result<f64> {
+    let mut ticks = 0.0;
+    for id in ids {
+        let stat = std::fs::read_to_string(format!("/proc/{id}/stat"))?;
+        let (_, fields) = stat.rsplit_once(')').context("no name")?;
+        for time in fields.split_whitespace().skip(11).take(2) {
+            ticks += time.parse::<f64>()?;
+        }
+    }
+    Ok(ticks * 10.0)
 }

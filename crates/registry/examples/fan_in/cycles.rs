@@ -1,0 +1,137 @@
+//! What whole cycles cost the replicas, with clients that call as areas and schedulers do.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use futures::future::try_join_all;
+use jiff::Timestamp;
+use protocol::{Client, Submission};
+use summary::{Basis, PERIOD};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use crate::Figures;
+use crate::burst::{millis, quantile};
+use crate::fleet::{self, Area, Fleet, START};
+
+/// The scheduler's pause between looks at the fleet.
+const PREFETCH_PAUSE: Duration = Duration::from_millis(50);
+const SCHEDULERS: usize = 2;
+
+#[derive(clap::Args)]
+pub struct Cycles {
+    #[arg(long, default_value_t = 4)]
+    count: u32,
+    /// How long the areas of one cycle take to save their summaries, one after another
+    #[arg(long, default_value_t = 5.0)]
+    storm_s: f64,
+}
+
+impl Cycles {
+    pub async fn run(
+        &self,
+        folder: &Path,
+        replicas: usize,
+        areas: usize,
+        summary_bytes: usize,
+    ) -> Result<Figures> {
+        let Fleet {
+            servers,
+            scheduler,
+            areas: everyone,
+            ..
+        } = fleet::start(folder, replicas, areas, START).await?;
+        let mut pollers = JoinSet::new();
+        for area in &everyone {
+            pollers.spawn(watch(area.clone()));
+        }
+        for _ in 0..SCHEDULERS {
+            pollers.spawn(prefetch(scheduler.clone()));
+        }
+        let (before, mut gates, mut results) = (servers.cpu_ms()?, Vec::new(), Vec::new());
+        let mut halfway = 0.0;
+        for cycle in 1..=self.count {
+            let start = START + PERIOD * (cycle as i32 - 1);
+            let storm = everyone[..areas].iter().enumerate().map(|(index, area)| {
+                let after = Duration::from_secs_f64(self.storm_s * index as f64 / areas as f64);
+                tokio::spawn(update(
+                    area.clone(),
+                    cycle.into(),
+                    start,
+                    summary_bytes,
+                    after,
+                ))
+            });
+            try_join_all(storm)
+                .await?
+                .into_iter()
+                .collect::<Result<()>>()?;
+            let gate = Instant::now();
+            let frozen = scheduler.close(cycle.into()).await?;
+            scheduler.publish(&frozen, &fleet::on_plan(&frozen)).await?;
+            gates.push(millis(gate.elapsed()));
+            fleet::report_all(&everyone, cycle.into()).await?;
+            results.push(millis(gate.elapsed()));
+            if cycle == self.count.div_ceil(2) {
+                halfway = servers.peak_memory()?.1;
+            }
+        }
+        let cpu_ms = (servers.cpu_ms()? - before) / f64::from(self.count);
+        let figures = vec![
+            ("all replicas' CPU a cycle, ms", cpu_ms),
+            ("gate to published, ms", quantile(&mut gates, 0.5)),
+            ("gate to the last result, ms", quantile(&mut results, 0.5)),
+            ("peak memory halfway, MB", halfway),
+            servers.peak_memory()?,
+        ];
+        servers.stop().await?;
+        Ok(figures)
+    }
+}
+
+/// A meter reading, a withdrawal and a new summary.
+async fn update(
+    area: Area,
+    cycle: u64,
+    start: Timestamp,
+    bytes: usize,
+    after: Duration,
+) -> Result<()> {
+    sleep(after).await;
+    area.session.declare(Default::default()).await?;
+    area.session.withdraw(false, "its input changed").await?;
+    let submission = Submission {
+        version: cycle,
+        cycle,
+        ties: Default::default(),
+        terms: Default::default(),
+        payload: fleet::summary(&area.name, start, bytes),
+    };
+    Ok(area.session.submit(submission).await?)
+}
+
+async fn watch(area: Area) -> Result<()> {
+    let mut revision = 0;
+    loop {
+        revision = area.client.watch(&area.name, revision).await?.revision;
+    }
+}
+
+async fn prefetch(scheduler: Client) -> Result<()> {
+    let (mut revision, mut held) = (0, BTreeSet::new());
+    loop {
+        let overview = scheduler.watch_fleet(revision).await?;
+        revision = overview.revision;
+        let current = overview.areas.iter().filter_map(|area| match area.basis {
+            Basis::Summary { digest, .. } => Some(digest),
+            Basis::Fallback(_) => None,
+        });
+        let current = BTreeSet::from_iter(current);
+        let new: Vec<_> = current.difference(&held).copied().collect();
+        scheduler.fetch(&new).await?;
+        held = current;
+        sleep(PREFETCH_PAUSE).await;
+    }
+}
