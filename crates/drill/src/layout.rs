@@ -226,8 +226,8 @@ fn replica(index: usize, listen: SocketAddr, replicas: Vec<String>) -> registry:
     registry::Config {
         id: index as u64 + 1,
         listen,
-        state_dir: STATE.into(),
-        metrics_listen: None,
+        state: STATE.into(),
+        metrics: None,
         reserve_mb: None,
         identity: Credentials(KEYS.into()),
         replicas: peers

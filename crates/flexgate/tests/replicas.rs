@@ -74,8 +74,8 @@ impl Cluster {
         let config = registry::Config {
             id: *id,
             listen: address.parse().unwrap(),
-            state_dir: self.state(index),
-            metrics_listen: None,
+            state: self.state(index),
+            metrics: None,
             reserve_mb: Some(reserve_mb),
             identity: self.keys(&format!("replica:{id}")),
             replicas: peers

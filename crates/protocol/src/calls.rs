@@ -160,6 +160,8 @@ pub struct Health {
     pub members: Vec<Member>,
     /// The schedulers that have just pinged it, the active one first.
     pub schedulers: Vec<String>,
+    /// Its wall clock, with which it stamps entries.
+    pub now: Timestamp,
 }
 
 impl Span {

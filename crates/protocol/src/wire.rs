@@ -206,7 +206,7 @@ structs! {
     Ping = PingRequest {}
     Health = Health {
         id, serving, leader, term, last_log_index, committed_index, payloads_missing, members,
-        schedulers
+        schedulers, now
     }
     ListRevocations = ListRevocationsRequest {}
     Revocations = Revocations { notices }

@@ -19,9 +19,9 @@ pub struct Config {
     /// For clients and for the other replicas.
     pub listen: SocketAddr,
     /// Holds the log and the payloads, and nothing that can't be had again from other replicas.
-    pub state_dir: PathBuf,
+    pub state: PathBuf,
     /// For Prometheus metrics and the health check, over plain HTTP.
-    pub metrics_listen: Option<SocketAddr>,
+    pub metrics: Option<SocketAddr>,
     /// Summaries are refused once the disk has less than this free. The default is 512.
     pub reserve_mb: Option<u64>,
     /// The folder with this replica's key and certificate.

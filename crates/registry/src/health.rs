@@ -52,7 +52,7 @@ const GAUGES: [(&str, &str, Reading); 9] = [
 ];
 
 impl Replica {
-    /// This replica's own account of itself. It knows nothing of schedulers.
+    /// This replica's own account of itself. It knows nothing of schedulers or the time.
     pub fn health(&self) -> Health {
         let members = self.membership().map(|it| addresses_of(&it));
         let members = members.unwrap_or_else(|_| self.log.addresses()).into_iter();

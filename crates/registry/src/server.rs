@@ -49,9 +49,9 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         control: Arc::new(lane(CONTROL_SILENCE)?),
         bulk: Arc::new(lane(BULK_SILENCE)?),
     };
-    let disk = Arc::new(RealDisk::open(&config.state_dir)?);
-    let folder = File::open(&config.state_dir)?;
-    let in_use = || format!("another replica is using {}", config.state_dir.display());
+    let disk = Arc::new(RealDisk::open(&config.state)?);
+    let folder = File::open(&config.state)?;
+    let in_use = || format!("another replica is using {}", config.state.display());
     folder.try_lock().with_context(in_use)?;
     let listener = listen(&config).with_context(|| format!("can't listen on {}", config.listen))?;
     let (replica, running) = Replica::open(Surroundings {
@@ -64,7 +64,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         tuning: config.tuning(),
     })
     .await?;
-    if let Some(address) = config.metrics_listen {
+    if let Some(address) = config.metrics {
         replica.serve_metrics(address).await?;
     }
     let clients = crate::api::Service::new(replica.clone(), protocol::clock::now);

@@ -18,8 +18,8 @@ fn config(folder: &Path) -> (Config, Authority) {
     let config = Config {
         id: 1,
         listen,
-        state_dir: folder.join("state"),
-        metrics_listen: Some(metrics),
+        state: folder.join("state"),
+        metrics: Some(metrics),
         reserve_mb: Some(1),
         identity: identity.unwrap(),
         replicas: Vec::new(),
@@ -47,7 +47,7 @@ fn wait_for(address: SocketAddr, path: &str, expected: &str) {
 async fn a_replica_is_healthy_only_once_formed_and_keeps_its_folder_to_itself() {
     let folder = tempfile::tempdir().unwrap();
     let (config, authority) = config(folder.path());
-    let (own, metrics) = (config.clone(), config.metrics_listen.unwrap());
+    let (own, metrics) = (config.clone(), config.metrics.unwrap());
     std::thread::spawn(|| run(own));
     wait_for(metrics, "/health", "recovering");
     wait_for(metrics, "/metrics", "flexgate_registry_serving 0");
@@ -96,8 +96,8 @@ fn a_log_of_another_version_is_refused_and_left_alone() {
         name: "registry log",
         version: 999,
     };
-    let (log, bytes) = (config.state_dir.join(LOG_FILE), format.encode(&()).unwrap());
-    std::fs::create_dir(&config.state_dir).unwrap();
+    let (log, bytes) = (config.state.join(LOG_FILE), format.encode(&()).unwrap());
+    std::fs::create_dir(&config.state).unwrap();
     std::fs::write(&log, &bytes).unwrap();
     assert!(refusal(config).contains("version 999"));
     assert_eq!(std::fs::read(log).unwrap(), bytes);

@@ -99,8 +99,8 @@ pub async fn start(
         let config = serde_json::to_string(&Config {
             id,
             listen,
-            state_dir: folder.join(format!("state-{id}")),
-            metrics_listen: None,
+            state: folder.join(format!("state-{id}")),
+            metrics: None,
             reserve_mb: None,
             identity: issue(Role::Replica, &format!("registry-{id}"))?,
             replicas: peers.clone().collect(),

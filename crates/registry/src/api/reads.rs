@@ -32,6 +32,7 @@ impl Visit<'_> {
         });
         Ok(Health {
             schedulers,
+            now: (self.service.clock)(),
             ..self.replica.health()
         })
     }

@@ -39,8 +39,8 @@ impl Rig {
         let config = registry::Config {
             id: 1,
             listen: rig.address,
-            state_dir: rig.path("replica"),
-            metrics_listen: None,
+            state: rig.path("replica"),
+            metrics: None,
             reserve_mb: Some(0),
             identity: rig.connection("replica:1").identity,
             replicas: Vec::new(),
