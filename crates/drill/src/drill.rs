@@ -76,10 +76,11 @@ pub(crate) async fn take_notes(
 pub fn recheck(folder: &Path) -> Result<Report> {
     let folder = Folder(folder.into());
     let exported = folder.summaries().exists();
+    let report = judge(&folder, exported)?;
     if !exported {
         tracing::warn!("with no exported summaries, the drill's own check of the setpoints stands");
     }
-    judge(&folder, exported)
+    Ok(report)
 }
 
 fn judge(folder: &Folder, check_setpoints: bool) -> Result<Report> {
