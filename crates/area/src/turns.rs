@@ -95,6 +95,11 @@ impl Board {
         Self::open(Path::new(&path), cores.count() as usize)
     }
 
+    #[cfg(test)]
+    pub fn in_folder(folder: &tempfile::TempDir, cores: usize) -> Self {
+        Self::open(&folder.path().join("board"), cores)
+    }
+
     fn open(path: &Path, cores: usize) -> Self {
         let file = open_own(path).inspect_err(|error| {
             tracing::info!(%error, "areas can't take turns through {}", path.display());
@@ -213,7 +218,7 @@ mod tests {
     /// Claims on a new board, made one after another. All start out wanting the same slot.
     fn queue<const N: usize>(cores: usize) -> [Claim; N] {
         let folder = tempfile::tempdir().unwrap();
-        let board = Board::open(&folder.path().join("board"), cores);
+        let board = Board::in_folder(&folder, cores);
         std::array::from_fn(|index| Claim {
             board: board.clone(),
             made: NOW + index as u64,

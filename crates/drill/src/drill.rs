@@ -10,7 +10,7 @@ use promises::{Folder, Op, Outcome};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::Cluster;
-use crate::events::{Blow, Damage, Fault, Milestone, Node};
+use crate::events::{Action, Blow, Damage, Event, Fault, Milestone, Node};
 use crate::fleet::Fleet;
 use crate::host::Host;
 use crate::player::{Stage, play};
@@ -26,6 +26,10 @@ const NOTING_LIMIT: Duration = Duration::from_secs(3);
 /// If the cluster stalls, what it did save is still read back and judged.
 pub async fn drill(fleet: &Path, out: &Path, export: bool, options: &Options) -> Result<Report> {
     let fleet = Fleet::read(fleet, options.replicas)?;
+    let is_gate = |event: &Event| matches!(event.action, Action::Gate { .. });
+    if !fleet.events.iter().any(is_gate) {
+        tracing::warn!("events.csv has no gate, so there will be no schedule to judge");
+    }
     let cluster = Cluster::prepare(fleet, out, options).await?;
     let (stage, host) = (&cluster.stage, cluster.host());
     let folder = host.layout.evidence();

@@ -186,7 +186,7 @@ fn list_areas(folder: &Path) -> Result<Vec<Area>> {
     Ok(areas)
 }
 
-/// None if there is no such file, or it is blank.
+/// None if there is no such file. A blank one has no rows.
 pub fn read_table<T>(
     file: &Path,
     columns: &[&str],
@@ -197,7 +197,7 @@ pub fn read_table<T>(
     }
     let bytes = grid::read_file(file)?;
     if bytes.trim_ascii().is_empty() {
-        return Ok(None);
+        return Ok(Some(Vec::new()));
     }
     let table = Table::parse(&file.to_string_lossy(), &bytes, columns)?;
     table.rows().map(parse).collect::<Result<_, _>>().map(Some)

@@ -79,7 +79,7 @@ impl Reader {
         let devices: HashMap<_, _> = area.devices.iter().map(|d| (d.id.as_str(), d)).collect();
         let device = |row: Row| {
             let found = devices.get(row.text("id")).copied();
-            found.ok_or_else(|| row.bad_cell("id", "is not a device of this area"))
+            found.ok_or_else(|| row.bad_cell("id", "which is not a device of this area"))
         };
         let meter = keyed(files, METER, &["time", "p_mw", "q_mvar"], |row| {
             Ok((
@@ -118,20 +118,20 @@ impl Reader {
         let branch = row.whole_number("branch")? as usize;
         if let Some(tie) = self.ties.iter().find(|tie| tie.branch == branch) {
             let cause = format!(
-                "is tie {}, which is switched through {TIE_SWITCHES}",
+                "which is tie {} and is switched through {TIE_SWITCHES}",
                 tie.tie
             );
             return Err(row.bad_cell("branch", cause));
         }
         match row.whole_number("closed")? {
             closed @ (0 | 1) => Ok((branch, closed == 1)),
-            _ => Err(row.bad_cell("closed", "must be 1 or 0")),
+            _ => Err(row.bad_cell("closed", "but must be 1 or 0")),
         }
     }
 
     fn switch(&self, row: Row) -> Result<(String, String)> {
         if !self.ties.iter().any(|tie| tie.tie == row.text("tie")) {
-            return Err(row.bad_cell("tie", "is not in this area's config file"));
+            return Err(row.bad_cell("tie", "which is not in this area's config file"));
         }
         Ok((row.text("tie").into(), row.text("feeder").into()))
     }
@@ -163,10 +163,13 @@ fn reread(now: &AreaFiles, before: &AreaFiles, area: &Arc<Area>) -> Result<Arc<A
 fn charge(row: Row, device: &Device) -> Result<(String, (Timestamp, f64))> {
     let (mwh, least, most) = (row.number("mwh")?, device.energy_min, device.energy_max);
     if !matches!(device.kind, Kind::Battery | Kind::Charger) {
-        return Err(row.bad_cell("id", "is not a battery or a charger"));
+        return Err(row.bad_cell("id", "which is not a battery or a charger"));
     }
     if !(least..=most).contains(&mwh) {
-        return Err(row.bad_cell("mwh", format!("is outside its range of {least} to {most}")));
+        return Err(row.bad_cell(
+            "mwh",
+            format!("which is outside its range of {least} to {most}"),
+        ));
     }
     Ok((device.id.clone(), (row.time("time")?, mwh)))
 }

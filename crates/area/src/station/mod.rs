@@ -99,12 +99,7 @@ impl Station {
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {
         let station = self.clone();
-        let done = tokio::task::spawn_blocking(move || {
-            let done = work(&station);
-            crate::os::release();
-            done
-        });
-        let done = done.await;
+        let done = tokio::task::spawn_blocking(move || work(&station)).await;
         done.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
     }
 

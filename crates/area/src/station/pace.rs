@@ -16,7 +16,16 @@ const STRETCH: Duration = Duration::from_millis(10);
 /// How soon a slowed summary notices a new factor, or that it is abandoned.
 const NAP: Duration = Duration::from_millis(50);
 
-thread_local!(static RESUMED: Cell<Option<Instant>> = const { Cell::new(None) });
+thread_local! {
+    /// When this thread last went back to work, and its processor time by then.
+    static RESUMED: Cell<Option<(Instant, Duration)>> = const { Cell::new(None) };
+}
+
+/// Unlike the wall clock, it leaves out pauses and waits for other threads.
+fn processor_time() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    time.try_into().unwrap_or_default()
+}
 
 pub struct Pace<'a> {
     /// Until then the input is likely to change again.
@@ -58,13 +67,14 @@ impl<'a> Pace<'a> {
 
     /// Blocks until this thread may work again.
     pub fn await_turn(&self) -> Result<(), Error> {
-        let (stopped, worked) = (Instant::now(), RESUMED.get().map(|at| at.elapsed()));
+        let before = RESUMED.get().map_or(Duration::ZERO, |(_, time)| time);
+        let (stopped, worked) = (Instant::now(), processor_time() - before);
         loop {
             if (self.is_abandoned)() {
                 return Err(Error::Cancelled);
             }
-            let Some(wait) = self.next_wait(worked.unwrap_or_default(), stopped) else {
-                RESUMED.set(Some(Instant::now()));
+            let Some(wait) = self.next_wait(worked, stopped) else {
+                RESUMED.set(Some((Instant::now(), processor_time())));
                 return Ok(());
             };
             std::thread::sleep(wait);
@@ -88,7 +98,7 @@ impl<'a> Pace<'a> {
 
 impl summariser::Progress for Pace<'_> {
     fn step(&self, _: usize, _: usize) -> ControlFlow<()> {
-        let may_go_on = RESUMED.get().is_some_and(|at| at.elapsed() < STRETCH);
+        let may_go_on = RESUMED.get().is_some_and(|(at, _)| at.elapsed() < STRETCH);
         match may_go_on || self.await_turn().is_ok() {
             true => ControlFlow::Continue(()),
             false => ControlFlow::Break(()),
@@ -120,5 +130,53 @@ impl Slowness {
             (Instant::now(), factor.unwrap_or(1.0))
         };
         self.last_read.get_or_insert_with(read).1
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use super::*;
+    use crate::turns::Board;
+
+    const LARGE: usize = 1_000_000;
+    const HOUR: Duration = Duration::from_hours(1);
+
+    /// Whether a small area could refine now.
+    fn has_room(board: &Board) -> bool {
+        board.claim(0).renew(Urgency::Refinement).is_none()
+    }
+
+    #[test]
+    fn a_slowed_summary_sleeps_off_its_work_and_leaves_its_core_to_others() {
+        let folder = tempfile::tempdir().unwrap();
+        let (board, file) = (Board::in_folder(&folder, 1), folder.path().join("slow"));
+        std::fs::write(&file, "10").unwrap();
+        let pace = Pace::new(board.claim(LARGE), Instant::now(), Some(file), &|| false);
+        pace.await_turn().unwrap();
+        assert_eq!(pace.next_wait(HOUR, Instant::now()), Some(NAP));
+        assert!(has_room(&board));
+    }
+
+    #[test]
+    fn restless_input_gives_way_even_to_refinement() {
+        let folder = tempfile::tempdir().unwrap();
+        let board = Board::in_folder(&folder, 1);
+        let pace = Pace::new(board.claim(LARGE), Instant::now() + HOUR, None, &|| false);
+        pace.await_turn().unwrap();
+        assert!(has_room(&board));
+    }
+
+    #[test]
+    fn a_summary_can_be_abandoned_while_it_sleeps() {
+        let folder = tempfile::tempdir().unwrap();
+        let (board, file) = (Board::in_folder(&folder, 1), folder.path().join("slow"));
+        std::fs::write(&file, "999999").unwrap();
+        let asked = AtomicUsize::new(0);
+        let is_abandoned = || asked.fetch_add(1, Relaxed) == 2;
+        let pace = Pace::new(board.claim(0), Instant::now(), Some(file), &is_abandoned);
+        while processor_time() < STRETCH {}
+        assert_eq!(pace.await_turn(), Err(Error::Cancelled));
     }
 }

@@ -210,3 +210,27 @@ async fn a_fallback_that_cannot_be_held_gives_the_nearest_safe_exchange() {
             .contains(r#""schedule_id":null"#)
     );
 }
+
+#[tokio::test]
+async fn a_coarse_summary_comes_first_unless_little_is_left_to_prove() {
+    let rig = Rig::with_readings();
+    let day = (0..96).map(|period| format!("{},1\n", start() + PERIOD * period));
+    rig.put(
+        "profiles.csv",
+        &format!("time,sun\n{}", String::from_iter(day)),
+    );
+    let setting = Setting {
+        periods: 96,
+        ..setting(0)
+    };
+    let case = rig.station.input(&setting).await.study.unwrap().day;
+    let qualities = async || {
+        let (sender, coarse) = oneshot::channel();
+        let full = rig.station.summarise(&case, Some(sender)).await.unwrap();
+        let proofs = coarse.await.into_iter().chain([full]);
+        let quality = |proof: Proof| summary::Summary::decode(&proof.summary).unwrap().quality;
+        proofs.map(quality).collect::<Vec<_>>()
+    };
+    assert_eq!(qualities().await, [Quality::Coarse, Quality::Full]);
+    assert_eq!(qualities().await, [Quality::Full]);
+}

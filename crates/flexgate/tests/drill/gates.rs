@@ -92,10 +92,11 @@ fn with_no_majority_the_schedule_is_delayed() {
 }
 
 #[test]
-fn an_empty_events_file_is_one_gate() {
+fn an_empty_events_file_plays_nothing_and_a_missing_one_plays_a_gate() {
     let rig = Rig::playing(&[]);
+    let cycles = || rig.drill(1).report["cycles"].as_array().unwrap().len();
     rig.write("fleet/events.csv", "");
-    let left = rig.drill(3);
-    assert_eq!(left.report["cycles"].as_array().unwrap().len(), 1);
-    left.assert_recovered();
+    assert_eq!(cycles(), 0);
+    std::fs::remove_file(rig.path("fleet/events.csv")).unwrap();
+    assert_eq!(cycles(), 1);
 }
