@@ -47,14 +47,14 @@ def seconds_to_save(out: Path, areas: set[str]) -> list[float]:
     return seconds
 
 
-def churn(flexgate: Flexgate, fleet: Path, out: Path) -> None:
+def churn(flexgate: Flexgate, fleet: Path, out: Path, repeats: int) -> None:
     events = read_events(fleet)
     updates = Counter(target for _, event, target, _ in events if event == "weather")
     others = {area for area, count in updates.items() if count == 1}
     calm = [event for event in events if event[0] == "0" or event[1] == "gate"]
     print("| busy areas | others saved: median, s | slowest, s | fallback |")
     print("| --- | --- | --- | --- |")
-    for busy, rows in [(0, calm), (len(updates) - len(others), events)]:
+    for busy, rows in [(0, calm), (len(updates) - len(others), events)] * repeats:
         write_events(fleet, rows)
         fallback = flexgate.drill(fleet, out)["cycles"][0]["on_fallback"]
         seconds = seconds_to_save(out, others)
@@ -69,6 +69,7 @@ def main() -> None:
     parser.add_argument(
         "--coarse", choices=MODES, nargs="+", default=MODES, help="coarse summaries"
     )
+    parser.add_argument("--repeats", type=int, default=3, help="pairs of churn drills")
     args = parser.parse_args()
     flexgate = Flexgate(args.flexgate)
     for drill in [args.only] if args.only else [*GATES_S, "churn"]:
@@ -79,7 +80,7 @@ def main() -> None:
                 fleet, areas=args.areas, seed=args.seed, buses=args.buses, drill=drill
             )
             if drill == "churn":
-                churn(flexgate, fleet, out)
+                churn(flexgate, fleet, out, args.repeats)
             else:
                 move_gate(flexgate, fleet, out, args.gates or GATES_S[drill], args.coarse)
 
