@@ -109,10 +109,11 @@ fn pack<S: Simd>(simd: S, ends: &[&[i16]]) -> Vec<u8> {
 fn turn<S: Simd>(simd: S, ends: [&[i16]; BUNDLE], first: usize) -> [[u8; 2 * TILE]; BUNDLE] {
     let mut rows = [u8x64::splat(simd, 0); BUNDLE];
     for (row, end) in rows.iter_mut().zip(ends) {
-        let rest = &end[first..];
-        let padded = || from_fn(|index| rest.get(index).copied().unwrap_or(0));
-        let positions: [i16; TILE] = rest.first_chunk().copied().unwrap_or_else(padded);
-        *row = i16x32::load_array_ref(simd, &positions).bitcast();
+        let (rest, mut padded) = (&end[first..], [0; TILE]);
+        if rest.len() < TILE {
+            padded[..rest.len()].copy_from_slice(rest);
+        }
+        *row = i16x32::load_array_ref(simd, rest.first_chunk().unwrap_or(&padded)).bitcast();
     }
     // Each perfect shuffle moves one bit of a byte's row to the end of its place.
     for _ in 0..BUNDLE.ilog2() {
