@@ -4,8 +4,6 @@
 use certificate::{Frame, Role, headroom};
 use grid::{Day, Kind};
 
-use crate::Effort;
-
 /// The share of its room that `energy_use` may fill. The rest covers the losses of a full cycle.
 const FILL_SHARE: f64 = 0.9;
 /// A store's pattern takes at most this many periods to release.
@@ -16,6 +14,9 @@ const KEPT_PATTERN: f32 = 0.985;
 const NEGLIGIBLE: f64 = 1e-3;
 /// No allowance need exceed what a store's whole range of power moves in this many days.
 const AMPLE_DAYS: f64 = 1.2;
+/// The share of the stores' joint range of power that the outermost ring must reach.
+const REACH: f64 = 0.998;
+const MOST_RINGS: usize = 4;
 /// The levels to choose from are this many quarter octaves, from 1 down.
 const LEVEL_STEPS: usize = 48;
 /// The steps below the top level at which the range matters: use that is spread over half a day, or less.
@@ -100,7 +101,7 @@ fn shorten(energy: f64) -> f32 {
 /// The stores' joint range of power is concave in the level, and slices between two rings follow
 /// the straight line. The levels are those that keep the most of that range. There are fewer where
 /// the stores are a small part of the area's flexibility.
-pub fn levels(day: &Day, frames: &[Frame], effort: &Effort) -> Vec<f32> {
+pub fn levels(day: &Day, frames: &[Frame]) -> Vec<f32> {
     let steps = (0..LEVEL_STEPS)
         .rev()
         .map(|step| 0.5_f32.powf(step as f32 / 4.0));
@@ -123,7 +124,7 @@ pub fn levels(day: &Day, frames: &[Frame], effort: &Effort) -> Vec<f32> {
     let whole = ranges[LEVEL_STEPS];
     let top = ranges
         .iter()
-        .position(|range| *range >= effort.reach * whole)
+        .position(|range| *range >= REACH * whole)
         .unwrap_or(0);
     // Markets trade blocks of one, two and four hours most.
     let importance = |share: f32| {
@@ -148,7 +149,7 @@ pub fn levels(day: &Day, frames: &[Frame], effort: &Effort) -> Vec<f32> {
     let mut best = vec![(f64::INFINITY, vec![0.0]); top + 1];
     best[0].0 = 0.0;
     let rings = 2 + (8.0 * whole / of_all) as usize;
-    for _ in 1..rings.min(effort.most_rings) {
+    for _ in 1..rings.min(MOST_RINGS) {
         for high in (1..=top).rev() {
             let ways = (0..high).map(|low| (best[low].0 + cost(low, high), low));
             let (total, low) = ways

@@ -36,7 +36,7 @@ pub use hold::{Held, hold};
 pub use progress::Progress;
 pub use reuse::WarmStart;
 pub use run::Run;
-use walk::Job;
+use walk::{Job, Walked};
 
 /// A thread's first period starts cold, which a shorter walk wouldn't repay.
 const SHORTEST_WALK: usize = 6;
@@ -60,30 +60,6 @@ impl Default for Settings {
     }
 }
 
-/// What a tolerance comes to.
-#[derive(Clone, Copy, Debug)]
-struct Effort {
-    tolerance: f64,
-    /// The share of the stores' joint range of power that the outermost ring must reach.
-    reach: f64,
-    most_rings: usize,
-    settling_rounds: usize,
-    /// The share of the day's energy that thin periods may need between them, even on plan.
-    standing_use: f64,
-}
-
-impl Settings {
-    fn effort(&self) -> Effort {
-        Effort {
-            tolerance: self.tolerance,
-            reach: 0.998,
-            most_rings: 4,
-            settling_rounds: 4,
-            standing_use: 0.25,
-        }
-    }
-}
-
 /// Computes and proves the day's summary. A coarse run neither uses nor changes `warm`.
 pub fn summarise(
     day: &Day,
@@ -100,43 +76,40 @@ pub fn summarise(
 
 impl Run<'_> {
     /// The frames of a full summary, and its rings' levels of energy use.
-    fn frames_and_levels(&self, effort: &Effort) -> (Vec<Frame>, Vec<f32>) {
+    fn frames_and_levels(&self) -> (Vec<Frame>, Vec<f32>) {
         let mut frames = self.frames.clone();
-        let mut levels = allowances::levels(self.day, &frames, effort);
+        let mut levels = allowances::levels(self.day, &frames);
         allowances::rescale(&mut frames, &mut levels);
         (frames, levels)
     }
 
     /// The full summary, whatever quality `settings` name.
     pub fn full(&self, settings: &Settings, warm: &mut WarmStart) -> Result<Certified, Error> {
-        let (day, effort) = (self.day, settings.effort());
-        let (mut frames, levels) = self.frames_and_levels(&effort);
-        let proven = warm.carry(day, settings.tolerance, &self.checker, &mut frames);
+        let (day, tolerance) = (self.day, settings.tolerance);
+        let (mut frames, levels) = self.frames_and_levels();
+        warm.carry(day, tolerance, &self.checker, &mut frames);
         let open: Vec<usize> = (0..day.periods)
-            .filter(|&period| proven[period].is_none())
+            .filter(|&period| warm.periods[period].is_none())
             .collect();
         self.meter.finish(day.periods - open.len())?;
         let job = Job {
             run: self,
-            effort,
+            tolerance,
             frames: &frames,
             levels,
-            has_poles: frames[0].pattern.iter().any(|energy| *energy > 0.0),
+            outlines: &warm.outlines,
         };
-        for (period, fresh) in share_out(&job, open, settings.threads)? {
-            proven[period] = Some(fresh);
+        for fresh in share_out(&job, open, settings.threads)? {
+            warm.periods[fresh.period] = Some(fresh.proven);
+            warm.outlines[fresh.period] = Some(fresh.outline);
         }
-        let periods: Vec<ProvenPeriod> = proven.iter().flatten().cloned().collect();
+        let periods: Vec<ProvenPeriod> = warm.periods.iter().flatten().cloned().collect();
         Ok(self.checker.certify(Quality::Full, &periods)?)
     }
 }
 
 /// Gives each thread a run of consecutive periods. The first failure stops them all.
-fn share_out(
-    job: &Job,
-    mut periods: Vec<usize>,
-    threads: usize,
-) -> Result<Vec<(usize, ProvenPeriod)>, Error> {
+fn share_out(job: &Job, mut periods: Vec<usize>, threads: usize) -> Result<Vec<Walked>, Error> {
     let length = periods.len().div_ceil(threads.max(1)).max(SHORTEST_WALK);
     let walk = |run| job.walk(run).inspect_err(|_| job.run.meter.stop());
     let walks = std::thread::scope(|scope| {
@@ -156,6 +129,11 @@ fn share_out(
     let mut failures = walks.iter().filter_map(|walk| walk.as_ref().err());
     match failures.find(|failure| **failure != Error::Cancelled) {
         Some(failure) => Err(failure.clone()),
-        None => Ok(walks.into_iter().collect::<Result<Vec<_>, _>>()?.concat()),
+        None => Ok(walks
+            .into_iter()
+            .collect::<Result<Vec<_>, _>>()?
+            .into_iter()
+            .flatten()
+            .collect()),
     }
 }

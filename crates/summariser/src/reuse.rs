@@ -7,6 +7,8 @@ use certificate::{Checker, Frame, ProvenPeriod};
 use grid::{Day, PERIOD};
 use jiff::Timestamp;
 
+use crate::layout::Outline;
+use crate::walk::LONGEST_STEP;
 use crate::{Run, Settings};
 
 /// An old period is kept while it offers this share of the energy that a fresh one would.
@@ -17,7 +19,9 @@ const ENOUGH: f64 = 0.88;
 pub struct WarmStart {
     start: Timestamp,
     tolerance: f64,
-    periods: Vec<Option<ProvenPeriod>>,
+    pub(crate) periods: Vec<Option<ProvenPeriod>>,
+    /// Where each period's probes stood, which still helps once its forecast has changed.
+    pub(crate) outlines: Vec<Option<Outline>>,
 }
 
 impl Run<'_> {
@@ -29,7 +33,7 @@ impl Run<'_> {
         if holding.peek().is_none() {
             return self.day.periods;
         }
-        let (frames, _) = self.frames_and_levels(&settings.effort());
+        let (frames, _) = self.frames_and_levels();
         let kept = holding.filter(|(period, old)| is_as_good(old.frame(), &frames[*period]));
         self.day.periods - kept.count()
     }
@@ -44,7 +48,7 @@ impl WarmStart {
         tolerance: f64,
         checker: &Checker,
         frames: &mut [Frame],
-    ) -> &mut [Option<ProvenPeriod>] {
+    ) {
         let mut periods = vec![None; day.periods];
         for (period, old) in self.holding(day, tolerance, checker) {
             periods[period] = is_as_good(old.frame(), &frames[period]).then(|| old.clone());
@@ -54,8 +58,23 @@ impl WarmStart {
                 frame.pattern.clone_from(&kept.frame().pattern);
             }
         }
+        let outline = |period: usize| {
+            let old = period + self.shift(day, tolerance)?;
+            let last = self.outlines.len().checked_sub(1)?;
+            self.outlines[old.min(last)]
+                .clone()
+                .filter(|_| old <= last + LONGEST_STEP)
+        };
+        self.outlines = (0..day.periods).map(outline).collect();
         (self.start, self.tolerance, self.periods) = (day.start, tolerance, periods);
-        &mut self.periods
+    }
+
+    /// How many periods later a day starts, if the last run is of any use to it.
+    fn shift(&self, day: &Day, tolerance: f64) -> Option<usize> {
+        let shift = day.start.duration_since(self.start).as_secs() / PERIOD.as_secs();
+        usize::try_from(shift)
+            .ok()
+            .filter(|_| tolerance == self.tolerance)
     }
 
     /// The periods whose proofs hold in a day, each with its place there.
@@ -65,11 +84,9 @@ impl WarmStart {
         tolerance: f64,
         checker: &Checker,
     ) -> impl Iterator<Item = (usize, &ProvenPeriod)> {
-        let shift = day.start.duration_since(self.start).as_secs() / PERIOD.as_secs();
-        let is_comparable = tolerance == self.tolerance && shift >= 0;
-        let old = self.periods.iter().filter(move |_| is_comparable);
+        let first = self.shift(day, tolerance).unwrap_or(self.periods.len());
         (0..day.periods)
-            .zip(old.skip(shift as usize))
+            .zip(self.periods.iter().skip(first))
             .filter_map(|(period, old)| Some((period, old.as_ref()?)))
             .filter(|(period, old)| checker.still_holds(*period, old))
     }

@@ -48,16 +48,19 @@ impl Sketch {
         }
     }
 
-    /// The area within the outermost ring, in MVA².
+    /// The area within the outermost ring once its hollows are filled, in MVA².
     pub fn area(&self) -> f64 {
-        let ring = &self.rings[self.rings.len() - 1];
-        Polygon(
-            ring.iter()
-                .map(|&index| self.points[index].exchange)
-                .collect(),
-        )
-        .area()
-        .max(f64::MIN_POSITIVE)
+        let ring = self.rings[self.rings.len() - 1].iter();
+        let mut corners: Vec<Complex> = ring.map(|&index| self.points[index].exchange).collect();
+        let is_hollow = |corners: &[Complex], place: usize| {
+            let [before, own, after] =
+                [0, 1, 2].map(|step| corners[(place + step) % corners.len()]);
+            cross(own - before, after - own) < 0.0
+        };
+        while let Some(place) = (0..corners.len()).find(|&place| is_hollow(&corners, place)) {
+            corners.remove((place + 1) % corners.len());
+        }
+        Polygon(corners).area().max(f64::MIN_POSITIVE)
     }
 
     pub fn retreated(&self, scribe: &mut Scribe, Retreat { keep, nudge_mva }: Retreat) -> Self {

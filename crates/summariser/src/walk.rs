@@ -7,13 +7,24 @@ use tracer::{Margin, Task};
 
 use crate::across::Across;
 use crate::attempt::{Attempt, Attempts};
-use crate::layout::{Kind, Layout, Pace};
+use crate::layout::{Kind, Layout, Outline, Pace};
 use crate::point::{Point, Scribe};
+use crate::poles::{self, Pole};
 use crate::sketch::Sketch;
-use crate::{Effort, Error, Run, outer, poles};
+use crate::{Error, Run, outer};
 
-/// After a longer step past kept periods, the layout settles afresh.
-const LONGEST_STEP: usize = 6;
+/// A layout is of no use this many periods later.
+pub const LONGEST_STEP: usize = 6;
+/// The share of the day's energy that thin periods may need between them, even on plan.
+const STANDING_USE: f64 = 0.25;
+/// How often a new layout is traced and adapted before its first period counts.
+const SETTLING_ROUNDS: usize = 4;
+/// A period is astray if the proof and its own hollows lose this many tolerances of its outline,
+/// and half a tolerance more than is usual.
+const ASTRAY: f64 = 1.5;
+/// A walk's first period is tried this often at most, and until this many tries in a row gain nothing.
+const MOST_TRIES: usize = 12;
+const PATIENCE: usize = 4;
 /// While the first period's layout settles.
 const SETTLING: Pace = Pace {
     turn: 0.2,
@@ -39,10 +50,18 @@ const HOPELESS_SLACK: f64 = -0.3;
 /// What all threads share.
 pub struct Job<'a> {
     pub run: &'a Run<'a>,
-    pub effort: Effort,
+    pub tolerance: f64,
     pub frames: &'a [Frame],
     pub levels: Vec<f32>,
-    pub has_poles: bool,
+    /// For each period, where the last run's probes stood at about that time.
+    pub outlines: &'a [Option<Outline>],
+}
+
+/// A period that is done, and where its probes stood.
+pub struct Walked {
+    pub period: usize,
+    pub proven: ProvenPeriod,
+    pub outline: Outline,
 }
 
 struct Walker<'a> {
@@ -56,70 +75,98 @@ struct Walker<'a> {
 
 impl Job<'_> {
     /// Proves some periods.
-    pub fn walk(&self, periods: Vec<usize>) -> Result<Vec<(usize, ProvenPeriod)>, Error> {
+    pub fn walk(&self, periods: Vec<usize>) -> Result<Vec<Walked>, Error> {
         let Run {
             day, model, meter, ..
         } = self.run;
         let mut walker = Walker {
             job: self,
             across: Across::new(model, meter),
-            attempts: Attempts::new(
-                self.run,
-                self.frames,
-                self.effort.standing_use,
-                periods.len(),
-            ),
+            attempts: Attempts::new(self.run, self.frames, STANDING_USE, periods.len()),
             usually_kept: 1.0,
-            layout: Layout::new(self.levels.len(), self.effort.tolerance),
+            layout: Layout::new(self.levels.len(), self.tolerance),
         };
-        let poled = if self.has_poles { &periods[..] } else { &[] };
+        let has_poles = self.frames[0].pattern.iter().any(|energy| *energy > 0.0);
+        let poled = if has_poles { &periods[..] } else { &[] };
         let mut poles = poles::trace(day, self.frames, poled, &mut walker.across)?.into_iter();
-        let mut proven = Vec::new();
+        let mut walked: Vec<Walked> = Vec::new();
         for period in periods {
-            let figures = day.period(period);
-            let mut scribe = self.run.scribe(&figures, &self.frames[period]);
-            let centre = self.run.centre(period, &mut scribe);
-            let poles = poles.next().into_iter().flatten().map(|pole| match pole {
-                Some((role, witness)) => scribe.point(role, &witness),
-                None => Point::new(
-                    Role::Pole(0.0),
-                    centre.witness.ends.clone(),
-                    centre.exchange,
-                ),
-            });
-            let poles = poles.collect();
-            let mut sketch = Sketch {
-                centre,
-                points: Vec::new(),
-                rings: Vec::new(),
-                poles,
-            };
-            if proven
-                .last()
-                .is_none_or(|(last, _)| period > last + LONGEST_STEP)
-            {
-                walker.settle(period, &mut scribe, &mut sketch)?;
-            }
-            let best = walker.best_of_two(period, &figures, &mut scribe, sketch)?;
-            proven.push((period, walker.attempts.accept(best)?));
+            let is_first = (walked.last()).is_none_or(|last| period > last.period + LONGEST_STEP);
+            let proven = walker.prove(period, poles.next(), is_first)?;
             walker.layout.adapt(WALKING);
+            walked.push(Walked {
+                period,
+                proven,
+                outline: walker.layout.outline(),
+            });
             meter.finish(1)?;
         }
-        Ok(proven)
+        Ok(walked)
     }
 }
 
 impl Walker<'_> {
-    /// Refines the layout on the first period. One proof tells it how much blends sag.
+    /// A period that keeps too little of its outline has a probe astray, so it gets another go with
+    /// the layout adapted to it. Where losses can be made large, cold lanes need several such goes
+    /// to agree on which feeders import and which export.
+    fn prove(
+        &mut self,
+        period: usize,
+        poles: Option<[Pole; 2]>,
+        is_first: bool,
+    ) -> Result<ProvenPeriod, Error> {
+        let Job { run, tolerance, .. } = *self.job;
+        let figures = run.day.period(period);
+        let scribe = &mut run.scribe(&figures, &self.job.frames[period]);
+        let centre = run.centre(period, scribe);
+        let idle = || {
+            Point::new(
+                Role::Pole(0.0),
+                centre.witness.ends.clone(),
+                centre.exchange,
+            )
+        };
+        let pole = |pole: Pole| pole.map_or_else(idle, |(role, it)| scribe.point(role, &it));
+        let sketch = &mut Sketch {
+            poles: poles.into_iter().flatten().map(pole).collect(),
+            centre,
+            points: Vec::new(),
+            rings: Vec::new(),
+        };
+        if is_first {
+            self.usually_kept = 1.0;
+            self.settle(period, scribe, sketch)?;
+        }
+        let enough = (self.usually_kept - tolerance / 2.0).min(1.0 - ASTRAY * tolerance);
+        let (mut kept, mut best) = self.go(period, &figures, scribe, sketch)?;
+        let mut in_vain = 0;
+        for _ in 1..if is_first { MOST_TRIES } else { 2 } {
+            if kept >= enough || best.is_nudged || in_vain == PATIENCE {
+                break;
+            }
+            self.layout.adapt(RETRYING);
+            match self.go(period, &figures, scribe, sketch) {
+                Ok(next) if next.1.area > best.area => ((kept, best), in_vain) = (next, 0),
+                _ => in_vain += 1,
+            }
+        }
+        let weight = if is_first { 1.0 } else { 0.3 };
+        self.usually_kept += weight * (kept.clamp(0.0, 1.0) - self.usually_kept);
+        self.attempts.accept(best)
+    }
+
+    /// Fits the layout to a period. A new one needs proofs to tell it how much blends sag.
     fn settle(
         &mut self,
         period: usize,
         scribe: &mut Scribe,
         sketch: &mut Sketch,
     ) -> Result<(), Error> {
-        for round in 0..self.job.effort.settling_rounds {
+        let outline = self.job.outlines[period].as_ref();
+        let is_known = outline.is_some_and(|outline| self.layout.resume(outline));
+        for round in 0..if is_known { 1 } else { SETTLING_ROUNDS } {
             self.trace(period, scribe, sketch)?;
-            if round % 2 == 0 {
+            if !is_known && round % 2 == 0 {
                 let (layout, base) = (&mut self.layout, self.job.run.day.network.base_mva);
                 let mut learn = |sketch: &Sketch, sheet: &Sheet| learn(layout, base, sketch, sheet);
                 self.attempts.attempt(period, sketch, &mut learn).ok();
@@ -129,40 +176,22 @@ impl Walker<'_> {
         Ok(())
     }
 
-    /// Traces and proves a period. One that keeps clearly less of its outline than those before it
-    /// has a probe astray, so it gets a second go with the layout adapted to it.
-    fn best_of_two(
+    /// Traces and proves a period once. Also returns the share of its outline that it keeps.
+    fn go(
         &mut self,
         period: usize,
         figures: &Period,
         scribe: &mut Scribe,
-        mut sketch: Sketch,
-    ) -> Result<Attempt, Error> {
-        let mut go = |walker: &mut Self| {
-            walker.trace(period, scribe, &mut sketch)?;
-            if let Some(plan) = walker.job.run.on_plan(period, figures, scribe) {
-                sketch.include(plan);
-            }
-            let (layout, base) = (&mut walker.layout, walker.job.run.day.network.base_mva);
-            let mut learn = |sketch: &Sketch, sheet: &Sheet| learn(layout, base, sketch, sheet);
-            let attempt = walker
-                .attempts
-                .prove(period, figures, &sketch, &mut learn)?;
-            Ok::<_, Error>((attempt.area / sketch.area(), attempt))
-        };
-        let (mut kept, mut best) = go(self)?;
-        let tolerance = self.job.effort.tolerance;
-        let is_astray = kept < (self.usually_kept - tolerance / 2.0).min(1.0 - 1.5 * tolerance);
-        if is_astray && !best.is_nudged {
-            self.layout.adapt(RETRYING);
-            if let Ok(second) = go(self)
-                && second.1.area > best.area
-            {
-                (kept, best) = second;
-            }
+        sketch: &mut Sketch,
+    ) -> Result<(f64, Attempt), Error> {
+        self.trace(period, scribe, sketch)?;
+        if let Some(plan) = self.job.run.on_plan(period, figures, scribe) {
+            sketch.include(plan);
         }
-        self.usually_kept += 0.3 * (kept.clamp(0.0, 1.0) - self.usually_kept);
-        Ok(best)
+        let (layout, base) = (&mut self.layout, self.job.run.day.network.base_mva);
+        let mut learn = |sketch: &Sketch, sheet: &Sheet| learn(layout, base, sketch, sheet);
+        let attempt = self.attempts.prove(period, figures, sketch, &mut learn)?;
+        Ok((attempt.area / sketch.area(), attempt))
     }
 
     /// Runs every probe, and makes the sketch's rings of where they end.

@@ -11,8 +11,8 @@ use grid::Complex;
 const NORMAL_STEP: f64 = 1.0 / 2048.0;
 const WEIGHT_STEP: f64 = 1.0 / 2048.0;
 const BOUND_STEP: f64 = 1.0 / 16384.0;
-/// A setpoint may pass a facet by 1e-6, which must stay well within the 1 kVA that it may miss by.
-const MOST_DIVISOR: f64 = 128.0;
+/// A solver that is off by 1e-8 in a row must keep within 1e-7 of it, and within 1 VA of the facet.
+const MOST_DIVISOR: f64 = 4.0;
 
 #[derive(Clone, Copy)]
 pub struct Lattice {

@@ -89,6 +89,13 @@ fn assign(sheet: &Sheet, shape: &Shape, care: Care) -> Option<Vec<Facet>> {
         care != Care::Winding || dot((tail - head) * Complex::I, normal) >= 0.0
     })?;
 
+    for wall in faces
+        .iter_mut()
+        .filter(|wall| care == Care::Reach && wall.cells.len() > 1)
+    {
+        wall.turn(sheet, lattice);
+    }
+
     let uses_energy = |cell: &Cell| cell.corners.iter().any(|&k| sheet.corner(k).share > 0.0);
     let triangles: Vec<Cell> = sheet.cells().filter(uses_energy).collect();
     let floors = floors(sheet, shape, lattice, &faces, &triangles);

@@ -11,6 +11,7 @@ mod lanes;
 mod rings;
 
 use std::f64::consts::TAU;
+use std::sync::Arc;
 
 use certificate::polygon::{Polygon, dot, length};
 use grid::Complex;
@@ -93,6 +94,14 @@ struct Gap {
     worth: f64,
 }
 
+/// A layout without its lanes' warm state, which is small enough to keep for the next run.
+#[derive(Clone, Debug)]
+pub struct Outline {
+    probes: Arc<[Probe]>,
+    loss: Complex,
+    levels: usize,
+}
+
 pub struct Layout {
     /// Those of the inner rings, then those of the rim.
     probes: Vec<Probe>,
@@ -125,6 +134,24 @@ impl Layout {
             levels,
             tolerance,
         }
+    }
+
+    pub fn outline(&self) -> Outline {
+        Outline {
+            probes: self.probes[..].into(),
+            loss: self.loss,
+            levels: self.levels,
+        }
+    }
+
+    /// Takes up an outline with cold lanes, if it has as many levels. Returns whether it has.
+    pub fn resume(&mut self, outline: &Outline) -> bool {
+        let fits = outline.levels == self.levels;
+        if fits {
+            (self.probes, self.loss) = (outline.probes.to_vec(), outline.loss);
+            (self.batches, self.diameter) = (Batches::default(), self.measure_diameter());
+        }
+        fits
     }
 
     /// Notes how deep the proof's side from one probe to the next lies within their chord.

@@ -1,0 +1,88 @@
+//! A plane on its way to becoming a facet.
+
+use certificate::polygon::{cross, dot, length};
+use certificate::{Cell, Facet, Sheet};
+use grid::Complex;
+
+use super::lattice::Lattice;
+
+/// A wall is turned by ever smaller angles between these, in radians.
+const FIRST_TURN: f64 = 0.016;
+const LAST_TURN: f64 = 0.0015;
+
+pub struct Face {
+    pub normal: Complex,
+    pub slope: f64,
+    /// It is used only to save moving another face in by this many MVA.
+    pub worth: f64,
+    /// The triangles that must clear it, and the rim's edges that must clear its wall.
+    pub cells: Vec<Cell>,
+    /// Their least height, or infinity.
+    pub height: f64,
+}
+
+impl Face {
+    pub fn new((normal, slope): (Complex, f64), worth: f64) -> Self {
+        Self {
+            normal,
+            slope,
+            worth,
+            cells: Vec::new(),
+            height: f64::INFINITY,
+        }
+    }
+
+    /// Turns a wall that several edges share, until it stands furthest out at their middle. No
+    /// edge's own direction need suit a side that has dents.
+    pub fn turn(&mut self, sheet: &Sheet, lattice: Lattice) {
+        let ends = self.cells.iter().flat_map(|edge| edge.corners);
+        let ends = ends.map(|slot| sheet.corner(slot).exchange[0]);
+        let along = |a: &Complex, b: &Complex| cross(self.normal, a - b).total_cmp(&0.0);
+        let (Some(first), Some(last)) = (ends.clone().min_by(along), ends.max_by(along)) else {
+            return;
+        };
+        let merit = |normal: Complex, height: f64| {
+            (height - dot(normal, first + last) / 2.0) / length(normal)
+        };
+        let mut step = FIRST_TURN;
+        while step > LAST_TURN {
+            let turned = [step, -step].into_iter().find_map(|turn| {
+                let (normal, _) = lattice.plane(self.normal * Complex::new(1.0, turn), 0.0);
+                let heights = self.cells.iter().map(|it| sheet.height(it, normal, 0.0));
+                let height = heights.fold(f64::INFINITY, f64::min);
+                (merit(normal, height) > merit(self.normal, self.height))
+                    .then_some((normal, height))
+            });
+            (self.normal, self.height) = turned.unwrap_or((self.normal, self.height));
+            step /= 2.0;
+        }
+    }
+
+    /// The slope at which it would turn about its lowest corner to meet a wall, and how far it
+    /// would then move in at its highest one.
+    pub fn leaning(&self, sheet: &Sheet, wall: f64) -> (f64, f64) {
+        let corners = self.cells.iter().flat_map(|cell| cell.corners);
+        let shares = corners.map(|slot| sheet.corner(slot).share);
+        let (low, high) = shares.fold((1.0, 0.0), |(low, high), share| {
+            (share.min(low), share.max(high))
+        });
+        let at = |share: f64| wall.min(self.height + self.slope * share);
+        let slope = self.slope.min((wall - at(low)) / (1.0 - low));
+        (slope, at(high) - at(low) - slope * (high - low))
+    }
+
+    pub fn facet(&self, sheet: &Sheet, lattice: Lattice) -> Facet {
+        let Self { normal, slope, .. } = *self;
+        let (mut height, mut poles) = (f64::INFINITY, [f64::INFINITY; 2]);
+        for cell in &self.cells {
+            let is_edge = cell.corners[1] == cell.corners[2];
+            height = height.min(match is_edge {
+                true => sheet.height(cell, normal, 0.0) - slope,
+                false => sheet.height(cell, normal, slope),
+            });
+            let own = sheet.pole_heights(cell, normal);
+            poles = [poles[0].min(own[0]), poles[1].min(own[1])];
+        }
+        lattice.facet(normal, slope, height, poles)
+    }
+}
