@@ -1,14 +1,14 @@
-//! Times each step of an area's cycle on one thread, for generated areas of several sizes.
+//! Times each step of an area's cycle for generated areas of several sizes. All but `check` use one thread.
 //!
 //! `cargo run --release -p flexgate-summariser --example timing [BUSES...]`
 
 use std::error::Error;
 use std::time::Instant;
 
-use certificate::{check, complete, dispatch, verify};
-use flexgate_summariser::{Settings, WarmStart, summarise};
+use certificate::{Spool, check, complete, dispatch, verify};
+use flexgate_summariser::{Run, Settings, WarmStart, summarise};
 use grid::{Area, Conditions};
-use summary::Quality;
+use summary::Summary;
 
 const SIZES: [usize; 5] = [30, 300, 1_750, 3_000, 30_000];
 const PERIODS: usize = 96;
@@ -20,7 +20,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         .map(|size| size.parse())
         .collect::<Result<_, _>>()?;
     println!(
-        " buses loops  coarse    full    next   check dispatch  verify (s)  summary evidence (kB)"
+        " buses loops  set-up  coarse    full    next   check dispatch  verify (s)  summary evidence (kB)  \
+         coarse keeps: spread, at once (%)"
     );
     for &buses in if asked.is_empty() { &SIZES } else { &asked[..] } {
         for seed in SEEDS {
@@ -38,14 +39,11 @@ fn timed<T>(work: impl FnOnce() -> T) -> (T, f64) {
 fn time_cycle(area: &Area) -> Result<(), Box<dyn Error>> {
     let day = area.day(&Conditions::new(area.forecast.start, PERIODS))?;
     let (settings, mut warm) = (Settings::default(), WarmStart::default());
-    let quick = Settings {
-        quality: Quality::Coarse,
-        ..settings
-    };
-    let (coarse, coarse_s) = timed(|| summarise(&day, &quick, &mut warm, &()));
-    coarse?;
-    let (full, full_s) = timed(|| summarise(&day, &settings, &mut warm, &()));
-    let (summary, evidence) = full?.into_parts();
+    let (run, set_up_s) = timed(|| Run::new(&day, Spool::default(), &()));
+    let run = run?;
+    let (coarse, coarse_s) = timed(|| run.coarse());
+    let (full, full_s) = timed(|| run.full(&settings, &mut warm));
+    let (coarse, (summary, evidence)) = (coarse?.into_parts().0, full?.into_parts());
     let (checked, check_s) = timed(|| check(&day, summary.clone(), evidence.clone()));
     checked?;
 
@@ -64,12 +62,26 @@ fn time_cycle(area: &Area) -> Result<(), Box<dyn Error>> {
     })?;
     let (next, next_s) = timed(|| summarise(&next_day, &settings, &mut warm, &()));
     next?;
+    let kept = |share| 100.0 * total_area(&coarse, share) / total_area(&summary, share);
     println!(
-        "{:6} {:5} {coarse_s:7.2} {full_s:7.2} {next_s:7.2} {check_s:7.2} {dispatch_s:8.3} {verify_s:7.3} {:12} {:8}",
+        "{:6} {:5} {set_up_s:7.3} {coarse_s:7.3} {full_s:7.2} {next_s:7.3} {check_s:7.2} \
+         {dispatch_s:8.3} {verify_s:7.3} {:12} {:8} {:27.0} {:8.0}",
         day.network.buses.len(),
         day.network.loops(),
         summary.encode().len() / 1000,
         evidence.to_bytes()?.len() / 1000,
+        kept(1.0 / PERIODS as f64),
+        kept(1.0),
     );
     Ok(())
+}
+
+/// The periods' areas in MVA², when each may spend a share of the stores' headroom.
+fn total_area(summary: &Summary, share: f64) -> f64 {
+    let weights = summary.links[0].terms.iter().zip(&summary.links[1].terms);
+    let area = |(period, (stock, room)): (&summary::Period, (&(_, _, f64), &(_, _, f64)))| {
+        let energy_use = (share / stock.2.max(room.2)).min(1.0);
+        period.facets.slice(&[energy_use], 0.0).area()
+    };
+    summary.periods.iter().zip(weights).map(area).sum()
 }

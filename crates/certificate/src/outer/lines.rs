@@ -56,13 +56,15 @@ pub struct Bus {
     pub scale: f32,
 }
 
-/// A branch end's limit: `|through I + idle v_child| <= limit`.
+/// A branch end's limit: `power · S + current l + voltage w_child <= bound`. The left side is the
+/// square of its loading, and the bound allows for its rounding.
 #[derive(Clone, Copy, Debug)]
 pub struct End {
     pub line: usize,
-    pub through: Complex,
-    pub idle: Complex,
-    pub limit: f64,
+    pub power: Complex32,
+    pub current: f32,
+    pub voltage: f32,
+    pub bound: f32,
 }
 
 #[derive(Clone, Debug)]
@@ -259,11 +261,15 @@ fn ends(
             let (limit, voltage) = (branch.limits[end], f64::from(buses[line.child].voltages[1]));
             let most = (limit + idle.most() * voltage) * through.inv().most();
             line.rating = line.rating.min(up(most));
+            let limit = limit + through.radius * most + idle.radius * voltage;
+            let [through, idle] = [through, idle].map(|factor| factor.centre / limit);
+            let size = abs(through) * f64::from(line.rating) + abs(idle) * voltage;
             End {
                 line: index,
-                through: through.centre,
-                idle: idle.centre,
-                limit: limit + through.radius * most + idle.radius * voltage,
+                power: narrow(through * idle.conj() * 2.0),
+                current: through.norm_sqr() as f32,
+                voltage: idle.norm_sqr() as f32,
+                bound: up(1.0 + f64::from(line.rounding) * size * size),
             }
         })
     };

@@ -9,8 +9,6 @@ use num_complex::Complex32;
 
 use super::flows::Ceiling;
 use super::lines::{End, Lines, ROUNDING};
-use crate::physics::disc::abs;
-use crate::physics::narrow;
 
 /// One set of prices in each lane.
 #[derive(Clone, Debug)]
@@ -72,26 +70,20 @@ impl Prices {
         (self.limit_constant, self.loop_rounding) = Default::default();
     }
 
-    /// Adds `price (limit² - |current|²)` for a branch end, unless its line has a priced limit.
+    /// Adds `price` times the slack of a branch end's limit, unless its line has a priced limit.
     #[inline(always)]
-    pub fn price_limit(&mut self, lines: &Lines, lane: usize, end: &End, price: f64) {
+    pub fn price_limit(&mut self, lane: usize, end: &End, price: f32) {
         let place = &mut self.limit_of_line[end.line];
         if *place == 0 {
             *place = self.limits.len() as u32;
             self.limits.push(Linear::default());
         }
         let terms = &mut self.limits[*place as usize];
-        if price > 0.0 && terms.current.0[lane] == 0.0 {
-            let cross = end.through * end.idle.conj() * (-2.0 * price);
-            terms.power.set_lane(lane, narrow(cross));
-            terms.current.0[lane] = (-price * end.through.norm_sqr()) as f32;
-            terms.voltage.0[lane] = (-price * end.idle.norm_sqr()) as f32;
-
-            let line = &lines.lines[end.line];
-            let size = abs(end.through) * f64::from(line.rating)
-                + abs(end.idle) * f64::from(lines.buses[line.child].voltages[1]);
-            self.limit_constant[lane] +=
-                price * (end.limit * end.limit + f64::from(line.rounding) * size * size);
+        if price > 0.0 && end.current > 0.0 && terms.current.0[lane] == 0.0 {
+            terms.power.set_lane(lane, end.power * -price);
+            terms.current.0[lane] = end.current * -price;
+            terms.voltage.0[lane] = end.voltage * -price;
+            self.limit_constant[lane] += f64::from(price) * f64::from(end.bound);
         }
     }
 

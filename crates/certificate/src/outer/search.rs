@@ -13,7 +13,7 @@ use super::lines::{End, Lines};
 use super::polygon::Curve;
 use super::prices::Prices;
 use super::{Hint, Hinted, Problem};
-use crate::physics::{narrow, widen};
+use crate::physics::narrow;
 
 pub const LANES: usize = F32s::LANES;
 /// Rounds towards the state, towards its prices, and towards those that allow for the ceilings.
@@ -184,12 +184,12 @@ impl Search {
                 }
                 Limit::Current(branch) if branch < lines.ends.len() => {
                     let ends = &lines.ends[branch];
-                    let flow = widen(self.prices.flows[lines.lines[ends[0].line].slot].lane(lane));
-                    let loading =
-                        |end: &End| ((end.through * flow.conj() + end.idle) / end.limit).norm_sqr();
+                    let flow = self.prices.flows[lines.lines[ends[0].line].slot].lane(lane);
+                    let loading = |end: &End| {
+                        (end.power.conj() * flow).re + end.current * flow.norm_sqr() + end.voltage
+                    };
                     let end = &ends[usize::from(loading(&ends[1]) > loading(&ends[0]))];
-                    self.prices
-                        .price_limit(lines, lane, end, f64::from(price) / end.limit.powi(2));
+                    self.prices.price_limit(lane, end, price);
                 }
                 _ => {}
             }
