@@ -4,15 +4,13 @@
 //! to bind, whose multipliers must climb until some device leaves its bound. Left broken, each would
 //! make the proof pull the whole witness in. Instead, only the devices below it give way, as far as
 //! the linearised network says they must. What they can't mend falls to the next larger subtree.
-//!
-//! Loops are not mended, since their lines have no subtree.
 
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
-use crate::algebra::{by_parts, splat};
+use crate::algebra::{Mask, by_parts, choose, splat};
 use crate::devices::Devices;
 use crate::limits::{Limits, VOLTAGE_SCALE};
-use crate::model::Model;
+use crate::model::{Limb, Model};
 
 /// Devices give way by this multiple of the linear estimate, which covers its error.
 const OVERSHOOT: f32 = 1.3;
@@ -20,31 +18,32 @@ const OVERSHOOT: f32 = 1.3;
 const MOST_SHARE: f32 = 0.5;
 
 /// A section with everything below it.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct Subtree {
     /// The sum of its units' half ranges, and of their outputs less their middles.
     half: C32s,
     output: C32s,
     /// How much more it gives than before.
     change: C32s,
-    /// How far the `w` at its top's bottom must still fall, and rise.
+    /// How far the `w` at its top must still fall, and rise.
     high: F32s,
     low: F32s,
 }
 
 /// Takes a position `u` to `offset + (1 − share) u`, part by part.
 #[derive(Clone, Copy, Default)]
-pub struct Retreat {
+struct Retreat {
     offset: C32s,
     share: C32s,
 }
 
-/// Working space, and the last mend's plan.
+/// The last mend's plan, and working space for each depth of the tree.
 #[derive(Default)]
 pub struct Mender {
+    /// The limbs whose subtrees retreat, in order.
+    retreats: Vec<(usize, Retreat)>,
     subtrees: Vec<Subtree>,
-    /// For each section. On the way up it is for the whole subtree, and in the end for its own units.
-    pub retreats: Vec<Retreat>,
+    inherited: Vec<Retreat>,
 }
 
 /// What a mend would come to.
@@ -57,30 +56,38 @@ pub struct Mended<S: Simd> {
 
 impl Retreat {
     #[inline(always)]
-    pub fn apply<S: Simd>(&self, position: C32<S>) -> C32<S> {
+    fn apply<S: Simd>(&self, position: C32<S>) -> C32<S> {
         let simd = position.re.simd;
         position + self.offset.load(simd) - by_parts(self.share.load(simd), position)
     }
 
-    /// Goes on to make another retreat.
+    /// This retreat, made after another.
     #[inline(always)]
-    fn then<S: Simd>(&mut self, offset: C32<S>, share: C32<S>) {
-        let simd = share.re.simd;
-        self.offset
-            .accumulate(offset - by_parts(share, self.offset.load(simd)));
-        self.share
-            .accumulate(share - by_parts(share, self.share.load(simd)));
+    fn after<S: Simd>(&self, simd: S, first: &Self) -> Self {
+        let (share, before) = (self.share.load(simd), first.share.load(simd));
+        Self {
+            offset: self.apply(first.offset.load(simd)).into(),
+            share: (share + before - by_parts(share, before)).into(),
+        }
     }
 }
 
 impl Subtree {
-    /// Gives more along `gradient`, until `gradient · change` is `excess`. Returns what is left.
+    const EMPTY: Self = Self {
+        half: C32s::ZERO,
+        output: C32s::ZERO,
+        change: C32s::ZERO,
+        high: F32s::splat(-1.0),
+        low: F32s::splat(-1.0),
+    };
+
+    /// Gives more along `gradient`, until `gradient · change` is `excess`, if it is any less.
     #[inline(always)]
-    fn give<S: Simd>(&mut self, retreat: &mut Retreat, gradient: C32<S>, excess: F32<S>) -> F32<S> {
+    fn give<S: Simd>(&mut self, gradient: C32<S>, excess: F32<S>) -> Option<Retreat> {
         let (simd, one) = (excess.simd, splat(excess.simd, 1.0));
         let excess = excess - gradient.dot(self.change.load(simd));
         if !excess.simd_gt(0.0).any_true() {
-            return excess;
+            return None;
         }
         let side = C32::new(one.copysign(gradient.re), one.copysign(gradient.im));
         let room = by_parts(side, self.half.load(simd)) - self.output.load(simd);
@@ -88,11 +95,29 @@ impl Subtree {
         let rate = excess.max(0.0) / by_parts(size, room).dot(gradient).max(1e-20);
         let most = MOST_SHARE;
         let share = C32::new((size.re * rate).min(most), (size.im * rate).min(most));
-        let change = by_parts(share, room);
-        self.output.accumulate(change);
+        self.output.accumulate(by_parts(share, room));
+        self.change.accumulate(by_parts(share, room));
+        Some(Retreat {
+            offset: by_parts(side, share).into(),
+            share: share.into(),
+        })
+    }
+
+    /// Takes in a child, which hangs from a limb.
+    #[inline(always)]
+    fn adopt<S: Simd>(&mut self, simd: S, child: &Self, limb: &Limb) {
+        let change = child.change.load(simd);
+        let rise = change.dot(C32::splat(simd, limb.impedance * 2.0));
+        self.half.accumulate(child.half.load(simd));
+        self.output.accumulate(child.output.load(simd));
         self.change.accumulate(change);
-        retreat.then(by_parts(side, share), share);
-        excess - gradient.dot(change)
+        self.require(child.high.load(simd) + rise, child.low.load(simd) - rise);
+    }
+
+    #[inline(always)]
+    fn require<S: Simd>(&mut self, high: F32<S>, low: F32<S>) {
+        self.high.store(self.high.load(high.simd).max(high));
+        self.low.store(self.low.load(low.simd).max(low));
     }
 }
 
@@ -104,89 +129,84 @@ impl Mender {
         model: &Model,
         devices: &Devices,
         positions: &[C32s],
-        limits: &mut Limits,
+        limits: &Limits,
         tolerance: F32<S>,
     ) -> Mended<S> {
         let (simd, over) = (tolerance.simd, OVERSHOOT);
-        self.start(model, devices, positions, limits, tolerance);
-        let (mut left, mut change) = (splat(simd, 0.0), C32::zero(simd));
-        for (index, section) in model.sections.iter().enumerate().skip(model.core).rev() {
-            let (above, subtrees) = self.subtrees.split_at_mut(index);
-            let (subtree, retreat) = (&mut subtrees[0], &mut self.retreats[index]);
-            if let Some(current) = limits.current(index) {
+        let mut left = splat(simd, 0.0);
+        self.retreats.clear();
+        self.subtrees.clear();
+        for (index, limb) in model.limbs.iter().enumerate() {
+            self.subtrees.resize(limb.depth + 2, Subtree::EMPTY);
+            let [.., parent, subtree] = &mut self.subtrees[..] else {
+                unreachable!("there are at least two");
+            };
+            for unit in devices.of_section(limb.section) {
+                let half = unit.range.half.load(simd);
+                subtree.half.accumulate(half);
+                subtree
+                    .output
+                    .accumulate(by_parts(half, positions[unit.slot].load(simd)));
+            }
+            if let Some(voltage) = limits.voltage(limb.section) {
+                let scale = over / (VOLTAGE_SCALE * model.sections[limb.section].ratio);
+                let excess = (voltage.price.excess.load(simd) - tolerance) * scale;
+                let (is_high, slack) = (voltage.side.load(simd).simd_gt(0.0), splat(simd, -1.0));
+                subtree.require(is_high.select(excess, slack), is_high.select(slack, excess));
+            }
+            if let Some(current) = limits.current(limb.place) {
                 let excess = (current.price.excess.load(simd) - tolerance) * over;
-                let gradient = current.gradient.load(simd) * section.rating.recip();
-                left = left.max(subtree.give(retreat, gradient, excess));
+                let gradient = current.gradient.load(simd) * limb.loading;
+                let retreat = subtree.give(gradient, excess);
+                self.retreats
+                    .extend(retreat.map(|retreat| (index, retreat)));
+                left = left.max(excess - gradient.dot(subtree.change.load(simd)));
             }
             let (high, low) = (subtree.high.load(simd), subtree.low.load(simd));
-            let side = splat(simd, 2.0).copysign(low - high);
-            subtree.give(
-                retreat,
-                C32::splat(simd, section.path) * side,
-                high.max(low),
-            );
-
-            let (parent, change) = (&mut above[section.parent], subtree.change.load(simd));
-            let rise = change.dot(C32::splat(simd, section.impedance * 2.0));
-            parent.half.accumulate(subtree.half.load(simd));
-            parent.output.accumulate(subtree.output.load(simd));
-            parent.change.accumulate(change);
-            parent.high.store(parent.high.load(simd).max(high + rise));
-            parent.low.store(parent.low.load(simd).max(low - rise));
-        }
-        for subtree in &self.subtrees[..model.core] {
-            left = left.max(subtree.high.load(simd).max(subtree.low.load(simd)) * VOLTAGE_SCALE);
-            change -= subtree.change.load(simd);
-        }
-        for current in &limits.currents {
-            if current.place >= model.sections.len() {
-                left = left.max(current.price.excess.load(simd) - tolerance);
+            let gradient = C32::splat(simd, limb.path) * splat(simd, 2.0).copysign(low - high);
+            if limb.depth > 0 {
+                let retreat = subtree.give(gradient, high.max(low));
+                self.retreats
+                    .extend(retreat.map(|retreat| (index, retreat)));
             }
+            parent.adopt(simd, subtree, limb);
+            self.subtrees.pop();
         }
-        for (index, section) in model.sections.iter().enumerate().skip(model.core) {
-            let Retreat { offset, share } = &self.retreats[section.parent];
-            let (offset, share) = (offset.load(simd), share.load(simd));
-            self.retreats[index].then(offset, share);
+        for current in model.ties.iter().filter_map(|&place| limits.current(place)) {
+            left = left.max(current.price.excess.load(simd) - tolerance);
         }
-        Mended { left, change }
+        let Subtree {
+            high, low, change, ..
+        } = &self.subtrees[0];
+        Mended {
+            left: left.max(high.load(simd).max(low.load(simd)) * VOLTAGE_SCALE),
+            change: -change.load(simd),
+        }
     }
 
-    /// Gives each section its own units and its own voltage limit.
+    /// Copies the positions of the chosen lanes, as the plan leaves them.
     #[inline(always)]
-    fn start<S: Simd>(
+    pub fn carry_out<S: Simd>(
         &mut self,
+        simd: S,
+        chosen: Mask<S>,
         model: &Model,
         devices: &Devices,
-        positions: &[C32s],
-        limits: &Limits,
-        tolerance: F32<S>,
+        (from, to): (&[C32s], &mut [C32s]),
     ) {
-        let (simd, slack) = (tolerance.simd, F32s::splat(-1.0));
-        let empty = Subtree {
-            high: slack,
-            low: slack,
-            ..Subtree::default()
-        };
-        self.subtrees.clear();
-        self.subtrees.resize(model.sections.len(), empty);
-        self.retreats.clear();
-        self.retreats
-            .resize(model.sections.len(), Retreat::default());
-        for unit in devices.units() {
-            let half = devices.ranges[unit.slot].half.load(simd);
-            let subtree = &mut self.subtrees[unit.section];
-            subtree.half.accumulate(half);
-            subtree
-                .output
-                .accumulate(by_parts(half, positions[unit.slot].load(simd)));
-        }
-        for voltage in &limits.voltages {
-            let scale = OVERSHOOT / (VOLTAGE_SCALE * model.sections[voltage.section].ratio);
-            let excess = (voltage.price.excess.load(simd) - tolerance) * scale;
-            let is_high = voltage.side.load(simd).simd_gt(0.0);
-            let subtree = &mut self.subtrees[voltage.section];
-            subtree.high.store(is_high.select(excess, slack.load(simd)));
-            subtree.low.store(is_high.select(slack.load(simd), excess));
+        self.inherited.clear();
+        for (index, limb) in model.limbs.iter().enumerate().rev() {
+            self.inherited.truncate(limb.depth);
+            let mut retreat = self.inherited.last().copied().unwrap_or_default();
+            while let Some((_, own)) = self.retreats.pop_if(|(owner, _)| *owner == index) {
+                retreat = retreat.after(simd, &own);
+            }
+            for unit in devices.of_section(limb.section) {
+                let mended = unit.within_disc(retreat.apply(from[unit.slot].load(simd)), 1.0);
+                let kept = to[unit.slot].load(simd);
+                to[unit.slot].store(choose(chosen, mended, kept));
+            }
+            self.inherited.push(retreat);
         }
     }
 }

@@ -22,7 +22,7 @@ const FOLLOWER_LEAD: f32 = 0.005;
 /// A follower has room to spare, so it can be this much rougher than its leader.
 const FOLLOWER_EASE: f32 = 4.0;
 /// Its gap is mostly the distance from the leader's exchange, which costs coverage at corners.
-const FOLLOWER_GAP: f32 = 2.0;
+const FOLLOWER_GAP: f32 = 4.0;
 /// The weight that draws a follower's devices towards the leader's.
 pub const FOLLOWER_PULL: f32 = 8.0;
 /// What a change of places must promise, as a share of the region's size.

@@ -25,6 +25,8 @@ pub struct Ring {
 pub(crate) struct Estimate {
     /// How far its `w` is above the interface's.
     pub rise: F32s,
+    /// In the core, the part of its voltage across that at no load.
+    pub lean: F32s,
     pub price: C32s,
 }
 
@@ -34,7 +36,7 @@ pub struct Seed {
     /// None for a path that is cold.
     paths: [Option<SeedPath>; 2],
     order: Order,
-    estimates: Vec<(f32, Complex32)>,
+    estimates: Vec<([f32; 2], Complex32)>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -81,7 +83,12 @@ impl Ring {
         Seed {
             paths,
             estimates: estimates
-                .map(|estimate| (estimate.rise.0[lane], estimate.price.lane(lane)))
+                .map(|estimate| {
+                    (
+                        [estimate.rise.0[lane], estimate.lean.0[lane]],
+                        estimate.price.lane(lane),
+                    )
+                })
                 .collect(),
             order: self.orders[lane],
         }
@@ -91,8 +98,8 @@ impl Ring {
     pub fn set(&mut self, lane: usize, seed: &Seed) {
         self.orders[lane] = seed.order;
         lengthen(&mut self.estimates, seed.estimates.len());
-        for (estimate, &(rise, price)) in self.estimates.iter_mut().zip(&seed.estimates) {
-            estimate.rise.0[lane] = rise;
+        for (estimate, &([rise, lean], price)) in self.estimates.iter_mut().zip(&seed.estimates) {
+            (estimate.rise.0[lane], estimate.lean.0[lane]) = (rise, lean);
             estimate.price.set_lane(lane, price);
         }
         for (path, seed) in [&mut self.leader, &mut self.follower]
@@ -123,8 +130,9 @@ impl Ring {
     #[inline(always)]
     pub(crate) fn flatten<S: Simd>(&mut self, simd: S, direction: &C32s) {
         let warm = mask(simd, self.leader.warm);
-        for Estimate { rise, price } in &mut self.estimates {
+        for Estimate { rise, lean, price } in &mut self.estimates {
             rise.store(warm.select(rise.load(simd), splat(simd, 0.0)));
+            lean.store(warm.select(lean.load(simd), splat(simd, 0.0)));
             price.store(choose(warm, price.load(simd), -direction.load(simd)));
         }
     }

@@ -23,6 +23,9 @@ use crate::{LANES, Task};
 /// A first sweep that moves a squared voltage by more than this started too far off to be used.
 const STALE: f32 = 0.02;
 
+/// The share of what a mend takes from the goal that counts as lost. The optimum must give up some too.
+const MEND_COST: f32 = 1.0;
+
 /// Working space, which holds nothing of value between solves.
 pub struct Search<'a> {
     pub model: &'a Model,
@@ -58,7 +61,7 @@ impl<'a> Search<'a> {
             limits: Limits::default(),
             goals: Goals::default(),
             cells: vec![Cell::default(); model.sections.len()],
-            set_aside: Vec::new(),
+            set_aside: vec![SetAside::default(); model.deepest_nest()],
             exchange: C32s::ZERO,
             core_flow: Flow::default(),
             core_step: Step::default(),
@@ -78,7 +81,7 @@ impl<'a> Search<'a> {
             ring.flatten(simd, &direction);
             self.devices.load(simd, self.model, tasks, &ring.estimates);
         });
-        ring.widen(self.devices.ranges.len());
+        ring.widen(self.devices.slots());
     }
 
     /// Starts from each section's estimate, or from a flat profile if there are none.
@@ -94,19 +97,19 @@ impl<'a> Search<'a> {
         let interface = F32s(plans.map(|plan| plan.interface));
         dispatch!(simd => {
             let flat = Estimate {
-                rise: F32s::ZERO,
                 price: (path.tether.load(simd) - self.goals.direction.load(simd)).into(),
+                ..Estimate::default()
             };
             for (index, cell) in self.cells.iter_mut().enumerate() {
                 let estimate = estimates.map_or(&flat, |estimates| &estimates[index]);
                 cell.voltage.store(interface.load(simd) + estimate.rise.load(simd));
                 cell.price = estimate.price;
+                if let Some(mesh) = &self.model.mesh && index < self.model.core {
+                    self.core_flow.start(mesh, index, cell.voltage.load(simd), estimate.lean.load(simd));
+                }
             }
             self.devices.admit(simd, &mut path.positions);
         });
-        if let Some(mesh) = &self.model.mesh {
-            self.core_flow.start(mesh, &interface);
-        }
         self.is_fresh = true;
     }
 
@@ -117,6 +120,11 @@ impl<'a> Search<'a> {
             for (estimate, cell) in estimates.iter_mut().zip(&self.cells) {
                 estimate.rise.store(cell.voltage.load(simd) - interface);
                 estimate.price = cell.price;
+            }
+            if let Some(mesh) = &self.model.mesh {
+                for (node, estimate) in estimates[..self.model.core].iter_mut().enumerate() {
+                    estimate.lean.store(self.core_flow.lean(simd, mesh, node));
+                }
             }
         });
     }
@@ -133,7 +141,9 @@ impl<'a> Search<'a> {
         self.limits.aim.barrier = each(|course| course.plan.limit_barrier * course.heat);
         self.devices.damping = each(Course::damping);
         let mut moved = self.sweep(path);
-        if std::mem::take(&mut self.is_fresh) && moved.0.iter().any(|&moved| moved > STALE) {
+        let mut lanes = courses.iter().zip(moved.0);
+        let is_stale = lanes.any(|(course, moved)| !course.finished && moved > STALE);
+        if std::mem::take(&mut self.is_fresh) && is_stale {
             moved = self.sweep(path);
         }
         dispatch!(simd => {
@@ -149,10 +159,10 @@ impl<'a> Search<'a> {
     pub fn plan_mend(&mut self, tolerance: &F32s, path: &Path, report: &Report) -> Report {
         dispatch!(simd => {
             let tolerance = tolerance.load(simd);
-            let mended = self.mender.plan(self.model, &self.devices, &path.positions, &mut self.limits, tolerance);
+            let mended = self.mender.plan(self.model, &self.devices, &path.positions, &self.limits, tolerance);
             let mut report = *report;
             let cost = self.cells[0].price.load(simd).dot(mended.change);
-            report.gap.accumulate(cost.abs());
+            report.gap.accumulate(cost.abs() * MEND_COST);
             report.exchange.accumulate(mended.change);
             report.limits.excess.store(tolerance.mul_add(0.9, mended.left));
             report.limits.slack.store(self.limits.aim.slack_within(tolerance));
@@ -161,8 +171,8 @@ impl<'a> Search<'a> {
     }
 
     /// Copies the positions of some lanes, as the planned mend leaves them.
-    pub fn mend(&self, lanes: [bool; LANES], from: &[C32s], to: &mut [C32s]) {
-        dispatch!(simd => self.devices.mend(simd, mask(simd, lanes), &self.mender.retreats, from, to));
+    pub fn mend(&mut self, lanes: [bool; LANES], from: &[C32s], to: &mut [C32s]) {
+        dispatch!(simd => self.mender.carry_out(simd, mask(simd, lanes), self.model, &self.devices, (from, to)));
     }
 
     /// Takes each lane's share of the step from the last evaluation.
@@ -185,9 +195,8 @@ impl<'a> Search<'a> {
         limits.press(simd, model, cells);
         let walker = Walker {
             model,
-            devices,
-            positions: &path.positions,
-            singles: devices.singles(),
+            supplies: &devices.powers.supplies,
+            reader: devices.powers.reader(&path.positions),
             set_aside: &mut self.set_aside,
         };
         tree::gather(simd, walker, cells, limits);
@@ -222,7 +231,7 @@ impl<'a> Search<'a> {
         root.advance(price, splat(simd, 0.0), share);
         if let Some(mesh) = &model.mesh {
             self.core_step
-                .substitute(share, model, mesh, &self.core_flow.flows, cells, limits);
+                .substitute(share, model, mesh, &mut self.core_flow, cells, limits);
         }
         tree::substitute(share, model, cells, limits);
         limits.step_voltages(share, model, cells);

@@ -70,10 +70,11 @@ impl<'a> Tracer<'a> {
         );
         let padded: [Task; LANES] = std::array::from_fn(|lane| tasks[lane.min(tasks.len() - 1)]);
         self.search.load(&padded, ring);
+        let reach = dispatch!(simd => self.search.devices.reach(simd));
         self.lanes = tasks
             .iter()
             .enumerate()
-            .map(|(lane, task)| self.lane(lane, task, ring))
+            .map(|(lane, task)| self.lane(lane, task, reach.0[lane], ring))
             .collect();
         for round in 1..=MOST_ROUNDS {
             self.search.devices.set_costs(&padded);
@@ -95,9 +96,9 @@ impl<'a> Tracer<'a> {
         self.steps
     }
 
-    fn lane(&self, lane: usize, task: &Task, ring: &mut Ring) -> Lane {
+    fn lane(&self, lane: usize, task: &Task, reach: f32, ring: &mut Ring) -> Lane {
         let model = self.search.model;
-        let size = (self.search.devices.reach.0[lane] * model.carried_share).max(1e-9);
+        let size = (reach * model.carried_share).max(1e-9);
         if !ring.leader.warm[lane] {
             ring.orders[lane] = Order::guess(task.goal);
         }
@@ -221,8 +222,8 @@ impl<'a> Tracer<'a> {
     }
 
     fn witnesses(&self, tasks: &[Task]) -> Vec<Witness> {
-        let devices = &self.search.devices;
-        let outputs = |solved: &Solved| dispatch!(simd => devices.outputs(simd, &solved.positions, tasks.len()));
+        let powers = &self.search.devices.powers;
+        let outputs = |solved: &Solved| dispatch!(simd => powers.outputs(simd, &solved.positions, tasks.len()));
         let any_followed = self.lanes.iter().any(|lane| lane.followed);
         let mut following = if any_followed {
             outputs(&self.follower)

@@ -5,8 +5,8 @@
 
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
-use crate::algebra::{by_parts, scale_add, splat};
-use crate::devices::{Devices, Unit};
+use crate::algebra::{scale_add, splat};
+use crate::devices::{Reader, Supply};
 use crate::model::{Line, Model, Section};
 
 /// Lines whose squared loadings are within half of this blend their flows.
@@ -22,10 +22,10 @@ pub struct Worst<S: Simd> {
 
 impl<S: Simd> Worst<S> {
     #[inline(always)]
-    fn new(simd: S, value: f32, site: usize) -> Self {
+    fn new(simd: S, value: f32, site: f32) -> Self {
         Self {
             value: splat(simd, value),
-            site: splat(simd, site as f32),
+            site: splat(simd, site),
         }
     }
 
@@ -55,7 +55,7 @@ impl<S: Simd> Heaviest<S> {
     #[inline(always)]
     pub fn none(simd: S) -> Self {
         Self {
-            loading: Worst::new(simd, 0.0, 0),
+            loading: Worst::new(simd, 0.0, 0.0),
             flow: C32::zero(simd),
         }
     }
@@ -71,7 +71,7 @@ impl<S: Simd> Heaviest<S> {
         inverse: F32<S>,
     ) {
         let Some(ends) = &line.ends else {
-            return self.include(index, series, inverse * line.rating.powi(-2));
+            return self.include(index, series, inverse * line.inverse_rating);
         };
         for end in ends {
             let flow = scale_add(C32::splat(voltage.simd, end.charging), voltage, series);
@@ -90,7 +90,7 @@ impl<S: Simd> Heaviest<S> {
         self.flow = scale_add(flow - self.flow, weight, self.flow);
         self.loading = self.loading.or(Worst {
             value,
-            site: splat(scale.simd, index as f32),
+            site: splat(scale.simd, index as u32 as f32),
         });
     }
 }
@@ -106,7 +106,45 @@ struct Below<S: Simd> {
 }
 
 /// A [`Below`] in memory.
-pub type SetAside = [F32s; 6];
+#[derive(Clone, Copy, Default)]
+pub struct SetAside {
+    flow: C32s,
+    high: [F32s; 2],
+    low: [F32s; 2],
+}
+
+impl<S: Simd> Below<S> {
+    #[inline(always)]
+    fn new(flow: C32<S>) -> Self {
+        let nothing = Worst::new(flow.re.simd, f32::MIN, 0.0);
+        Self {
+            flow,
+            high: nothing,
+            low: nothing,
+        }
+    }
+
+    #[inline(always)]
+    fn set_aside(self) -> SetAside {
+        SetAside {
+            flow: self.flow.into(),
+            high: [self.high.value.into(), self.high.site.into()],
+            low: [self.low.value.into(), self.low.site.into()],
+        }
+    }
+
+    #[inline(always)]
+    fn join(&mut self, other: &SetAside) {
+        let simd = self.flow.re.simd;
+        self.flow += other.flow.load(simd);
+        for (own, [value, site]) in [(&mut self.high, &other.high), (&mut self.low, &other.low)] {
+            *own = own.or(Worst {
+                value: value.load(simd),
+                site: site.load(simd),
+            });
+        }
+    }
+}
 
 /// What a walk finds.
 pub struct Walked<S: Simd> {
@@ -124,11 +162,10 @@ pub struct Walked<S: Simd> {
 /// Walks every section in turn, from the last to the first.
 pub struct Walker<'a> {
     pub model: &'a Model,
-    pub devices: &'a Devices,
-    pub positions: &'a [C32s],
-    /// The devices outside the pools that the walks have yet to pass.
-    pub singles: &'a [Unit],
-    pub set_aside: &'a mut Vec<SetAside>,
+    pub supplies: &'a [Supply],
+    pub reader: Reader<'a>,
+    /// A stack, with room for the model's deepest nest of stubs.
+    pub set_aside: &'a mut [SetAside],
 }
 
 impl Walker<'_> {
@@ -143,69 +180,29 @@ impl Walker<'_> {
         inverse: F32<S>,
     ) -> Walked<S> {
         let (simd, model) = (voltage.simd, self.model);
-        let pool = self.positions[index].load(simd);
+        let pool = self.reader.pool(simd, index);
         let slope = -inverse * inverse;
-        let nothing = Worst::new(simd, f32::MIN, 0);
-        let flow = scale_add(
-            C32::splat(simd, section.shunt),
-            voltage - model.usual_voltage,
-            onward,
-        );
-        let mut below = Below {
-            flow,
-            high: nothing,
-            low: nothing,
-        };
-        let (mut arriving, mut fall, mut heaviest) = (flow, splat(simd, 0.0), Heaviest::none(simd));
-        for (member, site) in model.members[section.members.clone()]
-            .iter()
-            .zip(section.members.start..)
-        {
+        let shunted = voltage - model.usual_voltage;
+        let mut below = Below::new(scale_add(C32::splat(simd, section.shunt), shunted, onward));
+        let (mut arriving, mut fall) = (below.flow, splat(simd, 0.0));
+        let (mut heaviest, mut depth) = (Heaviest::none(simd), 0);
+        let (stack, lines) = (&mut *self.set_aside, &model.lines[..]);
+        let supplies = &self.supplies[section.members.clone()];
+        for (member, supply) in model.members[section.members.clone()].iter().zip(supplies) {
             if member.starts_stub {
-                let Below { flow, high, low } = below;
-                self.set_aside.push([
-                    flow.re.into(),
-                    flow.im.into(),
-                    high.value.into(),
-                    high.site.into(),
-                    low.value.into(),
-                    low.site.into(),
-                ]);
-                below = Below {
-                    flow: C32::zero(simd),
-                    high: nothing,
-                    low: nothing,
-                };
+                stack[depth] = below.set_aside();
+                (below, depth) = (Below::new(C32::zero(simd)), depth + 1);
             }
             for _ in 0..member.joins {
-                let [p, q, high, high_site, low, low_site] =
-                    self.set_aside.pop().expect("each join has a stub");
-                below.flow += C32::new(p.load(simd), q.load(simd));
-                below.high = below.high.or(Worst {
-                    value: high.load(simd),
-                    site: high_site.load(simd),
-                });
-                below.low = below.low.or(Worst {
-                    value: low.load(simd),
-                    site: low_site.load(simd),
-                });
+                depth -= 1;
+                below.join(&stack[depth]);
             }
-            let mut own = self.devices.draws.at(site, pool);
-            while let Some((single, rest)) = self.singles.split_first()
-                && single.member == site
-            {
-                own -= by_parts(
-                    self.devices.ranges[single.slot].half.load(simd),
-                    self.positions[single.slot].load(simd),
-                );
-                self.singles = rest;
-            }
-            arriving = below.flow + own;
+            arriving = below.flow - self.reader.next(supply, pool);
             let inverse = fall.mul_add(slope, inverse);
             if let Some(line) = member.loaded {
                 heaviest.weigh(
                     line as usize,
-                    &model.lines[line as usize],
+                    &lines[line as usize],
                     arriving,
                     voltage,
                     inverse,
@@ -214,12 +211,14 @@ impl Walker<'_> {
             let z = C32::splat(simd, member.impedance);
             let current = (arriving.norm_sqr() * inverse).min(member.most_current);
             below.flow = scale_add(z, current, arriving);
-            let drop = current.mul_add(member.impedance.norm_sqr(), arriving.dot(z) * 2.0);
-            below.high = below.high.or(Worst::new(simd, -member.ceiling, site));
-            below.low = below.low.or(Worst::new(simd, member.floor, site));
-            below.high.value -= drop;
-            below.low.value += drop;
-            fall = drop.mul_add(member.on_spine, fall);
+            let half_drop = current.mul_add(member.half_square, arriving.dot(z));
+            below.high = below
+                .high
+                .or(Worst::new(simd, member.below_ceiling, member.site));
+            below.low = below.low.or(Worst::new(simd, member.floor, member.site));
+            below.high.value = half_drop.mul_add(-2.0, below.high.value);
+            below.low.value = half_drop.mul_add(2.0, below.low.value);
+            fall = half_drop.mul_add(member.spine_weight, fall);
         }
         below.high.value += fall;
         below.low.value -= fall;

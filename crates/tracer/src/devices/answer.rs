@@ -27,6 +27,13 @@ impl Range {
         by_parts(position, self.half.load(simd)) + self.middle.load(simd)
     }
 
+    /// Adds a device's range to a pool's.
+    #[inline(always)]
+    pub fn widen<S: Simd>(&mut self, middle: C32<S>, half: C32<S>) {
+        self.middle.accumulate(middle);
+        self.half.accumulate(half);
+    }
+
     /// Draws a position into the disc of squared radius `bound`, and keeps it within its ranges.
     #[inline(always)]
     pub fn retract<S: Simd>(&self, position: C32<S>, bound: F32<S>) -> C32<S> {

@@ -5,19 +5,17 @@
 //! apparent-power limit, or that has a cost of its own, moves as a **single**. In haste, a small one
 //! joins the pool anyway, with the rectangle that suits the price which it last saw.
 
-mod affine;
 mod answer;
 mod load;
+mod powers;
 mod respond;
 
-use grid::lanes::{C32, C32s, F32s, Simd, prelude::*, transposed};
+use grid::lanes::{C32, C32s, F32s, Simd, prelude::*};
 
 use crate::algebra::{Mask, Symmetrics, choose, splat};
-use crate::mend::Retreat;
-use crate::model::Pairs;
 use crate::{LANES, Task};
-use affine::Affines;
 use answer::{Range, advance};
+pub use powers::{Powers, Reader, Supply};
 
 /// Draws every unit towards the middle of its range. Behind a full transformer the price is about
 /// zero, and devices would otherwise work against each other, which the proof pays for.
@@ -38,11 +36,10 @@ enum Shape {
 /// A pool or a single.
 #[derive(Clone, Copy)]
 pub struct Unit {
-    /// Where its range and position are kept. Each section has a slot, and then each device.
+    pub range: Range,
+    /// Where its position is kept. Each section has a slot, and then each device.
     pub slot: usize,
-    pub section: usize,
-    /// A single's bus.
-    pub member: usize,
+    section: usize,
     /// A single's place among the day's stores.
     store: Option<usize>,
     shape: Shape,
@@ -67,34 +64,50 @@ struct Costs {
 
 #[derive(Default)]
 pub struct Devices {
-    /// By slot.
-    pub ranges: Vec<Range>,
-    /// By member: what it draws while its singles are at the middle of their ranges.
-    pub draws: Affines,
-    /// By device, in the day's order.
-    outputs: Affines,
-    /// The singles in order of member, then the pools that can move.
+    pub powers: Powers,
     units: Vec<Unit>,
-    singles: usize,
-    /// For each device, the slot of the unit that it moves with.
-    moves_with: Vec<usize>,
+    /// Where each section's are.
+    sections: Vec<std::ops::Range<usize>>,
     moves: Vec<Move>,
     costs: Costs,
     /// The barrier's μ.
     pub barrier: F32s,
     /// Curvature added to every position, which shortens its steps.
     pub damping: F32s,
-    /// The sum of all half ranges.
-    pub reach: F32s,
+}
+
+impl Unit {
+    /// Draws a position in to a share of the squared apparent-power limit, if it has one.
+    #[inline(always)]
+    pub fn within_disc<S: Simd>(&self, position: C32<S>, share: f32) -> C32<S> {
+        let Shape::Rounded { s_max } = self.shape else {
+            return position;
+        };
+        let bound = splat(position.re.simd, s_max * s_max * share);
+        self.range.retract(position, bound)
+    }
 }
 
 impl Devices {
-    pub fn singles(&self) -> &[Unit] {
-        &self.units[..self.singles]
+    #[inline(always)]
+    pub fn of_section(&self, section: usize) -> &[Unit] {
+        &self.units[self.sections[section].clone()]
     }
 
-    pub fn units(&self) -> &[Unit] {
-        &self.units
+    /// How many slots the positions need.
+    pub fn slots(&self) -> usize {
+        let used = self.units.iter().map(|unit| unit.slot + 1);
+        used.fold(self.sections.len(), usize::max)
+    }
+
+    /// The sum of all half ranges.
+    #[inline(always)]
+    pub fn reach<S: Simd>(&self, simd: S) -> F32s {
+        let mut reach = C32::zero(simd);
+        for unit in &self.units {
+            reach += unit.range.half.load(simd);
+        }
+        (reach.re + reach.im).into()
     }
 
     /// Sets the costs on positions: a task's pull on its stores, or else the spring.
@@ -117,7 +130,7 @@ impl Devices {
             costs.slopes.resize(self.units.len(), C32s::ZERO);
             for (unit, slope) in self.units.iter().zip(&mut costs.slopes) {
                 let Some(store) = unit.store else { continue };
-                let Range { middle, half } = &self.ranges[unit.slot];
+                let Range { middle, half } = &unit.range;
                 let offset = (middle.re.0[lane] - pull.outputs[store] as f32)
                     / half.re.0[lane].max(f32::MIN_POSITIVE);
                 slope.re.0[lane] = pull.weight as f32 * offset.clamp(-1.0, 1.0);
@@ -157,7 +170,7 @@ impl Devices {
         };
         for unit in &self.units {
             let (Range { middle, half }, C32s { re: p, im: q }) =
-                (&self.ranges[unit.slot], &mut positions[unit.slot]);
+                (&unit.range, &mut positions[unit.slot]);
             p.0[lane] = halfway(p.0[lane], middle.re.0[lane], half.re.0[lane]).clamp(-0.999, 0.999);
             q.0[lane] = halfway(q.0[lane], middle.im.0[lane], half.im.0[lane]).clamp(-0.999, 0.999);
         }
@@ -167,18 +180,11 @@ impl Devices {
     /// starts from its section's pool.
     #[inline(always)]
     pub fn admit<S: Simd>(&self, simd: S, positions: &mut [C32s]) {
-        for unit in self.singles() {
-            let (own, pool) = (
-                positions[unit.slot].load(simd),
-                positions[unit.section].load(simd),
-            );
-            let new = own.norm_sqr().simd_eq(0.0);
-            let mut position = choose(new, pool, own);
-            if let Shape::Rounded { s_max } = unit.shape {
-                position = self.ranges[unit.slot]
-                    .retract(position, splat(simd, s_max * s_max * (1.0 - 2e-4)));
-            }
-            positions[unit.slot].store(position);
+        for unit in self.units.iter().filter(|unit| unit.slot != unit.section) {
+            let own = positions[unit.slot].load(simd);
+            let pool = positions[unit.section].load(simd);
+            let position = choose(own.norm_sqr().simd_eq(0.0), pool, own);
+            positions[unit.slot].store(unit.within_disc(position, 1.0 - 2e-4));
         }
     }
 
@@ -189,53 +195,5 @@ impl Devices {
             let (new, old) = (from[unit.slot].load(simd), to[unit.slot].load(simd));
             to[unit.slot].store(choose(chosen, new, old));
         }
-    }
-
-    /// Like [`Devices::copy_lanes`], but makes each section's units retreat.
-    #[inline(always)]
-    pub fn mend<S: Simd>(
-        &self,
-        simd: S,
-        chosen: Mask<S>,
-        retreats: &[Retreat],
-        from: &[C32s],
-        to: &mut [C32s],
-    ) {
-        for unit in &self.units {
-            let old = to[unit.slot].load(simd);
-            let mut new = retreats[unit.section].apply(from[unit.slot].load(simd));
-            if let Shape::Rounded { s_max } = unit.shape {
-                new = self.ranges[unit.slot].retract(new, splat(simd, s_max * s_max));
-            }
-            to[unit.slot].store(choose(chosen, new, old));
-        }
-    }
-
-    /// The outputs of the first `lanes` lanes, each in the day's order.
-    #[inline(always)]
-    pub fn outputs<S: Simd>(
-        &self,
-        simd: S,
-        positions: &[C32s],
-        lanes: usize,
-    ) -> Vec<Vec<[f32; 2]>> {
-        let count = self.moves_with.len();
-        let room = count.next_multiple_of(Pairs::IN_TILE);
-        let mut outputs: Vec<Vec<[f32; 2]>> = (0..lanes).map(|_| vec![[0.0; 2]; room]).collect();
-        let mut rows = [splat(simd, 0.0); LANES];
-        for first in (0..count).step_by(Pairs::IN_TILE) {
-            for (device, pair) in (first..count).zip(rows.as_chunks_mut().0) {
-                let position = positions[self.moves_with[device]].load(simd);
-                let output = self.outputs.at(device, position);
-                *pair = [output.re, output.im];
-            }
-            for (outputs, row) in outputs.iter_mut().zip(transposed(rows)) {
-                row.store_slice(outputs[first..][..Pairs::IN_TILE].as_flattened_mut());
-            }
-        }
-        for outputs in &mut outputs {
-            outputs.truncate(count);
-        }
-        outputs
     }
 }

@@ -17,7 +17,7 @@ impl Devices {
         let store_weight = weight + self.costs.store_weight.load(simd);
         let mut gap = splat(simd, 0.0);
         for (index, (unit, step)) in self.units.iter().zip(&mut self.moves).enumerate() {
-            let (cell, range) = (&mut cells[unit.section], &self.ranges[unit.slot]);
+            let (cell, range) = (&mut cells[unit.section], &unit.range);
             let position = positions[unit.slot].load(simd);
             let weights = C32::new(
                 if unit.store.is_some() {
@@ -79,7 +79,7 @@ impl Devices {
             let position = &mut positions[unit.slot];
             let (old, drift) = (position.load(simd), planned.drift.load(simd));
             if let Shape::Rounded { s_max } = unit.shape {
-                let range = &self.ranges[unit.slot];
+                let range = &unit.range;
                 let half = range.half.load(simd);
                 let step = planned.compliance.load(simd) * by_parts(price, half) + drift;
                 let new = C32::new(

@@ -128,8 +128,19 @@ impl Limits {
 
     /// A current limit, if it is watched.
     #[inline(always)]
-    pub fn current(&mut self, place: usize) -> Option<&mut Current> {
+    pub fn current(&self, place: usize) -> Option<&Current> {
+        self.currents.get(self.current_slots[place] as usize)
+    }
+
+    #[inline(always)]
+    pub fn current_mut(&mut self, place: usize) -> Option<&mut Current> {
         self.currents.get_mut(self.current_slots[place] as usize)
+    }
+
+    /// A section's voltage limit, if it is watched.
+    #[inline(always)]
+    pub fn voltage(&self, section: usize) -> Option<&Voltage> {
+        self.voltages.get(self.voltage_slots[section] as usize)
     }
 
     #[inline(always)]

@@ -10,7 +10,7 @@
 //! A short line's current is a small difference of voltages, so this part works in `f64`, eight
 //! lanes at a time.
 
-use grid::lanes::{C32, C32s, C64, C64s, F32, F32s, F64, F64s, Simd, prelude::*};
+use grid::lanes::{C32, C32s, C64, C64s, F32, F32s, F64, Simd, prelude::*};
 
 use super::Mesh;
 use crate::algebra::splat;
@@ -21,7 +21,7 @@ use crate::walk::Heaviest;
 
 const MOST_ROUNDS: usize = 5;
 /// A round that moves no voltage by more than this is the last.
-const SETTLED: f64 = 3e-4;
+const SETTLED: f32 = 3e-4;
 
 /// Each half of the lanes has its own lists, with one entry a node.
 #[derive(Default)]
@@ -63,19 +63,36 @@ fn inverse<S: Simd>(voltage: C64<S>) -> C64<S> {
 }
 
 impl Flow {
-    /// Starts from no load, at each lane's squared interface voltage.
-    pub fn start(&mut self, mesh: &Mesh, interface: &F32s) {
+    /// Starts from each node's `w` and lean: the part of its voltage across that at no load.
+    #[inline(always)]
+    pub fn start<S: Simd>(&mut self, mesh: &Mesh, node: usize, voltage: F32<S>, lean: F32<S>) {
+        let (core, along) = (
+            mesh.phases.len(),
+            (-lean).mul_add(lean, voltage).max(0.0).sqrt(),
+        );
+        self.work.resize(core, C64s::ZERO);
         for (half, voltages) in self.voltages.iter_mut().enumerate() {
-            let level: [f64; 8] =
-                std::array::from_fn(|lane| f64::from(interface.0[8 * half + lane]).sqrt());
-            let scaled = |part: f64| F64s(level.map(|level| level * part));
-            voltages.clear();
-            voltages.extend(mesh.factor.no_load.iter().map(|v| C64s {
-                re: scaled(v.re),
-                im: scaled(v.im),
-            }));
+            voltages.resize(core, C64s::ZERO);
+            voltages[node].store(widen(C32::new(along, lean), half) * mesh.phases[node]);
         }
-        self.work.resize(mesh.factor.no_load.len(), C64s::ZERO);
+    }
+
+    /// A node's lean.
+    #[inline(always)]
+    pub fn lean<S: Simd>(&self, simd: S, mesh: &Mesh, node: usize) -> F32<S> {
+        let [low, high] = &self.voltages;
+        let back = mesh.phases[node].conj();
+        let (low, high) = (low[node].load(simd) * back, high[node].load(simd) * back);
+        low.im.narrow(high.im)
+    }
+
+    /// Moves a node's voltage by a share of itself.
+    #[inline(always)]
+    pub fn advance<S: Simd>(&mut self, node: usize, share: C32<S>) {
+        for (half, voltages) in self.voltages.iter_mut().enumerate() {
+            let voltage = voltages[node].load(share.re.simd);
+            voltages[node].accumulate(voltage * widen(share, half));
+        }
     }
 
     /// Sets the core's voltages and prices, and notes its lines. Returns the exchange, and the
@@ -109,9 +126,7 @@ impl Flow {
         }
         self.note_lines(simd, model, mesh, cells, limits);
         for half in 0..2 {
-            for _ in 0..2 {
-                self.improve_prices(simd, mesh, cells, half);
-            }
+            self.improve_prices(simd, mesh, cells, half);
         }
         (supplied.load(simd) + cells[0].flow.load(simd), moved)
     }
@@ -142,7 +157,7 @@ impl Flow {
             for (new, old) in voltages.iter().zip(&self.work) {
                 moved = moved.max((new.load(simd) - old.load(simd)).norm_sqr());
             }
-            if !moved.simd_gt(SETTLED * SETTLED).any_true() {
+            if !moved.simd_gt(f64::from(SETTLED).powi(2)).any_true() {
                 break;
             }
         }
@@ -179,7 +194,7 @@ impl Flow {
             let (line, mut heaviest) = (&model.lines[link.line], Heaviest::none(simd));
             heaviest.weigh(link.line, line, flow.load(simd), voltage, voltage.recip());
             limits.note_current(screen, place, heaviest, voltage);
-            let Some(current) = limits.current(place) else {
+            let Some(current) = limits.current_mut(place) else {
                 continue;
             };
             let toll = current.price_of_power(line.rating, voltage);

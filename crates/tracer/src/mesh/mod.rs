@@ -16,6 +16,8 @@ pub struct Mesh {
     /// The admittance matrix of the series impedances, and its transpose.
     factor: Factor,
     transposed: Factor,
+    /// The direction of each node's voltage at no load.
+    phases: Vec<Complex>,
 }
 
 /// A line of the core.
@@ -79,6 +81,11 @@ impl Mesh {
         }
         Self {
             links,
+            phases: factor
+                .no_load
+                .iter()
+                .map(|voltage| Complex::cis(voltage.arg()))
+                .collect(),
             transposed: factorise(&part),
             factor,
         }

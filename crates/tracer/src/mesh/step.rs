@@ -14,6 +14,7 @@
 
 use grid::lanes::{C32, C32s, F32, Simd, prelude::*};
 
+use super::flow::Flow;
 use super::{Link, Mesh, entry};
 use crate::algebra::{Matrices, Matrix, Symmetric, scale_add, splat};
 use crate::limits::Limits;
@@ -106,7 +107,7 @@ fn toll<S: Simd>(
     link: &Link,
     place: usize,
     cells: &[Cell],
-    limits: &mut Limits,
+    limits: &Limits,
 ) -> Toll<S> {
     let price = cells[link.from].price.load(simd) + cells[link.to].price.load(simd);
     let losses = price
@@ -142,7 +143,7 @@ impl Step {
         mesh: &Mesh,
         flows: &[C32s],
         cells: &mut [Cell],
-        limits: &mut Limits,
+        limits: &Limits,
     ) {
         self.assemble(simd, model, mesh, flows, cells, limits);
         let factor = &mesh.factor;
@@ -189,7 +190,7 @@ impl Step {
         mesh: &Mesh,
         flows: &[C32s],
         cells: &[Cell],
-        limits: &mut Limits,
+        limits: &Limits,
     ) {
         self.grounds.resize(model.core, Block::default());
         self.values.resize(model.core, Vector::default());
@@ -248,7 +249,7 @@ impl Step {
         share: F32<S>,
         model: &Model,
         mesh: &Mesh,
-        flows: &[C32s],
+        flow: &mut Flow,
         cells: &mut [Cell],
         limits: &mut Limits,
     ) {
@@ -266,9 +267,17 @@ impl Step {
             self.values[node] = value;
             let voltage = value[0].re.load(simd) * cell.voltage.load(simd) * 2.0;
             cell.advance(value[1].load(simd), voltage, share);
+            cell.price.accumulate(value[1].load(simd) * share);
+            let change = value[0].load(simd).conj() * share;
+            flow.advance(node, change * (splat(simd, 0.1) / change.norm().max(0.1)));
         }
-        for ((link, flow), place) in mesh.links.iter().zip(flows).zip(model.sections.len()..) {
-            if let Some(current) = limits.current(place) {
+        for ((link, flow), place) in mesh
+            .links
+            .iter()
+            .zip(&flow.flows)
+            .zip(model.sections.len()..)
+        {
+            if let Some(current) = limits.current_mut(place) {
                 let difference =
                     self.values[link.from][0].load(simd) - self.values[link.to][0].load(simd);
                 current.step(

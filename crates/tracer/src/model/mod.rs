@@ -3,6 +3,7 @@
 //! Flows and voltages are worked out bus by bus, so limits are judged exactly. Prices, and the
 //! Newton step, are worked out on **sections** of several buses each, which is far cheaper.
 
+mod limbs;
 mod nodes;
 mod pairs;
 mod partition;
@@ -12,6 +13,7 @@ use grid::{Complex, Day, Limit};
 use num_complex::Complex32;
 
 use crate::mesh::Mesh;
+pub(crate) use limbs::Limb;
 pub(crate) use nodes::{Line, Nodes};
 pub(crate) use pairs::Pairs;
 use partition::Bounds;
@@ -32,6 +34,9 @@ pub struct Model {
     /// The trees' lines that could reach their ratings, then the core's lines.
     pub(crate) lines: Vec<Line>,
     pub(crate) mesh: Option<Mesh>,
+    pub(crate) limbs: Vec<Limb>,
+    /// The places of the current limits that no limb has.
+    pub(crate) ties: Vec<usize>,
     /// In order of member.
     pub(crate) devices: Vec<Device>,
     pub(crate) periods: Vec<Period>,
@@ -100,6 +105,7 @@ impl Model {
         let periods = figures.into_iter().map(arrange).collect();
         let mesh = (nodes.core > 1).then(|| Mesh::new(&day.network, &nodes, lines.len()));
         lines.extend(&nodes.core_lines);
+        let (limbs, ties) = limbs::limbs(&day.network, &nodes, &sections);
 
         Self {
             devices,
@@ -110,6 +116,8 @@ impl Model {
             buses,
             lines,
             mesh,
+            limbs,
+            ties,
             periods,
             band: day.band.map(|voltage| (voltage * voltage) as f32),
             usual_voltage,
@@ -122,7 +130,7 @@ impl Model {
         let of_line = |line: usize| room(Limit::Current(self.lines[line].branch)) as f32;
         let of_section = |section: &Section| {
             let voltage = |member: usize| {
-                let at_ceiling = 2.0 * (self.members[member].ceiling / section.ratio).sqrt();
+                let at_ceiling = 2.0 * (-self.members[member].below_ceiling / section.ratio).sqrt();
                 at_ceiling * room(Limit::HighVoltage(self.buses[member])) as f32
             };
             let lines = self.members[section.members.clone()]
@@ -139,6 +147,16 @@ impl Model {
             .flat_map(|mesh| &mesh.links)
             .map(|link| [0.0, of_line(link.line)]);
         self.periods[period].reserves = self.sections.iter().map(of_section).chain(links).collect();
+    }
+
+    /// The most stubs that a walk has set aside at once.
+    pub(crate) fn deepest_nest(&self) -> usize {
+        let depths = self.members.iter().scan(0, |depth, member| {
+            let deepest = *depth + usize::from(member.starts_stub);
+            *depth = deepest - member.joins as usize;
+            Some(deepest)
+        });
+        depths.max().unwrap_or(0)
     }
 
     /// How many current limits there are: one for each section, then one for each line of the core.

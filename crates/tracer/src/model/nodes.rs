@@ -32,6 +32,8 @@ pub struct Node {
     pub ratio: f32,
     /// The impedance of the shortest path from the interface.
     pub distance: f32,
+    /// In the core, the last of that path's lines.
+    pub way_in: Option<usize>,
 }
 
 /// A series impedance with a current limit at each end.
@@ -43,6 +45,8 @@ pub struct Line {
     pub ends: Option<[LineEnd; 2]>,
     /// The series current that is sure to be within both limits. It may be infinite.
     pub rating: f32,
+    /// One over its square.
+    pub inverse_rating: f32,
 }
 
 #[derive(Clone, Copy)]
@@ -60,6 +64,7 @@ impl Default for Line {
             impedance: Complex32::ZERO,
             ends: None,
             rating: f32::INFINITY,
+            inverse_rating: 0.0,
         }
     }
 }
@@ -86,6 +91,7 @@ impl Line {
             impedance: narrow(branch.impedance / ratio),
             ends: (!are_alike).then(|| [end(0), end(1)]),
             rating: rating as f32,
+            inverse_rating: rating.powi(-2) as f32,
         }
     }
 }
@@ -155,12 +161,13 @@ impl Nodes {
         }
         let mut shortened = true;
         while std::mem::take(&mut shortened) {
-            for line in &self.core_lines {
+            for (index, line) in self.core_lines.iter().enumerate() {
                 let (from, to) = self.ends(&network.branches[line.branch]);
                 for (near, far) in [(from, to), (to, from)] {
                     let through = self.nodes[near].distance + line.impedance.norm();
                     if through < self.nodes[far].distance {
                         (self.nodes[far].distance, shortened) = (through, true);
+                        self.nodes[far].way_in = Some(index);
                     }
                 }
             }

@@ -18,8 +18,6 @@ pub struct Section {
     pub members: Range<usize>,
     /// From the middle of the parent's devices to the middle of its own.
     pub impedance: Complex32,
-    /// From the core to the middle of its devices.
-    pub path: Complex32,
     /// The power that its shunts draw for each unit of `w`.
     pub shunt: Complex32,
     /// The bottom bus's squared voltage over `w`.
@@ -37,13 +35,17 @@ pub struct Section {
 #[derive(Clone, Copy)]
 pub struct Member {
     pub impedance: Complex32,
+    /// Half its squared size.
+    pub half_square: f32,
     /// The squared current at which the line would drop a third of the voltage.
     pub most_current: f32,
-    /// The bounds on `w`.
+    /// The lower bound on `w`, and minus the upper.
     pub floor: f32,
-    pub ceiling: f32,
-    /// 1 on the spine, and 0 on a stub.
-    pub on_spine: f32,
+    pub below_ceiling: f32,
+    /// 2 on the spine, and 0 on a stub.
+    pub spine_weight: f32,
+    /// Its own index, which `f32` holds exactly.
+    pub site: f32,
     /// Whether it is the far end of a stub, where the walk sets aside what it has summed.
     pub starts_stub: bool,
     /// How many of the sums set aside belong to it.
@@ -108,11 +110,6 @@ impl Sections {
                 below += impedance * (1.0 - share);
                 bottom = node;
             }
-            section.path = section.impedance
-                + built
-                    .sections
-                    .get(parent)
-                    .map_or(Complex32::ZERO, |parent| parent.path);
             (section.ratio, section.strength) = (
                 nodes.nodes[bottom].ratio,
                 nodes.nodes[bottom].distance.recip(),
@@ -158,8 +155,10 @@ impl Sections {
                 impedance: node.line.impedance,
                 most_current: (0.1 / node.line.impedance.norm_sqr()).min(f32::MAX),
                 floor,
-                ceiling,
-                on_spine: f32::from(on_spine),
+                below_ceiling: -ceiling,
+                half_square: node.line.impedance.norm_sqr() / 2.0,
+                spine_weight: 2.0 * f32::from(on_spine),
+                site: self.members.len() as f32,
                 starts_stub: !on_spine && place.next.is_none(),
                 joins: joins as u32,
                 loaded: place.loaded.then_some(self.loaded.len() as u32),
