@@ -4,7 +4,7 @@
 
 use crate::lanes::*;
 
-/// How much of the way to a boundary one step may go.
+/// How much of the way to a boundary a problem's step may go when it is solved on its own.
 const BOUNDARY_SHARE: f64 = 0.995;
 
 /// What a Newton step aims each product of slack and multiplier at.
@@ -22,9 +22,16 @@ pub struct Step {
     pub dual: f64,
 }
 
+impl Step {
+    pub fn shorter(self) -> f64 {
+        self.primal.min(self.dual)
+    }
+}
+
 /// How far a direction can be followed, and what it does to the products on the way.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub struct Reach {
+    boundary_share: f64,
     /// The largest share of any slack, and of any multiplier, that a full step would use up.
     primal_use: f64,
     dual_use: f64,
@@ -34,10 +41,18 @@ pub struct Reach {
 }
 
 impl Reach {
+    /// Lets its step go only this share of the way to a boundary.
+    pub fn within(self, boundary_share: f64) -> Self {
+        Self {
+            boundary_share,
+            ..self
+        }
+    }
+
     pub fn step(&self) -> Step {
         Step {
-            primal: (BOUNDARY_SHARE / self.primal_use).min(1.0),
-            dual: (BOUNDARY_SHARE / self.dual_use).min(1.0),
+            primal: (self.boundary_share / self.primal_use).min(1.0),
+            dual: (self.boundary_share / self.dual_use).min(1.0),
         }
     }
 
@@ -103,6 +118,7 @@ impl<S: Simd> Tally<S> {
     pub fn reach(self) -> Reach {
         let [a, b, c, d] = self.sums;
         Reach {
+            boundary_share: BOUNDARY_SHARE,
             primal_use: self.uses[0].reduce_max(),
             dual_use: self.uses[1].reduce_max(),
             limits: self.limits,

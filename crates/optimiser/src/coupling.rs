@@ -14,8 +14,6 @@ use crate::day::Day;
 use crate::lanes::*;
 use crate::network::GridIterate;
 
-const MOST_ROUNDS: usize = 60;
-
 /// One period, with its part in the search. Its lists are by site.
 pub struct Period<'a> {
     pub index: usize,
@@ -161,6 +159,7 @@ pub fn reconcile(
     periods: &mut [Period],
     answers: &mut Changes,
     tolerance: f64,
+    most_rounds: usize,
 ) -> usize {
     let crew = answers.day.crew;
     ask(areas, periods, answers);
@@ -171,7 +170,7 @@ pub fn reconcile(
         period.probe()
     });
     let (mut last_error, mut curvature) = (f64::INFINITY, 0.0);
-    for round in 0..MOST_ROUNDS {
+    for round in 0..most_rounds {
         // A period's part may be negative, since the AC equations aren't convex.
         if errors.iter().map(|error| error.abs()).sum::<f64>() <= tolerance {
             return round;
@@ -189,7 +188,7 @@ pub fn reconcile(
         });
         last_error = error;
     }
-    MOST_ROUNDS
+    most_rounds
 }
 
 /// Sets the areas' answers to other periods' rises, and returns the sum of their products.

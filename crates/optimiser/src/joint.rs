@@ -21,8 +21,18 @@ const COUPLED_AREAS: f64 = 250.0;
 /// shortfall then can't throw the prices behind a full line.
 const SITE_GIVE: f64 = 1e-3;
 /// The areas' damping: at first, at least and at most. More of it takes fewer rounds but more steps.
-const DAMPINGS: [f64; 3] = [1e-3, 1e-5, 1e-2];
-const WANTED_ROUNDS: f64 = 12.0;
+const DAMPINGS: [f64; 3] = [1e-3, 1e-5, 2e-2];
+const WANTED_ROUNDS: f64 = 6.0;
+/// The most rounds in one search, at first and at last. The next step mends what a short one leaves.
+const MOST_ROUNDS: [usize; 2] = [10, 60];
+/// How much of the way to a boundary an area's step, and a period's, may go. With thousands of
+/// limits, one that is all but met would cut the next step short.
+const BOUNDARY_SHARES: [f64; 2] = [0.85, 0.97];
+/// After a step shorter than this, an area centres itself, with its exchanges held by this damping.
+const SHORT_STEP: f64 = 0.6;
+const HOLDING_DAMPING: f64 = 1.0;
+/// The areas' part of the lower bound has this share of the barrier, which costs no more steps.
+const BOUND_BARRIER_SHARE: f64 = 0.3;
 
 /// Between steps, the areas are already factored, and aimed at zero. That is done as each one
 /// ends a step, while its facets are in the cache.
@@ -39,6 +49,7 @@ pub struct Joint<'a> {
     grid_weight: f64,
     damping: f64,
     coupling_error: f64,
+    most_rounds: usize,
     /// The cost of an hour of each period, as if the grid were in balance.
     pub cost: f64,
     /// How many Newton steps, and conjugate-gradient rounds, have run.
@@ -76,6 +87,7 @@ impl<'a> Joint<'a> {
             grid_weight: grid_weight(day),
             damping: DAMPINGS[0],
             coupling_error: COUPLING_ERRORS[1],
+            most_rounds: MOST_ROUNDS[0],
             cost: f64::INFINITY,
             steps: 0,
             rounds: 0,
@@ -106,6 +118,7 @@ impl<'a> Joint<'a> {
     /// Puts more into balance, since where only areas can restore it, settling is dear.
     pub fn tighten(&mut self) {
         self.coupling_error /= 30.0;
+        self.most_rounds = (2 * self.most_rounds).min(MOST_ROUNDS[1]);
         self.periods
             .iter_mut()
             .for_each(|period| period.grid.calm());
@@ -144,7 +157,8 @@ impl<'a> Joint<'a> {
         let areas = day
             .crew
             .map(day.flexible.iter().zip(&self.areas), |(area, iterate)| {
-                area.set.least_cost(iterate, area.price, self.barrier)
+                area.set
+                    .least_cost(iterate, area.price, BOUND_BARRIER_SHARE * self.barrier)
             });
         let periods = day.crew.map(&self.periods, |period| {
             period
@@ -180,13 +194,12 @@ impl<'a> Joint<'a> {
             period.begin(&self.changes);
         });
         self.reconcile(COUPLING_ERRORS[0]);
-        let periods = day.crew.map(&mut self.periods, |period| {
-            period.finish();
-            period.grid.respond()
-        });
+        let periods = day
+            .crew
+            .map(&mut self.periods, |period| respond_period(period));
         let areas = self.areas.iter_mut().zip(&day.flexible);
         let areas = day.crew.map(areas, |(iterate, area)| {
-            iterate.respond(&rises(&self.periods, area))
+            respond_area(iterate, area, &self.periods)
         });
         [areas, periods]
     }
@@ -220,8 +233,7 @@ impl<'a> Joint<'a> {
     fn advance(&mut self) -> Gap {
         let day = self.day;
         let periods = day.crew.map(&mut self.periods, |period| {
-            period.finish();
-            let reach = period.grid.respond();
+            let reach = respond_period(period);
             period.grid.advance(reach.step());
             (reach, period.grid.cost())
         });
@@ -230,9 +242,12 @@ impl<'a> Joint<'a> {
         let areas = day
             .crew
             .map(areas, |((iterate, elasticities), (area, drifts))| {
-                let reach = iterate.respond(&rises(&self.periods, area));
+                let reach = respond_area(iterate, area, &self.periods);
                 iterate.advance(reach.step());
                 iterate.prices = prices(&self.periods, area);
+                if reach.step().shorter() < SHORT_STEP {
+                    recentre(iterate, reach.gap());
+                }
                 *elasticities = begin_step(iterate, self.damping, drifts);
                 (reach, area.payment(&iterate.point))
             });
@@ -245,7 +260,13 @@ impl<'a> Joint<'a> {
     fn reconcile(&mut self, error: f64) {
         let scale = (self.areas.len() as f64 / COUPLED_AREAS).max(1.0);
         let tolerance = scale * error * self.barrier;
-        self.rounds += reconcile(&self.areas, &mut self.periods, &mut self.changes, tolerance);
+        self.rounds += reconcile(
+            &self.areas,
+            &mut self.periods,
+            &mut self.changes,
+            tolerance,
+            self.most_rounds,
+        );
     }
 }
 
@@ -262,8 +283,27 @@ fn prices(periods: &[Period], area: &Flexible) -> Vec<C64s> {
     series(periods, |period| period.grid.price(area.site))
 }
 
-fn rises(periods: &[Period], area: &Flexible) -> Vec<C64s> {
-    series(periods, |period| period.rises[area.site])
+fn respond_period(period: &mut Period) -> Reach {
+    period.finish();
+    period.grid.respond().within(BOUNDARY_SHARES[1])
+}
+
+fn respond_area(iterate: &mut AreaIterate, area: &Flexible, periods: &[Period]) -> Reach {
+    let rises = series(periods, |period| period.rises[area.site]);
+    iterate.respond(&rises).within(BOUNDARY_SHARES[0])
+}
+
+/// A short step leaves an area off centre, and its next steps short too. This mends that while its
+/// facets are in the cache, and with no work for the grid.
+fn recentre(area: &mut AreaIterate, gap: Gap) {
+    area.damping = HOLDING_DAMPING;
+    area.factor();
+    let aim = Aim {
+        target: gap.after / gap.limits as f64,
+        correction: 0.0,
+    };
+    let step = area.direction(aim).within(BOUNDARY_SHARES[0]).step();
+    area.advance(step);
 }
 
 /// How much higher the grid's barrier is than the areas'. Giving each side about half of the gap

@@ -24,13 +24,13 @@ const MOST_PROOFS: usize = 8;
 const SAVINGS_LEFT: f64 = 1e-3;
 /// The share after this many steps, and steps times areas, so that a hard day is still on time.
 const SAVINGS_LEFT_LATE: f64 = 6e-3;
-const LATE_STEPS: usize = 26;
-const LATE_AREA_STEPS: usize = 6_000;
+const LATE_STEPS: usize = 30;
+const LATE_AREA_STEPS: usize = 10_000;
 /// Below this share of the whole cost, differences are rounding.
 const COST_RESOLUTION: f64 = 1e-9;
 /// The complementarity gap to aim for at first, and at least, as a multiple of what may be left.
 /// Limits that are far from binding make up most of that gap, but little of the proven one.
-const GAP_MULTIPLES: [f64; 2] = [1.8, 0.7];
+const GAP_MULTIPLES: [f64; 2] = [1.3, 0.7];
 
 /// Minimises the cost of generation plus each area's price for leaving its plan.
 ///

@@ -5,10 +5,11 @@ use std::time::Duration;
 use anyhow::ensure;
 use jiff::{SignedDuration, Timestamp};
 use ledger::{Cycle, Delay, Overview, Skip};
-use protocol::{Client, Error, clock::now};
+use protocol::{Client, Error};
 use serde::{Deserialize, Serialize};
 use summary::{FallbackReason, PERIOD};
-use tokio::time::sleep;
+
+use crate::time::Time;
 
 /// The least time that areas are left to prepare the cycle after a skipped one.
 const PREPARATION: SignedDuration = SignedDuration::from_secs(60);
@@ -77,16 +78,22 @@ impl Clock {
     }
 
     /// Waits until the gate is due, and any delay is over, and closes it.
-    pub(crate) async fn close_gate(&self, client: &Client, cycle: &Cycle) -> Result<(), Error> {
+    pub(crate) async fn close_gate(
+        &self,
+        client: &Client,
+        time: &Time,
+        cycle: &Cycle,
+    ) -> Result<(), Error> {
         let due = self.due(cycle);
-        sleep_until(due).await;
+        time.sleep_until(due).await;
         loop {
             // An administrator, or the other scheduler, may have delayed it too.
             let overview = client.overview().await?;
             let until = due + seconds(overview.cycle.delay_s);
-            if now() < until {
-                sleep_until(until).await;
-            } else if let Some(delay) = self.next_delay(&overview, now().duration_since(due)) {
+            let now = time.now().await;
+            if now < until {
+                time.sleep_until(until).await;
+            } else if let Some(delay) = self.next_delay(&overview, now.duration_since(due)) {
                 tracing::warn!(delay.cycle, delay.seconds, delay.cause, "delaying the gate");
                 client
                     .call(Delay {
@@ -158,13 +165,6 @@ impl Clock {
 
 fn seconds(count: u32) -> SignedDuration {
     SignedDuration::from_secs(count.into())
-}
-
-/// Looks at the wall clock each second, since it may be set while this waits.
-async fn sleep_until(time: Timestamp) {
-    while let Ok(left) = Duration::try_from(time.duration_since(now())) {
-        sleep(left.clamp(Duration::from_millis(1), Duration::from_secs(1))).await;
-    }
 }
 
 #[cfg(test)]

@@ -24,6 +24,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use crate::inputs::InputReader;
 use crate::metrics::Metrics;
 use crate::sets::Cache;
+use crate::time::Time;
 use crate::{Clock, Inputs, outputs, plan};
 
 /// How long a standby waits for an active scheduler that is alive but has published nothing.
@@ -37,6 +38,7 @@ pub struct Gate {
     pub client: Client,
     pub inbox: Arc<Inbox<InputReader>>,
     pub clock: Option<Clock>,
+    pub time: Time,
     pub outputs: Option<PathBuf>,
     pub is_active: watch::Receiver<bool>,
     pub metrics: Metrics,
@@ -114,7 +116,7 @@ impl Gate {
 
     async fn keep_time(&self, cycle: &Cycle) -> anyhow::Result<Infallible> {
         if let Some(clock) = &self.clock {
-            match clock.close_gate(&self.client, cycle).await {
+            match clock.close_gate(&self.client, &self.time, cycle).await {
                 Err(error) if matches!(error.rule(), Some(Rule::Cycle | Rule::GateClosed)) => {}
                 closed => closed.context("can't close the gate")?,
             }

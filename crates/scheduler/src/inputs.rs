@@ -97,13 +97,14 @@ fn interfaces(bytes: &[u8], grid: &Transmission) -> grid::Result<HashMap<String,
     let mut interfaces = HashMap::new();
     for row in Table::parse(INTERFACES, bytes, &["area", "bus"])?.rows() {
         let bus = grid.bus(row.whole_number("bus")?);
-        let bus =
-            bus.ok_or_else(|| row.bad_cell("bus", format_args!("is not a live bus of {CASE}")))?;
+        let bus = bus.ok_or_else(|| {
+            row.bad_cell("bus", format_args!("which is not a live bus of {CASE}"))
+        })?;
         if interfaces
             .insert(row.text("area").to_owned(), bus)
             .is_some()
         {
-            return Err(row.bad_cell("area", "is listed twice"));
+            return Err(row.bad_cell("area", "which is listed twice"));
         }
     }
     Ok(interfaces)
@@ -126,11 +127,11 @@ fn outages(bytes: &[u8], case: &Case) -> grid::Result<Vec<Outage>> {
         let (element, rows) = match row.text("element") {
             "branch" => (Element::Branch, case.branches.len()),
             "generator" => (Element::Generator, case.generators.len()),
-            _ => return Err(row.bad_cell("element", "must be branch or generator")),
+            _ => return Err(row.bad_cell("element", "but must be branch or generator")),
         };
         let number = row.whole_number("row")? as usize;
         if !(1..=rows).contains(&number) {
-            return Err(row.bad_cell("row", format_args!("must be from 1 to {rows}")));
+            return Err(row.bad_cell("row", format_args!("but must be from 1 to {rows}")));
         }
         let time = |column, open| {
             if row.text(column).is_empty() {
@@ -141,7 +142,7 @@ fn outages(bytes: &[u8], case: &Case) -> grid::Result<Vec<Outage>> {
         };
         let during = time("from", Timestamp::MIN)?..time("until", Timestamp::MAX)?;
         if during.is_empty() {
-            return Err(row.bad_cell("until", "must be after from"));
+            return Err(row.bad_cell("until", "but must be after from"));
         }
         Ok(Outage {
             element,

@@ -12,6 +12,7 @@ mod metrics;
 mod outputs;
 mod plan;
 mod sets;
+mod time;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,6 +32,7 @@ use gate::Gate;
 use inputs::InputReader;
 use metrics::Metrics;
 use sets::Cache;
+use time::Time;
 
 const HEARTBEAT: Duration = Duration::from_millis(250);
 /// Under the time for which a replica counts a scheduler as alive, so a dead replica can't cost that.
@@ -60,11 +62,19 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let threads = config.threads.unwrap_or(cores).max(1);
     let (sender, is_active) = watch::channel(false);
-    tokio::spawn(heartbeat(client.clone(), name, sender, metrics.clone()));
+    let time = Time::default();
+    tokio::spawn(heartbeat(
+        client.clone(),
+        name,
+        sender,
+        time.clone(),
+        metrics.clone(),
+    ));
     let gate = Gate {
         client,
         inbox,
         clock: config.clock,
+        time,
         outputs: config.outputs,
         is_active,
         metrics,
@@ -108,13 +118,27 @@ async fn serve_locally(
     Ok(())
 }
 
-/// Tells the replicas that this scheduler is alive, and learns whether it is the longest alive.
-async fn heartbeat(client: Client, name: String, is_active: watch::Sender<bool>, metrics: Metrics) {
+/// Tells the replicas that this scheduler is alive, and learns the time and whether it is active.
+async fn heartbeat(
+    client: Client,
+    name: String,
+    is_active: watch::Sender<bool>,
+    time: Time,
+    metrics: Metrics,
+) {
     let mut beats = tokio::time::interval(HEARTBEAT);
     beats.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     loop {
         beats.tick().await;
         let survey = client.survey(SURVEY_LIMIT).await;
+        let answers = survey
+            .0
+            .iter()
+            .filter_map(|(_, health)| health.as_ref().ok());
+        time.read(
+            answers.map(|health| health.now).collect(),
+            protocol::clock::now(),
+        );
         if let Some(first) = survey.schedulers().first() {
             let active = *first == name;
             if is_active.send_replace(active) != active {

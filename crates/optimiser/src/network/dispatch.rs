@@ -56,7 +56,7 @@ impl Model<'_> {
             if warm.is_none() && gap.after <= warm_barrier() * gap.limits as f64 {
                 warm = Some(period.clone());
             }
-            short_steps = if step.primal.min(step.dual) < JAM.1 {
+            short_steps = if step.shorter() < JAM.1 {
                 short_steps + 1
             } else {
                 0
