@@ -10,17 +10,21 @@ pub const LANES: usize = F64s::LANES;
 pub type Places = [u32; LANES];
 
 #[inline(always)]
-pub fn by_lane(value: impl FnMut(usize) -> f64) -> F64s {
-    F64s(std::array::from_fn(value))
+pub fn by_lane(mut value: impl FnMut(usize) -> f64) -> F64s {
+    let mut lanes = F64s::ZERO;
+    for (lane, place) in lanes.0.iter_mut().enumerate() {
+        *place = value(lane);
+    }
+    lanes
 }
 
 #[inline(always)]
-pub fn pairs_by_lane(value: impl FnMut(usize) -> Complex) -> C64s {
-    let values: [Complex; LANES] = std::array::from_fn(value);
-    C64s {
-        re: by_lane(|lane| values[lane].re),
-        im: by_lane(|lane| values[lane].im),
+pub fn pairs_by_lane(mut value: impl FnMut(usize) -> Complex) -> C64s {
+    let mut pairs = C64s::ZERO;
+    for lane in 0..LANES {
+        pairs.set_lane(lane, value(lane));
     }
+    pairs
 }
 
 #[inline(always)]

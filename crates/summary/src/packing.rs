@@ -87,9 +87,11 @@ impl Packed {
                 return Err(DecodeError::Malformed("a number has an unknown width"));
             }
             let mask = ((1_u128 << width) - 1) as u64;
-            for place in places.iter_mut().step_by(stride) {
-                *place = number(least.wrapping_add_unsigned(bits_from(&self.bits, at) & mask));
-                at += usize::from(width);
+            let mut index = 0;
+            while let Some(place) = places.get_mut(index) {
+                let distance = bits_from(&self.bits, at, width) & mask;
+                *place = number(least.wrapping_add_unsigned(distance));
+                (at, index) = (at + usize::from(width), index + stride);
             }
         }
         if at.div_ceil(8) == self.bits.len() {
@@ -100,15 +102,18 @@ impl Packed {
     }
 }
 
-/// The 64 bits from this one on, with zeros past the end.
+/// At least `width` bits from this one on, with zeros past the end.
 #[inline]
-fn bits_from(bytes: &[u8], at: usize) -> u64 {
-    let rest = bytes.get(at / 8..).unwrap_or_default();
-    let word = match rest.first_chunk() {
-        Some(word) => u128::from_le_bytes(*word),
-        None => (rest.iter().rev()).fold(0, |word, &byte| word << 8 | u128::from(byte)),
-    };
-    (word >> (at % 8)) as u64
+fn bits_from(bytes: &[u8], at: usize, width: u8) -> u64 {
+    let (rest, skipped) = (bytes.get(at / 8..).unwrap_or_default(), at % 8);
+    match rest.first_chunk() {
+        Some(word) if width <= 56 => u64::from_le_bytes(*word) >> skipped,
+        _ => {
+            let needed = rest.iter().take((skipped + usize::from(width)).div_ceil(8));
+            let word = needed.rfold(0, |word, &byte| word << 8 | u128::from(byte));
+            (word >> skipped) as u64
+        }
+    }
 }
 
 impl Scale {

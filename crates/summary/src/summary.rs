@@ -173,7 +173,7 @@ fn check_period(period: &Period, start: Option<Timestamp>) -> Result<(), &'stati
         period.facets.values(),
         period.outer.values(),
     ];
-    require(numbers.iter().all(|n| n.iter().all(is_sane)), BAD_NUMBER)?;
+    require(numbers.into_iter().all(are_sane), BAD_NUMBER)?;
     require(
         errors.iter().all(|error| *error >= 0.0),
         "has a negative error or tolerance",
@@ -186,6 +186,11 @@ fn require(holds: bool, cause: &'static str) -> Result<(), &'static str> {
 
 fn is_sane(number: &f64) -> bool {
     number.abs() <= MAX_MAGNITUDE
+}
+
+/// It doesn't stop at the first that fails, so that it vectorises.
+fn are_sane(numbers: &[f64]) -> bool {
+    numbers.iter().fold(true, |all, x| all & is_sane(x))
 }
 
 fn is_name(name: &str) -> bool {
