@@ -24,13 +24,14 @@ can lose pages, which their digests show, and the result is then `unverifiable`.
 **Polling, not inotify.** Linux allows a user 128 inotify instances by default, and a drill runs 380
 areas. Polling adds 25 ms to an update on average, and works on network file systems.
 
-**A coarse summary races the full one.** Three rules were considered:
+**A coarse summary comes first.** Four rules were considered:
 
 | rule | why not |
 | --- | --- |
-| Always coarse first | Every cycle pays for it, though a cycle that has just opened has 15 minutes to spare |
+| Always coarse first | Every cycle pays for it, though a warm start leaves about one period to prove |
 | Coarse only when the gate is near | An area isn't told when a drill's gate closes, and a real gate can't be trusted to be late |
-| Start the full one, and a coarse one beside it if the full one is slow | Chosen. A fast machine never pays, and on a shared one thread priorities finish every coarse summary first |
+| Start the full one, and a coarse one beside it after 0.3 s | Used at first. In a storm nearly every area paid for both in full, since the two runs shared nothing, and a slow area split its time between them |
+| Coarse first, on the same set-up, unless little is left to prove | Chosen. [Turns](turns.md) put every area's coarse summary before any full one |
 
 **A drill's stores live outside the area.** Wiping a disk doesn't empty a battery, and a tie
 section's stores take their charge to the neighbour. Passing charges through the registry would have
@@ -59,9 +60,8 @@ A period of a001 takes 189 kB with each witness alone, 151 in fours, 139 in eigh
 together. Alone was no faster, within the noise. The search still runs to a miss of 2e-6 MVA: a looser
 one could add up over 96 periods in a store's energy, past the 1e-3 that is allowed.
 
-**An area pauses before the next cycle's summary.** Verifying takes 20 to 40 ms, yet with 380 areas on
-32 cores the last result came 4 to 5 s after publication. Areas that had finished were already
-computing, saving and uploading the next summary, and a low priority didn't keep that out of the way.
-An area now waits four times as long as its own result took, up to 1.5 s. Gate to last result fell
-from 5.2 and 6.6 s to 2.4 to 2.6 s, and the next cycle from 11.5 s to 10.2 and 11.0 s. That is one drill
-each, on different seeds. A fixed wait would have cost a small fleet more than its whole cycle.
+**An area doesn't pause before the next cycle's summary.** It once waited four times as long as its
+result had taken, because a low priority seemed not to keep summaries out of verification's way. The
+priority was never low. A drill started areas at niceness 15, and the solver then set 3 or 10 outright:
+as root that raised it above verification, and for other users the call failed. The niceness is now
+relative, and [turns](turns.md) put verification first.

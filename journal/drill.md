@@ -41,8 +41,18 @@ shows the old full summary, so a gate would close on it and the area would then 
 status file names its process, the digest of its files and the version saved for them, and all three
 must match. A `ready` gate also waits for restarts that were due before it.
 
-An area with no feasible day would hold a `ready` gate for ten minutes, to no effect. The gate gives
-up on it early only when no later row could change its input, so the schedule is the same either way.
+An area with no feasible day holds a `ready` gate for its full ten minutes. Giving up early, when no
+later row could change its input, gave the same schedule, but the gate's time is part of what a drill
+promises. Only the wait before the first event ends when every area has answered either way.
+
+Each look for readiness costs the leader an overview of the fleet. At 50 looks a second the drill
+itself used 0.17 of a core throughout a storm, so it now waits 10 ms plus 0.5 ms for each area left.
+
+## Slow areas
+
+A slow area first slept in proportion to the wall time since it last woke. That multiplied a pause,
+or a wait for its other threads, by up to 100. It now uses the thread's processor time, and gives up
+its [turn](turns.md) while it sleeps. On an idle core the two agree.
 
 ## The checker
 
