@@ -46,19 +46,20 @@ async fn status(State(station): State<Arc<Station>>) -> Json<Status> {
 }
 
 async fn schedule(State(station): State<Arc<Station>>) -> impl IntoResponse {
-    let latest = station.latest.borrow().clone();
+    let latest = station.latest().await;
     let json = latest.ok_or((StatusCode::NOT_FOUND, "no cycle has ended yet\n"));
-    json.map(|json| {
-        (
-            [(header::CONTENT_TYPE, "application/json")],
-            json.to_string(),
-        )
-    })
+    json.map(|json| ([(header::CONTENT_TYPE, "application/json")], json))
 }
 
 /// The newest schedule and status at once, then each new one.
 async fn events(State(station): State<Arc<Station>>) -> impl IntoResponse {
-    let schedules = WatchStream::new(station.latest.subscribe())
+    let reader = station.clone();
+    let latest = move |()| {
+        let reader = reader.clone();
+        async move { reader.latest().await }
+    };
+    let schedules = WatchStream::new(station.instructed.subscribe())
+        .then(latest)
         .filter_map(|json| Some(Event::default().event("schedule").data(json?)));
     let statuses = WatchStream::new(station.status.subscribe())
         .filter_map(|status| Event::default().event("status").json_data(status).ok());

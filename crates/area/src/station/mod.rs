@@ -28,6 +28,7 @@ use crate::turns::{Claim, Urgency};
 use crate::{Config, Status};
 use followed::Followed;
 use plant::Plant;
+use recheck::Following;
 use solver::Solver;
 use study::Case;
 use verify::Passed;
@@ -35,7 +36,8 @@ use verify::Passed;
 pub struct Station {
     pub inbox: Arc<Inbox<inputs::Reader>>,
     pub status: watch::Sender<Status>,
-    pub latest: watch::Sender<outputs::Latest>,
+    /// Changes when the outputs have been replaced.
+    pub instructed: watch::Sender<()>,
     area: String,
     config: Config,
     state: RealDisk,
@@ -47,6 +49,7 @@ pub struct Station {
     setting: watch::Sender<Option<Setting>>,
     last_case: Mutex<Option<Case>>,
     followed: Mutex<Followed>,
+    following: Mutex<Option<Arc<Following>>>,
     /// The [`grid::Day::digest`] that the schedule being followed was last verified again for.
     rechecked: Mutex<Option<[u8; 32]>>,
 }
@@ -74,16 +77,17 @@ impl Station {
             ..Status::default()
         };
         let outputs = outputs.map(RealDisk::open).transpose()?;
-        let latest = outputs.as_ref().and_then(|folder| outputs::read(folder));
+        let solver = Solver::new(config);
         Ok(Arc::new(Self {
             area: area.clone(),
             inbox: Inbox::open(config.folder.clone(), inputs::Reader { area, ties }),
             status: watch::Sender::new(status),
-            latest: watch::Sender::new(latest),
+            instructed: watch::Sender::new(()),
             config: config.clone(),
             outputs,
             plant: plant.map(|plant| (plant.clone(), Inbox::open(plant.folder.clone(), plant))),
-            solver: Solver::new(config).into(),
+            following: Mutex::new(Following::load(&state, &solver.pages).map(Arc::new)),
+            solver: solver.into(),
             changes: watch::Sender::new(()),
             setting: watch::Sender::new(None),
             last_case: Mutex::default(),
@@ -91,6 +95,12 @@ impl Station {
             rechecked: Mutex::default(),
             state,
         }))
+    }
+
+    /// The newest instruction, as JSON. It may be megabytes, so it is read only when asked for.
+    pub async fn latest(self: &Arc<Self>) -> Option<String> {
+        self.blocking(|station| outputs::read(station.outputs.as_ref()?))
+            .await
     }
 
     /// Keeps heavy work off the thread that talks to the registry.
@@ -154,7 +164,9 @@ impl Site for Arc<Station> {
 
     fn progress(&self, files: Digest, progress: Progress) {
         if matches!(&progress, Progress::Saved(saved) if saved.quality == Quality::Full) {
-            self.solver.remove_other_pages();
+            let following = lock(&self.following).clone();
+            self.solver
+                .remove_other_pages(following.as_ref().map(|it| &it.evidence));
         }
         let (saved, uncertified) = match progress {
             Progress::Working => (None, None),

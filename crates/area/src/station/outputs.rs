@@ -1,7 +1,6 @@
 //! What an area tells its control systems to do.
 
-use std::io;
-use std::sync::Arc;
+use std::io::{self, BufWriter, Write};
 
 use disk::Disk;
 use grid::table::{Cell, Writer};
@@ -27,9 +26,6 @@ pub struct Output {
     /// For each period, what each device gives, at the middle of the voltage band.
     pub outputs: Vec<Vec<[f64; 2]>>,
 }
-
-/// The newest instruction, already as JSON.
-pub type Latest = Option<Arc<str>>;
 
 impl Output {
     pub fn hold(cycle: u64, start: Timestamp) -> Self {
@@ -67,31 +63,76 @@ impl Output {
     }
 
     /// Replaces each file atomically. The JSON goes last, so whoever sees it finds the rest.
-    pub fn write(&self, folder: &dyn Disk) -> io::Result<Arc<str>> {
+    pub fn write(&self, folder: &dyn Disk) -> io::Result<()> {
         let time = |period: usize| Cell::Time(self.start + grid::PERIOD * period as i32);
-        let mut setpoints = Writer::new(Vec::new(), &["time", "p_mw", "q_mvar"])?;
-        let mut devices = Writer::new(Vec::new(), &["time", "id", "p_mw", "q_mvar"])?;
-        for (period, (&[p, q], outputs)) in self.setpoints.iter().zip(&self.outputs).enumerate() {
-            setpoints.row([time(period), Cell::Number(p), Cell::Number(q)])?;
-            for (id, &[p, q]) in self.devices.iter().zip(outputs) {
-                devices.row([
-                    time(period),
-                    Cell::Text(id),
-                    Cell::Number(p),
-                    Cell::Number(q),
-                ])?;
+        replace(folder, "setpoints.csv", |file| {
+            let mut table = Writer::new(file, &["time", "p_mw", "q_mvar"])?;
+            for (period, &[p, q]) in self.setpoints.iter().enumerate() {
+                table.row([time(period), Cell::Number(p), Cell::Number(q)])?;
             }
-        }
-        let json = serde_json::to_string(self)?;
-        disk::replace(folder, "setpoints.csv", &setpoints.finish()?)?;
-        disk::replace(folder, "devices.csv", &devices.finish()?)?;
-        disk::replace(folder, JSON_FILE, json.as_bytes())?;
-        Ok(json.into())
+            table.finish().map(drop)
+        })?;
+        replace(folder, "devices.csv", |file| {
+            let mut table = Writer::new(file, &["time", "id", "p_mw", "q_mvar"])?;
+            for (period, outputs) in self.outputs.iter().enumerate() {
+                for (id, &[p, q]) in self.devices.iter().zip(outputs) {
+                    table.row([
+                        time(period),
+                        Cell::Text(id),
+                        Cell::Number(p),
+                        Cell::Number(q),
+                    ])?;
+                }
+            }
+            table.finish().map(drop)
+        })?;
+        replace(folder, JSON_FILE, |file| {
+            Ok(serde_json::to_writer(file, self)?)
+        })
     }
 }
 
-/// The instruction that an earlier process left.
-pub fn read(folder: &dyn Disk) -> Latest {
-    let json = String::from_utf8(folder.read(JSON_FILE).ok()??).ok()?;
-    Some(json.into())
+/// Like [`disk::replace`], for files too large to build in memory.
+fn replace(
+    folder: &dyn Disk,
+    name: &str,
+    fill: impl FnOnce(&mut BufWriter<Draft>) -> io::Result<()>,
+) -> io::Result<()> {
+    let path = &format!("{name}.draft");
+    folder.remove(path)?;
+    let mut file = BufWriter::with_capacity(
+        1 << 18,
+        Draft {
+            folder,
+            path,
+            length: 0,
+        },
+    );
+    fill(&mut file)?;
+    file.flush()?;
+    folder.sync(path)?;
+    folder.rename(path, name)
+}
+
+struct Draft<'a> {
+    folder: &'a dyn Disk,
+    path: &'a str,
+    length: u64,
+}
+
+impl Write for Draft<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.folder.write(self.path, self.length, bytes)?;
+        self.length += bytes.len() as u64;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// The JSON that was last written, by this process or an earlier one.
+pub fn read(folder: &dyn Disk) -> Option<String> {
+    String::from_utf8(folder.read(JSON_FILE).ok()??).ok()
 }

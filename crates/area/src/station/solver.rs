@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use certificate::{Certified, Spool};
+use certificate::{Certified, Evidence, Spool};
 use summariser::{Error, Run, Settings, WarmStart};
 use tokio::sync::oneshot;
 
@@ -39,6 +39,12 @@ pub struct Solver {
     slow_file: Option<PathBuf>,
 }
 
+/// The names of the files that hold its pages.
+pub fn page_files(evidence: &Evidence) -> BTreeSet<PathBuf> {
+    let names = evidence.files().filter_map(Path::file_name);
+    names.map(PathBuf::from).collect()
+}
+
 impl Solver {
     pub fn new(config: &Config) -> Self {
         let mut settings = Settings::default();
@@ -56,11 +62,13 @@ impl Solver {
         }
     }
 
-    /// Call once the last full summary is saved, when no schedule can name an earlier one.
-    pub fn remove_other_pages(&self) {
-        let Some(needed) = lock(&self.needed).take() else {
+    /// Call once the last full summary is saved, when no schedule can name an earlier one. The
+    /// pages of the schedule being `followed` stay too.
+    pub fn remove_other_pages(&self, followed: Option<&Evidence>) {
+        let Some(mut needed) = lock(&self.needed).take() else {
             return;
         };
+        needed.extend(followed.into_iter().flat_map(page_files));
         let files = self.pages.read_dir().into_iter().flatten().flatten();
         let others = files.filter(|file| !needed.contains(Path::new(&file.file_name())));
         // Listed now, since the next run may begin before they are gone.
@@ -82,11 +90,9 @@ impl Solver {
             let is_abandoned = || sender.is_closed();
             let slow_file = solver.slow_file.clone();
             let pace = Pace::new(claim, restless_until, slow_file, &is_abandoned);
-            let outcome = solver.solve(&case, &pace, coarse).and_then(|full| {
-                let files = full.evidence().files().filter_map(Path::file_name);
-                let files = files.map(PathBuf::from).collect();
-                Ok((files, solver.pack(&full, &case)?))
-            });
+            let outcome = solver
+                .solve(&case, &pace, coarse)
+                .and_then(|full| Ok((page_files(full.evidence()), solver.pack(&full, &case)?)));
             drop(pace);
             sender.send(outcome).ok();
             crate::os::release();

@@ -179,6 +179,22 @@ async fn a_pass_is_followed_archived_and_verified_again() {
     let next = restarted.input(&setting(1)).await.study.unwrap().day;
     assert!((0.95..=1.075).contains(&next.conditions.stores["shed"]));
 
+    // Saving the next summary must not take the followed one's pages with it.
+    restarted.summarise(&next, None).await.unwrap();
+    let stray = restarted.solver.pages.join("stray");
+    fs::write(&stray, "").unwrap();
+    let saved = crate::Saved {
+        version: 2,
+        cycle: 2,
+        quality: Quality::Full,
+        at: start(),
+    };
+    restarted.progress(digest, Progress::Saved(saved));
+    while stray.exists() {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    let restarted = Station::open("a", &station.config).unwrap();
+
     let alarm = |sun| {
         rig.put("profiles.csv", &forecast([1.0, sun, 1.0, 1.0]));
         restarted.inbox.scan();

@@ -11,6 +11,7 @@ use summary::Delivery;
 
 use super::followed::Energies;
 use super::outputs::Output;
+use super::recheck::Following;
 use super::{Station, lock};
 use crate::agent::Setting;
 use crate::archive::Private;
@@ -152,9 +153,15 @@ impl Station {
             }
             None => Output::hold(cycle, setting.start),
         };
-        self.latest.send_replace(Some(output.write(folder)?));
+        output.write(folder)?;
+        self.instructed.send_replace(());
         let gains = passed.as_ref().map(|it| gains(&it.day, after));
-        let following = passed.and_then(|it| Some((it.delivery, it.evidence?)));
+        let following = passed.and_then(|it| {
+            Some(Following {
+                delivery: it.delivery,
+                evidence: it.evidence?,
+            })
+        });
         self.keep_following(following)?;
         // Last, since it marks the cycle as dealt with.
         let mut followed = lock(&self.followed).clone();
