@@ -299,7 +299,45 @@ fn least_on_triangle([a, b, c]: [f64; 3], [bc, ca, ab]: [f64; 3]) -> f64 {
 mod tests {
     use proptest::prelude::*;
 
-    use super::least_on_triangle;
+    use super::*;
+
+    /// A square at half of all energy use round a centre at none, and two poles that sag by 0.1.
+    fn pyramid() -> Sheet {
+        let corner = |(p, q, share)| Corner {
+            exchange: [Complex::new(p, q); 2],
+            share,
+            to_poles: [Edge::new(Complex::ZERO, 0.05); 2],
+            ..Corner::default()
+        };
+        let rim = [(1.0, 0.0), (0.0, 1.0), (-1.0, 0.0), (0.0, -1.0)].map(|(p, q)| (p, q, 0.5));
+        let centre = (0.0, 0.0, 0.0);
+        let corners = [&[centre][..], &rim, &[centre; 2]].concat();
+        Sheet {
+            corners: corners.into_iter().map(corner).collect(),
+            triangles: vec![[0, 1, 2], [0, 2, 3], [0, 3, 4], [0, 4, 1]],
+            sides: vec![[Edge::default(); 3]; 4],
+            poles: vec![5, 6],
+        }
+    }
+
+    #[test]
+    fn a_sloping_facet_is_a_wall_only_as_far_as_all_energy_use_takes_it() {
+        let supports = |slope: f64, pole: f64, bound: f64| {
+            let facet = |(p, q)| Facet {
+                normal: Complex::new(p, q),
+                slope,
+                poles: [pole; 2],
+                bound,
+            };
+            let facets = [(1.0, 1.0), (-1.0, 1.0), (-1.0, -1.0), (1.0, -1.0)].map(facet);
+            pyramid().supports(&facets).is_ok()
+        };
+        assert!(supports(1.0, 0.1, -0.01));
+        assert!(!supports(1.02, 0.1, -0.01), "it passes the rim");
+        assert!(!supports(0.9, 0.2, 0.01), "it passes the centre");
+        assert!(!supports(1.0, 0.08, -0.01), "it ignores the poles' sag");
+        assert!(!supports(-1.0, 0.1, -0.01), "it is widest at no energy use");
+    }
 
     proptest! {
         #[test]

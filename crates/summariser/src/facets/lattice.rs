@@ -4,10 +4,9 @@
 //! pivots. They also pack into few bits. Every step is a power of two, so all is exact in `f32`.
 
 use certificate::Facet;
-use certificate::polygon::length;
 use grid::Complex;
 
-/// The steps of a unit normal, and then the others as shares of the set's radius.
+/// The steps of a normal's smaller part, and then the others as shares of the set's radius.
 const NORMAL_STEP: f64 = 1.0 / 2048.0;
 const WEIGHT_STEP: f64 = 1.0 / 2048.0;
 const BOUND_STEP: f64 = 1.0 / 16384.0;
@@ -33,10 +32,10 @@ impl Lattice {
         }
     }
 
-    /// A plane's normal and slope, scaled to about unit length.
+    /// A plane's normal and slope, scaled so that the normal's larger part is 1 or -1.
     pub fn plane(self, normal: Complex, slope: f64) -> (Complex, f64) {
-        let length = length(normal);
-        let nearest = |value: f64, step: f64| narrow((value / length / step).round() * step);
+        let scale = normal.re.abs().max(normal.im.abs());
+        let nearest = |value: f64, step: f64| narrow((value / scale / step).round() * step);
         let [p, q] = [normal.re, normal.im].map(|part| nearest(part, self.normal));
         (Complex::new(p, q), nearest(slope, self.weight))
     }

@@ -3,6 +3,7 @@
 mod checking;
 mod coarse;
 mod cycles;
+mod facets;
 mod feeder;
 mod forecast_error;
 mod hard_cases;
