@@ -17,7 +17,7 @@ pub struct Config {
     pub outputs: Option<PathBuf>,
     /// Where it keeps the inputs and proof of every summary that a schedule named.
     pub archive: Option<PathBuf>,
-    /// Default: every core.
+    /// Default: one, since each further thread needs as much working memory again.
     pub threads: Option<usize>,
     /// The share of a period's region that a full summary may leave out.
     pub tolerance: Option<f64>,
@@ -43,8 +43,7 @@ fn yes() -> bool {
 
 impl Config {
     pub(crate) fn threads(&self) -> usize {
-        let cores = || std::thread::available_parallelism().map_or(1, usize::from);
-        self.threads.unwrap_or_else(cores).max(1)
+        self.threads.unwrap_or(1).max(1)
     }
 
     /// The defaults, as a file with only the required keys gives them.
