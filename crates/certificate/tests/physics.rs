@@ -78,8 +78,8 @@ impl Case {
             .collect();
         let dispatch =
             |&slot: &usize| -> (usize, Dispatch) { (slot, [&outputs[slot][0], &outputs[slot][1]]) };
-        prover.solve(&order.iter().map(dispatch).collect::<Vec<_>>())?;
-        prover.prove(&FACES, poles)
+        let dispatches: Vec<_> = order.iter().map(dispatch).collect();
+        prover.prove(&self.period, &dispatches, &FACES, poles)
     }
 
     fn prove(&self, poles: &[usize]) -> Result<Proof, Unproven> {

@@ -14,14 +14,14 @@ const RINGS: usize = 3;
 const POLES: [usize; 2] = [1 + RINGS * LANES, 2 + RINGS * LANES];
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
-    println!("buses  witnesses s  cells s  mean pull of the rim");
+    println!("buses  seconds  mean pull of the rim");
     for buses in [30, 500, 1750, 3000, 30_000] {
         let area = Area::parse(&synthetic::area(1, buses))?;
         let day = area.day(&Conditions::new(area.forecast.start, 96))?;
         let (model, search) = (Model::new(&day)?, tracer::Model::new(&day));
         let (mut prover, mut tracer) = (Prover::new(&model), Tracer::new(&search));
         let (mut rings, faces) = (vec![Ring::default(); RINGS + 1], faces());
-        let (mut solving, mut proving, mut pulls) = (Duration::ZERO, Duration::ZERO, 0.0);
+        let (mut proving, mut pulls) = (Duration::ZERO, 0.0);
         for period in 0..day.periods {
             let outputs: Vec<_> = trace(&day, period, &mut tracer, &mut rings)
                 .iter()
@@ -31,19 +31,17 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 (outputs.iter().map(|[low, high]| [&low[..], high]))
                     .enumerate()
                     .collect();
+            let figures = day.period(period);
             let start = Instant::now();
-            prover.begin(period);
-            prover.solve(&dispatches)?;
-            let solved = Instant::now();
-            let proof = prover.prove(&faces, &POLES)?;
-            (solving, proving) = (solving + (solved - start), proving + solved.elapsed());
+            let proof = prover.prove(&figures, &dispatches, &faces, &POLES)?;
+            proving += start.elapsed();
             pulls += (0..LANES)
                 .map(|place| proof.vertex(slot(RINGS - 1, place)).pull)
                 .sum::<f64>();
         }
-        let [solving, proving] = [solving, proving].map(|time| time.as_secs_f64());
+        let proving = proving.as_secs_f64();
         println!(
-            "{buses:5}  {solving:11.3}  {proving:7.3}  {:.4}",
+            "{buses:5}  {proving:7.3}  {:.4}",
             pulls / (LANES * day.periods) as f64
         );
     }

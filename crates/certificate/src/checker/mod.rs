@@ -178,10 +178,7 @@ impl<'a> Checker<'a> {
             .iter()
             .map(|&slot| (slot, at_ends(&outputs, slot)))
             .collect();
-        prover.begin(period);
-        let proof = prover
-            .solve(&slots)
-            .and_then(|()| prover.prove(&faces, &poles));
+        let proof = prover.prove(&figures, &slots, &faces, &poles);
         let proof = proof.map_err(|cause| Rejected::period(period, cause))?;
 
         let edge = |j: usize, k: usize| {

@@ -123,7 +123,7 @@ impl Lines {
             .filter(|&line| lines[line].parent == 0)
             .collect();
         let is_bare = day.devices.iter().all(|device| device.bus != 0);
-        let core = Sweep::new(&circuit.pivots[..core_buses], &terminals)?;
+        let core = Sweep::new(&circuit.pivots(&Vec::from_iter(0..core_buses)), &terminals)?;
         Ok(Self {
             loops: loops(&lines[..core_lines], chords),
             shares: mesh::shares(&core, core_buses, core_lines),

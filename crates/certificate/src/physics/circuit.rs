@@ -17,7 +17,7 @@ use grid::{Branch, Complex, Day};
 
 use super::disc::{Disc, abs};
 
-/// The eliminated network. Every number encloses its exact value.
+/// The scaled network. Every number encloses its exact value.
 #[derive(Clone, Debug)]
 pub struct Circuit {
     /// The scale w of each bus.
@@ -25,8 +25,6 @@ pub struct Circuit {
     pub leaks: Vec<Disc>,
     /// In order of their higher bus, then their lower.
     pub links: Vec<Link>,
-    /// One for each bus. The interface's is empty.
-    pub pivots: Vec<Pivot>,
 }
 
 /// The branches between two buses, taken together.
@@ -125,8 +123,26 @@ impl Circuit {
             })
             .collect();
 
-        let mut pivots = vec![Pivot::default(); leaks.len()];
-        for bus in (1..leaks.len()).rev() {
+        Self {
+            no_load,
+            leaks,
+            links,
+        }
+    }
+
+    /// Eliminates a part of the network, from the last of its buses to the second. The pivots name
+    /// buses by their place in that list, and the first one's is empty.
+    pub fn pivots(&self, buses: &[usize]) -> Vec<Pivot> {
+        let places: BTreeMap<usize, usize> = buses.iter().copied().zip(0..).collect();
+        let mut couplings = Couplings(vec![BTreeMap::new(); buses.len()]);
+        for link in &self.links {
+            if let (Some(&high), Some(&low)) = (places.get(&link.high), places.get(&link.low)) {
+                couplings.add(high, low, link.couplings[0]);
+                couplings.add(low, high, link.couplings[1]);
+            }
+        }
+        let mut pivots = vec![Pivot::default(); buses.len()];
+        for bus in (1..buses.len()).rev() {
             let lower = std::mem::take(&mut couplings.0[bus]);
             let total = (lower.values()).fold(Disc::default(), |sum, &[out, _]| sum + out);
             let impedance = total.inv();
@@ -145,12 +161,7 @@ impl Circuit {
                 neighbours: neighbours.collect(),
             };
         }
-        Self {
-            no_load,
-            leaks,
-            links,
-            pivots,
-        }
+        pivots
     }
 
     /// A bus's least and greatest voltage, scaled.

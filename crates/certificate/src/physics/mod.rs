@@ -2,48 +2,57 @@
 //!
 //! `docs/certificate.md` has the theorem and its proof. In short:
 //!
-//! 1. Given the injected currents, the network is linear (`circuit`, `sweep`).
-//! 2. Each *witness* is a dispatch and its state at both ends of the voltage band (`witness`).
-//! 3. Between witnesses, a trial state is their blend plus a bend along each edge. It misses the
-//!    blended dispatch only by terms of third order (`terms`).
-//! 4. A contraction puts the true solution in a thin tube round the trial state (`tube`).
-//! 5. So each limit is bounded by a quadratic in the weights. Where that isn't enough, witnesses
-//!    are pulled towards the centre until it is (`pull`).
+//! 1. In flows and squared voltages, the network is linear but for one quadratic equation in each
+//!    row, and every limit is linear (`circuit`, `layout`, `model`, `mesh`, `gauge`).
+//! 2. Each *witness* is a dispatch and its state at both ends of the band (`flows`, `witness`).
+//! 3. A contraction puts the true solution in a wide tube round every blend of those (`tube`).
+//! 4. A blend misses the quadratic equations by one term for each vertex and edge (`terms`). Within
+//!    the tube, what each term does to the solution is bounded by a linear sweep (`spread`).
+//! 5. So each limit is bounded by a quadratic in the weights (`limits`). Where that isn't enough,
+//!    witnesses are pulled towards the centre until it is (`pull`).
 //!
-//! The arithmetic is `f32`, and a bound on its rounding is part of the tube. Every processor with
-//! fused multiply-add gets the same bits.
+//! The arithmetic is `f32`, and a bound on its rounding is part of every radius. No operation is
+//! fused, so every processor gets the same bits.
 
 pub(crate) mod circuit;
 pub(crate) mod disc;
-mod far;
+mod flows;
+mod gauge;
+mod layout;
+mod limits;
+mod mesh;
 mod model;
-mod near;
 mod proof;
 mod pull;
-mod range;
 mod reserve;
 mod skeleton;
-mod stage;
+mod spread;
+mod sum;
 pub(crate) mod sweep;
 mod terms;
 mod tile;
 mod tube;
 mod witness;
 
-use grid::lanes::{Simd, dispatch};
-use grid::{Complex, Day, Limit};
+use grid::lanes::{F32s, dispatch};
+use grid::{Complex, Day, Limit, Period};
 use num_complex::Complex32;
 
+use limits::{Judge, Lanes, Reach};
 pub use model::Model;
 pub use proof::{EdgeProof, Proof, VertexProof};
 use pull::Quadratics;
-use range::Range;
 pub use reserve::Reserves;
 use skeleton::Skeleton;
-use stage::Stage;
-use terms::{Scene, Terms};
-use tube::Tube;
-use witness::{Flows, Witness};
+use spread::{Scene, Spread};
+use tube::{Extent, Tube, Widths};
+use witness::Witnesses;
+
+/// The pulls that every witness gets in turn, for as long as no tube holds their blends.
+const LEAST_PULLS: [f32; 8] = [0.0, 0.125, 0.25, 0.375, 0.5, 0.75, 0.875, 1.0];
+/// A tube that proves too narrow is tried again at this many times the width that it called for.
+const WIDENING: f32 = 1.25;
+const MOST_WIDTHS: usize = 4;
 
 /// The slot of the witness that the others are pulled towards. It needs room at every limit.
 pub const CENTRE: usize = 0;
@@ -58,7 +67,7 @@ pub enum Unproven {
     IllConditioned,
     #[error("witness {0} is missing, or doesn't have one output for each device")]
     NoWitness(usize),
-    #[error("witness {0} is beyond its devices' ratings, or has no power flow solution")]
+    #[error("witness {0} has no power flow solution")]
     NoPowerFlow(usize),
     #[error("the network is too near voltage collapse")]
     NearCollapse,
@@ -66,136 +75,136 @@ pub enum Unproven {
     Centre { limit: Limit, name: String },
 }
 
-impl Unproven {
-    fn centre(stage: &Stage, position: usize) -> Self {
-        let limit = stage.limit(position);
-        let name = stage.day.network.describe(limit);
-        Self::Centre { limit, name }
-    }
-}
-
 /// Proves one period at a time. Keep one for each thread, since it holds the working space.
 ///
 /// It takes the devices' own limits as checked.
 #[derive(Clone, Debug)]
 pub struct Prover<'a> {
-    stage: Stage<'a>,
-    witnesses: Vec<Witness>,
-    solved: Vec<bool>,
-    flows: Flows,
-    terms: Terms,
+    model: &'a Model<'a>,
+    witnesses: Witnesses,
+    tube: Tube,
+    spread: Spread,
+    paths: [Vec<F32s>; 2],
     quadratics: Quadratics,
 }
 
 impl<'a> Prover<'a> {
-    /// Starts at the first period.
     pub fn new(model: &'a Model<'a>) -> Self {
         Self {
-            stage: Stage::new(model, 0),
-            witnesses: Vec::new(),
-            solved: Vec::new(),
-            flows: Flows::default(),
-            terms: Terms::default(),
+            model,
+            witnesses: Witnesses::default(),
+            tube: Tube::default(),
+            spread: Spread::default(),
+            paths: Default::default(),
             quadratics: Quadratics::default(),
         }
     }
 
-    /// Moves to a period, and forgets every witness.
-    pub fn begin(&mut self, period: usize) {
-        self.stage = Stage::new(self.stage.model, period);
-        self.solved.clear();
-    }
-
-    /// Runs the power flows of some dispatches, and keeps each as the witness in its slot.
-    /// Eight cost the same as one.
-    pub fn solve(&mut self, dispatches: &[(usize, Dispatch)]) -> Result<(), Unproven> {
-        for &(slot, ends) in dispatches {
-            if ends
-                .iter()
-                .any(|outputs| outputs.len() != self.stage.day.devices.len())
-            {
-                return Err(Unproven::NoWitness(slot));
-            }
-            self.solved.resize(self.solved.len().max(slot + 1), false);
-            self.solved[slot] = false;
-        }
-        let slots = self.witnesses.len().max(self.solved.len());
-        self.witnesses.resize_with(slots, Witness::default);
-        self.flows.fit(&self.stage);
-        for group in dispatches.chunks(witness::AT_ONCE) {
-            let (flows, witnesses) = (&mut self.flows, &mut self.witnesses);
-            dispatch!(simd => flows.solve(simd, &self.stage, group, witnesses))?;
-            for &(slot, _) in group {
-                self.solved[slot] = true;
-            }
-        }
-        Ok(())
-    }
-
-    /// A solved witness's exchange before any pull, in MVA, at each end of the band.
-    pub fn exchange(&self, slot: usize) -> [Complex; 2] {
-        exchange(self.stage.day, self.witnesses[slot].supplied)
-    }
-
     /// Proves the cells that join each face with the centre and all of the poles.
     ///
-    /// A face is any list of slots. Poles are witnesses that, like the centre, have room at the limits.
+    /// Each dispatch comes with its slot, and a face is any list of slots. Poles are witnesses that,
+    /// like the centre, have room at the limits. Witnesses are solved eight at a time.
     pub fn prove(
         &mut self,
+        period: &Period,
+        dispatches: &[(usize, Dispatch)],
         faces: &[impl AsRef<[usize]>],
         poles: &[usize],
     ) -> Result<Proof, Unproven> {
-        let skeleton = Skeleton::new(faces, poles);
-        let unsolved = |slot: &&usize| self.solved.get(**slot) != Some(&true);
-        if let Some(&slot) = skeleton.vertices.iter().find(unsolved) {
-            return Err(Unproven::NoWitness(slot));
-        }
-        dispatch!(simd => self.prove_with(simd, &skeleton))
+        let (skeleton, devices) = (Skeleton::new(faces, poles), self.model.day.devices.len());
+        let of_slot = |&slot: &usize| {
+            let found = dispatches.iter().find(|(own, _)| *own == slot);
+            let whole = found.filter(|(_, ends)| ends.iter().all(|end| end.len() == devices));
+            whole
+                .map(|&(_, ends)| ends)
+                .ok_or(Unproven::NoWitness(slot))
+        };
+        let dispatches: Vec<Dispatch> =
+            (skeleton.vertices.iter().map(of_slot)).collect::<Result<_, _>>()?;
+        let lanes = Lanes::new(&skeleton);
+        let (least_pull, reach) = self.enclose(period, (&skeleton, &lanes), &dispatches)?;
+
+        let scene = Scene::new(self.model, &self.witnesses, &self.tube, &lanes.terms);
+        let judge = Judge::new(&lanes, &skeleton.edges, &reach, &mut self.quadratics);
+        let found = (scene, &self.spread);
+        dispatch!(simd => judge.run(simd, found, &mut self.paths)).map_err(|limit| {
+            let name = self.model.day.network.describe(limit);
+            Unproven::Centre { limit, name }
+        })?;
+        let pulls = (
+            &self.quadratics.odds(&skeleton.edges)?[..],
+            least_pull.into(),
+        );
+        Ok(Proof::new(scene, (&skeleton, &lanes), &reach, pulls))
     }
 
-    #[inline(always)]
-    fn prove_with<S: Simd>(&mut self, simd: S, skeleton: &Skeleton) -> Result<Proof, Unproven> {
-        let (stage, quadratics) = (&self.stage, &mut self.quadratics);
-        let witnesses: Vec<&Witness> = skeleton
-            .vertices
-            .iter()
-            .map(|&slot| &self.witnesses[slot])
-            .collect();
-        let range = Range::new(simd, stage, &witnesses);
-        let tube = Tube::new(stage, &range)?;
-        let scene = Scene {
-            stage,
-            range: &range,
-            tube: &tube,
-            witnesses: &witnesses,
-        };
-        quadratics.clear(stage, witnesses.len());
-        self.terms.clear(stage, &skeleton.ranks);
-        let radii = self.terms.vertices(simd, scene, quadratics);
-        quadratics.check_centre(stage)?;
-
-        let mut arriving = Vec::with_capacity(skeleton.edges.len());
-        let kinds = skeleton
-            .edges
-            .chunk_by(|one, other| one.is_near() == other.is_near());
-        for group in kinds.flat_map(|edges| edges.chunks(tile::LANES)) {
-            arriving.extend(
-                self.terms
-                    .edges(simd, scene, (arriving.len(), group), quadratics),
-            );
+    /// Solves the witnesses and finds a tube round their blends, after the least pull that needs.
+    fn enclose(
+        &mut self,
+        period: &Period,
+        (skeleton, lanes): (&Skeleton, &Lanes),
+        dispatches: &[Dispatch],
+    ) -> Result<(f32, Reach), Unproven> {
+        for pull in LEAST_PULLS {
+            let outputs: Vec<[Vec<Complex32>; 2]>;
+            let mut dispatches = dispatches.to_vec();
+            if pull > 0.0 {
+                outputs = dispatches
+                    .iter()
+                    .map(|own| pulled(own, &dispatches[CENTRE], pull))
+                    .collect();
+                dispatches = outputs.iter().map(|[low, high]| [&low[..], high]).collect();
+            }
+            dispatch!(simd => self.witnesses.solve(simd, self.model, period, &dispatches))
+                .map_err(|place| Unproven::NoPowerFlow(skeleton.vertices[place]))?;
+            let widths = first_widths(self.model.day, pull);
+            if let Some(reach) = self.find_tube(period, lanes, widths) {
+                return Ok((pull, reach));
+            }
         }
-        let odds = quadratics.odds(
-            simd,
-            &skeleton.edges,
-            tube.least_pull / (1.0 - tube.least_pull),
-        )?;
-        Ok(Proof::new(scene, skeleton, &radii, &arriving, &odds))
+        Err(Unproven::NearCollapse)
+    }
+
+    /// Widens the tube until it holds the deviations that its own gains allow.
+    fn find_tube(&mut self, period: &Period, lanes: &Lanes, mut widths: Widths) -> Option<Reach> {
+        let (model, witnesses) = (self.model, &self.witnesses);
+        let extent = Extent {
+            ranges: &witnesses.ranges,
+            currents: &witnesses.currents,
+            highest: witnesses.flows.highest,
+            rounding: &witnesses.flows.rounding(model),
+            uncertainty: &period.uncertainty,
+        };
+        for _ in 0..MOST_WIDTHS {
+            self.tube.fit(model, extent, widths)?;
+            let scene = Scene::new(model, witnesses, &self.tube, &lanes.terms);
+            let tops = dispatch!(simd => self.spread.run(simd, scene));
+            let reach = Reach::new(scene, lanes, tops)?;
+            let [fall, rise] = [0, 1].map(|way| reach.most(lanes, &reach.strays(way)));
+            let mesh = reach.most(lanes, &self.spread.rises);
+            if fall < widths.fall && rise < widths.rise && mesh < widths.mesh {
+                return Some(reach);
+            }
+            widths = Widths {
+                fall: widths.fall.max(WIDENING * fall),
+                rise: widths.rise.max(WIDENING * rise),
+                mesh: widths.mesh.max(WIDENING * mesh),
+            };
+        }
+        None
     }
 }
 
-/// The exchange in MVA when the grid supplies these currents at the ends of the band.
-fn exchange(day: &Day, supplied: [Complex; 2]) -> [Complex; 2] {
-    [0, 1].map(|end| supplied[end].conj() * day.band[end] * day.network.base_mva)
+/// Few networks need a wider tube, and a narrower one would gain little.
+fn first_widths(day: &Day, pull: f32) -> Widths {
+    let doubt = 0.5 * day.forecast_error.load as f32;
+    let [fall, rise, mesh] = [0.02, 0.1, 0.025].map(|width| (width + doubt) * (1.01 - pull));
+    Widths { fall, rise, mesh }
+}
+
+fn pulled(own: &Dispatch, central: &Dispatch, pull: f32) -> [Vec<Complex32>; 2] {
+    let between = |(own, central): (&Complex32, &Complex32)| own + (central - own) * pull;
+    [0, 1].map(|end| own[end].iter().zip(central[end]).map(between).collect())
 }
 
 pub(crate) fn narrow(value: Complex) -> Complex32 {

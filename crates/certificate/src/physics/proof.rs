@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 
 use grid::{Complex, Limit};
 
-use super::CENTRE;
 use super::disc::abs;
+use super::limits::{Lanes, Reach};
 use super::pull::Odds;
 use super::skeleton::Skeleton;
-use super::terms::{Arriving, Scene};
+use super::spread::Scene;
+use super::tile::{LANES, at};
+use super::{CENTRE, widen};
 
 /// The cells of the *pulled* witnesses are safe.
 ///
@@ -63,30 +65,28 @@ impl Proof {
     /// weights of the pulled witnesses.
     pub(super) fn new(
         scene: Scene,
-        skeleton: &Skeleton,
-        vertex_radii: &[f64],
-        arriving: &[Arriving],
-        odds: &[Odds],
+        (skeleton, lanes): (&Skeleton, &Lanes),
+        Reach { tops, terms, .. }: &Reach,
+        (odds, least_pull): (&[Odds], f64),
     ) -> Self {
-        let day = scene.stage.day;
-        let [low, high] = day.band.map(|voltage| voltage * day.network.base_mva);
-        let (middle, half_width) = (low.midpoint(high), 0.5 * (high - low));
-        let plain_edge = |&(bend, radius): &Arriving| EdgeProof {
-            bend: -middle * bend.conj(),
-            error_mva: high * radius + half_width * abs(bend),
+        let (day, idle) = (scene.model.day, scene.model.idle_current);
+        let base = day.network.base_mva;
+        let radius = |lane: usize| f64::from(tops[lane / LANES].radius.0[lane % LANES]);
+        let term = |lane: usize| EdgeProof {
+            bend: -base * widen(tops[lane / LANES].centre.lane(lane % LANES)).conj(),
+            error_mva: base * (radius(lane) + f64::from(at(terms, lane)) * radius(lanes.unit)),
         };
+        let plain_edge = |index: usize| term(lanes.first_edge + index);
+        let half_band = 0.5 * (day.band[1] - day.band[0]);
+        let idling = abs(idle.centre) * half_band.powi(2) + idle.radius * day.band[1].powi(2);
         let plain_vertex = |k: usize| {
-            let supplied = scene.witnesses[k].supplied;
-            let radius = vertex_radii[k] + scene.stage.model.idle_current.radius * day.band[1];
-            let error = high * radius + half_width * 0.5 * abs(supplied[1] - supplied[0]);
-            (super::exchange(day, supplied), error)
+            let (arriving, EdgeProof { bend, error_mva }) = (scene.witnesses.arriving[k], term(k));
+            let drawn = |end: usize| idle.centre * day.band[end].powi(2) - arriving[end];
+            let exchange = [0, 1].map(|end| base * drawn(end).conj() + bend);
+            (exchange, error_mva + base * idling)
         };
-        let mut spokes = vec![EdgeProof::default(); odds.len()];
-        for (edge, arriving) in skeleton.edges.iter().zip(arriving) {
-            if let Some(k) = edge.spoke() {
-                spokes[k] = plain_edge(arriving);
-            }
-        }
+        let others = (0..odds.len() - 1).map(plain_edge);
+        let spokes: Vec<EdgeProof> = [EdgeProof::default()].into_iter().chain(others).collect();
         let pull = |k: usize| odds[k].value / (1.0 + odds[k].value);
 
         let (central, central_error) = plain_vertex(CENTRE);
@@ -94,19 +94,19 @@ impl Proof {
             let (t, (own, error)) = (pull(k), plain_vertex(k));
             let (rest, both) = (1.0 - t, t * (1.0 - t));
             let vertex = VertexProof {
-                pull: t,
-                limit: odds[k].cause.map(|position| scene.stage.limit(position)),
+                pull: t + rest * least_pull * f64::from(k != CENTRE),
+                limit: odds[k].cause,
                 exchange: [0, 1]
                     .map(|end| t * central[end] + rest * own[end] + both * spokes[k].bend),
                 error_mva: t * central_error + rest * error + both * spokes[k].error_mva,
             };
             (slot, vertex)
         });
-        let edges = skeleton.edges.iter().zip(arriving).map(|(edge, arriving)| {
+        let edges = skeleton.edges.iter().enumerate().map(|(index, edge)| {
             let [j, k] = edge.ends;
             let (rest_j, rest_k) = (1.0 - pull(j), 1.0 - pull(k));
             let parts = [
-                (rest_j * rest_k, plain_edge(arriving)),
+                (rest_j * rest_k, plain_edge(index)),
                 (rest_j * (rest_j - rest_k), spokes[j]),
                 (rest_k * (rest_k - rest_j), spokes[k]),
             ];
@@ -124,7 +124,7 @@ impl Proof {
         Self {
             vertices: vertices.collect(),
             edges: edges.collect(),
-            drift_mva: high * f64::from(scene.tube.drift),
+            drift_mva: term(lanes.doubt).error_mva,
         }
     }
 }

@@ -9,13 +9,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use grid::lanes::{C32s, F32s, Simd, prelude::*};
+use grid::lanes::{C32s, F32s, Simd};
 use num_complex::Complex32;
 
 use super::Unproven;
 use super::circuit::{Pivot, Terminal};
 use super::disc::{Disc, abs};
-use super::tile::LANES;
+use super::tile::{LANES, add_product, fused};
 
 /// The relative error of one `f32` operation.
 pub const UNIT: f64 = 0.5 * f32::EPSILON as f64;
@@ -115,37 +115,6 @@ impl Sweep {
         })
     }
 
-    /// The same sweep with only some of its terminals.
-    pub fn only(&self, is_kept: &[bool]) -> Self {
-        let mut places: Vec<Option<u32>> = (0..self.first_terminal as u32).map(Some).collect();
-        let mut next = self.first_terminal as u32..;
-        places.extend(
-            is_kept
-                .iter()
-                .map(|&is_kept| is_kept.then(|| next.next()).flatten()),
-        );
-        places.resize(self.interface, None);
-        let interface = next.start.next_multiple_of(LANES as u32);
-        places.extend((interface..).take(self.slots - self.interface).map(Some));
-        // Only a terminal's own steps read its slot.
-        let moved = |step: &Step| {
-            let [to, base, from] =
-                [step.to, step.base, step.from].map(|slot| places[slot as usize]);
-            Some(Step {
-                to: to?,
-                base: base?,
-                from: from?,
-                ..*step
-            })
-        };
-        Self {
-            steps: self.steps.iter().filter_map(moved).collect(),
-            interface: interface as usize,
-            slots: interface as usize + self.slots - self.interface,
-            ..*self
-        }
-    }
-
     /// Replaces the currents in the buses' slots by their response. Voltages leave out the
     /// interface's own, and currents leave out the no-load current.
     #[inline(always)]
@@ -153,7 +122,7 @@ impl Sweep {
         for step in &self.steps {
             let from = x[step.from as usize].load(simd);
             let base = x[step.base as usize].load(simd);
-            x[step.to as usize].store(from.mul_add(step.factor, base));
+            x[step.to as usize].store(add_product(from, step.factor, base));
         }
     }
 
@@ -163,7 +132,7 @@ impl Sweep {
         for step in &self.steps {
             let from = x[step.from as usize].load(simd);
             let base = x[step.base as usize].load(simd);
-            x[step.to as usize].store(from.mul_add(step.size, base));
+            x[step.to as usize].store(fused(from, step.size, base));
         }
     }
 

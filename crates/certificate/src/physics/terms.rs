@@ -1,207 +1,150 @@
-//! Bounds each limit over the cells by a quadratic in the weights.
+//! The residuals that a blend of witnesses leaves in the quadratic equations, a block at a time.
 //!
-//! At weights l, every limit holds if
+//! For a quadratic form q, the blend with weights m has
 //!
 //! ```text
-//! sum of l_k² g_k  +  sum over j < k of l_j l_k (g_j + g_k + c_jk)  <=  0
+//! q(sum of m_k x_k)  =  sum of m_k q(x_k)  -  sum over j < k of m_j m_k q(x_k - x_j)
 //! ```
 //!
-//! This file finds each vertex's g and each edge's c, 16 at a time. Some of an edge's terms depend
-//! on the other vertices of its cells. `near` bounds those vertex by vertex, for the edges that
-//! shape the region. The other, *far* edges use the range of all witnesses, at a third of the cost.
+//! So there is one *term* for each vertex and one for each edge, and each takes a lane of a sweep.
 
-use grid::Complex;
-use grid::lanes::{C32, C32s, F32s, Simd, prelude::*};
+use grid::lanes::{C32, F32, Simd, prelude::*};
 
-use super::model::FORMULA_ROUNDING;
-use super::pull::Quadratics;
-use super::range::Range;
-use super::skeleton::{Edge, Rank};
-use super::stage::Stage;
-use super::tile::{LANES, STRIP, in_blocks, refill, resize, turn};
-use super::tube::Tube;
-use super::witness::{Witness, load_ends};
+use super::tile::{LANES, Tile, conj_times, dot, fused, size, turn, turned};
+use super::tube::Scales;
+use super::witness::State;
 
-/// One period's data, with the witnesses in the skeleton's order.
-#[derive(Clone, Copy)]
-pub struct Scene<'a> {
-    pub stage: &'a Stage<'a>,
-    pub range: &'a Range,
-    pub tube: &'a Tube,
-    pub witnesses: &'a [&'a Witness],
+/// What one lane follows through the network.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Term {
+    Vertex(usize),
+    Edge([usize; 2]),
+    /// Every squared voltage strays by up to 1.
+    Unit,
+    /// The loads' forecast error.
+    Doubt,
 }
 
-/// Working space, with a vertex or an edge in each lane.
-#[derive(Clone, Debug, Default)]
-pub struct Terms {
-    /// The bend a of each bus's current, and then its response b.
-    pub(super) response: Vec<C32s>,
-    /// Each bus's mismatch as a current, and then the tube's radii.
-    pub(super) radii: Vec<F32s>,
-    /// For each limit, `g_j + g_k + c_jk` so far.
-    pub(super) sums: Vec<F32s>,
-    /// For `near`: a copy of the bends, and what each loses for a unit of b*.
-    pub(super) bends: Vec<C32s>,
-    pub(super) feedback: Vec<C32s>,
-    /// For each vertex of the rim, the largest bends of its edges on the rim, and of its other edges in faces.
-    pub(super) at_vertices: Vec<[Largest; 2]>,
-    /// The largest bends of all edges in faces, and of all the centre's near edges.
-    pub(super) largest: [Largest; 2],
-}
+/// A [`State`] in registers: two complex values or a complex and two real ones, at the middle of the
+/// band and then their change up to its high end.
+type Values<S> = [(C32<S>, C32<S>); 2];
 
-/// In blocks: the largest |b| for each quantity, then the largest |a| for each bus.
-pub type Largest = Vec<F32s>;
-
-/// For each block of a strip and each edge: the sums of its two limits, and its mismatch.
-#[derive(Default)]
-pub struct Found {
-    pub uppers: [[F32s; LANES]; STRIP],
-    pub lowers: [[F32s; LANES]; STRIP],
-    pub mismatches: [[F32s; LANES]; STRIP],
-}
-
-/// What an edge adds to the current that reaches the interface, and the tube's radius there.
-pub type Arriving = (Complex, f64);
-
-impl Terms {
-    /// Clears the working space for a proof whose vertices have these ranks.
-    pub fn clear(&mut self, stage: &Stage, ranks: &[Rank]) {
-        refill(&mut self.response, stage.sweep.slots);
-        refill(&mut self.radii, stage.sweep.slots);
-        resize(&mut self.sums, stage.limit_blocks() * LANES);
-        resize(&mut self.bends, stage.bus_blocks() * LANES);
-        resize(&mut self.feedback, stage.bus_blocks() * LANES);
-        self.at_vertices.resize_with(ranks.len(), Default::default);
-        for (records, &rank) in self.at_vertices.iter_mut().zip(ranks) {
-            for record in records {
-                refill(
-                    record,
-                    if rank == Rank::Rim {
-                        stage.limit_blocks()
-                    } else {
-                        0
-                    },
-                );
-            }
-        }
-        for record in &mut self.largest {
-            refill(record, stage.limit_blocks());
-        }
-    }
-
-    /// Moves one strip's results to the lanes.
-    #[inline(always)]
-    pub(super) fn take<S: Simd>(
-        &mut self,
-        simd: S,
-        stage: &Stage,
-        strip: std::ops::Range<usize>,
-        found: &Found,
-    ) {
-        for (place, block) in strip.enumerate() {
-            turn(simd, &found.uppers[place], &mut self.sums[block * LANES..]);
-            if block < stage.bus_blocks() {
-                let lowers = &mut self.sums[(stage.quantity_blocks() + block) * LANES..];
-                turn(simd, &found.lowers[place], lowers);
-                turn(
-                    simd,
-                    &found.mismatches[place],
-                    &mut self.radii[block * LANES..],
-                );
-            }
-        }
-    }
-
-    /// Finds every vertex's g, and returns its tube's radius at the interface.
-    #[inline(always)]
-    pub fn vertices<S: Simd>(&mut self, simd: S, scene: Scene, out: &mut Quadratics) -> Vec<f64> {
-        let Scene { stage, tube, .. } = scene;
-        let mut at_interface = Vec::new();
-        let mut tile = [F32s::ZERO; LANES];
-        for (witnesses, tables) in scene
-            .witnesses
-            .chunks(LANES)
-            .zip(out.vertices.chunks_mut(LANES))
-        {
-            for (block, per_power) in tube.per_power.iter().enumerate() {
-                for (row, witness) in tile.iter_mut().zip(witnesses) {
-                    row.store(witness.mismatch[block].load(simd) * per_power.load(simd));
-                }
-                turn(simd, &tile, &mut self.radii[block * LANES..]);
-            }
-            tube.widen(simd, stage, &mut self.radii);
-            let radii = &self.radii[stage.sweep.interface].0[..witnesses.len()];
-            at_interface.extend(radii.iter().map(|&radius| f64::from(radius)));
-
-            for block in 0..stage.quantity_blocks() {
-                turn(simd, &self.radii[block * LANES..], &mut tile);
-                let upper = tube.upper[block].load(simd);
-                for ((witness, g), r) in witnesses.iter().zip(&mut *tables).zip(&tile) {
-                    let (x, r) = (load_ends(simd, &witness.quantities[block]), r.load(simd));
-                    let squares = [x[0].norm_sqr(), x[1].norm_sqr()];
-                    let most = squares[0].max(squares[1]) * (1.0 + FORMULA_ROUNDING);
-                    g[block].store(most + upper * (r + r - upper));
-                    if let Some(lower) = tube.lower.get(block) {
-                        let lower = lower.load(simd);
-                        let least = squares[0].min(squares[1]) - (x[1] - x[0]).norm_sqr() * 0.25;
-                        let needed = lower * lower + (lower + r) * (r + r);
-                        g[stage.quantity_blocks() + block].store(needed - least);
-                    }
-                }
-            }
-        }
-        at_interface
-    }
-
-    /// Finds c for up to 16 edges that are all near, or all far. The first has the index `first`.
-    /// Edges must come in the skeleton's order.
-    #[inline(always)]
-    pub fn edges<S: Simd>(
-        &mut self,
-        simd: S,
-        scene: Scene,
-        (first, edges): (usize, &[Edge]),
-        out: &mut Quadratics,
-    ) -> Vec<Arriving> {
-        let Scene { stage, tube, .. } = scene;
-        if edges[0].is_near() {
-            self.near(simd, scene, edges, &out.vertices);
-        } else {
-            self.far(simd, scene, edges, &out.vertices);
-        }
-        tube.widen_tightly(simd, stage, &mut self.radii);
-
-        let (uppers, lowers) = self.sums.split_at_mut(stage.quantity_blocks() * LANES);
-        for (sums, (radii, upper)) in
-            in_blocks(uppers).zip(in_blocks(&mut self.radii).zip(&tube.upper))
-        {
-            for lane in 0..LANES {
-                sums[lane].accumulate(radii[lane].load(simd) * (2.0 * upper.0[lane]));
-            }
-        }
-        for (sums, (radii, lower)) in
-            in_blocks(lowers).zip(in_blocks(&mut self.radii).zip(&tube.lower))
-        {
-            for lane in 0..LANES {
-                let r = radii[lane].load(simd);
-                sums[lane].accumulate((r + 2.0 * lower.0[lane]) * r);
-            }
-        }
-        out.record(simd, (first, edges), &self.sums);
-
-        let (bend, radius) = (
-            self.response[stage.sweep.interface],
-            self.radii[stage.sweep.interface],
-        );
-        (0..edges.len())
-            .map(|lane| (super::widen(bend.lane(lane)), f64::from(radius.0[lane])))
-            .collect()
-    }
-}
-
-/// From one witness to another, at each end of the band.
 #[inline(always)]
-pub fn change<S: Simd>(simd: S, from: &[C32s; 2], to: &[C32s; 2]) -> [C32<S>; 2] {
-    let (from, to) = (load_ends(simd, from), load_ends(simd, to));
-    [to[0] - from[0], to[1] - from[1]]
+fn load<S: Simd>(simd: S, state: &State) -> Values<S> {
+    let [[a, b, c, d], [e, f, g, h]] = state;
+    [
+        (
+            C32::new(a.load(simd), b.load(simd)),
+            C32::new(c.load(simd), d.load(simd)),
+        ),
+        (
+            C32::new(e.load(simd), f.load(simd)),
+            C32::new(g.load(simd), h.load(simd)),
+        ),
+    ]
+}
+
+#[inline(always)]
+fn change<S: Simd>(simd: S, states: &[State], [j, k]: [usize; 2]) -> Values<S> {
+    let (from, to) = (load(simd, &states[j]), load(simd, &states[k]));
+    [
+        (to[0].0 - from[0].0, to[0].1 - from[0].1),
+        (to[1].0 - from[1].0, to[1].1 - from[1].1),
+    ]
+}
+
+/// An interval that holds `l w - |F|²` across the band, as its centre and radius.
+#[inline(always)]
+fn row_form<S: Simd>([(flow, own), (slope, moved)]: Values<S>) -> (F32<S>, F32<S>) {
+    let ((l, w), (l_slope, w_slope)) = ((own.re, own.im), (moved.re, moved.im));
+    let middle = l.mul_sub_precise(w, dot(flow, flow));
+    let linear = fused(dot(flow, slope), -2.0, fused(l, w_slope, l_slope * w));
+    let curved = l_slope.mul_sub_precise(w_slope, dot(slope, slope));
+    (
+        fused(curved, 0.5, middle),
+        fused(curved.abs(), 0.5, linear.abs()),
+    )
+}
+
+/// A disc that holds `e* i - w (F - i)` across the band.
+#[inline(always)]
+fn mesh_form<S: Simd>(row: Values<S>, currents: Values<S>) -> (C32<S>, F32<S>) {
+    let ([(e, own), (e_slope, moved)], [(i, rest), (i_slope, rest_slope)]) = (row, currents);
+    let (w, w_slope) = (own.im, moved.im);
+    let middle = conj_times(e, i) - rest * w;
+    let linear = conj_times(e, i_slope) + conj_times(e_slope, i) - rest * w_slope - rest_slope * w;
+    let curved = (conj_times(e_slope, i_slope) - rest_slope * w_slope) * 0.5;
+    (middle + curved, size(linear) + size(curved))
+}
+
+/// For each row of a block, with a term in each lane: an interval that holds what the residual adds
+/// to l, which `keep` gets with the row, as its centre (part 0) and its radius (part 1). `rounding` is that of the sweeps to come.
+#[inline(always)]
+pub fn of_rows<S: Simd>(
+    simd: S,
+    terms: &[Term],
+    (states, scales): (&[State], Scales<S>),
+    rounding: f32,
+    mut keep: impl FnMut(usize, usize, F32<S>),
+) {
+    let mut tiles = [Tile::default(); 2];
+    let [centres, radii] = &mut tiles;
+    let (zero, round_up) = (F32::splat(simd, 0.0), 1.0 + 2.0 * rounding);
+    let per_centre = (scales.inverse_radius + scales.inverse * (2.0 * rounding)) * round_up;
+    let per_radius = (scales.inverse + scales.inverse_radius) * round_up;
+    for lane in 0..LANES {
+        let (centre, radius) = match terms.get(lane) {
+            Some(&Term::Edge(ends)) => {
+                let (centre, radius) = row_form(change(simd, states, ends));
+                (centre, fused(centre.abs(), per_centre, radius * per_radius))
+            }
+            Some(&Term::Vertex(k)) => {
+                let (centre, radius) = row_form(load(simd, &states[k]));
+                let radius = fused(centre.abs(), per_centre, radius * per_radius);
+                (-centre, radius + scales.noise)
+            }
+            Some(Term::Unit) => (zero, scales.per_square * round_up),
+            Some(Term::Doubt) | None => (zero, zero),
+        };
+        centres[lane].store(centre * scales.inverse);
+        radii[lane].store(radius);
+    }
+    for (part, tile) in tiles.iter().enumerate() {
+        for (row, line) in turned(simd, tile).into_iter().enumerate() {
+            keep(row, part, line);
+        }
+    }
+}
+
+/// The same for a block of the mesh's buses: a disc that holds what the residual adds to F, as its
+/// real parts, imaginary parts and radii.
+#[inline(always)]
+pub fn of_mesh<S: Simd>(
+    simd: S,
+    terms: &[Term],
+    ([rows, currents], scales): ([&[State]; 2], Scales<S>),
+    rounding: f32,
+    tiles: &mut [Tile; 3],
+) {
+    let round_up = 1.0 + 2.0 * rounding;
+    let [reals, imaginaries, radii] = tiles;
+    for lane in 0..LANES {
+        let (centre, radius) = match terms.get(lane) {
+            Some(&Term::Edge(ends)) => {
+                mesh_form(change(simd, rows, ends), change(simd, currents, ends))
+            }
+            Some(&Term::Vertex(k)) => {
+                let (centre, radius) = mesh_form(load(simd, &rows[k]), load(simd, &currents[k]));
+                (-centre, radius)
+            }
+            _ => (C32::zero(simd), F32::splat(simd, 0.0)),
+        };
+        let spread = (size(centre) + radius) * scales.inverse_radius;
+        reals[lane].store(centre.re * scales.inverse);
+        imaginaries[lane].store(centre.im * scales.inverse);
+        radii[lane].store((radius * scales.inverse + spread) * round_up);
+    }
+    for tile in tiles {
+        turn(simd, tile);
+    }
 }

@@ -1,101 +1,99 @@
-//! Moves numbers between the two layouts that the prover uses.
+//! The prover's arithmetic on lanes, and its two layouts.
 //!
-//! A sweep visits one bus at a time, so its lanes hold 16 cases. Everything else combines cases
-//! bus by bus, so its lanes hold a *block* of 16 buses. A tile of 16 by 16 turns one into the other.
+//! A sweep visits one row at a time, so its lanes hold 16 cases. Everything else combines cases
+//! row by row, so its lanes hold a *block* of 16 rows. A tile of 16 by 16 turns one into the other.
 
-use std::ops::Range;
-
-use grid::lanes::{C32s, F32s, Simd, prelude::*};
+use grid::lanes::{C32, F32, F32s, Simd, prelude::*, transposed};
+use num_complex::Complex32;
 
 pub const LANES: usize = F32s::LANES;
-/// An edge works through this many blocks at a time, so that it reads memory in long runs.
-pub const STRIP: usize = 8;
+
+pub type Tile = [F32s; LANES];
 
 /// Exchanges rows and columns.
 #[inline(always)]
-pub fn turn<S: Simd>(simd: S, rows: &[F32s], columns: &mut [F32s]) {
-    let (rows, columns) = (&rows[..LANES], &mut columns[..LANES]);
-    let mut tile = [F32s::ZERO.load(simd); LANES];
+pub fn turned<S: Simd>(simd: S, tile: &Tile) -> [F32<S>; LANES] {
+    let mut lines = [F32s::ZERO.load(simd); LANES];
     for lane in 0..LANES {
-        tile[lane] = rows[lane].load(simd);
+        lines[lane] = tile[lane].load(simd);
     }
-    let tile = transposed(tile);
+    transposed(lines)
+}
+
+/// [`turned`], in place.
+#[inline(always)]
+pub fn turn<S: Simd>(simd: S, tile: &mut Tile) {
+    let lines = turned(simd, tile);
     for lane in 0..LANES {
-        columns[lane].store(tile[lane]);
+        tile[lane].store(lines[lane]);
     }
 }
 
-/// [`turn`] for complex numbers.
+/// `x * factor + addend`, rounded once. A processor that can't fuse the two emulates it, slowly,
+/// and so gets the same bits.
 #[inline(always)]
-pub fn turn_complex<S: Simd>(simd: S, rows: &[C32s], columns: &mut [C32s]) {
-    let (rows, columns) = (&rows[..LANES], &mut columns[..LANES]);
-    let mut tile = [F32s::ZERO.load(simd); LANES];
-    for lane in 0..LANES {
-        tile[lane] = rows[lane].re.load(simd);
+pub fn fused<S: Simd>(x: F32<S>, factor: impl SimdInto<F32<S>, S>, addend: F32<S>) -> F32<S> {
+    x.mul_add_precise(factor, addend)
+}
+
+/// The real part of `x * factor`, plus `addend`.
+#[inline(always)]
+pub fn add_real_part<S: Simd>(x: C32<S>, factor: Complex32, addend: F32<S>) -> F32<S> {
+    fused(x.re, factor.re, fused(x.im, -factor.im, addend))
+}
+
+/// `x * factor + addend`.
+#[inline(always)]
+pub fn add_product<S: Simd>(x: C32<S>, factor: Complex32, addend: C32<S>) -> C32<S> {
+    C32::new(
+        add_real_part(x, factor, addend.re),
+        fused(x.re, factor.im, fused(x.im, factor.re, addend.im)),
+    )
+}
+
+/// `x * factor + addend`, for a real x.
+#[inline(always)]
+pub fn add_multiple<S: Simd>(x: F32<S>, factor: Complex32, addend: C32<S>) -> C32<S> {
+    C32::new(
+        fused(x, factor.re, addend.re),
+        fused(x, factor.im, addend.im),
+    )
+}
+
+/// `x.conj() * y`.
+#[inline(always)]
+pub fn conj_times<S: Simd>(x: C32<S>, y: C32<S>) -> C32<S> {
+    C32::new(dot(x, y), x.re.mul_sub_precise(y.im, x.im * y.re))
+}
+
+/// The real part of `x.conj() * y`.
+#[inline(always)]
+pub fn dot<S: Simd>(x: C32<S>, y: C32<S>) -> F32<S> {
+    fused(x.re, y.re, x.im * y.im)
+}
+
+#[inline(always)]
+pub fn size<S: Simd>(x: C32<S>) -> F32<S> {
+    dot(x, x).sqrt()
+}
+
+/// One of the values in some blocks.
+#[inline(always)]
+pub fn at(blocks: &[F32s], position: usize) -> f32 {
+    blocks[position / LANES].0[position % LANES]
+}
+
+/// Makes some working space at least this long, and allocates no more than that.
+pub fn fit<T: Clone + Default>(space: &mut Vec<T>, length: usize) {
+    if space.len() < length {
+        // Freeing first keeps the old and the new from being held at once.
+        *space = Vec::new();
+        *space = vec![T::default(); length];
     }
-    tile = transposed(tile);
-    for lane in 0..LANES {
-        columns[lane].re.store(tile[lane]);
-        tile[lane] = rows[lane].im.load(simd);
-    }
-    tile = transposed(tile);
-    for lane in 0..LANES {
-        columns[lane].im.store(tile[lane]);
-    }
 }
 
-/// Each perfect shuffle rotates the 8 bits of an element's position by one.
-#[inline(always)]
-fn transposed<S: Simd, V: SimdBase<S> + Copy>(tile: [V; LANES]) -> [V; LANES] {
-    shuffled(shuffled(shuffled(shuffled(tile))))
-}
-
-#[inline(always)]
-fn shuffled<S: Simd, V: SimdBase<S> + Copy>(tile: [V; LANES]) -> [V; LANES] {
-    let mut next = tile;
-    for row in 0..LANES / 2 {
-        (next[2 * row], next[2 * row + 1]) = tile[row].interleave(tile[row + LANES / 2]);
-    }
-    next
-}
-
-/// Packs values into blocks, and fills the last one with `padding`.
-pub fn blocks(values: &[f32], padding: f32) -> Vec<F32s> {
-    let block = |chunk: &[f32]| {
-        let mut block = F32s::splat(padding);
-        block.0[..chunk.len()].copy_from_slice(chunk);
-        block
-    };
-    values.chunks(LANES).map(block).collect()
-}
-
-/// Slots, one block's at a time.
-#[inline(always)]
-pub fn in_blocks<T>(slots: &mut [T]) -> impl Iterator<Item = &mut [T; LANES]> {
-    slots.as_chunks_mut().0.iter_mut()
-}
-
-/// Splits some blocks into strips.
-#[inline(always)]
-pub fn strips(blocks: usize) -> impl Iterator<Item = Range<usize>> {
-    (0..blocks)
-        .step_by(STRIP)
-        .map(move |first| first..blocks.min(first + STRIP))
-}
-
-/// Changes the length of some working space, and allocates no more than that.
-pub fn resize<T: Clone + Default>(space: &mut Vec<T>, length: usize) {
-    space.reserve_exact(length.saturating_sub(space.len()));
-    space.resize(length, T::default());
-}
-
-/// [`resize`], with zeros throughout.
+/// Exactly this many default values.
 pub fn refill<T: Clone + Default>(space: &mut Vec<T>, length: usize) {
     space.clear();
-    resize(space, length);
-}
-
-/// The values in some blocks, in order.
-pub fn values(blocks: &[F32s]) -> impl Iterator<Item = f32> {
-    blocks.iter().flat_map(|block| block.0)
+    space.resize(length, T::default());
 }

@@ -1,170 +1,315 @@
-//! The contraction, which turns a trial state's mismatch into a tube that holds the true solution.
+//! A tube round the blends of the witnesses, and how steep the power flow can be inside it.
 //!
-//! Let the mismatch be a current of at most f. Where voltages stay above a floor, moving a bus's
-//! voltage by r changes its current by at most D r, with D = |s| / floor². So any radii with
-//! `M(f + D r) <= r` hold a solution. Given weights y with `M(D y) < y`, such radii are
-//! `M(f) + alpha M(D y)`, where alpha is the largest ratio of `M(f)` to `y - M(D y)`.
+//! Suppose that squared voltages, and the mesh's e, stay within some [`Widths`] of their blends. One
+//! sweep on magnitudes then bounds how far each flow can stray. That gives the *gains*, the slopes
+//! of the nonlinear equations from a blend to any point of the tube. The same sweep shows that the
+//! equations contract between any two such points. Whether the widths hold is seen afterwards.
+
+use std::mem::take;
 
 use grid::lanes::{F32, F32s, Simd, prelude::*};
 
-use super::Unproven;
-use super::model::FORMULA_ROUNDING;
-use super::range::Range;
-use super::stage::Stage;
-use super::tile::{LANES, blocks, values};
+use super::model::{FORMULA_ROUNDING, Model};
+use super::sweep::UNIT;
+use super::tile::{LANES, refill};
+use super::witness::Range;
 
-/// How far the floor lies below the witnesses' voltages, unless a limit is higher.
-const HEADROOM: f32 = 0.05;
-const MOST_ROUNDS: usize = 30;
-/// The weights are good enough once `y - M(D y)`, which tends to 1, has reached this everywhere.
-const CLOSE: f32 = 0.9;
-/// The pulls to try, until the load that is left contracts.
-const PULLS: [f32; 8] = [0.0, 0.1, 0.2, 0.35, 0.5, 0.7, 0.9, 0.999];
+/// More than any square or root loses when it underflows.
+const UNDERFLOW: f32 = 1e-15;
+/// Keeps every sum far from overflow.
+const MOST_LOSS: f32 = 1e16;
 
-/// What one period's witnesses have in common.
-pub struct Tube {
-    /// The least pull for which the contraction holds.
-    pub least_pull: f64,
-    /// For each bus, what turns a mismatch of power into a current, rounded up.
-    pub per_power: Vec<F32s>,
-    /// The limits that the trial states and their tubes must keep, after forecast error.
-    pub upper: Vec<F32s>,
-    pub lower: Vec<F32s>,
-    /// The most that forecast error can move the interface's current.
-    pub drift: f32,
-    /// For each bus, D.
-    slopes: Vec<f32>,
-    gain: Gain,
+/// How far the tube reaches from a blend.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Widths {
+    /// Below and above in any squared voltage.
+    pub fall: f32,
+    pub rise: f32,
+    /// In any e of the mesh.
+    pub mesh: f32,
 }
 
-struct Gain {
-    /// For each slot, `M(D y)`.
-    response: Vec<f32>,
-    /// For each bus, `1 / (y - M(D y))`.
-    per_gap: Vec<f32>,
+/// What the tube must allow for.
+#[derive(Clone, Copy)]
+pub struct Extent<'a> {
+    pub ranges: &'a [Range],
+    pub currents: &'a [[F32s; 3]],
+    /// The largest squared voltage of any witness.
+    pub highest: f32,
+    /// For each bus, and then for no bus: how far rounding may have moved its injection.
+    pub rounding: &'a [f32],
+    /// For each bus, how far its loads may be off. It may be empty.
+    pub uncertainty: &'a [f64],
+}
+
+/// For one row, how deviations spread inside the tube.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Gain {
+    /// The most that l moves for each unit that F does.
+    pub per_flow: f32,
+    /// The most that rounding and the leak add to F, and that forecast error does.
+    pub noise: f32,
+    pub doubt: f32,
+    /// The largest l in the tube.
+    pub most_loss: f32,
+}
+
+/// For one bus of the mesh, how deviations move its current.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct MeshGain {
+    /// The share by which the current's deviation may differ from the flow's.
+    pub turn: f32,
+    /// For each unit that its e moves, and that the root's w does.
+    pub per_rise: f32,
+    pub per_square: f32,
+    pub noise: f32,
+    pub doubt: f32,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Tube {
+    pub widths: Widths,
+    pub gains: Vec<Gain>,
+    pub mesh_gains: Vec<MeshGain>,
+    /// The most that any e moves when each e moves by 1. It is below 1.
+    pub mesh_contraction: f32,
+    /// The most that rounding has moved any witness's squared voltages.
+    pub square_noise: f32,
+    /// For each slot: the most that its flow strays from a blend's, and that it differs between two
+    /// points whose squared voltages differ by 1.
+    strays: Vec<f32>,
+    slopes: Vec<f32>,
+    /// For each slot, of any squared voltage below against its own: the most that rounding has moved
+    /// it, and that it differs between those two points.
+    depths: Vec<[f32; 2]>,
 }
 
 impl Tube {
-    pub fn new(stage: &Stage, range: &Range) -> Result<Self, Unproven> {
-        let floor: Vec<f32> = (values(&range.least_square).zip(&stage.model.lower))
-            .map(|(square, &limit)| (square.sqrt() - HEADROOM).max(limit))
-            .collect();
-        Self::above(stage, &floor, [&range.central_power, &range.power])
-    }
-
-    /// The tube for voltages above `floor`, given each bus's power at the centre and at its largest.
-    pub fn above(
-        stage: &Stage,
-        floor: &[f32],
-        [central, largest]: [&[F32s]; 2],
-    ) -> Result<Self, Unproven> {
-        let uncertainty = &stage.period.uncertainty;
-        let round_up = 1.0 + 2.0 * stage.rounding;
-        let per_power: Vec<f32> = floor.iter().map(|floor| round_up / floor).collect();
-        let mut doubt = vec![0.0; floor.len()];
-        for ((current, radius), per_power) in doubt.iter_mut().zip(uncertainty).zip(&per_power) {
-            *current = *radius as f32 * per_power;
-        }
-        let slopes = |pull: f32| -> Vec<f32> {
-            let slope = |bus: usize| {
-                let at = |blocks: &[F32s]| blocks[bus / LANES].0[bus % LANES];
-                let power = pull * at(central) + (1.0 - pull) * at(largest);
-                (power * per_power[bus] + doubt[bus]) / floor[bus]
-                    + stage.model.leak[bus] * round_up
-            };
-            (0..floor.len()).map(slope).collect()
+    /// Finds the gains, or `None` unless the equations contract within these widths.
+    pub fn fit(&mut self, model: &Model, extent: Extent, widths: Widths) -> Option<()> {
+        let is_above = |range: &Range| {
+            range.squares[0]
+                .0
+                .iter()
+                .all(|&low| low > 2.0 * widths.fall)
         };
-        let (pull, slopes, gain) = (PULLS.into_iter())
-            .find_map(|pull| {
-                let slopes = slopes(pull);
-                Gain::new(stage, &slopes).map(|gain| (pull, slopes, gain))
-            })
-            .ok_or(Unproven::NearCollapse)?;
-
-        let mut spent = vec![0.0; stage.sweep.slots];
-        if !uncertainty.is_empty() {
-            spent = gain.tight_radii(stage, &slopes, &doubt);
+        extent.ranges.iter().all(is_above).then_some(())?;
+        self.widths = widths;
+        self.gains.clear();
+        refill(&mut self.strays, model.slots);
+        refill(&mut self.slopes, model.slots);
+        refill(&mut self.depths, model.slots);
+        self.rows(model, extent, model.hanging);
+        let terminals = self.mesh(model, extent)?;
+        self.rows(model, extent, model.rows.len());
+        for (flow, row) in terminals.into_iter().zip(model.rows.len()..) {
+            let bounds = Bounds::new(model, extent.ranges, row, widths);
+            self.gains.push(bounds.gain(flow));
         }
-        let upper: Vec<f32> = (values(&stage.upper).zip(&spent))
-            .map(|(limit, spent)| (limit * (1.0 - FORMULA_ROUNDING) - spent).max(0.0))
-            .collect();
-        let lower: Vec<f32> = (floor.iter().zip(&spent))
-            .map(|(floor, spent)| (floor + spent) * (1.0 + FORMULA_ROUNDING))
-            .collect();
-        Ok(Self {
-            least_pull: pull.into(),
-            per_power: blocks(&per_power, 0.0),
-            upper: blocks(&upper, 0.0),
-            lower: blocks(&lower, 0.0),
-            drift: spent[stage.sweep.interface],
-            slopes,
+        self.gains.resize(model.blocks() * LANES, Gain::default());
+        let [noise, contraction] = self.depths[model.top()].map(|it| it * model.round_up());
+        self.square_noise = noise;
+        // Maxima drop a value that isn't a number, so none may arise, here or later.
+        let is_finite = self.gains.iter().all(|gain| gain.most_loss < MOST_LOSS);
+        (is_finite && self.slopes[model.top()].is_finite() && contraction < 1.0).then_some(())
+    }
+
+    /// Goes on through the rows up to `end`.
+    fn rows(&mut self, model: &Model, extent: Extent, end: usize) {
+        let width = self.widths.fall.max(self.widths.rise);
+        for (index, row) in (model.rows[..end].iter().enumerate()).skip(self.gains.len()) {
+            let bounds = Bounds::new(model, extent.ranges, index, self.widths);
+            let (source, slot, onto) = (row.source as usize, row.slot as usize, row.onto as usize);
+            let (own, doubt) = extent.injection(model, source, self.widths);
+            let rounded = row.slack * (bounds.most_flow + row.loss.size * bounds.loss);
+            let noise = own + rounded * model.round_up();
+
+            let flow = take(&mut self.strays[slot]) + (noise + doubt);
+            let gain = bounds.gain(flow);
+            // Its l strays by no more than its residual and gains allow, and is never negative.
+            let by_gains = bounds.loss + gain.per_flow * flow + bounds.per_square() * width;
+            let loss = by_gains.min(gain.most_loss.max(bounds.loss));
+            self.strays[onto] += row.forward.size * flow + row.loss.size * loss;
+            self.gains.push(Gain {
+                noise,
+                doubt,
+                ..gain
+            });
+
+            let (ratio, slope) = (
+                bounds.ratio(flow),
+                take(&mut self.slopes[slot]) + model.leaks[source],
+            );
+            let loss_slope = ratio * (2.0 * slope + ratio);
+            self.slopes[onto] += row.forward.size * slope + row.loss.size * loss_slope;
+
+            let step = |flow: f32, loss: f32| row.rise.size * flow + row.bow.abs() * loss;
+            let rounded =
+                UNIT as f32 * (8.0 * step(bounds.most_flow, bounds.loss) + extent.highest);
+            let (below, above) = (take(&mut self.depths[slot]), &mut self.depths[onto]);
+            above[0] = above[0].max(below[0] + rounded);
+            above[1] = above[1].max(below[1] + step(slope, loss_slope));
+        }
+    }
+
+    /// Returns how far the terminals' flows stray.
+    fn mesh(&mut self, model: &Model, extent: Extent) -> Option<Vec<f32>> {
+        let mesh = &model.mesh;
+        let buses = (0..mesh.buses.len()).map(|place| self.mesh_bus(model, extent, place));
+        let buses: Vec<MeshBus> = buses.collect::<Option<_>>()?;
+        let of = |value: &dyn Fn(&MeshBus) -> f32| buses.iter().map(value).collect::<Vec<f32>>();
+        let largest =
+            |value: &dyn Fn(&MeshBus) -> f32| mesh.largest_rise(of(value)) * model.round_up();
+
+        let contraction = largest(&|bus| bus.rise_slope);
+        (contraction < 1.0).then_some(())?;
+        let rise = largest(&|bus| bus.slope) / (1.0 - contraction);
+        mesh.bound(
+            of(&|bus| bus.slope + bus.rise_slope * rise),
+            &mut self.slopes,
+        );
+
+        let terminals = mesh.bound(of(&|bus| bus.stray), &mut self.strays);
+        for &bus in &mesh.buses {
+            self.strays[bus] = self.strays[bus].min(self.widths.mesh);
+        }
+        self.mesh_contraction = largest(&|bus| bus.gain.per_rise);
+        self.mesh_gains = buses.iter().map(|bus| bus.gain).collect();
+        Some(terminals)
+    }
+
+    /// Its current is F over the conjugate of 1 + e/w.
+    fn mesh_bus(&self, model: &Model, extent: Extent, place: usize) -> Option<MeshBus> {
+        let (bus, widths) = (model.mesh.buses[place], self.widths);
+        let bounds = Bounds::new(model, extent.ranges, model.hanging + place, widths);
+        let [current, rest, blended] = (extent.currents[place / LANES].each_ref())
+            .map(|most| most.0[place % LANES].sqrt() * model.round_up() + UNDERFLOW);
+        // The most of |e|/w, and of 1/|1 + e/w|, on the blends and in the tube.
+        let ratios = [bounds.least_flow / bounds.low, bounds.ratio(widths.mesh)];
+        let stretches = ratios.map(|ratio| model.round_up() / (1.0 - ratio));
+        let residual = rest + current * ratios[0];
+
+        let (own, doubt) = extent.injection(model, bus, widths);
+        let rounded = (model.mesh.rounding() + 4.0 * UNIT as f32) * (current + rest)
+            + 2.0 * FORMULA_ROUNDING * residual * extent.highest / bounds.low;
+        let per_rise = blended * stretches[0] * stretches[1] / bounds.floor;
+        let gain = MeshGain {
+            turn: ratios[1] * stretches[1] + 2.0 * model.rounding,
+            per_rise,
+            per_square: per_rise * ratios[0],
+            noise: own + rounded * model.round_up(),
+            doubt,
+        };
+        let flow = self.strays[bus] + gain.noise + doubt;
+        let feedback = per_rise * widths.mesh + gain.per_square * widths.fall.max(widths.rise);
+        let rise_slope = (blended + flow) * stretches[1] * stretches[1] / bounds.floor;
+        let found = MeshBus {
             gain,
-        })
+            stray: (flow + residual) * stretches[1] + feedback,
+            slope: (self.slopes[bus] + model.leaks[bus]) * stretches[1] + rise_slope * ratios[1],
+            rise_slope,
+        };
+        (ratios[1] < 0.5 && found.stray + found.slope < MOST_LOSS).then_some(found)
     }
 
-    /// Replaces the mismatches in the buses' slots, as currents, by every slot's radius.
+    /// What `terms` needs for one block of rows.
     #[inline(always)]
-    pub fn widen<S: Simd>(&self, simd: S, stage: &Stage, slots: &mut [F32s]) {
-        stage.sweep.bound(simd, slots);
-        let mut alpha = F32::splat(simd, 0.0);
-        for (slot, &per_gap) in slots.iter().zip(&self.gain.per_gap) {
-            alpha = alpha.max(slot.load(simd) * per_gap);
+    pub fn scales<S: Simd>(&self, simd: S, range: &Range) -> Scales<S> {
+        let (low, high) = (range.squares[0].load(simd), range.squares[1].load(simd));
+        let one = F32::splat(simd, 1.0);
+        let (most, least) = (one / low, one / high);
+        Scales {
+            inverse: (most + least) * 0.5,
+            inverse_radius: (most - least) * 0.5 + most * FORMULA_ROUNDING,
+            noise: range.loss.load(simd) * high * most * (2.0 * FORMULA_ROUNDING) + UNDERFLOW,
+            per_square: range.ratio.load(simd) * low / (low - self.widths.fall) + UNDERFLOW,
         }
-        for (slot, &response) in slots[..=stage.sweep.interface]
-            .iter_mut()
-            .zip(&self.gain.response)
-        {
-            slot.store(alpha.mul_add(response, slot.load(simd)));
-        }
-    }
-
-    /// [`Tube::widen`], and then a round of `r = M(f + D r)`, which keeps the radii valid.
-    #[inline(always)]
-    pub fn widen_tightly<S: Simd>(&self, simd: S, stage: &Stage, slots: &mut [F32s]) {
-        let currents = slots[..self.slopes.len()].to_vec();
-        self.widen(simd, stage, slots);
-        for ((slot, current), &slope) in slots.iter_mut().zip(&currents).zip(&self.slopes) {
-            slot.store(slot.load(simd).mul_add(slope, current.load(simd)));
-        }
-        stage.sweep.bound(simd, slots);
     }
 }
 
-impl Gain {
-    /// Sums the series `y = 1 + M(D y)`, which converges whenever any weights would do.
-    fn new(stage: &Stage, slopes: &[f32]) -> Option<Self> {
-        let mut weights = vec![1.0; slopes.len()];
-        for _ in 0..MOST_ROUNDS {
-            let response = (stage.sweep).bound_one(slopes.iter().zip(&weights).map(|(d, y)| d * y));
-            let gaps = || {
-                weights
-                    .iter()
-                    .zip(&response)
-                    .map(|(y, response)| y - response)
-            };
-            if gaps().all(|gap| gap >= CLOSE) {
-                let per_gap = gaps().map(|gap| (1.0 + FORMULA_ROUNDING) / gap).collect();
-                return Some(Self { response, per_gap });
-            }
-            for (y, response) in weights.iter_mut().zip(&response) {
-                *y = 1.0 + response;
-            }
+/// For a block of rows.
+#[derive(Clone, Copy)]
+pub struct Scales<S: Simd> {
+    /// An interval that holds 1/w on the blends.
+    pub inverse: F32<S>,
+    pub inverse_radius: F32<S>,
+    /// The most that rounding the residuals adds to l.
+    pub noise: F32<S>,
+    /// The most that l moves for each unit that w does.
+    pub per_square: F32<S>,
+}
+
+struct MeshBus {
+    gain: MeshGain,
+    /// The most that its current strays from a blend's.
+    stray: f32,
+    /// Between two points of the tube: its slope in the squared voltages, and in its own e.
+    slope: f32,
+    rise_slope: f32,
+}
+
+/// One row's range, rounded outwards.
+#[derive(Clone, Copy)]
+struct Bounds {
+    loss: f32,
+    /// The least w on the blends, and in the tube.
+    low: f32,
+    floor: f32,
+    /// The largest |F|/w times the least w, and the largest |F|.
+    least_flow: f32,
+    most_flow: f32,
+    round_up: f32,
+}
+
+impl Bounds {
+    fn new(model: &Model, ranges: &[Range], row: usize, widths: Widths) -> Self {
+        let (range, round_up) = (&ranges[row / LANES], model.round_up());
+        let [loss, ratio, low, high] = [
+            &range.loss,
+            &range.ratio,
+            &range.squares[0],
+            &range.squares[1],
+        ]
+        .map(|values| values.0[row % LANES]);
+        let loss = loss * round_up + UNDERFLOW * UNDERFLOW;
+        Self {
+            loss,
+            low,
+            floor: low - widths.fall,
+            least_flow: ratio.sqrt() * low * round_up + UNDERFLOW,
+            most_flow: (loss * high).sqrt(),
+            round_up,
         }
-        None
     }
 
-    /// The radii for one large mismatch. Each round of `r = M(f + D r)` keeps them valid.
-    fn tight_radii(&self, stage: &Stage, slopes: &[f32], currents: &[f32]) -> Vec<f32> {
-        let mut radii = stage.sweep.bound_one(currents.iter().copied());
-        let alpha =
-            (radii.iter().zip(&self.per_gap)).fold(0.0, |most, (r, per)| f32::max(most, r * per));
-        for (radius, response) in radii.iter_mut().zip(&self.response) {
-            *radius += alpha * response;
+    /// The most of |F|/w in the tube, if F strays by at most `flow`.
+    fn ratio(self, flow: f32) -> f32 {
+        (self.least_flow + flow * self.round_up) * (self.round_up / self.floor)
+    }
+
+    /// As in [`Scales`].
+    fn per_square(self) -> f32 {
+        self.least_flow * self.least_flow / (self.low * self.floor)
+    }
+
+    fn gain(self, flow: f32) -> Gain {
+        let root = (self.loss * self.low).sqrt() + flow * self.round_up;
+        Gain {
+            per_flow: self.ratio(flow) + self.ratio(0.0),
+            most_loss: root * root * (self.round_up / self.floor),
+            ..Gain::default()
         }
-        for _ in 0..4 {
-            let moved = currents.iter().zip(slopes).zip(&radii);
-            radii = stage.sweep.bound_one(moved.map(|((f, d), r)| f + d * r));
-        }
-        radii
+    }
+}
+
+impl Extent<'_> {
+    /// How far a bus's injection may be off by rounding and its leak, and by forecast error.
+    fn injection(&self, model: &Model, bus: usize, widths: Widths) -> (f32, f32) {
+        let own = self.rounding[bus] + model.leaks[bus] * (self.highest + widths.rise);
+        let doubt = self
+            .uncertainty
+            .get(bus)
+            .map_or(0.0, |&radius| radius as f32);
+        (own * model.round_up(), doubt * model.round_up())
     }
 }

@@ -1,192 +1,226 @@
-//! Turns dispatches into witnesses: states of the linear network that nearly solve the power flow.
-//!
-//! Nothing depends on how well the iteration converges. What it leaves becomes the mismatch.
+//! One period's witnesses: their states in blocks of rows, and the range that they span.
 
-use grid::Complex;
-use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
-use num_complex::Complex32;
+use grid::lanes::{C32, F32, F32s, Simd, prelude::*, transposed};
+use grid::{Complex, Period};
 
-use super::stage::Stage;
-use super::tile::{LANES, refill, resize, turn_complex};
-use super::{Dispatch, Unproven, narrow, widen};
+use super::flows::{AT_ONCE, Flows};
+use super::model::Model;
+use super::tile::{LANES, dot, fit};
+use super::{Dispatch, widen};
 
-/// Witnesses that one sweep solves. Each takes a lane for each end of the band.
-pub const AT_ONCE: usize = LANES / 2;
-const MOST_ROUNDS: usize = 60;
-/// A lane stops after a round that changes its currents by less than this share.
-const SETTLED: f32 = 2e-5;
+/// Four values for each row of a block: their means over the band's ends, and half their differences.
+///
+/// They are Re F, Im F, l and w. For the mesh's currents, they are i and then F - i.
+pub type State = [[F32s; 4]; 2];
 
-/// A state at both ends of the band, in blocks.
-#[derive(Clone, Debug, Default)]
-pub struct Witness {
-    /// The stage's quantities, of which the bus voltages come first.
-    pub quantities: Vec<[C32s; 2]>,
-    /// The current that each bus injects.
-    pub currents: Vec<[C32s; 2]>,
-    /// For each bus, how far `v i*` may be from the dispatch anywhere in the band, rounding included.
-    pub mismatch: Vec<F32s>,
-    /// The current that the transmission grid supplies.
-    pub supplied: [Complex; 2],
+/// Bounds over all witnesses, for a block of rows.
+#[derive(Clone, Copy, Debug)]
+pub struct Range {
+    /// The most of l and of |F|²/w.
+    pub loss: F32s,
+    /// The most of |F|²/w².
+    pub ratio: F32s,
+    /// The least and the most w.
+    pub squares: [F32s; 2],
 }
 
-/// Working space for the power flows, with one case in each lane.
 #[derive(Clone, Debug, Default)]
-pub struct Flows {
-    powers: Vec<C32s>,
-    currents: Vec<C32s>,
-    response: Vec<C32s>,
+pub struct Witnesses {
+    pub count: usize,
+    /// For each block of rows, and then of the mesh's currents: every witness's state.
+    states: Vec<State>,
+    /// For every eight witnesses, each row's bus's squared voltage, as [`Flows`] leaves them.
+    squares: Vec<F32s>,
+    rows: usize,
+    pub ranges: Vec<Range>,
+    /// For each block of the mesh's buses, the most of |i|², |F - i|² and |F|².
+    pub currents: Vec<[F32s; 3]>,
+    /// For each witness, the flow that reaches the interface at each end of the band.
+    pub arriving: Vec<[Complex; 2]>,
+    pub flows: Flows,
 }
 
-impl Flows {
-    /// Fits the working space to a period.
-    pub fn fit(&mut self, stage: &Stage) {
-        refill(&mut self.powers, stage.bus_blocks() * LANES);
-        refill(&mut self.currents, stage.bus_blocks() * LANES);
-        refill(&mut self.response, stage.sweep.slots);
-    }
-
-    /// Solves up to [`AT_ONCE`] dispatches into their slots. No result depends on its neighbours.
+impl Witnesses {
+    /// Fails with the place of a dispatch that has no power flow.
     #[inline(always)]
     pub fn solve<S: Simd>(
         &mut self,
         simd: S,
-        stage: &Stage,
-        dispatches: &[(usize, Dispatch)],
-        witnesses: &mut [Witness],
-    ) -> Result<(), Unproven> {
-        let interface = F32s(std::array::from_fn(|lane| stage.day.band[lane % 2] as f32));
-        self.inject(stage, dispatches);
-        self.iterate(simd, stage, interface.load(simd));
-        let sane = self.sane(simd, stage, interface.load(simd));
-        for (index, &(slot, _)) in dispatches.iter().enumerate() {
-            if (sane >> (2 * index)) & 0b11 != 0b11 {
-                return Err(Unproven::NoPowerFlow(slot));
-            }
-            let arriving = self.response[stage.sweep.interface];
-            let witness = &mut witnesses[slot];
-            witness.supplied = [0, 1].map(|end| {
-                stage.model.idle_current.centre * stage.day.band[end]
-                    - widen(arriving.lane(2 * index + end))
-            });
-            resize(&mut witness.quantities, stage.quantity_blocks());
-            resize(&mut witness.currents, stage.bus_blocks());
-            resize(&mut witness.mismatch, stage.bus_blocks());
+        model: &Model,
+        period: &Period,
+        dispatches: &[Dispatch],
+    ) -> Result<(), usize> {
+        (self.count, self.rows) = (dispatches.len(), model.rows.len());
+        let (blocks, stride) = (model.blocks(), self.rows + 1);
+        let mesh_blocks = model.mesh.buses.len().div_ceil(LANES);
+        fit(&mut self.states, (blocks + mesh_blocks) * self.count);
+        fit(&mut self.squares, stride * self.count.div_ceil(AT_ONCE));
+        let empty = Range {
+            loss: F32s::ZERO,
+            ratio: F32s::ZERO,
+            squares: [F32s::splat(f32::MAX), F32s::ZERO],
+        };
+        self.ranges = vec![empty; blocks];
+        self.currents = vec![Default::default(); mesh_blocks];
+        self.arriving.clear();
+        self.flows.begin(model, period);
+        for (batch, dispatches) in dispatches.chunks(AT_ONCE).enumerate() {
+            let squares = &mut self.squares[batch * stride..][..stride];
+            let solved = self.flows.solve(simd, model, dispatches, squares);
+            solved.map_err(|place| batch * AT_ONCE + place)?;
+            let (flow, _) = self.flows.rows[self.rows - 1];
+            let ends = |place: usize| [0, 1].map(|end| widen(flow.lane(2 * place + end)));
+            self.arriving.extend((0..dispatches.len()).map(ends));
+            self.keep_rows(simd, model, batch);
+            self.keep_currents(simd, batch);
         }
-        self.store(simd, stage, dispatches, witnesses);
         Ok(())
     }
 
+    /// Every witness's state in one block. The mesh's currents follow the rows.
     #[inline(always)]
-    fn inject(&mut self, stage: &Stage, dispatches: &[(usize, Dispatch)]) {
-        for (power, &fixed) in self.powers.iter_mut().zip(&stage.period.fixed) {
-            *power = C32s::splat(narrow(fixed));
-        }
-        // Spare lanes repeat a dispatch, so they take no extra rounds.
-        let lanes: [&[Complex32]; LANES] =
-            std::array::from_fn(|lane| dispatches[lane / 2 % dispatches.len()].1[lane % 2]);
-        for (index, device) in stage.day.devices.iter().enumerate() {
-            let power = &mut self.powers[device.bus];
-            for (lane, outputs) in lanes.iter().enumerate() {
-                power.set_lane(lane, power.lane(lane) + outputs[index]);
+    pub fn block(&self, block: usize) -> &[State] {
+        &self.states[block * self.count..][..self.count]
+    }
+
+    /// The least and the most squared voltage of a row's bus, for 16 witnesses.
+    #[inline(always)]
+    pub fn squares<S: Simd>(&self, simd: S, row: usize, group: usize) -> [F32<S>; 2] {
+        let (stride, last) = (self.rows + 1, (self.count - 1) / AT_ONCE);
+        let first = self.squares[2 * group * stride + row].load(simd);
+        let second = self.squares[last.min(2 * group + 1) * stride + row].load(simd);
+        let (low, high) = first.deinterleave(second);
+        [low.min(high), low.max(high)]
+    }
+
+    #[inline(always)]
+    fn keep_rows<S: Simd>(&mut self, simd: S, model: &Model, batch: usize) {
+        let squares = &self.squares[batch * (self.rows + 1)..];
+        let blocks = self
+            .flows
+            .rows
+            .as_chunks::<LANES>()
+            .0
+            .iter()
+            .zip(&mut self.ranges);
+        let states = self.states.chunks_exact_mut(self.count);
+        for (block, ((rows, range), states)) in blocks.zip(states).enumerate() {
+            let states = &mut states[batch * AT_ONCE..];
+            let (re, im) = (
+                keep(
+                    simd,
+                    states,
+                    0,
+                    #[inline(always)]
+                    |line| &rows[line].0.re,
+                ),
+                keep(
+                    simd,
+                    states,
+                    1,
+                    #[inline(always)]
+                    |line| &rows[line].0.im,
+                ),
+            );
+            let loss = keep(
+                simd,
+                states,
+                2,
+                #[inline(always)]
+                |line| &rows[line].1,
+            );
+            let square = keep(
+                simd,
+                states,
+                3,
+                #[inline(always)]
+                |line| &squares[model.divisor(block * LANES + line)],
+            );
+
+            let [mut low, mut high] = [range.squares[0].load(simd), range.squares[1].load(simd)];
+            let (mut most, mut ratio) = (range.loss.load(simd), range.ratio.load(simd));
+            for lane in 0..LANES {
+                let flow = C32::new(re[lane], im[lane]);
+                let inverse = F32::splat(simd, 1.0) / square[lane];
+                let exact = dot(flow, flow) * inverse;
+                (most, ratio) = (most.max(loss[lane]).max(exact), ratio.max(exact * inverse));
+                (low, high) = (low.min(square[lane]), high.max(square[lane]));
             }
+            *range = Range {
+                loss: most.into(),
+                ratio: ratio.into(),
+                squares: [low.into(), high.into()],
+            };
         }
     }
 
     #[inline(always)]
-    fn iterate<S: Simd>(&mut self, simd: S, stage: &Stage, interface: F32<S>) {
-        let zero = F32::splat(simd, 0.0);
-        self.currents.fill(C32s::ZERO);
-        self.response.fill(C32s::ZERO);
-        let mut moving = zero.simd_eq(zero);
-        for _ in 0..MOST_ROUNDS {
-            let (mut change, mut size) = (zero, zero);
-            let buses = self.powers.iter().zip(&mut self.currents);
-            for ((power, current), slot) in buses.zip(&mut self.response) {
-                let mut voltage = slot.load(simd);
-                voltage.re += interface;
-                let old = current.load(simd);
-                let new = voltage.mul_conj(power.load(simd)) * voltage.norm_sqr().recip();
-                change += (new.re - old.re).abs() + (new.im - old.im).abs();
-                size += new.re.abs() + new.im.abs();
-                let kept = C32::new(moving.select(new.re, old.re), moving.select(new.im, old.im));
-                current.store(kept);
-                slot.store(kept);
-            }
-            stage.sweep.solve(simd, &mut self.response);
-            moving &= change.simd_gt(size * SETTLED);
-            if !moving.any_true() {
-                break;
-            }
-        }
-    }
-
-    /// A bit for each lane whose numbers are in the ranges that the rounding bounds assume.
-    #[inline(always)]
-    fn sane<S: Simd>(&self, simd: S, stage: &Stage, interface: F32<S>) -> u64 {
-        let mut sane = interface.simd_eq(interface);
-        for ((power, &capacity), slot) in
-            self.powers.iter().zip(&stage.capacity).zip(&self.response)
-        {
-            let mut voltage = slot.load(simd);
-            voltage.re += interface;
-            sane &= power.load(simd).norm_sqr().simd_le(capacity * capacity)
-                & voltage.re.simd_ge(0.25)
-                & voltage.norm_sqr().simd_le(4.0);
-        }
-        sane.to_bitmask()
-    }
-
-    #[inline(always)]
-    fn store<S: Simd>(
-        &self,
-        simd: S,
-        stage: &Stage,
-        dispatches: &[(usize, Dispatch)],
-        witnesses: &mut [Witness],
-    ) {
-        let [mut quantities, mut currents, mut powers] = [[C32s::ZERO; LANES]; 3];
-        for block in 0..stage.quantity_blocks() {
-            turn_complex(simd, &self.response[block * LANES..], &mut quantities);
-            for (lane, quantity) in quantities.iter_mut().enumerate() {
-                quantity.accumulate(stage.idle[block].load(simd) * stage.day.band[lane % 2] as f32);
-            }
-            for (&(slot, _), ends) in dispatches.iter().zip(quantities.as_chunks().0) {
-                witnesses[slot].quantities[block] = *ends;
-            }
-            if block >= stage.bus_blocks() {
-                continue;
-            }
-            turn_complex(simd, &self.currents[block * LANES..], &mut currents);
-            turn_complex(simd, &self.powers[block * LANES..], &mut powers);
-            let rounding = stage.upper[block].load(simd) * stage.rounding;
-            for (index, &(slot, _)) in dispatches.iter().enumerate() {
-                let [v, i, s] = [
-                    load_ends(simd, &quantities.as_chunks().0[index]),
-                    load_ends(simd, &currents.as_chunks().0[index]),
-                    load_ends(simd, &powers.as_chunks().0[index]),
-                ];
-                let at_ends = larger([s[0] - v[0].mul_conj(i[0]), s[1] - v[1].mul_conj(i[1])]);
-                let noise = larger(i) * rounding + stage.noise[block].load(simd);
-                witnesses[slot].mismatch[block].store(at_ends + inside_band(v, i) + noise);
-                witnesses[slot].currents[block] = currents.as_chunks().0[index];
+    fn keep_currents<S: Simd>(&mut self, simd: S, batch: usize) {
+        let blocks = self.flows.mesh.currents.as_chunks::<LANES>().0.iter();
+        let states = self
+            .states
+            .chunks_exact_mut(self.count)
+            .skip(self.ranges.len());
+        for ((buses, most), states) in blocks.zip(&mut self.currents).zip(states) {
+            let states = &mut states[batch * AT_ONCE..];
+            let [a, b, c, d] = [
+                keep(
+                    simd,
+                    states,
+                    0,
+                    #[inline(always)]
+                    |line| &buses[line][0].re,
+                ),
+                keep(
+                    simd,
+                    states,
+                    1,
+                    #[inline(always)]
+                    |line| &buses[line][0].im,
+                ),
+                keep(
+                    simd,
+                    states,
+                    2,
+                    #[inline(always)]
+                    |line| &buses[line][1].re,
+                ),
+                keep(
+                    simd,
+                    states,
+                    3,
+                    #[inline(always)]
+                    |line| &buses[line][1].im,
+                ),
+            ];
+            for lane in 0..LANES {
+                let current = C32::new(a[lane], b[lane]);
+                let rest = C32::new(c[lane], d[lane]);
+                for (most, value) in most.iter_mut().zip([current, rest, current + rest]) {
+                    most.store(most.load(simd).max(dot(value, value)));
+                }
             }
         }
     }
 }
 
+/// Turns one value of a block's rows, and stores it in the states of a batch of witnesses. Returns
+/// it for each witness and end of the band.
 #[inline(always)]
-pub fn load_ends<S: Simd>(simd: S, ends: &[C32s; 2]) -> [C32<S>; 2] {
-    [ends[0].load(simd), ends[1].load(simd)]
-}
-
-/// The larger of the two ends' magnitudes.
-#[inline(always)]
-pub fn larger<S: Simd>(ends: [C32<S>; 2]) -> F32<S> {
-    ends[0].norm_sqr().max(ends[1].norm_sqr()).sqrt()
-}
-
-/// How far the product of two interpolated values strays from their interpolated product.
-#[inline(always)]
-pub fn inside_band<S: Simd>(x: [C32<S>; 2], y: [C32<S>; 2]) -> F32<S> {
-    ((x[1] - x[0]).norm_sqr() * (y[1] - y[0]).norm_sqr()).sqrt() * 0.25
+fn keep<'a, S: Simd>(
+    simd: S,
+    states: &mut [State],
+    value: usize,
+    of_row: impl Fn(usize) -> &'a F32s,
+) -> [F32<S>; LANES] {
+    let mut lines = [F32::splat(simd, 0.0); LANES];
+    for (row, line) in lines.iter_mut().enumerate() {
+        *line = of_row(row).load(simd);
+    }
+    let lines = transposed(lines);
+    for ([mean, half], &[low, high]) in states.iter_mut().zip(lines.as_chunks().0) {
+        mean[value].store((high + low) * 0.5);
+        half[value].store((high - low) * 0.5);
+    }
+    lines
 }

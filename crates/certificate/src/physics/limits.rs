@@ -1,0 +1,275 @@
+//! Bounds each limit over the cells by a quadratic in the weights.
+//!
+//! Every limit is linear in a row's values. Let g_k be how far witness k is beyond it, with its
+//! term's deviation, and c_jk the most that an edge's term adds. At weights m, the limit holds if
+//!
+//! ```text
+//! sum of m_k² g_k  +  sum over j < k of m_j m_k (g_j + g_k + c_jk)  <=  0
+//! ```
+
+use std::ops::Range;
+
+use grid::Limit;
+use grid::lanes::{F32, F32s, Simd, prelude::*};
+
+use super::CENTRE;
+use super::pull::Quadratics;
+use super::skeleton::{Edge, Rank, Skeleton};
+use super::spread::{Scene, Spread};
+use super::sum::Sum;
+use super::terms::Term;
+use super::tile::{LANES, at, fused, refill};
+
+/// The lanes of a proof's terms: its vertices, the unit, the doubt, and its edges.
+pub struct Lanes {
+    pub terms: Vec<Term>,
+    pub unit: usize,
+    pub doubt: usize,
+    pub first_edge: usize,
+}
+
+impl Lanes {
+    pub fn new(skeleton: &Skeleton) -> Self {
+        let unit = skeleton.vertices.len();
+        let vertices = (0..unit).map(Term::Vertex).chain([Term::Unit, Term::Doubt]);
+        let edges = skeleton.edges.iter().map(|edge| Term::Edge(edge.ends));
+        Self {
+            terms: vertices.chain(edges).collect(),
+            unit,
+            doubt: unit + 1,
+            first_edge: unit + 2,
+        }
+    }
+}
+
+/// What the terms do to the whole network.
+pub struct Reach {
+    /// For each group, what reaches the interface.
+    pub tops: Vec<Sum>,
+    /// For each term, the most that it moves any squared voltage, its own feedback included.
+    pub terms: Vec<F32s>,
+}
+
+impl Reach {
+    /// `None` unless the feedback is a contraction.
+    pub fn new(scene: Scene, lanes: &Lanes, mut tops: Vec<Sum>) -> Option<Self> {
+        let round_up = scene.model.round_up();
+        for vertex in 0..lanes.unit {
+            for (stray, shift) in tops[vertex / LANES].strays.iter_mut().zip(scene.shifts()) {
+                stray.0[vertex % LANES] += shift;
+            }
+        }
+        let farther = |top: &Sum, lane: usize| top.strays[0].0[lane].max(top.strays[1].0[lane]);
+        let feedback = farther(&tops[lanes.unit / LANES], lanes.unit % LANES) * round_up;
+        let scale = round_up / (1.0 - feedback);
+        let reach = |top: &Sum| F32s(std::array::from_fn(|lane| farther(top, lane) * scale));
+        let terms: Vec<F32s> = tops.iter().map(reach).collect();
+        (feedback < 1.0).then_some(Self { tops, terms })
+    }
+
+    /// The most that any blend adds to a quantity, given what each term adds before feedback.
+    pub fn most(&self, lanes: &Lanes, added: &[F32s]) -> f32 {
+        let total = |lane: usize| at(added, lane) + at(&self.terms, lane) * at(added, lanes.unit);
+        let most = |lanes: Range<usize>| lanes.map(total).fold(0.0, f32::max);
+        // The edges' weights sum to less than a half.
+        let edges = 0.5 * most(lanes.first_edge..lanes.terms.len());
+        1.001 * (most(0..lanes.unit) + total(lanes.doubt) + edges)
+    }
+
+    /// For each term before feedback, the most that any squared voltage falls (0) or rises (1).
+    pub fn strays(&self, way: usize) -> Vec<F32s> {
+        self.tops.iter().map(|top| top.strays[way]).collect()
+    }
+}
+
+/// The edges in one group's lanes. A lane with no edge has a floor that no entry passes.
+#[derive(Clone, Copy)]
+struct Group {
+    ends: [[u32; LANES]; 2],
+    /// Four times the square of each edge's share.
+    shares: F32s,
+    floors: F32s,
+    /// Whether each of its edges has an end at the centre or a pole.
+    is_far: bool,
+}
+
+/// Takes limits one at a time, and keeps the parts of their quadratics that may call for a pull.
+pub struct Judge<'a> {
+    lanes: &'a Lanes,
+    reaches: &'a [F32s],
+    /// The most that any blend lowers any squared voltage.
+    room: f32,
+    groups: Vec<Group>,
+    /// The centre and the poles.
+    hubs: Vec<usize>,
+    /// For the limit at hand, each vertex's g. The lanes after them are far below zero.
+    excesses: Vec<F32s>,
+    padding: Vec<F32s>,
+    quadratics: &'a mut Quadratics,
+    /// The limit that the centre is furthest beyond, if it lacks room at any.
+    broken: Option<(f32, Limit)>,
+}
+
+impl<'a> Judge<'a> {
+    pub fn new(
+        lanes: &'a Lanes,
+        edges: &[Edge],
+        reach: &'a Reach,
+        quadratics: &'a mut Quadratics,
+    ) -> Self {
+        let reaches = &reach.terms[..];
+        let empty = Group {
+            ends: [[0; LANES]; 2],
+            shares: F32s::ZERO,
+            floors: F32s::splat(f32::INFINITY),
+            is_far: true,
+        };
+        let mut groups = vec![empty; reaches.len()];
+        for (edge, lane) in edges.iter().zip(lanes.first_edge..) {
+            let (group, lane) = (&mut groups[lane / LANES], lane % LANES);
+            [group.ends[0][lane], group.ends[1][lane]] = edge.ends.map(|end| end as u32);
+            group.shares.0[lane] = (3.999 * edge.share * edge.share) as f32;
+            group.floors.0[lane] = 0.0;
+            group.is_far &= edge.ranks[1] >= Rank::Centre;
+        }
+        let mut padding = vec![F32s::splat(f32::MIN); lanes.unit.div_ceil(LANES)];
+        for vertex in 0..lanes.unit {
+            padding[vertex / LANES].0[vertex % LANES] = 0.0;
+        }
+        let poles = edges
+            .iter()
+            .filter(|edge| edge.ranks == [Rank::Centre, Rank::Pole]);
+        quadratics.clear(lanes.unit);
+        Self {
+            lanes,
+            reaches,
+            room: reach.most(lanes, &reach.strays(0)),
+            groups,
+            hubs: poles.map(|edge| edge.ends[1]).chain([CENTRE]).collect(),
+            excesses: padding.clone(),
+            padding,
+            quadratics,
+            broken: None,
+        }
+    }
+
+    /// Judges every limit. Fails with one at which the centre has no room. The vectors are working space.
+    #[inline(always)]
+    pub fn run<S: Simd>(
+        mut self,
+        simd: S,
+        (scene, spread): (Scene, &Spread),
+        [falls, rises]: &mut [Vec<F32s>; 2],
+    ) -> Result<(), Limit> {
+        let (model, groups) = (scene.model, self.groups.len());
+        let of_witnesses = spread.excesses.chunks_exact(self.excesses.len());
+        let readings = spread.readings.chunks_exact(groups).zip(of_witnesses);
+        for (gauge, (added, excesses)) in spread.watched.iter().zip(readings) {
+            self.excesses.copy_from_slice(excesses);
+            self.judge(simd, Limit::Current(gauge.branch), added, gauge.per_square);
+        }
+
+        refill(falls, model.slots * groups);
+        refill(rises, model.slots * groups);
+        let [fall, rise] = scene.shifts();
+        let steps = spread.steps.chunks_exact(groups).take(model.rows.len());
+        for (index, (row, steps)) in model.rows.iter().zip(steps).enumerate().rev() {
+            let Some((bus, [lower, upper])) = row.bus else {
+                continue;
+            };
+            let [own, above] = [row.slot, row.onto].map(|slot| slot as usize * groups);
+            if own != above {
+                falls.copy_within(above..above + groups, own);
+                rises.copy_within(above..above + groups, own);
+            }
+            let (falls, rises) = (&mut falls[own..][..groups], &mut rises[own..][..groups]);
+            // Backwards, so that memory is read in one descending run.
+            for ((fall, rise), step) in falls.iter_mut().zip(&mut *rises).zip(steps).rev() {
+                let step = step.load(simd);
+                fall.accumulate(step[0]);
+                rise.accumulate(step[1]);
+            }
+            let mut least = F32::splat(simd, f32::MAX);
+            for (group, excess) in self.excesses.iter_mut().enumerate() {
+                let [low, high] = scene.witnesses.squares(simd, index, group);
+                excess.store(high - (upper - rise));
+                least = least.min(low);
+            }
+            self.judge(simd, Limit::HighVoltage(bus as usize), rises, 0.0);
+            if least.simd_le(lower + self.room).any_true() {
+                for (group, excess) in self.excesses.iter_mut().enumerate() {
+                    excess.store(-scene.witnesses.squares(simd, index, group)[0] + (lower + fall));
+                }
+                self.judge(simd, Limit::LowVoltage(bus as usize), falls, 0.0);
+            }
+        }
+        self.broken.map_or(Ok(()), |(_, limit)| Err(limit))
+    }
+
+    /// `self.excesses` holds the witnesses' own, and `added` what each term adds before feedback.
+    /// The limit also moves by `per_square` for each unit that a squared voltage does.
+    #[inline(always)]
+    fn judge<S: Simd>(&mut self, simd: S, limit: Limit, added: &[F32s], per_square: f32) {
+        let Self { lanes, reaches, .. } = *self;
+        let per_reach = at(added, lanes.unit) + per_square;
+        let total = |lane: usize| at(added, lane) + at(reaches, lane) * per_reach;
+        let doubt = total(lanes.doubt);
+
+        let mut highest = F32::splat(simd, f32::MIN);
+        let vertices = self.excesses.iter_mut().zip(&self.padding);
+        for ((excess, padding), (added, reach)) in vertices.zip(added.iter().zip(reaches)) {
+            let moved = fused(reach.load(simd), per_reach, added.load(simd));
+            excess.accumulate(moved + (padding.load(simd) + doubt));
+            highest = highest.max(excess.load(simd));
+        }
+        let (highest, central) = (highest.reduce_max(), at(&self.excesses, CENTRE));
+        if !(central < 0.0 && central.is_normal())
+            && self.broken.is_none_or(|(most, _)| central > most)
+        {
+            self.broken = Some((central, limit));
+        }
+
+        let of_hubs = self.hubs.iter().map(|&hub| at(&self.excesses, hub));
+        let most_ends = [2.0 * highest, highest + of_hubs.fold(f32::MIN, f32::max)];
+        let mut is_kept = highest > 0.0;
+        for (index, (group, (added, reach))) in self
+            .groups
+            .iter()
+            .zip(added.iter().zip(reaches))
+            .enumerate()
+        {
+            let moved = fused(reach.load(simd), per_reach, added.load(simd));
+            let floors = group.floors.load(simd);
+            if (moved + most_ends[usize::from(group.is_far)])
+                .simd_le(floors)
+                .all_true()
+            {
+                continue;
+            }
+            let (mut first, mut second) = (F32s::ZERO, F32s::ZERO);
+            for lane in 0..LANES {
+                first.0[lane] = at(&self.excesses, group.ends[0][lane] as usize);
+                second.0[lane] = at(&self.excesses, group.ends[1][lane] as usize);
+            }
+            let (first, second) = (first.load(simd), second.load(simd));
+            let twice = first + second + moved;
+            let room = first * second * group.shares.load(simd);
+            let fits = first.simd_lt(0.0) & (twice * twice).simd_lt(room);
+            let mut failing = !((twice.simd_le(floors) | fits).to_bitmask() as u16);
+            let twice = F32s::from(twice);
+            while failing != 0 {
+                let lane = failing.trailing_zeros() as usize;
+                let edge = index * LANES + lane - lanes.first_edge;
+                self.quadratics.enter(edge, twice.0[lane]);
+                (is_kept, failing) = (true, failing & (failing - 1));
+            }
+        }
+        if is_kept {
+            // The skeleton's first edges are the spokes, in order.
+            let spoke =
+                |k: usize| central + at(&self.excesses, k) + total(lanes.first_edge + k - 1);
+            let entries = (0..lanes.unit).map(|k| [at(&self.excesses, k), spoke(k)]);
+            self.quadratics.keep(limit, entries);
+        }
+    }
+}
