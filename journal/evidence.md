@@ -1,0 +1,41 @@
+# Storing evidence, and reading it back
+
+## The problem
+
+A period of a 1,900-bus area has about 85 dispatches of 2,100 positions. Laying them out and compressing them with zstd
+took 85 ms a day, which is a tenth of the time that a 10 s cycle allows. Every area then reads
+its evidence back at the same moment, after the gate.
+
+## Packing witnesses
+
+In kB a period. The last commit with zstd is "Share a day's set-up between its coarse and full summaries".
+
+| form | 1,898 buses | 909 | `rural` |
+| --- | --- | --- | --- |
+| high bytes alone, which loses the large devices' precision | 177 | 89 | 59 |
+| zstd, four witnesses together (estimated from the file's size) | 85 | | |
+| a table of 254 recent columns, of 4 dispatches | 115 | 68 | 33 |
+| the same, of 8: chosen | 115 | 67 | 32 |
+| the same, of 16 | 126 | 71 | 32 |
+| of 8, with a table of any size | 112 | 66 | 31 |
+
+We expected most positions to sit at the end of a range, or to match the neighbouring witness's. Only 35 to 38% do
+on generated areas, so a bit mask of changes saves little. What repeats is whole columns, since the tracer moves a
+section's like devices as one.
+
+Packing a day takes about 10 ms. Evidence is about a third larger, which costs about 4 ms more to write.
+Left to the compiler, turning eight rows into columns cost twice as much as the table. Three explicit byte shuffles do it now.
+
+A page's BLAKE3 digest became a CRC. It is there to show a torn or lost write in the area's own file, and
+every dispatch is checked by a power flow anyway. That was a tenth of a verification.
+
+## Verifying
+
+Profiles found no one large cost. These together halved it:
+
+- Pages are read once, with no copy, and their hints are not parsed.
+- Eight cases go into the power flow's lanes in one pass, where each used to cross all of memory alone.
+- Flows that only steer the aim stop two rounds sooner. The last one, which judges the limits, is as exact as before.
+- Triangles are tried nearest first.
+
+Reading only the bundles that a blend needs would save about a tenth more. It needs a checksum for each, and was not built.
