@@ -101,12 +101,22 @@ pub fn sides(loose: &[Side], curves: &[Curve]) -> Vec<Side> {
     sides.sort_by(|one, other| turn(one.0).total_cmp(&turn(other.0)));
 
     let width = reach(Complex::ONE) + reach(-Complex::ONE) + reach(Complex::I) + reach(-Complex::I);
-    loop {
-        let costs = (0..sides.len()).map(|index| (cost_of_dropping(&sides, index), index));
-        match costs.min_by(|one, other| one.0.total_cmp(&other.0)) {
-            Some((cost, index)) if cost <= 0.5 * NEGLIGIBLE * width => sides.remove(index),
-            _ => return sides,
-        };
+    thin(&mut sides, 0.5 * NEGLIGIBLE * width);
+    sides
+}
+
+/// Drops the side that holds least, for as long as that is negligible.
+fn thin(sides: &mut Vec<Side>, negligible: f64) {
+    let cost = |index| cost_of_dropping(sides, index);
+    let mut costs: Vec<f64> = (0..sides.len()).map(cost).collect();
+    while let Some(index) = (0..costs.len()).min_by(|&a, &b| costs[a].total_cmp(&costs[b]))
+        && costs[index] <= negligible
+    {
+        sides.remove(index);
+        costs.remove(index);
+        for neighbour in [index + sides.len() - 1, index].map(|place| place % sides.len()) {
+            costs[neighbour] = cost_of_dropping(sides, neighbour);
+        }
     }
 }
 
