@@ -12,7 +12,7 @@ use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 use grid::{Complex, Period};
 use num_complex::Complex32;
 
-use super::lines::{Line, Lines, ROUNDING};
+use super::lines::{Line, Lines, ROUNDING, up};
 use super::polygon::Side;
 use super::reach::Range;
 use crate::physics::disc::Disc;
@@ -100,7 +100,8 @@ impl Lines {
         for index in (self.core_lines..self.lines.len()).rev() {
             let line = &self.lines[index];
             let (flow, power) = self.within_rating(line, injected[line.child].load(simd));
-            let current = (line.rating).min((power / self.buses[line.child].voltages[0]).next_up());
+            let current =
+                (line.rating).min(up((power / self.buses[line.child].voltages[0]).into()));
             if is_hinted {
                 ceilings[index] = self.ceiling(normals, line, flow, [power, current]);
             }
@@ -137,7 +138,7 @@ impl Lines {
     #[inline(always)]
     fn within_rating<S: Simd>(&self, line: &Line, flow: F32<S>) -> (F32<S>, f32) {
         let rated = line.rating * self.buses[line.child].voltages[1];
-        let power = radius(flow).min(rated.next_up());
+        let power = radius(flow).min(up(rated.into()));
         (flow.min(power), power)
     }
 

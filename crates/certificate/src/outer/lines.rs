@@ -298,7 +298,9 @@ fn loops(core: &[Line], chords: usize) -> Vec<Vec<(usize, f32)>> {
     (0..chords).map(follow).collect()
 }
 
-/// An `f32` above the value, even if that has a rounding error of its own.
+/// An `f32` above the value, even if that has a rounding error of its own. Unlike `next_up`, it
+/// doesn't branch.
+#[inline(always)]
 pub fn up(value: f64) -> f32 {
-    (value as f32).next_up()
+    (value + value.abs() * f64::from(f32::EPSILON) + f64::from(f32::MIN_POSITIVE)) as f32
 }
