@@ -4,8 +4,8 @@
 //! through the links, the area also answers to other periods' prices. This module finds that
 //! further change in the exchanges, with the periods' own matrices as the preconditioner.
 //!
-//! A round has two phases, one over areas and one over periods: the curvature of a search direction
-//! follows from the last one's, as in Chronopoulos and Gear's form of the method.
+//! A round has only two phases, one over areas and one over periods, since the curvature along a
+//! search direction follows from the last one's.
 
 use grid::Complex;
 
@@ -18,6 +18,8 @@ use crate::network::GridIterate;
 pub struct Period<'a> {
     pub index: usize,
     pub grid: GridIterate<'a>,
+    /// Whether its last step was short.
+    pub is_jammed: bool,
     /// The change in prices from the last solve.
     pub rises: Vec<Complex>,
     terms: Vec<Term>,
@@ -83,6 +85,7 @@ impl<'a> Period<'a> {
         Self {
             index,
             grid,
+            is_jammed: false,
             rises: vec![Complex::ZERO; sites],
             terms: vec![Term::default(); sites],
             is_steered: false,

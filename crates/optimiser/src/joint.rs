@@ -21,7 +21,7 @@ const COUPLED_AREAS: f64 = 250.0;
 /// shortfall then can't throw the prices behind a full line.
 const SITE_GIVE: f64 = 1e-3;
 /// The areas' damping: at first, at least and at most. More of it takes fewer rounds but more steps.
-const DAMPINGS: [f64; 3] = [1e-3, 1e-5, 2e-2];
+const DAMPINGS: [f64; 3] = [1e-3, 1e-5, 3e-2];
 const WANTED_ROUNDS: f64 = 6.0;
 /// The most rounds in one search, at first and at last. The next step mends what a short one leaves.
 const MOST_ROUNDS: [usize; 2] = [10, 60];
@@ -29,8 +29,10 @@ const MOST_ROUNDS: [usize; 2] = [10, 60];
 /// limits, one that is all but met would cut the next step short.
 const BOUNDARY_SHARES: [f64; 2] = [0.85, 0.97];
 /// After a step shorter than this, an area centres itself, with its exchanges held by this damping.
-const SHORT_STEP: f64 = 0.6;
+/// A period's next barrier is this many times higher.
+const SHORT_STEP: f64 = 0.55;
 const HOLDING_DAMPING: f64 = 1.0;
+const JAM_RELIEF: f64 = 3.0;
 /// The areas' part of the lower bound has this share of the barrier, which costs no more steps.
 const BOUND_BARRIER_SHARE: f64 = 0.3;
 
@@ -113,6 +115,11 @@ impl<'a> Joint<'a> {
         self.damping = (self.damping * change).clamp(DAMPINGS[1], DAMPINGS[2]);
         self.steps += 1;
         self.advance().after
+    }
+
+    /// Whether few areas set prices. Its steps are then all but exact, and it is nearer the optimum.
+    pub fn is_loosely_coupled(&self) -> bool {
+        self.damping < DAMPINGS[0]
     }
 
     /// Puts more into balance, since where only areas can restore it, settling is dear.
@@ -220,9 +227,9 @@ impl<'a> Joint<'a> {
         self.day.crew.map(
             self.periods.iter_mut().zip(of_periods),
             |(period, reach)| {
-                period
-                    .grid
-                    .take_aim(aim(reach, self.grid_weight * self.barrier));
+                let relief = if period.is_jammed { JAM_RELIEF } else { 1.0 };
+                let barrier = relief * self.grid_weight * self.barrier;
+                period.grid.take_aim(aim(reach, barrier));
                 period.begin(&self.changes);
             },
         );
@@ -235,6 +242,7 @@ impl<'a> Joint<'a> {
         let periods = day.crew.map(&mut self.periods, |period| {
             let reach = respond_period(period);
             period.grid.advance(reach.step());
+            period.is_jammed = reach.step().shorter() < SHORT_STEP;
             (reach, period.grid.cost())
         });
         let areas = self.areas.iter_mut().zip(&mut self.elasticities);

@@ -56,7 +56,7 @@ pub fn along(a: Complex, b: Complex) -> f64 {
     a.re * b.re + a.im * b.im
 }
 
-/// The greatest lane, or infinity if any is not a number.
+/// The greater in each lane, or infinity where `lanes` is not a number.
 #[inline(always)]
 pub fn worst<S: Simd>(most: F64<S>, lanes: F64<S>) -> F64<S> {
     let infinite = F64::splat(most.simd, f64::INFINITY);

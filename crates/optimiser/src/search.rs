@@ -31,6 +31,8 @@ const COST_RESOLUTION: f64 = 1e-9;
 /// The complementarity gap to aim for at first, and at least, as a multiple of what may be left.
 /// Limits that are far from binding make up most of that gap, but little of the proven one.
 const GAP_MULTIPLES: [f64; 2] = [1.3, 0.7];
+/// A loosely coupled fleet looks for its first proof at this multiple of that gap.
+const HOPEFUL_MULTIPLE: f64 = 2.2;
 
 /// Minimises the cost of generation plus each area's price for leaving its plan.
 ///
@@ -92,7 +94,9 @@ impl Search {
                 }
                 wanted_gap = multiple * self.allowance(joint.cost);
                 let is_overdue = joint.steps >= PATIENT_STEPS && taken >= STEPS_A_LATE_PROOF;
-                if (gap <= wanted_gap && taken > proofs) || is_overdue {
+                let is_hopeful = proofs == 0 && joint.is_loosely_coupled();
+                let enough = wanted_gap * if is_hopeful { HOPEFUL_MULTIPLE } else { 1.0 };
+                if (gap <= enough && taken > proofs.min(1)) || is_overdue {
                     break;
                 }
             }

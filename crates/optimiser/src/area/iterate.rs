@@ -95,8 +95,9 @@ impl<'a> AreaIterate<'a> {
         let (shape, duals) = (self.shape, self.link_duals());
         dispatch!(simd => {
             for (index, state) in self.batches.iter_mut().enumerate() {
-                let (by_target, by_correction) = (state.pushes[0].load(simd), state.pushes[1].load(simd));
-                for ((pull, target), correction) in state.pull.0.iter_mut().zip(by_target).zip(by_correction) {
+                let pushes = state.pushes[0].0.iter().zip(&state.pushes[1].0);
+                for (pull, (target, correction)) in state.pull.0.iter_mut().zip(pushes) {
+                    let (target, correction) = (target.load(simd), correction.load(simd));
                     pull.store(target * -aim.target - correction * aim.correction);
                 }
                 let cost = state.marginal_cost(simd, &self.prices[index], Some(aim));
@@ -141,7 +142,8 @@ impl<'a> AreaIterate<'a> {
                 shape.links.add_values(simd, index, &direction, &mut changes);
                 let state = &mut self.batches[index];
                 state.predictor = std::mem::replace(&mut state.direction, direction);
-                let heading = Heading { direction: &direction, predictor: &state.predictor, aim, relaxation };
+                let (direction, predictor) = (&state.direction, &state.predictor);
+                let heading = Heading { direction, predictor, aim, relaxation };
                 state.pushes[1] = batch.facets.respond(&state.facets, &heading, &mut tally);
                 for (deviation, change) in state.deviations.iter_mut().zip(&direction.0) {
                     deviation.respond(change.load(simd), aim, &mut tally);
@@ -227,11 +229,12 @@ impl Newton for AreaIterate<'_> {
             for ((batch, state), x) in batches.zip(&self.point) {
                 let curvature = &mut state.curvature;
                 *curvature = Triangle::ZERO;
-                (*curvature.at(0, 0), *curvature.at(1, 1)) = (F64s::splat(self.damping), F64s::splat(self.damping));
+                *curvature.at(0, 0) = F64s::splat(self.damping);
+                *curvature.at(1, 1) = F64s::splat(self.damping);
                 state.pushes[0] = batch.facets.curvature(simd, &state.facets, curvature);
                 let plans = [&batch.plan.re, &batch.plan.im];
-                for (axis, (deviation, plan)) in state.deviations.iter_mut().zip(plans).enumerate() {
-                    deviation.value.store(x.0[axis].load(simd) - plan.load(simd));
+                for (axis, deviation) in state.deviations.iter_mut().enumerate() {
+                    deviation.value.store(x.0[axis].load(simd) - plans[axis].load(simd));
                     curvature.at(axis, axis).accumulate(deviation.compliance(simd).recip());
                 }
                 curvature.factor(simd);

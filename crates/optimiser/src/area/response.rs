@@ -122,7 +122,8 @@ impl<'a> Response<'a> {
             let mut product = zero(simd);
             let batches = links.batches.iter().zip(&self.held);
             for ((span, [pp, pq, qq]), (rise, answer)) in batches.zip(rises.iter().zip(answers)) {
-                let (rise, [pp, pq, qq]) = (rise.load(simd), [pp.load(simd), pq.load(simd), qq.load(simd)]);
+                let (pp, pq, qq) = (pp.load(simd), pq.load(simd), qq.load(simd));
+                let rise = rise.load(simd);
                 let mut sum = -C64::new(rise.dot(C64::new(pp, pq)), rise.dot(C64::new(pq, qq)));
                 for slot in span.slots.clone() {
                     let link_rise = gather(simd, &links.slots[slot], |link| link_rises[link]);

@@ -141,9 +141,12 @@ impl<'a> GridIterate<'a> {
         dispatch!(simd => {
             let mut tally = Tally::new(simd);
             for outputs in &mut self.outputs {
-                let supplies = outputs.supplies;
-                let rise = by_lane(|lane| direction[supplies[lane].bus][PRICE + supplies[lane].axis]);
-                outputs.respond(outputs.price(simd, &self.prices) + rise.load(simd), aim, &mut tally);
+                let rise = by_lane(|lane| {
+                    let supply = outputs.supplies[lane];
+                    direction[supply.bus][PRICE + supply.axis]
+                });
+                let price = outputs.price(simd, &self.prices) + rise.load(simd);
+                outputs.respond(price, aim, &mut tally);
             }
             for (nodes, changes) in self.nodes.iter_mut().zip(direction.as_chunks().0) {
                 nodes.respond(changes, aim, &mut tally);

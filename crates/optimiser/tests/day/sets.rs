@@ -1,7 +1,7 @@
 //! Awkward sets: flat, empty, unbounded, far from the plan, or with dense links.
 
 use flexgate_optimiser::{AreaSet, Ending, Unusable};
-use summary::{Link, Summary};
+use summary::{Facets, Link, Summary};
 
 use crate::fleet::{Fleet, assert_near, rectangle, summary};
 
@@ -86,6 +86,35 @@ fn a_column_that_only_a_link_bounds_is_no_trouble() {
     }];
     let points = setpoints(summary(PERIODS, [5.0, 0.0], &rows, links), 1.0);
     assert_near(points.iter().map(|point| 5.0 - point[0]).sum(), 3.0, 0.05);
+}
+
+#[test]
+fn periods_may_differ_in_their_columns_facets_and_links() {
+    let mut uneven = summary(
+        PERIODS,
+        [5.0, 0.0],
+        &rectangle([4.0, 6.0], [-1.0, 1.0]),
+        Vec::new(),
+    );
+    // One period may go as low as 5 − 3x, for a seventh column x that a link keeps under 1.
+    let period = &mut uneven.periods[3];
+    period.columns.resize(7, "more".into());
+    period.facets = Facets::new(7);
+    period
+        .facets
+        .push(&[-1.0, 0.0, 0.0, 0.0, 0.0, 0.0, -3.0], -5.0);
+    for column in 0..7 {
+        for sign in [-1.0, 1.0] {
+            let mut normal = [0.0; 7];
+            normal[column] = sign;
+            period.facets.push(&normal, 6.0);
+        }
+    }
+    let terms = vec![(3, 6, 1.0)];
+    uneven.links.push(Link { terms, max: 1.0 });
+    for (period, point) in setpoints(uneven, 0.0).iter().enumerate() {
+        assert_near(point[0], if period == 3 { 2.0 } else { 4.0 }, 0.05);
+    }
 }
 
 #[test]

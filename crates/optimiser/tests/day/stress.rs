@@ -1,6 +1,6 @@
 //! Grids pushed far from what they were built for.
 
-use flexgate_optimiser::Outcome;
+use flexgate_optimiser::{Ending, Outcome};
 
 use crate::fleet::Fleet;
 
@@ -24,6 +24,15 @@ fn from_no_load_to_far_too_much_nearly_all_savings_are_kept() {
             "{factor}: {outcome}"
         );
         assert_eq!(costs.overload_mw > 0.0, factor > 3.0, "{factor}: {outcome}");
+    }
+}
+
+#[test]
+fn days_and_grids_that_do_not_fill_their_lanes_are_solved() {
+    for (areas, periods) in [(1, 1), (2, 7), (9, 9), (17, 20)] {
+        let outcome = Fleet::generated(areas, periods, 5).solve();
+        assert_eq!(outcome.ending, Ending::Optimal, "{areas}: {outcome}");
+        assert_eq!(outcome.violations, Default::default(), "{areas}");
     }
 }
 
