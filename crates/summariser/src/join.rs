@@ -5,7 +5,7 @@ use grid::Complex;
 
 /// The area that a band may give up to shorten an edge, for each unit of its squared length.
 /// Blends along a long edge stray far, which costs both coverage and margin.
-const LENGTH_PRICE: f64 = 0.03;
+const LENGTH_PRICE: f64 = 0.007;
 
 /// Each corner's exchange and slot, anticlockwise.
 type Ring = [(Complex, u8)];

@@ -11,7 +11,7 @@ use crate::across::Across;
 const SHARES: [f64; 3] = [1.0, 0.7, 0.3];
 /// A pole is part of every cell, so it needs more room than a ring's witness.
 const MARGIN: Margin = Margin {
-    voltage: 0.03,
+    voltage: 0.015,
     current: 0.05,
 };
 

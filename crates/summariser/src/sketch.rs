@@ -63,6 +63,13 @@ impl Sketch {
         Polygon(corners).area().max(f64::MIN_POSITIVE)
     }
 
+    /// The rings' points in the order of their slots, which follow the centre's.
+    pub fn order(&self) -> impl Iterator<Item = usize> {
+        let mut is_new = vec![true; self.points.len()];
+        let points = self.rings.iter().flatten().copied();
+        points.filter(move |&index| std::mem::take(&mut is_new[index]))
+    }
+
     pub fn retreated(&self, scribe: &mut Scribe, Retreat { keep, nudge_mva }: Retreat) -> Self {
         let mut sketch = if nudge_mva > 0.0 {
             self.nudged(nudge_mva, keep)
@@ -121,35 +128,34 @@ impl Sketch {
     /// Neighbours get neighbouring slots, since their differences compress best.
     pub fn draft(&self, day: &Day, frame: &Frame) -> Draft {
         let (mut points, mut slots) = (vec![&self.centre], vec![0; self.points.len()]);
-        let mut corner = |&index: &usize| {
-            let point = &self.points[index];
-            if slots[index] == 0 {
-                slots[index] = points.len() as u8;
-                points.push(point);
-            }
-            (point.exchange + point.witness.nudge_mva(), slots[index])
+        for index in self.order() {
+            slots[index] = points.len() as u8;
+            points.push(&self.points[index]);
+        }
+        let ring = |ring: &[usize], place: &dyn Fn(&Point) -> Complex| -> Vec<_> {
+            let corner = |&index: &usize| (place(&self.points[index]), slots[index]);
+            ring.iter().map(corner).collect()
         };
-        let rings: Vec<Vec<_>> = self
-            .rings
-            .iter()
-            .map(|ring| ring.iter().map(&mut corner).collect())
-            .collect();
-        let mut triangles = join::fan(0, &rings[0]);
-        triangles.extend(
-            rings
-                .windows(2)
-                .flat_map(|pair| join::band(&pair[0], &pair[1])),
-        );
+        let exchange = |point: &Point| point.exchange + point.witness.nudge_mva();
+        let is_nudged = |ring: &Vec<usize>| self.points[ring[0]].witness.nudge != [0.0; 2];
+        let mut triangles = join::fan(0, &ring(&self.rings[0], &exchange));
+        for pair in self.rings.windows(2) {
+            // Two thin rings' exchanges say nothing of which side is which, but their nudges do.
+            triangles.extend(match pair.iter().all(is_nudged) {
+                true => join::band(
+                    &ring(&pair[0], &|point| point.witness.nudge_mva()),
+                    &ring(&pair[1], &|point| 2.0 * point.witness.nudge_mva()),
+                ),
+                false => join::band(&ring(&pair[0], &exchange), &ring(&pair[1], &exchange)),
+            });
+        }
         triangles.retain(|[a, b, c]| a != b && b != c && c != a);
         let poles = (points.len() as u8..).take(self.poles.len()).collect();
         points.extend(&self.poles);
 
-        let hint = |&(_, slot): &(Complex, u8)| {
-            Some((
-                points[usize::from(slot)].exchange,
-                slot,
-                points[usize::from(slot)].hint.as_ref()?,
-            ))
+        let hint = |&index: &usize| {
+            let point = &self.points[index];
+            Some((point.exchange, slots[index], point.hint.as_ref()?))
         };
         Draft {
             frame: frame.clone(),
@@ -158,7 +164,10 @@ impl Sketch {
             poles,
             hints: outer::spread(
                 day,
-                rings[rings.len() - 1].iter().filter_map(hint).collect(),
+                self.rings[self.rings.len() - 1]
+                    .iter()
+                    .filter_map(hint)
+                    .collect(),
             ),
         }
     }

@@ -7,7 +7,7 @@ use tracer::{Margin, Task};
 
 use crate::across::Across;
 use crate::attempt::{Attempt, Attempts};
-use crate::layout::{Kind, Layout, Outline, Pace};
+use crate::layout::{Kind, Layout, Outline, Pace, Probe};
 use crate::point::{Point, Scribe};
 use crate::poles::{self, Pole};
 use crate::sketch::Sketch;
@@ -20,8 +20,9 @@ const STANDING_USE: f64 = 0.25;
 /// How often a new layout is traced and adapted before its first period counts.
 const SETTLING_ROUNDS: usize = 4;
 /// A period is astray if the proof and its own hollows lose this many tolerances of its outline,
-/// and half a tolerance more than is usual.
+/// and this many more than is usual.
 const ASTRAY: f64 = 1.5;
+const UNUSUAL: f64 = 0.5;
 /// A walk's first period is tried this often at most, and until this many tries in a row gain nothing.
 const MOST_TRIES: usize = 12;
 const PATIENCE: usize = 4;
@@ -43,6 +44,12 @@ const WALKING: Pace = Pace {
 const TOP_MARGIN: Margin = Margin {
     voltage: 5e-5,
     current: 5e-4,
+};
+/// What an inner probe adds to its margin for each unit of strain: about what the centre has. Room
+/// at the limits that bind costs less than a pull, which moves every device.
+const STRAIN_MARGIN: Margin = Margin {
+    voltage: 0.02,
+    current: 0.25,
 };
 /// A probe that breaks a limit by more than this is not worth pulling back within it.
 const HOPELESS_SLACK: f64 = -0.3;
@@ -137,7 +144,7 @@ impl Walker<'_> {
             self.usually_kept = 1.0;
             self.settle(period, scribe, sketch)?;
         }
-        let enough = (self.usually_kept - tolerance / 2.0).min(1.0 - ASTRAY * tolerance);
+        let enough = (self.usually_kept - UNUSUAL * tolerance).min(1.0 - ASTRAY * tolerance);
         let (mut kept, mut best) = self.go(period, &figures, scribe, sketch)?;
         let mut in_vain = 0;
         for _ in 1..if is_first { MOST_TRIES } else { 2 } {
@@ -217,11 +224,7 @@ impl Walker<'_> {
             let is_fine = kind == Kind::Rim;
             let tasks = probes.iter().map(|probe| Task {
                 store_power: &powers[probe.level],
-                margin: if is_fine {
-                    TOP_MARGIN
-                } else {
-                    Margin::default()
-                },
+                margin: margin(kind, probe),
                 one_dispatch: !is_fine,
                 rough: !is_fine,
                 hasty: true,
@@ -247,10 +250,24 @@ impl Walker<'_> {
     }
 }
 
-/// Tells the layout how much the proof's blends sag along the outermost ring.
+fn margin(kind: Kind, probe: &Probe) -> Margin {
+    let usual = Margin::default();
+    match kind {
+        Kind::Rim => TOP_MARGIN,
+        Kind::Inner => Margin {
+            voltage: usual.voltage + STRAIN_MARGIN.voltage * probe.strain,
+            current: usual.current + STRAIN_MARGIN.current * probe.strain,
+        },
+    }
+}
+
+/// Tells the layout how far the proof pulled the inner rings, and how much its blends sag along the rim.
 fn learn(layout: &mut Layout, base: f64, sketch: &Sketch, sheet: &Sheet) {
     let ring = &sketch.rings[sketch.rings.len() - 1];
     let first_slot = sheet.corners.len() - sheet.poles.len() - ring.len();
+    for (corner, probe) in sheet.corners[1..first_slot].iter().zip(sketch.order()) {
+        layout.note_pull(probe, corner.pull);
+    }
     let (mut bends, mut squares) = (Complex::ZERO, f64::MIN_POSITIVE);
     for edge in sheet.rim() {
         let ([tail, head, _], side) = (edge.corners, edge.sides[2]);

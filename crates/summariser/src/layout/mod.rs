@@ -24,7 +24,7 @@ use rings::{LONGEST_SIDE, sides};
 /// Inner rings may leave out this many times the share that the outermost may.
 const INNER_TOLERANCE: f64 = 9.0;
 /// A ring that is thinner than this share of the outermost is judged as if it were not.
-const THIN_SHARE: f64 = 0.35;
+const THIN_SHARE: f64 = 0.8;
 /// Each level keeps its directions at most this far apart, so it notices when a side opens up.
 const WIDEST_TURN: f64 = 0.3 * TAU;
 /// The share of a ring's tolerance that a new probe must gain, and that an old one must hold.
@@ -32,6 +32,10 @@ const WORTH_ADDING: f64 = 0.07;
 const WORTH_KEEPING: f64 = 0.03;
 /// A side may sag by this share of the diameter more than its length explains.
 const DEEPEST_DENT: f64 = 0.005;
+/// The share of a probe's strain that lasts a period, the share of a pull that adds to it, and its limit.
+const STRAIN_KEPT: f64 = 0.8;
+const STRAIN_GAIN: f64 = 0.5;
+const MOST_STRAIN: f64 = 0.15;
 /// How many periods a side that a probe found flat is left alone.
 const FLAT_PERIODS: usize = 12;
 
@@ -48,6 +52,8 @@ pub struct Probe {
     flat_for: usize,
     /// How deep the proof found the side to the next probe to sag, for its squared length.
     dent: f64,
+    /// How far the proof would lately have pulled it in, had it left no extra margin.
+    pub strain: f64,
 }
 
 impl Probe {
@@ -61,6 +67,7 @@ impl Probe {
             point,
             flat_for: 0,
             dent: 0.0,
+            strain: 0.0,
         }
     }
 
@@ -152,6 +159,13 @@ impl Layout {
             (self.batches, self.diameter) = (Batches::default(), self.measure_diameter());
         }
         fits
+    }
+
+    /// Notes how far the proof pulled an inner probe's witness.
+    pub fn note_pull(&mut self, probe: usize, pull: f64) {
+        if let Some(probe) = self.probes.get_mut(probe) {
+            probe.strain = (STRAIN_KEPT * probe.strain + STRAIN_GAIN * pull).min(MOST_STRAIN);
+        }
     }
 
     /// Notes how deep the proof's side from one probe to the next lies within their chord.
