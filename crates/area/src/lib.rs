@@ -24,6 +24,7 @@ use protocol::{Client, Role};
 pub use archive::reprove;
 pub use config::{Config, MaxAge, Simulation, Tie};
 pub use enrolment::{first_fallback, terms};
+pub use os::restart_on_huge_pages;
 use station::Station;
 pub use status::{Alarm, Saved, Status, status_path};
 
