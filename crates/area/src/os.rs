@@ -34,15 +34,6 @@ pub fn share_arenas(threads: usize) {
     }
 }
 
-/// Gives freed memory back to the system.
-pub fn release() {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    // SAFETY: it takes no pointers, and touches only memory that is free.
-    unsafe {
-        libc::malloc_trim(0);
-    }
-}
-
 /// Gives the calling thread a lower priority than it has, and long slices, since each begins by
 /// refilling the caches. Linux before 6.12 ignores the length.
 pub fn work_in_background() {

@@ -95,7 +95,6 @@ impl Solver {
                 .and_then(|full| Ok((page_files(full.evidence()), solver.pack(&full, &case)?)));
             drop(pace);
             sender.send(outcome).ok();
-            crate::os::release();
         });
         let crashed = |_| Err(anyhow::anyhow!("the summariser stopped unexpectedly"));
         let outcome = receiver.await.unwrap_or_else(crashed);
