@@ -27,19 +27,27 @@ const WIDE: u8 = 255;
 /// The high bytes of a column's positions, and the low bytes.
 type Column = [u64; 2];
 
-/// The last column with each hash.
-struct Recent([Column; 256]);
+/// The last column with each hash: all their high bytes, and all their low bytes.
+struct Recent([[u64; 256]; 2]);
 
 impl Recent {
-    const EMPTY: Self = Self([[0; 2]; 256]);
+    const EMPTY: Self = Self([[0; 256]; 2]);
 
-    /// Returns the column's place, and whether it was there already.
     #[inline(always)]
-    fn enter(&mut self, column: Column) -> (u8, bool) {
-        let hash = column[0].wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56;
-        let place = (hash as u8).min(NARROW - 1);
-        let [high, low] = std::mem::replace(&mut self.0[usize::from(place)], column);
-        (place, (high == column[0]) & (low == column[1]))
+    fn place([high, _]: Column) -> u8 {
+        let hash = high.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56;
+        (hash as u8).min(NARROW - 1)
+    }
+
+    #[inline(always)]
+    fn get(&self, place: u8) -> Column {
+        self.0.each_ref().map(|half| half[usize::from(place)])
+    }
+
+    #[inline(always)]
+    fn set(&mut self, place: u8, [high, low]: Column) {
+        self.0[0][usize::from(place)] = high;
+        self.0[1][usize::from(place)] = low;
     }
 }
 
@@ -94,7 +102,10 @@ fn pack<S: Simd>(simd: S, ends: &[&[i16]]) -> Vec<u8> {
         // Whether a column is new can't be predicted, so this writes every one and doesn't branch.
         for (tag, &[low, high]) in bytes[first..count].iter_mut().zip(columns) {
             let column = [high, low].map(u64::from_le_bytes);
-            let ((place, is_known), is_wide) = (recent.enter(column), column[1] != 0);
+            let (place, is_wide) = (Recent::place(column), column[1] != 0);
+            let known = recent.get(place);
+            let is_known = (known[0] == column[0]) & (known[1] == column[1]);
+            recent.set(place, column);
             [news[written], news[written + 1]] = [high, low];
             written += usize::from(!is_known) << usize::from(is_wide);
             *tag = select_unpredictable(is_known, place, NARROW + u8::from(is_wide));
@@ -137,10 +148,11 @@ fn unpack(bytes: &[u8], count: usize) -> Option<Vec<Column>> {
     let column = |&tag: &u8| {
         let (is_new, is_wide) = (tag >= NARROW, tag == WIDE);
         let new = [word(read), word(read + 1) * u64::from(is_wide)];
-        let column = select_unpredictable(is_new, new, recent.0[usize::from(tag)]);
         read += usize::from(is_new) + usize::from(is_wide);
-        recent.enter(column);
-        column
+        // A known column's write goes to a spare place, which saves a branch.
+        let place = Recent::place(new);
+        recent.set(select_unpredictable(is_new, place, WIDE), new);
+        recent.get(select_unpredictable(is_new, place, tag))
     };
     let columns = tags.iter().map(column).collect();
     (BUNDLE * read == news.len()).then_some(columns)

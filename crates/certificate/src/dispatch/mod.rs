@@ -200,6 +200,12 @@ fn keep_limits(
         );
         let Some(store) = device.store else { continue };
         let (store, energy) = (&day.stores[store], &mut energies[store]);
+        let after = *energy - store.drain(output.re);
+        let has_energy = (store.energy_min[period]..=store.energy_max[period]).contains(&after);
+        if has_energy & (output.norm_sqr() <= device.s_max * device.s_max) {
+            *energy = after;
+            continue;
+        }
         let [least, most] = [&store.energy_max, &store.energy_min]
             .map(|limit| store.output_for(*energy - limit[period]));
         let lawful = output.re.max(least).min(most);
