@@ -1,12 +1,13 @@
 //! Times the tracer alone: 32 supports in each of a day's periods, at both ends of the band.
 //!
 //! ```text
-//! cargo run --release -p flexgate-tracer --example supports [AREA_FOLDER...]
+//! cargo run --release -p flexgate-tracer --example supports [AREA_FOLDER | BUSES]...
 //! ```
 //!
-//! With no folders it generates twelve areas. Where a folder has a `reference.json` of true
-//! boundaries, it also reports how far the supports fall short of them. `FLEXGATE_SIMD=avx2`
-//! times that instruction set.
+//! A number generates a radial and a meshed area of that size, and no arguments twelve areas of
+//! usual sizes. Each is traced with careful tasks and with hasty ones. Where a folder has a
+//! `reference.json` of true boundaries, it also reports how far the supports fall short of them.
+//! `FLEXGATE_SIMD=avx2` times that instruction set.
 
 use std::error::Error;
 use std::f64::consts::TAU;
@@ -25,23 +26,41 @@ type Point = [f64; 2];
 type Boundary = (usize, Vec<Point>);
 
 fn main() -> Result<(), Box<dyn Error>> {
-    println!(
-        "area      buses  loops  seconds  steps a trace  unsettled  infeasible  short: mean  worst"
-    );
-    let folders: Vec<String> = std::env::args().skip(1).collect();
-    let mut totals = Vec::new();
-    for folder in folders.iter().map(Path::new) {
-        totals.push(measure(&Area::read(folder)?, &boundaries(folder)?)?);
+    let arguments: Vec<String> = std::env::args().skip(1).collect();
+    let mut areas = Vec::new();
+    for argument in &arguments {
+        let folder = Path::new(argument);
+        match argument.parse() {
+            Ok(buses) => areas.extend([generate(1, buses, false)?, generate(1, buses, true)?]),
+            Err(_) => areas.push((Area::read(folder)?, boundaries(folder)?)),
+        }
     }
-    for seed in (1..=12).filter(|_| folders.is_empty()) {
-        let mut spec = AreaSpec::new(seed, 375 + 210 * seed as usize);
-        (spec.id, spec.meshed) = (format!("seed-{seed}"), seed % 4 == 2);
-        totals.push(measure(&Area::parse(&spec.files(PERIODS))?, &[])?);
+    for seed in (1..=12).filter(|_| arguments.is_empty()) {
+        areas.push(generate(seed, 375 + 210 * seed as usize, seed % 4 == 2)?);
     }
-    let mean =
-        |part: usize| totals.iter().map(|total| total[part]).sum::<f64>() / totals.len() as f64;
-    println!("mean: {:.3} s, {:.2} steps a trace", mean(0), mean(1));
+    for (hasty, name) in [(false, "careful"), (true, "hasty")] {
+        println!(
+            "{name:9} buses  loops  seconds  steps a trace  unsettled  infeasible  short: mean  worst"
+        );
+        let mut sums = [0.0; 2];
+        for (area, boundaries) in &areas {
+            let [seconds, steps] = measure(area, boundaries, hasty)?;
+            sums = [sums[0] + seconds, sums[1] + steps];
+        }
+        let [seconds, steps] = sums.map(|sum| sum / areas.len() as f64);
+        println!("mean: {seconds:.3} s, {steps:.2} steps a trace");
+    }
     Ok(())
+}
+
+fn generate(
+    seed: u64,
+    buses: usize,
+    meshed: bool,
+) -> Result<(Area, Vec<Boundary>), Box<dyn Error>> {
+    let mut spec = AreaSpec::new(seed, buses);
+    (spec.id, spec.meshed) = (format!("seed-{seed}"), meshed);
+    Ok((Area::parse(&spec.files(PERIODS))?, Vec::new()))
 }
 
 fn boundaries(folder: &Path) -> Result<Vec<Boundary>, Box<dyn Error>> {
@@ -79,7 +98,7 @@ fn shortfall(day: &Day, boundary: &[Point], direction: Point, exchange: Point) -
 }
 
 /// Prints an area's row. Returns its seconds and its steps a trace.
-fn measure(area: &Area, boundaries: &[Boundary]) -> Result<[f64; 2], Box<dyn Error>> {
+fn measure(area: &Area, boundaries: &[Boundary], hasty: bool) -> Result<[f64; 2], Box<dyn Error>> {
     let day = area.day(&Conditions::new(area.forecast.start, PERIODS))?;
     let model = Model::new(&day);
     let (mut tracer, mut rings) = (Tracer::new(&model), vec![Ring::default(); RINGS]);
@@ -91,7 +110,10 @@ fn measure(area: &Area, boundaries: &[Boundary]) -> Result<[f64; 2], Box<dyn Err
             let directions: Vec<Point> = angles.map(|angle| [angle.cos(), angle.sin()]).collect();
             let tasks: Vec<Task> = directions
                 .iter()
-                .map(|&direction| Task::new(period, Goal::Support(direction)))
+                .map(|&direction| Task {
+                    hasty,
+                    ..Task::new(period, Goal::Support(direction))
+                })
                 .collect();
             let start = Instant::now();
             let witnesses = tracer.trace(ring, &tasks);

@@ -19,9 +19,9 @@ const SLOW_SHARE: f32 = 0.7;
 /// The curvature added to every position. A slow lane adds three times as much each iteration.
 const DAMPING: f32 = 0.04;
 /// The damping of a lane whose gap is the size of the region. It goes with the gap's square root.
-const FAR_DAMPING: f32 = 1.0;
+const FAR_DAMPING: f32 = 2.0;
 /// The multiple of its gap that a hasty lane is allowed at first. Its age squared is added.
-const HASTY_GAP: f32 = 2.0;
+const HASTY_GAP: f32 = 2.5;
 /// The devices' μ at a cold start, and the share of it that each calm iteration keeps.
 const COLD_BARRIER: f32 = 0.25;
 const COOLING: f32 = 0.3;
@@ -32,7 +32,7 @@ const MOST_RETREATS: u32 = 10;
 // An evaluation moves the squared voltages by what the last step failed to predict.
 /// Beyond this, the evaluation is too inexact to be judged.
 const EXACT_MOVE: f32 = 4e-3;
-const HASTY_MOVE: f32 = 0.01;
+const HASTY_MOVE: f32 = 0.02;
 /// Beyond this, or with a limit this far past its aim, an iteration is not calm.
 const CALM_MOVE: f32 = 0.02;
 const CALM_EXCESS: f32 = 0.1;
@@ -81,6 +81,8 @@ pub struct Course {
     retreats: u32,
     /// Extra damping, which rises with the error of a step and then fades.
     caution: f32,
+    /// The square root of the last gap, as a share of the region's size.
+    far_off: f32,
     /// Whether it started warm, and so may try again cold.
     may_restart: bool,
     /// Whether the last iterate was good enough but for some broken limits.
@@ -106,6 +108,7 @@ impl Course {
             waits: 0,
             retreats: 0,
             caution: 0.0,
+            far_off: 0.0,
             may_restart: warm,
             awaits_mend: false,
             allowed_gap: 0.0,
@@ -123,8 +126,7 @@ impl Course {
         let (gap, exchange) = (report.gap.0[lane], report.exchange.lane(lane));
         let sound = gap.is_finite() && exchange.is_finite();
         self.caution = (0.7 * self.caution).max((20.0 * (moved - CALM_MOVE)).min(2.0));
-        let far_off = (gap / self.plan.size).min(1.0).sqrt();
-        self.caution = self.caution.max(FAR_DAMPING * far_off);
+        self.far_off = (gap / self.plan.size).min(1.0).sqrt();
         if sound && (excess > WILD_EXCESS || moved > WILD_MOVE) && self.retreats < MOST_RETREATS {
             self.retreats += 1;
             return Decision::Retreat;
@@ -153,7 +155,7 @@ impl Course {
         let status = match (found, feasible) {
             (true, _) => Status::Found,
             // A quick lane needs no answer to fall back on.
-            (false, true) if stuck || self.age > SLOW_AGE || self.caution > DAMPING => {
+            (false, true) if stuck || self.age > SLOW_AGE || self.caution > 0.0 => {
                 Status::Unsettled
             }
             (false, false) if stuck && sound && has_nothing => Status::Infeasible,
@@ -212,6 +214,7 @@ impl Course {
     }
 
     pub fn damping(&self) -> f32 {
-        DAMPING * (1 + 3 * self.age.saturating_sub(SLOW_AGE)) as f32 + self.caution
+        DAMPING * (1 + 3 * self.age.saturating_sub(SLOW_AGE)) as f32
+            + self.caution.max(FAR_DAMPING * self.far_off)
     }
 }

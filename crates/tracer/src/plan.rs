@@ -10,6 +10,8 @@ use crate::{Goal, Task};
 
 /// How far beyond its margin a witness aims, in units of `g`. It may end anywhere in between.
 const AIM: f32 = 7e-4;
+/// A hasty lane need not step until it is within its aim, so it can afford a closer one.
+const MENDED_AIM: f32 = 2e-4;
 /// The barriers' μ. The devices' costs about that share of their ranges.
 const DEVICE_BARRIER: f32 = 2e-4;
 const LIMIT_BARRIER: f32 = 5e-5;
@@ -62,7 +64,10 @@ impl Plan {
     /// For a task whose goal has a boundary to reach.
     pub fn new(task: &Task, size: f32) -> Self {
         let ease = if task.rough { ROUGH } else { 1.0 };
-        let aim = AIM * ease.sqrt();
+        let aim = match task.hasty && !task.rough {
+            true => MENDED_AIM,
+            false => AIM * ease.sqrt(),
+        };
         Self {
             period: task.period,
             goal: task.goal,

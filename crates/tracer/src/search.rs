@@ -21,10 +21,10 @@ use crate::walk::{SetAside, Walker};
 use crate::{LANES, Task};
 
 /// A first sweep that moves a squared voltage by more than this started too far off to be used.
-const STALE: f32 = 0.02;
+const STALE: f32 = 0.035;
 
 /// The share of what a mend takes from the goal that counts as lost. The optimum must give up some too.
-const MEND_COST: f32 = 1.0;
+const MEND_COST: f32 = 0.5;
 
 /// Working space, which holds nothing of value between solves.
 pub struct Search<'a> {
@@ -161,8 +161,10 @@ impl<'a> Search<'a> {
             let tolerance = tolerance.load(simd);
             let mended = self.mender.plan(self.model, &self.devices, &path.positions, &self.limits, tolerance);
             let mut report = *report;
-            let cost = self.cells[0].price.load(simd).dot(mended.change);
-            report.gap.accumulate(cost.abs() * MEND_COST);
+            let (price, exchange) = (self.cells[0].price.load(simd), self.exchange.load(simd));
+            let strayed = self.goals.gap(simd, exchange + mended.change, price) - self.goals.gap(simd, exchange, price);
+            let cost = price.dot(mended.change).abs();
+            report.gap.accumulate(cost.mul_add(MEND_COST, strayed));
             report.exchange.accumulate(mended.change);
             report.limits.excess.store(tolerance.mul_add(0.9, mended.left));
             report.limits.slack.store(self.limits.aim.slack_within(tolerance));

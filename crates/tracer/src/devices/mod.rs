@@ -19,7 +19,8 @@ pub use powers::{Powers, Reader, Supply};
 
 /// Draws every unit towards the middle of its range. Behind a full transformer the price is about
 /// zero, and devices would otherwise work against each other, which the proof pays for.
-const SPRING: f32 = 0.012;
+const SPRING: f32 = 0.006;
+const ROUGH_SPRING: f32 = 0.012;
 
 /// Which limits a unit has in any lane.
 #[derive(Clone, Copy, PartialEq)]
@@ -117,6 +118,8 @@ impl Devices {
         costs.weight = F32s(tasks.map(|task| {
             if task.store_pull.is_some() {
                 0.0
+            } else if task.rough {
+                ROUGH_SPRING
             } else {
                 SPRING
             }

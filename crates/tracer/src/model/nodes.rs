@@ -11,6 +11,9 @@ use super::narrow;
 /// The share of a line's limit that may be given up to save judging its ends one by one.
 const NEGLIGIBLE: f64 = 3e-4;
 
+/// The usual limits of voltage are a tenth either way.
+const USUAL_RANGE: f64 = 0.2;
+
 /// Nodes `0..core` are the interface and the loops. Every later one hangs from an earlier one.
 pub struct Nodes {
     pub nodes: Vec<Node>,
@@ -30,6 +33,8 @@ pub struct Node {
     pub shunt: Complex32,
     /// The bus's squared voltage over `w`.
     pub ratio: f32,
+    /// From its floor to its ceiling, in per unit, but no more than is usual.
+    pub voltage_range: f32,
     /// The impedance of the shortest path from the interface.
     pub distance: f32,
     /// In the core, the last of that path's lines.
@@ -107,6 +112,8 @@ impl Nodes {
             .iter()
             .map(|&bus| Node {
                 bus,
+                voltage_range: (network.buses[bus].v_max - network.buses[bus].v_min)
+                    .min(USUAL_RANGE) as f32,
                 ..Node::default()
             })
             .collect();

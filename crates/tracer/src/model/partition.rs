@@ -9,10 +9,11 @@ use super::nodes::Nodes;
 /// The most voltage, per unit, that may drop within a section below its top line, where a hundredth of
 /// the area's flexibility lies beyond. One price costs in step with the devices that share it, so a
 /// drop weighs by a power of that share: large devices get prices of their own, and small ones few.
-const MOST_SWING: f32 = 0.005;
+const MOST_SWING: f32 = 0.007;
 const WEIGHT_POWER: f32 = 0.75;
-/// However small the devices, the step must see roughly the right voltage.
-const LEAST_WEIGHT: f32 = 0.1;
+/// However small the devices, no more than this share of a bus's range of voltage may drop. A section
+/// has one voltage limit, so the search cycles if its buses can meet floors and ceilings at once.
+const MOST_OF_RANGE: f32 = 0.15;
 /// A loaded line must carry this share of the flexibility that its section's top line does.
 const LEAST_SHARE: f32 = 0.7;
 /// The fixed load and the flexibility between it and the top may be these shares of its rating.
@@ -84,8 +85,9 @@ pub fn partition(nodes: &Nodes, children: &[Vec<usize>], bounds: &Bounds) -> Vec
                 && whole - below.flexibility <= MOST_FLEXIBLE_BETWEEN * below.rating;
             let percent =
                 100.0 * bounds.flexibility[child] / bounds.whole_flexibility.max(f32::MIN_POSITIVE);
-            let weight = percent.powf(WEIGHT_POWER).max(LEAST_WEIGHT);
+            let weight = percent.powf(WEIGHT_POWER);
             swing(child) * weight <= MOST_SWING
+                && swing(child) <= MOST_OF_RANGE * nodes.nodes[child].voltage_range
                 && alike
                 && below.flexibility >= whole * if as_strong { LEAST_SHARE } else { 0.99 }
         };

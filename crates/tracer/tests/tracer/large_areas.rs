@@ -1,17 +1,11 @@
 //! Generated areas, large enough for sections of many buses, walked along a day.
 
-use flexgate_tracer::{LANES, Model, Ring, Seed, Status, Task, Tracer};
-use grid::{Area, Conditions, Day};
+use flexgate_tracer::{Goal, LANES, Model, Ring, Seed, Status, Task, Tracer};
 use synthetic::AreaSpec;
 
-use crate::{assert_sound, compass, complex, diameter, direction, support, trace_cold};
-
-fn congested(seed: u64, buses: usize, meshed: bool) -> Day {
-    let mut spec = AreaSpec::new(seed, buses);
-    (spec.meshed, spec.congestion) = (meshed, 0.95);
-    let area = Area::parse(&spec.files(96)).unwrap();
-    area.day(&Conditions::new(area.forecast.start, 96)).unwrap()
-}
+use crate::{
+    assert_sound, compass, complex, congested, diameter, direction, generated, support, trace_cold,
+};
 
 #[test]
 fn a_ring_walks_the_day_in_a_few_steps_a_period() {
@@ -48,28 +42,37 @@ fn devices_that_could_collapse_the_network_still_give_witnesses() {
 }
 
 #[test]
-fn hasty_lanes_take_fewer_steps_and_break_limits_only_a_little() {
-    let day = congested(7, 800, false);
+fn long_streets_of_small_devices_still_settle() {
+    // Each street is so small a part of this area that one price would do for all of it.
+    let day = generated(&AreaSpec::new(1, 12_000));
     let model = Model::new(&day);
-    let [careful, hasty] = [false, true].map(|hasty| {
-        let (mut tracer, mut ring) = (Tracer::new(&model), Ring::default());
-        for period in 0..day.periods {
-            // One lane jumps to the opposite side each period, as when a witness is moved.
-            let mut tasks: Vec<Task> = compass(period)
-                .into_iter()
-                .map(|task| Task { hasty, ..task })
-                .collect();
-            tasks[0].goal = tasks[period % 2 * LANES / 2].goal;
-            assert!(
-                tracer
-                    .trace(&mut ring, &tasks)
-                    .iter()
-                    .all(|witness| witness.slack > -0.05)
-            );
-        }
-        tracer.steps()
-    });
-    assert!(10 * hasty < 9 * careful, "{hasty} steps for {careful}");
+    let (mut tracer, mut ring) = (Tracer::new(&model), Ring::default());
+    for period in 0..4 {
+        let witnesses = tracer.trace(&mut ring, &compass(period));
+        assert!(
+            witnesses.iter().all(|it| it.status == Status::Found),
+            "period {period}"
+        );
+    }
+}
+
+#[test]
+fn lanes_in_different_periods_find_what_each_would_alone() {
+    let day = congested(13, 301, true);
+    let task = |lane: usize| Task {
+        one_dispatch: true,
+        ..Task::new(6 * lane, Goal::Support(direction(lane)))
+    };
+    let together = trace_cold(&day, &(0..LANES).map(task).collect::<Vec<_>>());
+    for (lane, witness) in together.iter().enumerate() {
+        assert_sound(&day, 6 * lane, witness);
+        let alone = &trace_cold(&day, &[task(lane)])[0];
+        let lead = complex(alone.exchange) - complex(witness.exchange);
+        assert!(
+            support(direction(lane), lead).abs() < 1e-3 * diameter(&together),
+            "lane {lane}"
+        );
+    }
 }
 
 #[test]

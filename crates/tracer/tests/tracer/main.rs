@@ -1,5 +1,6 @@
 //! The tracer as its callers see it. Every witness is checked by a power flow that it doesn't share.
 
+mod haste;
 mod known_answers;
 mod large_areas;
 mod random_areas;
@@ -7,7 +8,8 @@ mod random_areas;
 use std::f64::consts::TAU;
 
 use flexgate_tracer::{End, Goal, LANES, Model, Ring, Status, Task, Tracer, Witness};
-use grid::{Complex, Day};
+use grid::{Area, Complex, Conditions, Day};
+use synthetic::AreaSpec;
 
 fn complex([p, q]: [f64; 2]) -> Complex {
     Complex::new(p, q)
@@ -27,6 +29,17 @@ fn compass(period: usize) -> Vec<Task<'static>> {
     (0..LANES)
         .map(|lane| Task::new(period, Goal::Support(direction(lane))))
         .collect()
+}
+
+fn congested(seed: u64, buses: usize, meshed: bool) -> Day {
+    let mut spec = AreaSpec::new(seed, buses);
+    (spec.meshed, spec.congestion) = (meshed, 0.95);
+    generated(&spec)
+}
+
+fn generated(spec: &AreaSpec) -> Day {
+    let area = Area::parse(&spec.files(96)).unwrap();
+    area.day(&Conditions::new(area.forecast.start, 96)).unwrap()
 }
 
 fn trace_cold(day: &Day, tasks: &[Task]) -> Vec<Witness> {
@@ -51,6 +64,13 @@ fn outputs(end: &End) -> Vec<Complex> {
 /// exchanges that it claims.
 #[track_caller]
 fn assert_sound(day: &Day, period: usize, witness: &Witness) {
+    assert_sound_to([1e-3, 0.0], day, period, witness);
+}
+
+/// [`assert_sound`], with the exchanges allowed an `error` as a share of the devices' power, and
+/// the limits an `excess`.
+#[track_caller]
+fn assert_sound_to([error, excess]: [f64; 2], day: &Day, period: usize, witness: &Witness) {
     let place = format!("{}, period {period}", day.area);
     assert_ne!(witness.status, Status::Infeasible, "{place}");
     let figures = day.period(period);
@@ -79,9 +99,9 @@ fn assert_sound(day: &Day, period: usize, witness: &Witness) {
             .solve(&day.injections(&figures, &outputs), voltage, &mut voltages)
             .expect(&place);
         let worst = day.network.worst_limit(&voltages);
-        assert!(worst.amount < 0.0, "{place}: {worst:?}");
+        assert!(worst.amount < excess, "{place}: {worst:?}");
         assert!(
-            (exchange - complex(end.exchange)).norm() < 1e-3 * size,
+            (exchange - complex(end.exchange)).norm() < error * size,
             "{place}: {exchange} for {:?}",
             end.exchange
         );
