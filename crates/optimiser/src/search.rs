@@ -18,7 +18,8 @@ const MOST_STEPS: usize = 70;
 /// After this many steps it looks for a proof every few steps, whatever the gap.
 const PATIENT_STEPS: usize = 36;
 const STEPS_A_LATE_PROOF: usize = 6;
-const MOST_PROOFS: usize = 8;
+/// The fewest steps before each attempt at a proof.
+const STEPS_BEFORE_PROOFS: [usize; 9] = [1, 2, 2, 3, 4, 5, 6, 7, 8];
 
 /// The share of the possible savings that may be left unproven.
 const SAVINGS_LEFT: f64 = 1e-3;
@@ -76,7 +77,7 @@ impl Search {
         self.bound = floor;
         let [mut multiple, least_multiple] = GAP_MULTIPLES;
         let mut wanted_gap = multiple * self.allowance(self.cost_on_plan);
-        for proofs in 0..MOST_PROOFS {
+        for (proofs, fewest) in STEPS_BEFORE_PROOFS.into_iter().enumerate() {
             let mut can_go_on = true;
             for taken in 1.. {
                 can_go_on = joint.steps < MOST_STEPS && !should_stop();
@@ -96,7 +97,7 @@ impl Search {
                 let is_overdue = joint.steps >= PATIENT_STEPS && taken >= STEPS_A_LATE_PROOF;
                 let is_hopeful = proofs == 0 && joint.is_loosely_coupled();
                 let enough = wanted_gap * if is_hopeful { HOPEFUL_MULTIPLE } else { 1.0 };
-                if (gap <= enough && taken > proofs.min(1)) || is_overdue {
+                if (gap <= enough && taken >= fewest) || is_overdue {
                     break;
                 }
             }
