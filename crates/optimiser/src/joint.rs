@@ -22,6 +22,9 @@ const COUPLED_AREAS: f64 = 250.0;
 const SITE_GIVE: f64 = 1e-3;
 /// The areas' damping: at first, at least and at most. More of it takes fewer rounds but more steps.
 const DAMPINGS: [f64; 3] = [1e-3, 1e-5, 3e-2];
+/// Where the grid is concave, areas swing from step to step unless they are damped this much.
+const CONCAVE_DAMPING: f64 = 3e-3;
+const DAMPING_CHANGES: [f64; 2] = [0.3, 3.0];
 const WANTED_ROUNDS: f64 = 6.0;
 /// The most rounds in one search, at first and at last. The next step mends what a short one leaves.
 const MOST_ROUNDS: [usize; 2] = [10, 60];
@@ -106,13 +109,7 @@ impl<'a> Joint<'a> {
         self.barrier = total(&of_areas).plus(of_grid).target(wanted_gap);
         self.aim_corrector(&of_areas, &of_periods);
 
-        // Where the grid is concave, areas swing from step to step unless they are damped too.
-        let change = if self.periods.iter().any(|period| period.grid.is_concave()) {
-            3.0
-        } else {
-            ((self.rounds - rounds_before) as f64 / WANTED_ROUNDS).clamp(0.3, 3.0)
-        };
-        self.damping = (self.damping * change).clamp(DAMPINGS[1], DAMPINGS[2]);
+        self.adapt_damping(self.rounds - rounds_before);
         self.steps += 1;
         self.advance().after
     }
@@ -234,6 +231,16 @@ impl<'a> Joint<'a> {
             },
         );
         self.reconcile(self.coupling_error);
+    }
+
+    /// Follows the rounds that a step took.
+    fn adapt_damping(&mut self, rounds: usize) {
+        let [slowest, fastest] = DAMPING_CHANGES;
+        let mut damping = self.damping * (rounds as f64 / WANTED_ROUNDS).clamp(slowest, fastest);
+        if self.periods.iter().any(|period| period.grid.is_concave()) {
+            damping = damping.max((fastest * self.damping).min(CONCAVE_DAMPING));
+        }
+        self.damping = damping.clamp(DAMPINGS[1], DAMPINGS[2]);
     }
 
     /// Steps along the corrector.
