@@ -26,6 +26,8 @@ const SANE_SQUARES: [f32; 2] = [0.0625, 4.0];
 pub struct Flows {
     /// For each row, F and l.
     pub rows: Vec<(C32s, F32s)>,
+    /// Each row's bus's squared voltage, and then the interface's.
+    pub squares: Vec<F32s>,
     pub mesh: MeshFlows,
     /// The largest squared voltage in any flow of this period.
     pub highest: f32,
@@ -46,6 +48,7 @@ impl Flows {
         self.fixed.push(Complex32::ZERO);
         let sites = model.sites.iter().max().map_or(0, |&last| last as usize);
         fit(&mut self.injected, sites + 1);
+        fit(&mut self.squares, model.rows.len() + 1);
         fit(&mut self.rows, model.blocks() * LANES);
         refill(&mut self.largest, devices.div_ceil(AT_ONCE));
         self.highest = 0.0;
@@ -66,37 +69,36 @@ impl Flows {
         totals.into_iter().zip(&self.fixed).map(bound).collect()
     }
 
-    /// Solves up to [`AT_ONCE`] dispatches. `squares` gets each row's bus's squared voltage, then
-    /// the interface's. Fails with the place of a dispatch that has no solution.
+    /// Solves up to [`AT_ONCE`] dispatches. Fails with the place of a dispatch that has no solution.
     #[inline(always)]
     pub fn solve<S: Simd>(
         &mut self,
         simd: S,
         model: &Model,
         dispatches: &[Dispatch],
-        squares: &mut [F32s],
     ) -> Result<(), usize> {
         self.inject(simd, model, dispatches);
         let band = model.day.band.map(|voltage| (voltage * voltage) as f32);
-        squares.fill(F32s(std::array::from_fn(|lane| band[lane % 2])));
+        self.squares
+            .fill(F32s(std::array::from_fn(|lane| band[lane % 2])));
         self.mesh.clear(&model.mesh);
         refill(&mut self.sums, model.slots);
         for _ in 0..MOST_ROUNDS {
-            self.up(simd, model, 0..model.hanging, squares);
+            self.up(simd, model, 0..model.hanging);
             if !model.mesh.buses.is_empty() {
                 for &bus in &model.mesh.buses {
                     let injection = self.injection(simd, model, bus);
                     self.sums[bus].accumulate(injection);
                 }
-                let square = squares[model.divisor(model.hanging)].load(simd);
+                let square = self.squares[model.divisor(model.hanging)].load(simd);
                 self.mesh.solve(simd, &model.mesh, square, &mut self.sums);
             }
-            self.up(simd, model, model.hanging..model.rows.len(), squares);
-            if !self.down(simd, &model.rows, squares) {
+            self.up(simd, model, model.hanging..model.rows.len());
+            if !self.down(simd, &model.rows) {
                 break;
             }
         }
-        let inverse = F32::splat(simd, 1.0) / squares[model.divisor(model.hanging)].load(simd);
+        let inverse = F32::splat(simd, 1.0) / self.squares[model.divisor(model.hanging)].load(simd);
         let terminals = self.mesh.terminals(simd, &model.mesh);
         for (row, &flow) in self.rows[model.rows.len()..].iter_mut().zip(terminals) {
             *row = (
@@ -104,7 +106,7 @@ impl Flows {
                 (dot(flow.load(simd), flow.load(simd)) * inverse).into(),
             );
         }
-        self.check(simd, squares)
+        self.check(simd)
     }
 
     #[inline(always)]
@@ -133,17 +135,11 @@ impl Flows {
     }
 
     #[inline(always)]
-    fn up<S: Simd>(
-        &mut self,
-        simd: S,
-        model: &Model,
-        rows: std::ops::Range<usize>,
-        squares: &[F32s],
-    ) {
+    fn up<S: Simd>(&mut self, simd: S, model: &Model, rows: std::ops::Range<usize>) {
         for (index, row) in rows.clone().zip(&model.rows[rows]) {
             let below = std::mem::take(&mut self.sums[row.slot as usize]).load(simd);
             let flow = below + self.injection(simd, model, row.source as usize);
-            let inverse = F32::splat(simd, 1.0) / squares[row.divisor as usize].load(simd);
+            let inverse = F32::splat(simd, 1.0) / self.squares[row.divisor as usize].load(simd);
             let loss = dot(flow, flow) * inverse;
             self.rows[index] = (flow.into(), loss.into());
             let sum = &mut self.sums[row.onto as usize];
@@ -154,23 +150,23 @@ impl Flows {
 
     /// Returns whether any squared voltage is still moving.
     #[inline(always)]
-    fn down<S: Simd>(&self, simd: S, rows: &[Row], squares: &mut [F32s]) -> bool {
+    fn down<S: Simd>(&mut self, simd: S, rows: &[Row]) -> bool {
         let mut change = F32::splat(simd, 0.0);
         for (index, (row, (flow, loss))) in rows.iter().zip(&self.rows).enumerate().rev() {
             let step = add_real_part(flow.load(simd), row.rise.value, loss.load(simd) * row.bow);
-            let square = squares[row.parent as usize].load(simd) + step;
-            change = change.max((square - squares[index].load(simd)).abs());
-            squares[index].store(square);
+            let square = self.squares[row.parent as usize].load(simd) + step;
+            change = change.max((square - self.squares[index].load(simd)).abs());
+            self.squares[index].store(square);
         }
         change.simd_gt(SETTLED).any_true()
     }
 
     /// Any flow that isn't a number reaches some squared voltage, and fails here.
     #[inline(always)]
-    fn check<S: Simd>(&mut self, simd: S, squares: &[F32s]) -> Result<(), usize> {
+    fn check<S: Simd>(&mut self, simd: S) -> Result<(), usize> {
         let mut highest = F32::splat(simd, self.highest);
         let mut is_sane = highest.simd_eq(highest);
-        for square in squares {
+        for square in &self.squares {
             let square = square.load(simd);
             is_sane &= square.simd_ge(SANE_SQUARES[0]) & square.simd_le(SANE_SQUARES[1]);
             highest = highest.max(square);

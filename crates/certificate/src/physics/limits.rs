@@ -97,8 +97,8 @@ struct Group {
 pub struct Judge<'a> {
     lanes: &'a Lanes,
     reaches: &'a [F32s],
-    /// The most that any blend lowers any squared voltage.
-    room: f32,
+    /// The most that any blend lowers, and raises, any squared voltage.
+    rooms: [f32; 2],
     groups: Vec<Group>,
     /// The centre and the poles.
     hubs: Vec<usize>,
@@ -143,7 +143,7 @@ impl<'a> Judge<'a> {
         Self {
             lanes,
             reaches,
-            room: reach.most(lanes, &reach.strays(0)),
+            rooms: [0, 1].map(|way| reach.most(lanes, &reach.strays(way))),
             groups,
             hubs: poles.map(|edge| edge.ends[1]).chain([CENTRE]).collect(),
             excesses: padding.clone(),
@@ -153,13 +153,13 @@ impl<'a> Judge<'a> {
         }
     }
 
-    /// Judges every limit. Fails with one at which the centre has no room. The vectors are working space.
+    /// Judges every limit. Fails with one at which the centre has no room. `paths` is working space.
     #[inline(always)]
     pub fn run<S: Simd>(
         mut self,
         simd: S,
         (scene, spread): (Scene, &Spread),
-        [falls, rises]: &mut [Vec<F32s>; 2],
+        paths: &mut [Vec<F32s>; 2],
     ) -> Result<(), Limit> {
         let (model, groups) = (scene.model, self.groups.len());
         let of_witnesses = spread.excesses.chunks_exact(self.excesses.len());
@@ -169,38 +169,39 @@ impl<'a> Judge<'a> {
             self.judge(simd, Limit::Current(gauge.branch), added, gauge.per_square);
         }
 
-        refill(falls, model.slots * groups);
-        refill(rises, model.slots * groups);
-        let [fall, rise] = scene.shifts();
-        let steps = spread.steps.chunks_exact(groups).take(model.rows.len());
-        for (index, (row, steps)) in model.rows.iter().zip(steps).enumerate().rev() {
-            let Some((bus, [lower, upper])) = row.bus else {
-                continue;
-            };
+        for path in &mut *paths {
+            refill(path, model.slots * groups);
+        }
+        let shifts = scene.shifts();
+        let steps = spread.steps.chunks_exact(groups);
+        for (stretch, (rows, steps)) in model.stretches.iter().zip(steps).enumerate().rev() {
+            let row = &model.rows[rows.end - 1];
             let [own, above] = [row.slot, row.onto].map(|slot| slot as usize * groups);
-            if own != above {
-                falls.copy_within(above..above + groups, own);
-                rises.copy_within(above..above + groups, own);
-            }
-            let (falls, rises) = (&mut falls[own..][..groups], &mut rises[own..][..groups]);
             // Backwards, so that memory is read in one descending run.
-            for ((fall, rise), step) in falls.iter_mut().zip(&mut *rises).zip(steps).rev() {
-                let step = step.load(simd);
-                fall.accumulate(step[0]);
-                rise.accumulate(step[1]);
-            }
-            let mut least = F32::splat(simd, f32::MAX);
-            for (group, excess) in self.excesses.iter_mut().enumerate() {
-                let [low, high] = scene.witnesses.squares(simd, index, group);
-                excess.store(high - (upper - rise));
-                least = least.min(low);
-            }
-            self.judge(simd, Limit::HighVoltage(bus as usize), rises, 0.0);
-            if least.simd_le(lower + self.room).any_true() {
-                for (group, excess) in self.excesses.iter_mut().enumerate() {
-                    excess.store(-scene.witnesses.squares(simd, index, group)[0] + (lower + fall));
+            for (group, step) in steps.iter().enumerate().rev() {
+                for (path, step) in paths.iter_mut().zip(step.load(simd)) {
+                    let sum = path[above + group].load(simd) + step;
+                    path[own + group].store(sum);
                 }
-                self.judge(simd, Limit::LowVoltage(bus as usize), falls, 0.0);
+            }
+            let [low, high] = scene.witnesses.tightest[stretch].map(|bus| bus as usize);
+            for (side, limit) in [Limit::LowVoltage(low), Limit::HighVoltage(high)]
+                .into_iter()
+                .enumerate()
+            {
+                let mut highest = F32::splat(simd, f32::MIN);
+                let own_excesses = scene
+                    .witnesses
+                    .excesses(stretch, side)
+                    .iter()
+                    .zip(&self.padding);
+                for (excess, (own, padding)) in self.excesses.iter_mut().zip(own_excesses) {
+                    excess.store(own.load(simd) + shifts[side]);
+                    highest = highest.max(excess.load(simd) + padding.load(simd));
+                }
+                if highest.simd_ge(-self.rooms[side]).any_true() {
+                    self.judge(simd, limit, &paths[side][own..][..groups], 0.0);
+                }
             }
         }
         self.broken.map_or(Ok(()), |(_, limit)| Err(limit))

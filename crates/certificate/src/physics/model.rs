@@ -11,6 +11,8 @@
 //! For a branch of a tree, F is the conjugate of the power that enters it from below, and l its
 //! squared current. Loops add the rows that `mesh` describes.
 
+use std::ops::Range;
+
 use grid::{Complex, Day};
 use num_complex::Complex32;
 
@@ -27,6 +29,8 @@ use super::{Unproven, narrow};
 pub const FORMULA_ROUNDING: f32 = 64.0 * UNIT as f32;
 /// A network whose sweeps may round by more than this share is refused.
 const MOST_ROUNDING: f32 = 0.1;
+/// The most impedance within a stretch, as a share of that from its top to the interface.
+const STRETCH_SHARE: f32 = 0.5;
 
 /// A day's network, ready for proofs. Build it once and share it between threads.
 #[derive(Clone, Debug)]
@@ -34,6 +38,9 @@ pub struct Model<'a> {
     pub(super) day: &'a Day,
     /// Whole blocks. The last is the interface's.
     pub(super) rows: Vec<Row>,
+    /// The rows that have a bus, in runs whose voltage limits are judged as one. Each row of a run
+    /// is the only child of the next, so they have much the same voltage.
+    pub(super) stretches: Vec<Range<usize>>,
     /// The rows before this one hang from the core, and so come before the mesh.
     pub(super) hanging: usize,
     pub(super) mesh: Mesh,
@@ -67,8 +74,10 @@ pub struct Row {
     pub bow: f32,
     /// How much it and its parent's sum may round its F and its loss, as a share of them.
     pub slack: f32,
-    /// Its bus, with the limits on that bus's w.
+    /// Its bus, with the limits on that bus's w. A row that pads a block has none.
     pub bus: Option<(u32, [f32; 2])>,
+    /// Its index in [`Model::stretches`].
+    pub stretch: u32,
 }
 
 /// A coefficient within two units of rounding of its exact value, and a bound on its size.
@@ -181,6 +190,7 @@ impl<'a> Model<'a> {
         let leak = |(bus, leak): (usize, &Disc)| (leak.most() * f64::from(bus > 0)) as f32;
         Ok(Self {
             day,
+            stretches: stretches(&mut rows),
             rows,
             hanging,
             mesh,
@@ -232,6 +242,32 @@ fn path_rounding(rows: &[Row]) -> f32 {
         above[index] = above[row.parent as usize] + row.slack + 8.0 * UNIT as f32;
     }
     2.0 * above.into_iter().fold(0.0, f32::max)
+}
+
+fn stretches(rows: &mut [Row]) -> Vec<Range<usize>> {
+    // For each row, its number of children and twice the impedance from it to the interface.
+    let (mut children, mut depths) = (vec![0; rows.len() + 1], vec![0.0; rows.len() + 1]);
+    for (index, row) in rows.iter().enumerate().rev() {
+        children[row.parent as usize] += 1;
+        depths[index] = depths[row.parent as usize] + row.rise.size * row.forward.size;
+    }
+    let mut stretches: Vec<Range<usize>> = Vec::new();
+    // A child that shares its parent's slot hangs from the core, and is in the row before it if alone.
+    let mut last_slots = None;
+    for (index, row) in rows
+        .iter_mut()
+        .enumerate()
+        .filter(|(_, row)| row.bus.is_some())
+    {
+        let is_chained = children[index] == 1 && last_slots == Some([row.slot; 2]);
+        let is_short = |first: usize| depths[first] <= (1.0 + STRETCH_SHARE) * depths[index];
+        match stretches.last_mut() {
+            Some(stretch) if is_chained && is_short(stretch.start) => stretch.end += 1,
+            _ => stretches.push(index..index + 1),
+        }
+        (row.stretch, last_slots) = (stretches.len() as u32 - 1, Some([row.slot, row.onto]));
+    }
+    stretches
 }
 
 fn sites(day: &Day) -> Vec<u32> {

@@ -57,7 +57,7 @@ impl Weights {
 
 #[derive(Clone, Debug, Default)]
 pub struct Spread {
-    /// For each row, and each group.
+    /// For each stretch, and each group.
     pub steps: Vec<Step>,
     /// The gauges that the tube alone doesn't clear.
     pub watched: Vec<Gauge>,
@@ -71,6 +71,8 @@ pub struct Spread {
     sums: Vec<Sum>,
     /// For each row of a block, and each group.
     residuals: Vec<Residual>,
+    /// For each group, the step of the stretch at hand so far.
+    climbed: Vec<[F32s; 2]>,
     /// For the groups that have more than edges.
     weights: Vec<Weights>,
     groups: usize,
@@ -93,7 +95,8 @@ impl Spread {
         let is_watched = |gauge: &&Gauge| scene.could_bind(gauge);
         self.watched.extend(model.gauges.iter().filter(is_watched));
         let of_vertices = scene.witnesses.count.div_ceil(LANES);
-        fit(&mut self.steps, model.rows.len() * groups);
+        fit(&mut self.steps, model.stretches.len() * groups);
+        fit(&mut self.climbed, groups);
         fit(&mut self.readings, self.watched.len() * groups);
         fit(&mut self.excesses, self.watched.len() * of_vertices);
         fit(&mut self.sums, model.slots * groups);
@@ -157,9 +160,28 @@ impl Spread {
                     *reading = sum.reading(simd, &self.watched[place], &gain, residual);
                 }
             }
-            let steps = &mut self.steps[index * groups..][..groups];
-            for ((sum, residual), step) in sums.iter_mut().zip(residuals).zip(steps) {
-                *step = sum.advance(simd, &row, gain.per_flow, residual);
+            let (stretch, climbed) = (
+                &model.stretches[row.stretch as usize],
+                &mut self.climbed[..groups],
+            );
+            if index == stretch.start {
+                climbed.fill(Default::default());
+            }
+            for ((sum, residual), climbed) in sums.iter_mut().zip(residuals).zip(&mut *climbed) {
+                for (most, step) in
+                    climbed
+                        .iter_mut()
+                        .zip(sum.advance(simd, &row, gain.per_flow, residual))
+                {
+                    most.store(most.load(simd).max(0.0) + step);
+                }
+            }
+            if index + 1 < stretch.end {
+                continue;
+            }
+            let steps = &mut self.steps[row.stretch as usize * groups..];
+            for ((sum, climbed), step) in sums.iter_mut().zip(&*climbed).zip(steps) {
+                *step = sum.climb(simd, climbed);
             }
             if let Ok([sums, parents]) = self
                 .sums

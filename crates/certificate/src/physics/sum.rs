@@ -50,7 +50,8 @@ impl Sum {
         *other = Self::default();
     }
 
-    /// Turns the sum at a row into what that row adds to its parent's.
+    /// Turns the sum at a row into what that row adds to its parent's, apart from the strays.
+    /// Returns the most that the row's squared voltage falls, and rises, against its parent's.
     #[inline(always)]
     pub fn advance<S: Simd>(
         &mut self,
@@ -58,7 +59,7 @@ impl Sum {
         row: &Row,
         per_flow: f32,
         residual: &Residual,
-    ) -> Step {
+    ) -> [F32<S>; 2] {
         let (flow, radius, size) = (
             self.centre.load(simd),
             self.radius.load(simd),
@@ -69,10 +70,6 @@ impl Sum {
 
         let step = add_real_part(flow, row.rise.value, loss * row.bow);
         let step_radius = fused(radius, row.rise.size, loss_radius * row.bow.abs());
-        let steps = [step_radius - step, step_radius + step];
-        for (stray, step) in self.strays.iter_mut().zip(steps) {
-            stray.store((stray.load(simd) + step).max(0.0));
-        }
 
         let lost = C32::new(loss * row.loss.value.re, loss * row.loss.value.im);
         self.centre
@@ -80,7 +77,17 @@ impl Sum {
         (self.radius).store(fused(radius, row.forward.size, loss_radius * row.loss.size));
         let lost_size = (loss.abs() + loss_radius) * row.loss.size;
         self.size.store(fused(size, row.forward.size, lost_size));
-        Step::new(steps)
+        [step_radius - step, step_radius + step]
+    }
+
+    /// Adds a stretch's step to the strays.
+    #[inline(always)]
+    pub fn climb<S: Simd>(&mut self, simd: S, step: &[F32s; 2]) -> Step {
+        let step = [step[0].load(simd), step[1].load(simd)];
+        for (stray, step) in self.strays.iter_mut().zip(step) {
+            stray.store((stray.load(simd) + step).max(0.0));
+        }
+        Step::new(step)
     }
 
     /// The most that the sum at a gauge's row adds to it, apart from the gauge's share of w.
@@ -100,8 +107,8 @@ impl Sum {
     }
 }
 
-/// The most that a row's squared voltage falls, and rises, against its parent's. Each takes half of
-/// a lane's bits, since the steps are the largest array but for the witnesses.
+/// The most that any squared voltage in a stretch falls, and rises, against the one above it.
+/// Each takes half of a lane's bits, since the steps are the largest array but for the witnesses.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Step(F32s);
 

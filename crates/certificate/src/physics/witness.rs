@@ -1,11 +1,11 @@
 //! One period's witnesses: their states in blocks of rows, and the range that they span.
 
-use grid::lanes::{C32, F32, F32s, Simd, prelude::*, transposed};
+use grid::lanes::{C32, F32, F32s, Simd, prelude::*};
 use grid::{Complex, Period};
 
 use super::flows::{AT_ONCE, Flows};
 use super::model::Model;
-use super::tile::{LANES, dot, fit};
+use super::tile::{LANES, Tile, dot, fit, fused, turn};
 use super::{Dispatch, widen};
 
 /// Four values for each row of a block: their means over the band's ends, and half their differences.
@@ -29,9 +29,11 @@ pub struct Witnesses {
     pub count: usize,
     /// For each block of rows, and then of the mesh's currents: every witness's state.
     states: Vec<State>,
-    /// For every eight witnesses, each row's bus's squared voltage, as [`Flows`] leaves them.
-    squares: Vec<F32s>,
-    rows: usize,
+    /// For each stretch, its lower limits and then its upper ones: how far each witness is beyond
+    /// them at worst, in whole groups.
+    excesses: Vec<F32s>,
+    /// For each stretch, the buses at which the centre has least room below and above.
+    pub tightest: Vec<[u32; 2]>,
     pub ranges: Vec<Range>,
     /// For each block of the mesh's buses, the most of |i|², |F - i|² and |F|².
     pub currents: Vec<[F32s; 3]>,
@@ -50,11 +52,13 @@ impl Witnesses {
         period: &Period,
         dispatches: &[Dispatch],
     ) -> Result<(), usize> {
-        (self.count, self.rows) = (dispatches.len(), model.rows.len());
-        let (blocks, stride) = (model.blocks(), self.rows + 1);
-        let mesh_blocks = model.mesh.buses.len().div_ceil(LANES);
+        self.count = dispatches.len();
+        let (blocks, mesh_blocks) = (model.blocks(), model.mesh.buses.len().div_ceil(LANES));
         fit(&mut self.states, (blocks + mesh_blocks) * self.count);
-        fit(&mut self.squares, stride * self.count.div_ceil(AT_ONCE));
+        fit(
+            &mut self.excesses,
+            2 * model.stretches.len() * self.count.div_ceil(LANES),
+        );
         let empty = Range {
             loss: F32s::ZERO,
             ratio: F32s::ZERO,
@@ -65,14 +69,17 @@ impl Witnesses {
         self.arriving.clear();
         self.flows.begin(model, period);
         for (batch, dispatches) in dispatches.chunks(AT_ONCE).enumerate() {
-            let squares = &mut self.squares[batch * stride..][..stride];
-            let solved = self.flows.solve(simd, model, dispatches, squares);
+            let solved = self.flows.solve(simd, model, dispatches);
             solved.map_err(|place| batch * AT_ONCE + place)?;
-            let (flow, _) = self.flows.rows[self.rows - 1];
+            let (flow, _) = self.flows.rows[model.rows.len() - 1];
             let ends = |place: usize| [0, 1].map(|end| widen(flow.lane(2 * place + end)));
             self.arriving.extend((0..dispatches.len()).map(ends));
             self.keep_rows(simd, model, batch);
             self.keep_currents(simd, batch);
+            self.keep_excesses(simd, model, batch);
+            if batch == 0 {
+                self.find_tightest(model);
+            }
         }
         Ok(())
     }
@@ -83,68 +90,82 @@ impl Witnesses {
         &self.states[block * self.count..][..self.count]
     }
 
-    /// The least and the most squared voltage of a row's bus, for 16 witnesses.
+    /// How far each witness is beyond a stretch's lower limits (side 0) or its upper ones (1).
     #[inline(always)]
-    pub fn squares<S: Simd>(&self, simd: S, row: usize, group: usize) -> [F32<S>; 2] {
-        let (stride, last) = (self.rows + 1, (self.count - 1) / AT_ONCE);
-        let first = self.squares[2 * group * stride + row].load(simd);
-        let second = self.squares[last.min(2 * group + 1) * stride + row].load(simd);
-        let (low, high) = first.deinterleave(second);
-        [low.min(high), low.max(high)]
+    pub fn excesses(&self, stretch: usize, side: usize) -> &[F32s] {
+        let groups = self.count.div_ceil(LANES);
+        &self.excesses[(2 * stretch + side) * groups..][..groups]
+    }
+
+    #[inline(always)]
+    fn keep_excesses<S: Simd>(&mut self, simd: S, model: &Model, batch: usize) {
+        let groups = self.count.div_ceil(LANES);
+        for (rows, excesses) in model
+            .stretches
+            .iter()
+            .zip(self.excesses.chunks_exact_mut(2 * groups))
+        {
+            let [mut below, mut above] = [F32::splat(simd, f32::MIN); 2];
+            for (row, square) in model.rows[rows.clone()]
+                .iter()
+                .zip(&self.flows.squares[rows.clone()])
+            {
+                let (square, (_, [lower, upper])) =
+                    (square.load(simd), row.bus.unwrap_or_default());
+                (below, above) = (below.max(-square + lower), above.max(square - upper));
+            }
+            let (low_ends, high_ends) = below.deinterleave(above);
+            let worse = low_ends.max(high_ends).to_array();
+            for (side, worse) in worse.as_chunks::<AT_ONCE>().0.iter().enumerate() {
+                excesses[side * groups + batch / 2].0.as_chunks_mut().0[batch % 2] = *worse;
+            }
+        }
+    }
+
+    fn find_tightest(&mut self, model: &Model) {
+        let tightest = |rows: &std::ops::Range<usize>| {
+            let mut found = [(f32::MAX, 0); 2];
+            for index in rows.clone() {
+                let (bus, [lower, upper]) = model.rows[index].bus.unwrap_or_default();
+                let [low, high, ..] = self.flows.squares[index].0;
+                for (found, room) in found
+                    .iter_mut()
+                    .zip([low.min(high) - lower, upper - low.max(high)])
+                {
+                    if room < found.0 {
+                        *found = (room, bus);
+                    }
+                }
+            }
+            found.map(|(_, bus)| bus)
+        };
+        self.tightest.clear();
+        self.tightest.extend(model.stretches.iter().map(tightest));
     }
 
     #[inline(always)]
     fn keep_rows<S: Simd>(&mut self, simd: S, model: &Model, batch: usize) {
-        let squares = &self.squares[batch * (self.rows + 1)..];
-        let blocks = self
-            .flows
-            .rows
-            .as_chunks::<LANES>()
-            .0
-            .iter()
-            .zip(&mut self.ranges);
+        let Flows { rows, squares, .. } = &self.flows;
+        let blocks = rows.as_chunks::<LANES>().0.iter().zip(&mut self.ranges);
         let states = self.states.chunks_exact_mut(self.count);
+        let mut tiles = [Tile::default(); 4];
         for (block, ((rows, range), states)) in blocks.zip(states).enumerate() {
-            let states = &mut states[batch * AT_ONCE..];
-            let (re, im) = (
-                keep(
-                    simd,
-                    states,
-                    0,
-                    #[inline(always)]
-                    |line| &rows[line].0.re,
-                ),
-                keep(
-                    simd,
-                    states,
-                    1,
-                    #[inline(always)]
-                    |line| &rows[line].0.im,
-                ),
-            );
-            let loss = keep(
-                simd,
-                states,
-                2,
-                #[inline(always)]
-                |line| &rows[line].1,
-            );
-            let square = keep(
-                simd,
-                states,
-                3,
-                #[inline(always)]
-                |line| &squares[model.divisor(block * LANES + line)],
-            );
+            for (line, (flow, loss)) in rows.iter().enumerate() {
+                let square = squares[model.divisor(block * LANES + line)];
+                (tiles[0][line], tiles[1][line]) = (flow.re, flow.im);
+                (tiles[2][line], tiles[3][line]) = (*loss, square);
+            }
+            keep(simd, &mut tiles, &mut states[batch * AT_ONCE..]);
 
             let [mut low, mut high] = [range.squares[0].load(simd), range.squares[1].load(simd)];
             let (mut most, mut ratio) = (range.loss.load(simd), range.ratio.load(simd));
             for lane in 0..LANES {
-                let flow = C32::new(re[lane], im[lane]);
-                let inverse = F32::splat(simd, 1.0) / square[lane];
+                let flow = C32::new(tiles[0][lane].load(simd), tiles[1][lane].load(simd));
+                let (loss, square) = (tiles[2][lane].load(simd), tiles[3][lane].load(simd));
+                let inverse = F32::splat(simd, 1.0) / square;
                 let exact = dot(flow, flow) * inverse;
-                (most, ratio) = (most.max(loss[lane]).max(exact), ratio.max(exact * inverse));
-                (low, high) = (low.min(square[lane]), high.max(square[lane]));
+                (most, ratio) = (most.max(loss.max(exact)), ratio.max(exact * inverse));
+                (low, high) = (low.min(square), high.max(square));
             }
             *range = Range {
                 loss: most.into(),
@@ -161,41 +182,16 @@ impl Witnesses {
             .states
             .chunks_exact_mut(self.count)
             .skip(self.ranges.len());
+        let mut tiles = [Tile::default(); 4];
         for ((buses, most), states) in blocks.zip(&mut self.currents).zip(states) {
-            let states = &mut states[batch * AT_ONCE..];
-            let [a, b, c, d] = [
-                keep(
-                    simd,
-                    states,
-                    0,
-                    #[inline(always)]
-                    |line| &buses[line][0].re,
-                ),
-                keep(
-                    simd,
-                    states,
-                    1,
-                    #[inline(always)]
-                    |line| &buses[line][0].im,
-                ),
-                keep(
-                    simd,
-                    states,
-                    2,
-                    #[inline(always)]
-                    |line| &buses[line][1].re,
-                ),
-                keep(
-                    simd,
-                    states,
-                    3,
-                    #[inline(always)]
-                    |line| &buses[line][1].im,
-                ),
-            ];
+            for (line, [current, rest]) in buses.iter().enumerate() {
+                (tiles[0][line], tiles[1][line]) = (current.re, current.im);
+                (tiles[2][line], tiles[3][line]) = (rest.re, rest.im);
+            }
+            keep(simd, &mut tiles, &mut states[batch * AT_ONCE..]);
             for lane in 0..LANES {
-                let current = C32::new(a[lane], b[lane]);
-                let rest = C32::new(c[lane], d[lane]);
+                let current = C32::new(tiles[0][lane].load(simd), tiles[1][lane].load(simd));
+                let rest = C32::new(tiles[2][lane].load(simd), tiles[3][lane].load(simd));
                 for (most, value) in most.iter_mut().zip([current, rest, current + rest]) {
                     most.store(most.load(simd).max(dot(value, value)));
                 }
@@ -204,23 +200,18 @@ impl Witnesses {
     }
 }
 
-/// Turns one value of a block's rows, and stores it in the states of a batch of witnesses. Returns
-/// it for each witness and end of the band.
+/// Turns a block's four values, and stores them as the states of a batch of witnesses.
 #[inline(always)]
-fn keep<'a, S: Simd>(
-    simd: S,
-    states: &mut [State],
-    value: usize,
-    of_row: impl Fn(usize) -> &'a F32s,
-) -> [F32<S>; LANES] {
-    let mut lines = [F32::splat(simd, 0.0); LANES];
-    for (row, line) in lines.iter_mut().enumerate() {
-        *line = of_row(row).load(simd);
+fn keep<S: Simd>(simd: S, tiles: &mut [Tile; 4], states: &mut [State]) {
+    for tile in &mut *tiles {
+        turn(simd, tile);
     }
-    let lines = transposed(lines);
-    for ([mean, half], &[low, high]) in states.iter_mut().zip(lines.as_chunks().0) {
-        mean[value].store((high + low) * 0.5);
-        half[value].store((high - low) * 0.5);
+    for (place, state) in (0..AT_ONCE).zip(states) {
+        for (values, sign) in state.iter_mut().zip([0.5, -0.5]) {
+            for (value, tile) in values.iter_mut().zip(&*tiles) {
+                let (low, high) = (tile[2 * place].load(simd), tile[2 * place + 1].load(simd));
+                value.store(fused(low, sign, high * 0.5));
+            }
+        }
     }
-    lines
 }
