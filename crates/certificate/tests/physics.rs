@@ -3,8 +3,8 @@
 mod sampling;
 
 use flexgate_certificate::physics::{CENTRE, Dispatch, Model, Proof, Prover, Unproven};
-use grid::testing::{newton, random_day};
-use grid::{Complex, Day, ForecastError, Limit, Period, PowerFlow};
+use grid::testing::{Solution, newton, random_day};
+use grid::{Area, Complex, Conditions, Day, ForecastError, Limit, Period, PowerFlow};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use sampling::{narrow, random_outputs, solve};
@@ -21,8 +21,16 @@ const FACES: [[usize; 3]; 7] = [
 ];
 const POLES: [usize; 2] = [8, 9];
 
-/// Ten dispatches, each at both ends of the band. Many break a limit, so the pulls have work to do.
+/// A ring of eighteen round one inner witness, which is more than one sweep has lanes for.
+fn wide_faces() -> Vec<[usize; 3]> {
+    let ring: Vec<usize> = (1..=20).filter(|slot| !POLES.contains(slot)).collect();
+    let face = |place: usize| [21, ring[place], ring[(place + 1) % ring.len()]];
+    (0..ring.len()).map(face).collect()
+}
+
+/// Some dispatches, each at both ends of the band. Many break a limit, so the pulls have work to do.
 struct Case {
+    faces: Vec<[usize; 3]>,
     day: Day,
     period: Period,
     witnesses: Vec<[Vec<Complex>; 2]>,
@@ -38,7 +46,7 @@ fn blend(one: &[Complex], other: &[Complex], share: f64) -> Vec<Complex> {
 
 impl Case {
     /// `None` if no dispatch with room at every limit turns up.
-    fn new(day: Day, seed: u64) -> Option<Self> {
+    fn new(day: Day, seed: u64, faces: &[[usize; 3]]) -> Option<Self> {
         let (period, mut random) = (day.period(0), ChaCha8Rng::seed_from_u64(seed));
         let mut draw = || random_outputs(&mut random, &day, &period);
         let excess = |outputs: &[Complex]| {
@@ -55,12 +63,13 @@ impl Case {
         let mut witnesses = vec![[centre.clone(), centre]];
         // Close witnesses make the bounds tight, and far ones make them large.
         let (spread, anchor) = ([1.0, 1.0, 0.2][seed as usize % 3], draw());
-        for slot in 1..10 {
+        for slot in 1..=*faces.as_flattened().iter().chain(&POLES).max()? {
             let low = blend(&anchor, &draw(), spread);
             let high = blend(&low, &draw(), if slot % 2 == 0 { 0.1 } else { 0.0 });
             witnesses.push([low, high]);
         }
         (worst < -0.002).then_some(Self {
+            faces: faces.to_vec(),
             day,
             period,
             witnesses,
@@ -79,16 +88,42 @@ impl Case {
         let dispatch =
             |&slot: &usize| -> (usize, Dispatch) { (slot, [&outputs[slot][0], &outputs[slot][1]]) };
         let dispatches: Vec<_> = order.iter().map(dispatch).collect();
-        prover.prove(&self.period, &dispatches, &FACES, poles)
+        prover.prove(&self.period, &dispatches, &self.faces, poles)
     }
 
     fn prove(&self, poles: &[usize]) -> Result<Proof, Unproven> {
-        self.prove_in(&[0, 1, 2, 3, 4, 5, 6, 7, 8, 9], poles)
+        self.prove_in(&Vec::from_iter(0..self.witnesses.len()), poles)
+    }
+
+    /// Moves each voltage limit in to the witnesses' worst, as far as the centre allows. Each then
+    /// binds, and only what the edges add makes a pull.
+    fn tighten(&mut self) -> Option<()> {
+        let (day, period) = (&self.day, &self.period);
+        let ends = self
+            .witnesses
+            .iter()
+            .flat_map(|ends| ends.iter().zip(day.band));
+        let solved = ends.map(|(outputs, voltage)| solve(day, period, outputs, voltage));
+        let solutions: Vec<Solution> = solved.collect::<Option<_>>()?;
+        let most = |value: &dyn Fn(&Solution) -> f64| {
+            let room = |place: usize| if place < 2 { 0.003 } else { 1e-5 };
+            let values = solutions
+                .iter()
+                .enumerate()
+                .map(|(place, it)| value(it) + room(place));
+            values.fold(f64::MIN, f64::max)
+        };
+        let network = &mut self.day.network;
+        for (index, bus) in network.buses.iter_mut().enumerate().skip(1) {
+            bus.v_min = -most(&|it| -it.voltages[index].norm());
+            bus.v_max = most(&|it| it.voltages[index].norm());
+        }
+        Some(())
     }
 
     /// Weights on one cell. Most leave out some of its vertices, since edges are where bounds bind.
     fn weights(&mut self, poles: &[usize]) -> Vec<(usize, f64)> {
-        let face = FACES[self.random.random_range(0..FACES.len())];
+        let face = self.faces[self.random.random_range(0..self.faces.len())];
         let mut weights: Vec<(usize, f64)> = (face.iter().chain(poles).chain(&[CENTRE]))
             .map(|&slot| (slot, self.random.random_range(-1.0..1.0_f64).max(1e-12)))
             .collect();
@@ -157,7 +192,7 @@ fn sample_seeds(seeds: std::ops::Range<u64>, change: impl Fn(&mut Day)) -> [f64;
         change(&mut day);
         day.flow = PowerFlow::new(&day.network).expect("the network is regular");
         let poles = &POLES[..(seed / 3 % 3) as usize];
-        let Some(mut case) = Case::new(day, seed) else {
+        let Some(mut case) = Case::new(day, seed, &FACES) else {
             continue;
         };
         match case.prove(poles) {
@@ -181,7 +216,7 @@ fn sample_seeds(seeds: std::ops::Range<u64>, change: impl Fn(&mut Day)) -> [f64;
 /// The first case from a seed on whose network has room for a centre.
 fn some_case(from: u64) -> Case {
     (from..)
-        .find_map(|seed| Case::new(random_day(seed, 1), seed))
+        .find_map(|seed| Case::new(random_day(seed, 1), seed, &FACES))
         .expect("some network has room")
 }
 
@@ -227,8 +262,84 @@ fn limits_hold_under_forecast_error() {
     });
 }
 
+/// A case on a weak network whose limits are too wide to bind.
+fn unlimited_case(seed: u64) -> Option<Case> {
+    let mut day = random_day(seed, 1);
+    for branch in &mut day.network.branches {
+        branch.impedance *= 3.0;
+        branch.limits = [f64::INFINITY; 2];
+    }
+    for bus in &mut day.network.buses[1..] {
+        (bus.v_min, bus.v_max) = (0.7, 1.3);
+    }
+    day.flow = PowerFlow::new(&day.network).expect("the network is regular");
+    Case::new(day, seed, &FACES)
+}
+
 #[test]
-fn a_proof_does_not_depend_on_the_order_of_solving() {
+fn voltage_limits_that_all_bind_are_kept() {
+    let mut nearest = f64::MIN;
+    for mut case in (5000..5600).filter_map(unlimited_case) {
+        if case.tighten().is_some() {
+            let proof = case.prove(&[]).unwrap();
+            nearest = nearest.max(case.sample(&proof, &[], 50)[0]);
+        }
+    }
+    assert!(nearest > -2e-5, "no sample came nearer than {nearest}");
+}
+
+/// Two witnesses and the centre keep the limit, but the middle of their edge just breaks it.
+#[test]
+fn a_limit_that_only_a_blend_breaks_causes_a_pull() {
+    let mut tried = 0;
+    for mut case in (6000..7500).filter_map(unlimited_case) {
+        let [centre, one, other] = [CENTRE, 1, 3].map(|slot| case.witnesses[slot][1].clone());
+        let states = [&centre, &one, &other, &blend(&one, &other, 0.5)]
+            .map(|outputs| solve(&case.day, &case.period, outputs, case.day.band[1]).unwrap());
+        case.faces = vec![[CENTRE, 1, 3]];
+        for bus in 1..case.day.network.buses.len() {
+            let [centre, one, other, middle] = states.each_ref().map(|it| it.voltages[bus].norm());
+            if middle > (centre + 1e-3).max(one.max(other) + 2e-5) {
+                case.day.network.buses[bus].v_max = middle - 1e-7;
+                let proof = case.prove(&[]).unwrap();
+                let pulls = proof.vertex(1).pull + proof.vertex(3).pull;
+                assert!(pulls > 0.0, "{}: bus {bus}", case.day.area);
+                (case.day.network.buses[bus].v_max, tried) = (1.3, tried + 1);
+            }
+        }
+    }
+    assert!(tried > 20, "only {tried} limits were tried");
+}
+
+/// Inside a wide band the interface's squared voltage is well below its blend.
+#[test]
+fn wide_bands_are_safe() {
+    sample_seeds(4000..4300, |day| day.band = [0.995, 1.035]);
+}
+
+/// Networks with loops under a transformer, whose limits are on long feeders.
+#[test]
+fn generated_areas_are_safe() {
+    let (mut nearest, mut meshed) = (f64::MIN, 0);
+    for seed in 0..16 {
+        let area = Area::parse(&synthetic::area(seed, 60)).unwrap();
+        let noon = area.forecast.start + grid::PERIOD * 48;
+        let day = area.day(&Conditions::new(noon, 1)).unwrap();
+        meshed += usize::from(day.network.core > 1);
+        let Some(mut case) = Case::new(day, seed, &wide_faces()) else {
+            continue;
+        };
+        let proof = case.prove(&POLES).unwrap();
+        nearest = nearest.max(case.sample(&proof, &POLES, 40)[1]);
+    }
+    assert!(
+        meshed > 0 && nearest > 0.2,
+        "{meshed} had loops, and the nearest exchange was at {nearest}"
+    );
+}
+
+#[test]
+fn a_proof_does_not_depend_on_the_order_of_dispatches() {
     let case = some_case(0);
     let proof = case.prove(&POLES).unwrap();
     assert_eq!(
@@ -238,7 +349,7 @@ fn a_proof_does_not_depend_on_the_order_of_solving() {
 }
 
 #[test]
-fn a_witness_beyond_its_devices_is_refused() {
+fn a_witness_with_no_power_flow_is_refused() {
     for factor in [100.0, f64::NAN] {
         let mut case = some_case(0);
         case.witnesses[4][1][0] += Complex::ONE * factor;
@@ -247,7 +358,7 @@ fn a_witness_beyond_its_devices_is_refused() {
 }
 
 #[test]
-fn a_witness_that_was_not_solved_is_refused() {
+fn a_missing_witness_is_refused() {
     let proof = some_case(0).prove_in(&[0, 1, 2, 3, 4, 5, 7], &[]);
     assert_eq!(proof, Err(Unproven::NoWitness(6)));
 }
@@ -272,7 +383,7 @@ fn a_centre_beyond_a_changed_limit_names_it() {
     ));
 }
 
-/// Runs itself again on AVX2, and compares every bit of many proofs.
+/// Runs itself again on AVX2 and with no fused operations, and compares every bit of many proofs.
 #[test]
 fn instruction_sets_agree() {
     const NAME: &str = "instruction_sets_agree";
@@ -282,12 +393,13 @@ fn instruction_sets_agree() {
     let digest = summary::Digest::of(format!("{proofs:?}").as_bytes()).to_string();
     println!("{digest}");
     if std::env::var_os("FLEXGATE_SIMD").is_none() {
-        let mut again = std::process::Command::new(std::env::current_exe().unwrap());
-        let output = again
-            .args([NAME, "--nocapture"])
-            .env("FLEXGATE_SIMD", "avx2")
-            .output()
-            .unwrap();
-        assert!(String::from_utf8_lossy(&output.stdout).contains(&digest));
+        for level in ["avx2", "baseline"] {
+            let mut again = std::process::Command::new(std::env::current_exe().unwrap());
+            let again = again
+                .args([NAME, "--nocapture"])
+                .env("FLEXGATE_SIMD", level);
+            let output = String::from_utf8(again.output().unwrap().stdout).unwrap();
+            assert!(output.contains(&digest), "{level} differs");
+        }
     }
 }

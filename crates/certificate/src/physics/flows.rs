@@ -8,7 +8,8 @@ use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*, transposed};
 use num_complex::Complex32;
 
 use super::mesh::MeshFlows;
-use super::model::{Model, Row};
+use super::model::Model;
+use super::row::Row;
 use super::sweep::UNIT;
 use super::tile::{LANES, add_multiple, add_product, add_real_part, dot, fit, refill};
 use super::{Dispatch, narrow};
@@ -64,7 +65,7 @@ impl Flows {
         }
         // A least pull rounds each output too, by a few units of the centre's and its own.
         let bound = |((count, size), fixed): ((f32, f32), &Complex32)| {
-            ((count + 16.0) * size + 4.0 * fixed.l1_norm()) * UNIT as f32
+            ((count + 8.0) * size + 4.0 * fixed.l1_norm()) * UNIT as f32
         };
         totals.into_iter().zip(&self.fixed).map(bound).collect()
     }

@@ -1,5 +1,6 @@
 //! Writes each branch's current limits as linear bounds on one row's F, l and w.
 
+use grid::lanes::F32s;
 use grid::{Branch, Complex, Network};
 use num_complex::Complex32;
 
@@ -8,6 +9,8 @@ use super::disc::{Disc, abs};
 use super::model::FORMULA_ROUNDING;
 use super::narrow;
 use super::sweep::UNIT;
+use super::tile::LANES;
+use super::witness::State;
 
 /// A current below this share of a limit is taken off the limit, which saves following it.
 const NEGLIGIBLE: f64 = 1e-4;
@@ -29,6 +32,22 @@ pub struct Gauge {
     pub per_flow: Complex32,
     pub per_square: f32,
     pub bound: f32,
+}
+
+impl Gauge {
+    /// How far each of up to 16 witnesses is beyond its bound, at the worse end of the band.
+    pub fn excesses(&self, states: &[State]) -> F32s {
+        let reading = |values: &[F32s; 4]| {
+            let [re, im, loss, square] = values.each_ref().map(|it| it.0[self.row % LANES]);
+            let cross = self.per_flow.re * re - self.per_flow.im * im;
+            self.per_loss * loss + cross + self.per_square * square
+        };
+        let mut excesses = F32s::ZERO;
+        for (excess, [mean, half]) in excesses.0.iter_mut().zip(states) {
+            *excess = reading(mean) + reading(half).abs() - self.bound;
+        }
+        excesses
+    }
 }
 
 impl Rating {

@@ -7,80 +7,16 @@
 //! sum of m_k² g_k  +  sum over j < k of m_j m_k (g_j + g_k + c_jk)  <=  0
 //! ```
 
-use std::ops::Range;
-
 use grid::Limit;
 use grid::lanes::{F32, F32s, Simd, prelude::*};
 
 use super::CENTRE;
 use super::pull::Quadratics;
-use super::skeleton::{Edge, Rank, Skeleton};
-use super::spread::{Scene, Spread};
-use super::sum::Sum;
-use super::terms::Term;
+use super::reach::Reach;
+use super::scene::{Lanes, Scene};
+use super::skeleton::{Edge, Rank};
+use super::spread::Spread;
 use super::tile::{LANES, at, fused, refill};
-
-/// The lanes of a proof's terms: its vertices, the unit, the doubt, and its edges.
-pub struct Lanes {
-    pub terms: Vec<Term>,
-    pub unit: usize,
-    pub doubt: usize,
-    pub first_edge: usize,
-}
-
-impl Lanes {
-    pub fn new(skeleton: &Skeleton) -> Self {
-        let unit = skeleton.vertices.len();
-        let vertices = (0..unit).map(Term::Vertex).chain([Term::Unit, Term::Doubt]);
-        let edges = skeleton.edges.iter().map(|edge| Term::Edge(edge.ends));
-        Self {
-            terms: vertices.chain(edges).collect(),
-            unit,
-            doubt: unit + 1,
-            first_edge: unit + 2,
-        }
-    }
-}
-
-/// What the terms do to the whole network.
-pub struct Reach {
-    /// For each group, what reaches the interface.
-    pub tops: Vec<Sum>,
-    /// For each term, the most that it moves any squared voltage, its own feedback included.
-    pub terms: Vec<F32s>,
-}
-
-impl Reach {
-    /// `None` unless the feedback is a contraction.
-    pub fn new(scene: Scene, lanes: &Lanes, mut tops: Vec<Sum>) -> Option<Self> {
-        let round_up = scene.model.round_up();
-        for vertex in 0..lanes.unit {
-            for (stray, shift) in tops[vertex / LANES].strays.iter_mut().zip(scene.shifts()) {
-                stray.0[vertex % LANES] += shift;
-            }
-        }
-        let farther = |top: &Sum, lane: usize| top.strays[0].0[lane].max(top.strays[1].0[lane]);
-        let feedback = farther(&tops[lanes.unit / LANES], lanes.unit % LANES) * round_up;
-        let scale = round_up / (1.0 - feedback);
-        let reach = |top: &Sum| F32s(std::array::from_fn(|lane| farther(top, lane) * scale));
-        let terms: Vec<F32s> = tops.iter().map(reach).collect();
-        (feedback < 1.0).then_some(Self { tops, terms })
-    }
-
-    /// The most that any blend adds to a quantity, given what each term adds before feedback.
-    pub fn most(&self, lanes: &Lanes, added: &[F32s]) -> f32 {
-        let total = |lane: usize| at(added, lane) + at(&self.terms, lane) * at(added, lanes.unit);
-        let most = |lanes: Range<usize>| lanes.map(total).fold(0.0, f32::max);
-        // The edges' weights sum to less than a half.
-        let edges = 0.5 * most(lanes.first_edge..lanes.terms.len());
-        1.001 * (most(0..lanes.unit) + total(lanes.doubt) + edges)
-    }
-
-    /// For each term before feedback, the most that any squared voltage falls (0) or rises (1).
-    pub fn strays(&self, way: usize) -> Vec<F32s> {
-        self.tops.iter().map(|top| top.strays[way]).collect()
-    }
-}
 
 /// The edges in one group's lanes. A lane with no edge has a floor that no entry passes.
 #[derive(Clone, Copy)]
@@ -270,7 +206,7 @@ impl<'a> Judge<'a> {
             let spoke =
                 |k: usize| central + at(&self.excesses, k) + total(lanes.first_edge + k - 1);
             let entries = (0..lanes.unit).map(|k| [at(&self.excesses, k), spoke(k)]);
-            self.quadratics.keep(limit, entries);
+            self.quadratics.keep(entries);
         }
     }
 }

@@ -3,16 +3,17 @@
 //! `docs/certificate.md` has the theorem and its proof. In short:
 //!
 //! 1. In flows and squared voltages, the network is linear but for one quadratic equation in each
-//!    row, and every limit is linear (`circuit`, `layout`, `model`, `mesh`, `gauge`).
+//!    row, and every limit is linear (`circuit`, `layout`, `row`, `mesh`, `gauge`, `model`).
 //! 2. Each *witness* is a dispatch and its state at both ends of the band (`flows`, `witness`).
 //! 3. A contraction puts the true solution in a wide tube round every blend of those (`tube`).
 //! 4. A blend misses the quadratic equations by one term for each vertex and edge (`terms`). Within
-//!    the tube, what each term does to the solution is bounded by a linear sweep (`spread`).
+//!    the tube, what each term does to the solution is bounded by a linear sweep (`spread`, `sum`,
+//!    `loops`, `reach`).
 //! 5. So each limit is bounded by a quadratic in the weights (`limits`). Where that isn't enough,
 //!    witnesses are pulled towards the centre until it is (`pull`).
 //!
-//! The arithmetic is `f32`, and a bound on its rounding is part of every radius. No operation is
-//! fused, so every processor gets the same bits.
+//! The arithmetic is `f32`, and a bound on its rounding is part of every radius. Every
+//! processor gets the same bits.
 
 pub(crate) mod circuit;
 pub(crate) mod disc;
@@ -20,11 +21,15 @@ mod flows;
 mod gauge;
 mod layout;
 mod limits;
+mod loops;
 mod mesh;
 mod model;
 mod proof;
 mod pull;
+mod reach;
 mod reserve;
+mod row;
+mod scene;
 mod skeleton;
 mod spread;
 mod sum;
@@ -38,13 +43,15 @@ use grid::lanes::{F32s, dispatch};
 use grid::{Complex, Day, Limit, Period};
 use num_complex::Complex32;
 
-use limits::{Judge, Lanes, Reach};
+use limits::Judge;
 pub use model::Model;
 pub use proof::{EdgeProof, Proof, VertexProof};
 use pull::Quadratics;
+use reach::Reach;
 pub use reserve::Reserves;
+use scene::{Lanes, Scene};
 use skeleton::Skeleton;
-use spread::{Scene, Spread};
+use spread::Spread;
 use tube::{Extent, Tube, Widths};
 use witness::Witnesses;
 
@@ -124,18 +131,26 @@ impl<'a> Prover<'a> {
         let lanes = Lanes::new(&skeleton);
         let (least_pull, reach) = self.enclose(period, (&skeleton, &lanes), &dispatches)?;
 
-        let scene = Scene::new(self.model, &self.witnesses, &self.tube, &lanes.terms);
+        let scene = Scene {
+            model: self.model,
+            witnesses: &self.witnesses,
+            tube: &self.tube,
+            lanes: &lanes,
+        };
         let judge = Judge::new(&lanes, &skeleton.edges, &reach, &mut self.quadratics);
         let found = (scene, &self.spread);
         dispatch!(simd => judge.run(simd, found, &mut self.paths)).map_err(|limit| {
             let name = self.model.day.network.describe(limit);
             Unproven::Centre { limit, name }
         })?;
-        let pulls = (
-            &self.quadratics.odds(&skeleton.edges)?[..],
+        let odds = self.quadratics.odds(&skeleton.edges)?;
+        Ok(Proof::new(
+            scene,
+            &skeleton,
+            &reach,
+            &odds,
             least_pull.into(),
-        );
-        Ok(Proof::new(scene, (&skeleton, &lanes), &reach, pulls))
+        ))
     }
 
     /// Solves the witnesses and finds a tube round their blends, after the least pull that needs.
@@ -177,9 +192,14 @@ impl<'a> Prover<'a> {
         };
         for _ in 0..MOST_WIDTHS {
             self.tube.fit(model, extent, widths)?;
-            let scene = Scene::new(model, witnesses, &self.tube, &lanes.terms);
+            let scene = Scene {
+                model,
+                witnesses,
+                tube: &self.tube,
+                lanes,
+            };
             let tops = dispatch!(simd => self.spread.run(simd, scene));
-            let reach = Reach::new(scene, lanes, tops)?;
+            let reach = Reach::new(scene, tops)?;
             let [fall, rise] = [0, 1].map(|way| reach.most(lanes, &reach.strays(way)));
             let mesh = reach.most(lanes, &self.spread.rises);
             if fall < widths.fall && rise < widths.rise && mesh < widths.mesh {
@@ -203,7 +223,7 @@ fn first_widths(day: &Day, pull: f32) -> Widths {
 }
 
 fn pulled(own: &Dispatch, central: &Dispatch, pull: f32) -> [Vec<Complex32>; 2] {
-    let between = |(own, central): (&Complex32, &Complex32)| own + (central - own) * pull;
+    let between = |(own, central): (&Complex32, &Complex32)| own * (1.0 - pull) + central * pull;
     [0, 1].map(|end| own[end].iter().zip(central[end]).map(between).collect())
 }
 

@@ -1,36 +1,23 @@
 //! What the prover knows about a network, whatever the period.
-//!
-//! The network becomes one list of *rows*, each after all that hang from it. A row has a flow F, a
-//! squared voltage w, and the only nonlinear quantity, l = |F|² / w. Everything else is linear:
-//!
-//! ```text
-//! the parent's F gains   forward F + loss l
-//! its bus's w is         the parent's w + Re(rise F) + bow l
-//! ```
-//!
-//! For a branch of a tree, F is the conjugate of the power that enters it from below, and l its
-//! squared current. Loops add the rows that `mesh` describes.
 
 use std::ops::Range;
 
-use grid::{Complex, Day};
-use num_complex::Complex32;
+use grid::Day;
 
+use super::Unproven;
 use super::circuit::Circuit;
-use super::disc::{Disc, abs};
+use super::disc::Disc;
 use super::gauge::{Gauge, Rating, ratings};
 use super::layout::Layout;
 use super::mesh::Mesh;
+use super::row::{Row, Rows, path_rounding, stretches};
 use super::sweep::UNIT;
 use super::tile::LANES;
-use super::{Unproven, narrow};
 
 /// Covers the roundings in evaluating any one formula of the proof, relative to its terms.
 pub const FORMULA_ROUNDING: f32 = 64.0 * UNIT as f32;
 /// A network whose sweeps may round by more than this share is refused.
 const MOST_ROUNDING: f32 = 0.1;
-/// The most impedance within a stretch, as a share of that from its top to the interface.
-const STRETCH_SHARE: f32 = 0.5;
 
 /// A day's network, ready for proofs. Build it once and share it between threads.
 #[derive(Clone, Debug)]
@@ -41,12 +28,12 @@ pub struct Model<'a> {
     /// The rows that have a bus, in runs whose voltage limits are judged as one. Each row of a run
     /// is the only child of the next, so they have much the same voltage.
     pub(super) stretches: Vec<Range<usize>>,
-    /// The rows before this one hang from the core, and so come before the mesh.
+    /// The rows before this one hang from the core, and so come before the mesh's.
     pub(super) hanging: usize,
     pub(super) mesh: Mesh,
     /// In order of their rows. Those of the mesh's terminals come after all of `rows`.
     pub(super) gauges: Vec<Gauge>,
-    /// The number of running sums that a sweep needs.
+    /// The number of running sums that a sweep needs: the layout's, one for padding, and the top.
     pub(super) slots: usize,
     /// For each bus, and then for no bus: where its devices' outputs are summed, or 0 if it has none.
     pub(super) sites: Vec<u32>,
@@ -58,44 +45,6 @@ pub struct Model<'a> {
     pub(super) rounding: f32,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Row {
-    /// The slot that sums its F, and the slot of its parent's.
-    pub slot: u32,
-    pub onto: u32,
-    /// The row of its parent, and the row whose bus gives it its w.
-    pub parent: u32,
-    pub divisor: u32,
-    /// The bus whose injection joins its F, or the number of buses.
-    pub source: u32,
-    pub forward: Factor,
-    pub loss: Factor,
-    pub rise: Factor,
-    pub bow: f32,
-    /// How much it and its parent's sum may round its F and its loss, as a share of them.
-    pub slack: f32,
-    /// Its bus, with the limits on that bus's w. A row that pads a block has none.
-    pub bus: Option<(u32, [f32; 2])>,
-    /// Its index in [`Model::stretches`].
-    pub stretch: u32,
-}
-
-/// A coefficient within two units of rounding of its exact value, and a bound on its size.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Factor {
-    pub value: Complex32,
-    pub size: f32,
-}
-
-impl Factor {
-    pub fn new(exact: Disc) -> Result<Self, Unproven> {
-        let size = (exact.most() as f32).next_up();
-        let is_sharp = size.is_finite() && exact.radius <= UNIT * abs(exact.centre);
-        let value = narrow(exact.centre);
-        (is_sharp.then_some(Self { value, size })).ok_or(Unproven::IllConditioned)
-    }
-}
-
 impl<'a> Model<'a> {
     pub fn new(day: &'a Day) -> Result<Self, Unproven> {
         let (network, circuit) = (&day.network, Circuit::new(day));
@@ -104,76 +53,13 @@ impl<'a> Model<'a> {
             .into_iter()
             .partition(|rating| layout.child(&rating.terminal).is_some());
 
-        let hanging = layout.hanging.len().next_multiple_of(LANES);
-        let first_stem = hanging + layout.mesh.len() - 1;
-        let count = (first_stem + layout.stem.len() + 1).next_multiple_of(LANES);
-        let mut row_of = vec![count - 1; network.buses.len()];
-        let placed = (layout.hanging.iter().zip(0..))
-            .chain(layout.mesh[1..].iter().zip(hanging..))
-            .chain(layout.stem.iter().zip(first_stem..));
-        for (&bus, row) in placed {
-            row_of[bus] = row;
-        }
+        let Rows {
+            mut rows,
+            hanging,
+            row_of,
+        } = Rows::new(day, &circuit, &layout)?;
 
-        // A row that pads a block changes nothing. It has a slot and a parent only to fit the sweeps.
-        let (spare, top) = (layout.slots, count as u32);
-        let idle = Row {
-            slot: spare as u32,
-            onto: spare as u32,
-            parent: top,
-            divisor: top,
-            source: network.buses.len() as u32,
-            ..Row::default()
-        };
-        let under = |parent: usize| Row {
-            onto: layout.slot[parent] as u32,
-            parent: row_of[parent] as u32,
-            divisor: row_of[parent] as u32,
-            ..idle
-        };
-        let limited = |bus: usize| {
-            let [lower, upper] = circuit.voltage_limits(day, bus).map(|it| (it * it) as f32);
-            let squares = [
-                lower * (1.0 + FORMULA_ROUNDING),
-                upper * (1.0 - FORMULA_ROUNDING),
-            ];
-            Some((bus as u32, squares))
-        };
-        let mut rows = vec![idle; count];
-        for &bus in layout.hanging.iter().chain(&layout.stem) {
-            let (parent, impedance, forward) = layout.uplinks[bus];
-            rows[row_of[bus]] = Row {
-                slot: layout.slot[bus] as u32,
-                divisor: row_of[bus] as u32,
-                source: bus as u32,
-                forward: Factor::new(forward)?,
-                loss: Factor::new(-forward * impedance.conj())?,
-                rise: Factor::new(impedance + impedance)?,
-                bow: -impedance.centre.norm_sqr() as f32,
-                slack: (6 + 3 * layout.children[parent]) as f32 * UNIT as f32,
-                bus: limited(bus),
-                ..under(parent)
-            };
-        }
-        for &bus in &layout.mesh[1..] {
-            rows[row_of[bus]] = Row {
-                slot: layout.slot[bus] as u32,
-                rise: Factor::new(Disc::exact(Complex::from(2.0)))?,
-                bow: 1.0,
-                bus: limited(bus),
-                ..under(layout.mesh[0])
-            };
-        }
-        rows[count - 1] = Row {
-            slot: 0,
-            onto: spare as u32 + 1,
-            source: 0,
-            forward: Factor::new(Disc::ONE)?,
-            bus: limited(0),
-            ..idle
-        };
-
-        let mut gauges: Vec<Gauge> = (in_mesh.iter().zip(count..))
+        let mut gauges: Vec<Gauge> = (in_mesh.iter().zip(rows.len()..))
             .map(|(rating, row)| rating.gauge(row, Disc::ONE))
             .collect();
         for rating in &on_trees {
@@ -195,7 +81,7 @@ impl<'a> Model<'a> {
             hanging,
             mesh,
             gauges,
-            slots: spare + 2,
+            slots: layout.slots + 2,
             sites: sites(day),
             leaks: circuit
                 .leaks
@@ -233,41 +119,6 @@ impl<'a> Model<'a> {
     pub(super) fn top(&self) -> usize {
         self.slots - 1
     }
-}
-
-/// Bounds the roundings on the way from any row up to the interface, and down to any other.
-fn path_rounding(rows: &[Row]) -> f32 {
-    let mut above = vec![0.0; rows.len() + 1];
-    for (index, row) in rows.iter().enumerate().rev() {
-        above[index] = above[row.parent as usize] + row.slack + 8.0 * UNIT as f32;
-    }
-    2.0 * above.into_iter().fold(0.0, f32::max)
-}
-
-fn stretches(rows: &mut [Row]) -> Vec<Range<usize>> {
-    // For each row, its number of children and twice the impedance from it to the interface.
-    let (mut children, mut depths) = (vec![0; rows.len() + 1], vec![0.0; rows.len() + 1]);
-    for (index, row) in rows.iter().enumerate().rev() {
-        children[row.parent as usize] += 1;
-        depths[index] = depths[row.parent as usize] + row.rise.size * row.forward.size;
-    }
-    let mut stretches: Vec<Range<usize>> = Vec::new();
-    // A child that shares its parent's slot hangs from the core, and is in the row before it if alone.
-    let mut last_slots = None;
-    for (index, row) in rows
-        .iter_mut()
-        .enumerate()
-        .filter(|(_, row)| row.bus.is_some())
-    {
-        let is_chained = children[index] == 1 && last_slots == Some([row.slot; 2]);
-        let is_short = |first: usize| depths[first] <= (1.0 + STRETCH_SHARE) * depths[index];
-        match stretches.last_mut() {
-            Some(stretch) if is_chained && is_short(stretch.start) => stretch.end += 1,
-            _ => stretches.push(index..index + 1),
-        }
-        (row.stretch, last_slots) = (stretches.len() as u32 - 1, Some([row.slot, row.onto]));
-    }
-    stretches
 }
 
 fn sites(day: &Day) -> Vec<u32> {

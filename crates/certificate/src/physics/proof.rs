@@ -2,13 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use grid::{Complex, Limit};
+use grid::Complex;
 
 use super::disc::abs;
-use super::limits::{Lanes, Reach};
-use super::pull::Odds;
+use super::reach::Reach;
+use super::scene::Scene;
 use super::skeleton::Skeleton;
-use super::spread::Scene;
 use super::tile::{LANES, at};
 use super::{CENTRE, widen};
 
@@ -31,8 +30,6 @@ pub struct Proof {
 pub struct VertexProof {
     /// The pulled dispatch is `pull` times the centre's plus `1 - pull` times the witness's own.
     pub pull: f64,
-    /// The limit that caused most of the pull.
-    pub limit: Option<Limit>,
     /// In MVA, at each end of the band.
     pub exchange: [Complex; 2],
     pub error_mva: f64,
@@ -65,12 +62,13 @@ impl Proof {
     /// weights of the pulled witnesses.
     pub(super) fn new(
         scene: Scene,
-        (skeleton, lanes): (&Skeleton, &Lanes),
+        skeleton: &Skeleton,
         Reach { tops, terms, .. }: &Reach,
-        (odds, least_pull): (&[Odds], f64),
+        odds: &[f64],
+        least_pull: f64,
     ) -> Self {
         let (day, idle) = (scene.model.day, scene.model.idle_current);
-        let base = day.network.base_mva;
+        let (base, lanes) = (day.network.base_mva, scene.lanes);
         let radius = |lane: usize| f64::from(tops[lane / LANES].radius.0[lane % LANES]);
         let term = |lane: usize| EdgeProof {
             bend: -base * widen(tops[lane / LANES].centre.lane(lane % LANES)).conj(),
@@ -87,7 +85,7 @@ impl Proof {
         };
         let others = (0..odds.len() - 1).map(plain_edge);
         let spokes: Vec<EdgeProof> = [EdgeProof::default()].into_iter().chain(others).collect();
-        let pull = |k: usize| odds[k].value / (1.0 + odds[k].value);
+        let pull = |k: usize| odds[k] / (1.0 + odds[k]);
 
         let (central, central_error) = plain_vertex(CENTRE);
         let vertices = skeleton.vertices.iter().enumerate().map(|(k, &slot)| {
@@ -95,7 +93,6 @@ impl Proof {
             let (rest, both) = (1.0 - t, t * (1.0 - t));
             let vertex = VertexProof {
                 pull: t + rest * least_pull * f64::from(k != CENTRE),
-                limit: odds[k].cause,
                 exchange: [0, 1]
                     .map(|end| t * central[end] + rest * own[end] + both * spokes[k].bend),
                 error_mva: t * central_error + rest * error + both * spokes[k].error_mva,

@@ -12,8 +12,6 @@
 //! no entry is above its first value, and further pulls only lower them. So one pass over the
 //! entries that fail at first is enough.
 
-use grid::Limit;
-
 use super::skeleton::{Edge, Rank};
 use super::{CENTRE, Unproven};
 
@@ -26,52 +24,33 @@ const LOWER_RANKS_PART: f64 = 1e-3;
 #[derive(Clone, Debug, Default)]
 pub struct Quadratics {
     vertices: usize,
-    limits: Vec<Limit>,
     /// For each of those limits and each vertex k: Q_kk, and twice Q_0k.
     entries: Vec<[f32; 2]>,
     /// The entries off the diagonal that fail, doubled, with their edge and their limit's index.
     failing: Vec<(u32, u32, f32)>,
 }
 
-/// A witness's odds of the centre, and the limit that raised them most.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Odds {
-    pub value: f64,
-    pub cause: Option<Limit>,
-    largest_step: f64,
-}
-
-impl Odds {
-    fn raise(&mut self, step: f64, limit: Limit) {
-        self.value += step;
-        if step > self.largest_step {
-            (self.largest_step, self.cause) = (step, Some(limit));
-        }
-    }
-}
-
 impl Quadratics {
     pub fn clear(&mut self, vertices: usize) {
         self.vertices = vertices;
-        self.limits.clear();
         self.entries.clear();
         self.failing.clear();
     }
 
     /// Takes twice a failing entry of the next limit that is kept.
     pub fn enter(&mut self, edge: usize, twice: f32) {
-        (self.failing).push((edge as u32, self.limits.len() as u32, twice));
+        let limit = self.entries.len() / self.vertices;
+        self.failing.push((edge as u32, limit as u32, twice));
     }
 
     /// Takes Q_kk and twice Q_0k for each vertex. Q_00 must be negative.
-    pub fn keep(&mut self, limit: Limit, entries: impl Iterator<Item = [f32; 2]>) {
-        self.limits.push(limit);
+    pub fn keep(&mut self, entries: impl Iterator<Item = [f32; 2]>) {
         self.entries.extend(entries);
     }
 
-    /// Odds that make every cell safe.
-    pub fn odds(&self, edges: &[Edge]) -> Result<Vec<Odds>, Unproven> {
-        let mut odds = vec![Odds::default(); self.vertices];
+    /// Each vertex's odds of the centre, which make every cell safe.
+    pub fn odds(&self, edges: &[Edge]) -> Result<Vec<f64>, Unproven> {
+        let mut odds = vec![0.0; self.vertices];
         let failing = || {
             let read = |&(edge, limit, twice): &(u32, u32, f32)| {
                 (&edges[edge as usize], limit as usize, f64::from(twice))
@@ -81,18 +60,12 @@ impl Quadratics {
         for (edge, limit, twice) in failing() {
             if let Some(k) = edge.spoke() {
                 let needed = twice / -self.entry(limit, CENTRE)[0];
-                let step = least_step(|step| odds[k].value + step >= needed)?;
-                odds[k].raise(step, self.limits[limit]);
+                odds[k] = needed.max(odds[k]);
             }
         }
         for (limit, entries) in self.entries.chunks_exact(self.vertices).enumerate() {
-            for (k, odds) in odds
-                .iter_mut()
-                .enumerate()
-                .filter(|&(k, _)| entries[k][0] > 0.0)
-            {
-                let step = least_step(|step| self.diagonal(limit, k, odds.value + step) <= 0.0)?;
-                odds.raise(step, self.limits[limit]);
+            for k in (0..self.vertices).filter(|&k| entries[k][0] > 0.0) {
+                odds[k] += least_step(|step| self.diagonal(limit, k, odds[k] + step) <= 0.0)?;
             }
         }
         // An edge of a higher rank gains from every pull of a lower one.
@@ -106,13 +79,13 @@ impl Quadratics {
                     1.0
                 };
                 let step = least_step(|step| {
-                    let (p_j, p_k) = (odds[j].value + part * step, odds[k].value + step);
+                    let (p_j, p_k) = (odds[j] + part * step, odds[k] + step);
                     let entry = self.pulled(limit, 0.5 * twice, [(j, p_j), (k, p_k)]);
                     let room = || self.diagonal(limit, j, p_j) * self.diagonal(limit, k, p_k);
                     entry <= 0.0 || entry * entry <= share * share * room()
                 })?;
-                odds[j].raise(part * step, self.limits[limit]);
-                odds[k].raise(step, self.limits[limit]);
+                odds[j] += part * step;
+                odds[k] += step;
             }
         }
         Ok(odds)

@@ -3,8 +3,8 @@
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
 use super::gauge::Gauge;
-use super::model::Row;
-use super::tile::{add_product, add_real_part, fused, size};
+use super::row::Row;
+use super::tile::{add_product, add_real_part, fused};
 use super::tube::Gain;
 
 /// More than the share that a number loses with the lower half of its bits.
@@ -25,13 +25,6 @@ pub struct Sum {
 }
 
 impl Sum {
-    #[inline(always)]
-    pub fn add<S: Simd>(&mut self, centre: C32<S>, radius: F32<S>) {
-        self.centre.accumulate(centre);
-        self.radius.accumulate(radius);
-        self.size.accumulate(size(centre) + radius);
-    }
-
     #[inline(always)]
     pub fn widen<S: Simd>(&mut self, radius: F32<S>) {
         self.radius.accumulate(radius);

@@ -10,6 +10,7 @@
 
 use grid::lanes::{C32, F32, Simd, prelude::*};
 
+use super::sum::Residual;
 use super::tile::{LANES, Tile, conj_times, dot, fused, size, turn, turned};
 use super::tube::Scales;
 use super::witness::State;
@@ -78,14 +79,14 @@ fn mesh_form<S: Simd>(row: Values<S>, currents: Values<S>) -> (C32<S>, F32<S>) {
 }
 
 /// For each row of a block, with a term in each lane: an interval that holds what the residual adds
-/// to l, which `keep` gets with the row, as its centre (part 0) and its radius (part 1). `rounding` is that of the sweeps to come.
+/// to l. `rounding` is that of the sweeps to come.
 #[inline(always)]
 pub fn of_rows<S: Simd>(
     simd: S,
     terms: &[Term],
     (states, scales): (&[State], Scales<S>),
     rounding: f32,
-    mut keep: impl FnMut(usize, usize, F32<S>),
+    residuals: &mut [Residual; LANES],
 ) {
     let mut tiles = [Tile::default(); 2];
     let [centres, radii] = &mut tiles;
@@ -110,8 +111,8 @@ pub fn of_rows<S: Simd>(
         radii[lane].store(radius);
     }
     for (part, tile) in tiles.iter().enumerate() {
-        for (row, line) in turned(simd, tile).into_iter().enumerate() {
-            keep(row, part, line);
+        for (residual, line) in residuals.iter_mut().zip(turned(simd, tile)) {
+            residual[part].store(line);
         }
     }
 }
