@@ -140,6 +140,7 @@ impl Rows {
             onto: spare as u32 + 1,
             source: 0,
             forward: Factor::new(Disc::ONE)?,
+            slack: 4.0 * UNIT as f32,
             bus: limited(0),
             ..idle
         };

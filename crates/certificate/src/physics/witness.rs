@@ -160,8 +160,8 @@ impl Witnesses {
             let [mut low, mut high] = [range.squares[0].load(simd), range.squares[1].load(simd)];
             let (mut most, mut ratio) = (range.loss.load(simd), range.ratio.load(simd));
             for lane in 0..LANES {
-                let flow = C32::new(tiles[0][lane].load(simd), tiles[1][lane].load(simd));
-                let (loss, square) = (tiles[2][lane].load(simd), tiles[3][lane].load(simd));
+                let [re, im, loss, square] = line(simd, &tiles, lane);
+                let flow = C32::new(re, im);
                 let inverse = F32::splat(simd, 1.0) / square;
                 let exact = dot(flow, flow) * inverse;
                 (most, ratio) = (most.max(loss.max(exact)), ratio.max(exact * inverse));
@@ -190,14 +190,24 @@ impl Witnesses {
             }
             keep(simd, &mut tiles, &mut states[batch * AT_ONCE..]);
             for lane in 0..LANES {
-                let current = C32::new(tiles[0][lane].load(simd), tiles[1][lane].load(simd));
-                let rest = C32::new(tiles[2][lane].load(simd), tiles[3][lane].load(simd));
+                let [a, b, c, d] = line(simd, &tiles, lane);
+                let (current, rest) = (C32::new(a, b), C32::new(c, d));
                 for (most, value) in most.iter_mut().zip([current, rest, current + rest]) {
                     most.store(most.load(simd).max(dot(value, value)));
                 }
             }
         }
     }
+}
+
+#[inline(always)]
+fn line<S: Simd>(simd: S, [a, b, c, d]: &[Tile; 4], lane: usize) -> [F32<S>; 4] {
+    [
+        a[lane].load(simd),
+        b[lane].load(simd),
+        c[lane].load(simd),
+        d[lane].load(simd),
+    ]
 }
 
 /// Turns a block's four values, and stores them as the states of a batch of witnesses.
