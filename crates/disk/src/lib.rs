@@ -71,11 +71,18 @@ pub async fn offload<T: Send + 'static>(
 ///
 /// Two calls for the same path must not overlap.
 pub fn replace(disk: &dyn Disk, path: &str, bytes: &[u8]) -> io::Result<()> {
+    replace_with(disk, path, |draft| disk.write(draft, 0, bytes))
+}
+
+/// [`replace`], with whatever `fill` writes to the path that it is given.
+fn replace_with(
+    disk: &dyn Disk,
+    path: &str,
+    fill: impl FnOnce(&str) -> io::Result<()>,
+) -> io::Result<()> {
     let draft = format!("{path}.draft");
     disk.remove(&draft)?;
-    let written = disk
-        .write(&draft, 0, bytes)
-        .and_then(|()| disk.sync(&draft));
+    let written = fill(&draft).and_then(|()| disk.sync(&draft));
     if written.is_err() {
         // On a full disk, the part that did fit would hold on to the last free space.
         disk.remove(&draft)?;

@@ -8,6 +8,9 @@ use serde::de::DeserializeOwned;
 use crate::format::{parse, push_frame, take_frame};
 use crate::{Disk, Format};
 
+/// Room is written in pieces, since the thread that allocated it whole would keep that memory.
+static ZEROS: [u8; 64 << 10] = [0; 64 << 10];
+
 /// The writing end of a log.
 ///
 /// There is no way to reopen one. Its owner reads it and creates it afresh, which also drops
@@ -45,10 +48,15 @@ impl Log {
         records: &[T],
         room: usize,
     ) -> io::Result<Self> {
-        let mut bytes = frames(format.header()?, records)?;
+        let bytes = frames(format.header()?, records)?;
         let end = bytes.len();
-        bytes.resize(end + room, 0);
-        crate::replace(disk, path, &bytes)?;
+        crate::replace_with(disk, path, |draft| {
+            disk.write(draft, 0, &bytes)?;
+            (0..room).step_by(ZEROS.len()).try_for_each(|done| {
+                let zeros = &ZEROS[..ZEROS.len().min(room - done)];
+                disk.write(draft, (end + done) as u64, zeros)
+            })
+        })?;
         Ok(Self {
             path: path.to_owned(),
             end: end as u64,

@@ -1,7 +1,6 @@
 //! Replica processes on real disks: what a wiped one may do, and whom a revoked one may serve.
 
 use std::fs;
-use std::net::TcpListener;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
@@ -13,6 +12,7 @@ use protocol::pki::Authority;
 use protocol::{Client, Connection, Credentials, Health, Member, Submission};
 use summary::Digest;
 use tempfile::TempDir;
+use tokio::net::TcpSocket;
 
 const LIMIT: Duration = Duration::from_secs(120);
 /// More than any disk has, so that no payload can be saved.
@@ -23,6 +23,8 @@ struct Cluster {
     authority: Authority,
     members: Vec<Member>,
     running: [Option<Process>; 3],
+    /// Keeps other tests off the replicas' ports while they are down.
+    _ports: [TcpSocket; 3],
 }
 
 struct Process(Child);
@@ -37,8 +39,15 @@ impl Drop for Process {
 impl Cluster {
     async fn formed() -> Self {
         let folder = TempDir::new().unwrap();
-        let held = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-        let addresses = held.map(|it| it.local_addr().unwrap().to_string());
+        let ports = [(); 3].map(|()| {
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.set_reuseaddr(true).unwrap();
+            socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+            socket
+        });
+        let addresses = ports
+            .each_ref()
+            .map(|it| it.local_addr().unwrap().to_string());
         let members = (1..)
             .zip(addresses)
             .map(|(id, address)| Member { id, address });
@@ -47,6 +56,7 @@ impl Cluster {
             folder,
             members: members.collect(),
             running: Default::default(),
+            _ports: ports,
         };
         (0..3).for_each(|index| cluster.start(index, 1));
         let (admin, members) = (cluster.client("admin:admin"), cluster.members.clone());

@@ -37,4 +37,16 @@ pub struct Admission {
     pub max_bytes: usize,
     /// Held until the call is answered.
     pub permit: Option<OwnedSemaphorePermit>,
+    /// The body is left with its sender until this is ready. The turn is held while it arrives.
+    pub turn: Option<BoxFuture<'static, Option<OwnedSemaphorePermit>>>,
+}
+
+impl Admission {
+    pub fn up_to(max_bytes: usize) -> Self {
+        Self {
+            max_bytes,
+            permit: None,
+            turn: None,
+        }
+    }
 }

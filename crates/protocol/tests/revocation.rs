@@ -24,10 +24,7 @@ struct Replica {
 
 impl Handler for Replica {
     fn admit(&self, _: &Caller, _: &str) -> Result<Admission, Error> {
-        Ok(Admission {
-            max_bytes: 1000,
-            permit: None,
-        })
+        Ok(Admission::up_to(1000))
     }
 
     fn handle<'a>(

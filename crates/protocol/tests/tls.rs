@@ -11,19 +11,20 @@ use flexgate_protocol::pki::{self, Authority};
 use flexgate_protocol::{
     Admission, Caller, Credentials, Error, Grpc, Handler, Identity, Transport, serve,
 };
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use tempfile::TempDir;
-use tokio::net::TcpListener;
+use tokio::io::{AsyncReadExt, copy};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
 /// Answers with the caller's identity and serial number, and refuses any request but an empty one.
 struct Mirror;
 
 impl Handler for Mirror {
     fn admit(&self, _: &Caller, _: &str) -> Result<Admission, Error> {
-        Ok(Admission {
-            max_bytes: 1000,
-            permit: None,
-        })
+        Ok(Admission::up_to(1000))
     }
 
     fn handle<'a>(
@@ -74,9 +75,13 @@ fn who(identity: &str) -> Identity {
 }
 
 async fn listen(keys: Credentials) -> String {
+    listen_with(keys, Mirror).await
+}
+
+async fn listen_with(keys: Credentials, handler: impl Handler) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
-    tokio::spawn(async move { serve(listener, &keys, Arc::new(Mirror)).await });
+    tokio::spawn(async move { serve(listener, &keys, Arc::new(handler)).await });
     address
 }
 
@@ -86,6 +91,57 @@ fn dial(keys: &Credentials) -> Grpc {
 
 async fn ask(grpc: &Grpc, address: &str, bytes: usize) -> Result<Bytes, Error> {
     grpc.call(address, "/test/Ask", vec![0; bytes].into()).await
+}
+
+/// Gives out turns one at a time, and takes a request of any size.
+struct Turnstile(Arc<Semaphore>);
+
+impl Handler for Turnstile {
+    fn admit(&self, _: &Caller, _: &str) -> Result<Admission, Error> {
+        let turn = self.0.clone().acquire_owned().map(Result::ok);
+        Ok(Admission {
+            turn: Some(turn.boxed()),
+            ..Admission::up_to(usize::MAX)
+        })
+    }
+
+    fn handle<'a>(
+        &'a self,
+        _: &Caller,
+        _: &str,
+        body: Bytes,
+    ) -> BoxFuture<'a, Result<Bytes, Error>> {
+        async move { Ok(body.len().to_string().into()) }.boxed()
+    }
+}
+
+#[tokio::test]
+async fn an_upload_waits_for_its_turn_and_a_stalled_one_gives_it_up() {
+    let (site, turns) = (Site::new(), Arc::new(Semaphore::new(0)));
+    let address = listen_with(site.issue("replica:1"), Turnstile(turns.clone())).await;
+    let (relay, keys) = (stalling_relay(address.clone()).await, site.issue("area:a"));
+    let stalled = tokio::spawn(async move { ask(&dial(&keys), &relay, 1 << 20).await });
+    let grpc = dial(&site.issue("area:b"));
+    let early = timeout(Duration::from_millis(500), ask(&grpc, &address, 1 << 20));
+    assert!(early.await.is_err());
+
+    turns.add_permits(1);
+    assert_eq!(ask(&grpc, &address, 1 << 20).await.unwrap(), "1048576");
+    assert!(!stalled.is_finished());
+}
+
+/// Passes on only the start of what its one client sends.
+async fn stalling_relay(server: String) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        let (from_client, mut to_client) = listener.accept().await?.0.into_split();
+        let (mut from_server, mut to_server) = TcpStream::connect(server).await?.into_split();
+        let mut start = from_client.take(50_000);
+        let sent = copy(&mut start, &mut to_server);
+        tokio::try_join!(sent, copy(&mut from_server, &mut to_client))
+    });
+    address
 }
 
 #[tokio::test]

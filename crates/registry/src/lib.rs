@@ -10,6 +10,7 @@ mod backup;
 mod barrier;
 mod config;
 mod consensus;
+mod containment;
 mod health;
 mod leader;
 mod membership;

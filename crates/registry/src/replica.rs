@@ -143,6 +143,8 @@ impl Replica {
                 own.remove_unused_uploads()
             )
         });
+        let (own, machine, id) = (raft.clone(), self.machine.clone(), self.id);
+        tokio::spawn(async move { consensus::compact_by_cycles(&own, &machine, id).await });
         consensus::supervise(raft, &self.peers, &self.log, seed).await
     }
 

@@ -22,7 +22,8 @@ const CONTROL_SILENCE: Duration = Duration::from_secs(1);
 const BULK_SILENCE: Duration = Duration::from_secs(3);
 /// Every area may connect at once, as after a restart.
 const BACKLOG: u32 = 4096;
-const MAX_THREADS: usize = 8;
+/// More only add wake-ups, and contend for the memory map.
+const MAX_THREADS: usize = 4;
 /// Each thread keeps some of the memory that it has freed, so more of them mostly cost memory.
 const DISK_THREADS: usize = 32;
 
@@ -116,10 +117,7 @@ impl<Clients: Handler> Handler for Front<Clients> {
         if self.replica.revoked.contains(&caller.serial) {
             return Err(Error::Denied("the certificate is revoked".into()));
         }
-        Ok(Admission {
-            max_bytes: MAX_MESSAGE_BYTES,
-            permit: None,
-        })
+        Ok(Admission::up_to(MAX_MESSAGE_BYTES))
     }
 
     fn handle<'a>(

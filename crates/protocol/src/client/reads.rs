@@ -14,7 +14,7 @@ use crate::{Client, Error, Span};
 
 /// How long one poll waits at the replica before it is renewed.
 const WAIT_MS: u32 = 20_000;
-const FETCHES_AT_ONCE: usize = 8;
+const FETCHES_AT_ONCE: usize = 4;
 
 impl Client {
     pub async fn view(&self, area: &str) -> Result<AreaView, Error> {

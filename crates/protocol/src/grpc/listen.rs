@@ -7,19 +7,20 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use hyper::body::Incoming;
 use hyper::server::conn::http2::Builder;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use jiff::Timestamp;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tonic::body::Body;
 
 use super::tls::{Keys, Reloading, holder};
 use super::{CONNECTION_WINDOW, FRAME_BYTES, Raw, STREAM_WINDOW, to_status};
-use crate::{Caller, Credentials, Error, Handler, Identity};
+use crate::{Caller, Credentials, Error, Handler, Identity, Role};
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 /// Frees the connections of callers that vanished.
@@ -30,6 +31,10 @@ const MAX_STREAMS: u32 = 1024;
 /// A call that isn't admitted waits this long with its body unread. A flood then fills its own
 /// connection's window, and HTTP/2 holds it back at the sender.
 const TURN_AWAY_AFTER: Duration = Duration::from_millis(250);
+/// What an area may send of a call before the replica takes it in. Most summaries fit.
+const AREA_WINDOW: u32 = 128 << 10;
+/// A body that takes longer is held up by its link, and must hold up no other.
+const LONGEST_TURN: Duration = Duration::from_millis(20);
 /// Each can hold a window's worth of memory.
 const CONNECTIONS_AN_IDENTITY: usize = 64;
 
@@ -83,6 +88,10 @@ async fn converse(
         .or_insert_with(|| Arc::new(Semaphore::new(CONNECTIONS_AN_IDENTITY)))
         .clone();
     let _place = quota.try_acquire().context("too many connections")?;
+    let window = match caller.identity.role {
+        Role::Area => AREA_WINDOW,
+        _ => STREAM_WINDOW,
+    };
     let service = hyper::service::service_fn(move |request| {
         let (handler, caller) = (handler.clone(), caller.clone());
         async move {
@@ -94,7 +103,7 @@ async fn converse(
         .timer(TokioTimer::new())
         .keep_alive_interval(KEEP_ALIVE)
         .keep_alive_timeout(KEEP_ALIVE)
-        .initial_stream_window_size(STREAM_WINDOW)
+        .initial_stream_window_size(window)
         .initial_connection_window_size(CONNECTION_WINDOW)
         .max_frame_size(FRAME_BYTES)
         .max_concurrent_streams(MAX_STREAMS)
@@ -118,12 +127,20 @@ async fn answer(
         sleep(TURN_AWAY_AFTER).await;
     }
     let admission = admission?;
+    let turn = OptionFuture::from(admission.turn).await.flatten();
+    let arrived = Notify::new();
+    let pass_turn_on = async {
+        if let Some(_turn) = turn {
+            _ = timeout(LONGEST_TURN, arrived.notified()).await;
+        }
+    };
     let service = tower::service_fn(|request: tonic::Request<Bytes>| async {
+        arrived.notify_one();
         let reply = handler.handle(caller, &method, request.into_inner()).await;
         reply.map(tonic::Response::new).map_err(to_status)
     });
     let mut grpc = tonic::server::Grpc::new(Raw).max_decoding_message_size(admission.max_bytes);
-    timeout(CALL_LIMIT, grpc.unary(service, request))
-        .await
-        .map_err(|_| Error::Unknown("the call took too long".into()))
+    let answer = timeout(CALL_LIMIT, grpc.unary(service, request));
+    let (answer, ()) = futures::join!(answer, pass_turn_on);
+    answer.map_err(|_| Error::Unknown("the call took too long".into()))
 }

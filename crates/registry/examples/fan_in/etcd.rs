@@ -11,7 +11,7 @@ use tonic::client::Grpc;
 use tonic::transport::{Channel, Endpoint};
 use tonic_prost::ProstCodec;
 
-use crate::servers::{Servers, free_addresses};
+use crate::servers::{Servers, reserve_addresses};
 use crate::{Figures, burst};
 
 #[derive(prost::Message)]
@@ -28,10 +28,8 @@ pub async fn run(
     members: usize,
     values: &[Bytes],
 ) -> Result<Figures> {
-    let urls: Vec<_> = free_addresses(2 * members)?
-        .iter()
-        .map(|it| format!("http://{it}"))
-        .collect();
+    let (_held, addresses) = reserve_addresses(2 * members)?;
+    let urls: Vec<_> = addresses.iter().map(|it| format!("http://{it}")).collect();
     let (for_peers, for_clients) = urls.split_at(members);
     let cluster: Vec<_> = (0..members)
         .map(|n| format!("m{n}={}", for_peers[n]))

@@ -19,7 +19,7 @@ use tokio::process::Command;
 
 use crate::Figures;
 use crate::burst::{self, all, millis, timed};
-use crate::servers::{Servers, free_addresses};
+use crate::servers::{Servers, reserve_addresses};
 
 pub const START: Timestamp = Timestamp::UNIX_EPOCH;
 const PERIODS: usize = 96;
@@ -89,7 +89,7 @@ pub async fn start(
 ) -> Result<Fleet> {
     let authority = Authority::create(&folder.join("authority"))?;
     let issue = |role, name: &str| authority.issue(&Identity::new(role, name), &folder.join(name));
-    let addresses = free_addresses(replicas)?;
+    let (_held, addresses) = reserve_addresses(replicas)?;
     let peers = (1..).zip(&addresses).map(|(id, at)| Peer {
         id,
         address: at.to_string(),

@@ -1,8 +1,9 @@
 //! The server processes of one run.
 
-use std::net::{SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr};
 
 use anyhow::{Context, Result};
+use tokio::net::TcpSocket;
 use tokio::process::{Child, Command};
 
 /// Dropping it ends them.
@@ -48,12 +49,17 @@ impl Servers {
     }
 }
 
-pub fn free_addresses(count: usize) -> Result<Vec<SocketAddr>> {
-    let held = (0..count).map(|_| TcpListener::bind("127.0.0.1:0"));
-    let held = held.collect::<Result<Vec<_>, _>>()?;
-    held.iter()
-        .map(|listener| Ok(listener.local_addr()?))
-        .collect()
+/// Addresses that stay out of other programs' reach while the sockets are held. A server can still
+/// listen on them.
+pub fn reserve_addresses(count: usize) -> Result<(Vec<TcpSocket>, Vec<SocketAddr>)> {
+    let reserve = |_| {
+        let socket = TcpSocket::new_v4()?;
+        socket.set_reuseaddr(true)?;
+        socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
+        let address = socket.local_addr()?;
+        Ok((socket, address))
+    };
+    (0..count).map(reserve).collect()
 }
 
 /// The CPU time that these processes have used so far.

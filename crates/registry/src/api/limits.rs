@@ -49,7 +49,10 @@ impl Limits {
             Ok::<_, Error>(permit)
         });
         let permit = permit.transpose()?;
-        Ok(Admission { max_bytes, permit })
+        Ok(Admission {
+            permit,
+            ..Admission::up_to(max_bytes)
+        })
     }
 
     pub fn charge(&self, identity: &Identity, used: Use) {

@@ -10,6 +10,7 @@ mod upkeep;
 mod writes;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use jiff::Timestamp;
 use ledger::Command;
@@ -53,8 +54,12 @@ impl Service {
 
 impl Handler for Service {
     fn admit(&self, caller: &Caller, path: &str) -> Result<Admission, Error> {
-        self.limits
-            .admit(&caller.identity, permitted(caller, path)?)
+        let method = permitted(caller, path)?;
+        let turn = || self.replica.payloads.clone().turn_to_upload().boxed();
+        Ok(Admission {
+            turn: (method == Method::Submit).then(turn),
+            ..self.limits.admit(&caller.identity, method)?
+        })
     }
 
     fn handle<'a>(

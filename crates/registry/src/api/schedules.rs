@@ -3,22 +3,19 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 
-use futures::{StreamExt, TryStreamExt, stream};
-use ledger::{Command, Ledger, Publish, Published, check_setpoints};
+use ledger::{Command, Ledger, Publish, Published};
 use planted::Bug;
 use protocol::calls::{
     Done, Encoded, ListCycles, Offer, ReadSchedule, ReadSetpoints, Receive, Setpoints,
 };
 use protocol::{Error, Span};
-use summary::{Basis, Digest, Schedule, ScheduleId};
+use summary::{Schedule, ScheduleId};
 use tokio::sync::OnceCell;
 
 use super::Visit;
-use crate::Replica;
 use crate::payloads::Purpose;
 
 const CACHED: usize = 4;
-const CHECKS_AT_ONCE: usize = 16;
 
 /// The last few schedules, decoded once for the whole fleet that asks for them together.
 #[derive(Default)]
@@ -67,7 +64,7 @@ impl Visit<'_> {
                 .store_payload(payload, Purpose::Schedule, &frozen.cycle)
                 .await?)
         };
-        let checked = check_every_set(self.replica, &schedule);
+        let checked = self.replica.check_every_set(schedule.parts());
         let (payload, ()) = futures::try_join!(stored, checked)?;
 
         let parts = schedule.parts().iter();
@@ -140,33 +137,6 @@ impl Visit<'_> {
         let none = || Error::NotFound(format!("cycle {cycle} has no schedule"));
         ended.and_then(|ended| ended.schedule).ok_or_else(none)
     }
-}
-
-/// Checks every setpoint against its summary's facets and links. Each area is a task of its own,
-/// since this stands between the gate and the schedule.
-async fn check_every_set(replica: &Replica, schedule: &Arc<Schedule>) -> Result<(), Error> {
-    if Bug::SetsUnchecked.is_planted() {
-        return Ok(());
-    }
-    let parts = schedule.parts().iter().enumerate();
-    let named: Vec<(usize, Digest)> = parts
-        .filter_map(|(index, part)| match part.basis {
-            Basis::Summary { digest, .. } => Some((index, digest)),
-            Basis::Fallback(_) => None,
-        })
-        .collect();
-    let checks = stream::iter(named).map(|(index, digest)| {
-        let (replica, schedule) = (replica.clone(), schedule.clone());
-        tokio::spawn(async move {
-            let payload = replica.payload(digest).await?;
-            Ok(check_setpoints(&schedule.parts()[index], &payload)?)
-        })
-    });
-    checks
-        .buffered(CHECKS_AT_ONCE)
-        .map(|task| task.unwrap_or_else(|error| Err(Error::Unavailable(error.to_string()))))
-        .try_collect()
-        .await
 }
 
 fn left_out(cycle: u64) -> Error {

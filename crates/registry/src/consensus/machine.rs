@@ -50,10 +50,20 @@ pub struct Machine {
     page_bytes: usize,
 }
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct Applied {
     meta: SnapshotMetaOf<Types>,
     pub state: State,
+}
+
+impl Applied {
+    fn snapshot(&self) -> io::Result<Snapshot> {
+        let state = postcard::to_stdvec(&self.state).map_err(io::Error::other)?;
+        Ok(Snapshot {
+            meta: self.meta.clone(),
+            state: state.into(),
+        })
+    }
 }
 
 impl Machine {
@@ -186,11 +196,7 @@ impl RaftSnapshotBuilder<Types> for Machine {
     type SnapshotData = Bytes;
 
     async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Bytes>> {
-        let Applied { meta, state } = self.applied().clone();
-        let state = postcard::to_stdvec(&state)
-            .map_err(io::Error::other)?
-            .into();
-        let snapshot = Snapshot { meta, state };
+        let snapshot = self.applied().snapshot()?;
         // Until now the log could have produced these pages again.
         self.payloads.local.save_pages().await?;
         self.log.save_snapshot(snapshot.clone()).await?;

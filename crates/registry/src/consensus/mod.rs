@@ -1,5 +1,6 @@
 //! Raft, from openraft: its types and timing, and our log, state machine and network beneath it.
 
+mod compaction;
 mod image;
 mod log_store;
 mod machine;
@@ -16,6 +17,7 @@ use openraft::{BasicNode, SnapshotPolicy, TokioRuntime, alias};
 use openraft_rt::deterministic_rng::DeterministicRng;
 use serde::{Deserialize, Serialize};
 
+pub use compaction::compact_by_cycles;
 pub use image::{Image, Snapshot};
 pub use log_store::{LOG_FILE, LogStore};
 pub use machine::{Machine, State};

@@ -1,21 +1,28 @@
 //! Carries Raft's messages to other replicas, each under the boots that its ballot is tied to.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::{self, BoxStream, Stream, StreamExt};
 use openraft::alias::SnapshotOf;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
-use openraft::network::RPCOption;
+use openraft::network::{RPCOption, stream_append_sequential};
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
     TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{AnyError, BasicNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep_until};
 
 use super::{LogId, Snapshot, Types, Vote, ballot_of};
 use crate::peers::{Peers, Request, Response};
 use crate::recovery::rule::ReplicaId;
+
+/// The least time between appends to one follower. Each costs it a sync, and both sides a call.
+const APPEND_GAP: Duration = Duration::from_millis(5);
 
 pub type Append = AppendEntriesRequest<Types>;
 
@@ -82,6 +89,20 @@ impl Link {
     }
 }
 
+type Answers<'a> = BoxStream<'a, Result<AppendResult<Types>, RPCError<Types>>>;
+
+/// Each request holds all that is new when it is taken, so a pause lets entries share one.
+fn paced(requests: impl Stream<Item = Append> + Unpin) -> impl Stream<Item = Append> {
+    stream::unfold((requests, None), async |(mut requests, last)| {
+        // A heartbeat is a stream of one, and a read waits for its end.
+        if let Some(last) = last.filter(|_| requests.size_hint().1 != Some(0)) {
+            sleep_until(last + APPEND_GAP).await;
+        }
+        let request = requests.next().await?;
+        Some((request, (requests, Some(Instant::now()))))
+    })
+}
+
 fn lost<E: From<Unreachable<Types>>>() -> E {
     Unreachable::new(&AnyError::error("no answer")).into()
 }
@@ -98,6 +119,17 @@ impl RaftNetworkV2<Types> for Link {
             Some(Response::Appended(appended)) => Ok(appended.into_result()),
             _ => Err(lost()),
         }
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        option: RPCOption,
+    ) -> BoxFuture<'s, Result<Answers<'s>, RPCError<Types>>>
+    where
+        S: Stream<Item = Append> + Send + Unpin + 'static,
+    {
+        stream_append_sequential(self, Box::pin(paced(requests)), option)
     }
 
     async fn vote(

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use summary::Digest;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::{Payloads, Purpose, Upload};
@@ -21,12 +21,15 @@ use crate::recovery::rule::{ReplicaId, is_majority};
 
 /// How many bytes may still be on their way to slow replicas after a majority has them.
 const BACKLOG_BYTES: usize = 16 << 20;
+/// How many summaries are taken in at once.
+const ARRIVING: usize = 4;
 /// How long the chosen replicas have before the others are sent a copy after all.
 const PATIENCE: Duration = Duration::from_millis(200);
 
 /// What one replica has under way.
 pub struct Traffic {
     spreading_bytes: usize,
+    arriving: Arc<Semaphore>,
     spreading: Semaphore,
     backlog: Arc<Semaphore>,
     /// Each copy on its way to a replica holds a clone of that replica's token.
@@ -37,6 +40,7 @@ impl Traffic {
     pub fn new(spreading_bytes: usize) -> Self {
         Self {
             spreading_bytes,
+            arriving: Arc::new(Semaphore::new(ARRIVING)),
             spreading: Semaphore::new(spreading_bytes),
             backlog: Arc::new(Semaphore::new(BACKLOG_BYTES)),
             tokens: Mutex::default(),
@@ -62,6 +66,14 @@ impl Traffic {
 }
 
 impl Payloads {
+    /// Takes summaries in only as fast as they are passed on. The rest of a burst waits with its
+    /// senders, where it takes none of the memory or the threads that small writes need.
+    pub async fn turn_to_upload(self: Arc<Self>) -> Option<OwnedSemaphorePermit> {
+        let turn = self.traffic.arriving.clone().acquire_owned().await.ok();
+        self.traffic.let_uploads_pass().await;
+        turn
+    }
+
     /// Returns once a majority of the voters has synced the payload.
     pub async fn spread(
         self: &Arc<Self>,
@@ -70,11 +82,13 @@ impl Payloads {
     ) -> io::Result<Digest> {
         let traffic = &self.traffic;
         let size = upload.bytes.len().min(traffic.spreading_bytes) as u32;
+        let is_summary = upload.purpose == Purpose::Summary;
         let (_turn, mut sparing) = match traffic.spreading.try_acquire_many(size) {
-            Err(_) if upload.purpose == Purpose::Summary => {
-                (traffic.spreading.acquire_many(size).await.ok(), true)
-            }
-            turn => (turn.ok(), false),
+            Err(_) if is_summary => (traffic.spreading.acquire_many(size).await.ok(), true),
+            turn => (
+                turn.ok(),
+                is_summary && traffic.arriving.available_permits() == 0,
+            ),
         };
         let mut unsent = self.best_last(voters);
         let (mut copies, mut failures) = (FuturesUnordered::new(), Vec::new());

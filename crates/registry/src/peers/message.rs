@@ -8,9 +8,10 @@ use openraft::raft::{
     SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use serde::{Deserialize, Serialize};
-use summary::Digest;
+use summary::{Digest, Part};
 
 use crate::consensus::{Append, Appended, Image, Snapshot, Types, Vote};
+use crate::containment::Finding;
 use crate::leader::{Task, TaskResult};
 use crate::payloads::{Holding, Upload};
 use crate::recovery::rule::{Answer, Boots, Fingerprint, ReplicaId};
@@ -41,6 +42,7 @@ pub enum Request {
     Lead(Task),
     Store(Upload),
     Fetch(Digest),
+    Check(Vec<Part>),
     IsWhole,
 }
 
@@ -59,6 +61,7 @@ pub enum Response {
     Led(TaskResult),
     Stored(Digest),
     Payload(Holding),
+    Checked(Finding),
     IsWhole(bool),
 }
 
@@ -67,7 +70,7 @@ impl Request {
     pub fn is_bulk(&self) -> bool {
         matches!(
             self,
-            Self::Install(..) | Self::CopyLog | Self::Store(..) | Self::Fetch(_)
+            Self::Install(..) | Self::CopyLog | Self::Store(..) | Self::Fetch(_) | Self::Check(_)
         )
     }
 
@@ -76,7 +79,7 @@ impl Request {
             Self::Recover | Self::PreVote(_) | Self::IsWhole => 1,
             Self::Append(_) | Self::Vote(_) | Self::HandOver(_) => 2,
             Self::CopyLog | Self::Lead(_) | Self::Fetch(_) => 5,
-            Self::Install(..) | Self::Store(..) => 10,
+            Self::Install(..) | Self::Store(..) | Self::Check(_) => 10,
         })
     }
 }

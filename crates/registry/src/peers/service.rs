@@ -69,6 +69,7 @@ impl Replica {
                 Response::Stored(self.payloads.local.put_upload(upload).await?)
             }
             Request::Fetch(digest) => Response::Payload(self.payloads.holding(digest).await),
+            Request::Check(parts) => Response::Checked(self.check_sets(parts).await?),
             Request::IsWhole => Response::IsWhole(self.repair.missing() == Some(0)),
         })
     }

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use disk::Disk;
 use flexgate_simulation::{Loss, World};
-use protocol::{Error, Role, Submission};
+use ledger::Frozen;
+use protocol::{Client, Error, Role, Submission};
 use registry::payload_path;
-use summary::{Digest, Summary};
+use summary::{Basis, Digest, Header, Part, Schedule, Summary};
 
 use crate::{LONG, REPLICAS, assert_clean, restart, serves_within, world};
 
@@ -154,4 +155,61 @@ fn refused_uploads_are_removed_and_accepted_ones_stay() {
     );
     assert!(world.disk(REPLICAS[0]).list("uploads").unwrap().len() <= 2);
     assert_clean(world);
+}
+
+#[test]
+fn no_area_goes_unchecked_whichever_replica_has_its_share_or_fails() {
+    for (seed, silent) in [(25, None), (26, Some(REPLICAS[1]))] {
+        let mut world = world(seed, 5);
+        latest_summary(&mut world);
+        for name in ["scheduler-1", "scheduler-2"] {
+            world.kill(name, Loss::Unsynced);
+        }
+        silent.inspect(|name| world.set_paused(name, true));
+        let scheduler = world.client(Role::Scheduler, "scheduler-1");
+        let offers = world.call(4 * LONG, async move {
+            let frozen = scheduler.close(2).await?;
+            for outside in frozen.areas.keys() {
+                let schedule = schedule_outside(&scheduler, &frozen, outside).await?;
+                let refusal = scheduler.publish(&frozen, &schedule).await.unwrap_err();
+                assert!(
+                    refusal
+                        .to_string()
+                        .contains(&format!("area {outside}: period"))
+                );
+            }
+            Ok::<_, Error>(())
+        });
+        offers.unwrap().unwrap();
+    }
+}
+
+/// Every area is on its plan, apart from one that is far outside its set.
+async fn schedule_outside(
+    client: &Client,
+    frozen: &Frozen,
+    outside: &str,
+) -> Result<Schedule, Error> {
+    let mut parts = Vec::new();
+    for (id, area) in &frozen.areas {
+        let Basis::Summary { digest, .. } = area.basis else {
+            panic!("{id} has no summary");
+        };
+        let summary = Summary::decode(&client.fetch(&[digest]).await?[0]).unwrap();
+        let shift = if id == outside { 1e6 } else { 0.0 };
+        let plans = summary.periods.iter().map(|period| period.plan);
+        parts.push(Part {
+            area: id.clone(),
+            basis: area.basis,
+            ties: area.ties.clone(),
+            setpoints: plans.map(|[p, q]| vec![p + shift, q]).collect(),
+        });
+    }
+    let header = Header {
+        start: frozen.cycle.start,
+        cycle: frozen.cycle.number,
+        congested: Vec::new(),
+        costs: Default::default(),
+    };
+    Ok(Schedule::new(header, parts))
 }

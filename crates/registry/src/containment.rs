@@ -1,0 +1,78 @@
+//! Checks a schedule's setpoints against every facet and link of the summaries that it names.
+//!
+//! This stands between the gate and the schedule, and decodes the whole fleet's summaries. Every
+//! replica has them and is idle just then, so each takes a share.
+
+use std::time::Duration;
+
+use futures::future::{pending, try_join_all};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use ledger::{Refusal, check_setpoints};
+use planted::Bug;
+use protocol::Error;
+use summary::{Basis, Part};
+use tokio::time::sleep;
+
+use crate::Replica;
+use crate::peers::{Request, Response};
+use crate::recovery::rule::ReplicaId;
+
+const CHECKS_AT_ONCE: usize = 8;
+/// How long after its own share a replica starts on those that are still unanswered.
+const PATIENCE: Duration = Duration::from_millis(50);
+
+/// Whether some parts lie in their sets.
+pub type Finding = Result<(), Refusal>;
+
+impl Replica {
+    pub(crate) async fn check_every_set(&self, parts: &[Part]) -> Result<(), Error> {
+        if Bug::SetsUnchecked.is_planted() {
+            return Ok(());
+        }
+        let mut helpers: Vec<_> = self.membership()?.voter_ids().collect();
+        helpers.retain(|&id| id != self.id && self.peers.is_in_touch(id));
+        let mut shares = parts.chunks(parts.len().div_ceil(helpers.len() + 1).max(1));
+        let here = async |share: &[Part]| Ok::<_, Error>(self.check_sets(share.to_vec()).await??);
+        let own = here(shares.next().unwrap_or_default()).shared();
+        let others = shares.zip(helpers).map(|(share, helper)| {
+            let own = own.clone();
+            async move {
+                let late = own.then(|_| sleep(PATIENCE)).then(|()| here(share));
+                tokio::select! {
+                    biased;
+                    finding = self.delegate(helper, share) => Ok(finding?),
+                    checked = late => checked,
+                }
+            }
+        });
+        futures::try_join!(try_join_all(others), own.clone()).map(drop)
+    }
+
+    /// Fails only if a summary can't be had.
+    pub(crate) async fn check_sets(&self, parts: Vec<Part>) -> Result<Finding, Error> {
+        let checks = stream::iter(parts).map(|part| {
+            let replica = self.clone();
+            tokio::spawn(async move {
+                let Basis::Summary { digest, .. } = part.basis else {
+                    return Ok(());
+                };
+                Ok(check_setpoints(&part, &replica.payload(digest).await?)?)
+            })
+        });
+        let checked = checks
+            .buffered(CHECKS_AT_ONCE)
+            .map(|task| task.unwrap_or_else(|error| Err(Error::Unavailable(error.to_string()))));
+        match checked.try_collect().await {
+            Err(Error::Refused(refusal)) => Ok(Err(refusal)),
+            checked => checked.map(Ok),
+        }
+    }
+
+    /// Never returns if the other replica fails.
+    async fn delegate(&self, to: ReplicaId, share: &[Part]) -> Finding {
+        match self.peers.call(to, Request::Check(share.to_vec())).await {
+            Ok(Response::Checked(finding)) => finding,
+            _ => pending().await,
+        }
+    }
+}
