@@ -30,7 +30,7 @@ const MOST_WAITS: u32 = 30;
 const MOST_RETREATS: u32 = 10;
 
 // An evaluation moves the squared voltages by what the last step failed to predict.
-/// Beyond this, the evaluation is too inexact to be judged.
+/// Beyond these, the evaluation is too inexact for a careful lane, and for a hasty one, to be judged.
 const EXACT_MOVE: f32 = 4e-3;
 const HASTY_MOVE: f32 = 0.02;
 /// Beyond this, or with a limit this far past its aim, an iteration is not calm.

@@ -25,7 +25,6 @@ mod solve;
 mod task;
 mod tracer;
 mod tree;
-
 mod walk;
 
 pub use model::Model;

@@ -23,10 +23,10 @@ const ROUGH: f32 = 4.0;
 const FOLLOWER_LEAD: f32 = 0.005;
 /// A follower has room to spare, so it can be this much rougher than its leader.
 const FOLLOWER_EASE: f32 = 4.0;
-/// Its gap is mostly the distance from the leader's exchange, which costs coverage at corners.
-const FOLLOWER_GAP: f32 = 4.0;
-/// The weight that draws a follower's devices towards the leader's.
-pub const FOLLOWER_PULL: f32 = 8.0;
+/// The weight that draws a follower's devices towards the leader's. It must be weak against the
+/// goal's price, unless a tether can raise that price as far as it needs.
+const FOLLOWER_PULL: f32 = 0.3;
+const TETHERED_PULL: f32 = 8.0;
 /// What a change of places must promise, as a share of the region's size.
 const WORTH_SWAPPING: f32 = 4e-3;
 /// How much of the other order's shortfall is remembered from one trace to the next.
@@ -54,6 +54,8 @@ pub struct Plan {
     pub excess: f32,
     /// How large a gap may remain.
     pub gap: f32,
+    /// The weight that draws its devices towards the leader's, if it follows.
+    pub pull: f32,
     /// Whether the gap grows as the lane ages, and broken limits may be mended.
     pub hasty: bool,
     /// Whether the lane is to be solved at all.
@@ -81,6 +83,7 @@ impl Plan {
             limit_barrier: LIMIT_BARRIER * ease,
             excess: aim,
             gap: GAP * ease * size,
+            pull: FOLLOWER_PULL,
             hasty: task.hasty,
             active: true,
         }
@@ -117,11 +120,11 @@ impl Plan {
                 stiffness: f64::from(FOLLOWER_LEAD * self.size).recip(),
             },
             limit_barrier: self.limit_barrier * FOLLOWER_EASE,
-            gap: self.gap * FOLLOWER_GAP,
+            gap: self.gap * FOLLOWER_EASE,
             excess: self.excess + further,
             voltage_aim: self.voltage_aim + further,
             current_aim: self.current_aim + further,
-
+            pull: TETHERED_PULL,
             ..self
         }
     }

@@ -25,6 +25,8 @@ const STALE: f32 = 0.035;
 
 /// The share of what a mend takes from the goal that counts as lost. The optimum must give up some too.
 const MEND_COST: f32 = 0.5;
+/// The share of its tolerance that rounding may leave unmended.
+const MEND_ROUNDING: f32 = 0.1;
 
 /// Working space, which holds nothing of value between solves.
 pub struct Search<'a> {
@@ -166,7 +168,7 @@ impl<'a> Search<'a> {
             let cost = price.dot(mended.change).abs();
             report.gap.accumulate(cost.mul_add(MEND_COST, strayed));
             report.exchange.accumulate(mended.change);
-            report.limits.excess.store(tolerance.mul_add(0.9, mended.left));
+            report.limits.excess.store(tolerance.mul_add(1.0 - MEND_ROUNDING, mended.left));
             report.limits.slack.store(self.limits.aim.slack_within(tolerance));
             report
         })

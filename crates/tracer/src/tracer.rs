@@ -1,10 +1,10 @@
 //! Turning tasks into solves at the ends of the band, and solves into witnesses.
 
-use grid::lanes::{C32s, dispatch};
+use grid::lanes::{C32s, F32s, dispatch};
 
 use crate::course::Answer;
 use crate::goal::REACHED;
-use crate::plan::{FOLLOWER_PULL, Order, Plan};
+use crate::plan::{Order, Plan};
 use crate::search::Search;
 use crate::solve::Solved;
 use crate::{End, Goal, LANES, Model, Ring, Status, Task, Witness};
@@ -166,8 +166,9 @@ impl<'a> Tracer<'a> {
             ..lane.plan.following(pair(&self.leader.answers[index]))
         });
         let (path, led) = (&mut ring.follower, &self.leader.positions);
+        let pulls = F32s(plans.map(|plan| plan.pull));
         path.warm_up();
-        dispatch!(simd => self.search.devices.follow(simd, FOLLOWER_PULL, led, &mut path.positions));
+        dispatch!(simd => self.search.devices.follow(simd, pulls, led, &mut path.positions));
         self.steps += self
             .follower
             .solve(&mut self.search, path, &ring.estimates, &plans);

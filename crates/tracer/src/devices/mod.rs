@@ -144,13 +144,19 @@ impl Devices {
     /// Adds a cost that draws every unit towards the leader's position, and turns offsets from
     /// that position into positions.
     #[inline(always)]
-    pub fn follow<S: Simd>(&mut self, simd: S, weight: f32, leader: &[C32s], offsets: &mut [C32s]) {
+    pub fn follow<S: Simd>(
+        &mut self,
+        simd: S,
+        weight: F32s,
+        leader: &[C32s],
+        offsets: &mut [C32s],
+    ) {
         self.costs.slopes.resize(self.units.len(), C32s::ZERO);
-        self.costs.weight = F32s::splat(weight);
+        self.costs.weight = weight;
         let whole = splat(simd, 1.0);
         for (slope, unit) in self.costs.slopes.iter_mut().zip(&self.units) {
             let (led, offset) = (leader[unit.slot].load(simd), offsets[unit.slot].load(simd));
-            slope.accumulate(led * -weight);
+            slope.accumulate(led * -weight.load(simd));
             offsets[unit.slot].store(C32::new(
                 advance(led.re, offset.re, whole),
                 advance(led.im, offset.im, whole),

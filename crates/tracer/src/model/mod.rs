@@ -277,6 +277,7 @@ fn place_devices(
         slot: 0,
     };
     let mut devices: Vec<Device> = day.devices.iter().enumerate().map(place).collect();
+    // Rings keep positions up to the last slot in use, so the likeliest singles come first.
     devices.sort_by_key(|device| (device.s_max.is_infinite(), device.is_small));
     for (device, slot) in devices.iter_mut().zip(sections.len()..) {
         device.slot = slot;

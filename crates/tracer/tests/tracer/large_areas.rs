@@ -1,6 +1,7 @@
 //! Generated areas, large enough for sections of many buses, walked along a day.
 
-use flexgate_tracer::{Goal, LANES, Model, Ring, Seed, Status, Task, Tracer};
+use flexgate_tracer::{Goal, LANES, Model, Ring, Seed, Status, Task, Tracer, Witness};
+use grid::Complex;
 use synthetic::AreaSpec;
 
 use crate::{
@@ -141,5 +142,28 @@ fn a_ring_from_another_network_starts_cold() {
     let witnesses = Tracer::new(&Model::new(&day)).trace(&mut ring, &compass(48));
     for (witness, cold) in witnesses.iter().zip(trace_cold(&day, &compass(48))) {
         assert_eq!(witness.exchange, cold.exchange);
+    }
+}
+
+#[test]
+fn both_ends_make_an_exchange_just_inside_the_boundary() {
+    let day = congested(7, 800, false);
+    for period in [16, 40, 64] {
+        let supports = trace_cold(&day, &compass(period));
+        let exchanges = || supports.iter().map(|witness| complex(witness.exchange));
+        let middle = exchanges().sum::<Complex>() / LANES as f64;
+        let targets: Vec<Complex> = exchanges().map(|far| far + (middle - far) * 0.01).collect();
+        let nearest = |target: &Complex| Task::new(period, Goal::Nearest([target.re, target.im]));
+        let tasks: Vec<Task> = targets.iter().map(nearest).collect();
+        let misses = |(witness, target): &(Witness, Complex)| {
+            let mut distances = witness
+                .ends
+                .iter()
+                .map(|end| (complex(end.exchange) - target).norm());
+            distances.any(|distance| distance > 2e-4 * diameter(&supports))
+        };
+        let found = trace_cold(&day, &tasks).into_iter().zip(targets);
+        // Two lanes share the corner where the ends' boundaries cross, which only one end can reach.
+        assert!(found.filter(misses).count() <= 2, "period {period}");
     }
 }
