@@ -135,3 +135,97 @@ plants six times larger, and found that 730 of 1,280 lanes failed.
 A trust region on voltages didn't help, and kept lanes with huge devices in collapse. Letting the trees'
 losses follow the voltage in the step made hundreds of lanes fail again. On ordinary areas these
 changes save 3% of the steps.
+
+## A third of the cost
+
+A gate cycle needed the tracer three to four times cheaper. The figures from here on are for whole full
+summaries: the mean of fifteen or seventeen areas, three of them SimBench, on a machine with every core
+busy. **Area** is the certified (P, Q) area, as a mean over the periods. Any change moves that mean by
+about 0.02%, and single periods by 0.3%. The design before these changes is in "Time the storm on the
+last commit".
+
+A summary took 2,165 steps and 3,450 sweeps in 395 traces, on 710 sections. No function had more than a
+fifth of the time, and a 566-bus area cost as much for each section as a large one. So we went for fewer
+sections and fewer passes.
+
+| change, each on top of the last | sections | steps | sweeps | time, against the rest of the summary |
+| --- | --- | --- | --- | --- |
+| none | 710 | 2,165 | 3,450 | 0.42 to 0.47 |
+| sections by flexibility, and a start from the last voltages | 319 | 2,329 | 3,282 | 0.33 |
+| mending | 318 | 1,644 | 2,585 | 0.29 |
+| small devices squared off | 318 | 1,657 | 2,602 | 0.25 |
+| a closer follower, and more damping | 312 | 1,255 | 2,182 | 0.23 |
+| mending in loops, and each range kept once | 312 | 1,082 | 1,810 | 0.20 |
+| looser tolerances for hasty lanes | 285 | 998 | 1,648 | 0.19 |
+
+We then spent 5% of the steps on a closer aim and a weaker spring, and 10% more sections on the bound
+below. On 24 other generated areas and the three SimBench grids, the old and new tracers ran at the same
+time under the same summariser. The mean fell from 760 to 283 ms: by 2.7, and by 1.8 to 6.5 for single
+areas, whose times were noisy. So we missed the aim. Area changed by −0.22 to +0.24%, +0.07% on average,
+and the slice at an eighth of the energy use by −1.7 to +1.2%.
+
+### Sections by flexibility
+
+We had not found out why wider sections cost area. It was the large devices on medium-voltage feeders
+that they merged. One price costs in step with the devices that share it, so we weighted each drop by a
+power of the share of flexibility beyond it, in percent.
+
+| most drop, pu | power | sections | steps | area |
+| --- | --- | --- | --- | --- |
+| 0.005 | 0 | 709 | 2,137 | |
+| 0.01 | 0 | a third fewer | 2,453 | −0.25% |
+| any | 0 | 245 | 6,556 | −0.88% |
+| 0.005 | 0.5 | 382 | 2,252 | +0.02% |
+| 0.01 | 0.5 | 295 | 2,423 | −0.03% |
+| 0.003 | 1 | 321 | 2,399 | +0.05% |
+
+We chose a power of 0.75. It failed on areas that we had not tuned to: at 12,000 buses every street is so
+small a share that it dropped 0.07 pu, default tasks took 36 steps a trace, and 168 lanes ended
+`Infeasible`. We think that such a section meets a floor and a ceiling at once. Bounding its impedance by
+that above it cured this, for a third more sections. Bounding its drop by 15% of the range of voltage did
+too, for a tenth more.
+
+### Mending
+
+After one step, most lanes' gaps were within three times the tolerance, and ten to twenty limits were
+broken. The proof would pull a whole witness in for each, but a street that gives way by itself costs next
+to nothing. Before, `hasty` just let limits stay broken, which only inner rings could afford.
+
+We first left loops alone, and meshed areas still took 1,400 steps. Mending along a spanning tree, with half
+of each line's sensitivity, brought them to about 1,000. Overshoots of 1.1 to 1.8, and any share from 0.5
+to 0.8 for those lines, gave the same area.
+
+### The follower
+
+Its error outwards, which we had thought harmless, cost area. Holding it nearer the leader saved steps too.
+
+| pull | lead, % of the size | gap, × the leader's | follower's steps | area |
+| --- | --- | --- | --- | --- |
+| 0.3 | 2 | 8 | 321 | |
+| 1 | 2 | 8 | 249 | +0.05% |
+| 3 | 1 | 2 | 207 | +0.11% |
+| **8** | **0.5** | 2, then **4** | 230, then 188 | +0.25% |
+| 20 | 0.2 | 2 | 274 | +0.26% |
+
+The strong pull kept `Nearest` goals up to 2% of the diameter from their targets, since their price can't
+exceed 1. They keep the weak one.
+
+### What didn't pay
+
+| tried | result |
+| --- | --- |
+| a barrier that grows with the gap | 13 to 84% more steps |
+| damping that grows with the gap, and fades slowly | it hid the gap, and lanes stopped early. Without the memory it saves about 5% of the steps |
+| other values of the limits' give and penalty, or of the cooling | within 3% |
+| squaring off devices three times larger | 11% more steps |
+| steadying their rectangles by the interface's price | nothing |
+| counting a line as loaded only if its bound is 1.25 times its rating | hardly fewer sections, and −0.24% of area |
+
+We estimated these, and didn't build them. Folding buses with no flexible device into their neighbours
+would save about 8%, and assembling the core's blocks as they are eliminated about 3%. Gathering slow lanes
+into a batch of their own has little left to gain, since about half of all solves take one step or none. The
+prover can't start from the tracer's voltages: it needs their angles at every bus, and a check has only the
+outputs.
+
+What remains is flat: a quarter in the walk, a tenth in writing out the outputs, an eighth in loading the
+ranges, and in meshed areas nearly half in the core.

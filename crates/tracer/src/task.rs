@@ -22,7 +22,7 @@ pub struct Task<'a> {
     /// Finds one dispatch for the whole band. That takes about half the time, but where both a
     /// voltage and a current bind it reaches up to a few percent less far.
     pub one_dispatch: bool,
-    /// Stops about 0.1% of the diameter further from the boundary, in two thirds of the steps.
+    /// Stops about 0.1% of the diameter further from the boundary, in fewer steps.
     pub rough: bool,
     /// Ends as soon as the goal has settled, and mends any broken limits by a linear estimate, which
     /// can leave one a little past its margin. It suits callers whose proof pulls such a witness back.
@@ -107,7 +107,7 @@ impl Default for Margin {
 /// How a lane ended, from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Status {
-    /// Within the margin, and no longer improving.
+    /// Within the margin, by estimate if it was mended, and no longer improving.
     Found,
     /// Within the margin, but it may fall short of the optimum.
     Unsettled,
