@@ -23,9 +23,11 @@ const SETTLING_ROUNDS: usize = 4;
 /// and this many more than is usual.
 const ASTRAY: f64 = 1.5;
 const UNUSUAL: f64 = 0.5;
+/// A new layout has not settled while it loses this many.
+const UNSETTLED: f64 = 1.0;
 /// A walk's first period is tried this often at most, and until this many tries in a row gain nothing.
-const MOST_TRIES: usize = 12;
-const PATIENCE: usize = 4;
+const MOST_TRIES: usize = 14;
+const PATIENCE: usize = 5;
 /// While the first period's layout settles.
 const SETTLING: Pace = Pace {
     turn: 0.2,
@@ -140,11 +142,11 @@ impl Walker<'_> {
             points: Vec::new(),
             rings: Vec::new(),
         };
+        let mut enough = (self.usually_kept - UNUSUAL * tolerance).min(1.0 - ASTRAY * tolerance);
         if is_first {
-            self.usually_kept = 1.0;
-            self.settle(period, scribe, sketch)?;
+            let is_resumed = self.settle(period, scribe, sketch)?;
+            enough = 1.0 - tolerance * if is_resumed { ASTRAY } else { UNSETTLED };
         }
-        let enough = (self.usually_kept - UNUSUAL * tolerance).min(1.0 - ASTRAY * tolerance);
         let (mut kept, mut best) = self.go(period, &figures, scribe, sketch)?;
         let mut in_vain = 0;
         for _ in 1..if is_first { MOST_TRIES } else { 2 } {
@@ -162,25 +164,26 @@ impl Walker<'_> {
         self.attempts.accept(best)
     }
 
-    /// Fits the layout to a period. A new one needs proofs to tell it how much blends sag.
+    /// Fits the layout to a period, and returns whether it could resume the last run's. A new one
+    /// needs proofs to tell it how much blends sag.
     fn settle(
         &mut self,
         period: usize,
         scribe: &mut Scribe,
         sketch: &mut Sketch,
-    ) -> Result<(), Error> {
+    ) -> Result<bool, Error> {
         let outline = self.job.outlines[period].as_ref();
-        let is_known = outline.is_some_and(|outline| self.layout.resume(outline));
-        for round in 0..if is_known { 1 } else { SETTLING_ROUNDS } {
+        let is_resumed = outline.is_some_and(|outline| self.layout.resume(outline));
+        for round in 0..if is_resumed { 1 } else { SETTLING_ROUNDS } {
             self.trace(period, scribe, sketch)?;
-            if !is_known && round % 2 == 0 {
+            if !is_resumed && round % 2 == 0 {
                 let (layout, base) = (&mut self.layout, self.job.run.day.network.base_mva);
                 let mut learn = |sketch: &Sketch, sheet: &Sheet| learn(layout, base, sketch, sheet);
                 self.attempts.attempt(period, sketch, &mut learn).ok();
             }
             self.layout.adapt(SETTLING);
         }
-        Ok(())
+        Ok(is_resumed)
     }
 
     /// Traces and proves a period once. Also returns the share of its outline that it keeps.
