@@ -3,10 +3,6 @@
 use certificate::polygon::cross;
 use grid::Complex;
 
-/// The area that a band may give up to shorten an edge, for each unit of its squared length.
-/// Blends along a long edge stray far, which costs both coverage and margin.
-const LENGTH_PRICE: f64 = 0.007;
-
 /// Each corner's exchange and slot, anticlockwise.
 type Ring = [(Complex, u8)];
 
@@ -16,11 +12,12 @@ pub fn fan(centre: u8, ring: &Ring) -> Vec<[u8; 3]> {
 }
 
 /// The triangles between two rings that blend in as little of the outer one as short edges allow.
+/// It gives up `length_price` of area to shorten an edge, for each unit of its squared length.
 ///
 /// Each triangle takes one step along one ring, so a band is a path through the grid of pairs of
 /// corners. It starts and ends at a tip of the inner ring, which is the only place
 /// where a thin ring's two sides can't be mistaken for each other.
-pub fn band(inner: &Ring, outer: &Ring) -> Vec<[u8; 3]> {
+pub fn band(inner: &Ring, outer: &Ring, length_price: f64) -> Vec<[u8; 3]> {
     let middle = inner.iter().map(|corner| corner.0).sum::<Complex>() / inner.len() as f64;
     let from_best = |ring: &Ring, merit: &dyn Fn(Complex) -> f64| {
         let first = (0..ring.len())
@@ -47,7 +44,7 @@ pub fn band(inner: &Ring, outer: &Ring) -> Vec<[u8; 3]> {
             .checked_sub(1)
             .map(|before| best[i][before].0 + area(here, outer[before].0, there) * 2.0 / 3.0);
         let [by_inner, by_outer] = [by_inner, by_outer].map(|cost| cost.unwrap_or(f64::INFINITY));
-        let length = LENGTH_PRICE * (there - here).norm_sqr();
+        let length = length_price * (there - here).norm_sqr();
         best[i][o] = (by_inner.min(by_outer) + length, by_inner < by_outer);
     }
     let (mut i, mut o, mut triangles) = (last_inner, last_outer, Vec::new());

@@ -14,6 +14,10 @@ use crate::{join, outer};
 const WELL_INSIDE: f64 = 0.01;
 /// A ring with this much area for its squared radius needs no nudge, unless it is to shrink.
 const WIDE_SHARE: f64 = 0.3;
+/// Blends along a long edge stray far, which beside the rim costs reach. Further in it matters more
+/// that the sheet is convex, since a facet runs on beyond its own triangle.
+const RIM_LENGTH_PRICE: f64 = 0.04;
+const INNER_LENGTH_PRICE: f64 = 0.006;
 const NUDGE_DIRECTIONS: usize = 12;
 
 /// All the points of one period.
@@ -139,15 +143,20 @@ impl Sketch {
         let exchange = |point: &Point| point.exchange + point.witness.nudge_mva();
         let is_nudged = |ring: &Vec<usize>| self.points[ring[0]].witness.nudge != [0.0; 2];
         let mut triangles = join::fan(0, &ring(&self.rings[0], &exchange));
-        for pair in self.rings.windows(2) {
+        for (level, pair) in self.rings.windows(2).enumerate() {
             // Two thin rings' exchanges say nothing of which side is which, but their nudges do.
-            triangles.extend(match pair.iter().all(is_nudged) {
-                true => join::band(
-                    &ring(&pair[0], &|point| point.witness.nudge_mva()),
-                    &ring(&pair[1], &|point| 2.0 * point.witness.nudge_mva()),
-                ),
-                false => join::band(&ring(&pair[0], &exchange), &ring(&pair[1], &exchange)),
-            });
+            let [inner, outer] = match pair.iter().all(is_nudged) {
+                true => [
+                    ring(&pair[0], &|point| point.witness.nudge_mva()),
+                    ring(&pair[1], &|point| 2.0 * point.witness.nudge_mva()),
+                ],
+                false => [ring(&pair[0], &exchange), ring(&pair[1], &exchange)],
+            };
+            let price = match level + 2 == self.rings.len() {
+                true => RIM_LENGTH_PRICE,
+                false => INNER_LENGTH_PRICE,
+            };
+            triangles.extend(join::band(&inner, &outer, price));
         }
         triangles.retain(|[a, b, c]| a != b && b != c && c != a);
         let poles = (points.len() as u8..).take(self.poles.len()).collect();

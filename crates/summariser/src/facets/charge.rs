@@ -7,6 +7,9 @@ use grid::lanes::dispatch;
 use super::face::Face;
 use super::shape::Shape;
 
+/// The `energy_use` that one period can usually have, which wins back what a floor cuts off the rim.
+const USE_AT_HAND: f64 = 0.9;
+
 /// How much more a cut counts where it takes from the period's whole reach, for a wall and for a
 /// sloping plane, and where it takes from what costs no energy.
 #[derive(Clone, Copy)]
@@ -97,6 +100,8 @@ impl<'a> Auction<'a> {
         let is_grounded = |slot: &u8| sheet.corner(*slot).share == 0.0;
         let grounded: Vec<u8> = shape.outline.iter().copied().filter(is_grounded).collect();
         let rim: Vec<u8> = shape.rim.iter().map(|edge| edge.corners[0]).collect();
+        let top = rim.iter().map(|&slot| sheet.corner(slot).share);
+        let spare_use = (USE_AT_HAND - top.fold(0.0, f64::max)).max(0.0);
         dispatch!(_simd => for (index, candidate) in candidates.iter().enumerate() {
             for (height, corner) in heights.iter_mut().zip(&sheet.corners) {
                 *height = corner.height(candidate.normal, candidate.slope);
@@ -109,7 +114,8 @@ impl<'a> Auction<'a> {
             let at_rim = if candidate.slope == 0.0 { weights.wall } else { weights.rim };
             let cost = Cost {
                 start,
-                depths: [&rim, &grounded].map(|slots| (start - highest(slots)) as f32),
+                depths: [highest(&rim) - candidate.slope * spare_use, highest(&grounded)]
+                    .map(|height| (start - height) as f32),
                 weights: [at_rim, weights.ground],
             };
             for (depth, height) in depths.iter_mut().zip(&heights) {

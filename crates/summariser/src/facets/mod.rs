@@ -31,7 +31,7 @@ const LEAN_WORTH: f64 = 0.02;
 const LEVEL: f64 = 0.9;
 
 /// How much more a cut counts where it takes from the period's whole reach.
-const RIM_WEIGHT: f32 = 3.0;
+const RIM_WEIGHT: f32 = 10.0;
 /// The same where a triangle moves a wall further in than the rim needs. More energy use wins back
 /// what a floor gives up, but never this.
 const WALL_WEIGHT: f32 = 100.0;

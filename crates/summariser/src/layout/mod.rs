@@ -30,6 +30,8 @@ const WIDEST_TURN: f64 = 0.3 * TAU;
 /// The share of a ring's tolerance that a new probe must gain, and that an old one must hold.
 const WORTH_ADDING: f64 = 0.07;
 const WORTH_KEEPING: f64 = 0.03;
+/// How much more area counts where an inner ring's side faces straight towards export.
+const EXPORT_DEMAND: f64 = 3.0;
 /// A side may sag by this share of the diameter more than its length explains.
 const DEEPEST_DENT: f64 = 0.005;
 /// The share of a probe's strain that lasts a period, the share of a pull that adds to it, and its limit.
@@ -253,13 +255,26 @@ impl Layout {
         rings.iter().enumerate().map(weigh).collect()
     }
 
+    /// What area along a chord counts for. Stored energy is bought for its active power, so on an
+    /// inner ring the side of most export counts most.
+    fn demand(&self, level: usize, chord: Complex) -> f64 {
+        let faces_export = self.kind(level) == Kind::Inner && level > 0 && chord.im < 0.0;
+        let squareness = (chord.im.powi(2) / chord.norm_sqr().max(f64::MIN_POSITIVE)).powi(2);
+        1.0 + if faces_export {
+            EXPORT_DEMAND * squareness
+        } else {
+            0.0
+        }
+    }
+
     /// What a new probe across each side would gain. Rings may share a side.
     fn gaps(&self, rings: &[Vec<usize>], weights: &[f64]) -> Vec<Gap> {
         let mut gaps: Vec<Gap> = Vec::new();
         for (level, ring) in rings.iter().enumerate() {
             let lower = gaps.len();
             for side in sides(ring) {
-                let worth = 0.75 * weights[level] * self.gap(side);
+                let chord = self.probes[side[1]].point - self.probes[side[0]].point;
+                let worth = 0.75 * weights[level] * self.demand(level, chord) * self.gap(side);
                 match gaps[..lower].iter_mut().find(|gap| gap.side == side) {
                     Some(shared) => shared.worth += worth,
                     None => gaps.push(Gap { level, side, worth }),
@@ -310,7 +325,8 @@ impl Layout {
                 worths[lane] += if is_needed {
                     f64::INFINITY
                 } else {
-                    weights[level] * (self.held([before, own, after]) - instead)
+                    let demand = self.demand(level, after.point - before.point);
+                    weights[level] * demand * (self.held([before, own, after]) - instead)
                 };
             }
         }
