@@ -6,67 +6,76 @@ A summary must be proved under the full AC equations, and must still keep 98% of
 Feasible witnesses prove nothing about their blends. The whole budget for a 10 s cycle is about 0.9
 CPU-seconds an area, and we gave the proof 0.25 of that.
 
-We started from a prototype's design: a quadratic trial state between witnesses, and a contraction
-that puts the true solution in a tube round it. Deriving it again found no error. We changed these parts.
+## The first design: complex voltages
 
-| the prototype | now | why |
-| --- | --- | --- |
-| move failing witnesses, run their flows again, prove again | the pull comes from the quadratic bounds, in the same pass | it can fail only at the centre, and there is no repair loop |
-| the largest row sum of MD below 1 | weights from a series, then a least pull | needs only the spectral radius below 1, and still proves something beyond that |
-| a term for the band in the upper limits | none | the test is convex in the interface voltage |
-| maxima over all edges in the quartic term and the floor's test | local inequalities | edges are then independent, so they can go 16 at a time |
-| `f64`, rounding ignored | `f32`, rounding in the tube | the error of a sweep is at most εM, which the tube already computes |
+It bent a trial state along each edge, to cancel the second-order mismatch, and put a contraction's
+tube round it. It is the parent of commit "Prove cells in flows and squared voltages". What it taught us:
 
-## Who pays for a long edge
+- Pulling from the quadratic bounds, in one pass, can fail only at the centre. A repair loop isn't needed.
+- `f32` is enough, as a sweep's rounding is bounded by the same sweep on magnitudes.
+- Ranks matter. If a failing edge pulls both its ends, three samples keep 0.74, 0.91 and 0.85 of their
+  region at noon. If it pulls only the higher one, they keep 0.83, 0.98 and 0.91 with the same witnesses.
+- Inner edges matter too, since the facets that slope with energy use rest on them.
+- Its third-order terms needed maxima over neighbouring vertices, which were half of its 900 operations
+  for an edge and a block. Cheaper carries lost 1 to 5% of the reach (`alternatives/certificate-shared-carry.patch`).
 
-Blends on the high-voltage side really do bulge over the limit, by about |Δv|²/8, and the tube grows
-with the cube of an edge's length. The poles' edges cross the whole region.
+It took 35% of an area's time. Worse, its tube was mostly error in the voltage's angle, which harms no
+limit. On congested areas that pulled the poles by two thirds, and a day's trading kept 0.44 to 0.60 of its ceiling.
 
-| design | share of the true region at noon, with ample energy: tiny, rural, meshed |
+## Flows and squared voltages
+
+In the branch-flow form a tree has no angles, every limit is linear, and a blend's only error is that
+it has less loss. We bound the feedback of that error without its sign. The error is then of second
+order, not third, but no edge depends on any other witness, and the maxima over neighbours go.
+
+For loops we weighed three ways on paper, and built the last:
+
+| way | why not, or why |
 | --- | --- |
-| a failing edge pulls both its ends, and answers for every vertex of its faces | 0.74, 0.91, 0.85 |
-| the same with no tube at all, which is unsound | 0.89, 0.97, 0.93 |
-| ranks: only the higher end is pulled, and lower edges ignore higher vertices | 0.83, 0.98, 0.91 |
+| loop flows as extra unknowns on a spanning tree | bounds without signs grow with the number of loops that share a path, and by our estimate stop contracting near 40 loops |
+| logarithms of voltages everywhere | no special case for loops, but the feedback is about four times as strong, and complex at every bus |
+| **the mesh as one complex step, in its root's frame** | keeps the elimination's tight M. Its buses and terminals become ordinary rows, and the substation's transformer, which has most of the angle, stays on the tree |
 
-The rest came from better witnesses. The rim's mean pull is now 0.1 to 0.2%, and the inner rings' 0.4 to 1%.
+Both provers on the same witnesses, 16 periods, in turn on a busy machine. Errors are for an edge's
+middle, and like pulls are percent of the region's radius. Each cell gives the first design, then this one.
 
-We guessed that only the rim's edges needed to be tight. That was wrong: the facets that slope with
-energy use rest on the inner edges. All rows below have the same witnesses' method, on one generated
-area of 2,095 buses with its real stores. Figures are mean areas in MVA².
+| area | buses, core | ms a period | MB | rim's pull | inner pull | poles' pull | vertex error | rim edge's error |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| urban | 2,973, 1 | 8.1, 3.3 | 12.5, 7.4 | 0.11, 0.12 | 0.01, 0.03 | 0.1, 0 | 0.005, 0.003 | 0.005, 0.032 |
+| generated | 1,818, 1 | 5.7, 2.4 | 9.4, 5.8 | 0.11, 0.12 | 0.39, 0.42 | 8, 0 | 0.028, 0.008 | 0.020, 0.062 |
+| congested | 829, 1 | 3.5, 1.4 | 5.1, 2.9 | 0.12, 0.12 | 2.2, 1.2 | 67, 0 | 0.031, 0.010 | 0.022, 0.062 |
+| meshed | 1,206, 110 | 3.8, 2.1 | 5.8, 6.2 | 0.06, 0.08 | 0.19, 0.22 | 1, 0 | 0.030, 0.010 | 0.018, 0.053 |
+| congested | 1,655, 121 | 9.9, 5.0 | 13.1, 11.3 | 0.07, 0.06 | 0.95, 0.96 | 68, 0 | 0.042, 0.018 | 0.012, 0.030 |
+| congested | 1,839, 220 | 11.6, 6.8 | 14.4, 15.8 | 0.06, 0.09 | 0.69, 1.6 | 19, 0 | 0.035, 0.017 | 0.008, 0.033 |
 
-| design | whole reach | with no energy use | summary, s, on a busy machine |
-| --- | --- | --- | --- |
-| every edge bounded at its neighbours, the centre among them | 2,326 | 323 | 4.6 |
-| only the rim and its spokes so, the rest over a box (commit "Bound all but the rim's edges by the range of all witnesses") | 2,212 | 274 | 2.8 |
-| **the centre ranked above the faces, and only the poles' edges over a box** | 2,371 | 336 | 3.6 |
+With 8 witnesses it is 5.7 times as fast. We had aimed at 4 times throughout and several times less
+memory, and **missed both**. Rim edges are looser, by up to 0.1% of the area. We chose it for the poles:
+the congested areas now keep 0.88 to 0.89 of their ceiling. Three areas with five times their usual devices
+keep 1.4 to 2.2 times the region that they did, though the search for witnesses improved in between too.
 
-Smaller trials:
+### Wrong guesses
 
-- One more round of r = M(f + Dr) gains 0.1 to 0.4% of the reach and 1% of the slices, for about 2% of the time. Kept.
-- Carrying the largest bend of all lower edges, not that at the vertex, saves 10 to 30% of the main
-  loop and loses 1.1% of the reach, and 5% on tiny at noon. Coverage wins. The patch is
-  `alternatives/certificate-shared-carry.patch`, against commit "Work through near and far edges in strips".
-- The rim's spokes over a box: tiny falls from 0.97 to 0.83 at noon. The inner spokes over a box
-  lose about 0.5% of the slices, and more in the worst periods. We took that once the storm proved too slow.
-- Poles are still pulled by 34 to 46% on two generated areas, and by 2 to 14% on two samples. With no
-  tube they would hardly be pulled, and with 0.6 of it by 11 to 26%. Most of that tube is probably
-  error in the voltage's angle, which harms no limit. A tube that told angle from magnitude is the next thing to try.
+- We counted 150 operations for an edge and a block, and expected 6 times the speed. But half the time
+  now goes to the witnesses, and much of that is moving their 32 bytes a row through memory.
+- The first tube was closed by a sweep on the largest losses alone. In meshes it was four times too
+  wide, and cost a least pull of 13%. Guessing the widths, and checking them against the real terms, removed that.
+- One set of slopes for both the contraction and the deviations is simpler. Two sets, and a separate
+  width for falling voltages, cut the worst rim error from 0.049 to 0.033.
+- One bound on falling voltages for all buses halves the steps' memory. It loses what less loss gives
+  back at lower limits, and the inner pull rose from 2.3 to 3.4.
+- Judging any chain of six buses as one doubled the rim's pull, where the chain crossed a transformer.
+  Limiting its impedance to half of that above it keeps the gain, a quarter of the time, and loses 0.005.
+- Taking the mesh four groups at a time, and storing witnesses batch by batch, each changed the time by under 3%.
 
-## Speed
+### What is left
 
-Sweeps want one case in each lane, and everything else wants one bus in each lane, so that an edge
-can read any two witnesses without a gather. Tiles of 16 by 16 go between the two, in four shuffles a vector.
+Setting each bound to zero in turn shows that the interval of 1/w, the flow's feedback and the
+voltage's feedback are each about a third of an edge's error. Gains for each edge, not for each
+period, would cut them, at the price of the maxima that we removed.
 
-We estimated 200 operations for an edge and a block of buses. Counting the finished code gave about
-900, half of them in the maxima over neighbours. The witnesses also take more memory than a core's cache.
-
-- Working through strips of 8 blocks made no difference that we could measure on the busy machine.
-- Proving a spoke right after its vertex's other edges saved about 18% of the main loop.
-- Watching only the currents that can reach their limit in the period, and one end of a branch where
-  that implies the other, leaves 11 to 29 currents for each 100 buses.
-
-The goal of 0.25 s is missed: see `docs/certificate.md`. The cost is in step with edges times buses, so
-the next gain is fewer witnesses, or merging buses before the proof.
+Only 14% of buses are in subtrees with no flexible device, so bounding those once gains little. Half
+are in chains with none, which would need a proof of their own. Recomputing flows from the squared
+voltages would halve the witnesses' memory, for an estimated 12% of the time. We built neither.
 
 ## Forecast error
 
@@ -86,10 +95,13 @@ both costs. We didn't build it.
 
 ## Do the tests have teeth?
 
-Halving the near edges' tube makes three of the four sampling tests fail. So does removing the far edges' tube.
+We weakened one bound at a time, and ran `crates/certificate/tests/physics.rs`.
 
-## Where it is weak
+| tests fail when this is | bound |
+| --- | --- |
+| halved | the interval of 1/w, the flow's feedback, the band's radius in a row, forecast error, the rise of voltages |
+| removed | the voltage's feedback, the mesh's θ, its δ, its band's radius, the feedback in a current limit |
+| made ten times as large | an edge's share of its ends' room |
 
-On a generated area with five times its usual devices and the same lines, the largest row sum of MD
-is 0.95, and the tube is 3.6 times the mismatch's own response. The rim is pulled by 10 to 30%. D takes
-each bus's largest power over all witnesses, which no one witness reaches. A D for each edge should help.
+They still pass without the mesh's δ′, the interface's dip inside the band, or the steps below the top
+of a chain, and with a falling voltage's credit doubled. Other bounds' slack hides those from sampling.

@@ -5,15 +5,15 @@
 //! 1. In flows and squared voltages, the network is linear but for one quadratic equation in each
 //!    row, and every limit is linear (`circuit`, `layout`, `row`, `mesh`, `gauge`, `model`).
 //! 2. Each *witness* is a dispatch and its state at both ends of the band (`flows`, `witness`).
-//! 3. A contraction puts the true solution in a wide tube round every blend of those (`tube`).
+//! 3. In a wide tube round every blend of those, the equations contract (`tube`).
 //! 4. A blend misses the quadratic equations by one term for each vertex and edge (`terms`). Within
 //!    the tube, what each term does to the solution is bounded by a linear sweep (`spread`, `sum`,
 //!    `loops`, `reach`).
 //! 5. So each limit is bounded by a quadratic in the weights (`limits`). Where that isn't enough,
 //!    witnesses are pulled towards the centre until it is (`pull`).
 //!
-//! The arithmetic is `f32`, and a bound on its rounding is part of every radius. Every
-//! processor gets the same bits.
+//! The arithmetic is `f32`, and a bound on its rounding is part of every radius. Every processor
+//! gets the same bits.
 
 pub(crate) mod circuit;
 pub(crate) mod disc;

@@ -53,11 +53,6 @@ impl Proof {
         self.edges[&(one.min(other), one.max(other))]
     }
 
-    /// Every witness of any cell, in order of slot.
-    pub fn vertices(&self) -> impl Iterator<Item = (usize, &VertexProof)> {
-        self.vertices.iter().map(|(&slot, vertex)| (slot, vertex))
-    }
-
     /// The exchange and its error are quadratics in the weights, and so they are again in the
     /// weights of the pulled witnesses.
     pub(super) fn new(

@@ -1,4 +1,4 @@
-//! The linear network as one list of steps `x[to] = x[base] + factor * x[from]`.
+//! A meshed linear network as one list of steps `x[to] = x[base] + factor * x[from]`.
 //!
 //! Run on complex currents, the steps give the voltages and branch currents that those cause. Run
 //! on magnitudes, they give M, which bounds the response to any currents no larger. The rounding
