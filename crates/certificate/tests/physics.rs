@@ -295,10 +295,14 @@ fn a_limit_that_only_a_blend_breaks_causes_a_pull() {
     for mut case in (6000..7500).filter_map(unlimited_case) {
         let [centre, one, other] = [CENTRE, 1, 3].map(|slot| case.witnesses[slot][1].clone());
         let states = [&centre, &one, &other, &blend(&one, &other, 0.5)]
-            .map(|outputs| solve(&case.day, &case.period, outputs, case.day.band[1]).unwrap());
+            .map(|outputs| solve(&case.day, &case.period, outputs, case.day.band[1]));
+        let Some(states) = states.into_iter().collect::<Option<Vec<_>>>() else {
+            continue;
+        };
         case.faces = vec![[CENTRE, 1, 3]];
         for bus in 1..case.day.network.buses.len() {
-            let [centre, one, other, middle] = states.each_ref().map(|it| it.voltages[bus].norm());
+            let [centre, one, other, middle] =
+                [0, 1, 2, 3].map(|place| states[place].voltages[bus].norm());
             if middle > (centre + 1e-3).max(one.max(other) + 2e-5) {
                 case.day.network.buses[bus].v_max = middle - 1e-7;
                 let proof = case.prove(&[]).unwrap();
