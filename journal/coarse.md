@@ -11,7 +11,7 @@ Tracing took three tenths and the proof half, and the proof's cost rises in step
 
 ## The shape
 
-Figures are means over eight generated areas and four samples, as a percentage of the full summary's. *Spread* is
+Figures are means over eight generated areas and four samples, as a percentage of the full summary's at the time. *Spread* is
 the area when every period has an even share of the stores' headroom, and *at once* when one has all of it.
 *Import* is how far the spread slice reaches beyond the plan in that direction.
 
@@ -46,10 +46,18 @@ break that within an hour. The mean pull was 1%.
 | spread, mean | 100 | 99 | 98 | 97 |
 | spread, worst period | 88 | 82 | 78 | 76 |
 
-Twelve leaves three traces a day, and tracing is now a twentieth of the coarse summary.
+Twelve leaves three traces a day, and tracing is now a twentieth of the coarse summary. Side by side at 1,750 buses, the old
+one took 0.21 to 0.24 s, and this takes 0.06 to 0.07, of which 0.02 is shared with the full run. The prover and the tracer became cheaper at the same time, and account for part of that.
+
 Proving the last summary's witnesses again would save only that, and would need a second path for a cold start. It was not built.
 
 Nor was a prover with periods in its lanes. Eight witnesses at two ends of the band already fill sixteen lanes.
+
+## What got worse
+
+Thin sets need more witnesses than this has. With solar plants alone, a 900-bus area declares a tolerance in 32 night
+periods, where the old coarse summary declared none. With no reactive control, its P reach is a tenth of the full summary's towards export,
+against 45% before. Both cost several attempts a period, as they did.
 
 ## Weather updates
 

@@ -27,15 +27,18 @@ Packing a day takes about 10 ms. Evidence is about a third larger, which costs a
 Left to the compiler, turning eight rows into columns cost twice as much as the table. Three explicit byte shuffles do it now.
 
 A page's BLAKE3 digest became a CRC. It is there to show a torn or lost write in the area's own file, and
-every dispatch is checked by a power flow anyway. That was a tenth of a verification.
+every dispatch is checked by a power flow anyway. The digest was a tenth of a verification.
 
 ## Verifying
 
-Profiles found no one large cost. These together halved it:
+Profiles found no one large cost. Run side by side on eight generated areas, with evidence on disk, these took a day's
+verification from 22.4 ms of processor time to 17.4. That is 0.2 s for 380 areas on 32 cores.
 
 - Pages are read once, with no copy, and their hints are not parsed.
 - Eight cases go into the power flow's lanes in one pass, where each used to cross all of memory alone.
 - Flows that only steer the aim stop two rounds sooner. The last one, which judges the limits, is as exact as before.
 - Triangles are tried nearest first.
+- A store that is within its limits takes one division, not three.
 
-Reading only the bundles that a blend needs would save about a tenth more. It needs a checksum for each, and was not built.
+What is left is a fifth each of power flows, blending and reading pages. Reading only the bundles that a blend needs would
+save about a tenth. It needs a checksum for each, and was not built.

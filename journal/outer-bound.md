@@ -61,8 +61,14 @@ Figures are the mean over 10 to 12 areas of the day's median.
 | five, four and six rounds, in place of three, two and three | 2.42 to 2.38 | no |
 | a disc for the feed where its losses lower the bound (`alternatives/outer-feed-disc.patch`) | 2.12 to 2.10 | no |
 | lowering the trunk's ceilings from a first batch's polygon (`alternatives/outer-trunk.patch`) | 9.9 to 8.1 on the 85-bus feeder, nothing on 14 others, and it needs two batches | no |
+| two rounds with the ceilings, in place of three | 0.03 more on 16 areas and 0.11 at worst, for a twentieth of the time | no |
+| normals in steps of 1/1024 and bounds in steps of 1/4096 of the width, which a summary packs well | at most 0.06 more | yes |
 
-Reusing a neighbouring period's prices was not built. One batch is already about a hundredth of a summary's
+A later profile at 1,600 buses, in ms a day: the loose polygon 10, loading the hints 3, their state 9, entering their prices 5, the five rounds
+10, and the bound itself 5. Most of it waits for memory, since the proof has just emptied the cache. Gathering
+the lanes in one pass and working out each limit's terms once took off a little, and no one step is left that is large.
+
+Reusing a neighbouring period's prices was not built. One batch is about a twentieth of a summary's
 time, and a period's proof would no longer stand alone.
 
 Of the gap at a hint, the largest part is devices that the tracer's smoothing leaves short of their best
