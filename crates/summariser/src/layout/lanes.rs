@@ -2,7 +2,7 @@
 //!
 //! A batch costs as much for one probe as for sixteen, and as much as its slowest lane. So the
 //! inner rings' rough probes and the rim's fine ones have batches of their own, and a probe that
-//! would open another batch must be worth several ordinary ones.
+//! would open another batch must be worth more than an ordinary one.
 
 use std::ops::Range;
 

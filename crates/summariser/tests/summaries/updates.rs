@@ -76,3 +76,8 @@ fn periods_far_apart_are_each_proved_as_well_as_in_a_row() {
     let fresh = assert_as_good_as_cold(|period, _| period % 19 == 3);
     assert_eq!(fresh, 5.0 / 96.0);
 }
+
+#[test]
+fn a_whole_new_day_is_proved_as_well_from_the_last_layout_as_from_none() {
+    assert_eq!(assert_as_good_as_cold(|_, _| true), 1.0);
+}

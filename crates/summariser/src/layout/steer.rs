@@ -1,0 +1,72 @@
+//! Turns each probe towards its best place between its neighbours.
+
+use std::f64::consts::TAU;
+
+use certificate::polygon::{dot, length};
+use grid::Complex;
+use tracer::Goal;
+
+use super::Layout;
+
+/// Each level keeps its directions at most this far apart, so it notices when a side opens up.
+const WIDEST_TURN: f64 = 0.3 * TAU;
+
+impl Layout {
+    /// Whether its level's directions stay close enough together without it.
+    pub(super) fn is_spare(&self, lane: usize) -> bool {
+        self.turns_to_neighbours(lane).iter().sum::<f64>() <= WIDEST_TURN
+    }
+
+    /// The angles from its direction to the nearest of its level: clockwise, then anticlockwise.
+    fn turns_to_neighbours(&self, lane: usize) -> [f64; 2] {
+        let own = self.probes[lane];
+        let others = self
+            .probes
+            .iter()
+            .enumerate()
+            .filter(|(other, probe)| *other != lane && probe.level == own.level);
+        let turns = others.map(|(_, probe)| {
+            let turn = probe.heading - own.heading;
+            turn - TAU * (turn / TAU).floor()
+        });
+        turns.fold([TAU; 2], |[back, on], turn| {
+            [back.min(TAU - turn), on.min(turn)]
+        })
+    }
+
+    /// A probe holds most area where the boundary is parallel to its neighbours' chord. Where blends
+    /// sag, a tether also draws it towards that chord's middle.
+    pub(super) fn steer(&mut self, rings: &[Vec<usize>], most_turn: f64) {
+        let diameter = self.diameter;
+        let mut steered = self.probes.clone();
+        for (level, ring) in rings.iter().enumerate() {
+            for (place, &lane) in ring
+                .iter()
+                .enumerate()
+                .filter(|(_, lane)| self.probes[**lane].level == level)
+            {
+                let ([before, _, after], probe) = (self.around(ring, place), &mut steered[lane]);
+                let chord = after.point - before.point;
+                if length(chord) > 1e-3 * diameter {
+                    let turn = (probe.direction.conj() * chord * -Complex::I).arg();
+                    // Its neighbours may turn away from it too, so it takes half of the angle to spare.
+                    let [on, back] = self
+                        .turns_to_neighbours(lane)
+                        .map(|gap| ((WIDEST_TURN - gap) / 2.0).clamp(0.0, most_turn));
+                    probe.heading += (0.6 * turn).clamp(-back, on);
+                    probe.direction = Complex::cis(probe.heading);
+                }
+                let along = probe.direction * Complex::I;
+                let point = probe.point
+                    + along * dot(along, (before.point + after.point) / 2.0 - probe.point);
+                probe.flat_for = probe.flat_for.saturating_sub(1);
+                probe.goal = Goal::Tethered {
+                    direction: [probe.direction.re, probe.direction.im],
+                    point: [point.re, point.im],
+                    stiffness: 0.15 / diameter + 6.0 * dot(self.loss, probe.direction).abs(),
+                };
+            }
+        }
+        self.probes = steered;
+    }
+}
