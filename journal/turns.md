@@ -31,7 +31,7 @@ the earliest start. Smallest first would give a lower median.
 19 cores for coarse summaries that are never saved. A pause before starting would also do that, but
 would delay them on an idle machine too.
 
-We paused 24 of 48 areas on four cores 0.7 s into a storm, the running ones among them. Every other
+We paused 24 of 48 areas on four cores 0.7 s into a storm. Every other
 area had a summary within 2.1 s of the storm's start, and only paused ones fell back.
 
 ## Why a summary costs more in a storm
@@ -58,7 +58,7 @@ mimalloc's gain is its huge pages: without them it saved 0.4%. In a drill it rai
 69 to 113 MB. jemalloc wasn't tried, since it needs `make` to build. Fat link-time optimisation with one
 code generation unit gave 20.50 s against 20.53 s, and took seven minutes to build.
 
-Huge pages twice seemed to gain nothing in a drill. The area called `malloc_trim` after each task, which
+Huge pages at first seemed to gain nothing in a drill. The area called `malloc_trim` after each task, which
 punched holes in them: the first summary had 41 of 46 MB on huge pages, and the second 18 of 50. One
 area of 2,000 buses over four storms, three runs in all:
 
