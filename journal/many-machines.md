@@ -40,8 +40,8 @@ one, and gates then seemed to take 15 s.
 ## On one machine
 
 Summaries ran two and a half times slower with all 32 virtual cores busy than alone. On eight cores,
-24 summaries took 62 CPU seconds eight at a time and 69 all at once, so areas now ask for long turns
-on the processor. We didn't time that change apart from others. Huge pages and larger allocator
+24 summaries took 62 CPU seconds eight at a time and 69 all at once, so areas asked for long slices
+of the processor. We didn't time that change apart from others. Huge pages and larger allocator
 thresholds changed nothing (69 s against 69 s). A limit on how many areas compute at once came
 later, in a form that a paused area can't hold up: see [turns](turns.md).
 

@@ -42,6 +42,10 @@ of 1.8. They don't. Twelve summaries on one core took 22.9 s one after another a
 doing, so the cost lies between cores: shared execution units, last-level cache and memory. Turns buy
 order, not throughput.
 
+So summaries no longer ask the kernel for slices of 100 ms, which were meant to spare the caches. Beside
+other load, three of 380 areas then took 2.5 s to finish a verification of 20 ms, while the others'
+next summaries ran.
+
 ## Allocators and the build
 
 `summarize` on 18 generated areas, with all variants of an area on one core at once:

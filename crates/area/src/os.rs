@@ -1,7 +1,5 @@
-//! Asks the allocator and the kernel to suit an area, which works hard for a second or two in every
+//! Asks the allocator and the kernel to suit an area, which works hard for about a second in every
 //! 15 minutes, often beside many others. These are hints: nothing depends on them but speed and size.
-
-#![allow(unsafe_code)]
 
 use std::env;
 use std::os::unix::process::CommandExt;
@@ -26,6 +24,7 @@ pub fn restart_on_huge_pages() -> std::io::Result<()> {
 }
 
 /// Each run has a new thread, and glibc would keep every one's peak. Call before any thread starts.
+#[allow(unsafe_code)]
 pub fn share_arenas(threads: usize) {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     // SAFETY: it takes no pointers, and only changes where later allocations come from.
@@ -34,23 +33,7 @@ pub fn share_arenas(threads: usize) {
     }
 }
 
-/// Gives the calling thread a lower priority than it has, and long slices, since each begins by
-/// refilling the caches. Linux before 6.12 ignores the length.
+/// Gives the calling thread, and those that it starts, a lower priority than the rest.
 pub fn work_in_background() {
-    #[cfg(target_os = "linux")]
-    {
-        let niceness = rustix::process::getpriority_process(None).unwrap_or(0) + 5;
-        let attributes = libc::sched_attr {
-            size: size_of::<libc::sched_attr>() as u32,
-            sched_policy: libc::SCHED_BATCH as u32,
-            sched_flags: 0,
-            sched_nice: niceness.min(19),
-            sched_priority: 0,
-            sched_runtime: 100_000_000,
-            sched_deadline: 0,
-            sched_period: 0,
-        };
-        // SAFETY: the kernel only reads `attributes`, which outlives the call and states its size.
-        unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
-    }
+    rustix::process::nice(5).ok();
 }
