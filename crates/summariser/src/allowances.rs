@@ -21,6 +21,10 @@ const MOST_RINGS: usize = 4;
 const LEVEL_STEPS: usize = 48;
 /// The steps below the top level at which the range matters: use that is spread over half a day, or less.
 const JUDGED_STEPS: usize = 22;
+/// Markets trade blocks of one, two and four hours most. The poles add to the longer ones, but are
+/// too slow for a single hour, which rests on the rings alone.
+const HOUR_IMPORTANCE: f64 = 48.0;
+const BLOCK_IMPORTANCE: f64 = 12.0;
 /// How much even spacing counts against keeping the stores' range. Long edges cost coverage too.
 const SPACING_PRICE: f64 = 0.03;
 
@@ -126,13 +130,10 @@ pub fn levels(day: &Day, frames: &[Frame]) -> Vec<f32> {
         .iter()
         .position(|range| *range >= REACH * whole)
         .unwrap_or(0);
-    // Markets trade blocks of one, two and four hours most.
-    let importance = |share: f32| {
-        if [0.25, 0.125, 0.0625].contains(&share) {
-            12.0
-        } else {
-            1.0
-        }
+    let importance = |share: f32| match share {
+        0.25 => HOUR_IMPORTANCE,
+        0.125 | 0.0625 => BLOCK_IMPORTANCE,
+        _ => 1.0,
     };
     let cost = |low: usize, high: usize| {
         let rise = ranges[high] - ranges[low];

@@ -17,7 +17,7 @@ const AMPLE_PROBES: f64 = 4.3;
 /// A last batch with no more probes than this is worth closing.
 const STRAGGLERS: usize = 5;
 /// How many ordinary lanes each of those costs.
-const INNER_OPENING: f64 = 4.0;
+const INNER_OPENING: f64 = 2.5;
 const RIM_OPENING: f64 = 1.3;
 
 /// The kinds of probe, in their order within the layout.

@@ -13,7 +13,7 @@ use super::{Kind, Layout, Probe};
 /// Inner rings may leave out this many times the share that the outermost may.
 const INNER_TOLERANCE: f64 = 9.0;
 /// A ring that is thinner than this share of the outermost is judged as if it were not.
-const THIN_SHARE: f64 = 0.8;
+const THIN_SHARE: f64 = 0.35;
 /// The share of a ring's tolerance that a new probe must gain, and that an old one must hold.
 const WORTH_ADDING: f64 = 0.07;
 const WORTH_KEEPING: f64 = 0.03;
