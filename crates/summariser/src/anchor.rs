@@ -45,7 +45,7 @@ pub fn find(day: &Day, across: &mut Across) -> Result<Anchor, Error> {
         return Ok(anchor);
     }
     let hopeless = anchor.below(LEAST_SLACK);
-    let free = across.trace(&hopeless, |period| Task::new(period, Goal::Centre))?;
+    let free = roomiest(across, &hopeless, |period| Task::new(period, Goal::Centre))?;
     refuse_if_broken(day, hopeless.into_iter().zip(&free))?;
 
     let mut troubled = vec![false; day.periods];
@@ -79,11 +79,45 @@ pub fn centres(
     for &period in periods {
         held[period] = outputs[period].iter().map(|&power| [power; 2]).collect();
     }
-    across.trace(periods, |period| Task {
+    roomiest(across, periods, |period| Task {
         store_power: &held[period],
         one_dispatch: true,
         ..Task::new(period, Goal::Centre)
     })
+}
+
+/// Traces centres. A centre's limits are soft, so on a wide band it can settle beyond them. One with
+/// too little slack is therefore compared with dispatches that hold each aim as a firm margin.
+fn roomiest<'t>(
+    across: &mut Across,
+    periods: &[usize],
+    task: impl Fn(usize) -> Task<'t>,
+) -> Result<Vec<Traced>, Error> {
+    let mut found = across.trace(periods, &task)?;
+    for aim in AIMS {
+        let is_short = |place: &usize| found[*place].slack() < AMPLE_SLACK.min(aim / 2.0);
+        let short: Vec<usize> = (0..periods.len()).filter(is_short).collect();
+        let firm = across.trace(&short, |place| Task {
+            goal: Goal::Support([0.0; 2]),
+            margin: margin_for(aim),
+            one_dispatch: false,
+            ..task(periods[place])
+        })?;
+        for (place, firm) in short.into_iter().zip(firm) {
+            if firm.slack() > found[place].slack().max(LEAST_SLACK) {
+                found[place] = firm;
+            }
+        }
+    }
+    Ok(found)
+}
+
+/// The margin that leaves about this much slack.
+fn margin_for(slack: f64) -> Margin {
+    Margin {
+        voltage: 0.06 * slack,
+        current: slack / 2.0,
+    }
 }
 
 impl Anchor {
@@ -114,10 +148,7 @@ impl Anchor {
                 outputs: &self.outputs[period],
                 weight: 1.0,
             }),
-            margin: Margin {
-                voltage: 0.06 * aim,
-                current: aim / 2.0,
-            },
+            margin: margin_for(aim),
             ..Task::new(period, Goal::Support([0.0; 2]))
         })?;
         let mut wanted = self.outputs.clone();
