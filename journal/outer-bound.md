@@ -61,6 +61,8 @@ Figures are the mean over 10 to 12 areas of the day's median.
 | five, four and six rounds, in place of three, two and three | 2.42 to 2.38 | no |
 | a disc for the feed where its losses lower the bound (`alternatives/outer-feed-disc.patch`) | 2.12 to 2.10 | no |
 | lowering the trunk's ceilings from a first batch's polygon (`alternatives/outer-trunk.patch`) | 9.9 to 8.1 on the 85-bus feeder, nothing on 14 others, and it needs two batches | no |
+| thinning hints by the tangent of half their turn, in place of its sine | the day's worst 3.36 to 3.24. Counting a straight side for less than 0.2 raised the median | yes |
+| hints from lanes that are not hasty | 1.83 to 1.74, and the day's worst 3.24 to 2.67 | no: it slows the tracer |
 | two rounds with the ceilings, in place of three | 0.03 more on 16 areas and 0.11 at worst, for a twentieth of the time | no |
 | normals in steps of 1/1024 and bounds in steps of 1/4096 of the width, which a summary packs well | at most 0.06 more | yes |
 

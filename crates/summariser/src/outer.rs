@@ -44,7 +44,10 @@ pub fn spread(day: &Day, mut hints: Vec<(Complex, u8, &Hint)>) -> Vec<(u8, Hint)
         let gap = |place: &usize| {
             let [(tail, _, before), (head, _, after)] =
                 [hints.len() - 1, 1].map(|step| hints[(place + step) % hints.len()]);
-            (head - tail).norm() * ((after.unit() - before.unit()).norm() + LEAST_TURN)
+            // Two tangents meet beyond their chord by the tangent of half their turn.
+            let [before, after] = [before, after].map(Hint::unit);
+            let turn = 2.0 * (after - before).norm() / (after + before).norm().max(0.2);
+            (head - tail).norm() * (turn + LEAST_TURN)
         };
         let closest = (0..hints.len()).min_by(|one, other| gap(one).total_cmp(&gap(other)));
         hints.remove(closest.unwrap_or_default());
