@@ -46,12 +46,13 @@ pub fn copy_state(source: &dyn Disk, target: &dyn Disk) -> Result<Backup> {
     let image = Image::load(source)?;
     let last_log_index = image.last().context("its log is empty or damaged")?.index;
 
-    let (state, payloads) = image.replay()?;
-    state
+    let replayed = image.replay()?;
+    replayed
+        .state
         .archive
         .pages()
         .try_for_each(|page| copier.copy(page, true))?;
-    (payloads.into_iter()).try_for_each(|payload| copier.copy(payload, false))?;
+    (replayed.recent_payloads()).try_for_each(|payload| copier.copy(payload, false))?;
     image.save(target)?;
     Ok(Backup {
         last_log_index,

@@ -77,10 +77,15 @@ impl Replica {
             ..
         } = world;
         let (log, log_writer) = LogStore::open(disk.clone(), tuning.log_room_bytes).await?;
-        log.image().replay()?.0.tell_revocations(&revoked);
         let peers = Arc::new(Peers::new(id, boot, world.addresses, world.lanes));
         peers.learn_addresses(log.addresses());
         let local = LocalPayloads::new(disk, tuning.reserve_bytes);
+        let replayed = log.image().replay()?;
+        replayed.state.tell_revocations(&revoked);
+        // Another replica's snapshot may link to these, and hold the only file of one, damaged.
+        for page in replayed.into_new_pages(tuning.page_bytes)? {
+            local.keep_page(page);
+        }
         let payloads = Arc::new(Payloads::new(
             id,
             local,

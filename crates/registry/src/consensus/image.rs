@@ -54,6 +54,29 @@ pub enum Change {
     Truncate(u64),
 }
 
+/// What a log comes to. The archive is still the snapshot's, without the later records.
+pub struct Replayed {
+    pub state: State,
+    records: Vec<Record>,
+}
+
+impl Replayed {
+    /// The payloads that are on none of the snapshot's pages.
+    pub fn recent_payloads(&self) -> impl Iterator<Item = Digest> {
+        let logged = self.records.iter().filter_map(Record::payload);
+        self.state.archive.recent_payloads().chain(logged)
+    }
+
+    /// The pages that the later records fill, each before the page that links to it.
+    pub fn into_new_pages(mut self, page_bytes: usize) -> io::Result<Vec<Bytes>> {
+        let mut pages = Vec::new();
+        for record in self.records {
+            pages.extend(self.state.archive.push(record, page_bytes)?);
+        }
+        Ok(pages)
+    }
+}
+
 impl Image {
     /// The log of a newly formed cluster.
     pub fn founding(replicas: BTreeMap<ReplicaId, String>) -> io::Result<Self> {
@@ -118,20 +141,17 @@ impl Image {
             })
     }
 
-    /// The state after all its entries, committed or not, and the payloads on none of its pages.
-    pub fn replay(&self) -> io::Result<(State, Vec<Digest>)> {
+    /// Applies all its entries, committed or not.
+    pub fn replay(&self) -> io::Result<Replayed> {
         let snapshot = self.snapshot.as_ref().map(|it| State::decode(&it.state));
         let mut state = snapshot.transpose()?.unwrap_or_default();
-        let mut payloads: Vec<_> = state.archive.recent_payloads().collect();
-        // Only the ledger knows which of the entries were accepted.
+        let mut records = Vec::new();
         for entry in &self.entries {
             if let EntryPayload::Normal(proposal) = &entry.payload {
-                let mut records = Vec::new();
                 _ = state.ledger.apply(proposal.0.clone(), &mut records);
-                payloads.extend(records.iter().filter_map(Record::payload));
             }
         }
-        Ok((state, payloads))
+        Ok(Replayed { state, records })
     }
 
     /// One set, or two while they are being changed.

@@ -33,10 +33,11 @@ impl Replica {
     /// Returns once this replica holds all that it may have forgotten.
     pub(crate) async fn recover(&self) -> io::Result<()> {
         self.recover_log().await?;
-        let (state, recent) = self.log.image().replay()?;
-        state.tell_revocations(&self.revoked);
+        let replayed = self.log.image().replay()?;
+        replayed.state.tell_revocations(&self.revoked);
         if !Bug::VoteBeforePayloads.is_planted() {
-            self.recover_payloads(state.archive.pages().collect(), recent)
+            let pages = replayed.state.archive.pages().collect();
+            self.recover_payloads(pages, replayed.recent_payloads().collect())
                 .await;
         }
         self.payloads.recovered.store(true, Ordering::Relaxed);
@@ -170,7 +171,7 @@ impl Replica {
         let choice = choice.context("no replica that answers has a log to start from")?;
         let image = self.chosen_log(&round, choice).await;
         let image = image.ok_or_else(|| Unavailable::because("the best log is out of reach"))?;
-        image.replay()?.0.tell_revocations(&self.revoked);
+        image.replay()?.state.tell_revocations(&self.revoked);
         Ok(())
     }
 

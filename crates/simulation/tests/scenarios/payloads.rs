@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use disk::Disk;
 use flexgate_simulation::{Loss, World};
-use ledger::Frozen;
+use ledger::{Close, Frozen};
 use protocol::{Client, Error, Role, Submission};
-use registry::payload_path;
+use registry::{PAYLOAD_FOLDER, payload_path};
 use summary::{Basis, Digest, Header, Part, Schedule, Summary};
 
 use crate::{LONG, REPLICAS, assert_clean, restart, serves_within, world};
@@ -19,9 +19,15 @@ fn latest_summary(world: &mut World) -> Digest {
     view.unwrap().unwrap().status.last_version.unwrap().digest
 }
 
+fn holds(world: &World, name: &str, digest: Digest) -> bool {
+    world.disk(name).exists(&payload_path(digest)).unwrap()
+}
+
 fn holders(world: &World, digest: Digest) -> usize {
-    let holds = |name: &&&str| world.disk(name).exists(&payload_path(digest)).unwrap();
-    REPLICAS.iter().filter(holds).count()
+    REPLICAS
+        .iter()
+        .filter(|name| holds(world, name, digest))
+        .count()
 }
 
 fn has_joined(world: &World, name: &str) -> bool {
@@ -212,4 +218,39 @@ async fn schedule_outside(
         costs: Default::default(),
     };
     Ok(Schedule::new(header, parts))
+}
+
+/// Only a snapshot saves pages, so the first replica to take one has their only files.
+#[test]
+fn a_page_whose_only_file_is_damaged_is_made_again_from_the_other_logs() {
+    let mut world = world(0, 3);
+    let leader = world.leader().unwrap();
+    let followers: Vec<_> = REPLICAS[..3].iter().filter(|it| **it != leader).collect();
+    let only_copies = loop {
+        world.run_cycle().unwrap();
+        world.run_for(Duration::from_secs(2));
+        let folders = (0..=u8::MAX).map(|byte| format!("{PAYLOAD_FOLDER}/{byte:02x}"));
+        let names = folders.flat_map(|folder| world.disk(&leader).list(&folder).unwrap());
+        let digests = names.filter_map(|name| name.parse().ok());
+        let is_copied = |&it: &Digest| followers.iter().any(|name| holds(&world, name, it));
+        let only: Vec<_> = digests.filter(|it| !is_copied(it)).collect();
+        if !only.is_empty() {
+            break only;
+        }
+    };
+    // One more entry makes the leader's log the one that the others must copy.
+    followers
+        .iter()
+        .for_each(|name| world.kill(name, Loss::Unsynced));
+    let (admin, address) = (world.admin(), leader.clone());
+    let close = async move { admin.call_at(&address, Close { cycle: 0 }).await };
+    world.call(Duration::from_millis(500), close);
+    for digest in only_copies {
+        let damaged = world.disk(&leader).write(&payload_path(digest), 0, b"rot");
+        damaged
+            .and(world.disk(&leader).sync(&payload_path(digest)))
+            .unwrap();
+    }
+    restart(&mut world, &REPLICAS[..3], Loss::Unsynced);
+    assert_clean(world);
 }
