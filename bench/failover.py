@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times gate to published when the leader or the active scheduler fails at the gate's instant."""
+"""Times gate to published when the leader, the active scheduler or both fail at the gate."""
 
 import statistics
 import tempfile
@@ -7,19 +7,21 @@ from pathlib import Path
 
 from drills import Event, Flexgate, arguments, write_events
 
-FAULTS = [
-    (fault, target)
-    for target in ["leader", "active-scheduler"]
-    for fault in ["kill", "pause", "cut"]
+TARGETS = ["leader", "active-scheduler"]
+# Each is a fault, and the processes that it strikes together.
+CASES = [
+    ("none", []),
+    *((fault, [target]) for target in TARGETS for fault in ["kill", "pause", "cut"]),
+    ("kill", TARGETS),
 ]
 # Longer than any failover, so that the process's return can't be what saves the schedule.
 DOWN_S = 6
 
 
-def round_of(fault: Event | None, first: bool, lead_s: float) -> list[Event]:
+def round_of(fault: str, targets: list[str], first: bool, lead_s: float) -> list[Event]:
     """The fault falls just before or just after the gate, once the areas have had time to save."""
     gate = [str(lead_s), "gate", "", ""]
-    rows = [gate] if fault is None else [[str(lead_s), *fault], gate]
+    rows = [*([str(lead_s), fault, target, str(DOWN_S)] for target in targets), gate]
     return [*(rows if first else reversed(rows)), [str(lead_s), "wait", "", "healed"]]
 
 
@@ -29,12 +31,11 @@ def main() -> None:
     parser.add_argument("--lead", type=float, default=4, help="seconds between gates")
     args = parser.parse_args()
     flexgate = Flexgate(args.flexgate)
-    faults = [None, *([fault, target, str(DOWN_S)] for fault, target in FAULTS)]
-    rounds = [(fault, turn % 2 == 0) for fault in faults for turn in range(args.repeats)]
+    rounds = [(case, turn % 2 == 0) for case in CASES for turn in range(args.repeats)]
     events = [
         row
-        for number, (fault, first) in enumerate(rounds, start=1)
-        for row in round_of(fault, first, number * args.lead)
+        for number, (case, first) in enumerate(rounds, start=1)
+        for row in round_of(*case, first, number * args.lead)
     ]
     with tempfile.TemporaryDirectory() as scratch:
         fleet = Path(scratch, "fleet")
@@ -45,11 +46,11 @@ def main() -> None:
         cycles = flexgate.drill(fleet, Path(scratch, "out"))["cycles"]
     print("| fault at the gate | gate to published: median, s | range, s | most on fallback |")
     print("| --- | --- | --- | --- |")
-    for index, fault in enumerate(faults):
+    for index, (fault, targets) in enumerate(CASES):
         own = cycles[index * args.repeats : (index + 1) * args.repeats]
         seconds = [cycle["gate_to_published_s"] for cycle in own]
         print(
-            f"| {' '.join(fault[:2]) if fault else 'none'} | {statistics.median(seconds):.2f} "
+            f"| {fault} {' and '.join(targets)} | {statistics.median(seconds):.2f} "
             f"| {min(seconds):.2f} to {max(seconds):.2f} "
             f"| {max(cycle['on_fallback'] for cycle in own)} |"
         )
