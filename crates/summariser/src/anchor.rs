@@ -26,26 +26,39 @@ pub struct Anchor {
     pub outputs: Vec<Vec<f64>>,
     /// For each period, a dispatch with slack.
     pub centres: Vec<Traced>,
+    firm_aims: &'static [f64],
 }
 
-pub fn plan(day: &Day) -> Vec<Vec<f64>> {
+fn plan(day: &Day) -> Vec<Vec<f64>> {
     (0..day.periods)
         .map(|period| day.stores.iter().map(|store| store.plan[period]).collect())
         .collect()
 }
 
+/// A centre's limits are soft, and it can stall beyond them. Firm margins are a second opinion
+/// before a day is refused, but no more, since their dispatches make poorer centres.
 pub fn find(day: &Day, across: &mut Across) -> Result<Anchor, Error> {
+    match search(day, across, &[]) {
+        Err(Error::Infeasible { .. }) => search(day, across, &AIMS),
+        outcome => outcome,
+    }
+}
+
+fn search(day: &Day, across: &mut Across, firm_aims: &'static [f64]) -> Result<Anchor, Error> {
     let outputs = plan(day);
     let periods: Vec<usize> = (0..day.periods).collect();
     let mut anchor = Anchor {
-        centres: centres(across, &periods, &outputs)?,
+        centres: centres(across, &periods, &outputs, firm_aims)?,
         outputs,
+        firm_aims,
     };
     if anchor.below(AMPLE_SLACK).is_empty() {
         return Ok(anchor);
     }
     let hopeless = anchor.below(LEAST_SLACK);
-    let free = roomiest(across, &hopeless, |period| Task::new(period, Goal::Centre))?;
+    let free = roomiest(across, &hopeless, firm_aims, |period| {
+        Task::new(period, Goal::Centre)
+    })?;
     refuse_if_broken(day, hopeless.into_iter().zip(&free))?;
 
     let mut troubled = vec![false; day.periods];
@@ -70,31 +83,32 @@ pub fn find(day: &Day, across: &mut Across) -> Result<Anchor, Error> {
 }
 
 /// The centres of some periods, with the stores held on `outputs`.
-pub fn centres(
+fn centres(
     across: &mut Across,
     periods: &[usize],
     outputs: &[Vec<f64>],
+    firm_aims: &[f64],
 ) -> Result<Vec<Traced>, Error> {
     let mut held = vec![Vec::new(); outputs.len()];
     for &period in periods {
         held[period] = outputs[period].iter().map(|&power| [power; 2]).collect();
     }
-    roomiest(across, periods, |period| Task {
+    roomiest(across, periods, firm_aims, |period| Task {
         store_power: &held[period],
         one_dispatch: true,
         ..Task::new(period, Goal::Centre)
     })
 }
 
-/// Traces centres. A centre's limits are soft, so on a wide band it can settle beyond them. One with
-/// too little slack is therefore compared with dispatches that hold each aim as a firm margin.
+/// Traces centres. One with too little slack gives way to a dispatch that holds an aim as a firm margin.
 fn roomiest<'t>(
     across: &mut Across,
     periods: &[usize],
+    firm_aims: &[f64],
     task: impl Fn(usize) -> Task<'t>,
 ) -> Result<Vec<Traced>, Error> {
     let mut found = across.trace(periods, &task)?;
-    for aim in AIMS {
+    for &aim in firm_aims {
         let is_short = |place: &usize| found[*place].slack() < AMPLE_SLACK.min(aim / 2.0);
         let short: Vec<usize> = (0..periods.len()).filter(is_short).collect();
         let firm = across.trace(&short, |place| Task {
@@ -174,7 +188,7 @@ impl Anchor {
             .filter(|&period| wanted[period] != self.outputs[period])
             .collect();
         self.outputs = wanted;
-        for (centre, period) in centres(across, &changed, &self.outputs)?
+        for (centre, period) in centres(across, &changed, &self.outputs, self.firm_aims)?
             .into_iter()
             .zip(changed)
         {
