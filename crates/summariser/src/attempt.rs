@@ -2,7 +2,7 @@
 
 use certificate::physics::Prover;
 use certificate::polygon::Polygon;
-use certificate::{Facet, Frame, ProvenPeriod, ProvenSheet, Rejected, Sheet};
+use certificate::{Facet, Frame, ProvenPeriod, ProvenSheet, Rejected, Sheet, Weights};
 use grid::Period;
 
 use crate::sketch::Sketch;
@@ -21,6 +21,8 @@ pub type Learn<'a> = &'a mut dyn FnMut(&Sketch, &Sheet);
 pub struct Attempts<'a> {
     run: &'a Run<'a>,
     frames: &'a [Frame],
+    /// The share of the day's energy that a unit of each period's `energy_use` takes.
+    prices: Vec<f64>,
     prover: Prover<'a>,
     /// What the last thin period needed.
     last_nudge_mva: f64,
@@ -53,9 +55,13 @@ pub enum Setback {
 
 impl<'a> Attempts<'a> {
     pub fn new(run: &'a Run<'a>, frames: &'a [Frame], standing_use: f64, periods: usize) -> Self {
+        // Frames that overrun a store have no prices, and the checker will say so.
+        let weights = Weights::new(run.day, &frames.iter().collect::<Vec<_>>());
+        let shares = weights.into_iter().flat_map(|weights| weights.shares);
         Self {
             run,
             frames,
+            prices: shares.map(|[stock, room]| stock.max(room)).collect(),
             prover: Prover::new(run.checker.model()),
             last_nudge_mva: 0.0,
             standing_use,
@@ -112,6 +118,11 @@ impl<'a> Attempts<'a> {
                 });
             }
         }
+        // Spending more of the day's energy than planned is better than having no summary.
+        if self.spare_use < MOST_STANDING_USE {
+            self.spare_use = MOST_STANDING_USE;
+            return self.prove(period, figures, traced, learn);
+        }
         Err(Error::TooRigid { period })
     }
 
@@ -143,8 +154,11 @@ impl<'a> Attempts<'a> {
         // Each period has its share of the standing use, and a few may draw on the spare.
         let own_use = self.standing_use / day.periods as f64;
         let most_use = (own_use + self.spare_use).min(own_use.max(MOST_STANDING_USE));
-        let chosen = facets::choose(sheet, own_use).filter(|(_, least)| *least <= most_use);
-        let (facets, least) = chosen.ok_or_else(setback)?;
+        let (facets, least) = facets::choose(sheet, own_use).ok_or_else(setback)?;
+        let least = least * self.prices.get(period).unwrap_or(&1.0);
+        if least > most_use {
+            return Err(setback());
+        }
         let area = Polygon::within(facets.iter().map(|facet| facet.side(1.0))).area();
         Ok(Attempt {
             proven,

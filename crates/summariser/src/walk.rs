@@ -128,6 +128,7 @@ impl Walker<'_> {
         let figures = run.day.period(period);
         let scribe = &mut run.scribe(&figures, &self.job.frames[period]);
         let centre = run.centre(period, scribe);
+        let load = -figures.fixed.iter().sum::<Complex>();
         let idle = || {
             Point::new(
                 Role::Pole(0.0),
@@ -144,9 +145,10 @@ impl Walker<'_> {
         };
         let mut enough = (self.usually_kept - UNUSUAL * tolerance).min(1.0 - ASTRAY * tolerance);
         if is_first {
-            let is_resumed = self.settle(period, scribe, sketch)?;
+            let is_resumed = self.settle(period, load, scribe, sketch)?;
             enough = 1.0 - tolerance * if is_resumed { ASTRAY } else { UNSETTLED };
         }
+        self.layout.follow(load);
         let (mut kept, mut best) = self.go(period, &figures, scribe, sketch)?;
         let mut in_vain = 0;
         for _ in 1..if is_first { MOST_TRIES } else { 2 } {
@@ -169,11 +171,13 @@ impl Walker<'_> {
     fn settle(
         &mut self,
         period: usize,
+        load: Complex,
         scribe: &mut Scribe,
         sketch: &mut Sketch,
     ) -> Result<bool, Error> {
         let outline = self.job.outlines[period].as_ref();
         let is_resumed = outline.is_some_and(|outline| self.layout.resume(outline));
+        self.layout.follow(load);
         for round in 0..if is_resumed { 1 } else { SETTLING_ROUNDS } {
             self.trace(period, scribe, sketch)?;
             if !is_resumed && round % 2 == 0 {

@@ -29,6 +29,9 @@ const STRAIN_GAIN: f64 = 0.5;
 const MOST_STRAIN: f64 = 0.15;
 /// How many periods a side that a probe found flat is left alone.
 const FLAT_PERIODS: usize = 12;
+/// Tethers follow a change of load that is over this share of the diameter. After a smaller one they
+/// stay, as do the sides that the network sets.
+const FAR_MOVE: f64 = 0.5;
 
 /// One lane's task, and where it last ended. Exchanges are per unit.
 #[derive(Clone, Copy, Debug)]
@@ -89,6 +92,7 @@ pub struct Pace {
 pub struct Outline {
     probes: Arc<[Probe]>,
     loss: Complex,
+    load: Complex,
     levels: usize,
 }
 
@@ -98,6 +102,8 @@ pub struct Layout {
     batches: Batches,
     /// Blending two exchanges that are d apart lowers them by up to `loss × |d|² / 4`.
     pub loss: Complex,
+    /// What all loads drew in the period that the probes were steered in.
+    load: Complex,
     /// The largest distance between two probes, when last adapted.
     diameter: f64,
     levels: usize,
@@ -120,6 +126,7 @@ impl Layout {
             probes: (0..levels).flat_map(ring).collect(),
             batches: Batches::default(),
             loss: Complex::ZERO,
+            load: Complex::ZERO,
             diameter: f64::MAX.sqrt(),
             levels,
             tolerance,
@@ -130,6 +137,7 @@ impl Layout {
         Outline {
             probes: self.probes[..].into(),
             loss: self.loss,
+            load: self.load,
             levels: self.levels,
         }
     }
@@ -139,9 +147,23 @@ impl Layout {
         let fits = outline.levels == self.levels;
         if fits {
             (self.probes, self.loss) = (outline.probes.to_vec(), outline.loss);
+            self.load = outline.load;
             (self.batches, self.diameter) = (Batches::default(), self.measure_diameter());
         }
         fits
+    }
+
+    /// Moves to a period with this load. A tether that is left outside a small region would drag
+    /// every probe to one side of it.
+    pub fn follow(&mut self, load: Complex) {
+        let change = load - std::mem::replace(&mut self.load, load);
+        if length(change) > FAR_MOVE * self.diameter {
+            for probe in &mut self.probes {
+                if let Goal::Tethered { point: [p, q], .. } = &mut probe.goal {
+                    (*p, *q) = (*p + change.re, *q + change.im);
+                }
+            }
+        }
     }
 
     /// Notes how far the proof pulled an inner probe's witness.
