@@ -59,6 +59,12 @@ Thin sets need more witnesses than this has. With solar plants alone, a 900-bus 
 periods, where the old coarse summary declared none. With no reactive control, its P reach is a tenth of the full summary's towards export,
 against 45% before. Both cost several attempts a period, as they did.
 
+## Centres that stall
+
+Two of a set of strained random areas had feasible days that were refused. A centre's limits are soft, and its search had
+settled up to 0.8 beyond one, while a search with firm margins found room in every period. Preferring that whenever a centre
+was short of slack lost an ordinary peak its proof. So the anchor is first sought as before, and with firm margins only if that fails.
+
 ## Weather updates
 
 A period is kept when its loads and ranges are unchanged, and its stores' allowances nearly so. The generator's

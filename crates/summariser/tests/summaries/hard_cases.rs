@@ -1,7 +1,7 @@
 //! Ordinary areas whose sets are thin, or whose plans don't work.
 
 use flexgate_summariser::{Error, hold};
-use grid::Day;
+use grid::{Area, Conditions, Day};
 
 use crate::feeder::{self, BATTERY, CHARGER, RUSH, SOLAR};
 use crate::judge::{assert_safe, full};
@@ -123,4 +123,13 @@ fn a_fallback_is_held_exactly_or_answered_with_the_nearest_safe_exchange() {
         !nearest.exact && (nearest.exchange[0] - (p - 1.0)).abs() < 0.03,
         "{nearest:?}"
     );
+}
+
+/// A meshed network whose plan overloads a branch, and on which the search for a centre stalls.
+#[test]
+fn a_feasible_day_is_certified_even_where_no_centre_settles() {
+    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/summaries/stalling");
+    let area = Area::read(folder.as_ref()).unwrap();
+    let day = area.day(&Conditions::new(area.forecast.start, 8)).unwrap();
+    assert_safe(&day, &full(&day).unwrap(), 3);
 }
