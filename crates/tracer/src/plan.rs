@@ -16,7 +16,7 @@ const MENDED_AIM: f32 = 2e-4;
 const DEVICE_BARRIER: f32 = 2e-4;
 const LIMIT_BARRIER: f32 = 5e-5;
 /// The gap that may remain, as a share of the region's size.
-const GAP: f32 = 5e-4;
+const GAP: f32 = 3e-4;
 /// A rough task multiplies those by this, and the aim by its square root.
 const ROUGH: f32 = 4.0;
 /// A follower's price is gone this share of the region's size beyond the leader.

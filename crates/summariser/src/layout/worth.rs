@@ -11,7 +11,7 @@ use super::rings::{LONGEST_SIDE, sides};
 use super::{Kind, Layout, Probe};
 
 /// Inner rings may leave out this many times the share that the outermost may.
-const INNER_TOLERANCE: f64 = 9.0;
+const INNER_TOLERANCE: f64 = 10.0;
 /// A ring that is thinner than this share of the outermost is judged as if it were not.
 const THIN_SHARE: f64 = 0.35;
 /// The share of a ring's tolerance that a new probe must gain, and that an old one must hold.
