@@ -15,7 +15,8 @@ an area's periods and the grid joins a period's areas, so neither split is free.
 | One interior-point method over the AC equations, with each Newton step split both ways | Built. A period of the 1,354-bus grid takes about 1 ms a step, so the exact equations cost little |
 
 Two parts of it are real trade-offs, so both sides were built. These are real summaries of 380 areas
-(seed 5), on one core of a busy machine. Steps and rounds repeat exactly, and seconds don't.
+(seed 5), on one core of a busy machine. Steps and rounds repeat exactly, and seconds don't. The
+patches apply to the code before "Run the optimiser in SIMD lanes, on half the memory".
 
 | variant | generated grid: steps, rounds, s, kept | 1,354 buses |
 | --- | --- | --- |
@@ -57,8 +58,57 @@ One core took 11 s, so the guess for 32 was under half a second. A drill measure
 - An idle standby saved little, and taking over cost 5 s, since it had to fetch 113 MB first. Both
   schedulers now prefetch.
 
+## Fewer bytes, fewer rounds
+
+A solve took 16 to 20 CPU-s on a busy machine. One area's step cost 1.8 µs a period while it was
+prepared, in the cache, and about 12 µs in the joint solve. So memory was the limit, not arithmetic.
+
+- **A period to a lane** replaced eight facets to a vector. A facet keeps only its slack and
+  multiplier, and its normal is an `f32` where that is exact. The grid's limits went into lanes too.
+  On the same day, 8 threads took 0.72 s against 1.48 s. The guess from counting operations was five
+  times better: a core draws only 5 to 9 GB/s here.
+- **Waiting threads sleep** after 0.2 ms. Spinning was a third of the schedulers' CPU in a busy drill.
+- **The steps** were then tuned on three fleets of 380 and one of 1,520. Small changes move a run by
+  two or three steps either way, so only what helped on all of them was kept.
+
+| tried | steps and rounds on seed 11, with those of its own baseline | kept |
+| --- | --- | --- |
+| An area centres itself after a short step, with its exchange held | 21, 657 against 29, 1,138 | yes |
+| The same up to three times, or with less damping | 20 to 25 steps against 18. At 1,520 areas, 45 to 70 | no |
+| At most 10 rounds a search, and areas step 85% of the way | 20, 258 against 19, 386 | yes |
+| At most 5 rounds | 27, 240. At 1,520 areas, 39 steps | no |
+| A jammed period gets three times the barrier | 20, 291 against 22, 412. At 1,520 areas, 20, 288 against 26, 638 | yes |
+| A jammed period centres itself | 20, 314. Nothing on top of the last | no |
+| Little damping and long searches | 23, 1,300 against 20, 517 | no |
+| Each facet's multiplier clipped on its own, in place of a dual step | 36, 2,054 against 29, 1,138 | no |
+| No search for the predictor | 27, 537 against 20, 470 | no |
+| A fixed centring of 0.3 at most | 40, 1,977 against 29, 1,138 | no |
+
+The higher damping that suits congested days stopped the proof on days with negative prices, so
+concavity alone now raises it only to 0.003. Of 16 such days with stand-in summaries, two still end
+unproven, with 99.99% of the savings kept. None did before.
+
+Three things were not built.
+
+- **A solve before the gate.** A `ready` gate closes as the last summary arrives, an interior-point
+  method restarts poorly from its own answer, and on a shared machine it doubles the CPU.
+- **Starting a period's plan from its neighbour's.** It would save about 7 of 20 steps of a part that
+  is under a fifth of the solve.
+- **Sixteen areas to a vector in the coupling, in `f32`.** The areas' side of the rounds is 23% of a
+  solve, and this should cut it to a third. It needs areas with equal links, and care with rounding.
+
+## The size of a summary
+
+Summaries took 104 MB a cycle as `f32`. Packing each column in blocks, as distances from the block's
+least value, made the same summaries 76 MB. With facets rounded inwards to a lattice, and fewer of
+them, they take 33 MB. The packer finds each column's grid by itself, so the format puts no rule on a
+producer, and loses nothing. A general compressor was not measured.
+
 ## Wrong answers that were found
 
+- A scheduler whose clock jumped an hour ahead published 17 schedules in the time of two, on a
+  shortened clock. Its monotonic clock alone would not survive a restart, so gates go by the median
+  of its clock and the replicas'. The same jump now changes nothing.
 - A small complementarity gap passed for optimal while an area was still far from its best response:
   a shortage of 15 MW came out as 36. The loop now stops only on the proven bound.
 - The 1 kW balance tolerance passed for a saving, and put the cost 0.02 under Ipopt's optimum.
@@ -71,6 +121,10 @@ One core took 11 s, so the guess for 32 was under half a second. A drill measure
   left 1.5 MW unserved. Such periods are now damped until they balance.
 
 ## Checks
+
+On 100 further seeds of the monolithic test, Clarabel's optimum at the bound's own linearisation was
+never below the bound. The test itself linearises at the published voltages, one settling later. There
+the bound passed the optimum on 2 of 62 seeds, by 0.004% of the savings at most.
 
 With no areas, the 1,354-bus case costs 1,258,844 an hour, and PGLib gives 1.2588e6. Nine IEEE cases
 of 6 to 300 buses, each at an ordinary load and at about twice that, all ended optimal.
