@@ -34,6 +34,9 @@ would delay them on an idle machine too.
 We paused 24 of 48 areas on four cores 0.7 s into a storm. Every other
 area had a summary within 2.1 s of the storm's start, and only paused ones fell back.
 
+A gate 5 s after a full storm of 380 areas with heavy tails now leaves 9 on fallback. On 48 areas and
+four cores, run side by side, it left 21 before and 3 after. A cheaper coarse summary shares the credit.
+
 ## Why a summary costs more in a storm
 
 We guessed that processes evicted each other's caches, and that turns would recover much of the factor
@@ -44,7 +47,8 @@ order, not throughput.
 
 So summaries no longer ask the kernel for slices of 100 ms, which were meant to spare the caches. Beside
 other load, three of 380 areas then took 2.5 s to finish a verification of 20 ms, while the others'
-next summaries ran.
+next summaries ran. With the usual slices, the last result of two gates came 0.6 and 1.0 s after
+publication, in one run.
 
 ## Allocators and the build
 

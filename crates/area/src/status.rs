@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
+use certificate::Failure;
+use grid::Day;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use summary::{Digest, Quality};
@@ -42,6 +44,17 @@ pub struct Alarm {
     pub period: Timestamp,
     pub limit: String,
     pub shortfall_mw: f64,
+}
+
+impl Alarm {
+    pub(crate) fn of(cycle: u64, day: &Day, failure: &Failure) -> Self {
+        Self {
+            cycle,
+            period: day.time(failure.period),
+            limit: failure.limit.clone(),
+            shortfall_mw: failure.shortfall_mw,
+        }
+    }
 }
 
 impl Status {

@@ -168,6 +168,8 @@ impl Site for BoxSite {
         Ok(())
     }
 
+    fn holds_despite_pass(&self, _: u64, _: &Setting, _: &str) {}
+
     fn has_followed(&self, start: Timestamp) -> bool {
         self.plant().settled.contains(&start)
     }

@@ -66,10 +66,19 @@ impl<S: Site> Agent<'_, S> {
                 None => (unverifiable("its private files are lost"), None),
             },
         };
-        let stands = self.report(&delivery, own).await?;
+        let stands = self.report(&delivery, own.clone()).await?;
         let expired = self.view().cycle.number > cycle + 1;
         let checked = checked.filter(|_| stands == Verdict::Passed && !expired);
         self.follow(cycle, &setting, checked).await?;
+        if stands == Verdict::Passed && own.verdict != Verdict::Passed {
+            let why = &own.detail;
+            tracing::error!(
+                cycle,
+                why,
+                "it holds: the schedule that passed no longer does"
+            );
+            self.site.holds_despite_pass(cycle, &setting, why);
+        }
         Ok(Some(cycle))
     }
 

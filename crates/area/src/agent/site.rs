@@ -99,6 +99,9 @@ pub trait Site: Send + Sync {
         checked: Option<Self::Checked>,
     ) -> impl Future<Output = Result<(), String>> + Send;
 
+    /// Says that it holds although the registry has a pass, because verifying again gave `why`.
+    fn holds_despite_pass(&self, cycle: u64, setting: &Setting, why: &str);
+
     /// Whether [`Site::follow`] has already dealt with the cycle that starts then.
     fn has_followed(&self, start: Timestamp) -> bool;
 

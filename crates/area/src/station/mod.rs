@@ -25,7 +25,7 @@ use tokio::sync::{oneshot, watch};
 
 use crate::agent::{Input, Progress, Proof, Setting, Site};
 use crate::turns::{Claim, Urgency};
-use crate::{Config, Status};
+use crate::{Alarm, Config, Status};
 use followed::Followed;
 use plant::Plant;
 use recheck::Following;
@@ -50,6 +50,8 @@ pub struct Station {
     last_case: Mutex<Option<Case>>,
     followed: Mutex<Followed>,
     following: Mutex<Option<Arc<Following>>>,
+    /// Where a schedule last failed its verification.
+    last_failure: Mutex<Option<Alarm>>,
     /// The [`grid::Day::digest`] that the schedule being followed was last verified again for.
     rechecked: Mutex<Option<[u8; 32]>>,
 }
@@ -92,6 +94,7 @@ impl Station {
             setting: watch::Sender::new(None),
             last_case: Mutex::default(),
             followed: Mutex::new(Followed::load(&state)),
+            last_failure: Mutex::default(),
             rechecked: Mutex::default(),
             state,
         }))
@@ -205,6 +208,19 @@ impl Site for Arc<Station> {
             station.act(cycle, &setting, passed)
         });
         acted.await.map_err(|error| format!("{error:#}"))
+    }
+
+    fn holds_despite_pass(&self, cycle: u64, setting: &Setting, why: &str) {
+        let alarm = lock(&self.last_failure)
+            .take()
+            .filter(|it| it.cycle == cycle);
+        let alarm = alarm.unwrap_or_else(|| Alarm {
+            cycle,
+            period: setting.start,
+            limit: why.into(),
+            shortfall_mw: 0.0,
+        });
+        self.status.send_modify(|status| status.alarm = Some(alarm));
     }
 
     fn has_followed(&self, start: Timestamp) -> bool {

@@ -86,12 +86,7 @@ impl Station {
             failure.is_none() || evidence.is_intact(),
             "its private files are damaged"
         );
-        let alarm = failure.map(|failure| Alarm {
-            cycle: delivery.header.cycle,
-            period: day.time(failure.period),
-            limit: failure.limit,
-            shortfall_mw: failure.shortfall_mw,
-        });
+        let alarm = failure.map(|failure| Alarm::of(delivery.header.cycle, &day, &failure));
         if let Some(alarm) = &alarm {
             tracing::error!(?alarm, "the schedule can no longer be carried");
         }

@@ -163,7 +163,9 @@ async fn a_pass_is_followed_archived_and_verified_again() {
     };
     let delivery = delivery(basis, setpoints);
 
-    let (result, passed) = station.verify(&now, &delivery, Some(proof.private)).await;
+    let (result, passed) = station
+        .verify(&now, &delivery, Some(proof.private.clone()))
+        .await;
     assert_eq!(result.verdict, Verdict::Passed, "{}", result.detail);
     station.follow(1, &now, passed).await.unwrap();
     assert!(
@@ -205,6 +207,13 @@ async fn a_pass_is_followed_archived_and_verified_again() {
     assert_eq!(cloud.period, start() + PERIOD);
     assert!((0.99..=1.51).contains(&cloud.shortfall_mw), "{cloud:?}");
     assert_eq!(alarm(1.0), None);
+
+    // Had it stopped between the pass and following it, it would verify afresh, hold, and say so.
+    rig.put("profiles.csv", &forecast([1.0, 0.25, 1.0, 1.0]));
+    let (result, passed) = station.verify(&now, &delivery, Some(proof.private)).await;
+    station.follow(1, &now, passed).await.unwrap();
+    station.holds_despite_pass(1, &now, &result.detail);
+    assert_eq!(station.status.borrow().alarm, Some(cloud));
 }
 
 #[tokio::test]

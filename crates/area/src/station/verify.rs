@@ -13,6 +13,7 @@ use super::followed::Energies;
 use super::outputs::Output;
 use super::recheck::Following;
 use super::{Station, lock};
+use crate::Alarm;
 use crate::agent::Setting;
 use crate::archive::Private;
 
@@ -83,7 +84,11 @@ impl Station {
             match &evidence {
                 Some(evidence) => certificate::verify(&day, evidence, setpoints).map_err(
                     |failure| match evidence.is_intact() {
-                        true => failed(&day, &failure),
+                        true => {
+                            let alarm = Alarm::of(delivery.header.cycle, &day, &failure);
+                            *lock(&self.last_failure) = Some(alarm);
+                            failed(&day, &failure)
+                        }
                         false => unverifiable("its private files are damaged".into()),
                     },
                 )?,
@@ -124,8 +129,9 @@ impl Station {
         let after = after.unwrap_or_default();
         let point = passed.as_ref().map(|it| &it.delivery.part.setpoints[0]);
         let exchange = point.map(|point| [point[0], point[1]]);
-        if let Some(folder) = &self.outputs {
-            self.instruct(folder, cycle, setting, passed, after.clone())?;
+        match &self.outputs {
+            Some(folder) => self.instruct(folder, cycle, setting, passed, after.clone())?,
+            None => self.status.send_modify(|status| status.alarm = None),
         }
         if let Some((plant, readings)) = &self.plant {
             let inputs = self.inbox.snapshot().value.clone().map_err(Error::msg)?;
