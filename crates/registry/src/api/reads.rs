@@ -28,7 +28,7 @@ impl Visit<'_> {
         let scheduler = (identity.role == Role::Scheduler).then_some(&*identity.name);
         let schedulers = self.replica.peek(|ledger| {
             let last = ledger.last_ended().and_then(|it| it.schedule.as_ref());
-            (self.service.schedulers).alive(scheduler, last.map(|it| &*it.scheduler))
+            (self.service.schedulers).alive(scheduler, last)
         });
         Ok(Health {
             schedulers,

@@ -6,30 +6,44 @@
 use std::sync::Mutex;
 use std::time::Duration;
 
+use ledger::Published;
+use summary::ScheduleId;
 use tokio::time::Instant;
 
 const ALIVE_FOR: Duration = Duration::from_millis(1500);
 
-/// Each live scheduler and its last ping, the longest alive first.
 #[derive(Default)]
-pub struct Schedulers(Mutex<Vec<(String, Instant)>>);
+pub struct Schedulers(Mutex<Heard>);
+
+#[derive(Default)]
+struct Heard {
+    /// Each live scheduler and its last ping, the longest alive first.
+    alive: Vec<(String, Instant)>,
+    /// The last schedule whose publisher has since died and left another to take over.
+    orphaned: Option<ScheduleId>,
+}
 
 impl Schedulers {
     /// Notes a ping from the scheduler `from`, if any, and lists the live ones, the active one first.
     ///
-    /// That is the one that published last. Replicas differ on which has been alive longest, so by
-    /// that rule alone a change of leader could start a second solve beside the first.
-    pub fn alive(&self, from: Option<&str>, publisher: Option<&str>) -> Vec<String> {
-        let mut alive = self.0.lock().expect("no holder panics");
-        alive.retain(|(_, heard)| heard.elapsed() < ALIVE_FOR);
+    /// That is the one that published last, unless it has died since. Replicas differ on which has
+    /// been alive longest, so by that rule alone a change of leader could start a second solve.
+    pub fn alive(&self, from: Option<&str>, last: Option<&Published>) -> Vec<String> {
+        let Heard { alive, orphaned } = &mut *self.0.lock().expect("no holder panics");
+        let silent = alive.extract_if(.., |(_, heard)| heard.elapsed() >= ALIVE_FOR);
+        let dead: Vec<_> = silent.map(|(name, _)| name).collect();
+        if let Some(last) = last.filter(|it| dead.contains(&it.scheduler) && !alive.is_empty()) {
+            *orphaned = Some(last.id);
+        }
         if let Some(from) = from {
             match alive.iter_mut().find(|(name, _)| name == from) {
                 Some((_, heard)) => *heard = Instant::now(),
                 None => alive.push((from.to_owned(), Instant::now())),
             }
         }
+        let publisher = last.filter(|it| Some(it.id) != *orphaned);
         let mut names: Vec<_> = alive.iter().map(|(name, _)| name.clone()).collect();
-        names.sort_by_key(|name| Some(&**name) != publisher);
+        names.sort_by_key(|name| publisher.is_none_or(|it| it.scheduler != *name));
         names
     }
 }

@@ -190,13 +190,19 @@ async fn the_longest_alive_scheduler_is_the_active_one() {
 }
 
 #[tokio::test]
-async fn every_replica_puts_the_last_publisher_first_while_it_is_alive() {
+async fn every_replica_puts_the_last_publisher_first_until_it_has_died() {
     let exchange = Exchange::new().await;
     close_and_publish(&exchange.client("scheduler:1"), 1).await;
     let service = exchange.service();
     tokio::time::pause();
     assert_eq!(ping(&service, "2").await, ["2"]);
     assert_eq!(ping(&service, "1").await, ["1", "2"]);
+    for _ in 0..2 {
+        tokio::time::advance(std::time::Duration::from_secs(1)).await;
+        ping(&service, "2").await;
+    }
+    // Its return must not start a second solve either.
+    assert_eq!(ping(&service, "1").await, ["2", "1"]);
 }
 
 async fn ping(service: &impl protocol::Handler, scheduler: &str) -> Vec<String> {
