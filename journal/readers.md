@@ -19,6 +19,7 @@ couplers and ordering are then written once, and run again for each cycle's swit
 **Couplers.** Merging a zero impedance is exact, but loses the branch's rating. Giving every coupler a tiny
 impedance keeps the rating, but each one adds a rounding error of about 1e-9 pu to a pivot, and a grid
 with its switches modelled has many. So unrated couplers merge, and rated ones get 1e-7 pu.
+That was first on the file's own base, which on a base of 0.01 MVA drew a phantom 9 kvar. It is now on 100 MVA.
 
 **A branch open at one end becomes a shunt.** pandapower adds a bus there. The shunt draws exactly the same, and
 spares the numerics a bus with no limits.

@@ -10,6 +10,8 @@ use crate::{Branch, Bus, Complex, Device, Error, Network, Problem, Result, limit
 const COUPLER_IMPEDANCE: f64 = 1e-8;
 /// The reactance of a coupler that has to stay a branch, for the sake of its rating or its tap.
 const COUPLER_STAND_IN: Complex = Complex::new(0.0, 1e-7);
+/// Both are per unit on this base, so that they are the same ohms whatever base a file uses.
+const COUPLER_BASE_MVA: f64 = 100.0;
 
 /// Every bus and branch of a file, on or off, per unit.
 #[derive(Debug, Default)]
@@ -119,7 +121,7 @@ impl Circuit {
                 .map(|(link, _)| &link.branch)
         };
         let mut busbars = Groups::new(self.nodes.len());
-        for branch in closed().filter(|branch| merges(branch)) {
+        for branch in closed().filter(|branch| merges(branch, self.base_mva)) {
             busbars.join(branch.from, branch.to);
         }
         let leaders: Vec<usize> = (0..self.nodes.len())
@@ -149,9 +151,11 @@ impl Circuit {
                 [positions[branch.from], positions[branch.to]],
             ) {
                 (true, _, [Some(from), Some(to)]) if from != to => {
-                    branches.push(placed(branch, from, to))
+                    branches.push(placed(branch, from, to, self.base_mva))
                 }
-                (true, _, [Some(bus), _]) => buses[bus].shunt += bridged_admittance(branch),
+                (true, _, [Some(bus), _]) => {
+                    buses[bus].shunt += bridged_admittance(branch, self.base_mva)
+                }
                 (false, [true, false], [Some(bus), _]) => {
                     buses[bus].shunt += open_admittance(branch, 0)
                 }
@@ -215,18 +219,18 @@ impl Circuit {
     }
 }
 
-fn is_coupler(branch: &Branch) -> bool {
-    branch.impedance.norm_sqr() < COUPLER_IMPEDANCE * COUPLER_IMPEDANCE
+fn is_coupler(branch: &Branch, base_mva: f64) -> bool {
+    branch.impedance.norm_sqr() < (COUPLER_IMPEDANCE * base_mva / COUPLER_BASE_MVA).powi(2)
 }
 
 /// Whether its ends can be one bus with nothing lost.
-fn merges(branch: &Branch) -> bool {
-    is_coupler(branch) && branch.tap == Complex::ONE && !branch.is_rated()
+fn merges(branch: &Branch, base_mva: f64) -> bool {
+    is_coupler(branch, base_mva) && branch.tap == Complex::ONE && !branch.is_rated()
 }
 
-fn placed(branch: &Branch, from: usize, to: usize) -> Branch {
-    let impedance = if is_coupler(branch) {
-        COUPLER_STAND_IN
+fn placed(branch: &Branch, from: usize, to: usize, base_mva: f64) -> Branch {
+    let impedance = if is_coupler(branch, base_mva) {
+        COUPLER_STAND_IN * base_mva / COUPLER_BASE_MVA
     } else {
         branch.impedance
     };
@@ -239,8 +243,8 @@ fn placed(branch: &Branch, from: usize, to: usize) -> Branch {
 }
 
 /// What a branch draws when both its ends are on one bus.
-fn bridged_admittance(branch: &Branch) -> Complex {
-    let through = (branch.tap.inv() - 1.0).norm_sqr() / placed(branch, 0, 0).impedance;
+fn bridged_admittance(branch: &Branch, base_mva: f64) -> Complex {
+    let through = (branch.tap.inv() - 1.0).norm_sqr() / placed(branch, 0, 0, base_mva).impedance;
     through + branch.shunts[0] / branch.tap.norm_sqr() + branch.shunts[1]
 }
 

@@ -254,6 +254,12 @@ fn a_coupler_keeps_its_rating() {
 }
 
 #[test]
+fn a_rated_coupler_draws_nothing_on_a_small_base() {
+    let rebased = "mpc.baseMVA = 0.001; mpc.branch(:, 3:4) = mpc.branch(:, 3:4) / 10000;";
+    assert_same_exchange(&coupler(0.3).then(rebased), &coupler(0.0), 1e-6);
+}
+
+#[test]
 fn a_bus_coupled_to_the_interface_must_allow_the_band() {
     let coupled = sample().then("mpc.branch(1, [3 4 6]) = 0; mpc.bus(2, 12) = 1.02;");
     coupled.is_refused(&["bus 2", "1.02"]);
