@@ -3,6 +3,8 @@
 //! A round sums the flows up the rows, and the squared voltages down them. So the linear equations
 //! always hold, and nothing depends on convergence: what it leaves is the residual of l w = |F|².
 
+use std::mem::take;
+
 use grid::Period;
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*, transposed};
 use num_complex::Complex32;
@@ -18,7 +20,7 @@ use super::{Dispatch, narrow};
 pub const AT_ONCE: usize = LANES / 2;
 const MOST_ROUNDS: usize = 60;
 /// The last round moves no squared voltage by more than this.
-const SETTLED: f32 = 3e-4;
+const SETTLED: f32 = 1.5e-3;
 /// The squared voltages for which the bounds on rounding hold.
 const SANE_SQUARES: [f32; 2] = [0.0625, 4.0];
 
@@ -88,8 +90,8 @@ impl Flows {
             self.up(simd, model, 0..model.hanging);
             if !model.mesh.buses.is_empty() {
                 for &bus in &model.mesh.buses {
-                    let injection = self.injection(simd, model, bus);
-                    self.sums[bus].accumulate(injection);
+                    let devices = &self.injected[model.sites[bus] as usize];
+                    self.sums[bus].accumulate(injection(simd, devices, self.fixed[bus]));
                 }
                 let square = self.squares[model.divisor(model.hanging)].load(simd);
                 self.mesh.solve(simd, &model.mesh, square, &mut self.sums);
@@ -130,34 +132,44 @@ impl Flows {
         }
     }
 
-    #[inline(always)]
-    fn injection<S: Simd>(&self, simd: S, model: &Model, bus: usize) -> C32<S> {
-        self.injected[model.sites[bus] as usize].load(simd) + C32::splat(simd, self.fixed[bus])
-    }
-
+    /// Most rows are the parent of the row before. So the latest sum stays in registers, since
+    /// waiting for it to pass through memory would take longer than the arithmetic.
     #[inline(always)]
     fn up<S: Simd>(&mut self, simd: S, model: &Model, rows: std::ops::Range<usize>) {
-        for (index, row) in rows.clone().zip(&model.rows[rows]) {
-            let below = std::mem::take(&mut self.sums[row.slot as usize]).load(simd);
-            let flow = below + self.injection(simd, model, row.source as usize);
-            let inverse = F32::splat(simd, 1.0) / self.squares[row.divisor as usize].load(simd);
+        let (sums, squares) = (&mut self.sums[..], &self.squares[..]);
+        let (sites, injected, fixed) = (&model.sites[..], &self.injected[..], &self.fixed[..]);
+        let mut held = model.top();
+        let mut sum = take(&mut sums[held]).load(simd);
+        for (row, found) in model.rows[rows.clone()].iter().zip(&mut self.rows[rows]) {
+            let (slot, onto, bus) = (row.slot as usize, row.onto as usize, row.source as usize);
+            if slot != held {
+                sums[held].store(sum);
+                sum = take(&mut sums[slot]).load(simd);
+            }
+            let flow = sum + injection(simd, &injected[sites[bus] as usize], fixed[bus]);
+            let inverse = F32::splat(simd, 1.0) / squares[row.divisor as usize].load(simd);
             let loss = dot(flow, flow) * inverse;
-            self.rows[index] = (flow.into(), loss.into());
-            let sum = &mut self.sums[row.onto as usize];
-            let less_loss = add_multiple(loss, row.loss.value, sum.load(simd));
-            sum.store(add_product(flow, row.forward.value, less_loss));
+            *found = (flow.into(), loss.into());
+            // The held slot is zero in memory, so a row that shares its parent's finds nothing there.
+            let others = take(&mut sums[onto]).load(simd);
+            let passed = add_product(flow, row.forward.value, others);
+            (held, sum) = (onto, add_multiple(loss, row.loss.value, passed));
         }
+        sums[held].store(sum);
     }
 
     /// Returns whether any squared voltage is still moving.
     #[inline(always)]
     fn down<S: Simd>(&mut self, simd: S, rows: &[Row]) -> bool {
-        let mut change = F32::splat(simd, 0.0);
+        let squares = &mut self.squares[..=rows.len()];
+        let (mut change, mut square) = (F32::splat(simd, 0.0), squares[rows.len()].load(simd));
         for (index, (row, (flow, loss))) in rows.iter().zip(&self.rows).enumerate().rev() {
-            let step = add_real_part(flow.load(simd), row.rise.value, loss.load(simd) * row.bow);
-            let square = self.squares[row.parent as usize].load(simd) + step;
-            change = change.max((square - self.squares[index].load(simd)).abs());
-            self.squares[index].store(square);
+            if row.parent as usize != index + 1 {
+                square = squares[row.parent as usize].load(simd);
+            }
+            square += add_real_part(flow.load(simd), row.rise.value, loss.load(simd) * row.bow);
+            change = change.max((square - squares[index].load(simd)).abs());
+            squares[index].store(square);
         }
         change.simd_gt(SETTLED).any_true()
     }
@@ -178,6 +190,11 @@ impl Flows {
             lane => Err(lane / 2),
         }
     }
+}
+
+#[inline(always)]
+fn injection<S: Simd>(simd: S, devices: &C32s, loads: Complex32) -> C32<S> {
+    devices.load(simd) + C32::splat(simd, loads)
 }
 
 /// The first eight outputs' P and Q in turn, with zeros for any that are missing.

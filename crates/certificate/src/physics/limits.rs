@@ -29,6 +29,14 @@ struct Group {
     is_far: bool,
 }
 
+/// Whether some blend may reach a stretch's voltage limits on one side, or those of one below it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Concern {
+    None,
+    Below,
+    Own,
+}
+
 /// Takes limits one at a time, and keeps the parts of their quadratics that may call for a pull.
 pub struct Judge<'a> {
     lanes: &'a Lanes,
@@ -109,38 +117,61 @@ impl<'a> Judge<'a> {
             refill(path, model.slots * groups);
         }
         let shifts = scene.shifts();
+        let concerns = self.concerns(simd, scene);
         let steps = spread.steps.chunks_exact(groups);
         for (stretch, (rows, steps)) in model.stretches.iter().zip(steps).enumerate().rev() {
             let row = &model.rows[rows.end - 1];
             let [own, above] = [row.slot, row.onto].map(|slot| slot as usize * groups);
-            // Backwards, so that memory is read in one descending run.
-            for (group, step) in steps.iter().enumerate().rev() {
-                for (path, step) in paths.iter_mut().zip(step.load(simd)) {
-                    let sum = path[above + group].load(simd) + step;
+            for (side, path) in paths.iter_mut().enumerate() {
+                let concern = concerns[stretch][side];
+                if concern == Concern::None {
+                    continue;
+                }
+                // Backwards, so that memory is read in one descending run.
+                for (group, step) in steps.iter().enumerate().rev() {
+                    let sum = path[above + group].load(simd) + step.load(simd, side);
                     path[own + group].store(sum);
                 }
-            }
-            let [low, high] = scene.witnesses.tightest[stretch].map(|bus| bus as usize);
-            for (side, limit) in [Limit::LowVoltage(low), Limit::HighVoltage(high)]
-                .into_iter()
-                .enumerate()
-            {
-                let mut highest = F32::splat(simd, f32::MIN);
-                let own_excesses = scene
-                    .witnesses
-                    .excesses(stretch, side)
-                    .iter()
-                    .zip(&self.padding);
-                for (excess, (own, padding)) in self.excesses.iter_mut().zip(own_excesses) {
+                if concern == Concern::Below {
+                    continue;
+                }
+                let own_excesses = scene.witnesses.excesses(stretch, side);
+                for (excess, own) in self.excesses.iter_mut().zip(own_excesses) {
                     excess.store(own.load(simd) + shifts[side]);
-                    highest = highest.max(excess.load(simd) + padding.load(simd));
                 }
-                if highest.simd_ge(-self.rooms[side]).any_true() {
-                    self.judge(simd, limit, &paths[side][own..][..groups], 0.0);
-                }
+                let bus = scene.witnesses.tightest[stretch][side] as usize;
+                let limit = [Limit::LowVoltage(bus), Limit::HighVoltage(bus)][side];
+                self.judge(simd, limit, &path[own..][..groups], 0.0);
             }
         }
         self.broken.map_or(Ok(()), |(_, limit)| Err(limit))
+    }
+
+    /// For each stretch, its lower limits and then its upper ones.
+    #[inline(always)]
+    fn concerns<S: Simd>(&self, simd: S, scene: Scene) -> Vec<[Concern; 2]> {
+        let (model, shifts) = (scene.model, scene.shifts());
+        let mut concerns = vec![[Concern::None; 2]; model.stretches.len()];
+        let mut is_near_below = vec![[false; 2]; model.slots];
+        for (stretch, rows) in model.stretches.iter().enumerate() {
+            let row = &model.rows[rows.end - 1];
+            let below = std::mem::take(&mut is_near_below[row.slot as usize]);
+            for side in 0..2 {
+                let mut highest = F32::splat(simd, f32::MIN);
+                let excesses = scene.witnesses.excesses(stretch, side);
+                for (own, padding) in excesses.iter().zip(&self.padding) {
+                    highest = highest.max(own.load(simd) + shifts[side] + padding.load(simd));
+                }
+                let is_near = highest.simd_ge(-self.rooms[side]).any_true();
+                is_near_below[row.onto as usize][side] |= is_near || below[side];
+                concerns[stretch][side] = match (is_near, below[side]) {
+                    (true, _) => Concern::Own,
+                    (false, true) => Concern::Below,
+                    (false, false) => Concern::None,
+                };
+            }
+        }
+        concerns
     }
 
     /// `self.excesses` holds the witnesses' own, and `added` what each term adds before feedback.

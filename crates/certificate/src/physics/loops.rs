@@ -33,8 +33,8 @@ impl Loops {
         mesh.sweep.solve(simd, &mut self.centres);
         self.feed_back(simd, scene);
 
-        let mut arriving = self.sum(simd, mesh.sweep.interface);
-        sums[mesh.root * groups + group].take(simd, &mut arriving);
+        let arriving = self.sum(simd, mesh.sweep.interface);
+        sums[mesh.root * groups + group].add(simd, &arriving);
         let mut rise = F32::splat(simd, 0.0);
         for (&bus, slot) in mesh.buses.iter().zip(1..) {
             let (sum, found) = (&mut sums[bus * groups + group], self.sum(simd, slot));

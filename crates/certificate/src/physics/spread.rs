@@ -8,14 +8,14 @@
 
 use std::ops::Range;
 
-use grid::lanes::{F32s, Simd, prelude::*};
+use grid::lanes::{F32s, Simd};
 
 use super::gauge::Gauge;
 use super::loops::Loops;
 use super::scene::Scene;
 use super::sum::{Residual, Step, Sum};
 use super::terms;
-use super::tile::{LANES, fit, fused, refill};
+use super::tile::{LANES, fit, refill};
 
 #[derive(Clone, Debug, Default)]
 pub struct Spread {
@@ -127,24 +127,32 @@ impl Spread {
             let stretch = &model.stretches[row.stretch as usize];
             // The first row of a stretch has nothing below to keep.
             let kept = f32::from(index > stretch.start);
-            for ((sum, residuals), climbed) in sums.iter_mut().zip(residuals).zip(&mut *climbed) {
-                let step = sum.advance(simd, &row, gain.per_flow, &residuals[line]);
-                for (most, step) in climbed.iter_mut().zip(step) {
-                    most.store(fused(most.load(simd).max(0.0), kept, step));
-                }
-            }
+            let inputs = residuals.iter().zip(&mut *climbed);
+            let along = (&row, gain.per_flow, kept);
             if index + 1 < stretch.end {
+                for (sum, (residuals, climbed)) in sums.iter_mut().zip(inputs) {
+                    let step = sum.advance(simd, along, &residuals[line], climbed);
+                    *climbed = [step[0].into(), step[1].into()];
+                }
                 continue;
             }
-            let steps = &mut self.steps[span(row.stretch as usize)];
-            for ((sum, climbed), step) in sums.iter_mut().zip(&*climbed).zip(steps) {
-                *step = sum.climb(simd, climbed);
-            }
-            // A row that shares its parent's slot is there already.
+            let inputs = inputs.zip(&mut self.steps[span(row.stretch as usize)]);
             let slots = [span(row.slot as usize), span(row.onto as usize)];
             if let Ok([sums, parents]) = self.sums.get_disjoint_mut(slots) {
-                for (parent, sum) in parents.iter_mut().zip(sums) {
-                    parent.take(simd, sum);
+                let sums = sums.iter_mut().zip(parents);
+                for ((sum, parent), ((residuals, climbed), stored)) in sums.zip(inputs) {
+                    // A copy stays in registers from here to its parent.
+                    let mut sum = std::mem::take(sum);
+                    let step = sum.advance(simd, along, &residuals[line], climbed);
+                    *stored = sum.climb(simd, step);
+                    parent.add(simd, &sum);
+                }
+            } else {
+                // A row that shares its parent's slot is there already.
+                let sums = self.sums[span(row.slot as usize)].iter_mut();
+                for (sum, ((residuals, climbed), stored)) in sums.zip(inputs) {
+                    let step = sum.advance(simd, along, &residuals[line], climbed);
+                    *stored = sum.climb(simd, step);
                 }
             }
         }

@@ -31,27 +31,27 @@ impl Sum {
         self.size.accumulate(radius);
     }
 
-    /// Moves another sum into this one.
     #[inline(always)]
-    pub fn take<S: Simd>(&mut self, simd: S, other: &mut Self) {
+    pub fn add<S: Simd>(&mut self, simd: S, other: &Self) {
         self.centre.accumulate(other.centre.load(simd));
         self.radius.accumulate(other.radius.load(simd));
         self.size.accumulate(other.size.load(simd));
         for (own, others) in self.strays.iter_mut().zip(&other.strays) {
             own.store(own.load(simd).max(others.load(simd)));
         }
-        *other = Self::default();
     }
 
     /// Turns the sum at a row into what that row adds to its parent's, apart from the strays.
-    /// Returns the most that the row's squared voltage falls, and rises, against its parent's.
+    ///
+    /// Returns the most that any squared voltage of its stretch so far falls, and rises, against its
+    /// parent's. `climbed` is that of the row before, and counts if `kept` is 1 and not if it is 0.
     #[inline(always)]
     pub fn advance<S: Simd>(
         &mut self,
         simd: S,
-        row: &Row,
-        per_flow: f32,
+        (row, per_flow, kept): (&Row, f32, f32),
         residual: &Residual,
+        climbed: &[F32s; 2],
     ) -> [F32<S>; 2] {
         let (flow, radius, size) = (
             self.centre.load(simd),
@@ -70,13 +70,15 @@ impl Sum {
         (self.radius).store(fused(radius, row.forward.size, loss_radius * row.loss.size));
         let lost_size = (loss.abs() + loss_radius) * row.loss.size;
         self.size.store(fused(size, row.forward.size, lost_size));
-        [step_radius - step, step_radius + step]
+        [
+            fused(climbed[0].load(simd).max(0.0), kept, step_radius - step),
+            fused(climbed[1].load(simd).max(0.0), kept, step_radius + step),
+        ]
     }
 
     /// Adds a stretch's step to the strays.
     #[inline(always)]
-    pub fn climb<S: Simd>(&mut self, simd: S, step: &[F32s; 2]) -> Step {
-        let step = [step[0].load(simd), step[1].load(simd)];
+    pub fn climb<S: Simd>(&mut self, simd: S, step: [F32<S>; 2]) -> Step {
         for (stray, step) in self.strays.iter_mut().zip(step) {
             stray.store((stray.load(simd) + step).max(0.0));
         }
@@ -113,12 +115,13 @@ impl Step {
         Self(F32::from_bits(fall >> 16 | rise & 0xffff_0000).into())
     }
 
+    /// The fall (side 0) or the rise (1).
     #[inline(always)]
-    pub fn load<S: Simd>(&self, simd: S) -> [F32<S>; 2] {
+    pub fn load<S: Simd>(&self, simd: S, side: usize) -> F32<S> {
         let bits = self.0.load(simd).to_bits();
-        [
-            F32::from_bits(bits << 16),
-            F32::from_bits(bits & 0xffff_0000),
-        ]
+        F32::from_bits(match side {
+            0 => bits << 16,
+            _ => bits & 0xffff_0000,
+        })
     }
 }

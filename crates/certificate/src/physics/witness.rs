@@ -1,11 +1,11 @@
 //! One period's witnesses: their states in blocks of rows, and the range that they span.
 
-use grid::lanes::{C32, F32, F32s, Simd, prelude::*};
+use grid::lanes::{C32, F32, F32s, Simd, prelude::*, transposed};
 use grid::{Complex, Period};
 
 use super::flows::{AT_ONCE, Flows};
 use super::model::Model;
-use super::tile::{LANES, Tile, dot, fit, fused, turn};
+use super::tile::{LANES, Tile, dot, fit, fused};
 use super::{Dispatch, widen};
 
 /// Four values for each row of a block: their means over the band's ends, and half their differences.
@@ -54,7 +54,9 @@ impl Witnesses {
     ) -> Result<(), usize> {
         self.count = dispatches.len();
         let (blocks, mesh_blocks) = (model.blocks(), model.mesh.buses.len().div_ceil(LANES));
-        fit(&mut self.states, (blocks + mesh_blocks) * self.count);
+        // Room for whole batches, so that a few more witnesses seldom need fresh pages.
+        let room = self.count.next_multiple_of(AT_ONCE);
+        fit(&mut self.states, (blocks + mesh_blocks) * room);
         fit(
             &mut self.excesses,
             2 * model.stretches.len() * self.count.div_ceil(LANES),
@@ -150,12 +152,12 @@ impl Witnesses {
         let states = self.states.chunks_exact_mut(self.count);
         let mut tiles = [Tile::default(); 4];
         for (block, ((rows, range), states)) in blocks.zip(states).enumerate() {
-            for (line, (flow, loss)) in rows.iter().enumerate() {
-                let square = squares[model.divisor(block * LANES + line)];
-                (tiles[0][line], tiles[1][line]) = (flow.re, flow.im);
-                (tiles[2][line], tiles[3][line]) = (*loss, square);
-            }
-            keep(simd, &mut tiles, &mut states[batch * AT_ONCE..]);
+            let (states, first) = (&mut states[batch * AT_ONCE..], block * LANES);
+            keep(simd, |line| &rows[line].0.re, 0, &mut tiles, states);
+            keep(simd, |line| &rows[line].0.im, 1, &mut tiles, states);
+            keep(simd, |line| &rows[line].1, 2, &mut tiles, states);
+            let divisors: [usize; LANES] = std::array::from_fn(|line| model.divisor(first + line));
+            keep(simd, |line| &squares[divisors[line]], 3, &mut tiles, states);
 
             let [mut low, mut high] = [range.squares[0].load(simd), range.squares[1].load(simd)];
             let (mut most, mut ratio) = (range.loss.load(simd), range.ratio.load(simd));
@@ -184,11 +186,11 @@ impl Witnesses {
             .skip(self.ranges.len());
         let mut tiles = [Tile::default(); 4];
         for ((buses, most), states) in blocks.zip(&mut self.currents).zip(states) {
-            for (line, [current, rest]) in buses.iter().enumerate() {
-                (tiles[0][line], tiles[1][line]) = (current.re, current.im);
-                (tiles[2][line], tiles[3][line]) = (rest.re, rest.im);
-            }
-            keep(simd, &mut tiles, &mut states[batch * AT_ONCE..]);
+            let states = &mut states[batch * AT_ONCE..];
+            keep(simd, |line| &buses[line][0].re, 0, &mut tiles, states);
+            keep(simd, |line| &buses[line][0].im, 1, &mut tiles, states);
+            keep(simd, |line| &buses[line][1].re, 2, &mut tiles, states);
+            keep(simd, |line| &buses[line][1].im, 3, &mut tiles, states);
             for lane in 0..LANES {
                 let [a, b, c, d] = line(simd, &tiles, lane);
                 let (current, rest) = (C32::new(a, b), C32::new(c, d));
@@ -210,18 +212,27 @@ fn line<S: Simd>(simd: S, [a, b, c, d]: &[Tile; 4], lane: usize) -> [F32<S>; 4] 
     ]
 }
 
-/// Turns a block's four values, and stores them as the states of a batch of witnesses.
+/// Turns one of a block's four values into its tile, and stores it in a batch of witnesses' states.
 #[inline(always)]
-fn keep<S: Simd>(simd: S, tiles: &mut [Tile; 4], states: &mut [State]) {
-    for tile in &mut *tiles {
-        turn(simd, tile);
+fn keep<'a, S: Simd>(
+    simd: S,
+    of_row: impl Fn(usize) -> &'a F32s,
+    part: usize,
+    tiles: &mut [Tile; 4],
+    states: &mut [State],
+) {
+    let mut lines = [F32s::ZERO.load(simd); LANES];
+    for (row, line) in lines.iter_mut().enumerate() {
+        *line = of_row(row).load(simd);
     }
-    for (place, state) in (0..AT_ONCE).zip(states) {
-        for (values, sign) in state.iter_mut().zip([0.5, -0.5]) {
-            for (value, tile) in values.iter_mut().zip(&*tiles) {
-                let (low, high) = (tile[2 * place].load(simd), tile[2 * place + 1].load(simd));
-                value.store(fused(low, sign, high * 0.5));
-            }
+    let lines = transposed(lines);
+    for place in 0..AT_ONCE {
+        let (low, high) = (lines[2 * place], lines[2 * place + 1]);
+        tiles[part][2 * place].store(low);
+        tiles[part][2 * place + 1].store(high);
+        if let Some([mean, half]) = states.get_mut(place) {
+            mean[part].store(fused(low, 0.5, high * 0.5));
+            half[part].store(fused(low, -0.5, high * 0.5));
         }
     }
 }
