@@ -109,6 +109,8 @@ producer, and loses nothing. A general compressor was not measured.
 - A scheduler whose clock jumped an hour ahead published 17 schedules in the time of two, on a
   shortened clock. Its monotonic clock alone would not survive a restart, so gates go by the median
   of its clock and the replicas'. The same jump now changes nothing.
+- That left the gate's stamp, which one replica writes. With its clock a day ahead, there seemed to be
+  no time to publish, and 97 periods were skipped. A stamp now counts as no later than the agreed time.
 - A small complementarity gap passed for optimal while an area was still far from its best response:
   a shortage of 15 MW came out as 36. The loop now stops only on the proven bound.
 - The 1 kW balance tolerance passed for a saving, and put the cost 0.02 under Ipopt's optimum.

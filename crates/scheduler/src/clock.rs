@@ -107,8 +107,7 @@ impl Clock {
         }
     }
 
-    /// How long after its gate closed a cycle may still be published. It rests on the registry's
-    /// clock alone, so a scheduler whose own clock jumps can't skip cycles.
+    /// How long after its gate closed a cycle may still be published.
     pub(crate) fn time_to_publish(&self, cycle: &Cycle, closed_at: Timestamp) -> Duration {
         let mut left = seconds(self.publish_within_s);
         if self.cycle_s.is_none() {

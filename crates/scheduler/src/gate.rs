@@ -134,6 +134,7 @@ impl Gate {
         let Some(clock) = &self.clock else {
             return Ok(self.keep_trying(overview, UNCLOCKED_SOLVE).await);
         };
+        let closed_at = self.time.correct(closed_at).await;
         let time = clock.time_to_publish(cycle, closed_at);
         // A quarter of the time leaves room to solve again after each refreeze.
         if let Ok(made) = timeout_at(seen + time, self.keep_trying(overview, time / 4)).await {

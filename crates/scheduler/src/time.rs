@@ -36,6 +36,11 @@ impl Time {
         agreed.saturating_add(at.elapsed()).unwrap_or(agreed)
     }
 
+    /// One replica stamps an event. If its clock is ahead, the event is still no later than now.
+    pub async fn correct(&self, stamp: Timestamp) -> Timestamp {
+        stamp.min(self.now().await)
+    }
+
     pub async fn sleep_until(&self, time: Timestamp) {
         while let Ok(left) = Duration::try_from(time.duration_since(self.now().await)) {
             sleep(left.clamp(Duration::from_millis(1), LONGEST_NAP)).await;
@@ -61,6 +66,16 @@ mod tests {
         assert_eq!(agreed(&time, &[11], 10).await, 10);
         assert_eq!(agreed(&time, &[10, 11, 10], 10).await, 10);
         assert_eq!(agreed(&time, &[], 11).await, 10);
+    }
+
+    #[tokio::test]
+    async fn a_stamp_from_the_future_is_corrected_and_an_old_one_stands() {
+        let time = Time::default();
+        agreed(&time, &[10, 34, 10], 10).await;
+        for (stamped, corrected) in [(34, 10), (9, 9)] {
+            let stamp = Timestamp::from_second(3600 * stamped).unwrap();
+            assert_eq!(time.correct(stamp).await.as_second() / 3600, corrected);
+        }
     }
 
     #[tokio::test]
