@@ -35,8 +35,9 @@ thinned. Two state columns make them exact with four terms each.
 The first version of B could release only what it had charged. Trading a day with two price peaks on
 `tiny`, it kept 0.58 of a central AC optimisation's savings, which the four-hour test doesn't show.
 Opening `banked` at the share that every store has in stock needs no new column, but gave only 0.59
-there. We have not found where the rest goes. The suspects are the chargers, which cycle only once, and
-the poles at noon, which the proof slows by up to 70%.
+there. We have not found where the rest goes. The proof slowed the poles by up to 90% on congested
+areas, and `of_ceiling` fell to 0.44. The proof in branch flows no longer does, which brought those to 0.88, but
+`tiny` only to 0.67. The remaining suspect is the chargers, which cycle only once.
 
 ## What failed
 
@@ -48,6 +49,13 @@ the poles at noon, which the proof slows by up to 70%.
   slowness was the pull above.
 - **Choosing levels by the mean loss of power range.** It picked 1/8 and 0.35, and kept 0.84 to 0.90
   of a one-hour block. Weighting one, two and four hours picks 1/8 and 1/4, and keeps 0.97 to 0.99.
+- **Equal weight on those three blocks.** Where stores saturate early it picked 1/16 and 0.18, and a
+  one-hour block kept 0.91 to 0.94. Four times the weight on one hour gives 0.99, and costs those
+  areas 5% of their lowest slices. Weighting the power to give, not the whole range, changed nothing there.
+- **A faster pattern, or more of the room for `energy_use`.** Six periods for eight lost 2% of the four-hour
+  export, and 95% for 90% lost 1%.
+- **Budgeting standing use in `energy_use`.** With very large stores that is next to no energy, yet wide
+  bands ran out of it and failed. It is now priced by the links.
 - **Shares of 1/10,000 for very large stores.** The facets' slopes reached 70,000, and the referee's
   projection once looped without end on the solver's noise. Allowances are now scaled so that the top
   level is near one half.

@@ -39,12 +39,51 @@ slack, and pulls that spare the rim.
   of the time. It went when the fleet's cycle proved to be the larger gap.
 - Ending the outermost ring's slow lanes early cost up to 0.7 points, so only inner lanes do that.
 
-## Charging cells to faces
+## Choosing the facets
 
-An inner corner that the proof pulls far in lies above the hull, and pushed the face beside it through
-the rim: up to 22% of the diameter on large areas. Its triangle's own plane is now a candidate, and a
-cut at the rim counts four times. Weighting the lowest ring as well lowered `of_ceiling` by 0.03 on
-one area and raised it by 0.05 on another, so that is only a second try for thin periods.
+The first candidates were the faces of the corners' convex hull. Generated areas of real size then
+kept 0.979 to 0.985. Splitting the loss by side showed the cause: at a sharp corner a different end
+of the band counts on either side, and a hull has one point for both. The wall beside it cut up to
+0.6 points too much. On congested areas a hull face also had to move in so far that staying on plan
+cost energy.
+
+| candidates, over 20 areas | coverage, points | slice at 1/16 | savings | facets |
+| --- | --- | --- | --- | --- |
+| the hull's faces (commit "Give the rim's probes batches of their own, and publish fewer facets") | 0 | +0.4% | 0 | 60 |
+| those, and each cell's own plane | +0.16 | +0.5% | +1% | 59 |
+| own planes alone, as now | +0.16 | +1.3% | +12%, and +177% on one area | 59 |
+
+The gains are against commit "Time the storm on the last commit". The hull's
+code went. A wall that several edges share is then turned to suit them, which gave urban 0.25 points.
+
+Every edge of the rim had a wall and, beside it, a floor with almost the same normal. With
+z + y + x ≤ 1 a floor implies a wall, so the two merge. That took 74 facets a period to 57 and changed
+no figure by more than 0.2%. Doubling what a facet must be worth saved only one or two more, since
+the rest are needed for the reach.
+
+Where the rim is at all of the energy use, nothing wins back a floor's cut of it. Counting that cut
+ten times, not three, removed dips of 1% in single periods for 0.3% of the slices.
+
+## Fewer witnesses: what failed
+
+The aim was far fewer than 56 witnesses a period. Each way of getting there cost quality.
+
+| change | witnesses | what it cost |
+| --- | --- | --- |
+| one batch of 16 for all inner rings | 52 | 3.7% of the slice at 1/4, and 12% at 1/32 in one period of `tiny` |
+| three rings | 52 | 10% of that slice, and 15% of a one-hour block |
+| a tolerance of 0.012 on the rim | 53 | 0.2 points of coverage, with 0.3 to spare |
+| never over 32 probes on the rim | 58 | 0.976 in a congested period |
+| a tolerance that follows what each period keeps | 53 | nothing, and it gained nothing |
+| a margin on rim probes that the proof pulls | | 0.05 points |
+
+So the count stayed, and the time went elsewhere. Rim and inner probes got batches of their own,
+which took the tracer from 2.9 batches with a follower to 2.4. Witnesses are encoded as they are
+traced, a sheet keeps its edges beside its cells, and the facets' costs are tabled once.
+
+Two changes to the inner rings were free. Bands priced their edges' length at 0.03, and a triangle that
+was not convex then set a floor for its whole side: 0.006 added 3% to the low slices. And a pulled inner probe
+now leaves more margin, which added 1%, where one larger margin for all had cost 6%.
 
 ## What is left on urban
 
@@ -54,12 +93,12 @@ passes through its zero flow. That dents the wall by about 0.6 Mvar however near
 a dented probe from its neighbour gained about a point. Restarting the whole side from one corner
 gained nothing more. Overlapping sheets, one for each choice, would remove it.
 
-A later look found that the rim is not the main loss: the wall lay up to 0.5 Mvar inside it, because
-sagging triangles behind the rim were charged to the wall. Counting a triangle's cut of a wall 100
-times, not 3, raised urban from 0.969 to 0.982, left the other three samples level, and added up to
-2% more facets. It is in: all 20 generated areas keep 0.98 with it. The worst `error_mva` with real stores rose by 10% on urban and 4% on
-meshed, and on urban's one-thread summary the referee ran for nine minutes with no verdict, for a
-cause we had no time to find. Extra faces that lean about the rim gained nothing more.
+A later look found that the wall lay up to 0.5 Mvar inside the rim, because sagging triangles behind
+it were charged to the wall. Counting such a cut 100 times, not 3, raised urban from 0.969 to 0.982.
+
+Cold lanes sit at the saddle where all feeders move together, and leave it slowly. With eight threads
+urban fell to 0.974. Doubling the settling rounds won back half. Trying the first period again until it
+stops gaining won back all, and costs nothing where a run resumes the last one's layout.
 
 ## Thin sets
 
@@ -71,6 +110,11 @@ backwards pulled the opposite wall across the set. It is now the second try. A p
 
 The fallback first shrank the set twelvefold before it raised the tolerance. It now doubles the
 tolerance first.
+
+Two nudged rings were joined by their exchanges, which lie on one curve, so the band could twist
+across the set. A lone charger then needed eight times the nudge, at random. They are now joined by their
+nudges. Resuming from the last period's retreat saved a third of the proofs, but got stuck at large
+tolerances, and went.
 
 ## The size of the evidence
 
@@ -86,14 +130,23 @@ large devices. Positions have eight bits, and eleven for the largest devices.
 
 ## Scaling for other people's solvers
 
-With unit normals, the referee's warm-started simplex returned points up to 5e-6 outside a facet in 4
-of 24 runs, and then gave no verdict. The state columns were not the cause: prefix sums did the same.
-The error grows with a row's size, so facets are divided by up to 128, which brings their largest
-coefficient near 1. Dividing by 64 still left 2 of 24 just over the referee's 1e-7.
+The referee projects a set by bisecting its edges with warm-started simplex solves. It looped without
+end on one summary. Two solves had returned the same vertex 2e-5 MVA apart, that tiny edge pointed
+backwards, and bisecting it walked round the whole set again. So the solver's noise has to stay under
+1e-6 MVA, and under 1e-7 in a row for its other test.
 
-After that the bound on `charge` failed instead, on `meshed`. The two chains weighed the poles alike up
-to rounding, which makes nearly singular bases. Coarser weights gained about a digit, and the bound is
-scaled by a quarter. Then 58 runs in a row gave a verdict. It is rarer now, and may not be gone.
+An earlier fix for the second test had divided the facets by 128, which multiplied the noise in MVA.
+The noise itself came from pivots between a wall and its nearly parallel floor.
+
+| facets of 12 summaries | loops | worst noise, MVA | worst excess in a row |
+| --- | --- | --- | --- |
+| as they were, divided by 128 | 1 | 1e-3 | 7e-9 |
+| merged and on a lattice, by 128 | 0 | 6e-6 | 4e-8 |
+| by 16 | 0 | 3e-7 | 3e-8 |
+| by 4, as now | 0 | 3e-7 | 5e-9 |
+
+The two chains of links also weighed the poles alike up to rounding, which makes nearly singular
+bases. Their weights are coarser, and the poles' lower bounds are scaled by a quarter.
 
 ## A failure that did not come back
 
