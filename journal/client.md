@@ -50,9 +50,16 @@ and a flooding area"):
 
 ## Checking a schedule
 
-The replica that takes a schedule reads, decodes and checks all 380 summaries then, 16 at a time.
-Decoding them at the gate would hide that, but every replica would have to hold them all. Publishing
-takes 49 to 55 ms in all with 200 kB summaries, so it was left.
+All 380 summaries are read, decoded and checked when a schedule arrives. Decoding them at the gate would
+hide that, but a replica would have to hold 200 MB of numbers. So each replica takes a share instead.
+
+## A revoked replica
+
+A client can't ask the replica that it doubts, and can't believe the others' bare word either, or one
+stolen key could revoke them all. So the authority signs each notice, and the log only carries it.
+Short-lived certificates or stapled proofs would also stop a thief who controls the network, but they make
+every call depend on clocks, which may jump. Each enquiry has a connection of its own, since keeping one
+to every replica would multiply their connections by five.
 
 ## Wire types
 

@@ -37,7 +37,8 @@ The standby has since been made to prefetch, and the solver's threads have chang
 scheduler's fault then cost under 1 s. One of two killed leaders still gave 7.5 s, while compilers and tests
 shared the machine. Its logs were not kept. Eight more gave 2.0 to 2.6 s, against solves of 0.8 to 1.2 s, and
 their logs show no wait but the election. A solve beside 300 busy areas took 5.5 s, so load could explain it.
-With the roles on machines of their own, the four faults cost 0.9 to 2.0 s.
+With the roles on machines of their own, the four faults cost 0.9 to 2.0 s. Slow syncs later gave the
+same delay at will: see [elections.md](elections.md).
 
 ## A test that was wrong
 

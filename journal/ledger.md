@@ -34,7 +34,7 @@ refuses a revoked one. A linearizable read before each write would have done the
 round trips for a follower.
 
 **Schedulers' heartbeats stay out of the log.** They would be 345,000 entries a day, and no promise rests
-on them. Replicas can disagree on which is active, and did during a rolling restart. Then both solve.
+on them. If replicas disagree on which is active, both solve. See [elections.md](elections.md).
 
 **Searching every tie for every area was a mistake.** It made an overview cost areas × ties, which grows
 a hundredfold at ten times the fleet. Each area now lists its own.

@@ -81,6 +81,30 @@ random, and the override in one set scenario.
   would trade entries that it had acknowledged for links to pages that only the leader holds.
 - The override jumps 2²⁰ terms, so that a replica which returns later can't have the better log.
 
+## Payloads before the vote
+
+At first a replica voted once it had the log. No data could be lost that way, but promise 7 says otherwise,
+and an administrator who saw it vote might wipe the next disk. The difficulty is when to stop waiting.
+
+| option | why not |
+| --- | --- |
+| Wait only if the disk was empty | An old disk looks like any other |
+| Join Raft, and withhold votes until nothing is missing | Its appends would still count. Under traffic something is always missing |
+| Wait for every payload | One lost payload would keep every restarted replica out for ever |
+| Give up once all the others say no | After an override, the rest would wait for the dead replica too |
+| **Fetch what the recovered log names. Give up by the log's own rule** | |
+
+That rule is a running majority, or everyone. A damaged copy doesn't count towards the majority, since
+its holder was one of those that acknowledged it. The same answer tells a client that a digest doesn't
+exist, where it used to retry until its limit.
+
+Disks fill together, so a replica that may not store summaries could never have joined. Recovery may
+therefore use the reserve. `whole-pages` already kept the search from growing with history. The price is
+that a long outage makes a long start.
+
+The simulation now compares each joining replica's disk with what was acknowledged before it started.
+Random seeds catch the old behaviour, which is kept as a planted bug.
+
 ## Known gaps
 
 - Acknowledgements of *payloads* are not tied to boots. A replica that is wiped between storing a

@@ -50,15 +50,69 @@ In the log, every byte goes through the leader, in order, and a small write wait
   from before that change and the one to drafts. After both, five runs gave 837 ms, 9 ms and 71 ms, and
   the 80 kB burst 494 ms.
 
-Three goals are missed. The burst takes 0.84 s against 0.7 s, of which files and syncs are most. The p99
-is 71 ms against 20 ms. It is probably the start of the burst, when every replica takes in and decodes
-its 70 MB at once, but that was not traced. Holding uploads back before their bodies are read would need
-narrow HTTP/2 windows, which cost round trips on distant links. Memory is 167 MB in the burst, but
-366 MB against 250 MB once a scheduler has fetched everything from one replica. Two malloc arenas
-brought that to 218 MB, and doubled the p99 and the time to publish.
+That left the p99 at 71 ms against a goal of 20 ms, and memory at 366 MB once a scheduler had fetched
+everything. Two malloc arenas brought that to 218 MB, and doubled the p99 and the time to publish.
 
 Elections held through a 380-area drill that kept all 32 cores busy for over three minutes: one leader
 from start to end.
+
+## Holding a burst back
+
+On a memory file system the p99 was no better, so the queue was in the process: every replica decrypted and
+copied its 70 MB at once. Now an area's HTTP/2 window is narrow, and its body is read only in its turn.
+A turn lapses after 20 ms, or a slow link would hold up the rest.
+
+These ran on a saturated machine, in the order A B C C B A, twice each. The noise is as large as the
+gain in time, but not as that in the p99 or memory.
+
+| | all saved, ms | small write p99, ms | peak memory, MB |
+| --- | --- | --- | --- |
+| A: 4 MB windows, 8 threads | 1,211 to 2,084 | 209 to 725 | 235 to 262 |
+| **B: 128 kB, four turns, 4 threads** | 941 to 1,692 | 62 to 197 | 111 to 119 |
+| C: the same with two turns, and 4 MB passed on at once | 994 to 1,693 | 44 to 195 | 75 to 94 |
+
+C was not taken, because two turns of 20 ms would admit only 100 distant uploads a second. Holding back
+at the socket was not built: pings would wait too, and clients would take the replica for dead.
+
+## Processor time
+
+Wrong guess: that summaries' bytes were the cost. In a profile of `fan_in cycles`, hashing, decoding and
+encryption are a few percent each. Calls are over half, since one write was about fifteen of them, and
+creating and syncing files a fifth.
+
+| change | effect |
+| --- | --- |
+| A poll's read barrier waits up to 0.2 s, unless its answer is ready | A write no longer causes a round of heartbeats of its own |
+| An area's poll is pinged every second, not every 0.4 s | 570 fewer calls a second. An area leaves a paused replica in 1.4 s, not 0.8 s |
+| Only the areas that changed are woken, and only new payloads are looked for | Both grew with the square of the fleet, or with time |
+| Appends 5 ms apart | 11.0 to 10.2 CPU seconds a cycle, side by side |
+| 2 threads or 1, in place of 8 | 8.3 to 7.3 and 6.9 CPU seconds, side by side. Four were taken |
+| Every replica checks a share of a schedule | Close to published, with no solve, 213 to 171 ms on one machine. It is meant for small replica machines |
+
+Drills of 380 small areas used about 15 CPU seconds a round before and 9.5 after. Summaries shrank from 260
+to 85 kB in between, and the loads differed, so not all of that is these changes.
+
+Not built: sending only the changed areas in an overview, and pack files.
+
+## Memory that kept rising
+
+With 12 areas a replica grew by 0.2 MB a cycle. In over 1,000 cycles it went from 6 to 42 MB, but with one
+malloc arena it stopped at 20 MB, so nothing leaked. A small fleet took a hundred cycles to fill the log to
+its first snapshot. Then each thread in turn kept the memory of a snapshot: a copy of the state, and 2 MB
+of zeros. Snapshots now come every eight cycles and allocate neither. It is at 13 to 17 MB from the 100th
+cycle, and 14 to 19 MB at the 500th.
+
+## Unused uploads
+
+| option | why not |
+| --- | --- |
+| Remove it when its entry is refused | Most were never proposed: the area gave up, or the other scheduler won |
+| Mark and sweep in the daily pass | Memory grows with history, and one mistake deletes history |
+| Remove it after some time | A paused replica can propose it at any later time |
+| **List uploads by cycle, and sweep once that has ended** | |
+
+Only one cycle can accept given bytes, so log order makes this safe, and it removes only what it listed.
+Syncing the list would add half as many syncs again, to save a few files at a power cut.
 
 ## One file for each payload
 

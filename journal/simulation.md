@@ -30,10 +30,11 @@ Three things had to be pinned down for a seed to replay:
 | --- | --- | --- |
 | the first real drill | `RealDisk::rename` didn't create the folder it moved into, so no payload could be saved. The simulated disk has no folders, so 1,500 seeds had passed | Create it, and run one test against both disks |
 | reading the backup again, after bursts began to send only a majority of copies | A backup copied whatever files the replica had, so it could silently lack a payload that the replica had yet to fetch | Copy exactly what the log names, or fail |
+| seed 1205, once snapshots came more often | After a power cut, two of three replicas waited for ever for an archive page. Only the third had taken a snapshot, so it had the only file, which was damaged | A starting replica makes the pages of its own log again, and offers them |
 | a profile of the fan-in | rcgen's default key is P-384, whose handshakes were the top cost in user space | P-256 |
 
-A checker that finds nothing proves little, so there are eight planted bugs, at least one for each
-promise. Random seeds catch six within the first five seeds. The other two have set scenarios:
+A checker that finds nothing proves little, so there are nine planted bugs, at least one for each
+promise. Random seeds catch seven. The other two have set scenarios:
 
 - **Unchecked ties** survived a minute of random seeds. An honest area withdraws within milliseconds
   of a switch, and a gate must fall inside that moment.
