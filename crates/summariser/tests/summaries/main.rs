@@ -10,4 +10,5 @@ mod hard_cases;
 mod judge;
 mod outer;
 mod properties;
+mod small_region;
 mod updates;

@@ -1,7 +1,7 @@
 //! Weather updates that change only part of the forecast, against a cold run on the same input.
 
-use certificate::check;
-use flexgate_summariser::{Settings, WarmStart, summarise};
+use certificate::{Spool, check};
+use flexgate_summariser::{Run, Settings, WarmStart, summarise};
 use grid::{Area, Conditions, Day};
 use synthetic::AreaSpec;
 
@@ -33,7 +33,9 @@ fn compare(seed: u64, is_new: impl Fn(usize, &str) -> bool) -> Vec<(f64, bool)> 
     let (settings, mut warm) = (Settings::default(), WarmStart::default());
     let before = summarise(&updated(&spec, |_, _| false), &settings, &mut warm, &()).unwrap();
     let day = updated(&spec, is_new);
-    let after = summarise(&day, &settings, &mut warm, &()).unwrap();
+    let run = Run::new(&day, Spool::default(), &()).unwrap();
+    let open = run.open_periods(&settings, &warm);
+    let after = run.full(&settings, &mut warm).unwrap();
     let cold = full(&day).unwrap();
     check(&day, after.summary().clone(), after.evidence().clone()).unwrap();
     let period = |index: usize| {
@@ -41,7 +43,9 @@ fn compare(seed: u64, is_new: impl Fn(usize, &str) -> bool) -> Vec<(f64, bool)> 
         let share = slice(after, &[1.0]).area() / slice(cold, &[1.0]).area();
         (share, after.facets != before.facets)
     };
-    (0..PERIODS).map(period).collect()
+    let periods: Vec<_> = (0..PERIODS).map(period).collect();
+    assert_eq!(periods.iter().filter(|period| period.1).count(), open);
+    periods
 }
 
 /// Returns the share of periods that were proved afresh.
@@ -53,6 +57,8 @@ fn assert_as_good_as_cold(is_new: fn(usize, &str) -> bool) -> f64 {
     let fresh: Vec<_> = all.iter().copied().filter(|period| period.1).collect();
     let mean = |of: &[(f64, bool)]| of.iter().map(|period| period.0).sum::<f64>() / of.len() as f64;
     let poor = all.iter().filter(|period| period.0 < 0.99).count();
+    let least = all.iter().map(|period| period.0).fold(1.0, f64::min);
+    assert!(least > 0.98, "one period keeps only {least}");
     assert!(mean(&all) > 0.999, "all periods keep {}", mean(&all));
     assert!(mean(&fresh) > 0.997, "fresh periods keep {}", mean(&fresh));
     assert!(100 * poor <= all.len(), "{poor} periods lose over 1%");
