@@ -49,7 +49,7 @@ fn areas_with_little_or_nothing_to_control_get_a_small_tolerance() {
 /// next to none of a large one's energy.
 #[test]
 fn a_large_store_holds_an_exact_exchange_across_a_wide_band() {
-    let mut files = feeder::files(&["shed,4,battery,0.2,1,,500,0.5,0.93,,"]);
+    let mut files = feeder::files(&["shed,4,battery,0.02,1,,50,0.5,0.93,,"]);
     let settings = String::from_utf8(files.settings).unwrap();
     files.settings = settings.replace("1.015, 1.025", "0.99, 1.05").into();
     assert_eq!(tolerance_of(&feeder::day_of(&files)), 0.0);
