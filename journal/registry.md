@@ -100,7 +100,8 @@ With 12 areas a replica grew by 0.2 MB a cycle. In over 1,000 cycles it went fro
 malloc arena it stopped at 20 MB, so nothing leaked. A small fleet took a hundred cycles to fill the log to
 its first snapshot. Then each thread in turn kept the memory of a snapshot: a copy of the state, and 2 MB
 of zeros. Snapshots now come every eight cycles and allocate neither. It is at 13 to 17 MB from the 100th
-cycle, and 14 to 19 MB at the 500th.
+cycle, and 14 to 19 MB at the 500th. `bench/drift.py` ends before that plateau: its largest replica goes
+from 32 to 41 MB in 96 cycles, where it went from 54 to 81 MB.
 
 ## Unused uploads
 
