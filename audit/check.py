@@ -8,6 +8,7 @@ from pathlib import Path
 import conduct
 import faults
 import formats
+import stores
 from promises import PROMISES
 from record import Record
 
@@ -19,10 +20,14 @@ CHECKS = (
     conduct.last_gate_is_clean,
     conduct.plans_match_inputs,
     conduct.fallbacks_hold_the_exchange,
+    conduct.first_fallbacks_are_the_plan,
     conduct.results_have_causes,
     conduct.timings_match_history,
     faults.stopped_areas_are_silent,
     faults.writes_need_a_majority,
+    stores.payloads_are_on_a_majority,
+    stores.payloads_come_before_answers,
+    stores.outputs_match_schedules,
 )
 
 

@@ -2,11 +2,12 @@
 
 import math
 from collections.abc import Iterator
+from pathlib import Path
 
 from fleet import TIE_LOAD
 from inputs import area_ids, is_own_feeder, lossless_plan, neighbours, read_csv
 from promises import assumed_feeders, feeders_between, possible_feeders, saved_submits
-from record import Json, Record
+from record import Call, Json, Record
 
 LOSSES_MW = 0.08
 
@@ -36,6 +37,13 @@ def last_gate_is_clean(record: Record) -> Iterator[str]:
                 yield f"the last, ready gate has {key} = {figures[key]}"
 
 
+def has_plan_of(record: Record, submit: Call, forecast: Path) -> bool:
+    area = submit["area"]
+    plan = lossless_plan(record.fleet / "areas" / area, forecast, area in submit["ties"].values())
+    periods = record.summary(area, submit["version"])["periods"]
+    return all(abs(period["plan"][0] - plan[period["start"]]) < LOSSES_MW for period in periods)
+
+
 def plans_match_inputs(record: Record) -> Iterator[str]:
     """A named summary has the ties that it claims, and at a ready gate the latest weather."""
     gates = record.calls("event", event="gate")
@@ -51,12 +59,7 @@ def plans_match_inputs(record: Record) -> Iterator[str]:
                 forecasts = [record.fleet / call["value"]]
             elif call["target"] == area and call.sent < submit.sent:
                 forecasts.append(record.fleet / call["value"])
-        periods = record.summary(area, part["version"])["periods"]
-        plans = (lossless_plan(folder, f, area in submit["ties"].values()) for f in forecasts)
-        if not any(
-            all(abs(period["plan"][0] - plan[period["start"]]) < LOSSES_MW for period in periods)
-            for plan in plans
-        ):
+        if not any(has_plan_of(record, submit, forecast) for forecast in forecasts):
             yield f"{area}'s plan in cycle {schedule['cycle']} doesn't match its input"
 
 
@@ -84,6 +87,24 @@ def verified_loads(record: Record, area: str, schedule: Json, reported: float) -
     return [0]
 
 
+def may_have_held(record: Record, area: str, schedule: Json) -> bool:
+    """An area that stops between its pass and following it verifies again. It holds its exchange
+    if that fails, which takes new input or a lost proof."""
+    reports = record.calls("report", area, schedule_id=schedule["id"])
+    receives = record.calls("receive", area)
+    again = [c.done for c in receives if c.answer.get("schedule_id") == schedule["id"]]
+    if len(again) < 2 or len(reports) < 2:
+        return False
+    subjects = {area, *(tie for tie, pair in neighbours(record.fleet).items() if area in pair)}
+    return any(
+        call["target"] in subjects
+        and call["event"] in ("weather", "switch", "wipe", "rollback")
+        and min(again) < call.done
+        and call.sent < reports[-1].sent
+        for call in record.calls("event")
+    )
+
+
 def fallbacks_hold_the_exchange(record: Record) -> Iterator[str]:
     """A fallback is the last setpoint followed, plus or minus a tie section that has moved."""
     counted: dict[tuple[str, int], set[complex]] = {}
@@ -104,7 +125,7 @@ def fallbacks_hold_the_exchange(record: Record) -> Iterator[str]:
             loads = verified_loads(record, area, schedule, reported)
             # An area declares its new exchange before it saves the next cycle's summary.
             later = saved_submits(record, area, cycle=index + 2)
-            if later and reported < later[-1].sent:
+            if later and reported < later[-1].sent and not may_have_held(record, area, schedule):
                 bases = [exchange - load for load in loads]
             elif bases:
                 bases += [exchange - load for load in loads]
@@ -115,23 +136,56 @@ def fallbacks_hold_the_exchange(record: Record) -> Iterator[str]:
                 yield f"cycle {cycle}'s fallbacks don't count {tie}'s section exactly once"
 
 
+def input_changed(record: Record, area: str, version: int, reported: float) -> bool:
+    """Whether the area may have verified on other input than it proved that version for."""
+    submit, folder = saved_submits(record, area, version=version)[0], record.fleet / "areas" / area
+    ties = (tie for tie, pair in neighbours(record.fleet).items() if area in pair)
+    switches = (call for tie in ties for call in record.calls("switch", tie))
+    if any(submit.sent < call.done and call.sent < reported for call in switches):
+        return True
+    weather = [c for c in record.calls("event", event="weather", target=area) if c.sent < reported]
+    gate = record.calls("event", event="gate")[submit["cycle"] - 1]
+    if not weather or (gate["value"] == "ready" and weather[-1].sent < gate.sent):
+        return False
+    if submit.sent < weather[-1].done or not is_own_feeder(folder):
+        return True
+    return not has_plan_of(record, submit, record.fleet / weather[-1]["value"])
+
+
+def first_fallbacks_are_the_plan(record: Record) -> Iterator[str]:
+    """Until an area has followed a setpoint, its meter shows its plan for the first period."""
+    for area in area_ids(record.fleet):
+        folder = record.fleet / "areas" / area
+        for schedule in record.schedules[:1] if is_own_feeder(folder) else []:
+            part, ended = schedule["areas"][area], record.ended(schedule)
+            weather = record.calls("event", event="weather", target=area)
+            forecasts = [record.fleet / call["value"] for call in weather if call.sent < ended]
+            plans = (
+                next(iter(lossless_plan(folder, forecast, feeds_tie=False).values())) + load.real
+                for forecast in [folder / "profiles.csv", *forecasts]
+                for load in fed_loads(record, area, schedule)
+            )
+            held = part["setpoints"][0][0]
+            if part["version"] is None and all(abs(held - plan) > LOSSES_MW for plan in plans):
+                yield f"{area}'s fallback in cycle 1 isn't its plan"
+
+
 def results_have_causes(record: Record) -> Iterator[str]:
     """A named version passes, unless its input changed, its proof was lost or it expired."""
-    ties = neighbours(record.fleet)
     for schedule, area, part in record.parts():
         reports = record.calls("report", area, schedule_id=schedule["id"])
         if part["version"] is None or part["result"] == "passed" or not reports:
             continue
         cycle, reported = schedule["cycle"], min(call.done for call in reports)
-        subjects = {area, *(tie for tie in ties if area in ties[tie])}
-        changes = ("weather", "switch") if part["result"] == "failed" else ("wipe", "rollback")
-        since = record.closing(cycle - 1) if cycle > 1 else 0
-        changed = any(
-            call["target"] in subjects and call["event"] in changes and since < call.sent < reported
-            for call in record.calls("event")
-        )
-        expired = part["result"] == "unverifiable" and record.closing(cycle + 1) < reported
-        if not changed and not expired:
+        if part["result"] == "failed":
+            has_cause = input_changed(record, area, part["version"], reported)
+        else:
+            since = record.closing(cycle - 1) if cycle > 1 else 0
+            has_cause = record.closing(cycle + 1) < reported or any(
+                call["event"] in ("wipe", "rollback") and since < call.sent < reported
+                for call in record.calls("event", target=area)
+            )
+        if not has_cause:
             yield f"{area}'s result in cycle {cycle} is {part['result']} for no cause"
 
 

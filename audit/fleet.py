@@ -11,6 +11,7 @@ from feeder import branch_row, bus_row, three_bus_grid, write_feeder
 TIE_BUS = 90001
 TIE_LOAD = complex(0.4, 0.1)
 WEATHERS = 6
+PATCHES = 6
 
 
 @dataclass
@@ -46,9 +47,9 @@ def add_tie_section(area: Path, tie: str) -> int:
     return len(rows(network, "branch"))
 
 
-def scaled(forecast: str, column: str, factor: float) -> str:
+def scaled(forecast: str, column: str, factor: float, periods: slice = slice(None)) -> str:
     header, *lines = (line.split(",") for line in forecast.splitlines())
-    for line in lines:
+    for line in lines[periods]:
         for index, name in enumerate(header):
             if name == column:
                 line[index] = f"{float(line[index]) * factor:.5f}"
@@ -61,6 +62,10 @@ def write_weather(fleet: Path, area: str) -> None:
     for number in range(WEATHERS):
         weather = scaled(forecast, column, 0.92 - 0.08 * number)
         (fleet / "weather" / f"{area}-{number}.csv").write_text(weather)
+    for number in range(PATCHES):
+        periods = slice(14 * number, 14 * number + 1 + 4 * number)
+        patched = scaled(forecast, column, 0.5 if number % 2 else 0.8, periods)
+        (fleet / "weather" / f"{area}-patch{number}.csv").write_text(patched)
     (fleet / "weather" / f"{area}-same.csv").write_text(forecast)
     (fleet / "weather" / f"{area}-impossible.csv").write_text(scaled(forecast, column, 30))
 

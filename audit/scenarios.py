@@ -3,7 +3,7 @@
 import random
 from collections.abc import Callable
 
-from fleet import WEATHERS, Fleet
+from fleet import PATCHES, WEATHERS, Fleet
 
 FAULTS = ("kill", "pause", "cut", "wipe", "rollback")
 
@@ -23,6 +23,9 @@ class Script:
 
     def switch(self, at_s: float, tie: str) -> None:
         self.add(at_s, "switch", tie, self.rng.choice(self.fleet.ties[tie]))
+
+    def replica(self, turn: int) -> str:
+        return f"registry-{turn % self.replicas + 1}"
 
     def csv(self) -> str:
         ordered = sorted(self.rows, key=lambda row: row[0])
@@ -164,7 +167,85 @@ def peak(script: Script) -> None:
     script.add(18, "gate", value="ready")
 
 
+def refusals(script: Script) -> None:
+    """Gates cut storms short, so uploads are refused or repeated. Then every disk is lost."""
+    for turn in range(14):
+        at_s = 1.5 * turn
+        script.storm(at_s, 1.5)
+        script.add(at_s + script.rng.uniform(0.2, 1.2), "gate")
+        script.switch(at_s + script.rng.uniform(0, 1), script.rng.choice(list(script.fleet.ties)))
+        for area in script.rng.sample(script.fleet.areas, 3):
+            cut = script.rng.choice(("cut-in", "cut-out"))
+            script.add(at_s + script.rng.uniform(0, 1), cut, area, script.rng.choice((0.5, 2, 5)))
+        if turn % 4 == 1:
+            script.add(at_s, script.rng.choice(FAULTS[:3]), script.replica(turn // 4), 5)
+    for turn in range(script.replicas):
+        script.add(24, "wait", value="healed")
+        script.add(24, "wipe", script.replica(turn), 0)
+    script.add(25, "gate", value="ready")
+
+
+def disks(script: Script) -> None:
+    """Disks are lost in storms as fast as replicas recover, and restarts interrupt recovery."""
+    for turn in range(3 * script.replicas):
+        at_s = 2 * turn
+        script.storm(at_s, 0.5)
+        when = at_s + script.rng.uniform(0.2, 1)
+        for other in range(script.replicas // 2):
+            replica = script.replica(turn * (script.replicas // 2) + other)
+            script.add(when, script.rng.choice(("wipe", "wipe", "rollback", "tear")), replica, 0)
+        again = script.rng.choice(("leader", "*", script.replica(turn * (script.replicas // 2))))
+        script.add(when + script.rng.uniform(0.02, 0.3), "kill", again, 0.2)
+        script.add(at_s + 1.4, "gate")
+        script.add(at_s + 1.9, "wait", value="healed")
+    script.add(6 * script.replicas, "gate", value="ready")
+
+
+def elections(script: Script) -> None:
+    """Leaders and publishers fall one after another, to one-way cuts and jumping clocks too."""
+    blows = ("kill", "pause", "cut", "cut-in", "cut-out", "full-disk")
+    for turn in range(10):
+        at_s = 4 * turn
+        script.storm(at_s, 2)
+        script.add(at_s + 3, "gate")
+        for when in (at_s + script.rng.uniform(0, 2), at_s + 3 + script.rng.uniform(0, 0.4)):
+            script.add(when, script.rng.choice(blows), "leader", script.rng.uniform(0.3, 1.8))
+        when = at_s + 3 + script.rng.uniform(0, 0.3)
+        script.add(when, script.rng.choice(blows[:5]), "active-scheduler", 2)
+        script.add(at_s + 1, "cut", f"{script.replica(turn)}/{script.replica(turn + 1)}", 3)
+        script.add(at_s, "clock", script.replica(turn), script.rng.choice((-60, 0, 3600)))
+    script.add(44, "gate", value="ready")
+
+
+def turns(script: Script) -> None:
+    """Most areas stop while they hold or await a core, and stay stopped past the gate."""
+    for at_s in (0, 20):
+        script.storm(at_s)
+        for area in script.rng.sample(script.fleet.areas, 3 * len(script.fleet.areas) // 4):
+            fault = script.rng.choice(("pause", "pause", "kill", "cut"))
+            script.add(at_s + script.rng.uniform(0.06, 0.4), fault, area, 17)
+        script.add(at_s + 15, "gate")
+    script.add(38, "gate", value="ready")
+
+
+def updates(script: Script) -> None:
+    """Weather changes a few periods at a time, so that areas keep the rest of their proofs."""
+    for at_s in range(0, 24, 4):
+        for area in script.fleet.areas:
+            for _ in range(script.rng.randint(1, 3)):
+                file = f"weather/{area}-patch{script.rng.randrange(PATCHES)}.csv"
+                script.add(at_s + script.rng.uniform(0, 3), "weather", area, file)
+        area = script.rng.choice(script.fleet.areas)
+        script.add(at_s + script.rng.uniform(0, 3), script.rng.choice(FAULTS), area, 0.5)
+        script.switch(at_s + script.rng.uniform(0, 3), script.rng.choice(list(script.fleet.ties)))
+        script.add(at_s + 3.6, "gate", value="ready")
+        script.add(at_s + 3.6, "wait", value="results")
+
+
 SCENARIOS: dict[str, Callable[[Script], None]] = {
     scenario.__name__: scenario
-    for scenario in (empty, calm, leaders, majority, rolling, areas, ties, infeasible, chaos, peak)
+    for scenario in (
+        *(empty, calm, leaders, majority, rolling, areas, ties, infeasible, chaos, peak),
+        *(refusals, disks, elections, turns, updates),
+    )
 }

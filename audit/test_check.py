@@ -13,6 +13,7 @@ import faults
 import formats
 import promises
 import pytest
+import stores
 from check import CHECKS
 from fleet import TIE_LOAD, build
 from record import Record
@@ -43,7 +44,7 @@ def folders(tmp_path_factory):
     fleet, run = build(root / "fleet", 4, 1, [], None).folder, root / "run"
     (fleet / "events.csv").write_text(EVENTS)
     command = [FLEXGATE, "drill", fleet, "--out", run, "--replicas", "3", "--export"]
-    subprocess.run(command, check=True)
+    subprocess.run([*command, "--outputs"], check=True)
     return fleet, run
 
 
@@ -133,6 +134,36 @@ def count_it_twice_after_a_settled_switch(record):
     count_a_section_twice(record)
 
 
+def hold_after_a_restart_with_no_new_input(record):
+    """Only a failed second verification excuses an area from following its pass."""
+    id_ = record.schedules[1]["id"]
+    at_ns = record.calls("report", "n002", schedule_id=id_)[-1].done
+    add_call(record, at_ns + 1, {"schedule_id": id_}, op="receive", area="n002")
+    add_call(record, at_ns + 3, {"result": "passed"}, op="report", area="n002", schedule_id=id_)
+    p_mw, q_mvar = part(record, 1, "n002")["setpoints"][0][:2]
+    part(record, 3, "n002")["setpoints"][0] = [p_mw + TIE_LOAD.real, q_mvar + TIE_LOAD.imag]
+
+
+def start_on_another_exchange(record):
+    submit = named_submit(record, 1, "n001")
+    p_mw, q_mvar = record.summary("n001", submit["version"])["periods"][0]["plan"]
+    part(record, 1, "n001").update(version=None, setpoints=[[p_mw - TIE_LOAD.real, q_mvar]] * 96)
+
+
+def fail_on_the_weather_that_was_proved(record):
+    part(record, 4, "n002")["result"] = "failed"
+
+
+def serve_before_the_payloads_are_back(record):
+    first = record.probes[0] | {"serving": True, "started_ns": record.closing(4)}
+    record.probes.append(first | {"answered_ns": 0})
+
+
+def follow_other_setpoints(record):
+    for cycle in (3, 4):
+        part(record, cycle, "n001")["setpoints"][7][0] += 1e-3
+
+
 def omit_a_field(record):
     del record.calls("submit")[0].request["ties"]
 
@@ -185,6 +216,12 @@ def test_a_true_record_passes(record, check):
         (count_a_section_twice, conduct.fallbacks_hold_the_exchange),
         (count_it_twice_after_a_settled_switch, conduct.fallbacks_hold_the_exchange),
         (fail_without_cause, conduct.results_have_causes),
+        (fail_on_the_weather_that_was_proved, conduct.results_have_causes),
+        (hold_after_a_restart_with_no_new_input, conduct.fallbacks_hold_the_exchange),
+        (start_on_another_exchange, conduct.first_fallbacks_are_the_plan),
+        (invent_a_version, stores.payloads_are_on_a_majority),
+        (serve_before_the_payloads_are_back, stores.payloads_come_before_answers),
+        (follow_other_setpoints, stores.outputs_match_schedules),
         (shorten_a_timing, conduct.timings_match_history),
         (work_while_stopped, faults.stopped_areas_are_silent),
         (save_with_a_minority, faults.writes_need_a_majority),

@@ -1,0 +1,90 @@
+"""Checks what the processes left on their own disks, which no client's record shows."""
+
+import json
+from collections.abc import Iterator
+from datetime import datetime
+from pathlib import Path
+
+from feeder import PERIOD
+from inputs import area_ids, read_csv
+from record import Json, Record
+
+
+def payloads(record: Record) -> dict[str, dict[str, Path]]:
+    """Each replica's payload files, by digest."""
+    return {
+        folder.name: {path.name: path for path in folder.glob("state/payloads/*/*")}
+        for folder in (record.run / "cluster").glob("registry-*")
+    }
+
+
+def payloads_are_on_a_majority(record: Record) -> Iterator[str]:
+    """Reading a version back needs only one copy, so it would hide the removal of the others."""
+    held = payloads(record)
+    for area, versions in record.final["versions"].items():
+        for version, digest in versions:
+            copies = sum(digest in files for files in held.values())
+            if 2 * copies <= len(held):
+                yield f"{area}'s version {version} is on only {copies} replicas"
+
+
+def payloads_come_before_answers(record: Record) -> Iterator[str]:
+    """In its last life, a replica had every earlier summary by the time that it first served."""
+    saved: dict[str, float] = {}
+    for call in record.calls("submit"):
+        # An upload writes its file again, so only the last one of the same bytes counts.
+        saved[call["digest"]] = call.done
+    for call in record.index.get(("submit", None), []):
+        if not call.ok:
+            saved.pop(call["digest"], None)
+    for replica, files in payloads(record).items():
+        lives = (p for p in record.probes if p["replica"] == replica and p["serving"])
+        first = max(lives, key=lambda probe: (probe["started_ns"], -probe["answered_ns"]))
+        late = [
+            digest
+            for digest, done in saved.items()
+            if done < first["started_ns"]
+            and (digest not in files or files[digest].stat().st_mtime_ns > first["answered_ns"])
+        ]
+        if late:
+            yield f"{replica} served without {len(late)} saved summaries, such as {late[0]}"
+
+
+def output_faults(folder: Path, output: Json, schedule: Json, part: Json) -> Iterator[str]:
+    if output["schedule_id"] is None:
+        if output["setpoints"] or output["outputs"]:
+            yield "hold the exchange, but have setpoints"
+        return
+    verified = part["setpoints"] if part["version"] is not None else part["setpoints"][:1]
+    if part["result"] != "passed" or output["schedule_id"] != schedule["id"]:
+        yield "follow a schedule that didn't pass"
+    if output["setpoints"] != [point[:2] for point in verified]:
+        yield "have other setpoints than the schedule"
+    tables = {"setpoints": output["setpoints"]}
+    tables["devices"] = [pair for period in output["outputs"] for pair in period]
+    for name, pairs in tables.items():
+        rows = read_csv(folder / f"{name}.csv")
+        # The tables are replaced before the JSON, so the drill's end may find them ahead of it.
+        start = datetime.fromisoformat(output["start"])
+        if rows and datetime.fromisoformat(rows[0]["time"]) >= start + PERIOD:
+            continue
+        written = [complex(float(row["p_mw"]), float(row["q_mvar"])) for row in rows]
+        if len(written) != len(pairs) or any(
+            abs(one - complex(*other)) > 1e-5 for one, other in zip(written, pairs, strict=True)
+        ):
+            yield f"differ between {name}.csv and schedule.json"
+
+
+def outputs_match_schedules(record: Record) -> Iterator[str]:
+    for area in area_ids(record.fleet):
+        folder = record.run / "cluster" / f"area-{area}" / "outputs"
+        if not (folder / "schedule.json").exists():
+            if len(record.schedules) > 1:
+                yield f"{area} wrote no outputs"
+            continue
+        output = json.loads((folder / "schedule.json").read_text())
+        schedule = record.schedules[output["cycle"] - 1]
+        if output["cycle"] < len(record.schedules) - 1:
+            yield f"{area}'s outputs are still those of cycle {output['cycle']}"
+        for fault in output_faults(folder, output, schedule, schedule["areas"][area]):
+            yield f"{area}'s outputs for cycle {output['cycle']} {fault}"
