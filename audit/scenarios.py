@@ -242,10 +242,27 @@ def updates(script: Script) -> None:
         script.add(at_s + 3.6, "wait", value="results")
 
 
+def handovers(script: Script) -> None:
+    """Ties switch just after the results, before busy areas have declared their new exchange."""
+    for turn in range(8):
+        at_s = 3 * turn
+        script.add(at_s, "gate", value="ready")
+        script.add(at_s, "wait", value="published")
+        for area in script.fleet.areas[len(script.fleet.areas) // 2 :]:
+            script.add(at_s, "weather", area, f"weather/{area}-{turn % WEATHERS}.csv")
+        for tie, pair in script.fleet.ties.items():
+            script.add(at_s + script.rng.uniform(0, 0.3), "switch", tie, pair[(turn + 1) % 2])
+            # Saving it again makes both summaries stale, so the next gate shows their fallbacks.
+            script.add(at_s + 2.4, "switch", tie, pair[(turn + 1) % 2])
+        script.add(at_s + 2.5, "gate")
+        script.add(at_s + 2.5, "wait", value="results")
+    script.add(24, "gate", value="ready")
+
+
 SCENARIOS: dict[str, Callable[[Script], None]] = {
     scenario.__name__: scenario
     for scenario in (
         *(empty, calm, leaders, majority, rolling, areas, ties, infeasible, chaos, peak),
-        *(refusals, disks, elections, turns, updates),
+        *(refusals, disks, elections, turns, updates, handovers),
     )
 }
