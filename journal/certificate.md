@@ -67,6 +67,27 @@ keep 1.4 to 2.2 times the region that they did, though the search for witnesses 
   Limiting its impedance to half of that above it keeps the gain, a quarter of the time, and loses 0.005.
 - Taking the mesh four groups at a time, and storing witnesses batch by batch, each changed the time by under 3%.
 
+### Tuning it
+
+The proof was still 35% of an area's time, with a flat profile: no loop took over a sixth of it. Runs
+on a busy machine differ by 25%, so we replayed recorded proofs of eight generated areas, with the old
+and the new program pinned to one CPU at the same time. The ratio then repeats to about 1%.
+
+| change | time | kept |
+| --- | --- | --- |
+| one pass from a row to its parent, tiles turned in registers, no paths to limits that no blend nears | −1% | yes |
+| power flows settle at 1.5 × 10⁻³, not 3 × 10⁻⁴, and their running sums stay in registers | −5 to −6% | yes |
+| settling at 8 × 10⁻³, for 2 to 2.9 rounds where there were 3 to 3.8 | not paired | no: vertex errors grow by up to 58% |
+| a block's groups 8 or 4 at a time, to fit the first-level cache | +6%, +10% | no |
+| the mesh's sweep pruned to the watched terminals | 0% | no |
+| a loop of its own for groups that have only edges | 0% | no |
+| reading the states ahead, before writing them or before the terms | 0%, +3% | no |
+
+Six other areas gained 4 to 14%, and 9% together. Their mean vertex error grew from 3.4 to 3.6 kVA, and
+their mean pull from 0.2236% to 0.2242%. The worst run was a radial area of 1,167 buses, once 20% slower.
+We had hoped for far more. The failures suggest that the time goes to the arithmetic and to the number
+of bytes, not to their order, so a large gain needs fewer witnesses or smaller states.
+
 ### What is left
 
 Setting each bound to zero in turn shows that the interval of 1/w, the flow's feedback and the
