@@ -68,6 +68,7 @@ prepared, in the cache, and about 12 µs in the joint solve. So memory was the l
   On the same day, 8 threads took 0.72 s against 1.48 s. The guess from counting operations was five
   times better: a core draws only 5 to 9 GB/s here.
 - **Waiting threads sleep** after 0.2 ms. Spinning was a third of the schedulers' CPU in a busy drill.
+  On a quiet machine, waiting 3 ms instead is up to 10% faster. 32 threads are still slower than 16.
 - **The steps** were then tuned on three fleets of 380 and one of 1,520. Small changes move a run by
   two or three steps either way, so only what helped on all of them was kept.
 
