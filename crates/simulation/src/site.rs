@@ -170,6 +170,8 @@ impl Site for BoxSite {
 
     fn holds_despite_pass(&self, _: u64, _: &Setting, _: &str) {}
 
+    fn note_switch(&self) {}
+
     fn has_followed(&self, start: Timestamp) -> bool {
         self.plant().settled.contains(&start)
     }

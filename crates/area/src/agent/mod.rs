@@ -53,6 +53,9 @@ pub async fn run<S: Site>(
         views: watch::Sender::new(persist(|| client.view(area)).await?),
         settled: watch::Sender::new(0),
     };
+    if agent.view().ties.values().any(|tie| tie.revision > 0) {
+        site.note_switch();
+    }
     tokio::select! {
         biased;
         stop = agent.watch_registry() => stop,
@@ -75,6 +78,9 @@ impl<S: Site> Agent<'_, S> {
                 return Err(Rule::Incarnation.refuse(cause).into());
             }
             let view = persist(|| self.client.watch(self.area, seen.revision)).await?;
+            if view.ties != seen.ties {
+                self.site.note_switch();
+            }
             self.views.send_replace(view);
         }
     }

@@ -105,6 +105,9 @@ pub trait Site: Send + Sync {
     /// Whether [`Site::follow`] has already dealt with the cycle that starts then.
     fn has_followed(&self, start: Timestamp) -> bool;
 
+    /// A tie has switched, at some time up to now.
+    fn note_switch(&self);
+
     /// The metered exchange, if it was read after `since`.
     fn fallback(
         &self,

@@ -3,6 +3,7 @@
 mod followed;
 mod freshness;
 mod inputs;
+mod meter;
 mod outputs;
 mod pace;
 mod plant;
@@ -47,6 +48,8 @@ pub struct Station {
     changes: watch::Sender<()>,
     /// The setting that the agent last asked about.
     setting: watch::Sender<Option<Setting>>,
+    /// When this process last learned that a tie had switched.
+    ties_switched: Mutex<Timestamp>,
     last_case: Mutex<Option<Case>>,
     followed: Mutex<Followed>,
     following: Mutex<Option<Arc<Following>>>,
@@ -92,6 +95,7 @@ impl Station {
             solver: solver.into(),
             changes: watch::Sender::new(()),
             setting: watch::Sender::new(None),
+            ties_switched: Mutex::new(Timestamp::MIN),
             last_case: Mutex::default(),
             followed: Mutex::new(Followed::load(&state)),
             last_failure: Mutex::default(),
@@ -123,21 +127,6 @@ impl Station {
         let mut claim = self.solver.board.claim(buses);
         claim.await_turn(urgency);
         claim
-    }
-
-    fn metered(&self, setting: &Setting, since: Timestamp) -> Result<Option<Fallback>, String> {
-        let inputs = self.inbox.snapshot().value.clone()?;
-        let meter = match &self.plant {
-            Some((_, readings)) => Plant::meter(&*readings.snapshot().value.clone()?),
-            None => inputs.meter,
-        };
-        let Some(meter) = meter.filter(|(time, _)| *time > since) else {
-            return Ok(None);
-        };
-        let mut conditions = self.conditions(&inputs, setting)?;
-        conditions.periods = 1;
-        let split = crate::enrolment::split(&inputs.area, &conditions, &self.config.ties, meter);
-        split.map(Some).map_err(|error| format!("{error:#}"))
     }
 }
 
@@ -231,6 +220,10 @@ impl Site for Arc<Station> {
             }
             None => lock(&self.followed).has(start),
         }
+    }
+
+    fn note_switch(&self) {
+        *lock(&self.ties_switched) = protocol::clock::now();
     }
 
     async fn fallback(&self, setting: &Setting, since: Timestamp) -> Option<Fallback> {

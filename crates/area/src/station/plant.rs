@@ -3,7 +3,7 @@
 //! It lives outside every area's state, since wiping a disk doesn't empty a battery. A tie
 //! section's stores have a file of their own, which whichever neighbour feeds it keeps up.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -21,7 +21,7 @@ use crate::Tie;
 
 const FORMAT: Format = Format {
     name: "simulated plant",
-    version: 1,
+    version: 2,
 };
 
 /// One area's or one section's readings.
@@ -30,7 +30,14 @@ pub struct Reading {
     time: Timestamp,
     /// In order of device id, since two neighbours may name a section's devices differently.
     stores: Vec<Option<f64>>,
-    exchange: Option<[f64; 2]>,
+    metered: Option<Metered>,
+}
+
+/// An exchange, and who fed each tie's section while it flowed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Metered {
+    pub exchange: [f64; 2],
+    pub feeders: BTreeMap<String, String>,
 }
 
 #[derive(Clone)]
@@ -99,9 +106,9 @@ impl Plant {
         Some(readings.last()?.as_ref()?.time)
     }
 
-    pub fn meter(readings: &Readings) -> Option<(Timestamp, [f64; 2])> {
+    pub fn meter(readings: &Readings) -> Option<(Timestamp, Metered)> {
         let own = readings.last()?.as_ref()?;
-        Some((own.time, own.exchange?))
+        Some((own.time, own.metered.clone()?))
     }
 
     /// Lets a period pass. `stores` has the states at `time` of those that this area fed.
@@ -111,7 +118,7 @@ impl Plant {
         readings: &Readings,
         time: Timestamp,
         stores: &Energies,
-        exchange: Option<[f64; 2]>,
+        metered: Option<Metered>,
     ) -> anyhow::Result<()> {
         let disk = RealDisk::open(&self.folder)?;
         let groups = self.files().zip(self.stores(area)?).zip(readings);
@@ -126,7 +133,7 @@ impl Plant {
             let reading = Reading {
                 time,
                 stores: ids.iter().enumerate().map(state).collect(),
-                exchange,
+                metered: metered.clone(),
             };
             FORMAT.save(&disk, &file, &reading)?;
         }

@@ -259,3 +259,18 @@ async fn a_coarse_summary_comes_first_unless_little_is_left_to_prove() {
     assert_eq!(qualities().await, [Quality::Coarse, Quality::Full]);
     assert_eq!(qualities().await, [Quality::Full]);
 }
+
+#[tokio::test]
+async fn a_reading_from_before_a_switch_is_not_declared() {
+    let (rig, now) = (Rig::with_readings(), protocol::clock::now());
+    let declared = async |time: Timestamp| {
+        rig.put("meter.csv", &format!("time,p_mw,q_mvar\n{time},-1.5,0"));
+        let fallback = rig.station.fallback(&setting(0), Timestamp::MIN).await;
+        fallback.map(|it| (it.metered_at, it.base))
+    };
+    let (before, after) = (now - PERIOD, now + PERIOD);
+    assert_eq!(declared(before).await, Some((before, [-1.5, 0.0])));
+    rig.station.note_switch();
+    assert_eq!(declared(before).await, None);
+    assert_eq!(declared(after).await, Some((after, [-1.5, 0.0])));
+}

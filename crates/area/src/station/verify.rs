@@ -11,6 +11,7 @@ use summary::Delivery;
 
 use super::followed::Energies;
 use super::outputs::Output;
+use super::plant::Metered;
 use super::recheck::Following;
 use super::{Station, lock};
 use crate::Alarm;
@@ -128,7 +129,10 @@ impl Station {
         let after = first.map(|(day, outputs)| day.stores_after(outputs));
         let after = after.unwrap_or_default();
         let point = passed.as_ref().map(|it| &it.delivery.part.setpoints[0]);
-        let exchange = point.map(|point| [point[0], point[1]]);
+        let metered = point.map(|point| Metered {
+            exchange: [point[0], point[1]],
+            feeders: setting.feeders.clone(),
+        });
         match &self.outputs {
             Some(folder) => self.instruct(folder, cycle, setting, passed, after.clone())?,
             None => self.status.send_modify(|status| status.alarm = None),
@@ -137,7 +141,7 @@ impl Station {
             let inputs = self.inbox.snapshot().value.clone().map_err(Error::msg)?;
             let before = readings.snapshot().value.clone().map_err(Error::msg)?;
             let end = setting.start + PERIOD;
-            plant.advance(&inputs.area, &before, end, &after, exchange)?;
+            plant.advance(&inputs.area, &before, end, &after, metered)?;
             readings.scan();
         }
         Ok(())
