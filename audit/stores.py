@@ -1,6 +1,7 @@
 """Checks what the processes left on their own disks, which no client's record shows."""
 
 import json
+import math
 from collections.abc import Iterator
 from datetime import datetime
 from pathlib import Path
@@ -8,6 +9,8 @@ from pathlib import Path
 from feeder import PERIOD
 from inputs import area_ids, read_csv
 from record import Json, Record
+
+LATE_COPY_NS = 2e8
 
 
 def payloads(record: Record) -> dict[str, dict[str, Path]]:
@@ -28,6 +31,16 @@ def payloads_are_on_a_majority(record: Record) -> Iterator[str]:
                 yield f"{area}'s version {version} is on only {copies} replicas"
 
 
+def may_be_a_late_copy(record: Record, saved: float, written: float) -> bool:
+    """A copy that a cut or pause held up is written again when that ends."""
+    return any(
+        call.sent < saved < end and abs(written - end) < LATE_COPY_NS
+        for call in record.calls("event")
+        if call["event"].startswith(("cut", "pause")) and "registry" in call.answer.get("hit", "")
+        for end in [call.sent + 1e9 * float(call["value"])]
+    )
+
+
 def payloads_come_before_answers(record: Record) -> Iterator[str]:
     """In its last life, a replica had every earlier summary by the time that it first served."""
     saved: dict[str, float] = {}
@@ -40,11 +53,13 @@ def payloads_come_before_answers(record: Record) -> Iterator[str]:
     for replica, files in payloads(record).items():
         lives = (p for p in record.probes if p["replica"] == replica and p["serving"])
         first = max(lives, key=lambda probe: (probe["started_ns"], -probe["answered_ns"]))
+        written = {digest: path.stat().st_mtime_ns for digest, path in files.items()}
         late = [
             digest
             for digest, done in saved.items()
             if done < first["started_ns"]
-            and (digest not in files or files[digest].stat().st_mtime_ns > first["answered_ns"])
+            for at in [written.get(digest, math.inf)]
+            if at > first["answered_ns"] and not may_be_a_late_copy(record, done, at)
         ]
         if late:
             yield f"{replica} served without {len(late)} saved summaries, such as {late[0]}"

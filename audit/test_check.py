@@ -136,12 +136,13 @@ def count_it_twice_after_a_settled_switch(record):
 
 def hold_after_a_restart_with_no_new_input(record):
     """Only a failed second verification excuses an area from following its pass."""
-    id_ = record.schedules[1]["id"]
-    at_ns = record.calls("report", "n002", schedule_id=id_)[-1].done
-    add_call(record, at_ns + 1, {"schedule_id": id_}, op="receive", area="n002")
-    add_call(record, at_ns + 3, {"result": "passed"}, op="report", area="n002", schedule_id=id_)
-    p_mw, q_mvar = part(record, 1, "n002")["setpoints"][0][:2]
-    part(record, 3, "n002")["setpoints"][0] = [p_mw + TIE_LOAD.real, q_mvar + TIE_LOAD.imag]
+    id_ = record.schedules[0]["id"]
+    at_ns = record.calls("report", "n003", schedule_id=id_)[-1].done
+    add_call(record, at_ns + 1, {"schedule_id": id_}, op="receive", area="n003")
+    add_call(record, at_ns + 3, {"result": "passed"}, op="report", area="n003", schedule_id=id_)
+    plan = record.summary("n003", part(record, 1, "n003")["version"])["periods"][0]["plan"]
+    part(record, 2, "n003").update(version=None, setpoints=[plan] * 96)
+    record.schedules[2:] = []
 
 
 def start_on_another_exchange(record):

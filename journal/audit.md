@@ -17,8 +17,14 @@ The audit is model-written, from the requirements and the manuals, without readi
 | 5. Every result is reported, and the first stands | brief | `results_are_reported` |
 | 6. No schedule mixes states of a tie | brief | `ties_agree`, and `plans_match_inputs` for the network that was really proved |
 | 7. A replica catches up before it answers | brief | `replicas_catch_up`, and 1 and 4 after every disk is lost in turn |
+| 1. A refused upload is removed, and an acknowledged one never | registry.md | `payloads_are_on_a_majority`, in `refusals` |
+| 7. A replica has its payloads back before it answers | promises.md | `payloads_come_before_answers`, from the times of its files |
+| An area follows only an acknowledged pass, and its output files agree | brief, area.md | `outputs_match_schedules` |
+| A stopped area holds up no other on its machine | area.md | `turns`, whose times are read by script |
+| No single clock closes a gate early, or skips a cycle | scheduler.md | by script, with a live clock |
+| An area raises an alarm when a passed schedule no longer fits | area.md | by script |
 | A fault costs time, never a right answer | brief | `results_have_causes`, `plans_match_inputs` |
-| A fallback is the last setpoint followed, and a moved section counts once | brief | `fallbacks_hold_the_exchange` |
+| A fallback is the last setpoint followed, and a moved section counts once | brief | `fallbacks_hold_the_exchange`, `first_fallbacks_are_the_plan` |
 | Events play in order, faults really stop their target, and each gate yields one schedule | brief | `events_are_played`, `stopped_areas_are_silent` |
 | A `ready` gate has the last weather. After healing, it has no fallback | brief | `plans_match_inputs`, `last_gate_is_clean` |
 | A whole cluster comes back after every process dies | brief | the `majority` scenario |
@@ -28,8 +34,8 @@ The audit is model-written, from the requirements and the manuals, without readi
 | Every process ends with the drill | drills.md | once, by script |
 
 **Not checked here:** `fsync` and votes, which clients can't see; the physics of a certified set; the
-3 s limit on failover, since the machine was overloaded; faults beyond kill, pause, cut, wipe and
-rollback; and what operations.md and api.md promise about access, revocation, limits and backups.
+3 s limit on failover, since the machine was overloaded; corrupted payloads, which
+`bench/campaign.py` plays; and what operations.md and api.md promise about access, revocation, limits and backups.
 `replicas_catch_up` relies on the drill's probes, and so on each replica's word.
 
 `audit/test_check.py` falsifies a real record, and every check must catch at least one falsification.
@@ -99,6 +105,69 @@ In `peak`, the active scheduler was killed and the leader cut off at one gate wh
 schedule took 7.1 s to publish, and the next, with no fault, 1.1 s. It has several faults at once, so
 it neither confirms nor refutes the 3 s limit for one.
 
+## After the speed work
+
+A second model, which wrote none of the product, repeated the audit. It did read the registry's and the
+area's code, to aim six new scenarios at what had changed. 32 drills on development builds, with 34,082
+calls and 280 schedules, broke none of the seven promises. They and the reading found three defects.
+
+| defect | how it showed | outcome |
+| --- | --- | --- |
+| An area that died between its pass and following it, and then got new weather, held its exchange with no alarm | A fallback was the setpoint of the cycle before, in `areas --replicas 3 --seed 106` | Holding is right. It now raises the alarm |
+| One replica's clock, a day ahead, skipped a day of cycles | It stamped the gate, so no time seemed left to publish. Found by reading, then played with a live clock | The scheduler caps the stamp at the time that most clocks give |
+| A meter reading was split by the state of the ties when it was declared, not when it was taken | A fallback was off by a whole section in 3 of 10 drills on 8 busy cores. `handovers` gave 21 and 5 such fallbacks | A drill's reading carries its ties. A live one from before a switch is not declared |
+
+In `turns` on two cores, three quarters of 24 areas were stopped in mid-storm. The others had full
+summaries within 4.4 s.
+
+**The check of fallbacks, reviewed again.** Its window for a tie's state is right, and it found the third
+defect. Of 214 ways to add or drop a section in five records, it caught 175. It had no earlier exchange
+for cycle 1, so `first_fallbacks_are_the_plan` now compares that with the plan, which makes it 193. The
+other 21 are in cycles 1 to 3.
+
+It also took every pass to be followed, which the first defect disproved. It now admits the earlier
+exchange too, but only if the area received and reported that schedule twice, with new input or a lost
+disk in between. A separate review accepted that. The saved record was judged again, not played again.
+
+`results_have_causes` let any weather since the last gate excuse a failure, so in a storm it excused
+all of them. The input must now differ from the one that was proved.
+
+## Final pass after the speed work, at `8360eb9`
+
+Each drill was played once. 25 drills, with 29,332 calls and 217 schedules, broke no promise. They
+include the three seeds that had shown the wrong fallback.
+
+| scenario | areas | seeds on five replicas | seeds on three |
+| --- | --- | --- | --- |
+| `leaders`, `rolling` | 12, 16 | 411 | 414 |
+| `majority` | 12 to 16 | 412 | 425 |
+| `areas` | 16 to 24 | 426 | 416 |
+| `ties` | 24 | 415 | 304 |
+| `chaos` | 24 | 305 | 413 |
+| `refusals` | 24 | 301 | 417 |
+| `disks` | 16 | 418 | 419 |
+| `elections` | 12 | 420 | 421 |
+| `handovers`, on two cores | 24 | 402 | 1 |
+| `turns`, on two cores and sample areas | 24 | 403 | |
+| `updates`, once on samples and hard cases | 8 to 16 | 422 | 404 |
+| `calm`, `empty`, `infeasible` | 4 to 8 | 423, 1 | 424 |
+| `peak`, on ten cores | 380 | 430 | |
+
+`bench/campaign.py --seed 8001 --drills 9 --buses 30-60` passed, and so did simulation seeds 600,000 to
+602,999. In `peak`, the gate that lost its leader and its active scheduler was published in 2.1 s. Of
+12 live gates with one replica's clock a day ahead, that replica stamped four, and none was skipped.
+Drills have no live meter, so only a unit test covers that half of the third fix.
+
+The checker raised one alarm, in `elections --seed 420`, and was wrong. One payload's file was dated
+1.6 s after its replica first served. But the folder that held only that file was created during
+recovery, and the file's date is 1 ms after a cut between two replicas healed: a held-up copy had
+written it again. `payloads_come_before_answers` now excuses a file dated within 0.2 s of the end of a
+cut or pause that spanned its acknowledgement. The saved record was judged again, not played again.
+
+The new falsification `hold_after_a_restart_with_no_new_input` went uncaught once. Its area was killed
+before it had saved another summary, so the earlier exchange was rightly possible. It now uses an area
+that surely has, and it fails if a restart alone is let excuse a hold.
+
 ## Fault tests that were replaced
 
 | test | verdict |
@@ -106,3 +175,7 @@ it neither confirms nor refutes the 3 s limit for one.
 | `test_a_killed_leader_is_replaced` | Stricter. It still kills the leader and requires another to lead, and adds the alarm, a new cycle and the return as a follower. The pipe only delays the restart. Its first form was never committed, so that is judged from [console.md](console.md). From the hidden config to the pipe, no assertion changed. |
 | `a_section_that_moves_while_its_neighbours_are_paused_is_counted_once` | Stricter: the same events, and 1e-6 MVA for each area in place of 25% between them. A section counted twice or never would fail. It no longer compares the neighbours with each other; the audit's fleets, whose sections have one constant load, do. |
 | `an_entry_acknowledged_before_its_sync_is_caught` | Stricter. It requires promise 1 in particular to be reported with the bug, and a clean run without it. Its first form is known only from [simulation.md](simulation.md). |
+| `an_area_with_no_feasible_day_falls_back_once_a_ready_gate_has_waited_its_limit`, `an_area_whose_network_changes_after_publication_reports_a_failure_and_holds` | Stricter. The same events and assertions, with 30 s in place of 120 s before a drill counts as stalled. The first also requires a `ready` gate to wait out its limit. |
+| The simulation | Stricter. It has the same seeds and faults, and also checks a joining replica's payloads. Its stand-in area finishes a full summary at the same time as before, and a coarse one up to 0.1 s sooner. Its scenarios moved to a folder unchanged. |
+| The `slow` event | The same on an idle core, and **lighter** on a busy machine: it multiplies processor time, so waits for a core no longer count. No check of a promise rests on it, but straggler figures from before and after can't be compared. |
+| `summaries/updates.rs`, which is no fault test | **Weaker** than its first form in one way: the mean loss of 0.1% is over six areas of 100 buses together, not for each of 150. The floor of 98% on any period and the count of periods to prove were restored. |
