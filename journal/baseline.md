@@ -49,11 +49,37 @@ because a large fleet's solve now stops sooner. A scheduler's peak rose from 690
 The last commit, `1a19520`, took 42.8, 40.2 and 43.0 s for the same seeds on the development machine. It was not
 run beside the baseline, and that machine is faster, so only the 3 s after the gate is a gain that we can show.
 
+## The second push
+
+The same comparison on `8360eb9`, on an idle 32-core machine with fresh seeds:
+
+| seed | storm cycle, s: `fc6136e` | `8360eb9` | next cycle, s: `fc6136e` | `8360eb9` | gate to published, s: `fc6136e` | `8360eb9` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 31 | 124.6 | 18.5 | 22.8 | 4.4 | 5.2 | 0.39 |
+| 32 | 110.2 | 19.2 | 21.7 | 4.5 | 5.4 | 0.68 |
+| 33 | 101.9 | 17.2 | 17.8 | 4.1 | 3.1 | 0.36 |
+
+Savings kept in the storm were lower in two seeds of three: 99.92% against 99.95%, and 99.94% against 99.96%.
+
+Against `a8951ad`, where this push began, alternately on the development machine:
+
+| seed | storm cycle, s: `a8951ad` | `8360eb9` | areas' CPU, s: `a8951ad` | `8360eb9` |
+| --- | --- | --- | --- | --- |
+| 51 | 21.9 | 7.0 | 1,444 | 490 |
+| 52 | 21.8 | 7.9 | 1,385 | 530 |
+| 53 | 23.4 | 8.1 | 1,498 | 541 |
+
+That machine's host was unusually quiet: two hours earlier, `a8951ad` had taken 37 s on it. So the gain that we can
+claim is the ratio, 2.7 to 3.1, and not the 7 s.
+
+No one part was more than 35% of the profile, so all were cut at once: the [proof](certificate.md) by 2.3 times,
+the [tracer](tracer.md) by 2.7, the coarse summary by 3 to 4, and the summaries' size by 3. We had expected most from fewer
+witnesses, and gained nothing there: [summaries.md](summaries.md) has each cut that was tried. `error_mva` got worse
+on some areas, from 1.8% to 3.3% of the diameter at worst, because the rim's lanes now end early.
+
 ## What to try next
 
-- One dispatch for both ends of the band on the outermost ring saves about 15%, and costs up to a quarter of
-  a point of coverage. The worst areas have only a tenth of a point to spare.
-- The two poles are a third of the proof's edges. Offer them only in periods where cycling can pay.
-- Seed the full summary from the coarse one, which is now thrown away.
 - After a weather update, keep the old witnesses wherever a period barely changed, and only prove them again.
-- Prove passive subtrees once for a period, not once for each edge.
+- Prove passive subtrees once for a period, and hold a witness in fewer bytes. The prover's 7 to 16 MB don't fit a
+  core's cache.
+- Reduce chains in a mesh's core. Meshed areas cost two to three times as much as radial ones.

@@ -1,51 +1,35 @@
-# On many machines
+## The second run
 
-## The question
+This was on `8360eb9`, and [the benchmarks](../docs/benchmarks.md) have its figures. The storm fell from
+28.4 s to 6.2 to 6.6 s, and gate to published from 2.2 s to 0.7 to 1.3 s. The machines differ between the runs:
+the replicas had four cores, not two, and only 14 two-core machines could be had, so 26 operators shared larger ones.
 
-Loopback hides round trips, bandwidth and real power loss. The shape to test was 380 areas on 40
-two-core machines, 30 ms and 100 Mbit/s from five replicas on three sites. Only 36 of the 40 machines
-could be had, so each ran 10 or 11 areas. The figures are in [the benchmarks](../docs/benchmarks.md).
+Reports no longer wait a second behind the next cycle's uploads. Summaries are a third of the size, uploads are
+throttled and the replicas are larger, so we can't say which of those cured it.
 
-## What we expected, and found
+We expected the registry to be the limit at 1,520 areas, with 1,520 connections and four times the uploads.
+It takes 0.5 s to check and publish, and about 1 s to deliver and collect. The solve takes the rest: 23 to 26
+steps, and 4.1 to 6.8 s on eight cores, against about 0.6 s for 380. That is more than four times, perhaps because
+the iterates outgrow the cache. We would next start it from the last cycle's prices, or begin before the gate.
 
-We expected round trips and the 100 Mbit/s links to matter. They hardly do: a submit takes 0.2 to
-0.4 s at the median, in a cycle of 30 s that is nearly all computing. A machine uploads about 3 MB a
-cycle. The first run, at 32.3 s, missed the limit. Fewer witnesses and fewer tracer steps brought it under.
+Nothing broke on the machines. What broke was found beside them:
 
-Results queue behind the next cycle's summaries, which all arrive in the same two seconds. A report
-takes 0.07 s alone and up to 1.1 s then. The cause, the uplink or the two-core replicas, was not found.
-
-## Faults
-
-One run played them all, in this order. No promise broke, and nothing needed fixing.
-
-| fault | gate to published, s | notes |
+| found by | what | why |
 | --- | --- | --- |
-| Power loss on the leader in mid-storm, then on all five replicas as the gate came due | 4.8 | They were off for 3 s and 2 s |
-| None, twice | 2.3, 2.5 | |
-| A site cut off, with two replicas and the standby scheduler | 2.4 | |
-| Two replicas heard by nobody | 3.3 | |
-| 3% of every replica's packets lost | 2.6 | |
-| One replica's disk at 20 operations a second, and one operator cut off | 3.2 | Its ten areas were named, missed that schedule, and later reported it `unverifiable` |
-| That operator still cut off | 3.3 | Its ten areas, and no others, fell back |
-| A replica's machine destroyed | 3.3 | No area fell back |
+| judging generated areas of the real sizes | Coverage was under 0.98 on 2 of 23, and `of_ceiling` down to 0.44 | Only areas of up to 200 buses had been judged, and the proof's tube was loose on congested ones |
+| [the audit](audit.md) | A fallback was off by a tie's section | A reading was split by the ties at its declaration, not when it was taken. Waiting for a turn widened that race from milliseconds to seconds |
+| the audit | One replica's fast clock skipped a day | The scheduler trusted that replica's stamp on the gate |
+| [the proof's review](proof-review.md) | An exchange was missed by 9 kVA | A coupler's stand-in reactance ignored the file's base |
 
-No machine could be had to replace the destroyed one. In its place we cut the power of a second
-replica and emptied its disk. It had the log again 0.5 s after it started, and its 1.1 GB of summaries
-about 20 s later.
+For the fallback we considered stamping each switch in the registry. One replica's wrong clock could then have
+silenced an area's meter, so the area notes the time itself. It can't know of a switch while it is cut off. Having each
+declaration name the ties that it assumes, as a summary does, would let the registry refuse those readings.
 
-We once misread a run: merging the machines' histories let an empty `drill.jsonl` overwrite the real
-one, and gates then seemed to take 15 s.
-
-## On one machine
-
-Summaries ran two and a half times slower with all 32 virtual cores busy than alone. On eight cores,
-24 summaries took 62 CPU seconds eight at a time and 69 all at once, so areas asked for long slices
-of the processor. We didn't time that change apart from others. Huge pages and larger allocator
-thresholds changed nothing (69 s against 69 s). A limit on how many areas compute at once came
-later, in a form that a paused area can't hold up: see [turns](turns.md).
+Two of our own slips cost runs. The first planned power loss hit a follower, since the leader had changed, so it
+was played again on the leader. And the first replacement replica never started, because we mistyped a flag.
 
 ## Not done
 
-- 1,520 real areas on four times the machines: the machines could not be had.
-- The 350 MB burst over these links. The largest burst here was 116 MB, from areas computing at once.
+- Forty separate operator machines, and four times as many for 1,520 areas. They could not be had, so that fleet
+  ran on twice the cores.
+- A slow disk on the leader. Only a follower's was slowed.
