@@ -70,7 +70,8 @@ Against `a8951ad`, where this push began, alternately on the development machine
 | 53 | 23.4 | 8.1 | 1,498 | 541 |
 
 That machine's host was unusually quiet: two hours earlier, `a8951ad` had taken 37 s on it. So the gain that we can
-claim is the ratio, 2.7 to 3.1, and not the 7 s.
+claim is the ratio, 2.7 to 3.1, and not the 7 s. The slower machine agrees: for seeds 41 to 43 it gave 62.0, 53.2
+and 52.1 s against 17.4, 17.1 and 15.2 s.
 
 No one part was more than 35% of the profile, so all were cut at once: the [proof](certificate.md) by 2.3 times,
 the [tracer](tracer.md) by 2.7, the coarse summary by 3 to 4, and the summaries' size by 3. We had expected most from fewer
