@@ -75,7 +75,7 @@ pub fn replace(disk: &dyn Disk, path: &str, bytes: &[u8]) -> io::Result<()> {
 }
 
 /// [`replace`], with whatever `fill` writes to the path that it is given.
-fn replace_with(
+pub fn replace_with(
     disk: &dyn Disk,
     path: &str,
     fill: impl FnOnce(&str) -> io::Result<()>,

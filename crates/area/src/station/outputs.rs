@@ -98,20 +98,16 @@ fn replace(
     name: &str,
     fill: impl FnOnce(&mut BufWriter<Draft>) -> io::Result<()>,
 ) -> io::Result<()> {
-    let path = &format!("{name}.draft");
-    folder.remove(path)?;
-    let mut file = BufWriter::with_capacity(
-        1 << 18,
-        Draft {
+    disk::replace_with(folder, name, |path| {
+        let draft = Draft {
             folder,
             path,
             length: 0,
-        },
-    );
-    fill(&mut file)?;
-    file.flush()?;
-    folder.sync(path)?;
-    folder.rename(path, name)
+        };
+        let mut file = BufWriter::with_capacity(1 << 18, draft);
+        fill(&mut file)?;
+        file.flush()
+    })
 }
 
 struct Draft<'a> {
