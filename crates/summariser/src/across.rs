@@ -6,6 +6,9 @@ use tracer::{LANES, Model, Ring, Task, Tracer, Witness};
 use crate::Error;
 use crate::progress::Meter;
 
+/// A witness that breaks a limit by more than this is not worth pulling back within it.
+pub const HOPELESS_SLACK: f64 = -0.3;
+
 /// A witness, and the limit that it keeps worst.
 pub struct Traced {
     pub witness: Witness,

@@ -9,7 +9,7 @@ use grid::{Complex, Period};
 use summary::Quality;
 use tracer::{Goal, Margin, Task};
 
-use crate::across::{Across, Traced};
+use crate::across::{Across, HOPELESS_SLACK, Traced};
 use crate::attempt::Attempts;
 use crate::point::Point;
 use crate::sketch::Sketch;
@@ -39,8 +39,6 @@ const ROOM: Margin = Margin {
 };
 /// The share of the day's energy that thin periods may need between them, even on plan.
 const STANDING_USE: f64 = 0.6;
-/// A witness that breaks a limit by more than this is not worth pulling back within it.
-const HOPELESS_SLACK: f64 = -0.3;
 
 /// A key period's witness, in the form that other periods can use.
 struct Stance {

@@ -5,7 +5,7 @@ use certificate::{Frame, ProvenPeriod, Role, Sheet};
 use grid::{Complex, Period};
 use tracer::{Margin, Task};
 
-use crate::across::Across;
+use crate::across::{Across, HOPELESS_SLACK};
 use crate::attempt::{Attempt, Attempts};
 use crate::layout::{Kind, Layout, Outline, Pace, Probe};
 use crate::point::{Point, Scribe};
@@ -53,8 +53,6 @@ const STRAIN_MARGIN: Margin = Margin {
     voltage: 0.02,
     current: 0.25,
 };
-/// A probe that breaks a limit by more than this is not worth pulling back within it.
-const HOPELESS_SLACK: f64 = -0.3;
 
 /// What all threads share.
 pub struct Job<'a> {
