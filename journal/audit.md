@@ -179,3 +179,16 @@ that surely has, and it fails if a restart alone is let excuse a hold.
 | The simulation | Stricter. It has the same seeds and faults, and also checks a joining replica's payloads. Its stand-in area finishes a full summary at the same time as before, and a coarse one up to 0.1 s sooner. Its scenarios moved to a folder unchanged. |
 | The `slow` event | The same on an idle core, and **lighter** on a busy machine: it multiplies processor time, so waits for a core no longer count. No check of a promise rests on it, but straggler figures from before and after can't be compared. |
 | `summaries/updates.rs`, which is no fault test | **Weaker** than its first form in one way: the mean loss of 0.1% is over six areas of 100 buses together, not for each of 150. The floor of 98% on any period and the count of periods to prove were restored. |
+
+## An open finding: verifying against a stale tie
+
+`audit/play.py chaos --areas 16 --replicas 3 --seed 77` on `8199bcd` reported one wrong fallback. An area was cut off
+for 3 s, and its tie switched meanwhile. When the cut healed, the watch's held-up answer arrived first, so the area
+verified the schedule with the old feeder and reported `passed`. Its alarm came 0.1 s later, but its next fallback was
+off by the section. That is read from the history: the area doesn't log the ties that it verifies with.
+
+`alternatives/area-fresh-ties.patch` reads the ties again after `receive`. Six drills with it had no finding, but the race
+is rare, so that is weak evidence. It is not applied. Its extra call shifts the simulation's timing, and
+`slow_disks_delay_an_election_only_by_their_syncs` then fails at seed 45, with 2.2 s against 1.6 s allowed. The patch doesn't
+touch elections, so they probably have a slow case, perhaps a second round, that the test's seeds had missed. Mend that
+first, then apply the patch with a test that holds up a watch's answer.
