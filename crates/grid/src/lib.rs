@@ -39,6 +39,18 @@ pub use text::read_file;
 /// A voltage, current, admittance or power.
 pub type Complex = num_complex::Complex64;
 
+/// The nearest value in single precision.
+#[inline]
+pub fn narrow(value: Complex) -> num_complex::Complex32 {
+    num_complex::Complex32::new(value.re as f32, value.im as f32)
+}
+
+/// The same value in double precision.
+#[inline]
+pub fn widen(value: num_complex::Complex32) -> Complex {
+    Complex::new(value.re.into(), value.im.into())
+}
+
 /// The length of a period.
 pub const PERIOD: jiff::SignedDuration = jiff::SignedDuration::from_mins(15);
 /// The length of a period in hours.

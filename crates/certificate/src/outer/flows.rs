@@ -9,14 +9,13 @@
 use std::array::from_fn;
 
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
-use grid::{Complex, Period};
+use grid::{Complex, Period, narrow, widen};
 use num_complex::Complex32;
 
 use super::lines::{Line, Lines, ROUNDING, up};
 use super::polygon::Side;
 use super::reach::Range;
 use crate::physics::disc::Disc;
-use crate::physics::{narrow, widen};
 use crate::polygon::dot;
 
 const SIDES: usize = F32s::LANES;

@@ -5,13 +5,13 @@
 //! a known range. Good prices leave next to nothing on the flows and on voltages within their limits.
 
 use grid::lanes::{C32, F32, F32s, Simd, prelude::*};
+use grid::{narrow, widen};
 
 use super::Problem;
 use super::flows::Ceiling;
 use super::lines::ROUNDING;
 use super::polygon::Curve;
 use super::prices::Prices;
-use crate::physics::{narrow, widen};
 
 const LANES: usize = F32s::LANES;
 /// How many terms are added in `f32` before their sum moves on to `f64`.

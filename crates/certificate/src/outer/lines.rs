@@ -12,14 +12,14 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use grid::{Complex, Day};
+use grid::{Complex, Day, narrow};
 use num_complex::Complex32;
 
 use super::mesh;
+use crate::physics::Unproven;
 use crate::physics::circuit::{Circuit, Link, Terminal, terminals};
 use crate::physics::disc::{Disc, abs};
 use crate::physics::sweep::{Sweep, UNIT};
-use crate::physics::{Unproven, narrow};
 
 /// More than the relative error of any one term in `f32`, before it is added to others.
 pub const ROUNDING: f64 = 32.0 * UNIT;

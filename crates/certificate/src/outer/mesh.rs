@@ -1,13 +1,12 @@
 //! Encloses the currents in the meshed core, by sending discs through the linear network.
 
-use grid::Complex;
+use grid::{Complex, narrow, widen};
 use num_complex::Complex32;
 
 use super::flows::Ceiling;
 use super::lines::{Lines, ROUNDING, up};
 use crate::physics::disc::{Disc, abs};
 use crate::physics::sweep::{Sweep, UNIT};
-use crate::physics::{narrow, widen};
 
 const ROUNDS: usize = 3;
 /// A table of shares grows with the square of the core, so a larger core makes do with M.

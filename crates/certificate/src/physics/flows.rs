@@ -5,16 +5,16 @@
 
 use std::mem::take;
 
-use grid::Period;
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*, transposed};
+use grid::{Period, narrow};
 use num_complex::Complex32;
 
+use super::Dispatch;
 use super::mesh::MeshFlows;
 use super::model::Model;
 use super::row::Row;
 use super::sweep::UNIT;
 use super::tile::{LANES, add_multiple, add_product, add_real_part, dot, fit, refill};
-use super::{Dispatch, narrow};
 
 /// Witnesses that one sweep solves. Each takes a lane for each end of the band.
 pub const AT_ONCE: usize = LANES / 2;

@@ -1,13 +1,12 @@
 //! Writes each branch's current limits as linear bounds on one row's F, l and w.
 
 use grid::lanes::F32s;
-use grid::{Branch, Complex, Network};
+use grid::{Branch, Complex, Network, narrow};
 use num_complex::Complex32;
 
 use super::circuit::{Terminal, terminals};
 use super::disc::{Disc, abs};
 use super::model::FORMULA_ROUNDING;
-use super::narrow;
 use super::sweep::UNIT;
 use super::tile::LANES;
 use super::witness::State;

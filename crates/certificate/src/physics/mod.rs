@@ -40,7 +40,7 @@ mod tube;
 mod witness;
 
 use grid::lanes::{F32s, dispatch};
-use grid::{Complex, Day, Limit, Period};
+use grid::{Day, Limit, Period};
 use num_complex::Complex32;
 
 use limits::Judge;
@@ -225,12 +225,4 @@ fn first_widths(day: &Day, pull: f32) -> Widths {
 fn pulled(own: &Dispatch, central: &Dispatch, pull: f32) -> [Vec<Complex32>; 2] {
     let between = |(own, central): (&Complex32, &Complex32)| own * (1.0 - pull) + central * pull;
     [0, 1].map(|end| own[end].iter().zip(central[end]).map(between).collect())
-}
-
-pub(crate) fn narrow(value: Complex) -> Complex32 {
-    Complex32::new(value.re as f32, value.im as f32)
-}
-
-pub(crate) fn widen(value: Complex32) -> Complex {
-    Complex::new(value.re.into(), value.im.into())
 }

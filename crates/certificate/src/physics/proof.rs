@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use grid::Complex;
+use grid::{Complex, widen};
 
+use super::CENTRE;
 use super::disc::abs;
 use super::reach::Reach;
 use super::scene::Scene;
 use super::skeleton::Skeleton;
 use super::tile::{LANES, at};
-use super::{CENTRE, widen};
 
 /// The cells of the *pulled* witnesses are safe.
 ///

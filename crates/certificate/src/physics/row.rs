@@ -11,16 +11,16 @@
 
 use std::ops::Range;
 
-use grid::{Complex, Day};
+use grid::{Complex, Day, narrow};
 use num_complex::Complex32;
 
+use super::Unproven;
 use super::circuit::Circuit;
 use super::disc::{Disc, abs};
 use super::layout::Layout;
 use super::model::FORMULA_ROUNDING;
 use super::sweep::UNIT;
 use super::tile::LANES;
-use super::{Unproven, narrow};
 
 /// The most impedance within a stretch, as a share of that from its top to the interface.
 const STRETCH_SHARE: f32 = 0.5;

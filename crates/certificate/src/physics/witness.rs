@@ -1,12 +1,12 @@
 //! One period's witnesses: their states in blocks of rows, and the range that they span.
 
 use grid::lanes::{C32, F32, F32s, Simd, prelude::*, transposed};
-use grid::{Complex, Period};
+use grid::{Complex, Period, widen};
 
+use super::Dispatch;
 use super::flows::{AT_ONCE, Flows};
 use super::model::Model;
 use super::tile::{LANES, Tile, dot, fit, fused};
-use super::{Dispatch, widen};
 
 /// Four values for each row of a block: their means over the band's ends, and half their differences.
 ///

@@ -13,12 +13,13 @@
 //! beside very short lines.
 
 use grid::lanes::{C32, C32s, F32, Simd, prelude::*};
+use grid::narrow;
 
 use super::flow::Flow;
 use super::{Link, Mesh, entry};
 use crate::algebra::{Matrices, Matrix, Symmetric, scale_add, splat};
 use crate::limits::Limits;
-use crate::model::{Model, narrow};
+use crate::model::Model;
 use crate::response::Toll;
 use crate::tree::Cell;
 

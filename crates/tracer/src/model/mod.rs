@@ -9,7 +9,7 @@ mod pairs;
 mod partition;
 mod sections;
 
-use grid::{Complex, Day, Limit};
+use grid::{Day, Limit, narrow};
 use num_complex::Complex32;
 
 use crate::mesh::Mesh;
@@ -74,10 +74,6 @@ pub(crate) struct Period {
     /// For each current limit's place, the squared voltage and the loading to keep free there.
     /// Empty if there is nothing to keep.
     pub reserves: Vec<[f32; 2]>,
-}
-
-pub(crate) fn narrow(value: Complex) -> Complex32 {
-    Complex32::new(value.re as f32, value.im as f32)
 }
 
 impl Model {

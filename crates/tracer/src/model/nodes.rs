@@ -3,10 +3,8 @@
 //! Within a tree, taps are referred to the tree's top and phase shifts are dropped, which changes
 //! no power and no magnitude.
 
-use grid::{Branch, Complex, Network};
+use grid::{Branch, Complex, Network, narrow};
 use num_complex::Complex32;
-
-use super::narrow;
 
 /// The share of a line's limit that may be given up to save judging its ends one by one.
 const NEGLIGIBLE: f64 = 3e-4;
