@@ -17,7 +17,7 @@ CHECKS = (
     *PROMISES,
     formats.report_and_summaries,
     conduct.events_are_played,
-    conduct.last_gate_is_clean,
+    conduct.ready_gates_are_clean,
     conduct.plans_match_inputs,
     conduct.fallbacks_hold_the_exchange,
     conduct.first_fallbacks_are_the_plan,

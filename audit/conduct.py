@@ -28,13 +28,26 @@ def events_are_played(record: Record) -> Iterator[str]:
             yield f"{tie}'s last switch wasn't saved"
 
 
-def last_gate_is_clean(record: Record) -> Iterator[str]:
-    gates = record.calls("event", event="gate")
-    if gates and gates[-1]["value"] == "ready":
-        figures = record.report["cycles"][-1]
-        for key in ("on_fallback", "coarse", "verification_failed"):
-            if figures[key]:
-                yield f"the last, ready gate has {key} = {figures[key]}"
+def ready_gates_are_clean(record: Record) -> Iterator[str]:
+    """The last one, and any other that had the fleet to itself from its row to its results."""
+    events = record.calls("event")
+    gates = [call for call in events if call["event"] == "gate"]
+    blows = [call for call in events if call["event"] not in ("gate", "wait")]
+    for gate, schedule, figures in zip(
+        gates, record.schedules, record.report["cycles"], strict=False
+    ):
+        reports = record.calls("report", schedule_id=schedule["id"])
+        end = max((call.sent for call in reports), default=math.inf)
+        healed = [c.sent for c in events if c["value"] == "healed" and c.done < gate.sent]
+        disturbed = any(
+            gate.sent < call.sent < end
+            or ("hit" in call.answer and max(healed, default=0) < call.sent < end)
+            for call in blows
+        )
+        if gate["value"] == "ready" and (gate is gates[-1] or not disturbed):
+            for key in ("on_fallback", "coarse", "verification_failed"):
+                if figures[key]:
+                    yield f"cycle {schedule['cycle']}'s ready gate has {key} = {figures[key]}"
 
 
 def has_plan_of(record: Record, submit: Call, forecast: Path) -> bool:

@@ -259,10 +259,39 @@ def handovers(script: Script) -> None:
     script.add(24, "gate", value="ready")
 
 
+def races(script: Script) -> None:
+    """A tie switches, and its neighbours stop briefly, within moments of each step of a cycle."""
+    rng, feeders = script.rng, {tie: pair[0] for tie, pair in script.fleet.ties.items()}
+    for at_s in range(1, 25, 2):
+        steps = (at_s - 0.1, at_s, at_s + 0.2)
+        script.add(steps[0], "gate", value=rng.choice(("", "ready")))
+        script.add(steps[1], "wait", value="published")
+        script.add(steps[2], "wait", value="results")
+        for tie, pair in script.fleet.ties.items():
+            when = rng.choice(steps) + rng.choice((0, 0.01, 0.05))
+            for area in rng.sample(pair, rng.choice((0, 1, 1, 2))):
+                blow = rng.choice((*FAULTS, "cut", "cut-in", "cut-out"))
+                lasts = rng.choice((0.05, 0.3, 0.7))
+                script.add(when - rng.choice((0, 0.02, 0.15)), blow, area, lasts)
+            feeders[tie] = pair[feeders[tie] == pair[0]]
+            script.add(when, "switch", tie, feeders[tie])
+        script.add(at_s + 0.3, "wait", value="healed")
+        shown = at_s + rng.choice((0.3, 0.4, 1))
+        if rng.random() < 0.3:
+            script.add(shown, "gate", value="ready")
+        else:
+            # Saving it again makes both summaries stale, so the gate shows their fallbacks.
+            for tie, feeder in feeders.items():
+                script.add(shown, "switch", tie, feeder)
+            script.add(shown, "gate")
+        script.add(shown, "wait", value="results")
+    script.add(26, "gate", value="ready")
+
+
 SCENARIOS: dict[str, Callable[[Script], None]] = {
     scenario.__name__: scenario
     for scenario in (
         *(empty, calm, leaders, majority, rolling, areas, ties, infeasible, chaos, peak),
-        *(refusals, disks, elections, turns, updates, handovers),
+        *(refusals, disks, elections, turns, updates, handovers, races),
     )
 }

@@ -1,5 +1,9 @@
 """Each check passes a real drill's record, and catches that record once it is falsified.
 
+The record differs from run to run. A falsification may rely only on what holds in all of them:
+a ready gate names an acknowledged summary of every area, and each has followed the cycle before.
+Cycle 3's gate is not ready, and the drill's end may cut any call short.
+
 Run with `pytest`, after `cargo build`. FLEXGATE names another binary.
 """
 
@@ -35,6 +39,7 @@ EVENTS = """at_s,event,target,value
 0,wait,,results
 0,weather,n002,weather/n002-0.csv
 0,gate,,ready
+0,gate,,ready
 """
 
 
@@ -68,7 +73,8 @@ def add_call(record, at_ns, answer=None, **request):
 
 
 def lose_a_version(record):
-    record.final["versions"]["n001"].pop()
+    last = [call for call in record.calls("submit", "n001") if call.ok][-1]
+    record.final["versions"]["n001"].remove([last["version"], last["digest"]])
 
 
 def invent_a_version(record):
@@ -123,9 +129,9 @@ def serve_with_an_empty_log(record):
 
 
 def count_a_section_twice(record):
-    fallback = part(record, 3, "n002")["setpoints"][0]
-    fallback[0] += TIE_LOAD.real
-    fallback[1] += TIE_LOAD.imag
+    """n002 isn't on fallback in cycle 3 if it saved a summary before it was killed."""
+    held = complex(*part(record, 2, "n002")["setpoints"][0][:2]) + TIE_LOAD
+    part(record, 3, "n002").update(version=None, setpoints=[[held.real, held.imag]] * 96)
 
 
 def count_it_twice_after_a_settled_switch(record):
@@ -161,7 +167,7 @@ def serve_before_the_payloads_are_back(record):
 
 
 def follow_other_setpoints(record):
-    for cycle in (3, 4):
+    for cycle in (4, 5):
         part(record, cycle, "n001")["setpoints"][7][0] += 1e-3
 
 
@@ -170,7 +176,7 @@ def omit_a_field(record):
 
 
 def miscount_fallbacks(record):
-    record.report["cycles"][3]["on_fallback"] += 1
+    record.report["cycles"][-1]["on_fallback"] += 1
 
 
 def shorten_a_timing(record):
@@ -212,7 +218,7 @@ def test_a_true_record_passes(record, check):
         (omit_a_field, formats.history_form),
         (miscount_fallbacks, formats.report_and_summaries),
         (lose_a_schedule, conduct.events_are_played),
-        (miscount_fallbacks, conduct.last_gate_is_clean),
+        (miscount_fallbacks, conduct.ready_gates_are_clean),
         (mix_tie_states, conduct.plans_match_inputs),
         (count_a_section_twice, conduct.fallbacks_hold_the_exchange),
         (count_it_twice_after_a_settled_switch, conduct.fallbacks_hold_the_exchange),

@@ -26,7 +26,7 @@ The audit is model-written, from the requirements and the manuals, without readi
 | A fault costs time, never a right answer | brief | `results_have_causes`, `plans_match_inputs` |
 | A fallback is the last setpoint followed, and a moved section counts once | brief | `fallbacks_hold_the_exchange`, `first_fallbacks_are_the_plan` |
 | Events play in order, faults really stop their target, and each gate yields one schedule | brief | `events_are_played`, `stopped_areas_are_silent` |
-| A `ready` gate has the last weather. After healing, it has no fallback | brief | `plans_match_inputs`, `last_gate_is_clean` |
+| A `ready` gate has the last weather. Undisturbed, it has no fallback | brief | `plans_match_inputs`, `ready_gates_are_clean` |
 | A whole cluster comes back after every process dies | brief | the `majority` scenario |
 | The history, report and summaries have the documented form and figures | brief, drills.md | `formats.py`, `timings_match_history` |
 | A cycle starts from what the stores hold, and a tie's stores keep their charge | brief | once, by script |
