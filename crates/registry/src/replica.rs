@@ -76,7 +76,7 @@ impl Replica {
             revoked,
             ..
         } = world;
-        let (log, log_writer) = LogStore::open(disk.clone(), tuning.log_room_bytes).await?;
+        let (log, log_writer) = LogStore::open(id, disk.clone(), tuning.log_room_bytes).await?;
         let peers = Arc::new(Peers::new(id, boot, world.addresses, world.lanes));
         peers.learn_addresses(log.addresses());
         let local = LocalPayloads::new(disk, tuning.reserve_bytes);

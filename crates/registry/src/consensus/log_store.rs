@@ -14,12 +14,12 @@ use disk::{Disk, Log, offload};
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 use planted::Bug;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 
 use super::image::{Change, FORMAT};
 use super::{Entry, Image, LogId, Snapshot, Types, Vote, addresses_of, ballot_of};
-use crate::recovery::rule::{Answer, ReplicaId};
+use crate::recovery::rule::{Answer, Ballot, ReplicaId};
 
 /// The log's file, within a replica's state folder.
 pub const LOG_FILE: &str = "raft.log";
@@ -35,7 +35,9 @@ type Write = (Change, Box<dyn FnOnce() + Send>);
 
 #[derive(Clone)]
 pub struct LogStore {
+    me: ReplicaId,
     memory: Arc<Mutex<Memory>>,
+    saved: watch::Sender<Saved>,
     writes: mpsc::UnboundedSender<Write>,
 }
 
@@ -45,8 +47,22 @@ struct Memory {
     purged: Option<LogId>,
     /// The ballot in the image, and whether it is known to have won.
     vote: Vote,
-    /// Until when the election of that ballot is left to run. `None` while it is being saved.
-    voting_until: Option<Instant>,
+}
+
+/// The last ballot to have been synced.
+struct Saved {
+    ballot: Ballot,
+    /// Until when its election is left to run.
+    voting_until: Instant,
+}
+
+impl Saved {
+    fn now(ballot: Ballot, sync: Duration) -> Self {
+        Self {
+            ballot,
+            voting_until: Instant::now() + ELECTION + sync * ELECTION_SYNCS,
+        }
+    }
 }
 
 impl Memory {
@@ -54,7 +70,6 @@ impl Memory {
         Self {
             purged: image.snapshot_end(),
             vote: Vote::new(image.ballot.term, image.ballot.candidate),
-            voting_until: Some(Instant::now() + ELECTION),
             image,
         }
     }
@@ -84,13 +99,19 @@ impl Memory {
 impl LogStore {
     /// The store, and the future that writes its file. That future ends only if the disk fails.
     pub async fn open(
+        me: ReplicaId,
         disk: Arc<dyn Disk>,
         room: usize,
     ) -> io::Result<(Self, impl Future<Output = io::Error>)> {
         let image = offload(&disk, Image::load).await?;
         let (writes, queue) = mpsc::unbounded_channel();
-        let memory = Arc::new(Mutex::new(Memory::new(image)));
-        Ok((Self { memory, writes }, write_batches(disk, room, queue)))
+        let store = Self {
+            me,
+            saved: watch::Sender::new(Saved::now(image.ballot, Duration::ZERO)),
+            memory: Arc::new(Mutex::new(Memory::new(image))),
+            writes,
+        };
+        Ok((store, write_batches(disk, room, queue)))
     }
 
     pub fn image(&self) -> Image {
@@ -131,20 +152,27 @@ impl LogStore {
 
     /// Whether the election that this replica last voted in may still be under way.
     pub fn is_voting(&self) -> bool {
-        let memory = self.memory();
-        match memory.voting_until {
-            Some(until) => !memory.vote.committed && Instant::now() < until,
-            None => true,
-        }
+        let (memory, saved) = (self.memory(), self.saved.borrow());
+        memory.image.ballot != saved.ballot
+            || (!memory.vote.committed && Instant::now() < saved.voting_until)
+    }
+
+    /// Waits until this ballot or a higher one is synced. If the disk fails, the replica stops.
+    pub async fn until_saved(&self, ballot: Ballot) {
+        let mut saved = self.saved.subscribe();
+        _ = saved.wait_for(|saved| saved.ballot >= ballot).await;
     }
 
     /// Replaces everything. This comes before Raft starts, and makes the file ready for appends.
     pub async fn adopt(&self, image: Image) -> io::Result<()> {
+        let ballot = image.ballot;
         self.change_durably(|memory| {
             *memory = Memory::new(image.clone());
             Change::Image(Box::new(image))
         })
-        .await
+        .await?;
+        self.saved.send_replace(Saved::now(ballot, Duration::ZERO));
+        Ok(())
     }
 
     /// Keeps a snapshot, unless there is a later one, and drops from the file what it covers.
@@ -246,17 +274,23 @@ impl RaftLogStorage<Types> for LogStore {
     }
 
     /// Only the ballot reaches the disk. That it won is learnt again from the leader.
+    ///
+    /// A candidate asks for votes while its own is being synced, and the network holds back the
+    /// answers until it is. If it were silent for a whole sync, another would stand and depose it.
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         let ballot = ballot_of(vote);
         if ballot != self.memory().image.ballot {
-            let began = Instant::now();
-            self.change_durably(|memory| {
-                (memory.image.ballot, memory.voting_until) = (ballot, None);
+            let (saved, began) = (self.saved.clone(), Instant::now());
+            let edit = |memory: &mut Memory| {
+                memory.image.ballot = ballot;
                 Change::Ballot(ballot)
-            })
-            .await?;
-            let allowed = ELECTION + began.elapsed() * ELECTION_SYNCS;
-            self.memory().voting_until = Some(Instant::now() + allowed);
+            };
+            self.change(edit, move || {
+                saved.send_replace(Saved::now(ballot, began.elapsed()));
+            })?;
+        }
+        if vote.committed || ballot.candidate != self.me {
+            self.until_saved(ballot).await;
         }
         self.memory().vote = *vote;
         Ok(())

@@ -88,7 +88,11 @@ pub async fn start(
         ..Default::default()
     };
     let config = Arc::new(config.validate().map_err(io::Error::other)?);
-    let raft = Raft::new(id, config, network::Network(peers), log, machine);
+    let network = network::Network {
+        peers,
+        log: log.clone(),
+    };
+    let raft = Raft::new(id, config, network, log, machine);
     DeterministicRng::<TokioRuntime>::scope(seed, raft)
         .await
         .map_err(io::Error::other)

@@ -17,7 +17,7 @@ use openraft::{AnyError, BasicNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
-use super::{LogId, Snapshot, Types, Vote, ballot_of};
+use super::{LogId, LogStore, Snapshot, Types, Vote, ballot_of};
 use crate::peers::{Peers, Request, Response};
 use crate::recovery::rule::ReplicaId;
 
@@ -59,15 +59,19 @@ impl Appended {
     }
 }
 
-pub struct Network(pub Arc<Peers>);
+pub struct Network {
+    pub peers: Arc<Peers>,
+    pub log: LogStore,
+}
 
 impl RaftNetworkFactory<Types> for Network {
     type Network = Link;
 
     async fn new_client(&mut self, target: ReplicaId, node: &BasicNode) -> Link {
-        self.0.learn_addresses([(target, node.addr.clone())]);
+        self.peers.learn_addresses([(target, node.addr.clone())]);
         Link {
-            peers: self.0.clone(),
+            peers: self.peers.clone(),
+            log: self.log.clone(),
             target,
         }
     }
@@ -75,6 +79,7 @@ impl RaftNetworkFactory<Types> for Network {
 
 pub struct Link {
     peers: Arc<Peers>,
+    log: LogStore,
     target: ReplicaId,
 }
 
@@ -137,7 +142,11 @@ impl RaftNetworkV2<Types> for Link {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        match self.send(request.vote, Request::Vote(request)).await {
+        let vote = request.vote;
+        let response = self.send(vote, Request::Vote(request)).await;
+        // No one may lead on the strength of an own vote that a power cut could take back.
+        self.log.until_saved(ballot_of(&vote)).await;
+        match response {
             Some(Response::Vote(response)) => Ok(response),
             _ => Err(lost()),
         }

@@ -77,9 +77,10 @@ impl Request {
     pub fn timeout(&self) -> Duration {
         Duration::from_secs(match self {
             Self::Recover | Self::PreVote(_) | Self::IsWhole => 1,
-            Self::Append(_) | Self::Vote(_) | Self::HandOver(_) => 2,
+            Self::Append(_) | Self::HandOver(_) => 2,
             Self::CopyLog | Self::Lead(_) | Self::Fetch(_) => 5,
-            Self::Install(..) | Self::Store(..) | Self::Check(_) => 10,
+            // A vote that a slow disk makes late still saves a second election.
+            Self::Vote(_) | Self::Install(..) | Self::Store(..) | Self::Check(_) => 10,
         })
     }
 }

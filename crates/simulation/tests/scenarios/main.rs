@@ -23,8 +23,12 @@ const REPLICAS: [&str; 5] = [
 const LONG: Duration = Duration::from_secs(15);
 
 /// A cluster that has been through one cycle.
+///
+/// A scenario must hold for any timing. Each number in `SIMULATION_VARIANT` plays it with another.
 fn world(seed: u64, replicas: u64) -> World {
     let mut world = World::new(seed, replicas);
+    let variant = std::env::var("SIMULATION_VARIANT").map_or(0, |it| it.parse().unwrap());
+    world.random.set_stream(variant);
     world.begin().unwrap();
     world.run_cycle().unwrap();
     world
