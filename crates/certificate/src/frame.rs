@@ -21,7 +21,6 @@ pub struct Frame {
 }
 
 impl Frame {
-    /// It must have an entry for each of the day's stores.
     pub fn leeway(&self, day: &Day, period: &Period) -> Leeway<'_> {
         let own = |store: &Store| power_range(day, period, store.device);
         Leeway {
@@ -35,23 +34,6 @@ impl Frame {
     pub fn powers(&self, day: &Day, period: &Period, role: Role) -> Vec<[f64; 2]> {
         self.leeway(day, period).powers(role)
     }
-
-    /// Whether it has a lawful anchor and allowances for each of the day's stores.
-    pub(crate) fn fits(&self, day: &Day, period: &Period) -> bool {
-        let count = day.stores.len();
-        let is_allowance = |list: &Vec<f32>| {
-            list.len() == count && list.iter().all(|energy| (0.0..f32::MAX).contains(energy))
-        };
-        let is_lawful = |(store, anchor): (&Store, &f64)| {
-            let [low, high] = power_range(day, period, store.device);
-            (low..=high).contains(anchor)
-        };
-        [&self.up, &self.down, &self.pattern]
-            .into_iter()
-            .all(is_allowance)
-            && self.anchor.len() == count
-            && day.stores.iter().zip(&self.anchor).all(is_lawful)
-    }
 }
 
 /// A frame, with the stores' efficiencies and their own ranges of power in its period.
@@ -62,6 +44,24 @@ pub struct Leeway<'a> {
 }
 
 impl Leeway<'_> {
+    /// Whether its frame has a lawful anchor and allowances for each of the day's stores.
+    pub(crate) fn is_lawful(&self) -> bool {
+        let Frame {
+            anchor,
+            up,
+            down,
+            pattern,
+        } = self.frame;
+        let is_allowance = |list: &Vec<f32>| {
+            list.len() == self.own.len()
+                && list.iter().all(|energy| (0.0..f32::MAX).contains(energy))
+        };
+        let is_within = |(&[low, high], anchor): (&[f64; 2], &f64)| (low..=high).contains(anchor);
+        [up, down, pattern].into_iter().all(is_allowance)
+            && anchor.len() == self.own.len()
+            && self.own.iter().zip(anchor).all(is_within)
+    }
+
     /// Every store's range of power under a role, within its own range.
     pub fn powers(&self, role: Role) -> Vec<[f64; 2]> {
         let Frame {

@@ -21,7 +21,9 @@ mod witness;
 
 use summary::Summary;
 
-pub use checker::{Checker, Draft, FREE_NUDGE_MVA, Planned, ProvenPeriod, ProvenSheet, least_use};
+pub use checker::{
+    Checker, Draft, FREE_NUDGE_MVA, Planned, ProvenPeriod, ProvenSheet, Stage, least_use,
+};
 pub use dispatch::{Failure, Refusal, complete, dispatch, verify};
 pub use energy::{Weights, headroom};
 pub use evidence::Evidence;
@@ -30,7 +32,8 @@ pub use recheck::check;
 pub use sheet::{Cell, Corner, Edge, Facet, Sheet};
 pub use spool::Spool;
 pub use summary::polygon;
-pub use witness::{Decoder, Ranges, Role, Witness, power_range};
+use witness::Decoder;
+pub use witness::{Ranges, Role, Witness, power_range};
 
 /// A summary that the checker has proved, with the evidence that the area keeps to itself.
 #[derive(Clone, Debug)]

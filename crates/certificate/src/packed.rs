@@ -62,7 +62,7 @@ pub(crate) struct Packed {
 impl Packed {
     /// Every end must have the same length.
     pub fn new(witnesses: &[Witness]) -> Self {
-        let ends = witnesses.iter().flat_map(|witness| &witness.ends);
+        let ends = witnesses.iter().flat_map(|witness| &*witness.ends);
         let ends: Vec<&[i16]> = ends.map(|end| &end[..]).collect();
         let head = |witness: &Witness| (witness.role, witness.ends.len() as u8, witness.nudge);
         Self {
@@ -239,7 +239,7 @@ mod tests {
             };
             let witness = |slot| Witness {
                 role: Role::Pole(0.5),
-                ends: vec![picks.iter().map(|pick| position(pick, slot)).collect()],
+                ends: [picks.iter().map(|pick| position(pick, slot)).collect()].into(),
                 nudge: [0.0; 2],
             };
             let witnesses: Vec<_> = (0..11).map(witness).collect();

@@ -73,7 +73,6 @@ fn prove(
 ) -> Result<ProvenPeriod, Rejected> {
     let page = Page::load(page).ok_or(Rejected::Unreadable("it is damaged"))?;
     let draft = Draft {
-        frame: page.frame,
         witnesses: page
             .witnesses
             .unpack(day.devices.len())
@@ -83,7 +82,7 @@ fn prove(
         poles: page.sheet.poles.clone(),
         hints: page.hints,
     };
-    let proven = checker.prove(prover, index, draft)?;
+    let proven = checker.stage(index, &page.frame).prove(prover, draft)?;
     if *proven.sheet() != page.sheet {
         let cause = "its witnesses no longer have the power flows on record, so the area's files or the evidence have changed";
         return Err(Rejected::period(index, cause));

@@ -43,7 +43,7 @@ impl Role {
 pub struct Witness {
     pub role: Role,
     /// For one end or both: every device's position in P, then every device's position in Q.
-    pub ends: Vec<Vec<i16>>,
+    pub ends: Arc<[Vec<i16>]>,
     /// MVA that an imaginary device at the interface adds. It becomes the period's tolerance.
     pub nudge: [f32; 2],
 }
@@ -97,8 +97,13 @@ impl Ranges {
 
     /// The outputs at one end's positions, per unit.
     pub fn decode(&self, positions: &[i16]) -> Vec<Complex32> {
-        let count = self.p_min.len();
-        let mut outputs = vec![Complex32::ZERO; count];
+        let mut outputs = vec![Complex32::ZERO; self.p_min.len()];
+        self.decode_into(positions, &mut outputs);
+        outputs
+    }
+
+    /// The same, into a list with one place for each device.
+    pub fn decode_into(&self, positions: &[i16], outputs: &mut [Complex32]) {
         dispatch!(_simd => {
             let count = outputs.len();
             let (view, in_p, in_q) = (self.view(count), &positions[..count], &positions[count..][..count]);
@@ -107,7 +112,6 @@ impl Ranges {
                 *output = Complex32::new(p, place(view.q_range(index, p), in_q[index].into()));
             }
         });
-        outputs
     }
 
     /// The positions nearest to `outputs`. Each device's are multiples of its step, a power of two.

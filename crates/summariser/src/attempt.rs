@@ -3,8 +3,8 @@
 use certificate::physics::Prover;
 use certificate::polygon::Polygon;
 use certificate::{Facet, Frame, ProvenPeriod, ProvenSheet, Rejected, Sheet, Weights};
-use grid::Period;
 
+use crate::point::Scribe;
 use crate::sketch::Sketch;
 use crate::{Error, Run, facets, retreat};
 
@@ -20,7 +20,6 @@ pub type Learn<'a> = &'a mut dyn FnMut(&Sketch, &Sheet);
 /// One thread's attempts, over a run of periods.
 pub struct Attempts<'a> {
     run: &'a Run<'a>,
-    frames: &'a [Frame],
     /// The share of the day's energy that a unit of each period's `energy_use` takes.
     prices: Vec<f64>,
     prover: Prover<'a>,
@@ -54,13 +53,12 @@ pub enum Setback {
 }
 
 impl<'a> Attempts<'a> {
-    pub fn new(run: &'a Run<'a>, frames: &'a [Frame], standing_use: f64, periods: usize) -> Self {
+    pub fn new(run: &'a Run<'a>, frames: &[Frame], standing_use: f64, periods: usize) -> Self {
         // Frames that overrun a store have no prices, and the checker will say so.
         let weights = Weights::new(run.day, &frames.iter().collect::<Vec<_>>());
         let shares = weights.into_iter().flat_map(|weights| weights.shares);
         Self {
             run,
-            frames,
             prices: shares.map(|[stock, room]| stock.max(room)).collect(),
             prover: Prover::new(run.checker.model()),
             last_nudge_mva: 0.0,
@@ -78,21 +76,19 @@ impl<'a> Attempts<'a> {
     /// Proves a sketch. One that can't be proved is shrunk, and one with no inside is nudged.
     pub fn prove(
         &mut self,
-        period: usize,
-        figures: &Period,
+        scribe: &mut Scribe,
         traced: &Sketch,
         learn: Learn,
     ) -> Result<Attempt, Error> {
-        let mut setback = match self.attempt(period, traced, learn) {
+        let mut setback = match self.attempt(scribe, traced, learn) {
             Ok(proven) => return Ok(proven),
             Err(setback) => setback,
         };
-        let (run, frame) = (self.run, &self.frames[period]);
-        let retreated = |retreat| traced.retreated(&mut run.scribe(figures, frame), retreat);
         if !matches!(setback, Setback::Thin(_)) {
             for retreat in retreat::shrinking() {
                 self.run.meter.pulse()?;
-                match self.attempt(period, &retreated(retreat), learn) {
+                let sketch = traced.retreated(scribe, retreat);
+                match self.attempt(scribe, &sketch, learn) {
                     Ok(proven) => return Ok(proven),
                     Err(next) => setback = next,
                 }
@@ -110,7 +106,8 @@ impl<'a> Attempts<'a> {
         let least_mva = 0.4 * self.last_nudge_mva;
         for retreat in retreats.into_iter().filter(|it| it.nudge_mva >= least_mva) {
             self.run.meter.pulse()?;
-            if let Ok(proven) = self.attempt(period, &retreated(retreat), learn) {
+            let sketch = traced.retreated(scribe, retreat);
+            if let Ok(proven) = self.attempt(scribe, &sketch, learn) {
                 self.last_nudge_mva = retreat.nudge_mva;
                 return Ok(Attempt {
                     is_nudged: true,
@@ -121,22 +118,22 @@ impl<'a> Attempts<'a> {
         // Spending more of the day's energy than planned is better than having no summary.
         if self.spare_use < MOST_STANDING_USE {
             self.spare_use = MOST_STANDING_USE;
-            return self.prove(period, figures, traced, learn);
+            return self.prove(scribe, traced, learn);
         }
-        Err(Error::TooRigid { period })
+        Err(Error::TooRigid {
+            period: scribe.stage.period(),
+        })
     }
 
     pub fn attempt(
         &mut self,
-        period: usize,
+        scribe: &mut Scribe,
         sketch: &Sketch,
         learn: Learn,
     ) -> Result<Attempt, Setback> {
-        let Run { day, checker, .. } = self.run;
-        let draft = sketch.draft(day, &self.frames[period]);
-        let proven = checker
-            .prove(&mut self.prover, period, draft)
-            .map_err(Setback::Rejected)?;
+        let (day, period) = (self.run.day, scribe.stage.period());
+        let proven = scribe.stage.prove(&mut self.prover, sketch.draft(day));
+        let proven = proven.map_err(Setback::Rejected)?;
         let sheet = proven.sheet();
         learn(sketch, sheet);
         let [low, high] = sheet.corners[0].exchange;

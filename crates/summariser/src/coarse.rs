@@ -11,7 +11,7 @@ use tracer::{Goal, Margin, Task};
 
 use crate::across::{Across, HOPELESS_SLACK, Traced};
 use crate::attempt::Attempts;
-use crate::point::Point;
+use crate::point::{Point, Scribe};
 use crate::sketch::Sketch;
 use crate::{Error, Run};
 
@@ -61,10 +61,10 @@ impl Run<'_> {
         let mut proven = Vec::new();
         for period in 0..day.periods {
             self.meter.pulse()?;
-            let figures = day.period(period);
+            let scribe = &mut self.scribe(period, &self.frames[period]);
             let rim = &rims[keys.partition_point(|&key| key < self.key(period))];
-            let sketch = self.sketch(period, &figures, rim);
-            let attempt = attempts.prove(period, &figures, &sketch, &mut |_, _| ())?;
+            let sketch = self.sketch(scribe, rim);
+            let attempt = attempts.prove(scribe, &sketch, &mut |_, _| ())?;
             proven.push(attempts.accept(attempt)?);
         }
         Ok(self.checker.certify(Quality::Coarse, &proven)?)
@@ -111,7 +111,7 @@ impl Run<'_> {
             }
         })?;
         let rim = |(index, figures): (usize, &Period)| {
-            let mut scribe = self.scribe(figures, &self.frames[keys[index]]);
+            let mut scribe = self.scribe(keys[index], &self.frames[keys[index]]);
             let stance = |(Traced { witness, .. }, (_, is_tip)): (&Traced, (f64, bool))| {
                 let role = roles[usize::from(is_tip)];
                 let ([p, q], outputs) = (witness.exchange, &witness.ends[0].outputs);
@@ -129,14 +129,16 @@ impl Run<'_> {
     }
 
     /// A key period's rim, read against one period's ranges.
-    fn sketch(&self, period: usize, figures: &Period, rim: &[Option<Stance>]) -> Sketch {
-        let mut scribe = self.scribe(figures, &self.frames[period]);
-        let (centre, fixed) = (self.centre(period, &mut scribe), figures.fixed.iter().sum());
+    fn sketch(&self, scribe: &mut Scribe, rim: &[Option<Stance>]) -> Sketch {
+        let (centre, fixed) = (
+            self.centre(scribe),
+            scribe.stage.figures().fixed.iter().sum(),
+        );
         let point = |stance: &Option<Stance>| {
             let Some(stance) = stance else {
                 return centre.clone();
             };
-            let outputs = scribe.decoder.ranges(stance.role).decode(&stance.positions);
+            let outputs = scribe.stage.ranges(stance.role).decode(&stance.positions);
             let outputs: Vec<_> = outputs.into_iter().map(|it| [it.re, it.im]).collect();
             let exchange = self.lossless_exchange(fixed, &outputs) + stance.losses;
             Point::new(stance.role, vec![stance.positions.clone()], exchange)
@@ -151,7 +153,7 @@ impl Run<'_> {
             rings,
             poles: Vec::new(),
         };
-        if let Some(plan) = self.on_plan(period, figures, &mut scribe) {
+        if let Some(plan) = self.on_plan(scribe) {
             sketch.include(plan);
         }
         sketch

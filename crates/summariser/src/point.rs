@@ -1,8 +1,10 @@
 //! Writes dispatches down as witnesses.
 
+use std::sync::Arc;
+
 use certificate::outer::Hint;
-use certificate::{Decoder, Frame, Role, Witness};
-use grid::{Complex, Day, Period};
+use certificate::{Role, Stage, Witness};
+use grid::{Complex, Day};
 
 /// The steps between positions: 248 to a range, and for large devices 1,984.
 const STEPS: [f32; 2] = [256.0, 32.0];
@@ -20,8 +22,8 @@ pub struct Point {
 
 impl Point {
     /// Takes the positions for one end of the band or both.
-    pub fn new(role: Role, ends: Vec<Vec<i16>>, exchange: Complex) -> Self {
-        let nudge = [0.0; 2];
+    pub fn new(role: Role, ends: impl Into<Arc<[Vec<i16>]>>, exchange: Complex) -> Self {
+        let (ends, nudge) = (ends.into(), [0.0; 2]);
         Self {
             witness: Witness { role, ends, nudge },
             exchange,
@@ -32,28 +34,28 @@ impl Point {
 
 /// Turns one period's outputs into positions.
 pub struct Scribe<'a> {
-    pub decoder: Decoder<'a>,
+    pub stage: Stage<'a>,
     steps: &'a [f32],
     base_mva: f64,
 }
 
 impl<'a> Scribe<'a> {
-    pub fn new(day: &'a Day, figures: &Period, frame: &'a Frame, steps: &'a [f32]) -> Self {
+    pub fn new(day: &Day, stage: Stage<'a>, steps: &'a [f32]) -> Self {
         Self {
-            decoder: Decoder::new(day, figures, frame),
+            stage,
             steps,
             base_mva: day.network.base_mva,
         }
     }
 
     pub fn positions(&mut self, role: Role, outputs: &[[f32; 2]]) -> Vec<i16> {
-        self.decoder.ranges(role).encode(outputs, self.steps)
+        self.stage.ranges(role).encode(outputs, self.steps)
     }
 
     pub fn point(&mut self, role: Role, traced: &tracer::Witness) -> Point {
         let [p, q] = traced.exchange;
         let ends = traced.ends.iter();
-        let ends = ends.map(|end| self.positions(role, &end.outputs)).collect();
+        let ends: Arc<_> = ends.map(|end| self.positions(role, &end.outputs)).collect();
         Point::new(role, ends, Complex::new(p, q) * self.base_mva)
     }
 
@@ -64,14 +66,20 @@ impl<'a> Scribe<'a> {
         centre: &Point,
         keep: f32,
     ) {
-        let central = self.decoder.outputs(&centre.witness);
+        let ranges = self.stage.ranges(centre.witness.role);
+        let central: Vec<_> = centre
+            .witness
+            .ends
+            .iter()
+            .map(|end| ranges.decode(end))
+            .collect();
         for point in points {
             let Witness { role, ends, .. } = &mut point.witness;
             let before = *role;
             let (Role::Share(share) | Role::Pole(share)) = role;
             *share *= keep;
-            for (end, central) in ends.iter_mut().zip(&central) {
-                let own = self.decoder.ranges(before).decode(end).into_iter();
+            for (end, central) in Arc::make_mut(ends).iter_mut().zip(central.iter().cycle()) {
+                let own = self.stage.ranges(before).decode(end).into_iter();
                 let drawn = own.zip(central).map(|(own, central)| {
                     let output = central + (own - central) * keep;
                     [output.re, output.im]

@@ -1,7 +1,7 @@
 //! What a day's coarse and full summaries both need, worked out once.
 
 use certificate::{Checker, Frame, Role, Spool};
-use grid::{Day, Period};
+use grid::Day;
 
 use crate::across::{Across, Traced};
 use crate::point::{self, Point, Scribe};
@@ -44,29 +44,30 @@ impl<'a> Run<'a> {
         })
     }
 
-    pub(crate) fn scribe<'s>(&'s self, figures: &Period, frame: &'s Frame) -> Scribe<'s> {
-        Scribe::new(self.day, figures, frame, &self.steps)
+    pub(crate) fn scribe<'s>(&'s self, period: usize, frame: &'s Frame) -> Scribe<'s> {
+        Scribe::new(self.day, self.checker.stage(period, frame), &self.steps)
     }
 
     /// A period's dispatch with slack at every limit.
-    pub(crate) fn centre(&self, period: usize, scribe: &mut Scribe) -> Point {
-        scribe.point(Role::Share(0.0), &self.centres[period].witness)
+    pub(crate) fn centre(&self, scribe: &mut Scribe) -> Point {
+        scribe.point(
+            Role::Share(0.0),
+            &self.centres[scribe.stage.period()].witness,
+        )
     }
 
     /// The plan as a point, where it uses no energy and the network carries it.
-    pub(crate) fn on_plan(
-        &self,
-        period: usize,
-        figures: &Period,
-        scribe: &mut Scribe,
-    ) -> Option<Point> {
+    pub(crate) fn on_plan(&self, scribe: &mut Scribe) -> Option<Point> {
+        let (period, figures) = (scribe.stage.period(), scribe.stage.figures());
         let planned = self.checker.planned(period);
         let mut stores = self.day.stores.iter().zip(&self.frames[period].anchor);
         let is_anchored = stores.all(|(store, anchor)| figures.plan[store.device].re == *anchor);
-        (planned.is_feasible && is_anchored).then(|| {
-            let outputs = figures.plan.iter().map(|it| [it.re as f32, it.im as f32]);
-            let positions = scribe.positions(Role::Share(0.0), &outputs.collect::<Vec<_>>());
-            Point::new(Role::Share(0.0), vec![positions], planned.exchange)
-        })
+        if !(planned.is_feasible && is_anchored) {
+            return None;
+        }
+        let outputs = figures.plan.iter().map(|it| [it.re as f32, it.im as f32]);
+        let outputs: Vec<_> = outputs.collect();
+        let positions = scribe.positions(Role::Share(0.0), &outputs);
+        Some(Point::new(Role::Share(0.0), [positions], planned.exchange))
     }
 }

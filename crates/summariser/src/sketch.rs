@@ -2,8 +2,8 @@
 
 use std::f64::consts::TAU;
 
+use certificate::Draft;
 use certificate::polygon::{Polygon, cross, dot, nearest_along};
-use certificate::{Draft, Frame};
 use grid::{Complex, Day};
 
 use crate::point::{Point, Scribe};
@@ -130,7 +130,7 @@ impl Sketch {
 
     /// Joins the centre to the first ring and each ring to the next.
     /// Neighbours get neighbouring slots, since their differences compress best.
-    pub fn draft(&self, day: &Day, frame: &Frame) -> Draft {
+    pub fn draft(&self, day: &Day) -> Draft {
         let (mut points, mut slots) = (vec![&self.centre], vec![0; self.points.len()]);
         for index in self.order() {
             slots[index] = points.len() as u8;
@@ -167,7 +167,6 @@ impl Sketch {
             Some((point.exchange, slots[index], point.hint.as_ref()?))
         };
         Draft {
-            frame: frame.clone(),
             witnesses: points.iter().map(|point| point.witness.clone()).collect(),
             triangles,
             poles,

@@ -2,7 +2,7 @@
 
 use certificate::polygon::{dot, length};
 use certificate::{Frame, ProvenPeriod, Role, Sheet};
-use grid::{Complex, Period};
+use grid::Complex;
 use tracer::{Margin, Task};
 
 use crate::across::{Across, HOPELESS_SLACK};
@@ -123,10 +123,9 @@ impl Walker<'_> {
         is_first: bool,
     ) -> Result<ProvenPeriod, Error> {
         let Job { run, tolerance, .. } = *self.job;
-        let figures = run.day.period(period);
-        let scribe = &mut run.scribe(&figures, &self.job.frames[period]);
-        let centre = run.centre(period, scribe);
-        let load = -figures.fixed.iter().sum::<Complex>();
+        let scribe = &mut run.scribe(period, &self.job.frames[period]);
+        let centre = run.centre(scribe);
+        let load = -scribe.stage.figures().fixed.iter().sum::<Complex>();
         let idle = || {
             Point::new(
                 Role::Pole(0.0),
@@ -147,14 +146,14 @@ impl Walker<'_> {
             enough = 1.0 - tolerance * if is_resumed { ASTRAY } else { UNSETTLED };
         }
         self.layout.follow(load);
-        let (mut kept, mut best) = self.go(period, &figures, scribe, sketch)?;
+        let (mut kept, mut best) = self.go(scribe, sketch)?;
         let mut in_vain = 0;
         for _ in 1..if is_first { MOST_TRIES } else { 2 } {
             if kept >= enough || best.is_nudged || in_vain == PATIENCE {
                 break;
             }
             self.layout.adapt(RETRYING);
-            match self.go(period, &figures, scribe, sketch) {
+            match self.go(scribe, sketch) {
                 Ok(next) if next.1.area > best.area => ((kept, best), in_vain) = (next, 0),
                 _ => in_vain += 1,
             }
@@ -177,11 +176,11 @@ impl Walker<'_> {
         let is_resumed = outline.is_some_and(|outline| self.layout.resume(outline));
         self.layout.follow(load);
         for round in 0..if is_resumed { 1 } else { SETTLING_ROUNDS } {
-            self.trace(period, scribe, sketch)?;
+            self.trace(scribe, sketch)?;
             if !is_resumed && round % 2 == 0 {
                 let (layout, base) = (&mut self.layout, self.job.run.day.network.base_mva);
                 let mut learn = |sketch: &Sketch, sheet: &Sheet| learn(layout, base, sketch, sheet);
-                self.attempts.attempt(period, sketch, &mut learn).ok();
+                self.attempts.attempt(scribe, sketch, &mut learn).ok();
             }
             self.layout.adapt(SETTLING);
         }
@@ -189,30 +188,20 @@ impl Walker<'_> {
     }
 
     /// Traces and proves a period once. Also returns the share of its outline that it keeps.
-    fn go(
-        &mut self,
-        period: usize,
-        figures: &Period,
-        scribe: &mut Scribe,
-        sketch: &mut Sketch,
-    ) -> Result<(f64, Attempt), Error> {
-        self.trace(period, scribe, sketch)?;
-        if let Some(plan) = self.job.run.on_plan(period, figures, scribe) {
+    fn go(&mut self, scribe: &mut Scribe, sketch: &mut Sketch) -> Result<(f64, Attempt), Error> {
+        self.trace(scribe, sketch)?;
+        if let Some(plan) = self.job.run.on_plan(scribe) {
             sketch.include(plan);
         }
         let (layout, base) = (&mut self.layout, self.job.run.day.network.base_mva);
         let mut learn = |sketch: &Sketch, sheet: &Sheet| learn(layout, base, sketch, sheet);
-        let attempt = self.attempts.prove(period, figures, sketch, &mut learn)?;
+        let attempt = self.attempts.prove(scribe, sketch, &mut learn)?;
         Ok((attempt.area / sketch.area(), attempt))
     }
 
     /// Runs every probe, and makes the sketch's rings of where they end.
-    fn trace(
-        &mut self,
-        period: usize,
-        scribe: &mut Scribe,
-        sketch: &mut Sketch,
-    ) -> Result<(), Error> {
+    fn trace(&mut self, scribe: &mut Scribe, sketch: &mut Sketch) -> Result<(), Error> {
+        let period = scribe.stage.period();
         let Job {
             run: Run { day, meter, .. },
             levels,
@@ -220,7 +209,7 @@ impl Walker<'_> {
         } = self.job;
         let powers = levels
             .iter()
-            .map(|&level| scribe.decoder.leeway().powers(Role::Share(level)));
+            .map(|&level| scribe.stage.leeway().powers(Role::Share(level)));
         let powers: Vec<_> = powers.collect();
         sketch.points.clear();
         for (kind, batch, probes) in self.layout.batches() {

@@ -3,12 +3,11 @@
 use grid::Day;
 
 use crate::outer::Hint;
-use crate::{Frame, Role, Witness};
+use crate::{Role, Witness};
 
 /// One period's witnesses and how they join.
 #[derive(Clone, Debug)]
 pub struct Draft {
-    pub frame: Frame,
     /// The first is the centre: it uses no energy, and has slack on every limit.
     pub witnesses: Vec<Witness>,
     pub triangles: Vec<[u8; 3]>,
@@ -19,7 +18,7 @@ pub struct Draft {
 
 impl Draft {
     /// The slots of the centre and of every cell's corners, in order.
-    pub(super) fn used(&self) -> Vec<usize> {
+    pub(super) fn used(&self) -> impl Iterator<Item = usize> {
         let mut is_used = [false; 256];
         for &slot in [&[0], self.triangles.as_flattened(), &self.poles]
             .into_iter()
@@ -27,7 +26,7 @@ impl Draft {
         {
             is_used[usize::from(slot)] = true;
         }
-        (0..is_used.len()).filter(|&slot| is_used[slot]).collect()
+        (0..is_used.len()).filter(move |&slot| is_used[slot])
     }
 
     pub(super) fn is_well_formed(&self, day: &Day) -> bool {

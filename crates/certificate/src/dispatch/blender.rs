@@ -79,15 +79,15 @@ impl<'a> Opened<'a> {
     /// Devices that have gone since the proof are dropped, and new ones stay on their plan.
     fn witness(&self, slot: usize) -> Option<Witness> {
         let mut witness = self.witnesses.witness(slot)?;
-        for (end, places) in witness.ends.iter_mut().zip(self.places.iter().cycle()) {
-            let (in_p, in_q) = end.split_at(end.len() / 2);
-            let in_p = places
-                .iter()
-                .map(|place| place.map_or(i16::MAX, |place| in_p[place.0]));
-            let in_q = places
-                .iter()
-                .map(|place| place.map_or(0, |place| in_q[place.0]));
-            *end = in_p.chain(in_q).collect();
+        if let Some(places) = self.places {
+            let moved = |end: &Vec<i16>| {
+                let (in_p, in_q) = end.split_at(end.len() / 2);
+                let in_p =
+                    (places.iter()).map(|place| place.map_or(i16::MAX, |place| in_p[place.0]));
+                let in_q = (places.iter()).map(|place| place.map_or(0, |place| in_q[place.0]));
+                in_p.chain(in_q).collect()
+            };
+            witness.ends = witness.ends.iter().map(moved).collect();
         }
         Some(witness)
     }

@@ -82,21 +82,24 @@ fn damaged_evidence_is_unreadable() {
     assert!(matches!(read(&bytes), Err(Rejected::Unreadable(_))));
 }
 
+fn frame() -> Frame {
+    Frame {
+        anchor: vec![0.0],
+        up: vec![0.1],
+        down: vec![0.1],
+        pattern: vec![0.0],
+    }
+}
+
 /// The lone battery at half its range, in four directions.
 fn diamond() -> Draft {
     let witness = |share: f32, [p, q]: [i16; 2]| Witness {
         role: Role::Share(share),
-        ends: vec![vec![p * 15_000, q * 15_000]],
+        ends: [vec![p * 15_000, q * 15_000]].into(),
         nudge: [0.0; 2],
     };
     let corners = [[-1, 0], [0, -1], [1, 0], [0, 1]].map(|corner| witness(0.5, corner));
     Draft {
-        frame: Frame {
-            anchor: vec![0.0],
-            up: vec![0.1],
-            down: vec![0.1],
-            pattern: vec![0.0],
-        },
         witnesses: [&[witness(0.0, [0, 0])][..], &corners].concat(),
         triangles: vec![[0, 1, 2], [0, 2, 3], [0, 3, 4], [0, 4, 1]],
         poles: Vec::new(),
@@ -124,25 +127,30 @@ fn square(day: &Day, period: usize, least_use: f64) -> Vec<Facet> {
     [&walls[..], &[floor]].concat()
 }
 
+type Tamper<'a> = &'a dyn Fn(&mut Frame, &mut Draft);
+
 #[test]
 fn tampered_witnesses_no_longer_support_the_facets() {
     let day = feeder::day(&[BATTERY]);
     let checker = Checker::new(&day).unwrap();
-    let verdict = |tamper: &dyn Fn(&mut Draft)| {
-        let mut draft = diamond();
-        tamper(&mut draft);
-        let proven = checker.prove(&mut Prover::new(checker.model()), 0, draft)?;
+    let verdict = |tamper: Tamper| {
+        let (mut frame, mut draft) = (frame(), diamond());
+        tamper(&mut frame, &mut draft);
+        let proven = checker
+            .stage(0, &frame)
+            .prove(&mut Prover::new(checker.model()), draft)?;
         checker.bound(proven, square(&day, 0, 0.51)).map(drop)
     };
-    verdict(&|_| {}).unwrap();
-    let tampers: [&dyn Fn(&mut Draft); 7] = [
-        &|draft| draft.witnesses[1].ends[0][0] = 0,
-        &|draft| draft.witnesses[1].role = Role::Share(0.9),
-        &|draft| draft.witnesses[0].role = Role::Share(0.1),
-        &|draft| draft.witnesses.swap(1, 2),
-        &|draft| draft.triangles.truncate(3),
-        &|draft| draft.triangles[0][1] = 9,
-        &|draft| draft.frame.anchor[0] = 1.0,
+    verdict(&|_, _| {}).unwrap();
+    let tampers: [Tamper; 8] = [
+        &|_, draft| draft.witnesses[1].ends = [vec![0, 0]].into(),
+        &|_, draft| draft.witnesses[1].role = Role::Share(0.9),
+        &|_, draft| draft.witnesses[0].role = Role::Share(0.1),
+        &|_, draft| draft.witnesses.swap(1, 2),
+        &|_, draft| draft.triangles.truncate(3),
+        &|_, draft| draft.triangles[0][1] = 9,
+        &|frame, _| frame.anchor[0] = 1.0,
+        &|frame, _| frame.up.clear(),
     ];
     for (index, tamper) in tampers.into_iter().enumerate() {
         assert!(
@@ -158,7 +166,8 @@ fn periods_that_together_need_more_energy_than_there_is_are_refused() {
     let checker = Checker::new(&day).unwrap();
     let prove = |period: usize| {
         let proven = checker
-            .prove(&mut Prover::new(checker.model()), period, diamond())
+            .stage(period, &frame())
+            .prove(&mut Prover::new(checker.model()), diamond())
             .unwrap();
         checker.bound(proven, square(&day, period, 0.51)).unwrap()
     };

@@ -1,0 +1,145 @@
+//! One period under one frame, and the proof of a draft's physics there.
+
+use std::sync::Arc;
+
+use grid::Period;
+use num_complex::Complex32;
+use summary::Digest;
+
+use super::{Checker, Draft};
+use crate::physics::{Proof, Prover};
+use crate::{Corner, Decoder, Edge, Frame, Leeway, Ranges, Rejected, Role, Sheet, Witness};
+
+/// What a period's witnesses are written and read against. It is worked out once for all its drafts.
+pub struct Stage<'a> {
+    checker: &'a Checker<'a>,
+    period: usize,
+    figures: Arc<Period>,
+    frame: &'a Frame,
+    decoder: Decoder<'a>,
+}
+
+/// A draft whose every blend keeps the network's limits.
+#[derive(Clone, Debug)]
+pub struct ProvenSheet {
+    pub(super) period: usize,
+    pub(super) figures: Arc<Period>,
+    pub(super) inputs: Digest,
+    pub(super) frame: Frame,
+    pub(super) draft: Draft,
+    pub(super) sheet: Sheet,
+    /// The least and most share of the pattern gained at each pole.
+    pub(super) gains: Vec<[f64; 2]>,
+    /// The outputs at which each hint was found.
+    pub(super) hinted: Vec<Vec<Complex32>>,
+}
+
+impl ProvenSheet {
+    pub fn sheet(&self) -> &Sheet {
+        &self.sheet
+    }
+}
+
+impl<'a> Checker<'a> {
+    /// The frame is a claim too, which [`Stage::prove`] checks.
+    pub fn stage(&'a self, period: usize, frame: &'a Frame) -> Stage<'a> {
+        let figures = Arc::new(self.day.period(period));
+        Stage {
+            checker: self,
+            period,
+            decoder: Decoder::new(self.day, &figures, frame),
+            figures,
+            frame,
+        }
+    }
+}
+
+impl<'a> Stage<'a> {
+    pub fn period(&self) -> usize {
+        self.period
+    }
+
+    pub fn figures(&self) -> &Period {
+        &self.figures
+    }
+
+    pub fn leeway(&self) -> &Leeway<'a> {
+        self.decoder.leeway()
+    }
+
+    pub fn ranges(&mut self, role: Role) -> &Ranges {
+        self.decoder.ranges(role)
+    }
+
+    /// Proves the network's limits over every cell of a draft.
+    pub fn prove(&mut self, prover: &mut Prover, draft: Draft) -> Result<ProvenSheet, Rejected> {
+        let (day, period) = (self.checker.day, self.period);
+        if !(draft.is_well_formed(day) && self.leeway().is_lawful()) {
+            let cause = "its witnesses don't fit the area's devices";
+            return Err(Rejected::period(period, cause));
+        }
+        let decode = |witness: &Witness| {
+            let ranges = self.decoder.ranges(witness.role);
+            witness.ends.iter().map(|end| ranges.decode(end)).collect()
+        };
+        let outputs: Vec<Vec<_>> = draft.witnesses.iter().map(decode).collect();
+        let at_ends = |slot: usize| {
+            let ends = &outputs[slot];
+            [&ends[0][..], &ends[ends.len() - 1]]
+        };
+        let faces = draft.triangles.iter().map(|face| face.map(usize::from));
+        let faces: Vec<[usize; 3]> = faces.collect();
+        let poles: Vec<usize> = draft.poles.iter().map(|&pole| pole.into()).collect();
+        let slots: Vec<_> = draft.used().map(|slot| (slot, at_ends(slot))).collect();
+        let proof = prover.prove(&self.figures, &slots, &faces, &poles);
+        let sheet = sheet(
+            &draft,
+            &proof.map_err(|cause| Rejected::period(period, cause))?,
+        );
+        let gains = poles.iter().map(|&pole| {
+            let gains = self.leeway().gains(draft.witnesses[pole].role);
+            gains.map(|gain| gain * (1.0 - sheet.corners[pole].pull))
+        });
+        let hints = draft.hints.iter();
+        let hinted = hints.map(|(slot, hint)| at_ends(usize::from(*slot))[hint.end].to_vec());
+        Ok(ProvenSheet {
+            period,
+            figures: self.figures.clone(),
+            inputs: self.checker.inputs[period],
+            frame: self.frame.clone(),
+            gains: gains.collect(),
+            hinted: hinted.collect(),
+            draft,
+            sheet,
+        })
+    }
+}
+
+/// What a proof says of a draft's exchanges.
+fn sheet(draft: &Draft, proof: &Proof) -> Sheet {
+    let edge = |j: u8, k: u8| {
+        let edge = proof.edge(j.into(), k.into());
+        Edge::new(edge.bend, edge.error_mva)
+    };
+    let mut corners = vec![Corner::default(); draft.witnesses.len()];
+    for slot in draft.used() {
+        let (witness, vertex) = (&draft.witnesses[slot], proof.vertex(slot));
+        corners[slot] = Corner {
+            exchange: (vertex.exchange).map(|exchange| exchange + witness.nudge_mva()),
+            error: vertex.error_mva,
+            share: (1.0 - vertex.pull) * witness.role.energy_use(),
+            pull: vertex.pull,
+            to_poles: [0, 1].map(|side| match draft.poles.get(side) {
+                Some(&pole) if pole != slot as u8 => edge(slot as u8, pole),
+                _ => Edge::default(),
+            }),
+        };
+    }
+    let sides = |&[a, b, c]: &[u8; 3]| [edge(b, c), edge(c, a), edge(a, b)];
+    Sheet {
+        corners,
+        triangles: draft.triangles.clone(),
+        poles: draft.poles.clone(),
+        sides: draft.triangles.iter().map(sides).collect(),
+    }
+}
