@@ -6,15 +6,12 @@
 
 use certificate::power_range;
 use grid::{Day, Limit, Store};
-use tracer::{Goal, Margin, Pull, Status, Task};
+use tracer::{Goal, Pull, Status, Task};
 
 use crate::Error;
 use crate::across::{Across, Traced};
+use crate::centres::{self, AMPLE_SLACK, LEAST_SLACK, margin_for};
 
-/// A centre with less slack than this makes its period troubled.
-const AMPLE_SLACK: f64 = 0.008;
-/// A centre with less slack than this can't carry a proof.
-const LEAST_SLACK: f64 = 5e-4;
 /// The slack that troubled periods aim for. Each is tried until it stops helping.
 const AIMS: [f64; 3] = [0.04, 0.012, 0.003];
 const MOST_ROUNDS: usize = 24;
@@ -48,7 +45,7 @@ fn search(day: &Day, across: &mut Across, firm_aims: &'static [f64]) -> Result<A
     let outputs = plan(day);
     let periods: Vec<usize> = (0..day.periods).collect();
     let mut anchor = Anchor {
-        centres: centres(across, &periods, &outputs, firm_aims)?,
+        centres: centres::held(day, across, &periods, &outputs, firm_aims)?,
         outputs,
         firm_aims,
     };
@@ -56,7 +53,7 @@ fn search(day: &Day, across: &mut Across, firm_aims: &'static [f64]) -> Result<A
         return Ok(anchor);
     }
     let hopeless = anchor.below(LEAST_SLACK);
-    let free = roomiest(across, &hopeless, firm_aims, |period| {
+    let free = centres::roomiest(day, across, &hopeless, firm_aims, |period| {
         Task::new(period, Goal::Centre)
     })?;
     refuse_if_broken(day, hopeless.into_iter().zip(&free))?;
@@ -80,58 +77,6 @@ fn search(day: &Day, across: &mut Across, firm_aims: &'static [f64]) -> Result<A
     }
     refuse_if_broken(day, anchor.centres.iter().enumerate())?;
     Ok(anchor)
-}
-
-/// The centres of some periods, with the stores held on `outputs`.
-fn centres(
-    across: &mut Across,
-    periods: &[usize],
-    outputs: &[Vec<f64>],
-    firm_aims: &[f64],
-) -> Result<Vec<Traced>, Error> {
-    let mut held = vec![Vec::new(); outputs.len()];
-    for &period in periods {
-        held[period] = outputs[period].iter().map(|&power| [power; 2]).collect();
-    }
-    roomiest(across, periods, firm_aims, |period| Task {
-        store_power: &held[period],
-        one_dispatch: true,
-        ..Task::new(period, Goal::Centre)
-    })
-}
-
-/// Traces centres. One with too little slack gives way to a dispatch that holds an aim as a firm margin.
-fn roomiest<'t>(
-    across: &mut Across,
-    periods: &[usize],
-    firm_aims: &[f64],
-    task: impl Fn(usize) -> Task<'t>,
-) -> Result<Vec<Traced>, Error> {
-    let mut found = across.trace(periods, &task)?;
-    for &aim in firm_aims {
-        let is_short = |place: &usize| found[*place].slack() < AMPLE_SLACK.min(aim / 2.0);
-        let short: Vec<usize> = (0..periods.len()).filter(is_short).collect();
-        let firm = across.trace(&short, |place| Task {
-            goal: Goal::Support([0.0; 2]),
-            margin: margin_for(aim),
-            one_dispatch: false,
-            ..task(periods[place])
-        })?;
-        for (place, firm) in short.into_iter().zip(firm) {
-            if firm.slack() > found[place].slack().max(LEAST_SLACK) {
-                found[place] = firm;
-            }
-        }
-    }
-    Ok(found)
-}
-
-/// The margin that leaves about this much slack.
-fn margin_for(slack: f64) -> Margin {
-    Margin {
-        voltage: 0.06 * slack,
-        current: slack / 2.0,
-    }
 }
 
 impl Anchor {
@@ -188,7 +133,7 @@ impl Anchor {
             .filter(|&period| wanted[period] != self.outputs[period])
             .collect();
         self.outputs = wanted;
-        for (centre, period) in centres(across, &changed, &self.outputs, self.firm_aims)?
+        for (centre, period) in centres::held(day, across, &changed, &self.outputs, self.firm_aims)?
             .into_iter()
             .zip(changed)
         {

@@ -11,6 +11,7 @@ mod across;
 mod allowances;
 mod anchor;
 mod attempt;
+mod centres;
 mod coarse;
 mod error;
 mod facets;

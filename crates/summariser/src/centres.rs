@@ -1,0 +1,107 @@
+//! Finds each period's centre: a dispatch with slack at every limit, at both ends of the band.
+
+use grid::{Complex, Day, Excess, Limit};
+use tracer::{Goal, Margin, Status, Task};
+
+use crate::Error;
+use crate::across::{Across, Traced};
+
+/// A centre with less slack than this makes its period troubled.
+pub const AMPLE_SLACK: f64 = 0.008;
+/// A centre with less slack than this can't carry a proof.
+pub const LEAST_SLACK: f64 = 5e-4;
+
+/// The centres of some periods, with the stores held on `outputs`.
+pub fn held(
+    day: &Day,
+    across: &mut Across,
+    periods: &[usize],
+    outputs: &[Vec<f64>],
+    firm_aims: &[f64],
+) -> Result<Vec<Traced>, Error> {
+    let mut held = vec![Vec::new(); outputs.len()];
+    for &period in periods {
+        held[period] = outputs[period].iter().map(|&power| [power; 2]).collect();
+    }
+    roomiest(day, across, periods, firm_aims, |period| Task {
+        store_power: &held[period],
+        one_dispatch: true,
+        ..Task::new(period, Goal::Centre)
+    })
+}
+
+/// Traces centres. One with too little slack gives way to a dispatch that holds an aim as a firm margin.
+pub fn roomiest<'t>(
+    day: &Day,
+    across: &mut Across,
+    periods: &[usize],
+    firm_aims: &[f64],
+    task: impl Fn(usize) -> Task<'t>,
+) -> Result<Vec<Traced>, Error> {
+    let mut found = across.trace(periods, &task)?;
+    for (&period, centre) in periods.iter().zip(&mut found) {
+        confirm(day, period, centre);
+    }
+    for &aim in firm_aims {
+        let is_short = |place: &usize| found[*place].slack() < AMPLE_SLACK.min(aim / 2.0);
+        let short: Vec<usize> = (0..periods.len()).filter(is_short).collect();
+        let firm = across.trace(&short, |place| Task {
+            goal: Goal::Support([0.0; 2]),
+            margin: margin_for(aim),
+            one_dispatch: false,
+            ..task(periods[place])
+        })?;
+        for (place, mut firm) in short.into_iter().zip(firm) {
+            confirm(day, periods[place], &mut firm);
+            if firm.slack() > found[place].slack().max(LEAST_SLACK) {
+                found[place] = firm;
+            }
+        }
+    }
+    Ok(found)
+}
+
+/// The margin that leaves about this much slack.
+pub fn margin_for(slack: f64) -> Margin {
+    Margin {
+        voltage: 0.06 * slack,
+        current: slack / 2.0,
+    }
+}
+
+/// Lowers a doubtful slack to what power flows find. The tracer's is only an estimate where a lane
+/// gave up. And it judges one dispatch's currents at the band's low end, though a cable's charging
+/// current is largest at the high end.
+fn confirm(day: &Day, period: usize, centre: &mut Traced) {
+    let [low, high] = day.band;
+    let doubt = AMPLE_SLACK + 2.0 * (high * high - low * low);
+    if centre.witness.status != Status::Infeasible && centre.slack() > doubt {
+        return;
+    }
+    let (figures, per_slack) = (day.period(period), margin_for(1.0));
+    for (end, voltage) in centre.witness.ends.iter().cycle().zip(day.band) {
+        let outputs = end
+            .outputs
+            .iter()
+            .map(|&[p, q]| Complex::new(p.into(), q.into()));
+        let injections = day.injections(&figures, &outputs.collect::<Vec<_>>());
+        let mut voltages = day.flow.cold_start();
+        if day
+            .flow
+            .solve(&injections, voltage, &mut voltages)
+            .is_none()
+        {
+            centre.witness.slack = centre.witness.slack.min(-1.0);
+            return;
+        }
+        for Excess { limit, amount } in day.network.excesses(&voltages) {
+            let slack = match limit {
+                Limit::Current(_) => -amount / per_slack.current,
+                _ => -amount / per_slack.voltage,
+            };
+            if slack < centre.witness.slack {
+                (centre.witness.slack, centre.tightest) = (slack, Some(limit));
+            }
+        }
+    }
+}
