@@ -29,7 +29,7 @@ pub use energy::{Weights, headroom};
 pub use evidence::Evidence;
 pub use frame::{Frame, Leeway};
 pub use recheck::check;
-pub use sheet::{Cell, Corner, Edge, Facet, Sheet};
+pub use sheet::{Cell, Corner, Edge, Facet, Planes, Sheet};
 pub use spool::Spool;
 pub use summary::polygon;
 use witness::Decoder;

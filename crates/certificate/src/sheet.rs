@@ -19,6 +19,7 @@
 //! that blend uses no more energy than the point declares.
 
 use grid::Complex;
+use grid::lanes::dispatch;
 use serde::{Deserialize, Serialize};
 
 use crate::energy::{CHARGE, COLUMNS, RELEASE, USE};
@@ -43,7 +44,7 @@ pub struct Corner {
 
 impl Corner {
     /// The least that `normal · exchange - slope × energy_use` can be here.
-    #[inline]
+    #[inline(always)]
     pub fn height(&self, normal: Complex, slope: f64) -> f64 {
         let [low, high] = self.exchange;
         let error = self.error + ROUNDING * (1.0 + low.l1_norm());
@@ -130,9 +131,34 @@ impl Facet {
         })
     }
 
+    /// The slope at which heights are taken for it or for its wall, and the least that clears it.
+    fn slope_and_least(&self, is_wall: bool) -> (f64, f64) {
+        match is_wall {
+            true => (0.0, self.bound + self.slope),
+            false => (self.slope, self.bound),
+        }
+    }
+
     /// Its side of the polygon at one `energy_use`, with neither pole in play.
     pub fn side(&self, energy_use: f64) -> (Complex, f64) {
         (self.normal, self.bound + self.slope * energy_use)
+    }
+}
+
+/// Normals and slopes, laid out for [`Sheet::corner_heights`].
+pub struct Planes {
+    in_p: Vec<f64>,
+    in_q: Vec<f64>,
+    slopes: Vec<f64>,
+}
+
+impl FromIterator<(Complex, f64)> for Planes {
+    fn from_iter<I: IntoIterator<Item = (Complex, f64)>>(planes: I) -> Self {
+        let parts = planes
+            .into_iter()
+            .map(|(normal, slope)| (normal.re, normal.im, slope));
+        let (in_p, in_q, slopes) = parts.collect();
+        Self { in_p, in_q, slopes }
     }
 }
 
@@ -217,36 +243,61 @@ impl Sheet {
         })
     }
 
+    /// For each corner in turn, its height for every plane.
+    pub fn corner_heights(&self, planes: &Planes) -> Vec<f64> {
+        let count = planes.slopes.len();
+        let mut heights = vec![0.0; self.corners.len() * count];
+        dispatch!(_simd => for (&corner, row) in self.corners.iter().zip(heights.chunks_mut(count.max(1))) {
+            let planes = planes.in_p.iter().zip(&planes.in_q).zip(&planes.slopes);
+            for (height, ((&p, &q), &slope)) in row.iter_mut().zip(planes) {
+                *height = corner.height(Complex::new(p, q), slope);
+            }
+        });
+        heights
+    }
+
     /// Whether a cell clears a facet, or with `is_wall` its wall.
     fn clears(&self, cell: &Cell, facet: &Facet, is_wall: bool) -> bool {
-        let (normal, bound) = (facet.normal, facet.bound);
-        let (slope, least) = match is_wall {
-            true => (0.0, bound + facet.slope),
-            false => (facet.slope, bound),
-        };
-        // Most facets fail at a corner, which is quick to see.
+        let (slope, least) = facet.slope_and_least(is_wall);
         facet.slope >= 0.0
-            && (cell.corners.iter()).all(|&k| self.corner(k).height(normal, slope) >= least)
-            && self.height(cell, normal, slope) >= least
-            && (self.pole_heights(cell, normal).iter().zip(facet.poles))
-                .all(|(height, weight)| height + weight >= bound)
+            && self.height(cell, facet.normal, slope) >= least
+            && (self
+                .pole_heights(cell, facet.normal)
+                .iter()
+                .zip(facet.poles))
+            .all(|(height, weight)| height + weight >= facet.bound)
+    }
+
+    /// Finds the first of some facets that a cell clears. Nearly all fail at a corner, which a table shows.
+    fn finder(&self, facets: &[Facet], is_wall: bool) -> impl Fn(&Cell) -> Option<Facet> {
+        let tests = facets.iter().map(|it| it.slope_and_least(is_wall));
+        let (slopes, leasts): (Vec<f64>, Vec<f64>) = tests.unzip();
+        let planes = facets.iter().map(|facet| facet.normal).zip(slopes);
+        let heights = self.corner_heights(&planes.collect());
+        move |cell| {
+            let count = leasts.len();
+            let [a, b, c] = (cell.corners).map(|k| &heights[usize::from(k) * count..][..count]);
+            let is_hopeful =
+                |&k: &usize| (a[k] >= leasts[k]) & (b[k] >= leasts[k]) & (c[k] >= leasts[k]);
+            let mut hopeful = (0..count).filter(is_hopeful).map(|k| facets[k]);
+            hopeful.find(|facet| self.clears(cell, facet, is_wall))
+        }
     }
 
     /// Checks the three conditions.
     pub fn supports(&self, facets: &[Facet]) -> Result<(), &'static str> {
-        let is_covered = |cell| {
-            let mut facets = [&Facet::GROUND].into_iter().chain(facets);
-            facets.any(|facet| self.clears(&cell, facet, false))
-        };
-        if !self.cells().all(is_covered) {
+        let floors = [facets, &[Facet::GROUND]].concat();
+        let floor_of = self.finder(&floors, false);
+        if !self.cells().all(|cell| floor_of(&cell).is_some()) {
             return Err("its facets allow less energy use than a witness needs");
         }
-        let rim = self.rim();
+        let mut walls = facets.to_vec();
+        walls.retain(|facet| facet.normal != Complex::ZERO);
+        let (rim, wall_of) = (self.rim(), self.finder(&walls, true));
         let mut leaving = vec![None; self.corners.len()];
         let mut normals = Vec::new();
         for edge in &rim {
-            let mut walls = facets.iter().filter(|facet| facet.normal != Complex::ZERO);
-            let wall = walls.find(|wall| self.clears(edge, wall, true));
+            let wall = wall_of(edge);
             let normal = wall.ok_or("its facets reach beyond the witnesses")?.normal;
             let tail = usize::from(edge.corners[0]);
             if leaving[tail].replace(normal).is_some() {

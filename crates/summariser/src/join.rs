@@ -30,26 +30,30 @@ pub fn band(inner: &Ring, outer: &Ring, length_price: f64) -> Vec<[u8; 3]> {
     let (last_inner, last_outer) = (inner.len() - 1, outer.len() - 1);
     let area = |a: Complex, b: Complex, c: Complex| cross(b - a, c - a) / 2.0;
     // For each pair, the least cost of reaching it, and whether its last step was on the inner ring.
-    let mut best = vec![vec![(f64::INFINITY, false); outer.len()]; inner.len()];
-    best[0][0].0 = 0.0;
-    for (i, o) in (0..inner.len())
-        .flat_map(|i| (0..outer.len()).map(move |o| (i, o)))
-        .skip(1)
-    {
-        let (here, there) = (inner[i].0, outer[o].0);
-        let by_inner = i
-            .checked_sub(1)
-            .map(|before| best[before][o].0 + area(inner[before].0, there, here) / 3.0);
-        let by_outer = o
-            .checked_sub(1)
-            .map(|before| best[i][before].0 + area(here, outer[before].0, there) * 2.0 / 3.0);
-        let [by_inner, by_outer] = [by_inner, by_outer].map(|cost| cost.unwrap_or(f64::INFINITY));
-        let length = length_price * (there - here).norm_sqr();
-        best[i][o] = (by_inner.min(by_outer) + length, by_inner < by_outer);
+    let mut best: Vec<(f64, bool)> = Vec::with_capacity(inner.len() * outer.len());
+    for (i, &(here, _)) in inner.iter().enumerate() {
+        for (o, &(there, _)) in outer.iter().enumerate() {
+            let cost = |back: usize| best[best.len() - back].0;
+            let by_inner = match i {
+                0 => f64::INFINITY,
+                _ => cost(outer.len()) + area(inner[i - 1].0, there, here) / 3.0,
+            };
+            let by_outer = match (i, o) {
+                (0, 0) => 0.0,
+                (_, 0) => f64::INFINITY,
+                _ => cost(1) + area(here, outer[o - 1].0, there) * 2.0 / 3.0,
+            };
+            let length = length_price * (there - here).norm_sqr();
+            best.push((by_inner.min(by_outer) + length, by_inner < by_outer));
+        }
     }
-    let (mut i, mut o, mut triangles) = (last_inner, last_outer, Vec::new());
+    let (mut i, mut o, mut triangles) = (
+        last_inner,
+        last_outer,
+        Vec::with_capacity(last_inner + last_outer),
+    );
     while i + o > 0 {
-        if best[i][o].1 {
+        if best[i * outer.len() + o].1 {
             triangles.push([inner[i - 1].1, outer[o].1, inner[i].1]);
             i -= 1;
         } else {

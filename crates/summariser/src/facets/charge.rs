@@ -1,6 +1,6 @@
 //! Charges each cell to the candidate that loses least by moving in until the cell clears it.
 
-use certificate::{Cell, Sheet};
+use certificate::{Cell, Planes, Sheet};
 use grid::Complex;
 use grid::lanes::dispatch;
 
@@ -9,6 +9,8 @@ use super::shape::Shape;
 
 /// The `energy_use` that one period can usually have, which wins back what a floor cuts off the rim.
 const USE_AT_HAND: f64 = 0.9;
+/// Room for a candidate's index. A sheet of 256 corners has fewer cells than this.
+const INDEX_BITS: u32 = 1023;
 
 /// How much more a cut counts where it takes from the period's whole reach, for a wall and for a
 /// sloping plane, and where it takes from what costs no energy.
@@ -19,33 +21,96 @@ pub struct Weights {
     pub ground: f32,
 }
 
-/// What a candidate loses by moving in to any height.
-#[derive(Clone, Copy)]
-struct Cost {
+/// What each candidate loses by moving in to any height.
+struct Costs {
     /// The greatest height of any corner, at which it cuts nothing off.
-    start: f64,
+    starts: Vec<f64>,
     /// How far within that it starts to cut the rim, and the corners that use no energy.
-    depths: [f32; 2],
-    weights: [f32; 2],
+    to_rim: Vec<f32>,
+    to_ground: Vec<f32>,
+    rim_weights: Vec<f32>,
+    ground_weight: f32,
 }
 
-impl Cost {
+impl Costs {
+    /// `heights` has every candidate's height at each corner in turn.
     #[inline(always)]
-    fn at_depth(&self, depth: f32) -> f32 {
-        let [rim, ground] = [0, 1].map(|k| self.weights[k] * part(depth - self.depths[k]));
-        part(depth) + rim + ground
+    fn new(
+        sheet: &Sheet,
+        shape: &Shape,
+        faces: &[Face],
+        heights: &[f64],
+        weights: Weights,
+    ) -> Self {
+        let rim = || shape.rim.iter().map(|edge| edge.corners[0]);
+        let top = rim().map(|slot| sheet.corner(slot).share);
+        let spare_use = (USE_AT_HAND - top.fold(0.0, f64::max)).max(0.0);
+        let outline = || shape.outline.iter().copied();
+        let grounded = outline().filter(|&slot| sheet.corner(slot).share == 0.0);
+        let starts = highest(heights, faces.len(), outline());
+        let at_rim = highest(heights, faces.len(), rim());
+        let at_ground = highest(heights, faces.len(), grounded);
+        let to_rim = |k: usize| (starts[k] - at_rim[k] + faces[k].slope * spare_use) as f32;
+        let rim_weight = |face: &Face| {
+            if face.slope == 0.0 {
+                weights.wall
+            } else {
+                weights.rim
+            }
+        };
+        Self {
+            to_rim: (0..faces.len()).map(to_rim).collect(),
+            to_ground: (starts.iter().zip(at_ground))
+                .map(|(start, at)| (start - at) as f32)
+                .collect(),
+            rim_weights: faces.iter().map(rim_weight).collect(),
+            ground_weight: weights.ground,
+            starts,
+        }
     }
 
-    fn at(&self, height: f64) -> f32 {
-        self.at_depth((self.start - height) as f32)
+    /// A function of a candidate and a height. Its slices of one length let a loop over it vectorise.
+    #[inline(always)]
+    fn curve(&self, count: usize) -> impl Fn(usize, f64) -> f32 {
+        let (starts, rim_weights) = (&self.starts[..count], &self.rim_weights[..count]);
+        let (to_rim, to_ground) = (&self.to_rim[..count], &self.to_ground[..count]);
+        #[inline(always)]
+        move |k, height| {
+            let depth = (starts[k] - height) as f32;
+            part(depth)
+                + rim_weights[k] * part(depth - to_rim[k])
+                + self.ground_weight * part(depth - to_ground[k])
+        }
     }
+
+    fn at(&self, candidate: usize, height: f64) -> f32 {
+        self.curve(candidate + 1)(candidate, height)
+    }
+}
+
+/// Each candidate's greatest height at some corners.
+#[inline(always)]
+fn highest(heights: &[f64], count: usize, slots: impl Iterator<Item = u8>) -> Vec<f64> {
+    let mut most = vec![f64::MIN; count];
+    for slot in slots {
+        for (most, &height) in most.iter_mut().zip(&heights[usize::from(slot) * count..]) {
+            *most = if height > *most { height } else { *most };
+        }
+    }
+    most
 }
 
 /// The part of a set that a cut takes off widens as it goes.
 #[inline(always)]
 fn part(depth: f32) -> f32 {
-    let depth = if depth > 0.0 { depth } else { 0.0 };
+    let depth = larger(depth, 0.0);
     depth * depth.sqrt()
+}
+
+/// One instruction, where `max` takes three.
+#[inline(always)]
+fn larger(one: f32, other: f32) -> f32 {
+    if one > other { one } else { other }
 }
 
 /// Gives each cell to one of the candidates whose normals it `admits`, and returns those that have
@@ -69,7 +134,7 @@ pub fn charge(
         let face = &mut auction.candidates[index];
         face.cells.push(*cell);
         face.height = face.height.min(height);
-        auction.spent[index] = auction.costs[index].at(face.height);
+        auction.spent[index] = auction.costs.at(index, face.height);
         auction.opening[index] = 0.0;
     }
     auction.candidates.retain(|face| !face.cells.is_empty());
@@ -80,62 +145,44 @@ pub fn charge(
 struct Auction<'a> {
     sheet: &'a Sheet,
     candidates: Vec<Face>,
-    costs: Vec<Cost>,
+    costs: Costs,
     /// For each corner, every candidate's cost at that corner's height.
     at_corners: Vec<f32>,
     /// What each has lost already, and what it costs to start using it.
     spent: Vec<f32>,
     opening: Vec<f32>,
-    /// Working space: a lower bound on each one's loss.
-    at_least: Vec<f32>,
+    /// Working space: a lower bound on each one's loss, with its index in the low bits. Numbers that
+    /// aren't negative are in the order of their bits, so one vectorised search finds both.
+    at_least: Vec<u32>,
 }
 
 impl<'a> Auction<'a> {
     fn new(sheet: &'a Sheet, shape: &Shape, candidates: Vec<Face>, weights: Weights) -> Self {
         let count = candidates.len();
-        let mut at_corners = vec![0.0; sheet.corners.len() * count];
-        let mut heights = vec![0.0; sheet.corners.len()];
-        let mut depths = vec![0.0; sheet.corners.len()];
-        let mut costs = Vec::with_capacity(count);
-        let is_grounded = |slot: &u8| sheet.corner(*slot).share == 0.0;
-        let grounded: Vec<u8> = shape.outline.iter().copied().filter(is_grounded).collect();
-        let rim: Vec<u8> = shape.rim.iter().map(|edge| edge.corners[0]).collect();
-        let top = rim.iter().map(|&slot| sheet.corner(slot).share);
-        let spare_use = (USE_AT_HAND - top.fold(0.0, f64::max)).max(0.0);
-        dispatch!(_simd => for (index, candidate) in candidates.iter().enumerate() {
-            for (height, corner) in heights.iter_mut().zip(&sheet.corners) {
-                *height = corner.height(candidate.normal, candidate.slope);
+        let planes: Planes = candidates.iter().map(|it| (it.normal, it.slope)).collect();
+        let heights = sheet.corner_heights(&planes);
+        let mut at_corners = vec![0.0; heights.len()];
+        let costs = dispatch!(_simd => {
+            let costs = Costs::new(sheet, shape, &candidates, &heights, weights);
+            for first in (0..heights.len()).step_by(count.max(1)) {
+                let (row, heights) = (&mut at_corners[first..][..count], &heights[first..][..count]);
+                let cost = costs.curve(count);
+                for k in 0..count {
+                    row[k] = cost(k, heights[k]);
+                }
             }
-            let highest = |slots: &[u8]| {
-                let heights = slots.iter().map(|&slot| heights[usize::from(slot)]);
-                heights.fold(f64::MIN, |most, height| if height > most { height } else { most })
-            };
-            let start = highest(&shape.outline);
-            let at_rim = if candidate.slope == 0.0 { weights.wall } else { weights.rim };
-            let cost = Cost {
-                start,
-                depths: [highest(&rim) - candidate.slope * spare_use, highest(&grounded)]
-                    .map(|height| (start - height) as f32),
-                weights: [at_rim, weights.ground],
-            };
-            for (depth, height) in depths.iter_mut().zip(&heights) {
-                *depth = cost.at_depth((start - height) as f32);
-            }
-            for (row, depth) in at_corners.chunks_exact_mut(count).zip(&depths) {
-                row[index] = *depth;
-            }
-            costs.push(cost);
+            costs
         });
-        let spent = |(cost, it): (&Cost, &Face)| cost.at(it.height);
+        let spent = |(index, it): (usize, &Face)| costs.at(index, it.height);
         let opening = |it: &Face| match it.height.is_finite() {
             true => 0.0,
             false => part(it.worth as f32),
         };
         Self {
             sheet,
-            spent: costs.iter().zip(&candidates).map(spent).collect(),
+            spent: candidates.iter().enumerate().map(spent).collect(),
             opening: candidates.iter().map(opening).collect(),
-            at_least: vec![0.0; count],
+            at_least: vec![0; count],
             candidates,
             costs,
             at_corners,
@@ -149,26 +196,28 @@ impl<'a> Auction<'a> {
         admits: impl Fn(&Cell, Complex) -> bool,
     ) -> Option<(f32, usize, f64)> {
         let count = self.candidates.len();
-        let loss = |cost: f32, spent: f32, opening: f32| opening + (cost - spent).max(0.0);
+        let loss = |cost: f32, spent: f32, opening: f32| opening + larger(cost - spent, 0.0);
         // The corners alone give a lower bound on the loss, which rules out nearly every candidate.
-        let [a, b, c] = (cell.corners).map(|k| &self.at_corners[usize::from(k) * count..][..count]);
-        let (spent, opening) = (&self.spent[..count], &self.opening[..count]);
-        let at_least = &mut self.at_least[..count];
+        let [a, b, c] = (cell.corners).map(|k| &self.at_corners[usize::from(k) * count..]);
         let mut best: Option<(f32, usize, f64)> = None;
         dispatch!(_simd => {
+            let at_least = &mut self.at_least[..];
+            let count = at_least.len();
+            let (a, b, c) = (&a[..count], &b[..count], &c[..count]);
+            let (spent, opening) = (&self.spent[..count], &self.opening[..count]);
             for k in 0..count {
-                at_least[k] = loss(a[k].max(b[k]).max(c[k]), spent[k], opening[k]);
+                let loss = loss(larger(larger(a[k], b[k]), c[k]), spent[k], opening[k]);
+                at_least[k] = loss.to_bits() & !INDEX_BITS | k as u32;
             }
-            // Numbers that aren't negative are in the order of their bits, which vectorises.
-            while let Some(least) = at_least.iter().map(|loss| loss.to_bits()).min()
-                && f32::from_bits(least) < best.map_or(f32::INFINITY, |best| best.0)
+            while let least = at_least.iter().fold(u32::MAX, |least, &it| least.min(it))
+                && least < best.map_or(f32::INFINITY, |best| best.0).to_bits()
             {
-                let index = at_least.iter().position(|loss| loss.to_bits() == least)?;
-                at_least[index] = f32::INFINITY;
+                let index = (least & INDEX_BITS) as usize;
+                at_least[index] = u32::MAX;
                 let Face { normal, slope, .. } = self.candidates[index];
                 if admits(cell, normal) {
                     let height = self.sheet.height(cell, normal, slope);
-                    let lost = loss(self.costs[index].at(height), spent[index], opening[index]);
+                    let lost = loss(self.costs.at(index, height), spent[index], opening[index]);
                     if best.is_none_or(|best| lost < best.0) {
                         best = Some((lost, index, height));
                     }

@@ -53,7 +53,7 @@ impl Layout {
         }
     }
 
-    fn members(&self, kind: Kind) -> Range<usize> {
+    pub(super) fn members(&self, kind: Kind) -> Range<usize> {
         let inner = (self.probes).partition_point(|probe| self.kind(probe.level) == Kind::Inner);
         match kind {
             Kind::Inner => 0..inner,

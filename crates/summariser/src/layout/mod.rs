@@ -39,7 +39,7 @@ pub struct Probe {
     pub level: usize,
     pub goal: Goal,
     direction: Complex,
-    /// The angle of its direction.
+    /// The angle of its direction, from 0 to a full turn.
     heading: f64,
     pub point: Complex,
     /// For how many more periods the side to the next probe is known to have nothing to gain.
@@ -57,7 +57,7 @@ impl Probe {
             level,
             goal: Goal::Support([direction.re, direction.im]),
             direction,
-            heading,
+            heading: heading.rem_euclid(TAU),
             point,
             flat_for: 0,
             dent: 0.0,
@@ -104,7 +104,7 @@ pub struct Layout {
     pub loss: Complex,
     /// What all loads drew in the period that the probes were steered in.
     load: Complex,
-    /// The largest distance between two probes, when last adapted.
+    /// The largest distance between two of the rim's probes, when last adapted.
     diameter: f64,
     levels: usize,
     tolerance: f64,
@@ -225,10 +225,9 @@ impl Layout {
     }
 
     fn measure_diameter(&self) -> f64 {
-        let spans = self
-            .probes
-            .iter()
-            .flat_map(|a| self.probes.iter().map(|b| (a.point - b.point).norm_sqr()));
+        let rim = &self.probes[self.members(Kind::Rim)];
+        let pairs = (0..rim.len()).flat_map(|a| rim[..a].iter().map(move |b| (&rim[a], b)));
+        let spans = pairs.map(|(a, b)| (a.point - b.point).norm_sqr());
         spans.fold(1e-12, f64::max).sqrt()
     }
 }

@@ -19,7 +19,7 @@ impl Layout {
 
     /// The angles from its direction to the nearest of its level: clockwise, then anticlockwise.
     fn turns_to_neighbours(&self, lane: usize) -> [f64; 2] {
-        let own = self.probes[lane];
+        let own = &self.probes[lane];
         let others = self
             .probes
             .iter()
@@ -27,7 +27,7 @@ impl Layout {
             .filter(|(other, probe)| *other != lane && probe.level == own.level);
         let turns = others.map(|(_, probe)| {
             let turn = probe.heading - own.heading;
-            turn - TAU * (turn / TAU).floor()
+            if turn < 0.0 { turn + TAU } else { turn }
         });
         turns.fold([TAU; 2], |[back, on], turn| {
             [back.min(TAU - turn), on.min(turn)]
@@ -53,7 +53,7 @@ impl Layout {
                     let [on, back] = self
                         .turns_to_neighbours(lane)
                         .map(|gap| ((WIDEST_TURN - gap) / 2.0).clamp(0.0, most_turn));
-                    probe.heading += (0.6 * turn).clamp(-back, on);
+                    probe.heading = (probe.heading + (0.6 * turn).clamp(-back, on)).rem_euclid(TAU);
                     probe.direction = Complex::cis(probe.heading);
                 }
                 let along = probe.direction * Complex::I;
