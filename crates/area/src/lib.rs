@@ -26,6 +26,7 @@ pub use config::{Config, MaxAge, Simulation, Tie};
 pub use enrolment::{first_fallback, terms};
 pub use os::restart_on_huge_pages;
 use station::Station;
+pub use station::with_sections;
 pub use status::{Alarm, Saved, Status, status_path};
 
 /// Runs one area. It returns only when the area must stop.
@@ -44,7 +45,10 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
-    let stopped = runtime.block_on(serve(&identity.name, &config));
+    let stopped = runtime.block_on(async {
+        let client = Client::connect(&config.registry)?;
+        serve(&identity.name, &client, &config).await
+    });
     runtime.shutdown_background();
     stopped
 }
@@ -56,13 +60,13 @@ pub fn present_day(config: &Config, view: &AreaView) -> anyhow::Result<Arc<Day>>
     Ok(case.map_err(anyhow::Error::msg)?.day)
 }
 
-async fn serve(area: &str, config: &Config) -> anyhow::Result<()> {
-    let client = Client::connect(&config.registry)?;
+/// As [`run`], within the caller's runtime and through any client.
+pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Result<()> {
     let disk = Arc::new(RealDisk::open(&config.state)?);
     let station = Station::open(area, config)?;
     api::start(config, &station).await?;
     tokio::select! {
-        Err(stop) = agent::run(area, &client, disk, &station, config.coarse) => Err(stop.into()),
-        never = station.keep_up(&client) => match never {},
+        Err(stop) = agent::run(area, client, disk, &station, config.coarse) => Err(stop.into()),
+        never = station.keep_up(client) => match never {},
     }
 }

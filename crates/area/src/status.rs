@@ -18,6 +18,7 @@ pub struct Status {
     pub format: u32,
     pub pid: u32,
     /// The [`grid::AreaFiles::digest`] of the files that `saved` and `uncertified` answer.
+    /// In a drill, see [`crate::with_sections`].
     pub files: Option<Digest>,
     /// The version that the registry has acknowledged for the present input.
     pub saved: Option<Saved>,

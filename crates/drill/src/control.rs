@@ -133,7 +133,7 @@ impl Control {
         let connection = layout.acting_as(layout.folder(Node::Area(feeder)), &self.replicas);
         let (tie, feeder) = (&layout.fleet.ties[tie].id, &layout.fleet.areas[feeder].id);
         let client = Client::connect(&connection)?;
-        Ok(client.switch(feeder, tie, feeder).await?)
+        Ok(client.switch(feeder, tie, feeder, None).await?)
     }
 
     pub async fn close(&self, cycle: u64) -> Result<()> {

@@ -22,6 +22,8 @@ pub const KEYS: &str = "keys";
 pub const STATE: &str = "state";
 pub const INPUT: &str = "input";
 pub const SLOW: &str = "slow";
+/// Shared by all the areas.
+pub const PLANT: &str = "../plant";
 pub const CLOCK: &str = "clock";
 
 const TRANSMISSION_FILES: [&str; 4] = [
@@ -190,7 +192,7 @@ impl Layout {
             outputs: options.outputs.then(|| OUTPUTS.into()),
             ties: self.fleet.ties_of(index),
             simulation: Some(area::Simulation {
-                plant: "../plant".into(),
+                plant: PLANT.into(),
                 slow_file: SLOW.into(),
             }),
             ..area::Config::new(INPUT.into(), STATE.into(), connection)

@@ -12,7 +12,7 @@ use summary::{Basis, Digest, FallbackReason, Quality};
 
 use crate::events::Node;
 use crate::host::Host;
-use crate::layout::{INPUT, STATE};
+use crate::layout::{INPUT, PLANT, STATE};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum State {
@@ -96,7 +96,9 @@ fn vouched(
     }
     let status = fs::read(area::status_path(&folder.join(STATE))).ok()?;
     let status: area::Status = serde_json::from_slice(&status).ok()?;
-    if pid.is_some_and(|pid| pid != status.pid) || status.files != given.digest {
+    let plant = |name: &str| fs::read(folder.join(PLANT).join(name)).ok();
+    let files = area::with_sections(given.digest?, &host.layout.fleet.ties_of(area), plant);
+    if pid.is_some_and(|pid| pid != status.pid) || status.files != Some(files) {
         return None;
     }
     match uncertified {

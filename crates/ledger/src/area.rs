@@ -24,6 +24,8 @@ pub(crate) struct Area {
     pub fallback: Fallback,
     /// The ties that join it, so that no rule has to search them all.
     pub ties: BTreeSet<String>,
+    /// Counts the times that one of them was added or switched.
+    pub ties_revision: u64,
     pub incarnation: u64,
     start_token: u64,
     /// The highest counters applied. Declarations are ordered apart from withdrawals and submits,
@@ -49,6 +51,7 @@ impl Area {
             terms: enrol.terms,
             fallback: enrol.fallback,
             ties: BTreeSet::new(),
+            ties_revision: 0,
             incarnation: 0,
             start_token: 0,
             summary_counter: 0,
@@ -90,6 +93,17 @@ impl Area {
             Incarnation,
             "this process is incarnation {incarnation}, and the area is now at {}",
             self.incarnation
+        );
+        Ok(())
+    }
+
+    /// A view can be held up for any time, so only log order can say that its ties still stand.
+    fn check_ties(&self, revision: u64) -> Result<(), Refusal> {
+        require!(
+            revision == self.ties_revision,
+            Ties,
+            "it assumes revision {revision} of the area's ties, which are now at {}",
+            self.ties_revision
         );
         Ok(())
     }
@@ -156,9 +170,10 @@ impl Ledger {
     }
 
     pub(crate) fn declare(&mut self, declare: Declare, step: &mut Step) -> Outcome {
-        let Declare { stamp, fallback } = declare;
+        let (stamp, fallback) = (declare.stamp, declare.fallback);
         fallback.check()?;
         let area = self.writer(&stamp)?;
+        area.check_ties(declare.ties_revision)?;
         if !advance(&mut area.fallback_counter, &stamp)? {
             return Ok(Reply::Repeat);
         }
@@ -262,6 +277,8 @@ impl Ledger {
         verification.nearest_safe.map_or(Ok(()), check_exchange)?;
         let area = self.caller(&report.area)?;
         area.check_incarnation(report.incarnation)?;
+        // For a repeat too, since its answer lets the area follow what it has verified.
+        area.check_ties(report.ties_revision)?;
         if !area.owed.remove(report.cycle) {
             return Ok(Reply::Repeat);
         }

@@ -196,6 +196,8 @@ pub struct Stamp {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Declare {
     pub stamp: Stamp,
+    /// The [`crate::AreaView::ties_revision`] that the reading was split under.
+    pub ties_revision: u64,
     pub fallback: Fallback,
 }
 
@@ -236,6 +238,9 @@ pub struct Version {
 pub struct Switch {
     pub tie: String,
     pub feeder: String,
+    /// When it switched, by the meters' clock. Only a drill may leave it out, since its readings
+    /// name their own ties.
+    pub at: Option<Timestamp>,
     /// The tie's revision as the caller last saw it.
     pub revision: u64,
     /// Random. It tells a repeat from the neighbour's switch.
@@ -248,6 +253,8 @@ pub struct Report {
     pub incarnation: u64,
     pub cycle: u64,
     pub schedule_id: ScheduleId,
+    /// The [`crate::AreaView::ties_revision`] that it was verified under.
+    pub ties_revision: u64,
     pub verification: Verification,
 }
 

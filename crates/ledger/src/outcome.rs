@@ -40,7 +40,7 @@ pub enum Rule {
     GateClosed,
     /// The gate must close first.
     GateOpen,
-    /// The summary assumes another feeder for a tie, or the tie has switched since it was read.
+    /// A tie is not in the state that the call assumes.
     Ties,
     /// The cycle has been frozen again. Read the frozen state, and publish for that.
     Refrozen,

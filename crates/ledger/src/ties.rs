@@ -2,13 +2,16 @@
 
 use std::collections::BTreeMap;
 
+use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use summary::FallbackReason;
+use summary::{FallbackReason, PERIOD};
 
 use crate::enrolment::MAX_TIES_PER_AREA;
 use crate::outcome::require;
 use crate::record::Step;
-use crate::{AddTie, EventKind, Ledger, Outcome, Reply, Rule, Standing, Switch, check_name};
+use crate::{
+    AddTie, Cycle, EventKind, Ledger, Outcome, Refusal, Reply, Rule, Standing, Switch, check_name,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Tie {
@@ -19,6 +22,8 @@ pub struct Tie {
     pub revision: u64,
     /// The token of the last switch.
     pub token: u64,
+    /// A meter reading from after this was taken with the present feeder.
+    pub switched_at: Timestamp,
 }
 
 impl Tie {
@@ -61,6 +66,7 @@ impl Ledger {
             neighbour,
             revision: 0,
             token: 0,
+            switched_at: Timestamp::UNIX_EPOCH,
         };
         self.set_tie(id, tie, step)
     }
@@ -87,15 +93,51 @@ impl Ledger {
             "area {} can't feed tie {id}",
             switch.feeder
         );
+        self.check_switch_time(&id, switch.at)?;
         let mut tie = Tie {
             revision,
             token: switch.token,
+            switched_at: switch.at.unwrap_or(tie.switched_at),
             ..tie.clone()
         };
         if tie.feeder != switch.feeder {
             std::mem::swap(&mut tie.feeder, &mut tie.neighbour);
         }
-        self.set_tie(id, tie, step)
+        // The news may come late. A reading from after the switch has the section where it now
+        // is, so that area's fallback stays as it was read.
+        let read_since = [&tie.feeder, &tie.neighbour]
+            .into_iter()
+            .filter(|area| (switch.at).is_some_and(|at| self.areas[*area].fallback.metered_at > at))
+            .map(|area| (area.clone(), self.fallback_exchange(area)))
+            .collect::<Vec<_>>();
+        self.set_tie(id, tie, step)?;
+        for (area, read) in read_since {
+            let moved = self.fallback_exchange(&area);
+            let base = &mut self.area_mut(&area)?.fallback.base;
+            *base = [0, 1].map(|axis| base[axis] + (read[axis] - moved[axis]));
+        }
+        Ok(Reply::Done)
+    }
+
+    fn check_switch_time(&self, id: &str, at: Option<Timestamp>) -> Result<(), Refusal> {
+        let Some(at) = at else {
+            require!(
+                !self.settings.live,
+                Malformed,
+                "a live exchange needs the time of each switch"
+            );
+            return Ok(());
+        };
+        let last = self.ties[id].switched_at;
+        require!(at >= last, Ties, "tie {id} switched later, at {last}");
+        // No reading before it would be declared, so a mistyped year would silence two meters.
+        let is_reached = |cycle: &Cycle| at.duration_since(cycle.start) <= PERIOD;
+        require!(
+            self.cycle.as_ref().is_some_and(is_reached),
+            Malformed,
+            "tie {id} can't have switched at {at}, after the first period of the present cycle"
+        );
+        Ok(())
     }
 
     /// Both summaries go stale in the same step as the tie changes, so no gate sees a mix.
@@ -103,6 +145,7 @@ impl Ledger {
         for name in [&tie.feeder, &tie.neighbour] {
             let area = self.area_mut(name)?;
             area.ties.insert(id.clone());
+            area.ties_revision += 1;
             if area.last_version.is_some() {
                 area.stale = Some(FallbackReason::TieSwitched);
             }

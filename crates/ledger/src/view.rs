@@ -20,6 +20,8 @@ pub struct AreaView {
     pub last_ended: Option<Ended>,
     pub status: AreaStatus,
     pub ties: BTreeMap<String, Tie>,
+    /// Rises whenever one of its ties is added or switched.
+    pub ties_revision: u64,
     /// The cycles whose schedules it owes a result for, newest first.
     pub owed: Vec<u64>,
 }
@@ -111,7 +113,7 @@ impl Ledger {
 
     /// `None` unless the area is enrolled.
     pub fn view(&self, id: &str) -> Option<AreaView> {
-        let owed = self.areas.get(id)?.owed.newest_first();
+        let area = self.areas.get(id)?;
         let ties = self.ties_of(id).map(|(id, tie)| (id.clone(), tie.clone()));
         Some(AreaView {
             revision: self.area_revision(id),
@@ -119,7 +121,8 @@ impl Ledger {
             last_ended: self.last_ended.clone(),
             status: self.status(id),
             ties: ties.collect(),
-            owed: owed.take(OWED_LISTED).collect(),
+            ties_revision: area.ties_revision,
+            owed: area.owed.newest_first().take(OWED_LISTED).collect(),
         })
     }
 

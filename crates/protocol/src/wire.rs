@@ -165,18 +165,18 @@ structs! {
     Terms = Terms { price_per_mwh, supply_voltage_pu, interface_voltage_pu, forecast_error }
     ForecastError = ForecastError { load, solar }
     Fallback = Fallback { base, sections, metered_at }
-    Tie = Tie { feeder, neighbour, revision, token }
+    Tie = Tie { feeder, neighbour, revision, token, switched_at }
     Version = Version {
         number, cycle, ties, terms, digest, bytes, quality, start, periods, error_mva
     }
-    Report = AreaReport { area, incarnation, cycle, schedule_id, verification }
+    Report = AreaReport { area, incarnation, cycle, schedule_id, ties_revision, verification }
     Verification = Verification { verdict, detail, nearest_safe }
     Cycle = Cycle { number, start, periods, opened_at, closed_at, delay_s, bytes_in }
     Ended = Ended { cycle, at, schedule }
     Published = Published { id, payload, scheduler, areas, on_fallback }
     Frozen = Frozen { cycle, refreezes, areas }
     FrozenArea = FrozenArea { basis, fallback, ties, terms }
-    AreaView = AreaView { revision, cycle, last_ended, status, ties, owed }
+    AreaView = AreaView { revision, cycle, last_ended, status, ties, ties_revision, owed }
     AreaStatus = AreaStatus {
         area, operator, standing, incarnation, terms, basis, last_version, fallback, metered_at,
         results_owed, last_report, changed_at
@@ -187,11 +187,11 @@ structs! {
 
     Stamp = Stamp { area, incarnation, counter }
     Start = StartRequest { area, previous, token }
-    Declare = DeclareRequest { stamp, fallback }
+    Declare = DeclareRequest { stamp, ties_revision, fallback }
     Withdraw = WithdrawRequest { stamp, uncertified, cause }
     Upload = SubmitRequest { stamp, submission }
     Submission = Submission { version, cycle, ties, terms, payload }
-    Switch = SwitchRequest { tie, feeder, revision, token }
+    Switch = SwitchRequest { tie, feeder, at, revision, token }
     Delay = DelayRequest { cycle, seconds, cause }
     Close = CloseRequest { cycle }
     Offer = PublishRequest { refreezes, payload }

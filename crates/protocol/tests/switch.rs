@@ -82,7 +82,7 @@ async fn a_repeated_switch_never_undoes_the_neighbours_later_one() {
     }
 
     let client = Client::new(registry.clone(), vec!["replica".into()], None, 1);
-    let refusal = client.switch("a", "t", "a").await.unwrap_err();
+    let refusal = client.switch("a", "t", "a", None).await.unwrap_err();
     assert_eq!(refusal.rule(), Some(Rule::Ties));
     assert_eq!(
         (registry.tie().feeder.as_str(), registry.tie().revision),

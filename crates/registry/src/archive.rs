@@ -18,7 +18,7 @@ use crate::payloads::Payloads;
 
 const FORMAT: Format = Format {
     name: "archive page",
-    version: 1,
+    version: 2,
 };
 
 /// A page of links holds one for each this many bytes that a page of records may take.

@@ -91,7 +91,7 @@ impl World {
         let [caller, feeder] = [(); 2].map(|()| ends[self.random.random_range(0..2)]);
         let client = self.client(Role::Area, caller);
         self.conductor
-            .spawn(async move { _ = client.switch(caller, tie, feeder).await })
+            .spawn(async move { _ = client.switch(caller, tie, feeder, None).await })
     }
 
     /// Starts the spare, adds it and removes `old`, asking again until both are done.

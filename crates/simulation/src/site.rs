@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use area::agent::{Input, Progress, Proof, Setting, Site, Study};
+use area::agent::{Input, Progress, Proof, Rejection, Setting, Site, Study};
 use jiff::Timestamp;
-use ledger::{Fallback, Terms, Verdict, Verification};
+use ledger::{Fallback, Terms, Verdict};
 use summary::{Basis, Delivery, Digest, Facets, PERIOD, Period, Quality, Summary};
 use tokio::sync::{oneshot, watch};
 use tokio::time::sleep;
@@ -135,7 +135,7 @@ impl Site for BoxSite {
         _: &Setting,
         delivery: &Delivery,
         private: Option<Vec<u8>>,
-    ) -> (Verification, Option<()>) {
+    ) -> Result<(), Rejection> {
         if let Basis::Summary { digest, .. } = delivery.part.basis {
             assert_eq!(
                 private,
@@ -144,16 +144,10 @@ impl Site for BoxSite {
             );
         }
         sleep(Duration::from_millis(30)).await;
-        let verification = Verification {
-            verdict: if self.plant().broken {
-                Verdict::Failed
-            } else {
-                Verdict::Passed
-            },
-            detail: String::new(),
-            nearest_safe: None,
-        };
-        (verification, Some(()))
+        match self.plant().broken {
+            true => Err(Rejection::new(Verdict::Failed, "")),
+            false => Ok(()),
+        }
     }
 
     async fn follow(
@@ -168,9 +162,7 @@ impl Site for BoxSite {
         Ok(())
     }
 
-    fn holds_despite_pass(&self, _: u64, _: &Setting, _: &str) {}
-
-    fn note_switch(&self) {}
+    fn raise(&self, _: area::Alarm) {}
 
     fn has_followed(&self, start: Timestamp) -> bool {
         self.plant().settled.contains(&start)

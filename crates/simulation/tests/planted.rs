@@ -114,7 +114,7 @@ fn unchecked_ties_are_caught() {
         let (area, admin) = (world.client(Role::Area, "a1"), world.admin());
         world.call(LIMIT, async move {
             let (submission, session) = (summary_again(&area).await?, area.start("a1").await?);
-            area.switch("a1", "t1", "a2").await?;
+            area.switch("a1", "t1", "a2", None).await?;
             _ = session.submit(submission).await;
             while admin.view("a2").await?.status.basis.version().is_none() {}
             admin.close(2).await?;

@@ -11,11 +11,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use disk::Disk;
+use jiff::Timestamp;
 use ledger::{AreaView, Rule};
 use protocol::{Client, Error, Session};
-use tokio::sync::watch;
+use tokio::sync::{Mutex, watch};
 
-pub use site::{Input, Progress, Proof, Setting, Site, Study};
+pub use site::{Input, Progress, Proof, Rejection, Setting, Site, Study};
 use store::Store;
 
 /// The pause after a call or a write fails for a reason that time may cure.
@@ -32,6 +33,8 @@ struct Agent<'a, S> {
     /// The latest cycle whose predecessor has been verified and followed. Only then is it known
     /// what the stores will hold when it starts.
     settled: watch::Sender<u64>,
+    /// When the last reading that it declared was taken. Locked while it declares another.
+    declared: Mutex<Timestamp>,
 }
 
 /// Runs an area until it must stop, because a twin has taken over or it may not call.
@@ -43,6 +46,7 @@ pub async fn run<S: Site>(
     coarse: bool,
 ) -> Result<Infallible, Error> {
     let session = persist(|| client.start(area)).await?;
+    let view = persist(|| client.view(area)).await?;
     let agent = Agent {
         area,
         client,
@@ -50,12 +54,10 @@ pub async fn run<S: Site>(
         store: Store(disk),
         site,
         coarse,
-        views: watch::Sender::new(persist(|| client.view(area)).await?),
+        declared: Mutex::new(view.status.metered_at),
+        views: watch::Sender::new(view),
         settled: watch::Sender::new(0),
     };
-    if agent.view().ties.values().any(|tie| tie.revision > 0) {
-        site.note_switch();
-    }
     tokio::select! {
         biased;
         stop = agent.watch_registry() => stop,
@@ -78,24 +80,38 @@ impl<S: Site> Agent<'_, S> {
                 return Err(Rule::Incarnation.refuse(cause).into());
             }
             let view = persist(|| self.client.watch(self.area, seen.revision)).await?;
-            if view.ties != seen.ties {
-                self.site.note_switch();
-            }
             self.views.send_replace(view);
         }
     }
 
     async fn declare_fallbacks(&self) -> Result<Infallible, Error> {
         let mut changes = self.site.changes();
-        let mut declared = self.view().status.metered_at;
         loop {
             changes.mark_unchanged();
-            let setting = Setting::of(&self.view());
-            if let Some(fallback) = self.site.fallback(&setting, declared).await {
-                declared = fallback.metered_at;
-                survive(persist(|| self.session.declare(fallback.clone())).await)?;
-            }
+            self.declare_newest().await?;
             changes.changed().await.ok();
+        }
+    }
+
+    /// Returns once the registry has the newest usable meter reading.
+    async fn declare_newest(&self) -> Result<(), Error> {
+        let mut declared = self.declared.lock().await;
+        loop {
+            let setting = Setting::of(&self.view());
+            let Some(fallback) = self.site.fallback(&setting, *declared).await else {
+                return Ok(());
+            };
+            let ties = setting.ties_revision;
+            match persist(|| self.session.declare(ties, fallback.clone())).await {
+                Err(error) if error.rule() == Some(Rule::Ties) => {
+                    let mut views = self.views.subscribe();
+                    views.wait_for(|view| view.ties_revision != ties).await.ok();
+                }
+                outcome => {
+                    *declared = fallback.metered_at;
+                    return survive(outcome).map(drop);
+                }
+            }
         }
     }
 }

@@ -1,6 +1,5 @@
 //! Keeps the registry's copy of the summary true to the newest input.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::future::pending;
 use std::pin::pin;
@@ -25,13 +24,8 @@ const COARSE_AFTER: Duration = Duration::from_millis(100);
 struct Task {
     cycle: u64,
     /// By revision, since a tie that switches and switches back has still made the summary stale.
-    ties: BTreeMap<String, u64>,
+    ties: u64,
     input: Result<Digest, String>,
-}
-
-fn tie_revisions(view: &AreaView) -> BTreeMap<String, u64> {
-    let ties = view.ties.iter();
-    ties.map(|(id, tie)| (id.clone(), tie.revision)).collect()
 }
 
 /// What outlives one task.
@@ -55,7 +49,7 @@ impl<S: Site> Agent<'_, S> {
             let input = self.site.input(&setting).await;
             let task = Task {
                 cycle: view.cycle.number,
-                ties: tie_revisions(&view),
+                ties: view.ties_revision,
                 input: digest(&input),
             };
             self.site.progress(input.files, Progress::Working);
@@ -117,7 +111,7 @@ impl<S: Site> Work<'_, S> {
     async fn outdated(&self) {
         let mut views = self.agent.views.subscribe();
         let moved_on = views.wait_for(|view| {
-            view.cycle.number != self.task.cycle || tie_revisions(view) != self.task.ties
+            view.cycle.number != self.task.cycle || view.ties_revision != self.task.ties
         });
         let changed = async {
             let mut changes = self.agent.site.changes();
@@ -226,6 +220,8 @@ impl<S: Site> Work<'_, S> {
             sleep(RETRY).await;
         }
         drop(proof.private);
+        // If this summary goes stale, the area must not fall back on an exchange from before it.
+        self.agent.declare_newest().await?;
         let mut submission = Submission {
             version: 0,
             cycle,

@@ -1,13 +1,23 @@
 //! Verifies each schedule, reports the result, and follows only after an acknowledged pass.
+//!
+//! A report names the ties that it was verified under, and the registry refuses it if one has
+//! switched since. So a view that was held up costs another verification, and never a wrong result.
 
 use std::convert::Infallible;
 
 use ledger::{Ended, Verdict, Verification};
 use protocol::Error;
 use summary::{Basis, Delivery};
-use tokio::time::sleep;
+use tokio::time::timeout;
 
-use super::{Agent, RETRY, Setting, Site, persist, survive};
+use super::{Agent, RETRY, Rejection, Setting, Site, persist, survive};
+use crate::Alarm;
+
+const PASSED: Verification = Verification {
+    verdict: Verdict::Passed,
+    detail: String::new(),
+    nearest_safe: None,
+};
 
 impl<S: Site> Agent<'_, S> {
     pub(super) async fn report_results(&self) -> Result<Infallible, Error> {
@@ -34,7 +44,7 @@ impl<S: Site> Agent<'_, S> {
             };
             match survive(outcome)? {
                 Some(cycle) => reported.extend(cycle),
-                None => sleep(RETRY).await,
+                None => drop(timeout(RETRY, views.changed()).await),
             }
         }
     }
@@ -59,27 +69,58 @@ impl<S: Site> Agent<'_, S> {
         }
 
         let delivery = self.receive(cycle).await?;
-        let (own, checked) = match delivery.part.basis {
-            Basis::Fallback(_) => self.site.verify(&setting, &delivery, None).await,
-            Basis::Summary { digest, .. } => match self.store.proof(cycle, digest).await {
-                Some(proof) => self.site.verify(&setting, &delivery, Some(proof)).await,
-                None => (unverifiable("its private files are lost"), None),
-            },
+        let outcome = self.verify(&setting, &delivery).await;
+        let own = match &outcome {
+            Ok(_) => PASSED,
+            Err(rejection) => rejection.verification.clone(),
         };
-        let stands = self.report(&delivery, own.clone()).await?;
+        let passed = self.report(&delivery, view.ties_revision, own).await? == Verdict::Passed;
         let expired = self.view().cycle.number > cycle + 1;
-        let checked = checked.filter(|_| stands == Verdict::Passed && !expired);
-        self.follow(cycle, &setting, checked).await?;
-        if stands == Verdict::Passed && own.verdict != Verdict::Passed {
-            let why = &own.detail;
-            tracing::error!(
-                cycle,
-                why,
-                "it holds: the schedule that passed no longer does"
-            );
-            self.site.holds_despite_pass(cycle, &setting, why);
+        match outcome {
+            Ok(checked) => {
+                let checked = (passed && !expired).then_some(checked);
+                self.follow(cycle, &setting, checked).await?;
+            }
+            Err(rejection) => {
+                self.follow(cycle, &setting, None).await?;
+                if passed {
+                    self.raise_alarm(&delivery, rejection);
+                }
+            }
         }
         Ok(Some(cycle))
+    }
+
+    async fn verify(
+        &self,
+        setting: &Setting,
+        delivery: &Delivery,
+    ) -> Result<S::Checked, Rejection> {
+        let private = match delivery.part.basis {
+            Basis::Fallback(_) => None,
+            Basis::Summary { digest, .. } => {
+                let proof = self.store.proof(delivery.header.cycle, digest).await;
+                Some(proof.ok_or_else(|| Rejection::unverifiable("its private files are lost"))?)
+            }
+        };
+        self.site.verify(setting, delivery, private).await
+    }
+
+    fn raise_alarm(&self, delivery: &Delivery, rejection: Rejection) {
+        let (cycle, why) = (delivery.header.cycle, rejection.verification.detail);
+        tracing::error!(
+            cycle,
+            why,
+            "it holds: the schedule that passed no longer does"
+        );
+        let unplaced = Alarm {
+            cycle,
+            period: delivery.header.start,
+            limit: why,
+            shortfall_mw: 0.0,
+        };
+        self.site
+            .raise(rejection.alarm.map_or(unplaced, |alarm| *alarm));
     }
 
     async fn follow(
@@ -94,34 +135,34 @@ impl<S: Site> Agent<'_, S> {
 
     async fn report_expired(&self, cycle: u64) -> Result<(), Error> {
         let delivery = self.receive(cycle).await?;
-        let result = unverifiable("the schedule expired before the area received it");
-        self.report(&delivery, result).await.map(drop)
+        let expired = Rejection::unverifiable("the schedule expired before the area received it");
+        let ties = self.view().ties_revision;
+        self.report(&delivery, ties, expired.verification)
+            .await
+            .map(drop)
     }
 
     async fn receive(&self, cycle: u64) -> Result<Delivery, Error> {
         persist(|| self.client.receive(self.area, cycle)).await
     }
 
-    /// Sends the result saved for this schedule, or else `fresh`. Returns the one that stands.
-    async fn report(&self, delivery: &Delivery, fresh: Verification) -> Result<Verdict, Error> {
+    /// Sends the result saved for this schedule and `ties`, or else `fresh`. Returns the one that stands.
+    async fn report(
+        &self,
+        delivery: &Delivery,
+        ties: u64,
+        fresh: Verification,
+    ) -> Result<Verdict, Error> {
         let (cycle, id) = (delivery.header.cycle, delivery.id());
-        let result = match self.store.result(cycle, id).await {
+        let result = match self.store.result(cycle, id, ties).await {
             Some(saved) => saved,
             None => {
-                self.store.save_result(cycle, id, fresh.clone()).await;
+                self.store.save_result(cycle, id, ties, fresh.clone()).await;
                 fresh
             }
         };
-        let stands = persist(|| self.session.report(cycle, id, result.clone())).await?;
+        let stands = persist(|| self.session.report(cycle, id, ties, result.clone())).await?;
         tracing::info!(cycle, result = %stands.verdict, detail = stands.detail, "reported");
         Ok(stands.verdict)
-    }
-}
-
-fn unverifiable(why: &str) -> Verification {
-    Verification {
-        verdict: Verdict::Unverifiable,
-        detail: why.into(),
-        nearest_safe: None,
     }
 }

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use jiff::Timestamp;
-use ledger::{AreaView, Fallback, Terms, Verification};
+use ledger::{AreaView, Fallback, Terms, Verdict, Verification};
 use summary::{Delivery, Digest};
 use tokio::sync::{oneshot, watch};
 
-use crate::Saved;
+use crate::{Alarm, Saved};
 
 /// What the registry decides about the network to be studied.
 #[derive(Clone, Debug, PartialEq)]
@@ -16,6 +16,10 @@ pub struct Setting {
     pub periods: usize,
     /// The feeding area of each of this area's ties.
     pub feeders: BTreeMap<String, String>,
+    /// Names that state of the ties to the registry.
+    pub ties_revision: u64,
+    /// When the last of them switched.
+    pub switched_at: Option<Timestamp>,
 }
 
 impl Setting {
@@ -26,6 +30,8 @@ impl Setting {
             start: view.cycle.start,
             periods: view.cycle.periods as usize,
             feeders: ties.map(|(id, t)| (id.clone(), t.feeder.clone())).collect(),
+            ties_revision: view.ties_revision,
+            switched_at: view.ties.values().map(|tie| tie.switched_at).max(),
         }
     }
 }
@@ -52,6 +58,32 @@ pub struct Proof {
     pub summary: Vec<u8>,
     /// What [`Site::verify`] will need.
     pub private: Vec<u8>,
+}
+
+/// Why a schedule didn't pass.
+#[derive(Debug)]
+pub struct Rejection {
+    pub verification: Verification,
+    /// Where it falls short, if that is known.
+    pub alarm: Option<Box<Alarm>>,
+}
+
+impl Rejection {
+    pub fn new(verdict: Verdict, detail: impl ToString) -> Self {
+        let verification = Verification {
+            verdict,
+            detail: detail.to_string(),
+            nearest_safe: None,
+        };
+        Self {
+            verification,
+            alarm: None,
+        }
+    }
+
+    pub fn unverifiable(why: impl ToString) -> Self {
+        Self::new(Verdict::Unverifiable, why)
+    }
 }
 
 /// How far the agent has got with an input.
@@ -88,7 +120,7 @@ pub trait Site: Send + Sync {
         setting: &Setting,
         delivery: &Delivery,
         private: Option<Vec<u8>>,
-    ) -> impl Future<Output = (Verification, Option<Self::Checked>)> + Send;
+    ) -> impl Future<Output = Result<Self::Checked, Rejection>> + Send;
 
     /// Follows what was checked or, given `None`, holds the exchange. After an error it is called
     /// again.
@@ -99,16 +131,13 @@ pub trait Site: Send + Sync {
         checked: Option<Self::Checked>,
     ) -> impl Future<Output = Result<(), String>> + Send;
 
-    /// Says that it holds although the registry has a pass, because verifying again gave `why`.
-    fn holds_despite_pass(&self, cycle: u64, setting: &Setting, why: &str);
+    /// Says that it holds although the registry has a pass.
+    fn raise(&self, alarm: Alarm);
 
     /// Whether [`Site::follow`] has already dealt with the cycle that starts then.
     fn has_followed(&self, start: Timestamp) -> bool;
 
-    /// A tie has switched, at some time up to now.
-    fn note_switch(&self);
-
-    /// The metered exchange, if it was read after `since`.
+    /// The metered exchange, if it was read after `since` and under known ties.
     fn fallback(
         &self,
         setting: &Setting,

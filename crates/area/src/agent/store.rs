@@ -17,7 +17,7 @@ const PROOF: Format = Format {
 };
 const RESULT: Format = Format {
     name: "area result",
-    version: 1,
+    version: 2,
 };
 
 pub struct Store(pub Arc<dyn Disk>);
@@ -53,14 +53,17 @@ impl Store {
     }
 
     /// A failure is only logged: the registry remembers what is owed, so no result depends on it.
-    pub async fn save_result(&self, cycle: u64, id: ScheduleId, result: Verification) {
-        if let Err(error) = self.save(RESULT, result_path(cycle, id), result).await {
+    pub async fn save_result(&self, cycle: u64, id: ScheduleId, ties: u64, result: Verification) {
+        let saved = self.save(RESULT, result_path(cycle, id), (ties, result));
+        if let Err(error) = saved.await {
             tracing::warn!(%error, "a result could not be saved");
         }
     }
 
-    pub async fn result(&self, cycle: u64, id: ScheduleId) -> Option<Verification> {
-        self.load(RESULT, result_path(cycle, id)).await
+    /// The saved result, if it was verified under this revision of the ties.
+    pub async fn result(&self, cycle: u64, id: ScheduleId, ties: u64) -> Option<Verification> {
+        let (under, result): (u64, _) = self.load(RESULT, result_path(cycle, id)).await?;
+        (under == ties).then_some(result)
     }
 
     async fn save<T>(&self, format: Format, path: String, value: T) -> io::Result<()>

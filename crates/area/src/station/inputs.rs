@@ -30,8 +30,8 @@ pub struct Inputs {
     pub charges: Charges,
     pub branches: BTreeMap<usize, bool>,
     pub outages: BTreeSet<String>,
-    /// Ties to switch in the registry, each with its new feeder.
-    pub switches: BTreeMap<String, String>,
+    /// Ties to switch in the registry, each with when it switched and its new feeder.
+    pub switches: BTreeMap<String, (Timestamp, String)>,
 }
 
 pub struct Reader {
@@ -100,7 +100,7 @@ impl Reader {
                 self.branch(row)
             })?,
             outages: outages.into_keys().collect(),
-            switches: keyed(files, TIE_SWITCHES, &["tie", "feeder"], |row| {
+            switches: keyed(files, TIE_SWITCHES, &["time", "tie", "feeder"], |row| {
                 self.switch(row)
             })?,
             area,
@@ -129,11 +129,12 @@ impl Reader {
         }
     }
 
-    fn switch(&self, row: Row) -> Result<(String, String)> {
+    fn switch(&self, row: Row) -> Result<(String, (Timestamp, String))> {
         if !self.ties.iter().any(|tie| tie.tie == row.text("tie")) {
             return Err(row.bad_cell("tie", "which is not in this area's config file"));
         }
-        Ok((row.text("tie").into(), row.text("feeder").into()))
+        let switch = (row.time("time")?, row.text("feeder").into());
+        Ok((row.text("tie").into(), switch))
     }
 }
 

@@ -6,9 +6,9 @@
 use jiff::Timestamp;
 use ledger::Fallback;
 
+use super::Station;
 use super::inputs::Inputs;
 use super::plant::{Metered, Plant};
-use super::{Station, lock};
 use crate::agent::Setting;
 
 impl Station {
@@ -21,33 +21,27 @@ impl Station {
         let inputs = self.inbox.snapshot().value.clone()?;
         let reading = match &self.plant {
             Some((_, readings)) => Plant::meter(&*readings.snapshot().value.clone()?),
-            None => self.live_reading(&inputs, setting),
+            None => live_reading(&inputs, setting),
         };
         let Some((time, metered)) = reading.filter(|(time, _)| *time > since) else {
             return Ok(None);
         };
         let setting = Setting {
-            start: setting.start,
             periods: 1,
             feeders: metered.feeders,
+            ..*setting
         };
         let conditions = self.conditions(&inputs, &setting)?;
         let meter = (time, metered.exchange);
         let split = crate::enrolment::split(&inputs.area, &conditions, &self.config.ties, meter);
         split.map(Some).map_err(|error| format!("{error:#}"))
     }
+}
 
-    /// `meter.csv` doesn't say what the ties were, so a reading that may be from before a switch
-    /// is passed over. The last declaration stays right, since the registry moves its sections.
-    fn live_reading(&self, inputs: &Inputs, setting: &Setting) -> Option<(Timestamp, Metered)> {
-        let mut switches = inputs.switches.iter();
-        let mut switched = lock(&self.ties_switched);
-        if switches.any(|(tie, new)| setting.feeders.get(tie).is_some_and(|old| old != new)) {
-            *switched = protocol::clock::now();
-            return None;
-        }
-        let (time, exchange) = inputs.meter.filter(|(time, _)| time >= &switched)?;
-        let feeders = setting.feeders.clone();
-        Some((time, Metered { exchange, feeders }))
-    }
+/// A reading from before the last switch is passed over. The last declaration stays right, since
+/// the registry moves its sections. If there has been a later switch, the registry refuses this one.
+fn live_reading(inputs: &Inputs, setting: &Setting) -> Option<(Timestamp, Metered)> {
+    let (time, exchange) = inputs.meter?;
+    let feeders = setting.feeders.clone();
+    (Some(time) > setting.switched_at).then_some((time, Metered { exchange, feeders }))
 }

@@ -20,15 +20,16 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use disk::RealDisk;
 use inbox::Inbox;
 use jiff::Timestamp;
-use ledger::{Fallback, Verification};
+use ledger::Fallback;
 use summary::{Delivery, Digest, Quality};
 use tokio::sync::{oneshot, watch};
 
-use crate::agent::{Input, Progress, Proof, Setting, Site};
+use crate::agent::{Input, Progress, Proof, Rejection, Setting, Site};
 use crate::turns::{Claim, Urgency};
 use crate::{Alarm, Config, Status};
 use followed::Followed;
 use plant::Plant;
+pub use plant::with_sections;
 use recheck::Following;
 use solver::Solver;
 use study::Case;
@@ -48,13 +49,9 @@ pub struct Station {
     changes: watch::Sender<()>,
     /// The setting that the agent last asked about.
     setting: watch::Sender<Option<Setting>>,
-    /// When this process last learned that a tie had switched.
-    ties_switched: Mutex<Timestamp>,
     last_case: Mutex<Option<Case>>,
     followed: Mutex<Followed>,
     following: Mutex<Option<Arc<Following>>>,
-    /// Where a schedule last failed its verification.
-    last_failure: Mutex<Option<Alarm>>,
     /// The [`grid::Day::digest`] that the schedule being followed was last verified again for.
     rechecked: Mutex<Option<[u8; 32]>>,
 }
@@ -95,10 +92,8 @@ impl Station {
             solver: solver.into(),
             changes: watch::Sender::new(()),
             setting: watch::Sender::new(None),
-            ties_switched: Mutex::new(Timestamp::MIN),
             last_case: Mutex::default(),
             followed: Mutex::new(Followed::load(&state)),
-            last_failure: Mutex::default(),
             rechecked: Mutex::default(),
             state,
         }))
@@ -175,7 +170,7 @@ impl Site for Arc<Station> {
         setting: &Setting,
         delivery: &Delivery,
         private: Option<Vec<u8>>,
-    ) -> (Verification, Option<Passed>) {
+    ) -> Result<Passed, Rejection> {
         let (setting, delivery) = (setting.clone(), delivery.clone());
         self.blocking(move |station| {
             let _turn = station.await_turn(Urgency::Verification);
@@ -199,16 +194,7 @@ impl Site for Arc<Station> {
         acted.await.map_err(|error| format!("{error:#}"))
     }
 
-    fn holds_despite_pass(&self, cycle: u64, setting: &Setting, why: &str) {
-        let alarm = lock(&self.last_failure)
-            .take()
-            .filter(|it| it.cycle == cycle);
-        let alarm = alarm.unwrap_or_else(|| Alarm {
-            cycle,
-            period: setting.start,
-            limit: why.into(),
-            shortfall_mw: 0.0,
-        });
+    fn raise(&self, alarm: Alarm) {
         self.status.send_modify(|status| status.alarm = Some(alarm));
     }
 
@@ -220,10 +206,6 @@ impl Site for Arc<Station> {
             }
             None => lock(&self.followed).has(start),
         }
-    }
-
-    fn note_switch(&self) {
-        *lock(&self.ties_switched) = protocol::clock::now();
     }
 
     async fn fallback(&self, setting: &Setting, since: Timestamp) -> Option<Fallback> {

@@ -69,12 +69,31 @@ impl inbox::Reader for Plant {
     }
 }
 
+/// IDs are hashed because they may hold any character.
+fn file_name(kind: &str, id: &str) -> String {
+    format!("{kind}-{:.16}", Digest::of(id.as_bytes()))
+}
+
+/// What [`crate::Status::files`] is in a drill. It also covers the area's tie sections, whose
+/// readings a neighbour may write at any time. `read` gives a file of the plant's folder.
+pub fn with_sections(
+    area_files: Digest,
+    ties: &[Tie],
+    read: impl Fn(&str) -> Option<Vec<u8>>,
+) -> Digest {
+    let sections = ties
+        .iter()
+        .filter_map(|tie| read(&file_name("tie", &tie.tie)));
+    sections.fold(area_files, |digest, bytes| {
+        Digest::of(&[&digest.0[..], &bytes].concat())
+    })
+}
+
 impl Plant {
-    /// Each tie's file, then the area's own. IDs are hashed because they may hold any character.
+    /// Each tie's file, then the area's own.
     fn files(&self) -> impl Iterator<Item = String> {
-        let file = |kind, id: &str| format!("{kind}-{:.16}", Digest::of(id.as_bytes()));
-        let ties = self.ties.iter().map(move |tie| file("tie", &tie.tie));
-        ties.chain([file("area", &self.area)])
+        let ties = self.ties.iter().map(|tie| file_name("tie", &tie.tie));
+        ties.chain([file_name("area", &self.area)])
     }
 
     /// The stores that each file covers.

@@ -7,7 +7,7 @@ use inbox::Snapshot;
 use summary::Digest;
 
 use super::inputs::Inputs;
-use super::{Station, freshness};
+use super::{Station, freshness, with_sections};
 use crate::agent::{Input, Setting, Study};
 
 /// A day, with what it was made from.
@@ -24,7 +24,8 @@ impl Station {
     /// The input to certify from. It blocks.
     pub(super) fn study(&self, setting: &Setting) -> Input<Case> {
         let snapshot = self.inbox.snapshot();
-        let files = snapshot.value.as_ref().map(|inputs| inputs.files);
+        // Taken first, so that it never names newer readings than the study has.
+        let files = snapshot.value.as_ref().map(|inputs| self.files(inputs));
         let study = || {
             freshness::check_refusals(&snapshot)?;
             let case = self.case(&snapshot, setting)?;
@@ -44,6 +45,15 @@ impl Station {
             files: files.unwrap_or(Digest::of(&[])),
             study: study(),
         }
+    }
+
+    fn files(&self, inputs: &Inputs) -> Digest {
+        let Some((plant, readings)) = &self.plant else {
+            return inputs.files;
+        };
+        let readings = readings.snapshot();
+        let read = |name: &str| Some(readings.files.get(name)?.bytes.to_vec());
+        with_sections(inputs.files, &plant.ties, read)
     }
 
     /// It blocks, unless nothing has changed since the last call.

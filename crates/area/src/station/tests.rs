@@ -38,6 +38,8 @@ fn setting(later: i32) -> Setting {
         start: start() + PERIOD * later,
         periods: 2,
         feeders: Default::default(),
+        ties_revision: 0,
+        switched_at: None,
     }
 }
 
@@ -163,11 +165,11 @@ async fn a_pass_is_followed_archived_and_verified_again() {
     };
     let delivery = delivery(basis, setpoints);
 
-    let (result, passed) = station
-        .verify(&now, &delivery, Some(proof.private.clone()))
-        .await;
-    assert_eq!(result.verdict, Verdict::Passed, "{}", result.detail);
-    station.follow(1, &now, passed).await.unwrap();
+    let passed = station.verify(&now, &delivery, Some(proof.private.clone()));
+    station
+        .follow(1, &now, Some(passed.await.unwrap()))
+        .await
+        .unwrap();
     assert!(
         rig.read("state/outputs/setpoints.csv")
             .contains("12:15:00Z,-2")
@@ -208,12 +210,10 @@ async fn a_pass_is_followed_archived_and_verified_again() {
     assert!((0.99..=1.51).contains(&cloud.shortfall_mw), "{cloud:?}");
     assert_eq!(alarm(1.0), None);
 
-    // Had it stopped between the pass and following it, it would verify afresh, hold, and say so.
+    // Had it stopped between the pass and following it, verifying afresh would give the same alarm.
     rig.put("profiles.csv", &forecast([1.0, 0.25, 1.0, 1.0]));
-    let (result, passed) = station.verify(&now, &delivery, Some(proof.private)).await;
-    station.follow(1, &now, passed).await.unwrap();
-    station.holds_despite_pass(1, &now, &result.detail);
-    assert_eq!(station.status.borrow().alarm, Some(cloud));
+    let outcome = station.verify(&now, &delivery, Some(proof.private)).await;
+    assert_eq!(outcome.err().unwrap().alarm, Some(cloud.into()));
 }
 
 #[tokio::test]
@@ -223,13 +223,14 @@ async fn a_fallback_that_cannot_be_held_gives_the_nearest_safe_exchange() {
         Basis::Fallback(FallbackReason::Missing),
         vec![vec![-5.0, 0.0]; 2],
     );
-    let (result, passed) = rig.station.verify(&setting(0), &fallback, None).await;
+    let outcome = rig.station.verify(&setting(0), &fallback, None).await;
+    let result = outcome.err().unwrap().verification;
     assert_eq!(result.verdict, Verdict::Failed);
     assert!(
         (result.nearest_safe.unwrap()[0] + 2.5).abs() < 0.05,
         "{result:?}"
     );
-    rig.station.follow(1, &setting(0), passed).await.unwrap();
+    rig.station.follow(1, &setting(0), None).await.unwrap();
     assert!(
         rig.read("state/outputs/schedule.json")
             .contains(r#""schedule_id":null"#)
@@ -258,19 +259,4 @@ async fn a_coarse_summary_comes_first_unless_little_is_left_to_prove() {
     };
     assert_eq!(qualities().await, [Quality::Coarse, Quality::Full]);
     assert_eq!(qualities().await, [Quality::Full]);
-}
-
-#[tokio::test]
-async fn a_reading_from_before_a_switch_is_not_declared() {
-    let (rig, now) = (Rig::with_readings(), protocol::clock::now());
-    let declared = async |time: Timestamp| {
-        rig.put("meter.csv", &format!("time,p_mw,q_mvar\n{time},-1.5,0"));
-        let fallback = rig.station.fallback(&setting(0), Timestamp::MIN).await;
-        fallback.map(|it| (it.metered_at, it.base))
-    };
-    let (before, after) = (now - PERIOD, now + PERIOD);
-    assert_eq!(declared(before).await, Some((before, [-1.5, 0.0])));
-    rig.station.note_switch();
-    assert_eq!(declared(before).await, None);
-    assert_eq!(declared(after).await, Some((after, [-1.5, 0.0])));
 }

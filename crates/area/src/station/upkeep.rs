@@ -6,6 +6,7 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
+use jiff::Timestamp;
 use ledger::Rule;
 use protocol::{Client, Error};
 
@@ -63,8 +64,8 @@ impl Station {
             let snapshot = inputs.borrow_and_update().clone();
             if let (Some(file), Ok(value)) = (snapshot.files.get(TIE_SWITCHES), &snapshot.value) {
                 let switched = async {
-                    for (tie, feeder) in &value.switches {
-                        self.switch_tie(client, tie, feeder).await?;
+                    for (tie, (at, feeder)) in &value.switches {
+                        self.switch_tie(client, tie, feeder, *at).await?;
                     }
                     let path = self.config.folder.join(TIE_SWITCHES);
                     if std::fs::read(&path).is_ok_and(|bytes| bytes == *file.bytes) {
@@ -86,12 +87,21 @@ impl Station {
         }
     }
 
-    async fn switch_tie(&self, client: &Client, tie: &str, feeder: &str) -> Result<(), Error> {
+    async fn switch_tie(
+        &self,
+        client: &Client,
+        tie: &str,
+        feeder: &str,
+        at: Timestamp,
+    ) -> Result<(), Error> {
         let ties = client.view(&self.area).await?.ties;
-        if ties.get(tie).is_some_and(|tie| tie.feeder == feeder) {
+        if ties
+            .get(tie)
+            .is_some_and(|tie| tie.feeder == feeder && tie.switched_at >= at)
+        {
             return Ok(());
         }
-        match client.switch(&self.area, tie, feeder).await {
+        match client.switch(&self.area, tie, feeder, Some(at)).await {
             Err(error) if error.rule() == Some(Rule::Ties) => {
                 tracing::warn!(tie, "the neighbour's later switch stands");
                 Ok(())

@@ -6,7 +6,7 @@ use anyhow::Error;
 use certificate::{Evidence, Failure};
 use disk::RealDisk;
 use grid::{Complex, Day, PERIOD};
-use ledger::{Verdict, Verification};
+use ledger::Verdict;
 use summary::Delivery;
 
 use super::followed::Energies;
@@ -15,7 +15,7 @@ use super::plant::Metered;
 use super::recheck::Following;
 use super::{Station, lock};
 use crate::Alarm;
-use crate::agent::Setting;
+use crate::agent::{Rejection, Setting};
 use crate::archive::Private;
 
 /// A schedule that passed.
@@ -28,18 +28,13 @@ pub struct Passed {
     evidence: Option<Evidence>,
 }
 
-fn verification(verdict: Verdict, detail: impl ToString) -> Verification {
-    Verification {
-        verdict,
-        detail: detail.to_string(),
-        nearest_safe: None,
-    }
-}
-
-fn failed(day: &Day, failure: &Failure) -> Verification {
+fn failed(cycle: u64, day: &Day, failure: &Failure) -> Rejection {
     let (time, shortfall) = (day.time(failure.period), failure.shortfall_mw);
     let detail = format!("{failure} (from {time}, {shortfall:.3} MW short)");
-    verification(Verdict::Failed, detail)
+    Rejection {
+        alarm: Some(Alarm::of(cycle, day, failure).into()),
+        ..Rejection::new(Verdict::Failed, detail)
+    }
 }
 
 impl Station {
@@ -49,52 +44,29 @@ impl Station {
         setting: &Setting,
         delivery: Delivery,
         private: Option<Vec<u8>>,
-    ) -> (Verification, Option<Passed>) {
-        match self.pass(setting, delivery, private) {
-            Ok(passed) => (verification(Verdict::Passed, ""), Some(passed)),
-            Err(verification) => (verification, None),
-        }
-    }
-
-    fn pass(
-        &self,
-        setting: &Setting,
-        delivery: Delivery,
-        private: Option<Vec<u8>>,
-    ) -> Result<Passed, Verification> {
-        let unverifiable = |cause: String| verification(Verdict::Unverifiable, cause);
-        let evidence = private.map(|bytes| self.unpack(delivery.header.cycle, &bytes));
-        let evidence = evidence
-            .transpose()
-            .map_err(|e| unverifiable(format!("{e:#}")))?;
+    ) -> Result<Passed, Rejection> {
+        let cycle = delivery.header.cycle;
+        let evidence = private.map(|bytes| self.unpack(cycle, &bytes)).transpose();
+        let evidence = evidence.map_err(|error| Rejection::unverifiable(format!("{error:#}")))?;
         // A file dropped a moment ago is part of the input as it is now.
         self.inbox.scan();
         let snapshot = self.inbox.snapshot();
-        super::freshness::check_refusals(&snapshot).map_err(unverifiable)?;
+        super::freshness::check_refusals(&snapshot).map_err(Rejection::unverifiable)?;
         let setting = Setting {
-            periods: if evidence.is_some() {
-                setting.periods
-            } else {
-                1
-            },
+            periods: evidence.as_ref().map_or(1, |_| setting.periods),
             ..setting.clone()
         };
-        let day = self.case(&snapshot, &setting).map_err(unverifiable)?.day;
+        let case = self.case(&snapshot, &setting);
+        let day = case.map_err(Rejection::unverifiable)?.day;
         let setpoints = &delivery.part.setpoints;
-        let outputs =
-            match &evidence {
-                Some(evidence) => certificate::verify(&day, evidence, setpoints).map_err(
-                    |failure| match evidence.is_intact() {
-                        true => {
-                            let alarm = Alarm::of(delivery.header.cycle, &day, &failure);
-                            *lock(&self.last_failure) = Some(alarm);
-                            failed(&day, &failure)
-                        }
-                        false => unverifiable("its private files are damaged".into()),
-                    },
-                )?,
-                None => vec![hold(&day, [setpoints[0][0], setpoints[0][1]])?],
-            };
+        let outputs = match &evidence {
+            Some(evidence) => match certificate::verify(&day, evidence, setpoints) {
+                Ok(outputs) => outputs,
+                Err(failure) if evidence.is_intact() => return Err(failed(cycle, &day, &failure)),
+                Err(_) => return Err(Rejection::unverifiable("its private files are damaged")),
+            },
+            None => vec![hold(&day, [setpoints[0][0], setpoints[0][1]])?],
+        };
         Ok(Passed {
             delivery,
             day,
@@ -183,8 +155,8 @@ impl Station {
 }
 
 /// The outputs that hold a fallback through the first period.
-fn hold(day: &Day, exchange: [f64; 2]) -> Result<Vec<Complex>, Verification> {
-    let held = summariser::hold(day, exchange).map_err(|e| verification(Verdict::Failed, e))?;
+fn hold(day: &Day, exchange: [f64; 2]) -> Result<Vec<Complex>, Rejection> {
+    let held = summariser::hold(day, exchange).map_err(|e| Rejection::new(Verdict::Failed, e))?;
     if held.exact {
         return Ok(held.outputs);
     }
@@ -192,10 +164,9 @@ fn hold(day: &Day, exchange: [f64; 2]) -> Result<Vec<Complex>, Verification> {
     let detail = format!(
         "period 0 can't hold the fallback: the nearest safe exchange is {p:.3} MW and {q:.3} Mvar"
     );
-    Err(Verification {
-        nearest_safe: Some(held.exchange),
-        ..verification(Verdict::Failed, detail)
-    })
+    let mut rejection = Rejection::new(Verdict::Failed, detail);
+    rejection.verification.nearest_safe = Some(held.exchange);
+    Err(rejection)
 }
 
 /// How far each store moves, given its state `after` the first period.

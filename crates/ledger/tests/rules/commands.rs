@@ -71,12 +71,19 @@ pub fn publish<'a>(
     })
 }
 
-pub fn report(area: &str, incarnation: u64, cycle: u64, verdict: Verdict) -> Command {
+pub fn report(
+    area: &str,
+    incarnation: u64,
+    cycle: u64,
+    ties_revision: u64,
+    verdict: Verdict,
+) -> Command {
     Command::Report(Report {
         area: area.into(),
         incarnation,
         cycle,
         schedule_id: Digest::of(b""),
+        ties_revision,
         verification: Verification {
             verdict,
             detail: String::new(),

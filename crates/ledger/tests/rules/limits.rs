@@ -28,7 +28,7 @@ fn the_state_does_not_grow_with_history() {
             Command::Submit(Submit { stamp, version }),
             Command::Close(Close { cycle }),
             publish(&name, cycle, 0, [("busy", Some(cycle)), ("dead", None)]),
-            report("busy", 1, cycle, Verdict::Passed),
+            report("busy", 1, cycle, 0, Verdict::Passed),
         ];
         for command in commands {
             assert_eq!(apply(&mut ledger, command), Ok(Reply::Done));

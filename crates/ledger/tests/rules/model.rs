@@ -91,7 +91,10 @@ impl Witness {
                 self.end(publish.cycle);
             }
             Command::Skip(skip) => self.end(skip.cycle),
-            Command::Report(_) => {
+            Command::Report(report) => {
+                // Revision 1 is the tie as it was added, fed by `a`.
+                let feeder = usize::from(report.ties_revision == 2);
+                self.expect(feeder == self.feeder, "5: verified under the ties in force");
                 self.expect(self.owed, "5: one result a schedule");
                 self.owed = false;
             }
@@ -152,6 +155,7 @@ impl Pool {
             Command::Switch(Switch {
                 tie: "t".into(),
                 feeder: feeder.into(),
+                at: None,
                 revision,
                 token: revision,
             })
@@ -171,8 +175,10 @@ impl Pool {
             submit(stamp("b", 1, 2), 2, 1, "b"),
             switch(0, "b"),
             switch(1, "a"),
-            report("b", 1, 1, Verdict::Passed),
-            report("b", 1, 1, Verdict::Failed),
+            report("b", 1, 1, 1, Verdict::Passed),
+            report("b", 1, 1, 1, Verdict::Failed),
+            report("b", 1, 1, 2, Verdict::Failed),
+            report("b", 1, 1, 3, Verdict::Passed),
             Command::Skip(Skip {
                 cycle: 1,
                 advance: 1,

@@ -8,6 +8,7 @@ use std::str::FromStr;
 
 use crate::commands::{START, begun, enrol, fallback, publish, report, version};
 use flexgate_ledger::*;
+use jiff::{SignedDuration, Timestamp};
 use summary::{Basis, Digest};
 
 macro_rules! transcripts {
@@ -26,6 +27,7 @@ transcripts! {
     promise_4_one_schedule_a_cycle,
     promise_5_results,
     promise_6_ties,
+    news_of_a_switch,
     late_writes_and_twins,
     refreezing,
     administration
@@ -73,7 +75,16 @@ impl<'a> Words<'a> {
     }
 
     fn fallback(&self) -> Fallback {
-        fallback(self.get("base", 0.0), self.ties())
+        Fallback {
+            metered_at: self.time().unwrap_or(START),
+            ..fallback(self.get("base", 0.0), self.ties())
+        }
+    }
+
+    /// The option `minute`, counted from the first cycle's start.
+    fn time(&self) -> Option<Timestamp> {
+        let after = |_| START + SignedDuration::from_mins(self.get("minute", 0));
+        self.options.get("minute").map(after)
     }
 }
 
@@ -119,6 +130,12 @@ impl Player {
             incarnation: words.get("incarnation", incarnation(area)),
             counter: words.get("write", self.writes),
         };
+        let ties = |area| {
+            words.get(
+                "ties",
+                self.ledger.view(area).map_or(0, |it| it.ties_revision),
+            )
+        };
         match words.plain[..] {
             ["enrol", area] => enrol(area, words.fallback()),
             ["tie", tie, feeder, neighbour] => Command::AddTie(AddTie {
@@ -133,6 +150,7 @@ impl Player {
             }),
             ["declare", area] => Command::Declare(Declare {
                 stamp: stamp(area),
+                ties_revision: ties(area),
                 fallback: words.fallback(),
             }),
             [verb @ ("withdraw" | "give-up"), area] => Command::Withdraw(Withdraw {
@@ -150,13 +168,20 @@ impl Player {
             ["switch", tie, feeder] => Command::Switch(Switch {
                 tie: tie.into(),
                 feeder: feeder.into(),
+                at: words.time(),
                 revision: words.get("revision", self.ledger.tie(tie).unwrap().revision),
                 token: words.get("token", self.writes),
             }),
             ["report", area, verdict] => {
                 let verdicts = [Verdict::Passed, Verdict::Failed, Verdict::Unverifiable];
                 let verdict = verdicts.into_iter().find(|it| it.to_string() == verdict);
-                report(area, stamp(area).incarnation, cycle, verdict.unwrap())
+                report(
+                    area,
+                    stamp(area).incarnation,
+                    cycle,
+                    ties(area),
+                    verdict.unwrap(),
+                )
             }
             ["close"] => Command::Close(Close { cycle }),
             ["publish", name] => {
@@ -177,7 +202,7 @@ impl Player {
             }),
             ["revoke-certificate", serial] => Command::Revoke(Revoke {
                 serial: serial.into(),
-                expires: jiff::Timestamp::MAX,
+                expires: Timestamp::MAX,
                 note: "lost".into(),
                 notice: None,
             }),

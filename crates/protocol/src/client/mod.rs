@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use jiff::Timestamp;
 use ledger::{Close, Frozen, Rule, Switch};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -144,11 +145,17 @@ impl Client {
         self.write(line, offer).await.map(drop)
     }
 
-    /// Records that `feeder` feeds a tie from now on. The caller is `area`, one of its neighbours.
+    /// Records that `feeder` has fed a tie since `at`. The caller is `area`, one of its neighbours.
     ///
     /// It fails with [`Rule::Ties`] if the tie switched the other way meanwhile. Don't try again:
     /// an attempt whose answer was lost may have worked, and the neighbour then switched back.
-    pub async fn switch(&self, area: &str, tie: &str, feeder: &str) -> Result<(), Error> {
+    pub async fn switch(
+        &self,
+        area: &str,
+        tie: &str,
+        feeder: &str,
+        at: Option<Timestamp>,
+    ) -> Result<(), Error> {
         let read = async || {
             let found = self.view(area).await?.ties.remove(tie);
             found.ok_or_else(|| Error::NotFound(format!("area {area} has no tie {tie}")))
@@ -156,6 +163,7 @@ impl Client {
         let switch = Switch {
             tie: tie.to_owned(),
             feeder: feeder.to_owned(),
+            at,
             revision: read().await?.revision,
             token: self.replicas.random(),
         };

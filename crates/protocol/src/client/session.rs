@@ -55,10 +55,14 @@ impl Session {
         self.incarnation
     }
 
-    pub async fn declare(&self, fallback: Fallback) -> Result<(), Error> {
-        let stamp = self.stamp();
-        let done = self.client.call(Declare { stamp, fallback });
-        done.await.map(drop)
+    /// Fails with [`Rule::Ties`] if a tie has switched since the view that gave `ties_revision`.
+    pub async fn declare(&self, ties_revision: u64, fallback: Fallback) -> Result<(), Error> {
+        let declare = Declare {
+            stamp: self.stamp(),
+            ties_revision,
+            fallback,
+        };
+        self.client.call(declare).await.map(drop)
     }
 
     /// Makes the summary stale. `uncertified` says that no new one is coming for the present input.
@@ -88,10 +92,12 @@ impl Session {
     }
 
     /// Returns the result that stands, which is the first ever reported for this schedule.
+    /// After [`Rule::Ties`], verify again under a newer view.
     pub async fn report(
         &self,
         cycle: u64,
         schedule_id: ScheduleId,
+        ties_revision: u64,
         mut verification: Verification,
     ) -> Result<Verification, Error> {
         verification.detail = clip(&verification.detail);
@@ -100,6 +106,7 @@ impl Session {
             incarnation: self.incarnation,
             cycle,
             schedule_id,
+            ties_revision,
             verification,
         };
         let line = json!({"op": "report", "area": self.area, "schedule_id": schedule_id});

@@ -100,7 +100,7 @@ async fn update(
     after: Duration,
 ) -> Result<()> {
     sleep(after).await;
-    area.session.declare(Default::default()).await?;
+    area.session.declare(0, Default::default()).await?;
     area.session.withdraw(false, "its input changed").await?;
     let submission = Submission {
         version: cycle,

@@ -272,6 +272,6 @@ async fn report(area: Area, cycle: u64) -> Result<()> {
         detail: String::new(),
         nearest_safe: None,
     };
-    area.session.report(cycle, delivery.id(), passed).await?;
+    area.session.report(cycle, delivery.id(), 0, passed).await?;
     Ok(())
 }

@@ -102,9 +102,14 @@ impl Sender {
             incarnation: self.session.incarnation(),
             counter,
         };
-        let (client, fallback) = (self.apart.clone(), Default::default());
+        let declare = Declare {
+            stamp,
+            ties_revision: 0,
+            fallback: Default::default(),
+        };
+        let client = self.apart.clone();
         async move {
-            match client.call(Declare { stamp, fallback }).await {
+            match client.call(declare).await {
                 Err(error) if error.rule() == Some(Rule::Overtaken) => Ok(()),
                 outcome => Ok(outcome.map(drop)?),
             }

@@ -17,7 +17,7 @@ use crate::recovery::rule::{Ballot, Position, ReplicaId};
 /// The version covers the layout of the ledger, its entries and its records too.
 pub const FORMAT: Format = Format {
     name: "registry log",
-    version: 2,
+    version: 3,
 };
 
 /// The encoded state machine, and where in the log it stands.

@@ -70,6 +70,7 @@ async fn an_area_writes_only_its_own_records() {
         incarnation: 1,
         cycle: 1,
         schedule_id: schedule.id(),
+        ties_revision: 1,
         verification: found(Verdict::Failed),
     };
     assert!(is_denied(
@@ -83,6 +84,7 @@ async fn an_area_writes_only_its_own_records() {
     assert!(is_denied(
         c.call(Declare {
             stamp: stamp(),
+            ties_revision: 1,
             fallback
         })
         .await
@@ -107,6 +109,7 @@ async fn an_area_writes_only_its_own_records() {
         c.call(Switch {
             tie,
             feeder,
+            at: None,
             revision,
             token
         })
@@ -121,9 +124,12 @@ async fn summaries_and_prices_are_private_and_setpoints_are_not() {
     let schedule = {
         let (a, c) = (exchange.ready("a").await, exchange.ready("c").await);
         let schedule = close_and_publish(&exchange.client("scheduler:1"), 1).await;
-        for (_, session) in [a, c] {
+        for ((_, session), ties) in [(a, 1), (c, 0)] {
             let passed = found(Verdict::Passed);
-            session.report(1, schedule.id(), passed).await.unwrap();
+            session
+                .report(1, schedule.id(), ties, passed)
+                .await
+                .unwrap();
         }
         schedule
     };

@@ -28,7 +28,7 @@ async fn a_schedule_reaches_the_areas_and_the_first_result_stands() {
     assert_eq!(fallback.basis, Basis::Fallback(FallbackReason::OtherCycle));
     assert_eq!(fallback.periods, [[7.0, 1.5]; 2]);
 
-    let report = |id, verdict| session.report(1, id, found(verdict));
+    let report = |id, verdict| session.report(1, id, 1, found(verdict));
     let mixed_up = report(second.id(), Verdict::Passed).await;
     assert_eq!(mixed_up.unwrap_err().rule(), Some(Rule::Schedule));
     for verdict in [Verdict::Failed, Verdict::Passed] {
@@ -113,7 +113,7 @@ async fn a_switch_after_the_gate_reaches_the_schedule_and_the_timeline_says_why(
     let frozen = scheduler.close(1).await.unwrap();
     exchange
         .client("area:b")
-        .switch("b", "t", "b")
+        .switch("b", "t", "b", None)
         .await
         .unwrap();
     let late = session.submit(submission("a", 2)).await;

@@ -1,0 +1,133 @@
+//! However late a live area hears of a tie's switch, its results and fallbacks are right.
+
+mod rig;
+
+use ledger::{AreaView, Declare, Report, Verdict};
+use protocol::calls::Call;
+use rig::{Rig, before_noon};
+
+impl Rig {
+    /// From now on the area hears nothing from its watch, though its other calls go through.
+    fn hold_watch(&self) {
+        self.traffic.send_modify(|traffic| {
+            traffic.holding = true;
+            traffic.answered.clear();
+        });
+    }
+
+    fn release_watch(&self) {
+        self.traffic.send_modify(|traffic| {
+            traffic.holding = false;
+            traffic.held.clear();
+        });
+    }
+
+    async fn await_call(&self, method: &'static str) {
+        self.traffic_once(|it| it.answered.contains(&method)).await;
+    }
+}
+
+#[track_caller]
+fn assert_fallback(view: &AreaView, p_mw: f64) {
+    let found = view.status.fallback[0];
+    assert!((found - p_mw).abs() < 0.01, "{found} MW, not {p_mw}");
+}
+
+#[tokio::test]
+async fn a_view_that_was_held_up_passes_no_schedule_under_an_old_feeder() {
+    let rig = Rig::start().await;
+    rig.hold_watch();
+    rig.publish_fallbacks().await;
+    loop {
+        rig.traffic_once(|it| !it.held.is_empty()).await;
+        if rig.traffic.borrow().held[0].cycle.number == 2 {
+            break;
+        }
+        rig.traffic.send_modify(|it| it.held.clear());
+    }
+
+    // The view that tells of the schedule arrives after the switch, and the next not at all.
+    rig.switch("b", before_noon(5)).await;
+    rig.traffic.send_modify(|it| it.held.clear());
+    rig.await_call(Report::METHOD).await;
+    rig.release_watch();
+
+    // Without the section, it can draw 1.5 MW at most, and the schedule asks for 2.6.
+    let view = rig.view_once(|view| view.owed.is_empty()).await;
+    let result = view.status.last_report.unwrap().verification;
+    assert_eq!(result.verdict, Verdict::Failed);
+    assert!((result.nearest_safe.unwrap()[0] - 1.5).abs() < 0.05);
+}
+
+#[tokio::test]
+async fn a_reading_from_after_an_unheard_switch_is_declared_under_the_new_feeder() {
+    let rig = Rig::start().await;
+    rig.hold_watch();
+    rig.switch("b", before_noon(8)).await;
+    rig.meter(before_noon(7), 0.7);
+    rig.await_call(Declare::METHOD).await;
+    assert_fallback(&rig.view_once(|_| true).await, 0.6);
+    rig.release_watch();
+    let view = rig.view_once(|it| it.status.metered_at == before_noon(7));
+    assert_fallback(&view.await, 0.7);
+}
+
+#[tokio::test]
+async fn a_reading_from_before_a_switch_is_not_declared_after_it() {
+    let rig = Rig::start().await;
+    rig.hold_watch();
+    rig.switch("b", before_noon(8)).await;
+    rig.meter(before_noon(9), 2.9);
+    rig.await_call(Declare::METHOD).await;
+    rig.release_watch();
+    let is_after_switch = |view: &AreaView| {
+        let version = view.status.last_version.as_ref();
+        version.is_some_and(|version| version.ties["t"] == "b")
+    };
+    assert_fallback(&rig.view_once(is_after_switch).await, 0.6);
+}
+
+#[tokio::test]
+async fn a_switch_that_is_reported_after_the_next_reading_moves_its_section_once() {
+    let rig = Rig::start().await;
+    rig.meter(before_noon(7), 0.7);
+    rig.view_once(|it| it.status.metered_at == before_noon(7))
+        .await;
+    rig.put(
+        "ties.csv",
+        format!("time,tie,feeder\n{},t,b", before_noon(8)),
+    );
+    assert_fallback(&rig.view_once(|it| it.ties["t"].feeder == "b").await, 0.7);
+
+    rig.switch("a", before_noon(6)).await;
+    assert_fallback(&rig.view_once(|_| true).await, 2.7);
+}
+
+#[tokio::test]
+async fn a_switch_in_the_future_is_refused_with_its_cause() {
+    let rig = Rig::start().await;
+    rig.put(
+        "ties.csv",
+        "time,tie,feeder\n2072-06-01T11:55:00Z,t,b".into(),
+    );
+    let status = rig.status_once(|it| !it.refused.is_empty()).await;
+    assert!(status.refused["ties.csv"].contains("can't have switched at 2072"));
+    assert_eq!(rig.view_once(|_| true).await.ties["t"].feeder, "a");
+}
+
+#[tokio::test]
+async fn a_summary_is_saved_only_after_the_reading_that_came_before_it() {
+    let rig = Rig::start().await;
+    let first = rig.view_once(|_| true).await.status.last_version;
+    let lag = std::time::Duration::from_secs(1);
+    rig.traffic.send_modify(|it| it.declaration_lag = lag);
+    rig.meter(before_noon(7), 2.9);
+    rig.put(
+        "charge.csv",
+        format!("time,id,mwh\n{},shed,0.1", before_noon(7)),
+    );
+    assert_fallback(
+        &rig.view_once(|it| it.status.last_version != first).await,
+        2.9,
+    );
+}

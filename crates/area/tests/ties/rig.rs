@@ -1,0 +1,290 @@
+//! A live area `a` and a real replica, joined by a line on which answers can be held up.
+//!
+//! The area has a load of 0.5 MW and a battery of 1 MW. Tie `t` has a load of 2 MW behind it, which
+//! `a` feeds at first and `b` can take over.
+
+use std::fs;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use disk::SimulatedDisk;
+use flexgate_area::{Config, Status, Tie, status_path};
+use futures::future::BoxFuture;
+use grid::{AreaFiles, PERIOD};
+use jiff::{SignedDuration, Timestamp};
+use ledger::{AddTie, AreaView, Begin, Declare, Enrol, Fallback, Settings, Standing};
+use protocol::calls::{Call, Form, Message, Watch};
+use protocol::{Caller, Client, Connection, Credentials, Error, Handler, Member, Transport};
+use registry::api::Service;
+use registry::{Lanes, Replica, Surroundings, Tuning};
+use summary::{Costs, Header, Part, Schedule};
+use tempfile::TempDir;
+use tokio::sync::watch;
+
+const NETWORK: &str = "mpc.version = '2'; mpc.baseMVA = 10;
+mpc.bus = [1 3 0 0 0 0 1 1 0 20 1 1.1 0.9; 2 1 0.5 0 0 0 1 1 0 20 1 1.1 0.9;
+  3 1 2 0 0 0 1 1 0 20 1 1.1 0.9];
+mpc.gen = [1 0 0 99 -99 1 10 1 99 -99];
+mpc.branch = [1 2 0.001 0.001 0 9 0 0 0 0 1 -360 360; 2 3 0.001 0.001 0 9 0 0 0 0 1 -360 360];";
+const DEVICES: &str = "id,bus,kind,p_mw,q_mvar,s_mva,e_mwh,soc,efficiency,profile,limit_profile
+shed,2,battery,1,0.5,,2,0.5,,,";
+const ADDRESS: &str = "replica";
+const PERIODS: usize = 2;
+/// Only so that a broken test ends.
+const STUCK: Duration = Duration::from_mins(5);
+
+/// This many minutes before the first cycle starts.
+pub fn before_noon(minutes: i64) -> Timestamp {
+    let noon: Timestamp = "2027-06-01T12:00:00Z".parse().unwrap();
+    noon - SignedDuration::from_mins(minutes)
+}
+
+/// What the area's line does to its watches, and what it has carried.
+#[derive(Default)]
+pub struct Traffic {
+    /// Answers to watches wait on the line.
+    pub holding: bool,
+    /// The view in each such answer.
+    pub held: Vec<AreaView>,
+    /// How long a declaration takes to arrive.
+    pub declaration_lag: Duration,
+    /// The method of each call that has been answered or refused.
+    pub answered: Vec<&'static str>,
+}
+
+struct Line {
+    caller: Caller,
+    service: Arc<OnceLock<Service>>,
+    traffic: watch::Sender<Traffic>,
+}
+
+impl Transport for Line {
+    fn call<'a>(
+        &'a self,
+        _: &'a str,
+        method: &'static str,
+        request: Bytes,
+    ) -> BoxFuture<'a, Result<Bytes, Error>> {
+        Box::pin(async move {
+            if method == Declare::METHOD {
+                let lag = self.traffic.borrow().declaration_lag;
+                tokio::time::sleep(lag).await;
+            }
+            let service = self.service.get().expect("one replica calls no other");
+            let answer = service.handle(&self.caller, method, request).await;
+            if let (Watch::METHOD, Ok(view), true) = (method, &answer, self.is_holding()) {
+                let view = AreaView::decode(view.clone())?;
+                self.traffic.send_modify(|it| it.held.push(view));
+                let mut traffic = self.traffic.subscribe();
+                traffic.wait_for(|it| it.held.is_empty()).await.ok();
+            }
+            self.traffic.send_modify(|it| it.answered.push(method));
+            answer
+        })
+    }
+}
+
+impl Line {
+    fn is_holding(&self) -> bool {
+        self.traffic.borrow().holding
+    }
+}
+
+pub struct Rig {
+    folder: TempDir,
+    service: Arc<OnceLock<Service>>,
+    pub traffic: watch::Sender<Traffic>,
+}
+
+impl Rig {
+    /// Returns once the area has saved a summary, and declared its reading of 2.6 MW.
+    pub async fn start() -> Self {
+        let rig = Self {
+            folder: tempfile::tempdir().unwrap(),
+            service: Arc::default(),
+            traffic: watch::Sender::default(),
+        };
+        rig.start_replica().await;
+        rig.enrol().await;
+        rig.start_area();
+        rig.view_once(|view| {
+            view.status.metered_at == before_noon(10) && view.status.last_version.is_some()
+        })
+        .await;
+        rig
+    }
+
+    fn line(&self, identity: &str, traffic: watch::Sender<Traffic>) -> Arc<Line> {
+        Arc::new(Line {
+            caller: Caller::simulated(identity.parse().unwrap()),
+            service: self.service.clone(),
+            traffic,
+        })
+    }
+
+    fn client_on(line: Arc<Line>) -> Client {
+        let seed = Timestamp::now().as_nanosecond() as u64;
+        Client::new(line, vec![ADDRESS.into()], None, seed)
+    }
+
+    /// Nothing holds its calls up.
+    pub fn client(&self, identity: &str) -> Client {
+        Self::client_on(self.line(identity, watch::Sender::default()))
+    }
+
+    async fn start_replica(&self) {
+        let line = self.line("replica:1", watch::Sender::default());
+        let opened = Replica::open(Surroundings {
+            id: 1,
+            addresses: [(1, ADDRESS.into())].into(),
+            disk: Arc::new(SimulatedDisk::new(1)),
+            lanes: Lanes {
+                control: line.clone(),
+                bulk: line,
+            },
+            revoked: Default::default(),
+            boot: 1,
+            tuning: Tuning::default(),
+        });
+        let (replica, running) = opened.await.unwrap();
+        self.service
+            .get_or_init(|| Service::new(replica, Timestamp::now));
+        tokio::spawn(running);
+    }
+
+    async fn enrol(&self) {
+        let admin = self.client("admin:admin");
+        let address = ADDRESS.into();
+        let members = vec![Member { id: 1, address }];
+        admin.call(Form { members }).await.unwrap();
+        let settings = Settings {
+            periods: PERIODS as u32,
+            ..Settings::default()
+        };
+        let start = before_noon(0);
+        admin.call(Begin { start, settings }).await.unwrap();
+        for area in ["a", "b"] {
+            let enrol = Enrol {
+                area: area.into(),
+                operator: "o".into(),
+                terms: Default::default(),
+                fallback: Fallback::default(),
+            };
+            admin.call(enrol).await.unwrap();
+        }
+        let [tie, feeder, neighbour] = ["t", "a", "b"].map(String::from);
+        let add = AddTie {
+            tie,
+            feeder,
+            neighbour,
+        };
+        admin.call(add).await.unwrap();
+        // On fallback, its setpoint is its meter's reading, so no optimiser is needed.
+        let hold = ledger::SetStanding {
+            area: "a".into(),
+            standing: Standing::Held,
+            note: String::new(),
+        };
+        admin.call(hold).await.unwrap();
+    }
+
+    fn start_area(&self) {
+        let times = (0..4).map(|period| format!("{}\n", before_noon(0) + PERIOD * period));
+        let files = AreaFiles {
+            settings: "id = 'a'\noperator = 'o'\nnetwork = 'network.m'".into(),
+            network: NETWORK.into(),
+            devices: Some(DEVICES.into()),
+            profiles: format!("time\n{}", String::from_iter(times)).into(),
+        };
+        let folder = self.folder.path();
+        files.write(folder).unwrap();
+        self.put(
+            "charge.csv",
+            format!("time,id,mwh\n{},shed,1", before_noon(10)),
+        );
+        self.meter(before_noon(10), 2.6);
+        let unused = Connection {
+            replicas: Vec::new(),
+            identity: Credentials("unused".into()),
+            history: None,
+        };
+        let mut config = Config::new(folder.into(), folder.join("state"), unused);
+        let tie = "t".into();
+        config.ties = vec![Tie { tie, branch: 2 }];
+        let client = Self::client_on(self.line("area:a", self.traffic.clone()));
+        tokio::spawn(async move { flexgate_area::serve("a", &client, &config).await.unwrap() });
+    }
+
+    pub fn put(&self, name: &str, text: String) {
+        let draft = self.folder.path().join("draft");
+        fs::write(&draft, text).unwrap();
+        fs::rename(draft, self.folder.path().join(name)).unwrap();
+    }
+
+    pub fn meter(&self, time: Timestamp, p_mw: f64) {
+        self.put("meter.csv", format!("time,p_mw,q_mvar\n{time},{p_mw},0"));
+    }
+
+    /// `b` tells the registry who has fed the tie since `at`.
+    pub async fn switch(&self, feeder: &str, at: Timestamp) {
+        let b = self.client("area:b");
+        b.switch("b", "t", feeder, Some(at)).await.unwrap();
+    }
+
+    /// Publishes the first cycle's schedule, with every area on its fallback.
+    pub async fn publish_fallbacks(&self) {
+        let scheduler = self.client("scheduler:1");
+        let frozen = scheduler.close(1).await.unwrap();
+        let parts = frozen.areas.iter().map(|(id, area)| Part {
+            area: id.clone(),
+            basis: area.basis,
+            ties: area.ties.clone(),
+            setpoints: vec![area.fallback.to_vec(); PERIODS],
+        });
+        let header = Header {
+            cycle: 1,
+            start: frozen.cycle.start,
+            costs: Costs::default(),
+            congested: Vec::new(),
+        };
+        let schedule = Schedule::new(header, parts.collect());
+        scheduler.publish(&frozen, &schedule).await.unwrap();
+    }
+
+    /// The first of the registry's views of the area that `holds` accepts.
+    pub async fn view_once(&self, holds: impl Fn(&AreaView) -> bool) -> AreaView {
+        let admin = self.client("admin:admin");
+        let mut view = admin.view("a").await.unwrap();
+        while !holds(&view) {
+            view = soon(admin.watch("a", view.revision)).await.unwrap();
+        }
+        view
+    }
+
+    pub async fn traffic_once(&self, holds: impl FnMut(&Traffic) -> bool) {
+        soon(self.traffic.subscribe().wait_for(holds))
+            .await
+            .unwrap();
+    }
+
+    pub async fn status_once(&self, holds: impl Fn(&Status) -> bool) -> Status {
+        let path = status_path(&self.folder.path().join("state"));
+        let read = || serde_json::from_slice(&fs::read(&path).ok()?).ok();
+        soon(async {
+            loop {
+                match read().filter(&holds) {
+                    Some(status) => return status,
+                    None => tokio::time::sleep(Duration::from_millis(10)).await,
+                }
+            }
+        })
+        .await
+    }
+}
+
+async fn soon<T>(future: impl Future<Output = T>) -> T {
+    tokio::time::timeout(STUCK, future)
+        .await
+        .expect("it is stuck")
+}
