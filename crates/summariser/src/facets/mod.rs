@@ -13,6 +13,7 @@ use certificate::polygon::dot;
 use certificate::{Cell, Facet, Sheet, least_use};
 use grid::Complex;
 
+use crate::layout::bearing;
 use charge::{Weights, charge};
 use face::Face;
 use lattice::Lattice;
@@ -105,6 +106,8 @@ fn assign(sheet: &Sheet, shape: &Shape, care: Care) -> Option<Vec<Facet>> {
 
     let faces = lean(sheet, shape, lattice, faces);
     let mut facets: Vec<Facet> = faces.iter().map(|it| it.facet(sheet, lattice)).collect();
+    // Facets that face alike have like coefficients, which pack into fewer bits.
+    facets.sort_by_cached_key(|facet| bearing(facet.normal * Complex::new(1.0, 1.0)));
     lattice::balance(&mut facets);
     Some(facets)
 }

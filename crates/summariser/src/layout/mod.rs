@@ -19,6 +19,7 @@ use tracer::{Goal, LANES};
 
 use lanes::Batches;
 pub use lanes::Kind;
+pub use rings::bearing;
 use rings::sides;
 
 /// A side may sag by this share of the diameter more than its length explains.

@@ -44,7 +44,7 @@ impl Layout {
             let Probe {
                 point, direction, ..
             } = self.probes[lane];
-            (bearing(point - middle + direction * (push * spread)) * 1e15) as i64
+            bearing(point - middle + direction * (push * spread))
         });
     }
 
@@ -130,7 +130,8 @@ pub fn sides(ring: &[usize]) -> impl Iterator<Item = [usize; 2]> {
         .map(|(&tail, &head)| [tail, head])
 }
 
-/// Rises with a vector's angle, from -2 to 2, and is much quicker to work out.
-fn bearing(vector: Complex) -> f64 {
-    (1.0 - vector.re / vector.l1_norm().max(f64::MIN_POSITIVE)).copysign(vector.im)
+/// A key that rises with a vector's angle, and is much quicker to work out.
+pub fn bearing(vector: Complex) -> i64 {
+    let turn = (1.0 - vector.re / vector.l1_norm().max(f64::MIN_POSITIVE)).copysign(vector.im);
+    (turn * 1e15) as i64
 }
