@@ -118,7 +118,7 @@ plain! {
     ListRevocations {}
     Revocations { notices: Vec<String> }
     Watch { area: String, after: u64, wait_ms: u32 }
-    WatchFleet { after: u64, wait_ms: u32, gate_only: bool }
+    WatchFleet { after: u64, wait_ms: u32, gate_only: bool, changed_only: bool }
     ReadFrozen { cycle: u64 }
     Fetch { digests: Vec<Digest> }
     Payloads { payloads: Vec<Bytes> }

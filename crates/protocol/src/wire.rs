@@ -211,7 +211,7 @@ structs! {
     ListRevocations = ListRevocationsRequest {}
     Revocations = Revocations { notices }
     Watch = WatchRequest { area, after, wait_ms }
-    WatchFleet = WatchFleetRequest { after, wait_ms, gate_only }
+    WatchFleet = WatchFleetRequest { after, wait_ms, gate_only, changed_only }
     ReadFrozen = ReadFrozenRequest { cycle }
     Fetch = FetchRequest { digests }
     Payloads = Payloads { payloads }

@@ -12,7 +12,7 @@ use crate::Replica;
 use crate::consensus::{Proposal, Raft, Types};
 use crate::membership::Change;
 use crate::peers::{Request, Response};
-use crate::recovery::rule::ReplicaId;
+use crate::recovery::rule::{Fingerprint, ReplicaId};
 
 /// Long enough to see an election through. After it, the client had better try another replica.
 pub const PATIENCE: Duration = Duration::from_secs(2);
@@ -57,7 +57,8 @@ const NO_LEADER: &str = "no leader is within reach";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Task {
-    Write(Box<ledger::Entry>),
+    /// With the boots under which its payload was stored, if it has one.
+    Write(Box<ledger::Entry>, Option<Fingerprint>),
     /// Confirm the leadership, and say how many entries a read must see.
     Read,
     ChangeMembers(Change),
@@ -66,6 +67,8 @@ pub enum Task {
 #[derive(Serialize, Deserialize)]
 pub enum Done {
     Written(Box<ledger::Outcome>),
+    /// A replica has started since the payload was stored, and its copy may have gone with its disk.
+    StoreAgain,
     MustSee(u64),
     Changed,
 }
@@ -123,7 +126,11 @@ impl Replica {
     pub(crate) async fn lead(&self, task: Task) -> TaskResult {
         let raft = self.running()?;
         match task {
-            Task::Write(entry) => {
+            // A starting replica fetches what the log names, which must then include this entry.
+            Task::Write(_, Some(boots)) if boots != self.peers.fingerprint() => {
+                Ok(Done::StoreAgain)
+            }
+            Task::Write(entry, _) => {
                 let outcome = raft.client_write(Proposal(*entry)).await?.data;
                 let outcome = outcome.ok_or_else(|| Unavailable::in_doubt("no outcome"))?;
                 Ok(Done::Written(Box::new(outcome)))

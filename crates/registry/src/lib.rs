@@ -8,6 +8,7 @@ pub mod api;
 mod archive;
 mod backup;
 mod barrier;
+mod clock;
 mod config;
 mod consensus;
 mod containment;
@@ -21,6 +22,7 @@ mod replica;
 mod server;
 
 pub use backup::{Backup, back_up, copy_state};
+pub use clock::WallClock;
 pub use config::{Config, Peer, Tuning};
 pub use consensus::LOG_FILE;
 pub use leader::Unavailable;

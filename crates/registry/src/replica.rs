@@ -8,15 +8,18 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use disk::Disk;
-use ledger::{Cycle, Ledger, Record, Shelf};
+use ledger::{Command, Cycle, Ledger, Record, Shelf};
 use protocol::Revoked;
 use summary::Digest;
 use tokio::sync::Mutex;
 
 use crate::barrier::{self, Barriers};
+use crate::clock::{Clock, WallClock};
 use crate::consensus::{self, LogStore, Machine, Raft};
 use crate::leader::{Done, Task, Unavailable};
-use crate::payloads::{Destination, LocalPayloads, Missing, Payloads, Purpose, Repair, Upload};
+use crate::payloads::{
+    Destination, LocalPayloads, Missing, Payloads, Purpose, Repair, Stored, Upload,
+};
 use crate::peers::{Lanes, Peers};
 use crate::recovery::rule::ReplicaId;
 use crate::{Tuning, archive};
@@ -28,6 +31,7 @@ pub struct Surroundings {
     pub addresses: BTreeMap<ReplicaId, String>,
     pub disk: Arc<dyn Disk>,
     pub lanes: Lanes,
+    pub clock: WallClock,
     /// The replica keeps this up to date, for the lanes to consult.
     pub revoked: Revoked,
     /// A fresh random number for each start.
@@ -53,6 +57,7 @@ pub struct Shared {
     /// Whether an administrator has told recovery to stop waiting.
     pub(crate) forced: AtomicBool,
     pub(crate) barriers: Barriers,
+    pub(crate) clock: Clock,
     /// Unlike the ledger, it is filled before Raft starts.
     pub(crate) revoked: Revoked,
 }
@@ -111,6 +116,7 @@ impl Replica {
             starting: Mutex::new(()),
             forced: AtomicBool::new(false),
             barriers,
+            clock: Clock::new(world.clock),
             revoked,
         }));
         let own = replica.clone();
@@ -129,6 +135,7 @@ impl Replica {
     async fn run(&self, seed: u64, tuning: &Tuning, barriers: barrier::Queue) -> io::Error {
         let start = async {
             self.recover().await?;
+            self.clock.compare(&self.peers).await;
             let (peers, log, machine) =
                 (self.peers.clone(), self.log.clone(), self.machine.clone());
             consensus::start(self.id, seed, tuning, peers, log, machine).await
@@ -139,6 +146,8 @@ impl Replica {
         };
         let own = self.clone();
         tokio::spawn(async move { own.serve_barriers(barriers).await });
+        let own = self.clone();
+        tokio::spawn(async move { own.clock.keep_comparing(&own.peers).await });
         let own = self.clone();
         tokio::spawn(async move {
             while own.catch_up().await.is_err() {}
@@ -158,15 +167,26 @@ impl Replica {
         self.raft.get().is_some()
     }
 
-    /// Commits an entry, and returns what the ledger made of it.
+    /// Commits a command, and returns what the ledger made of it.
     ///
-    /// The entry's payload, if any, must have been through [`Replica::store_payload`].
+    /// If it may be accepted and has a payload, that must have been `stored`.
     pub(crate) async fn propose(
         &self,
-        entry: ledger::Entry,
+        command: Command,
+        certificate: String,
+        stored: Option<Stored>,
     ) -> Result<ledger::Outcome, Unavailable> {
-        match self.ask_leader(Task::Write(Box::new(entry))).await? {
+        let entry = ledger::Entry {
+            at: self.clock.agreed(),
+            certificate: Some(certificate),
+            command,
+        };
+        let write = Task::Write(Box::new(entry), stored.map(|it| it.boots));
+        match self.ask_leader(write).await? {
             Done::Written(outcome) => Ok(*outcome),
+            Done::StoreAgain => Err(Unavailable::because(
+                "a replica started while the payload was being stored",
+            )),
             _ => Err(Unavailable::in_doubt("the leader did some other task")),
         }
     }
@@ -182,7 +202,7 @@ impl Replica {
         bytes: Bytes,
         purpose: Purpose,
         cycle: &Cycle,
-    ) -> Result<Digest, Unavailable> {
+    ) -> Result<Stored, Unavailable> {
         let membership = self.membership()?;
         let upload = Upload {
             purpose,

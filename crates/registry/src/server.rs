@@ -60,6 +60,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         addresses,
         disk,
         lanes,
+        clock: Box::new(protocol::clock::now),
         revoked,
         boot: rand::random(),
         tuning: config.tuning(),
@@ -68,7 +69,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     if let Some(address) = config.metrics {
         replica.serve_metrics(address).await?;
     }
-    let clients = crate::api::Service::new(replica.clone(), protocol::clock::now);
+    let clients = crate::api::Service::new(replica.clone());
     let front = Arc::new(Front::new(replica.clone(), clients));
     let mut terminate = signal(SignalKind::terminate())?;
     let stop = async {

@@ -3,6 +3,7 @@
 //! Safety needs no lease between schedulers, because the first accepted schedule wins. Being on
 //! standby only saves work.
 
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::future::pending;
 use std::path::PathBuf;
@@ -97,11 +98,12 @@ impl Gate {
     /// A coarse summary is left until the gate, because a full one usually replaces it.
     /// The standby does this too, or taking over would have to fetch the whole fleet first.
     async fn prefetch(&self) -> anyhow::Result<Infallible> {
-        let mut revision = 0;
+        let (mut revision, mut bases) = (0, HashMap::new());
         loop {
-            let overview = self.client.watch_fleet(revision).await?;
-            revision = overview.revision;
-            let full = overview.areas.iter().filter_map(|area| match area.basis {
+            let changes = self.client.watch_changes(revision).await?;
+            revision = changes.revision;
+            bases.extend(changes.areas.into_iter().map(|it| (it.area, it.basis)));
+            let full = bases.values().filter_map(|&basis| match basis {
                 Basis::Summary {
                     digest,
                     quality: Quality::Full,

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use disk::SimulatedDisk;
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use promises::{Probe, Violation};
 use protocol::{Caller, Client, Error, Handler, Health, History, Identity, Role};
 use rand::{Rng, SeedableRng};
@@ -45,6 +45,7 @@ pub(crate) struct Machine {
     pub role: Role,
     pub disk: Arc<SimulatedDisk>,
     backup: SimulatedDisk,
+    skew: Arc<Mutex<SignedDuration>>,
     pub running: Option<Running>,
     /// Whether its disk has been made to fail, so that its process may stop by itself.
     pub doomed: bool,
@@ -95,6 +96,7 @@ impl World {
                 role,
                 disk: Arc::new(SimulatedDisk::new(random.random())),
                 backup: SimulatedDisk::new(random.random()),
+                skew: Arc::default(),
                 running: None,
                 doomed: false,
             };
@@ -201,6 +203,12 @@ impl World {
         }
     }
 
+    /// Sets a replica's time of day this far ahead of the true one.
+    pub fn set_skew(&mut self, name: &str, skew: SignedDuration) {
+        let own = self.machines[name].skew.lock();
+        *own.expect("a simulated task panicked") = skew;
+    }
+
     /// Drops all traffic between one machine and the rest, or lets it pass again.
     pub fn set_cut(&mut self, name: &str, cut: bool) {
         let cuts = &mut self.network.lock().cuts;
@@ -260,6 +268,11 @@ impl World {
             self.step();
         }
         None
+    }
+
+    /// Starts a future outside all the machines.
+    pub fn spawn<T: 'static>(&self, future: impl Future<Output = T> + 'static) -> JoinHandle<T> {
+        self.conductor.spawn(future)
     }
 
     /// Runs a future outside all the machines. `None` if it takes longer than `limit`.
@@ -343,6 +356,7 @@ impl World {
         let socket = self
             .network
             .socket(Caller::simulated(Identity::new(Role::Replica, name)));
+        let (network, skew) = (self.network.clone(), self.machines[name].skew.clone());
         Surroundings {
             id: id.expect("it is a replica"),
             // No config lists the spare, so its address must be learnt from the cluster.
@@ -354,6 +368,10 @@ impl World {
                 control: socket.clone(),
                 bulk: socket,
             },
+            clock: Box::new(move || {
+                let skew = *skew.lock().expect("a simulated task panicked");
+                Timestamp::UNIX_EPOCH + network.lock().now + skew
+            }),
             revoked: Default::default(),
             boot: self.random.random(),
             tuning: self.tuning.clone(),
@@ -364,7 +382,7 @@ impl World {
 async fn serve(world: Surroundings, server: Rc<OnceCell<(Replica, Front<Service>)>>) -> String {
     match Replica::open(world).await {
         Ok((replica, running)) => {
-            let service = Service::new(replica.clone(), || Timestamp::UNIX_EPOCH);
+            let service = Service::new(replica.clone());
             server.get_or_init(|| (replica.clone(), Front::new(replica, service)));
             running.await.to_string()
         }

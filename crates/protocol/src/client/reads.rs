@@ -46,34 +46,42 @@ impl Client {
     /// Waits for any change after this [`Overview::revision`]. Pause between calls: in a storm
     /// there are hundreds of changes a second.
     pub async fn watch_fleet(&self, after: u64) -> Result<Overview, Error> {
-        self.watch_until(after, false, |now| now.revision != after)
-            .await
+        let done = |now: &Overview| now.revision != after;
+        self.watch_until(any_change(after), done).await
+    }
+
+    /// [`Self::watch_fleet`], but it lists only the areas whose own records have changed, or all
+    /// when a gate has opened or closed. Its cost doesn't grow with the fleet.
+    pub async fn watch_changes(&self, after: u64) -> Result<Overview, Error> {
+        let watch = WatchFleet {
+            changed_only: true,
+            ..any_change(after)
+        };
+        self.watch_until(watch, |now| now.revision != after).await
     }
 
     /// Waits until the gate has closed or the cycle has ended, since the overview `seen`.
     pub async fn watch_gate(&self, seen: &Overview) -> Result<Overview, Error> {
         let phase = |at: &Overview| (at.cycle.number, at.cycle.closed_at);
-        self.watch_until(seen.revision, true, |now| phase(now) != phase(seen))
+        let watch = WatchFleet {
+            gate_only: true,
+            ..any_change(seen.revision)
+        };
+        self.watch_until(watch, |now| phase(now) != phase(seen))
             .await
     }
 
     async fn watch_until(
         &self,
-        mut after: u64,
-        gate_only: bool,
+        mut watch: WatchFleet,
         done: impl Fn(&Overview) -> bool,
     ) -> Result<Overview, Error> {
         loop {
-            let watch = WatchFleet {
-                after,
-                wait_ms: WAIT_MS,
-                gate_only,
-            };
-            let overview = self.call(watch).await?;
+            let overview = self.call(watch.clone()).await?;
             if done(&overview) {
                 return Ok(overview);
             }
-            after = overview.revision;
+            watch.after = overview.revision;
         }
     }
 
@@ -162,4 +170,13 @@ impl Client {
 fn intact<T>(matches: bool, value: T) -> Result<T, Error> {
     let wrong = || Error::invalid("the registry's bytes are not the ones asked for");
     matches.then_some(value).ok_or_else(wrong)
+}
+
+fn any_change(after: u64) -> WatchFleet {
+    WatchFleet {
+        after,
+        wait_ms: WAIT_MS,
+        gate_only: false,
+        changed_only: false,
+    }
 }

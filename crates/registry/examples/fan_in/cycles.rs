@@ -122,16 +122,13 @@ async fn watch(area: Area) -> Result<()> {
 async fn prefetch(scheduler: Client) -> Result<()> {
     let (mut revision, mut held) = (0, BTreeSet::new());
     loop {
-        let overview = scheduler.watch_fleet(revision).await?;
-        revision = overview.revision;
-        let current = overview.areas.iter().filter_map(|area| match area.basis {
-            Basis::Summary { digest, .. } => Some(digest),
+        let changes = scheduler.watch_changes(revision).await?;
+        revision = changes.revision;
+        let new = changes.areas.iter().filter_map(|area| match area.basis {
+            Basis::Summary { digest, .. } => held.insert(digest).then_some(digest),
             Basis::Fallback(_) => None,
         });
-        let current = BTreeSet::from_iter(current);
-        let new: Vec<_> = current.difference(&held).copied().collect();
-        scheduler.fetch(&new).await?;
-        held = current;
+        scheduler.fetch(&Vec::from_iter(new)).await?;
         sleep(PREFETCH_PAUSE).await;
     }
 }

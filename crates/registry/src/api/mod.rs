@@ -12,7 +12,6 @@ mod writes;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use jiff::Timestamp;
 use ledger::Command;
 use protocol::calls::{Call, Message, Method};
 use protocol::{Admission, Caller, Error, Handler};
@@ -25,8 +24,6 @@ use schedules::Schedules;
 /// Answers the calls of `registry.proto` at one replica.
 pub struct Service {
     replica: Replica,
-    /// Stamps entries with the time of day.
-    clock: fn() -> Timestamp,
     limits: Limits,
     schedules: Schedules,
     schedulers: Schedulers,
@@ -41,10 +38,9 @@ struct Visit<'a> {
 }
 
 impl Service {
-    pub fn new(replica: Replica, clock: fn() -> Timestamp) -> Self {
+    pub fn new(replica: Replica) -> Self {
         Self {
             replica,
-            clock,
             limits: Limits::default(),
             schedules: Schedules::default(),
             schedulers: Schedulers::default(),

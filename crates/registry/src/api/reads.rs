@@ -32,7 +32,7 @@ impl Visit<'_> {
         });
         Ok(Health {
             schedulers,
-            now: (self.service.clock)(),
+            now: (self.replica.clock.own)(),
             ..self.replica.health()
         })
     }
@@ -62,7 +62,10 @@ impl Visit<'_> {
         let check = |ledger: &Ledger| ledger.cycle().map(drop).ok_or_else(not_begun);
         self.wait(check, topic, call.after, call.wait_ms).await?;
         self.peek(|ledger| {
-            let overview = ledger.overview(|area| self.may_read(ledger, area));
+            // A lower revision means a restored backup, after which anything may differ.
+            let lists_all = !call.changed_only || ledger.revision() < call.after;
+            let is_news = |area: &str| lists_all || ledger.area_revision(area) > call.after;
+            let overview = ledger.overview(|area| is_news(area) && self.may_read(ledger, area));
             overview.ok_or_else(not_begun)
         })
     }

@@ -65,19 +65,20 @@ impl Visit<'_> {
                 .await?)
         };
         let checked = self.replica.check_every_set(schedule.parts());
-        let (payload, ()) = futures::try_join!(stored, checked)?;
+        let (stored, ()) = futures::try_join!(stored, checked)?;
 
         let parts = schedule.parts().iter();
         let publish = Publish {
             cycle,
             refreezes,
             schedule_id,
-            payload,
+            payload: stored.digest,
             scheduler: self.caller.identity.name.clone(),
             versions: parts.map(|p| (p.area.clone(), p.basis.version())).collect(),
         };
         _ = self.service.schedules.slot(schedule_id).set(schedule);
-        self.commit(publish, Command::Publish).await
+        let published = self.propose(Command::Publish(publish), Some(stored));
+        published.await.map(|_| Done {})
     }
 
     pub async fn receive(self, Receive { area, cycle }: Receive) -> Result<Encoded, Error> {

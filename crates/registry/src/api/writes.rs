@@ -1,8 +1,8 @@
 //! The calls that end in a log entry, apart from publishing.
 
 use ledger::{
-    Close, Command, Cycle, Declare, Entry, Frozen, Ledger, Reply, Report, Rule, Start, Submit,
-    Switch, Verification, Version, Withdraw,
+    Close, Command, Cycle, Declare, Frozen, Ledger, Reply, Report, Rule, Start, Submit, Switch,
+    Verification, Version, Withdraw,
 };
 use protocol::calls::{Done, ListReports, Upload};
 use protocol::{Error, Span};
@@ -10,17 +10,13 @@ use summary::{Digest, Summary};
 
 use super::Visit;
 use super::access::allow;
-use crate::payloads::Purpose;
+use crate::payloads::{Purpose, Stored};
 
 impl Visit<'_> {
-    pub async fn propose(self, command: Command) -> Result<Reply, Error> {
+    pub async fn propose(self, command: Command, stored: Option<Stored>) -> Result<Reply, Error> {
         self.screen().await?;
-        let entry = Entry {
-            at: (self.service.clock)(),
-            certificate: Some(self.caller.serial.clone()),
-            command,
-        };
-        let outcome = self.replica.propose(entry).await?;
+        let certificate = self.caller.serial.clone();
+        let outcome = self.replica.propose(command, certificate, stored).await?;
         outcome.map_err(|refusal| match refusal.rule {
             Rule::Revoked => Error::Denied(refusal.detail),
             _ => refusal.into(),
@@ -29,7 +25,7 @@ impl Visit<'_> {
 
     /// For a call that is a command as it stands.
     pub async fn commit<C>(self, call: C, command: fn(C) -> Command) -> Result<Done, Error> {
-        self.propose(command(call)).await.map(|_| Done {})
+        self.propose(command(call), None).await.map(|_| Done {})
     }
 
     pub async fn start(self, start: Start) -> Result<Done, Error> {
@@ -64,16 +60,14 @@ impl Visit<'_> {
         let cycle = self.cycle_from(submission.cycle).await?;
         let may_accept =
             (cycle.number, cycle.start, cycle.closed_at) == (submission.cycle, start, None);
-        let digest = match may_accept {
+        let (digest, stored) = if may_accept {
             // A majority holds the bytes before the log hears of them.
-            true => {
-                (self
-                    .replica
-                    .store_payload(payload, Purpose::Summary, &cycle))
-                .await?
-            }
+            let storing = (self.replica).store_payload(payload, Purpose::Summary, &cycle);
+            let stored = storing.await?;
+            (stored.digest, Some(stored))
+        } else {
             // No gate opens again, so the log will refuse it, or find it a repeat.
-            false => Digest::of(&payload),
+            (Digest::of(&payload), None)
         };
         let version = Version {
             number: submission.version,
@@ -87,8 +81,8 @@ impl Visit<'_> {
             error_mva: errors.fold(0.0, f64::max),
             digest,
         };
-        let submit = Submit { stamp, version };
-        self.commit(submit, Command::Submit).await
+        let submit = Command::Submit(Submit { stamp, version });
+        self.propose(submit, stored).await.map(|_| Done {})
     }
 
     /// The present cycle, provided that it is this one or a later one.
@@ -124,7 +118,7 @@ impl Visit<'_> {
             return Err(Rule::Schedule.refuse(wrong).into());
         }
         let verification = report.verification.clone();
-        if self.propose(Command::Report(report)).await? == Reply::Done {
+        if self.propose(Command::Report(report), None).await? == Reply::Done {
             return Ok(verification);
         }
         let first = ListReports {
@@ -138,7 +132,7 @@ impl Visit<'_> {
 
     pub async fn close(self, close: Close) -> Result<Frozen, Error> {
         let cycle = close.cycle;
-        self.propose(Command::Close(close)).await?;
+        self.propose(Command::Close(close), None).await?;
         // The gate has closed, so no failure from here on may read as "nothing happened".
         let frozen = self.frozen(cycle).await;
         frozen.map_err(|error| Error::Unknown(error.to_string()))

@@ -9,11 +9,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
 use summary::Digest;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{Payloads, Purpose};
 use crate::peers::{Request, Response};
@@ -53,9 +53,15 @@ impl Payloads {
     }
 
     /// The bytes of any payload. It may be an unused upload, so a copy is only repaired, not made.
+    ///
+    /// A gate may be waiting, so if this disk is slow the other replicas are asked as well.
     pub async fn look_up(&self, digest: Digest) -> Result<Bytes, Missing> {
-        self.find(digest, |own| matches!(own, Holding::Damaged))
-            .await
+        let elsewhere = sleep(PATIENCE).then(|()| self.fetch(digest, &Holding::NotYet));
+        tokio::select! {
+            biased;
+            found = self.find(digest, |own| matches!(own, Holding::Damaged)) => found,
+            Ok(bytes) = elsewhere => Ok(bytes),
+        }
     }
 
     pub async fn holding(&self, digest: Digest) -> Holding {

@@ -13,6 +13,7 @@ use std::sync::atomic::AtomicBool;
 pub use fetch::{Holding, Missing};
 pub use local::{LocalPayloads, PAYLOAD_FOLDER, Purpose, Upload, payload_path, read};
 pub use repair::Repair;
+pub use spread::Stored;
 pub use stocktake::Stocktake;
 pub use uploads::Destination;
 

@@ -17,7 +17,7 @@ use tokio::time::timeout;
 
 use super::{Payloads, Purpose, Upload};
 use crate::peers::{Request, Response};
-use crate::recovery::rule::{ReplicaId, is_majority};
+use crate::recovery::rule::{Fingerprint, ReplicaId, is_majority};
 
 /// How many bytes may still be on their way to slow replicas after a majority has them.
 const BACKLOG_BYTES: usize = 16 << 20;
@@ -25,6 +25,14 @@ const BACKLOG_BYTES: usize = 16 << 20;
 const ARRIVING: usize = 4;
 /// How long the chosen replicas have before the others are sent a copy after all.
 const PATIENCE: Duration = Duration::from_millis(200);
+
+/// A payload that a majority has synced.
+#[derive(Clone, Copy)]
+pub struct Stored {
+    pub digest: Digest,
+    /// The starts that were known before any copy was sent.
+    pub boots: Fingerprint,
+}
 
 /// What one replica has under way.
 pub struct Traffic {
@@ -79,7 +87,7 @@ impl Payloads {
         self: &Arc<Self>,
         voters: &[BTreeSet<ReplicaId>],
         upload: Upload,
-    ) -> io::Result<Digest> {
+    ) -> io::Result<Stored> {
         let traffic = &self.traffic;
         let size = upload.bytes.len().min(traffic.spreading_bytes) as u32;
         let is_summary = upload.purpose == Purpose::Summary;
@@ -90,6 +98,7 @@ impl Payloads {
                 is_summary && traffic.arriving.available_permits() == 0,
             ),
         };
+        let boots = self.peers.fingerprint();
         let mut unsent = self.best_last(voters);
         let (mut copies, mut failures) = (FuturesUnordered::new(), Vec::new());
         let (mut hoped_for, mut holders) = (BTreeSet::new(), BTreeSet::new());
@@ -107,7 +116,7 @@ impl Payloads {
                     holders.insert(id);
                     if is_majority(voters, |id| holders.contains(&id)) {
                         traffic.finish_later(copies.count(), size);
-                        return Ok(digest);
+                        return Ok(Stored { digest, boots });
                     }
                 }
                 Ok(Some((id, Err(error), _))) => {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
+use jiff::Timestamp;
 use openraft::raft::{
     SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
@@ -17,7 +18,7 @@ use crate::payloads::{Holding, Upload};
 use crate::recovery::rule::{Answer, Boots, Fingerprint, ReplicaId};
 
 /// The one method that replicas call on each other. Its name carries the messages' version.
-pub const METHOD: &str = "/flexgate.peer.v2.Replica/Call";
+pub const METHOD: &str = "/flexgate.peer.v3.Replica/Call";
 
 #[derive(Serialize, Deserialize)]
 pub struct Envelope {
@@ -44,6 +45,7 @@ pub enum Request {
     Fetch(Digest),
     Check(Vec<Part>),
     IsWhole,
+    Time,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -63,6 +65,7 @@ pub enum Response {
     Payload(Holding),
     Checked(Finding),
     IsWhole(bool),
+    Time(Timestamp),
 }
 
 impl Request {
@@ -76,7 +79,7 @@ impl Request {
 
     pub fn timeout(&self) -> Duration {
         Duration::from_secs(match self {
-            Self::Recover | Self::PreVote(_) | Self::IsWhole => 1,
+            Self::Recover | Self::PreVote(_) | Self::IsWhole | Self::Time => 1,
             Self::Append(_) | Self::HandOver(_) => 2,
             Self::CopyLog | Self::Lead(_) | Self::Fetch(_) => 5,
             // A vote that a slow disk makes late still saves a second election.

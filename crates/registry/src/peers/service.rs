@@ -71,6 +71,7 @@ impl Replica {
             Request::Fetch(digest) => Response::Payload(self.payloads.holding(digest).await),
             Request::Check(parts) => Response::Checked(self.check_sets(parts).await?),
             Request::IsWhole => Response::IsWhole(self.repair.missing() == Some(0)),
+            Request::Time => Response::Time((self.clock.own)()),
         })
     }
 }

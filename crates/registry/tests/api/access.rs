@@ -44,7 +44,7 @@ async fn each_role_may_make_exactly_the_documented_calls() {
         for batch in Method::ALL.chunks(16) {
             futures::future::join_all(batch.iter().map(&check)).await;
         }
-        let replicates = call("/flexgate.peer.v2.Replica/Call").await;
+        let replicates = call("/flexgate.peer.v3.Replica/Call").await;
         assert_eq!(is_denied(replicates), role != Role::Replica);
     }
 }

@@ -212,3 +212,21 @@ async fn ping(service: &impl protocol::Handler, scheduler: &str) -> Vec<String> 
     let health = protocol::Health::decode(reply.await.unwrap());
     health.unwrap().schedulers
 }
+
+#[tokio::test]
+async fn a_watch_for_changes_lists_only_the_areas_that_have_changed() {
+    let exchange = Exchange::new().await;
+    let scheduler = exchange.client("scheduler:1");
+    let changes = async |after| {
+        let overview = scheduler.watch_changes(after).await.unwrap();
+        let areas = overview.areas.into_iter().map(|it| it.area);
+        (overview.revision, Vec::from_iter(areas))
+    };
+    let (revision, areas) = changes(0).await;
+    assert_eq!(areas, ["a", "b", "c"]);
+    exchange.ready("b").await;
+    let (revision, areas) = changes(revision).await;
+    assert_eq!(areas, ["b"]);
+    scheduler.close(1).await.unwrap();
+    assert_eq!(changes(revision).await.1, ["a", "b", "c"]);
+}

@@ -48,12 +48,13 @@ impl Exchange {
                 control: lane.clone(),
                 bulk: lane,
             },
+            clock: Box::new(Timestamp::now),
             revoked: Default::default(),
             boot: 1,
             tuning: Tuning::default(),
         };
         let (replica, running) = Replica::open(world).await.unwrap();
-        let service = Service::new(replica.clone(), Timestamp::now);
+        let service = Service::new(replica.clone());
         let front = Arc::new(Front::new(replica.clone(), service));
         tokio::spawn(running);
         tokio::spawn(async move { protocol::serve(listener, &keys, front).await });
@@ -101,7 +102,7 @@ impl Exchange {
 
     /// Another service on the same replica, to call without sockets.
     pub fn service(&self) -> Service {
-        Service::new(self.replica.clone(), Timestamp::now)
+        Service::new(self.replica.clone())
     }
 
     /// A new certificate each time.

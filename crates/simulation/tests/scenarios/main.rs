@@ -1,7 +1,9 @@
 //! Faults and upkeep played in a set order, each followed by the full check of the promises.
 
+mod clocks;
 mod elections;
 mod payloads;
+mod slow_disks;
 
 use std::time::Duration;
 

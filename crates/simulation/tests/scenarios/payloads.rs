@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use disk::Disk;
 use flexgate_simulation::{Loss, World};
-use ledger::{Close, Frozen};
+use ledger::{Close, Frozen, Stamp};
+use protocol::calls::Upload;
 use protocol::{Client, Error, Role, Submission};
 use registry::{PAYLOAD_FOLDER, payload_path};
 use summary::{Basis, Digest, Header, Part, Schedule, Summary};
@@ -73,6 +74,61 @@ fn two_wiped_replicas_return_from_a_power_cut_with_one_copy_of_a_payload_left() 
     );
     assert_eq!(holders(&world, digest), 5);
     assert_clean(world);
+}
+
+/// The replica that takes the upload stalls between the copies' answers and its proposal.
+#[test]
+fn a_copy_that_is_wiped_before_its_entry_is_proposed_does_not_count() {
+    let mut world = world(27, 5);
+    latest_summary(&mut world);
+    world.kill("a1", Loss::Unsynced);
+    let leader = world.leader().unwrap();
+    let mut names = REPLICAS;
+    names.sort_by_key(|name| **name == leader);
+    let [taker, wiped, kept, full @ ..] = names;
+    for name in full {
+        let used = u64::MAX - world.disk(name).free_bytes().unwrap();
+        world.disk(name).set_capacity(Some(used + 150_000));
+    }
+    let area = world.client(Role::Area, "a1");
+    let prepared = world.call(LONG, async move {
+        area.start("a1").await?;
+        let status = area.view("a1").await?.status;
+        let last = status.last_version.unwrap();
+        let mut summary = Summary::decode(&area.fetch(&[last.digest]).await?[0]).unwrap();
+        summary.periods[0].error_mva += 1.0;
+        let upload = Upload {
+            stamp: Stamp {
+                area: "a1".into(),
+                incarnation: status.incarnation,
+                counter: 1,
+            },
+            submission: Submission {
+                version: last.number + 1,
+                cycle: last.cycle,
+                ties: last.ties,
+                terms: last.terms,
+                payload: summary.encode().into(),
+            },
+        };
+        Ok::<_, Error>((area, upload))
+    });
+    let (area, upload) = prepared.unwrap().unwrap();
+    let digest = Digest::of(&upload.submission.payload);
+    let answer = world.spawn(async move { area.call_at(taker, upload).await });
+    let both = |world: &World| holds(world, wiped, digest) && holds(world, kept, digest);
+    world
+        .run_until(LONG, |world| both(world).then_some(()))
+        .unwrap();
+    world.set_paused(taker, true);
+    world.run_for(Duration::from_millis(20));
+    restart(&mut world, &[wiped], Loss::Wipe);
+    assert!(serves_within(&mut world, wiped, LONG));
+
+    world.set_paused(taker, false);
+    let answer = world.call(LONG, answer).unwrap().unwrap();
+    assert_eq!(holders(&world, digest), 2);
+    assert!(answer.unwrap_err().is_transient());
 }
 
 #[test]

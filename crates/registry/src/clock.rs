@@ -1,0 +1,79 @@
+//! The time with which a replica stamps entries. Schedulers count from those stamps, so no single
+//! wrong clock may decide it, not even this replica's own.
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use jiff::Timestamp;
+use tokio::time::{Instant, sleep};
+
+use crate::peers::{Peers, Request, Response};
+
+const COMPARE_EVERY: Duration = Duration::from_secs(1);
+/// An answer that takes longer says too little about when the other clock was read.
+const SLOWEST_ANSWER: Duration = Duration::from_millis(500);
+
+/// A machine's time of day, which may be wrong and may jump.
+pub type WallClock = Box<dyn Fn() -> Timestamp + Send + Sync>;
+
+/// A time of day that runs on by the monotonic clock, which can't be set.
+#[derive(Clone, Copy)]
+struct Reading(Timestamp, Instant);
+
+impl Reading {
+    fn of(time: Timestamp) -> Self {
+        Self(time, Instant::now())
+    }
+
+    fn now(self) -> Timestamp {
+        self.0.saturating_add(self.1.elapsed()).unwrap_or(self.0)
+    }
+}
+
+pub struct Clock {
+    pub own: WallClock,
+    agreed: Mutex<Reading>,
+}
+
+impl Clock {
+    pub fn new(own: WallClock) -> Self {
+        let agreed = Mutex::new(Reading::of(own()));
+        Self { own, agreed }
+    }
+
+    pub fn agreed(&self) -> Timestamp {
+        self.reading().now()
+    }
+
+    pub async fn keep_comparing(&self, peers: &Peers) {
+        loop {
+            sleep(COMPARE_EVERY).await;
+            self.compare(peers).await;
+        }
+    }
+
+    /// Takes the median of three clocks: its own, and the first two to answer. The time last agreed
+    /// stands in for one that is silent.
+    pub async fn compare(&self, peers: &Peers) {
+        let asked = Instant::now();
+        let ask = async |id| match peers.call(id, Request::Time).await {
+            Ok(Response::Time(time)) if asked.elapsed() < SLOWEST_ANSWER => Some(Reading::of(time)),
+            _ => None,
+        };
+        let calls: FuturesUnordered<_> = peers.others().into_iter().map(ask).collect();
+        let is_alone = calls.is_empty();
+        let answers: Vec<_> = calls.filter_map(std::future::ready).take(2).collect().await;
+        let own = Reading::of((self.own)());
+        let stand_in = if is_alone { own } else { *self.reading() };
+        let other = |index| answers.get(index).copied().unwrap_or(stand_in);
+        let mut times = [own, other(0), other(1)].map(Reading::now);
+        times.sort_unstable();
+        *self.reading() = Reading::of(times[1]);
+    }
+
+    fn reading(&self) -> MutexGuard<'_, Reading> {
+        self.agreed.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

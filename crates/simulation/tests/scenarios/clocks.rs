@@ -1,0 +1,69 @@
+//! One replica's time of day is wrong.
+
+use std::time::Duration;
+
+use flexgate_simulation::{Loss, World};
+use jiff::{SignedDuration, Timestamp};
+use ledger::{Close, Skip};
+
+use crate::{LONG, REPLICAS, restart, serves_within, world};
+
+/// Ends a cycle through one replica, and checks the stamps that schedulers count from.
+fn assert_true_stamps(world: &mut World, name: &'static str) {
+    assert!(serves_within(world, name, LONG));
+    let (admin, before) = (world.admin(), world.now());
+    let ended = world.call(LONG, async move {
+        let cycle = admin.overview().await?.cycle.number;
+        admin.call_at(name, Close { cycle }).await?;
+        let skip = Skip {
+            cycle,
+            advance: 1,
+            cause: String::new(),
+        };
+        admin.call_at(name, skip).await?;
+        admin.overview().await
+    });
+    let overview = ended.unwrap().unwrap();
+    let slack = Duration::from_millis(50);
+    let truth = Timestamp::UNIX_EPOCH + before - slack..Timestamp::UNIX_EPOCH + world.now() + slack;
+    let closed_at = overview.last_ended.unwrap().cycle.closed_at.unwrap();
+    for stamp in [closed_at, overview.cycle.opened_at] {
+        assert!(truth.contains(&stamp), "{stamp} is outside {truth:?}");
+    }
+}
+
+#[test]
+fn one_wrong_clock_moves_no_gate() {
+    for (replicas, hours) in [(3, 24), (3, -24), (5, 24), (5, -24)] {
+        let mut world = world(30, replicas);
+        for name in ["scheduler-1", "scheduler-2"] {
+            world.kill(name, Loss::Unsynced);
+        }
+        let [wrong, right, dead, ..] = REPLICAS;
+        world.set_skew(wrong, SignedDuration::from_hours(hours));
+        assert_true_stamps(&mut world, wrong);
+
+        restart(&mut world, &[wrong], Loss::Unsynced);
+        assert_true_stamps(&mut world, wrong);
+
+        world.kill(dead, Loss::Unsynced);
+        world.run_for(Duration::from_secs(5));
+        assert_true_stamps(&mut world, wrong);
+        assert_true_stamps(&mut world, right);
+    }
+}
+
+#[test]
+fn clocks_that_are_all_set_are_followed() {
+    for replicas in [1, 3] {
+        let (mut world, day) = (world(31, replicas), SignedDuration::from_hours(24));
+        REPLICAS[..replicas as usize]
+            .iter()
+            .for_each(|name| world.set_skew(name, day));
+        world.run_for(Duration::from_secs(2));
+        let admin = world.admin();
+        let frozen = world.call(LONG, async move { admin.close(2).await });
+        let closed_at = frozen.unwrap().unwrap().cycle.closed_at.unwrap();
+        assert!(closed_at > Timestamp::UNIX_EPOCH + day, "{closed_at}");
+    }
+}
