@@ -143,13 +143,13 @@ impl Rig {
                 control: line.clone(),
                 bulk: line,
             },
+            clock: Box::new(Timestamp::now),
             revoked: Default::default(),
             boot: 1,
             tuning: Tuning::default(),
         });
         let (replica, running) = opened.await.unwrap();
-        self.service
-            .get_or_init(|| Service::new(replica, Timestamp::now));
+        self.service.get_or_init(|| Service::new(replica));
         tokio::spawn(running);
     }
 
