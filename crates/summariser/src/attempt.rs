@@ -2,10 +2,13 @@
 
 use certificate::physics::Prover;
 use certificate::polygon::Polygon;
-use certificate::{Facet, Frame, ProvenPeriod, ProvenSheet, Rejected, Sheet, Weights};
+use certificate::{
+    FREE_NUDGE_MVA, Facet, Frame, ProvenPeriod, ProvenSheet, Rejected, Sheet, Weights,
+};
 
 use crate::point::Scribe;
 use crate::sketch::Sketch;
+use crate::thin::{LEAST_WIDTH, Thin};
 use crate::{Error, Run, facets, retreat};
 
 /// The most of the day's energy that one period may need however it is scheduled.
@@ -13,20 +16,27 @@ const MOST_STANDING_USE: f64 = 0.04;
 /// What all periods together may need beyond their own shares.
 const SPARE_USE: f64 = 0.2;
 const STRAINED_PULL: f64 = 0.05;
+/// A sketch that the physics refuses is shrunk by this factor, at most this often.
+const SHRINKING: f32 = 0.7;
+const MOST_SHRINKS: i32 = 11;
 
 /// Hears of each sheet that is proved, with its sketch.
 pub type Learn<'a> = &'a mut dyn FnMut(&Sketch, &Sheet);
 
 /// One thread's attempts, over a run of periods.
 pub struct Attempts<'a> {
+    drafts: Drafts<'a>,
+    thin: Thin<'a>,
+}
+
+/// Proves sketches as they stand, and keeps account of the energy that they need.
+pub struct Drafts<'a> {
     run: &'a Run<'a>,
     /// The share of the day's energy that a unit of each period's `energy_use` takes.
     prices: Vec<f64>,
     prover: Prover<'a>,
-    /// What the last thin period needed.
-    last_nudge_mva: f64,
-    /// The share of the day's energy that thin periods may need between them, even on plan.
-    standing_use: f64,
+    /// The share of the day's energy that each period may need, even on plan.
+    own_use: f64,
     /// The share of the day's energy that its periods may still need beyond their own shares.
     spare_use: f64,
 }
@@ -37,6 +47,8 @@ pub struct Attempt {
     facets: Vec<Facet>,
     /// Within its walls, in MVA².
     pub area: f64,
+    /// That area over its diameter, in MVA.
+    pub width: f64,
     /// Whether its set had no inside of its own.
     pub is_nudged: bool,
     /// The standing use that it needs beyond its own share.
@@ -45,32 +57,37 @@ pub struct Attempt {
 
 /// Why an attempt at a proof failed.
 pub enum Setback {
-    /// The set has no inside. Across the band, its centre's exchange swings by this many MVA.
-    Thin(f64),
+    /// The set has no inside.
+    Thin,
     /// The same, but after the proof had to pull the rings far in. A smaller copy strains it less.
-    Strained(f64),
+    Strained,
     Rejected(Rejected),
 }
 
 impl<'a> Attempts<'a> {
-    pub fn new(run: &'a Run<'a>, frames: &[Frame], standing_use: f64, periods: usize) -> Self {
+    pub fn new(run: &'a Run<'a>, frames: &'a [Frame], standing_use: f64, periods: usize) -> Self {
         // Frames that overrun a store have no prices, and the checker will say so.
         let weights = Weights::new(run.day, &frames.iter().collect::<Vec<_>>());
         let shares = weights.into_iter().flat_map(|weights| weights.shares);
-        Self {
+        let drafts = Drafts {
             run,
             prices: shares.map(|[stock, room]| stock.max(room)).collect(),
             prover: Prover::new(run.checker.model()),
-            last_nudge_mva: 0.0,
-            standing_use,
+            own_use: standing_use / run.day.periods as f64,
             spare_use: SPARE_USE * periods as f64 / run.day.periods as f64,
-        }
+        };
+        let thin = Thin::new(run, frames);
+        Self { drafts, thin }
     }
 
     /// Settles on an attempt, and has the checker bound it.
     pub fn accept(&mut self, attempt: Attempt) -> Result<ProvenPeriod, Error> {
-        self.spare_use -= attempt.spare_use;
-        Ok(self.run.checker.bound(attempt.proven, attempt.facets)?)
+        self.drafts.spare_use -= attempt.spare_use;
+        Ok(self
+            .drafts
+            .run
+            .checker
+            .bound(attempt.proven, attempt.facets)?)
     }
 
     /// Proves a sketch. One that can't be proved is shrunk, and one with no inside is nudged.
@@ -80,49 +97,46 @@ impl<'a> Attempts<'a> {
         traced: &Sketch,
         learn: Learn,
     ) -> Result<Attempt, Error> {
-        let mut setback = match self.attempt(scribe, traced, learn) {
-            Ok(proven) => return Ok(proven),
-            Err(setback) => setback,
-        };
-        if !matches!(setback, Setback::Thin(_)) {
-            for retreat in retreat::shrinking() {
-                self.run.meter.pulse()?;
-                let sketch = traced.retreated(scribe, retreat);
-                match self.attempt(scribe, &sketch, learn) {
-                    Ok(proven) => return Ok(proven),
-                    Err(next) => setback = next,
-                }
-                if let Setback::Thin(_) = setback {
-                    break;
-                }
+        let mut outcome = self.attempt(scribe, traced, learn);
+        for step in 1..=MOST_SHRINKS {
+            if matches!(outcome, Ok(_) | Err(Setback::Thin)) {
+                break;
             }
+            self.drafts.run.meter.pulse()?;
+            let mut shrunk = traced.clone();
+            retreat::draw_in(&mut shrunk, scribe, &traced.centre, SHRINKING.powi(step));
+            outcome = self.attempt(scribe, &shrunk, learn);
         }
-        let swing = match setback {
-            Setback::Thin(swing) | Setback::Strained(swing) => swing,
-            Setback::Rejected(cause) => return Err(cause.into()),
-        };
-        let retreats = retreat::nudging(swing, self.run.checker.most_nudge_mva());
-        // Thin periods come in runs, so start just short of what the last one needed.
-        let least_mva = 0.4 * self.last_nudge_mva;
-        for retreat in retreats.into_iter().filter(|it| it.nudge_mva >= least_mva) {
-            self.run.meter.pulse()?;
-            let sketch = traced.retreated(scribe, retreat);
-            if let Ok(proven) = self.attempt(scribe, &sketch, learn) {
-                self.last_nudge_mva = retreat.nudge_mva;
-                return Ok(Attempt {
-                    is_nudged: true,
-                    ..proven
-                });
+        if let Ok(attempt) = outcome
+            && attempt.width > LEAST_WIDTH * FREE_NUDGE_MVA
+        {
+            return Ok(attempt);
+        }
+        match self.thin.prove(&mut self.drafts, scribe, traced) {
+            // Spending more of the day's energy than planned is better than having no summary.
+            Err(Error::TooRigid { .. }) if self.drafts.spare_use < MOST_STANDING_USE => {
+                self.drafts.spare_use = MOST_STANDING_USE;
+                self.prove(scribe, traced, learn)
             }
+            outcome => outcome,
         }
-        // Spending more of the day's energy than planned is better than having no summary.
-        if self.spare_use < MOST_STANDING_USE {
-            self.spare_use = MOST_STANDING_USE;
-            return self.prove(scribe, traced, learn);
-        }
-        Err(Error::TooRigid {
-            period: scribe.stage.period(),
-        })
+    }
+
+    /// Proves a sketch as it stands.
+    pub fn attempt(
+        &mut self,
+        scribe: &mut Scribe,
+        sketch: &Sketch,
+        learn: Learn,
+    ) -> Result<Attempt, Setback> {
+        self.drafts.attempt(scribe, sketch, learn)
+    }
+}
+
+impl Drafts<'_> {
+    /// The share of the day's energy that a unit of a period's `energy_use` takes.
+    pub fn price(&self, period: usize) -> f64 {
+        *self.prices.get(period).unwrap_or(&1.0)
     }
 
     pub fn attempt(
@@ -136,31 +150,30 @@ impl<'a> Attempts<'a> {
         let proven = proven.map_err(Setback::Rejected)?;
         let sheet = proven.sheet();
         learn(sketch, sheet);
-        let [low, high] = sheet.corners[0].exchange;
-        let swing = (high - low).norm() / 2.0 + sheet.corners[0].error;
         let of_rings = &sheet.corners[..sheet.corners.len() - sheet.poles.len()];
         let mean_pull =
             of_rings.iter().map(|corner| corner.pull).sum::<f64>() / of_rings.len() as f64;
         let setback = || {
             if mean_pull > STRAINED_PULL {
-                Setback::Strained(swing)
+                Setback::Strained
             } else {
-                Setback::Thin(swing)
+                Setback::Thin
             }
         };
         // Each period has its share of the standing use, and a few may draw on the spare.
-        let own_use = self.standing_use / day.periods as f64;
+        let own_use = self.own_use;
         let most_use = (own_use + self.spare_use).min(own_use.max(MOST_STANDING_USE));
         let (facets, least) = facets::choose(sheet, own_use).ok_or_else(setback)?;
-        let least = least * self.prices.get(period).unwrap_or(&1.0);
+        let least = least * self.price(period);
         if least > most_use {
             return Err(setback());
         }
-        let area = Polygon::within(facets.iter().map(|facet| facet.side(1.0))).area();
+        let reach = Polygon::within(facets.iter().map(|facet| facet.side(1.0)));
         Ok(Attempt {
             proven,
             facets,
-            area,
+            area: reach.area(),
+            width: reach.area() / reach.diameter(),
             is_nudged: false,
             spare_use: (least - own_use).max(0.0),
         })

@@ -1,6 +1,6 @@
 //! Finds each period's centre: a dispatch with slack at every limit, at both ends of the band.
 
-use grid::{Complex, Day, Excess, Limit};
+use grid::{Complex, Day, Excess, Limit, Period};
 use tracer::{Goal, Margin, Status, Task};
 
 use crate::Error;
@@ -80,20 +80,10 @@ fn confirm(day: &Day, period: usize, centre: &mut Traced) {
     }
     let (figures, per_slack) = (day.period(period), margin_for(1.0));
     for (end, voltage) in centre.witness.ends.iter().cycle().zip(day.band) {
-        let outputs = end
-            .outputs
-            .iter()
-            .map(|&[p, q]| Complex::new(p.into(), q.into()));
-        let injections = day.injections(&figures, &outputs.collect::<Vec<_>>());
-        let mut voltages = day.flow.cold_start();
-        if day
-            .flow
-            .solve(&injections, voltage, &mut voltages)
-            .is_none()
-        {
+        let Some((_, voltages)) = flow(day, &figures, &end.outputs, voltage) else {
             centre.witness.slack = centre.witness.slack.min(-1.0);
             return;
-        }
+        };
         for Excess { limit, amount } in day.network.excesses(&voltages) {
             let slack = match limit {
                 Limit::Current(_) => -amount / per_slack.current,
@@ -104,4 +94,20 @@ fn confirm(day: &Day, period: usize, centre: &mut Traced) {
             }
         }
     }
+}
+
+/// The exchange in MVA and the voltages of some outputs, if their power flow has a solution.
+pub fn flow(
+    day: &Day,
+    figures: &Period,
+    outputs: &[[f32; 2]],
+    interface_voltage: f64,
+) -> Option<(Complex, Vec<Complex>)> {
+    let outputs = outputs
+        .iter()
+        .map(|&[p, q]| Complex::new(p.into(), q.into()));
+    let injections = day.injections(figures, &outputs.collect::<Vec<_>>());
+    let mut voltages = day.flow.cold_start();
+    let exchange = (day.flow).solve(&injections, interface_voltage, &mut voltages)?;
+    Some((exchange * day.network.base_mva, voltages))
 }

@@ -8,10 +8,14 @@ pub enum Error {
     #[error("no dispatch keeps {limit} in {periods}")]
     Infeasible { periods: String, limit: String },
     #[error(
-        "period {period} has too little flexibility to hold an exchange across the voltage band, \
-         even to within 1% of the largest planned exchange"
+        "{period} has too little flexibility to hold an exchange across the voltage band: it would \
+         miss by {miss_mva:.4} MVA, and may by {most_mva:.4}, with a tolerance of 1% of the largest planned exchange"
     )]
-    TooRigid { period: usize },
+    TooRigid {
+        period: String,
+        miss_mva: f64,
+        most_mva: f64,
+    },
     #[error(transparent)]
     Unproven(#[from] Rejected),
     #[error("the work was cancelled")]
@@ -21,14 +25,28 @@ pub enum Error {
 impl Error {
     /// Names the periods in runs: "periods 72 to 79 (from 2027-06-01T18:00:00Z), period 84 (…)".
     pub(crate) fn infeasible(day: &Day, periods: &[usize], limit: Limit) -> Self {
-        let name = |run: &[usize]| match *run {
-            [first, .., last] => format!("periods {first} to {last} (from {})", day.time(first)),
-            _ => format!("period {} ({})", run[0], day.time(run[0])),
-        };
-        let runs: Vec<String> = periods.chunk_by(|a, b| a + 1 == *b).map(name).collect();
+        let runs: Vec<String> = periods
+            .chunk_by(|a, b| a + 1 == *b)
+            .map(|run| name(day, run))
+            .collect();
         Self::Infeasible {
             periods: runs.join(", "),
             limit: day.network.describe(limit),
         }
+    }
+
+    pub(crate) fn too_rigid(day: &Day, period: usize, miss_mva: f64, most_mva: f64) -> Self {
+        Self::TooRigid {
+            period: name(day, &[period]),
+            miss_mva,
+            most_mva,
+        }
+    }
+}
+
+fn name(day: &Day, run: &[usize]) -> String {
+    match *run {
+        [first, .., last] => format!("periods {first} to {last} (from {})", day.time(first)),
+        _ => format!("period {} ({})", run[0], day.time(run[0])),
     }
 }

@@ -16,6 +16,7 @@ mod coarse;
 mod error;
 mod facets;
 mod hold;
+mod hub;
 mod join;
 mod layout;
 mod outer;
@@ -26,6 +27,7 @@ mod retreat;
 mod reuse;
 mod run;
 mod sketch;
+mod thin;
 mod walk;
 
 use certificate::{Certified, Frame, ProvenPeriod, Spool};

@@ -52,42 +52,31 @@ impl<'a> Scribe<'a> {
         self.stage.ranges(role).encode(outputs, self.steps)
     }
 
-    pub fn point(&mut self, role: Role, traced: &tracer::Witness) -> Point {
-        let [p, q] = traced.exchange;
-        let ends = traced.ends.iter();
-        let ends: Arc<_> = ends.map(|end| self.positions(role, &end.outputs)).collect();
-        Point::new(role, ends, Complex::new(p, q) * self.base_mva)
+    /// The same to the last bit, for where the usual steps would be too wide.
+    pub fn exact_positions(&mut self, role: Role, outputs: &[[f32; 2]]) -> Vec<i16> {
+        (self.stage.ranges(role)).encode(outputs, &vec![1.0; outputs.len()])
     }
 
-    /// Leaves each point only a share of its distance from the centre.
-    pub fn draw_in<'p>(
+    pub fn point(&mut self, role: Role, traced: &tracer::Witness) -> Point {
+        self.written(role, traced, Self::positions)
+    }
+
+    pub fn exact_point(&mut self, role: Role, traced: &tracer::Witness) -> Point {
+        self.written(role, traced, Self::exact_positions)
+    }
+
+    fn written(
         &mut self,
-        points: impl Iterator<Item = &'p mut Point>,
-        centre: &Point,
-        keep: f32,
-    ) {
-        let ranges = self.stage.ranges(centre.witness.role);
-        let central: Vec<_> = centre
-            .witness
-            .ends
-            .iter()
-            .map(|end| ranges.decode(end))
+        role: Role,
+        traced: &tracer::Witness,
+        positions: impl Fn(&mut Self, Role, &[[f32; 2]]) -> Vec<i16>,
+    ) -> Point {
+        let [p, q] = traced.exchange;
+        let ends = traced.ends.iter();
+        let ends: Arc<_> = ends
+            .map(|end| positions(self, role, &end.outputs))
             .collect();
-        for point in points {
-            let Witness { role, ends, .. } = &mut point.witness;
-            let before = *role;
-            let (Role::Share(share) | Role::Pole(share)) = role;
-            *share *= keep;
-            for (end, central) in Arc::make_mut(ends).iter_mut().zip(central.iter().cycle()) {
-                let own = self.stage.ranges(before).decode(end).into_iter();
-                let drawn = own.zip(central).map(|(own, central)| {
-                    let output = central + (own - central) * keep;
-                    [output.re, output.im]
-                });
-                *end = self.positions(*role, &drawn.collect::<Vec<_>>());
-            }
-            point.exchange = centre.exchange + (point.exchange - centre.exchange) * f64::from(keep);
-        }
+        Point::new(role, ends, Complex::new(p, q) * self.base_mva)
     }
 }
 

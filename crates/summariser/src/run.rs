@@ -8,6 +8,9 @@ use crate::point::{self, Point, Scribe};
 use crate::progress::Meter;
 use crate::{Error, Progress, allowances, anchor};
 
+/// A centre with less slack could lose it all when its positions are rounded.
+const ROUNDED_SLACK: f64 = 0.1;
+
 /// A day that is ready for [`Run::coarse`], [`Run::full`], or one and then the other.
 pub struct Run<'a> {
     pub(crate) day: &'a Day,
@@ -50,10 +53,11 @@ impl<'a> Run<'a> {
 
     /// A period's dispatch with slack at every limit.
     pub(crate) fn centre(&self, scribe: &mut Scribe) -> Point {
-        scribe.point(
-            Role::Share(0.0),
-            &self.centres[scribe.stage.period()].witness,
-        )
+        let centre = &self.centres[scribe.stage.period()];
+        match centre.slack() < ROUNDED_SLACK {
+            true => scribe.exact_point(Role::Share(0.0), &centre.witness),
+            false => scribe.point(Role::Share(0.0), &centre.witness),
+        }
     }
 
     /// The plan as a point, where it uses no energy and the network carries it.

@@ -1,24 +1,18 @@
 //! Turns one period's traced points into a draft for the checker.
 
-use std::f64::consts::TAU;
-
 use certificate::Draft;
-use certificate::polygon::{Polygon, cross, dot, nearest_along};
+use certificate::polygon::{Polygon, cross, nearest_along};
 use grid::{Complex, Day};
 
-use crate::point::{Point, Scribe};
-use crate::retreat::Retreat;
+use crate::point::Point;
 use crate::{join, outer};
 
 /// A plan this far within a side, as a share of its length, is in the set without being a witness.
 const WELL_INSIDE: f64 = 0.01;
-/// A ring with this much area for its squared radius needs no nudge, unless it is to shrink.
-const WIDE_SHARE: f64 = 0.3;
 /// Blends along a long edge stray far, which beside the rim costs reach. Further in it matters more
 /// that the sheet is convex, since a facet runs on beyond its own triangle.
 const RIM_LENGTH_PRICE: f64 = 0.04;
 const INNER_LENGTH_PRICE: f64 = 0.006;
-const NUDGE_DIRECTIONS: usize = 12;
 
 /// All the points of one period.
 #[derive(Clone, Debug)]
@@ -72,60 +66,6 @@ impl Sketch {
         let mut is_new = vec![true; self.points.len()];
         let points = self.rings.iter().flatten().copied();
         points.filter(move |&index| std::mem::take(&mut is_new[index]))
-    }
-
-    pub fn retreated(&self, scribe: &mut Scribe, Retreat { keep, nudge_mva }: Retreat) -> Self {
-        let mut sketch = if nudge_mva > 0.0 {
-            self.nudged(nudge_mva, keep)
-        } else {
-            self.clone()
-        };
-        if keep < 1.0 {
-            let points = sketch.points.iter_mut().chain(&mut sketch.poles);
-            scribe.draw_in(points, &self.centre, keep);
-        }
-        sketch
-    }
-
-    /// For a set with no inside: each thin ring's farthest points in even directions, pushed `mva` further.
-    fn nudged(&self, mva: f64, keep: f32) -> Self {
-        let (mut points, mut rings) = (Vec::new(), Vec::new());
-        for ring in &self.rings {
-            let own = || ring.iter().map(|&index| &self.points[index]);
-            let outline = Polygon(own().map(|point| point.exchange).collect());
-            let reach = own()
-                .map(|point| (point.exchange - self.centre.exchange).norm())
-                .fold(0.0, f64::max);
-            let is_wide = keep == 1.0 && outline.area() > WIDE_SHARE * reach * reach;
-            rings.push(
-                (points.len()..)
-                    .take(if is_wide {
-                        ring.len()
-                    } else {
-                        NUDGE_DIRECTIONS
-                    })
-                    .collect(),
-            );
-            if is_wide {
-                points.extend(own().cloned());
-                continue;
-            }
-            for turn in 0..NUDGE_DIRECTIONS {
-                let direction = Complex::cis(TAU * turn as f64 / NUDGE_DIRECTIONS as f64);
-
-                let farthest =
-                    own().max_by(|a, b| dot(direction, a.exchange - b.exchange).total_cmp(&0.0));
-                let mut point = farthest.unwrap_or(&self.centre).clone();
-                point.witness.nudge = [direction.re, direction.im].map(|part| (part * mva) as f32);
-                points.push(point);
-            }
-        }
-        Self {
-            centre: self.centre.clone(),
-            points,
-            rings,
-            poles: self.poles.clone(),
-        }
     }
 
     /// Joins the centre to the first ring and each ring to the next.

@@ -84,7 +84,7 @@ impl Polygon {
             .0
             .iter()
             .flat_map(|one| self.0.iter().map(move |other| one - other));
-        spans.map(Complex::norm).fold(0.0, f64::max)
+        spans.map(|span| span.norm_sqr()).fold(0.0, f64::max).sqrt()
     }
 
     /// The distance from a point to the polygon's boundary.

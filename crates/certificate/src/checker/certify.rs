@@ -111,7 +111,7 @@ impl Checker<'_> {
             facets,
             outer: Facets::from_values(2, proven.outer.concat()),
             error_mva: (error_mva as f32).next_up().into(),
-            tolerance_mva: (proven.nudge_mva > FREE_NUDGE_MVA).then_some(proven.nudge_mva),
+            tolerance_mva: Some(proven.nudge_mva - FREE_NUDGE_MVA).filter(|mva| *mva > 0.0),
         }
     }
 }

@@ -114,14 +114,14 @@ impl<'a> Checker<'a> {
         self.plans[period]
     }
 
-    /// The largest nudge that a summary may declare as its tolerance, in MVA.
+    /// The largest nudge that a summary may have, in MVA: the free one, and the largest tolerance.
     pub fn most_nudge_mva(&self) -> f64 {
         let peak = self
             .plans
             .iter()
             .map(|plan| plan.exchange.norm())
             .fold(0.0, f64::max);
-        FREE_NUDGE_MVA.max(MOST_TOLERANCE * peak)
+        FREE_NUDGE_MVA + MOST_TOLERANCE * peak
     }
 
     /// Whether a period proved earlier holds for this period too.

@@ -95,8 +95,7 @@ impl<'a> Lane<'a> {
 
     /// The part of its period's declared tolerance that its spot uses.
     pub fn tolerance_mva(&self) -> f64 {
-        let nudge = self.nudge.norm();
-        if nudge > FREE_NUDGE_MVA { nudge } else { 0.0 }
+        (self.nudge.norm() - FREE_NUDGE_MVA).max(0.0)
     }
 
     fn stand(&mut self, spot: Spot) {

@@ -125,11 +125,21 @@ fn a_fallback_is_held_exactly_or_answered_with_the_nearest_safe_exchange() {
     );
 }
 
+fn assert_certified(name: &str, periods: usize) {
+    let folder = format!("{}/tests/summaries/{name}", env!("CARGO_MANIFEST_DIR"));
+    let area = Area::read(folder.as_ref()).unwrap();
+    let day = (area.day(&Conditions::new(area.forecast.start, periods))).unwrap();
+    assert_safe(&day, &full(&day).unwrap(), 3);
+}
+
 /// A meshed network whose plan overloads a branch, and on which the search for a centre stalls.
 #[test]
 fn a_feasible_day_is_certified_even_where_no_centre_settles() {
-    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/summaries/stalling");
-    let area = Area::read(folder.as_ref()).unwrap();
-    let day = area.day(&Conditions::new(area.forecast.start, 8)).unwrap();
-    assert_safe(&day, &full(&day).unwrap(), 3);
+    assert_certified("stalling", 8);
+}
+
+/// A cable whose charging current is nearest its rating at the high end of a wide band.
+#[test]
+fn a_centre_keeps_current_limits_at_both_ends_of_the_band() {
+    assert_certified("charging", 35);
 }

@@ -11,4 +11,5 @@ mod judge;
 mod outer;
 mod properties;
 mod small_region;
+mod thin;
 mod updates;

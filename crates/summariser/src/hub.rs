@@ -1,0 +1,108 @@
+//! Finds the hubs that a thin set shrinks towards: dispatches whose exchange hardly swings across
+//! the voltage band, because each end of it has outputs of its own.
+
+use certificate::polygon::length;
+use certificate::{FREE_NUDGE_MVA, Frame, Role};
+use grid::Complex;
+use tracer::{Goal, LANES, Status, Task};
+
+use crate::across::{Across, Traced};
+use crate::centres::{flow, margin_for};
+use crate::point::{Point, Scribe};
+use crate::{Error, Run};
+
+/// A swing that is not worth a search for a smaller one, in MVA.
+const SLIGHT_SWING: f64 = FREE_NUDGE_MVA / 8.0;
+/// The slack that a hub keeps, unless that is over half of the centre's.
+const SLACK: f64 = 0.01;
+/// The share of the day's energy that each hub would take if every period used it. The last one is
+/// only for a period that would otherwise be too rigid, or nearly.
+const STANDING_USES: [f64; LEVELS] = [0.0, 0.2, 0.7];
+const LEVELS: usize = 3;
+const NEARLY: f64 = 0.9;
+
+pub struct Hub {
+    pub point: Point,
+    /// Half of what its exchange changes by across the band, in MVA.
+    pub swing: Complex,
+}
+
+pub struct Hubs<'a> {
+    run: &'a Run<'a>,
+    frames: &'a [Frame],
+    /// Thin periods come in runs, so the lanes take several at once: the first, and their hubs.
+    batch: (usize, Vec<Traced>),
+}
+
+impl<'a> Hubs<'a> {
+    pub fn new(run: &'a Run<'a>, frames: &'a [Frame]) -> Self {
+        let batch = (0, Vec::new());
+        Self { run, frames, batch }
+    }
+
+    /// A period's centre, then each hub that swings less than those before it. `price` gives
+    /// the share of the day's energy that a unit of a period's `energy_use` takes.
+    pub fn find(
+        &mut self,
+        scribe: &mut Scribe,
+        price: impl Fn(usize) -> f64,
+    ) -> Result<Vec<Hub>, Error> {
+        let period = scribe.stage.period();
+        let role = |item: usize| {
+            let share = STANDING_USES[item % LEVELS] / self.run.day.periods as f64;
+            Role::Share((share / price(item / LEVELS).max(f64::EPSILON)).min(1.0) as f32)
+        };
+        let mut hubs = vec![self.hub(scribe, Role::Share(0.0), &self.run.centres[period])];
+        for item in LEVELS * period..LEVELS * (period + 1) {
+            let least = length(hubs[hubs.len() - 1].swing);
+            let enough = match item % LEVELS == LEVELS - 1 {
+                true => NEARLY * self.run.checker.most_nudge_mva(),
+                false => SLIGHT_SWING,
+            };
+            if least < enough {
+                break;
+            }
+            if !(self.batch.0..self.batch.0 + self.batch.1.len()).contains(&item) {
+                self.batch = (item, self.trace(item, role)?);
+            }
+            let traced = &self.batch.1[item - self.batch.0];
+            let hub = self.hub(scribe, role(item), traced);
+            if traced.witness.status != Status::Infeasible && length(hub.swing) < least {
+                hubs.push(hub);
+            }
+        }
+        Ok(hubs)
+    }
+
+    /// Both ends aim at the centre's exchange, and then at what the other could reach.
+    fn trace(&self, first: usize, role: impl Fn(usize) -> Role) -> Result<Vec<Traced>, Error> {
+        let Run { day, centres, .. } = self.run;
+        let items: Vec<usize> = (first..LEVELS * day.periods).take(LANES).collect();
+        let powers = |&item: &usize| {
+            let period = item / LEVELS;
+            self.frames[period].powers(day, &day.period(period), role(item))
+        };
+        let powers: Vec<_> = items.iter().map(powers).collect();
+        Across::new(&self.run.model, &self.run.meter).trace(&items, |item| {
+            let centre = &centres[item / LEVELS];
+            Task {
+                store_power: &powers[item - first],
+                margin: margin_for(SLACK.min(centre.slack() / 2.0)),
+                ..Task::new(item / LEVELS, Goal::Nearest(centre.witness.exchange))
+            }
+        })
+    }
+
+    fn hub(&self, scribe: &mut Scribe, role: Role, Traced { witness, .. }: &Traced) -> Hub {
+        let day = self.run.day;
+        let [low, high] = [0, 1].map(|end| {
+            let outputs = &witness.ends[end % witness.ends.len()].outputs;
+            flow(day, scribe.stage.figures(), outputs, day.band[end])
+                .map_or(f64::NAN.into(), |(exchange, _)| exchange)
+        });
+        Hub {
+            point: scribe.exact_point(role, witness),
+            swing: (high - low) / 2.0,
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Proves a period whose set has no inside, by an imaginary device at the interface.
+//!
+//! That *nudge* must cover what the exchange swings across the band, and what blends sag. Shrinking
+//! the set cures the sag, so only a swing calls for more than the free nudge, and for a tolerance.
+
+use certificate::polygon::length;
+use certificate::{FREE_NUDGE_MVA, Frame};
+use grid::Complex;
+
+use crate::attempt::{Attempt, Drafts, Setback};
+use crate::hub::{Hub, Hubs};
+use crate::point::Scribe;
+use crate::sketch::Sketch;
+use crate::{Error, Run, retreat};
+
+/// A set must be this wide on average, as a share of what its nudge has to spare. A narrower one has
+/// lost most of its length too, and is hard on a solver.
+pub const LEAST_WIDTH: f64 = 0.4;
+/// Each rung keeps this share of the one above, but the last is the hub alone.
+const RUNG: f32 = 0.75;
+const LAST_RUNG: i32 = 20;
+/// Once a tolerance is needed, it starts at this many times the swing, which leaves the set some length.
+const ROOM_FOR_SWING: f64 = 3.0;
+/// It then doubles rather than go below this rung.
+const TOLERANT_RUNG: i32 = 6;
+/// Keeps a nudge within its limit when it is rounded.
+const ROUNDED: f64 = 0.999;
+
+pub struct Thin<'a> {
+    run: &'a Run<'a>,
+    hubs: Hubs<'a>,
+    /// Where the last thin period ended.
+    rung: i32,
+}
+
+impl<'a> Thin<'a> {
+    pub fn new(run: &'a Run<'a>, frames: &'a [Frame]) -> Self {
+        let hubs = Hubs::new(run, frames);
+        Self { run, hubs, rung: 0 }
+    }
+
+    pub fn prove(
+        &mut self,
+        drafts: &mut Drafts,
+        scribe: &mut Scribe,
+        traced: &Sketch,
+    ) -> Result<Attempt, Error> {
+        let hubs = self.hubs.find(scribe, |period| drafts.price(period))?;
+        let steadiest = &hubs[hubs.len() - 1];
+        let swing = length(steadiest.swing);
+        let most = ROUNDED * self.run.checker.most_nudge_mva();
+        let mut nudge = ROUNDED * FREE_NUDGE_MVA;
+        loop {
+            // Later hubs need more energy, so one that leaves most of the room will do.
+            let is_enough = |hub: &&Hub| nudge - length(hub.swing) > 0.6 * (nudge - swing);
+            let hub = hubs.iter().find(is_enough).unwrap_or(steadiest);
+            let lowest = match nudge < FREE_NUDGE_MVA || nudge >= most {
+                // The traced rings may hold the exchange better than any hub, by using more energy.
+                _ if nudge <= swing => 0,
+                true => LAST_RUNG,
+                false => TOLERANT_RUNG,
+            };
+            let on_rung = |rung| {
+                self.run.meter.pulse()?;
+                let sketch = nudged(scribe, traced, hub, nudge, rung);
+                let least_width = LEAST_WIDTH * (nudge - length(hub.swing));
+                Ok(match drafts.attempt(scribe, &sketch, &mut |_, _| ()) {
+                    Ok(attempt) if attempt.width > least_width || rung == LAST_RUNG => {
+                        Some(attempt)
+                    }
+                    Err(Setback::Rejected(cause)) if rung == LAST_RUNG && nudge >= most => {
+                        return Err(cause.into());
+                    }
+                    _ => None,
+                })
+            };
+            if let Some((rung, mut attempt)) = climb(self.rung, lowest, on_rung)? {
+                (self.rung, attempt.is_nudged) = (rung, true);
+                return Ok(attempt);
+            }
+            if nudge >= most {
+                let period = scribe.stage.period();
+                return Err(Error::too_rigid(self.run.day, period, swing, most));
+            }
+            nudge = (2.0 * nudge).max(ROOM_FOR_SWING * swing).min(most);
+        }
+    }
+}
+
+/// Climbs from `start` to the rung, down to `lowest`, with the best set. Area alone would favour
+/// short ones, so the merit is the area times the length.
+fn climb(
+    start: i32,
+    lowest: i32,
+    mut on_rung: impl FnMut(i32) -> Result<Option<Attempt>, Error>,
+) -> Result<Option<(i32, Attempt)>, Error> {
+    let merit = |attempt: &Attempt| attempt.area * attempt.area / attempt.width;
+    let start = start.min(lowest);
+    let mut best: Option<(i32, Attempt)> = None;
+    for rung in (0..=start).rev().chain(start + 1..=lowest) {
+        // Upwards it stops at the first that gains nothing, and downwards once it has any.
+        let is_near = match &best {
+            Some((best, _)) => (rung - best).abs() == 1,
+            None => rung >= start - 1,
+        };
+        if is_near
+            && let Some(attempt) = on_rung(rung)?
+            && best
+                .as_ref()
+                .is_none_or(|it| merit(&attempt) > merit(&it.1))
+        {
+            best = Some((rung, attempt));
+        }
+    }
+    Ok(best)
+}
+
+fn nudged(scribe: &mut Scribe, traced: &Sketch, hub: &Hub, mva: f64, rung: i32) -> Sketch {
+    // What is left of a swing runs across the set.
+    let axis = match rung == LAST_RUNG {
+        true => Complex::cis(hub.swing.arg()) * Complex::I,
+        false => retreat::long_axis(traced),
+    };
+    let mut sketch = traced.clone();
+    if rung == LAST_RUNG {
+        sketch.rings.truncate(1);
+        retreat::draw_in(&mut sketch, scribe, &hub.point, 0.0);
+    } else if rung > 0 {
+        retreat::draw_in(&mut sketch, scribe, &hub.point, RUNG.powi(rung));
+    }
+    retreat::nudged(&sketch, axis, mva, rung == 0)
+}

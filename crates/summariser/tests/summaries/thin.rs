@@ -1,0 +1,78 @@
+//! Sets with no inside: when they may declare a tolerance, and when they are too rigid for one.
+
+use certificate::Certified;
+use flexgate_summariser::{Error, Settings, WarmStart, summarise};
+use grid::Day;
+use summary::Quality;
+
+use crate::feeder::{self, SOLAR};
+use crate::judge::assert_safe;
+
+fn both(day: &Day) -> [Result<Certified, Error>; 2] {
+    [Quality::Coarse, Quality::Full].map(|quality| {
+        let settings = Settings {
+            quality,
+            ..Settings::default()
+        };
+        summarise(day, &settings, &mut WarmStart::default(), &())
+    })
+}
+
+/// Checks both summaries' safety, and returns each one's tolerances in MVA.
+fn tolerances(day: &Day) -> [Vec<f64>; 2] {
+    both(day).map(|certified| {
+        let certified = certified.unwrap();
+        assert_safe(day, &certified, 3);
+        let periods = certified.summary().periods.iter();
+        periods.filter_map(|period| period.tolerance_mva).collect()
+    })
+}
+
+fn with_band(band: &str, shunt_mvar: f64, devices: &[&str]) -> Day {
+    let mut files = feeder::files(devices);
+    let [settings, network] =
+        [files.settings, files.network].map(|file| String::from_utf8(file).unwrap());
+    files.settings = settings.replace("1.015, 1.025", band).into();
+    let shunted = format!("2 1 0.5 0.1 0 {shunt_mvar}");
+    files.network = network.replace("2 1 0.5 0.1 0 0", &shunted).into();
+    feeder::day_of(&files)
+}
+
+#[test]
+fn a_set_that_is_only_a_curve_needs_no_tolerance_without_a_band() {
+    let day = with_band("1.02, 1.02", 0.0, &["shed,2,battery,30,,,900,0.5,0.93,,"]);
+    assert_eq!(tolerances(&day), [[0.0; 0]; 2]);
+}
+
+#[test]
+fn reactive_power_alone_holds_an_exact_exchange_through_the_night() {
+    assert_eq!(
+        tolerances(&with_band("1.015, 1.025", 1.0, &[SOLAR])),
+        [[0.0; 0]; 2]
+    );
+}
+
+/// The capacitor's output swings by 50 kvar either way, and 1% of the largest exchange is 15 kVA.
+#[test]
+fn devices_cancel_what_they_can_of_a_swing_and_a_tolerance_covers_the_rest() {
+    let day = with_band("0.99, 1.04", 1.0, &["roofs,2,solar,0.01,0.042,,,,,sun,"]);
+    for tolerances in tolerances(&day) {
+        assert_eq!(tolerances.len(), day.periods);
+        assert!(tolerances.iter().all(|mva| (0.007..0.016).contains(mva)));
+    }
+}
+
+#[test]
+fn a_swing_beyond_the_devices_and_the_tolerance_is_refused_by_period_and_size() {
+    let day = with_band("0.99, 1.04", 1.0, &["roofs,2,solar,0.01,0.02,,,,,sun,"]);
+    for refusal in both(&day).map(Result::unwrap_err) {
+        let Error::TooRigid {
+            period, miss_mva, ..
+        } = refusal
+        else {
+            panic!("{refusal}")
+        };
+        assert!(period.starts_with("period 0 ("), "{period}");
+        assert!((0.03..0.034).contains(&miss_mva), "{miss_mva}");
+    }
+}
