@@ -1,5 +1,7 @@
 //! What each store may do in one period, under each role.
 
+use std::sync::Arc;
+
 use grid::lanes::dispatch;
 use grid::{Day, PERIOD_HOURS, Period, Store};
 use serde::{Deserialize, Serialize};
@@ -8,16 +10,17 @@ use crate::Role;
 use crate::witness::power_range;
 
 /// What the stores may do in one period. Each list has one entry a store, per unit.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+/// Copies share their lists.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Frame {
     /// Its output when no energy is used.
-    pub anchor: Vec<f64>,
+    pub anchor: Arc<[f64]>,
     /// The energy that a whole share may take out of it.
-    pub up: Vec<f32>,
+    pub up: Arc<[f32]>,
     /// The energy that a whole share may put into it.
-    pub down: Vec<f32>,
+    pub down: Arc<[f32]>,
     /// The energy that the poles cycle through it. It is the same in every period.
-    pub pattern: Vec<f32>,
+    pub pattern: Arc<[f32]>,
 }
 
 impl Frame {
@@ -52,14 +55,14 @@ impl Leeway<'_> {
             down,
             pattern,
         } = self.frame;
-        let is_allowance = |list: &Vec<f32>| {
+        let is_allowance = |list: &Arc<[f32]>| {
             list.len() == self.own.len()
                 && list.iter().all(|energy| (0.0..f32::MAX).contains(energy))
         };
         let is_within = |(&[low, high], anchor): (&[f64; 2], &f64)| (low..=high).contains(anchor);
         [up, down, pattern].into_iter().all(is_allowance)
             && anchor.len() == self.own.len()
-            && self.own.iter().zip(anchor).all(is_within)
+            && self.own.iter().zip(&**anchor).all(is_within)
     }
 
     /// Every store's range of power under a role, within its own range.
@@ -76,14 +79,14 @@ impl Leeway<'_> {
         let within = |[low, high]: [f64; 2], power: f64| power.max(low).min(high);
         dispatch!(_simd => match role {
             Role::Share(share) => {
-                for ((own, (&anchor, &efficiency)), (&up, &down)) in stores.zip(up.iter().zip(down)) {
+                for ((own, (&anchor, &efficiency)), (&up, &down)) in stores.zip(up.iter().zip(&**down)) {
                     let low = anchor - times(share, down) / slope(efficiency, anchor);
                     let high = after(efficiency, anchor, times(share, up));
                     *own = [within(*own, low), within(*own, high)];
                 }
             }
             Role::Pole(share) => {
-                for ((own, (&anchor, &efficiency)), &pattern) in stores.zip(pattern) {
+                for ((own, (&anchor, &efficiency)), &pattern) in stores.zip(&**pattern) {
                     *own = [within(*own, after(efficiency, anchor, -times(share, pattern))); 2];
                 }
             }

@@ -1,6 +1,8 @@
 //! Shares out the stores' headroom: what `energy_use` may move, what the poles cycle, and the
 //! levels of energy use at which rings are traced.
 
+use std::sync::Arc;
+
 use certificate::{Frame, Role, headroom};
 use grid::{Day, Kind};
 
@@ -30,13 +32,6 @@ const SPACING_PRICE: f64 = 0.03;
 
 /// Each period's frame, given each period's anchor.
 pub fn frames(day: &Day, anchors: Vec<Vec<f64>>) -> Vec<Frame> {
-    let mut frames: Vec<Frame> = anchors
-        .into_iter()
-        .map(|anchor| Frame {
-            anchor,
-            ..Frame::default()
-        })
-        .collect();
     let first = day.period(0);
     let mut least = first.p_min.clone();
     for figures in (1..day.periods).map(|period| day.period(period)) {
@@ -44,9 +39,11 @@ pub fn frames(day: &Day, anchors: Vec<Vec<f64>>) -> Vec<Frame> {
             *least = least.min(own);
         }
     }
-    let mut stocks = Vec::new();
+    let (mut stocks, mut patterns) = (Vec::new(), Vec::new());
+    let mut allowances =
+        vec![[vec![0.0; day.stores.len()], vec![0.0; day.stores.len()]]; day.periods];
     for (index, store) in day.stores.iter().enumerate() {
-        let anchor = || frames.iter().map(|frame| frame.anchor[index]);
+        let anchor = || anchors.iter().map(|anchor| anchor[index]);
         let (headroom, highest) = (headroom(store, anchor()), anchor().fold(0.0, f64::max));
         let (least, most) = (least[store.device], first.p_max[store.device]);
         let least_worthwhile = NEGLIGIBLE * store.drain(most - least);
@@ -63,17 +60,20 @@ pub fn frames(day: &Day, anchors: Vec<Vec<f64>>) -> Vec<Frame> {
             _ => 0.0,
         };
         stocks.push(headroom[0][0]);
-        for (frame, [stock, room]) in frames.iter_mut().zip(headroom) {
-            frame.up.push(allowance(stock.min(ample)));
-            frame.down.push(allowance((FILL_SHARE * room).min(ample)));
-            frame.pattern.push(allowance(pattern));
+        patterns.push(allowance(pattern));
+        for ([up, down], [stock, room]) in allowances.iter_mut().zip(headroom) {
+            up[index] = allowance(stock.min(ample));
+            down[index] = allowance((FILL_SHARE * room).min(ample));
         }
     }
-    let pattern = lendable(&frames[0].pattern, &stocks);
-    frames
-        .iter_mut()
-        .for_each(|frame| frame.pattern.clone_from(&pattern));
-    frames
+    let pattern: Arc<[f32]> = lendable(&patterns, &stocks).into();
+    let frame = |(anchor, [up, down]): (Vec<f64>, [Vec<f32>; 2])| Frame {
+        anchor: anchor.into(),
+        up: up.into(),
+        down: down.into(),
+        pattern: pattern.clone(),
+    };
+    anchors.into_iter().zip(allowances).map(frame).collect()
 }
 
 /// A series may release before it has charged, as far as the store with least stock for its pattern
@@ -170,7 +170,8 @@ pub fn rescale(frames: &mut [Frame], levels: &mut [f32]) {
         let scale = (2.0 * top).log2().ceil().exp2();
         let allowances = frames
             .iter_mut()
-            .flat_map(|frame| frame.up.iter_mut().chain(&mut frame.down));
+            .flat_map(|frame| [&mut frame.up, &mut frame.down])
+            .flat_map(Arc::make_mut);
         allowances.for_each(|energy| *energy *= scale);
         levels.iter_mut().for_each(|level| *level /= scale);
     }

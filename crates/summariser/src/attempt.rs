@@ -1,5 +1,7 @@
 //! Takes a period's sketch to a proof, giving up as little of it as the checker needs.
 
+use std::cell::OnceCell;
+
 use certificate::physics::Prover;
 use certificate::polygon::Polygon;
 use certificate::{
@@ -32,8 +34,9 @@ pub struct Attempts<'a> {
 /// Proves sketches as they stand, and keeps account of the energy that they need.
 pub struct Drafts<'a> {
     run: &'a Run<'a>,
-    /// The share of the day's energy that a unit of each period's `energy_use` takes.
-    prices: Vec<f64>,
+    frames: &'a [Frame],
+    /// Few periods need them. Frames that overrun a store have none, and the checker will say so.
+    weights: OnceCell<Option<Weights>>,
     prover: Prover<'a>,
     /// The share of the day's energy that each period may need, even on plan.
     own_use: f64,
@@ -66,12 +69,10 @@ pub enum Setback {
 
 impl<'a> Attempts<'a> {
     pub fn new(run: &'a Run<'a>, frames: &'a [Frame], standing_use: f64, periods: usize) -> Self {
-        // Frames that overrun a store have no prices, and the checker will say so.
-        let weights = Weights::new(run.day, &frames.iter().collect::<Vec<_>>());
-        let shares = weights.into_iter().flat_map(|weights| weights.shares);
         let drafts = Drafts {
             run,
-            prices: shares.map(|[stock, room]| stock.max(room)).collect(),
+            frames,
+            weights: OnceCell::new(),
             prover: Prover::new(run.checker.model()),
             own_use: standing_use / run.day.periods as f64,
             spare_use: SPARE_USE * periods as f64 / run.day.periods as f64,
@@ -136,7 +137,9 @@ impl<'a> Attempts<'a> {
 impl Drafts<'_> {
     /// The share of the day's energy that a unit of a period's `energy_use` takes.
     pub fn price(&self, period: usize) -> f64 {
-        *self.prices.get(period).unwrap_or(&1.0)
+        let weigh = || Weights::new(self.run.day, &self.frames.iter().collect::<Vec<_>>()).ok();
+        let weights = self.weights.get_or_init(weigh).as_ref();
+        weights.map_or(1.0, |it| it.shares[period][0].max(it.shares[period][1]))
     }
 
     pub fn attempt(
@@ -145,8 +148,8 @@ impl Drafts<'_> {
         sketch: &Sketch,
         learn: Learn,
     ) -> Result<Attempt, Setback> {
-        let (day, period) = (self.run.day, scribe.stage.period());
-        let proven = scribe.stage.prove(&mut self.prover, sketch.draft(day));
+        let period = scribe.stage.period();
+        let proven = scribe.stage.prove(&mut self.prover, sketch.draft());
         let proven = proven.map_err(Setback::Rejected)?;
         let sheet = proven.sheet();
         learn(sketch, sheet);
@@ -164,7 +167,11 @@ impl Drafts<'_> {
         let own_use = self.own_use;
         let most_use = (own_use + self.spare_use).min(own_use.max(MOST_STANDING_USE));
         let (facets, least) = facets::choose(sheet, own_use).ok_or_else(setback)?;
-        let least = least * self.price(period);
+        let least = if least > 0.0 {
+            least * self.price(period)
+        } else {
+            0.0
+        };
         if least > most_use {
             return Err(setback());
         }

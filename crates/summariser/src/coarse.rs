@@ -82,7 +82,7 @@ impl Run<'_> {
     /// Each key period's rim. A witness is missing where the tracer found nothing of use.
     fn trace_rims(&self, keys: &[usize]) -> Result<Vec<Vec<Option<Stance>>>, Error> {
         let day = self.day;
-        let has_headroom = |frame: &Frame| frame.up.iter().chain(&frame.down).any(|it| *it > 0.0);
+        let has_headroom = |frame: &Frame| frame.up.iter().chain(&*frame.down).any(|it| *it > 0.0);
         let roles = match self.frames.iter().any(has_headroom) {
             true => [GROUND, Role::Share(TIP_LEVEL)],
             false => [GROUND; 2],

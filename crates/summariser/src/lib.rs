@@ -15,6 +15,7 @@ mod centres;
 mod coarse;
 mod error;
 mod facets;
+mod full;
 mod hold;
 mod hub;
 mod join;
@@ -30,19 +31,16 @@ mod sketch;
 mod thin;
 mod walk;
 
-use certificate::{Certified, Frame, ProvenPeriod, Spool};
+use certificate::{Certified, Spool};
 use grid::Day;
 use summary::Quality;
 
 pub use error::Error;
+pub use full::Pending;
 pub use hold::{Held, hold};
 pub use progress::Progress;
 pub use reuse::WarmStart;
 pub use run::Run;
-use walk::{Job, Walked};
-
-/// A thread's first period starts cold, which a shorter walk wouldn't repay.
-const SHORTEST_WALK: usize = 6;
 
 /// How much work to spend on a summary.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -74,69 +72,5 @@ pub fn summarise(
     match settings.quality {
         Quality::Coarse => run.coarse(),
         Quality::Full => run.full(settings, warm),
-    }
-}
-
-impl Run<'_> {
-    /// The frames of a full summary, and its rings' levels of energy use.
-    fn frames_and_levels(&self) -> (Vec<Frame>, Vec<f32>) {
-        let mut frames = self.frames.clone();
-        let mut levels = allowances::levels(self.day, &frames);
-        allowances::rescale(&mut frames, &mut levels);
-        (frames, levels)
-    }
-
-    /// The full summary, whatever quality `settings` name.
-    pub fn full(&self, settings: &Settings, warm: &mut WarmStart) -> Result<Certified, Error> {
-        let (day, tolerance) = (self.day, settings.tolerance);
-        let (mut frames, levels) = self.frames_and_levels();
-        warm.carry(day, tolerance, &self.checker, &mut frames);
-        let open: Vec<usize> = (0..day.periods)
-            .filter(|&period| warm.periods[period].is_none())
-            .collect();
-        self.meter.finish(day.periods - open.len())?;
-        let job = Job {
-            run: self,
-            tolerance,
-            frames: &frames,
-            levels,
-            outlines: &warm.outlines,
-        };
-        for fresh in share_out(&job, open, settings.threads)? {
-            warm.periods[fresh.period] = Some(fresh.proven);
-            warm.outlines[fresh.period] = Some(fresh.outline);
-        }
-        let periods: Vec<ProvenPeriod> = warm.periods.iter().flatten().cloned().collect();
-        Ok(self.checker.certify(Quality::Full, &periods)?)
-    }
-}
-
-/// Gives each thread a run of consecutive periods. The first failure stops them all.
-fn share_out(job: &Job, mut periods: Vec<usize>, threads: usize) -> Result<Vec<Walked>, Error> {
-    let length = periods.len().div_ceil(threads.max(1)).max(SHORTEST_WALK);
-    let walk = |run| job.walk(run).inspect_err(|_| job.run.meter.stop());
-    let walks = std::thread::scope(|scope| {
-        let mut others = Vec::new();
-        while periods.len() > length {
-            let run = periods.split_off(periods.len() - length);
-            others.push(scope.spawn(|| walk(run)));
-        }
-        let own = walk(periods);
-        let others = others.into_iter().rev().map(|other| {
-            other
-                .join()
-                .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-        });
-        [own].into_iter().chain(others).collect::<Vec<_>>()
-    });
-    let mut failures = walks.iter().filter_map(|walk| walk.as_ref().err());
-    match failures.find(|failure| **failure != Error::Cancelled) {
-        Some(failure) => Err(failure.clone()),
-        None => Ok(walks
-            .into_iter()
-            .collect::<Result<Vec<_>, _>>()?
-            .into_iter()
-            .flatten()
-            .collect()),
     }
 }

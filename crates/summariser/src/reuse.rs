@@ -9,7 +9,6 @@ use jiff::Timestamp;
 
 use crate::layout::Outline;
 use crate::walk::LONGEST_STEP;
-use crate::{Run, Settings};
 
 /// An old period is kept while it offers this share of the energy that a fresh one would.
 const ENOUGH: f64 = 0.88;
@@ -24,21 +23,6 @@ pub struct WarmStart {
     pub(crate) outlines: Vec<Option<Outline>>,
 }
 
-impl Run<'_> {
-    /// How many periods [`Run::full`] would have to prove, which is what its time depends on.
-    pub fn open_periods(&self, settings: &Settings, warm: &WarmStart) -> usize {
-        let mut holding = warm
-            .holding(self.day, settings.tolerance, &self.checker)
-            .peekable();
-        if holding.peek().is_none() {
-            return self.day.periods;
-        }
-        let (frames, _) = self.frames_and_levels();
-        let kept = holding.filter(|(period, old)| is_as_good(old.frame(), &frames[*period]));
-        self.day.periods - kept.count()
-    }
-}
-
 impl WarmStart {
     /// Moves to a day, and forgets each period that doesn't hold there or would waste energy.
     /// Where any is left, `frames` get its pattern, which all periods must share.
@@ -49,17 +33,20 @@ impl WarmStart {
         checker: &Checker,
         frames: &mut [Frame],
     ) {
-        let mut periods = vec![None; day.periods];
-        for (period, old) in self.holding(day, tolerance, checker) {
-            periods[period] = is_as_good(old.frame(), &frames[period]).then(|| old.clone());
-        }
+        let shift = self.shift(day, tolerance);
+        let keep = |(period, fresh): (usize, &Frame)| {
+            let old = self.periods.get(period + shift?)?.as_ref()?;
+            (checker.still_holds(period, old) && is_as_good(old.frame(), fresh))
+                .then(|| old.clone())
+        };
+        let periods: Vec<_> = frames.iter().enumerate().map(keep).collect();
         if let Some(kept) = periods.iter().flatten().next() {
             for frame in frames {
                 frame.pattern.clone_from(&kept.frame().pattern);
             }
         }
         let outline = |period: usize| {
-            let old = period + self.shift(day, tolerance)?;
+            let old = period + shift?;
             let last = self.outlines.len().checked_sub(1)?;
             self.outlines[old.min(last)]
                 .clone()
@@ -75,20 +62,6 @@ impl WarmStart {
         usize::try_from(shift)
             .ok()
             .filter(|_| tolerance == self.tolerance)
-    }
-
-    /// The periods whose proofs hold in a day, each with its place there.
-    fn holding(
-        &self,
-        day: &Day,
-        tolerance: f64,
-        checker: &Checker,
-    ) -> impl Iterator<Item = (usize, &ProvenPeriod)> {
-        let first = self.shift(day, tolerance).unwrap_or(self.periods.len());
-        (0..day.periods)
-            .zip(self.periods.iter().skip(first))
-            .filter_map(|(period, old)| Some((period, old.as_ref()?)))
-            .filter(|(period, old)| checker.still_holds(*period, old))
     }
 }
 

@@ -64,7 +64,7 @@ impl<'a> Run<'a> {
     pub(crate) fn on_plan(&self, scribe: &mut Scribe) -> Option<Point> {
         let (period, figures) = (scribe.stage.period(), scribe.stage.figures());
         let planned = self.checker.planned(period);
-        let mut stores = self.day.stores.iter().zip(&self.frames[period].anchor);
+        let mut stores = self.day.stores.iter().zip(&*self.frames[period].anchor);
         let is_anchored = stores.all(|(store, anchor)| figures.plan[store.device].re == *anchor);
         if !(planned.is_feasible && is_anchored) {
             return None;

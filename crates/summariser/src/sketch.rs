@@ -2,10 +2,10 @@
 
 use certificate::Draft;
 use certificate::polygon::{Polygon, cross, nearest_along};
-use grid::{Complex, Day};
+use grid::Complex;
 
+use crate::join;
 use crate::point::Point;
-use crate::{join, outer};
 
 /// A plan this far within a side, as a share of its length, is in the set without being a witness.
 const WELL_INSIDE: f64 = 0.01;
@@ -70,7 +70,7 @@ impl Sketch {
 
     /// Joins the centre to the first ring and each ring to the next.
     /// Neighbours get neighbouring slots, since their differences compress best.
-    pub fn draft(&self, day: &Day) -> Draft {
+    pub fn draft(&self) -> Draft {
         let (mut points, mut slots) = (vec![&self.centre], vec![0; self.points.len()]);
         for index in self.order() {
             slots[index] = points.len() as u8;
@@ -102,21 +102,15 @@ impl Sketch {
         let poles = (points.len() as u8..).take(self.poles.len()).collect();
         points.extend(&self.poles);
 
-        let hint = |&index: &usize| {
-            let point = &self.points[index];
-            Some((point.exchange, slots[index], point.hint.as_ref()?))
-        };
+        let hint = |&index: &usize| Some((slots[index], self.points[index].hint.clone()?));
         Draft {
             witnesses: points.iter().map(|point| point.witness.clone()).collect(),
             triangles,
             poles,
-            hints: outer::spread(
-                day,
-                self.rings[self.rings.len() - 1]
-                    .iter()
-                    .filter_map(hint)
-                    .collect(),
-            ),
+            hints: self.rings[self.rings.len() - 1]
+                .iter()
+                .filter_map(hint)
+                .collect(),
         }
     }
 }

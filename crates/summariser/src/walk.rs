@@ -212,6 +212,7 @@ impl Walker<'_> {
             .map(|&level| scribe.stage.leeway().powers(Role::Share(level)));
         let powers: Vec<_> = powers.collect();
         sketch.points.clear();
+        let hinted = self.layout.spread(outer::most_hints(day));
         for (kind, batch, probes) in self.layout.batches() {
             meter.pulse()?;
             // Only the rim sets the coverage.
@@ -227,7 +228,8 @@ impl Walker<'_> {
             let tasks: Vec<Task> = tasks.collect();
             let witnesses = self.across.tracer.trace(batch, &tasks);
             for (lane, (probe, witness)) in probes.iter_mut().zip(witnesses).enumerate() {
-                let hint = is_fine.then(|| outer::hint(day, self.across.tracer.prices(lane)));
+                let is_hinted = hinted.contains(&sketch.points.len());
+                let hint = is_hinted.then(|| outer::hint(day, self.across.tracer.prices(lane)));
                 let point = match witness.slack > HOPELESS_SLACK {
                     true => Point {
                         hint: hint.flatten(),

@@ -126,8 +126,8 @@ impl Solver {
         pace.await_turn()?;
         let spool = Spool::in_folder(&self.pages).unwrap_or_default();
         let run = Run::new(&case.day, spool, pace)?;
-        let is_long = || run.open_periods(&self.settings, &warm) > SHORT_RUN;
-        if let Some(sender) = coarse.filter(|_| is_long()) {
+        let full = run.begin_full(&self.settings, &mut warm);
+        if let Some(sender) = coarse.filter(|_| full.open_periods() > SHORT_RUN) {
             match run.coarse() {
                 Ok(coarse) => {
                     let proof = self.pack(&coarse, case)?;
@@ -139,7 +139,7 @@ impl Solver {
                 Err(error) => tracing::warn!(%error, "there is no coarse summary"),
             }
         }
-        let full = run.full(&self.settings, &mut warm)?;
+        let full = full.finish()?;
         pace.await_turn()?;
         Ok(full)
     }

@@ -5,8 +5,8 @@ use summary::{Digest, Facets, JsonFormat, Quality, Summary};
 
 use super::{Checker, FREE_NUDGE_MVA, ProvenPeriod};
 use crate::energy::{BANKED, CHARGE, COLUMNS, FILLED, MOST_LOAN, RELEASE, USE, Weights};
-use crate::polygon::Polygon;
-use crate::{Certified, Evidence, Facet, Frame, Rejected};
+use crate::polygon::{Polygon, dot};
+use crate::{Certified, Evidence, Facet, Frame, Rejected, Sheet};
 
 /// How far above the least `energy_use` of a period its bound may be.
 const USE_PRECISION: f64 = 2e-6;
@@ -122,8 +122,10 @@ fn slice(facets: &[Facet], energy_use: f64) -> Polygon {
 }
 
 /// An `energy_use` whose slice isn't empty, and hardly more than the least such.
-pub fn least_use(facets: &[Facet]) -> Option<f64> {
-    if !slice(facets, 0.0).0.is_empty() {
+pub fn least_use(sheet: &Sheet, facets: &[Facet]) -> Option<f64> {
+    // The centre usually lies within the lowest slice, which is quicker to see than that slice.
+    let has_centre = |it: &Facet| dot(it.normal, sheet.corners[0].exchange[0]) < it.bound;
+    if facets.iter().all(has_centre) || !slice(facets, 0.0).0.is_empty() {
         return Some(0.0);
     }
     // Slices are nested, so each is cut from the last that wasn't empty.

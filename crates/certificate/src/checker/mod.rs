@@ -144,7 +144,8 @@ impl<'a> Checker<'a> {
         sheet
             .supports(&facets)
             .map_err(|cause| Rejected::period(period, cause))?;
-        let least_use = least_use(&facets).ok_or(Rejected::period(period, "its set is empty"))?;
+        let least_use =
+            least_use(&sheet, &facets).ok_or(Rejected::period(period, "its set is empty"))?;
         let nudges = draft
             .witnesses
             .iter()

@@ -93,18 +93,22 @@ impl<'a> Opened<'a> {
     }
 
     fn match_stores(&mut self, day: &Day, places: &[Option<Place>]) {
-        let old = std::mem::take(&mut self.frame);
-        for store in &day.stores {
-            let index = places[store.device].and_then(|place| place.1);
-            let allowance = |list: &[f32]| index.map_or(0.0, |index| list[index]);
-            let planned = self.figures.plan[store.device].re;
-            self.frame
-                .anchor
-                .push(index.map_or(planned, |index| old.anchor[index]));
-            self.frame.up.push(allowance(&old.up));
-            self.frame.down.push(allowance(&old.down));
-            self.frame.pattern.push(allowance(&old.pattern));
-        }
+        let (old, plan) = (&self.frame, &self.figures.plan);
+        let stores =
+            || (day.stores.iter()).map(|it| (it, places[it.device].and_then(|place| place.1)));
+        let anchor =
+            stores().map(|(it, index)| index.map_or(plan[it.device].re, |at| old.anchor[at]));
+        let allowances = |list: &[f32]| {
+            stores()
+                .map(|(_, index)| index.map_or(0.0, |at| list[at]))
+                .collect()
+        };
+        self.frame = Frame {
+            anchor: anchor.collect(),
+            up: allowances(&old.up),
+            down: allowances(&old.down),
+            pattern: allowances(&old.pattern),
+        };
     }
 }
 

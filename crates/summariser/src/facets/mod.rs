@@ -60,7 +60,7 @@ pub fn choose(sheet: &Sheet, enough: f64) -> Option<(Vec<Facet>, f64)> {
     for care in [Care::Reach, Care::Ground, Care::Winding] {
         let facets = assign(sheet, &shape, care).filter(|facets| sheet.supports(facets).is_ok());
         if let Some(facets) = facets
-            && let Some(least) = least_use(&facets)
+            && let Some(least) = least_use(sheet, &facets)
             && best.as_ref().is_none_or(|best| least < best.1)
         {
             best = Some((facets, least));

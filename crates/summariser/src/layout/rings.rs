@@ -12,6 +12,8 @@ pub const LONGEST_SIDE: f64 = 0.33;
 
 /// How far a probe may lie within its neighbours' chord, as a share of the diameter.
 const DEEPEST_HOLLOW: f64 = 0.01;
+/// In spreading probes, a straight side counts as turning by this much, since losses bend it.
+const LEAST_TURN: f64 = 0.2;
 
 impl Layout {
     /// Each level's lanes, anticlockwise.
@@ -19,18 +21,48 @@ impl Layout {
         let mut rings: Vec<Vec<usize>> = Vec::new();
         for level in 0..self.levels {
             let below = rings.last().filter(|_| level + 1 < self.levels);
-            let mut ring = below.cloned().unwrap_or_default();
-            ring.extend((0..self.probes.len()).filter(|&lane| self.probes[lane].level == level));
-            // The lowest ring can be a mere curve, whose two sides only the directions tell apart.
-            self.sort_round(&mut ring, if level == 0 { 0.5 } else { 1e-3 });
-            while level > 0
-                && let Some(place) = self.most_sunken(&ring, level)
-            {
-                ring.remove(place);
-            }
-            rings.push(ring);
+            rings.push(self.ring(level, below.map_or(&[], Vec::as_slice)));
         }
         rings
+    }
+
+    /// The outline of a level's own probes and some lower ones.
+    fn ring(&self, level: usize, lower: &[usize]) -> Vec<usize> {
+        let mut ring = Vec::with_capacity(self.probes.len());
+        ring.extend(lower);
+        ring.extend((0..self.probes.len()).filter(|&lane| self.probes[lane].level == level));
+        // The lowest ring can be a mere curve, whose two sides only the directions tell apart.
+        self.sort_round(&mut ring, if level == 0 { 0.5 } else { 1e-3 });
+        while level > 0
+            && let Some(place) = self.most_sunken(&ring, level)
+        {
+            ring.remove(place);
+        }
+        ring
+    }
+
+    /// At most so many of the rim's probes, well spread. The first to go is the one whose
+    /// neighbours are closest, in place and in direction.
+    pub fn spread(&self, most: usize) -> Vec<usize> {
+        let mut ring = self.ring(self.levels - 1, &[]);
+        let gap = |ring: &[usize], place: usize| {
+            let [before, _, after] = self.around(ring, place);
+            // Two tangents meet beyond their chord by the tangent of half their turn.
+            let turn = 2.0 * length(after.direction - before.direction)
+                / length(after.direction + before.direction).max(0.2);
+            length(after.point - before.point) * (turn + LEAST_TURN)
+        };
+        let mut gaps: Vec<f64> = (0..ring.len()).map(|place| gap(&ring, place)).collect();
+        while ring.len() > most {
+            let closest = (0..ring.len()).min_by(|&a, &b| gaps[a].total_cmp(&gaps[b]));
+            let closest = closest.unwrap_or_default();
+            ring.remove(closest);
+            gaps.remove(closest);
+            for place in [closest + ring.len() - 1, closest].map(|place| place % ring.len()) {
+                gaps[place] = gap(&ring, place);
+            }
+        }
+        ring
     }
 
     /// Orders probes by their angle, once each is pushed along its direction by a share of the radius.
@@ -73,7 +105,13 @@ impl Layout {
 
     /// A probe between its neighbours.
     pub(super) fn around(&self, ring: &[usize], place: usize) -> [&Probe; 3] {
-        [ring.len() - 1, 0, 1].map(|step| &self.probes[ring[(place + step) % ring.len()]])
+        let before = ring[place.checked_sub(1).unwrap_or(ring.len() - 1)];
+        let after = *ring.get(place + 1).unwrap_or(&ring[0]);
+        [
+            &self.probes[before],
+            &self.probes[ring[place]],
+            &self.probes[after],
+        ]
     }
 
     /// The area that a probe adds between two others.

@@ -84,10 +84,10 @@ fn damaged_evidence_is_unreadable() {
 
 fn frame() -> Frame {
     Frame {
-        anchor: vec![0.0],
-        up: vec![0.1],
-        down: vec![0.1],
-        pattern: vec![0.0],
+        anchor: [0.0].into(),
+        up: [0.1].into(),
+        down: [0.1].into(),
+        pattern: [0.0].into(),
     }
 }
 
@@ -149,8 +149,8 @@ fn tampered_witnesses_no_longer_support_the_facets() {
         &|_, draft| draft.witnesses.swap(1, 2),
         &|_, draft| draft.triangles.truncate(3),
         &|_, draft| draft.triangles[0][1] = 9,
-        &|frame, _| frame.anchor[0] = 1.0,
-        &|frame, _| frame.up.clear(),
+        &|frame, _| frame.anchor = [1.0].into(),
+        &|frame, _| frame.up = [].into(),
     ];
     for (index, tamper) in tampers.into_iter().enumerate() {
         assert!(

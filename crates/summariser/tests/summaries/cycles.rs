@@ -34,7 +34,7 @@ fn periods_kept(extra_mw: f64) -> usize {
     };
     let next: Day = area.day(&conditions).unwrap();
     let run = Run::new(&next, Spool::default(), &()).unwrap();
-    let open = run.open_periods(&settings, &warm);
+    let open = run.begin_full(&settings, &mut warm).open_periods();
     let second = run.full(&settings, &mut warm).unwrap();
     assert_safe(&next, &second, 6);
     check(&next, second.summary().clone(), second.evidence().clone()).unwrap();

@@ -34,8 +34,9 @@ fn compare(seed: u64, is_new: impl Fn(usize, &str) -> bool) -> Vec<(f64, bool)> 
     let before = summarise(&updated(&spec, |_, _| false), &settings, &mut warm, &()).unwrap();
     let day = updated(&spec, is_new);
     let run = Run::new(&day, Spool::default(), &()).unwrap();
-    let open = run.open_periods(&settings, &warm);
-    let after = run.full(&settings, &mut warm).unwrap();
+    let pending = run.begin_full(&settings, &mut warm);
+    let open = pending.open_periods();
+    let after = pending.finish().unwrap();
     let cold = full(&day).unwrap();
     check(&day, after.summary().clone(), after.evidence().clone()).unwrap();
     let period = |index: usize| {

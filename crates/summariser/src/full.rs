@@ -1,0 +1,100 @@
+//! The full summary: the periods that an earlier run left valid, and a walk along the rest.
+
+use certificate::{Certified, Frame, ProvenPeriod};
+use summary::Quality;
+
+use crate::walk::{Job, Walked};
+use crate::{Error, Run, Settings, WarmStart, allowances};
+
+/// A thread's first period starts cold, which a shorter walk wouldn't repay.
+const SHORTEST_WALK: usize = 6;
+
+/// A full summary whose open periods are still to be proved.
+pub struct Pending<'a> {
+    run: &'a Run<'a>,
+    settings: Settings,
+    warm: &'a mut WarmStart,
+    frames: Vec<Frame>,
+    /// The rings' levels of energy use.
+    levels: Vec<f32>,
+    open: Vec<usize>,
+}
+
+impl Run<'_> {
+    /// The full summary, whatever quality `settings` name.
+    pub fn full(&self, settings: &Settings, warm: &mut WarmStart) -> Result<Certified, Error> {
+        self.begin_full(settings, warm).finish()
+    }
+
+    /// The quick first step of [`Self::full`], which moves `warm` on to this day.
+    pub fn begin_full<'a>(&'a self, settings: &Settings, warm: &'a mut WarmStart) -> Pending<'a> {
+        let mut frames = self.frames.clone();
+        let mut levels = allowances::levels(self.day, &frames);
+        allowances::rescale(&mut frames, &mut levels);
+        warm.carry(self.day, settings.tolerance, &self.checker, &mut frames);
+        let open = (0..self.day.periods).filter(|&period| warm.periods[period].is_none());
+        Pending {
+            run: self,
+            settings: *settings,
+            open: open.collect(),
+            warm,
+            frames,
+            levels,
+        }
+    }
+}
+
+impl Pending<'_> {
+    /// How many periods are left to prove, which is what the time depends on.
+    pub fn open_periods(&self) -> usize {
+        self.open.len()
+    }
+
+    pub fn finish(self) -> Result<Certified, Error> {
+        let (run, warm) = (self.run, self.warm);
+        run.meter.finish(run.day.periods - self.open.len())?;
+        let job = Job {
+            run,
+            tolerance: self.settings.tolerance,
+            frames: &self.frames,
+            levels: self.levels,
+            outlines: &warm.outlines,
+        };
+        for fresh in share_out(&job, self.open, self.settings.threads)? {
+            warm.periods[fresh.period] = Some(fresh.proven);
+            warm.outlines[fresh.period] = Some(fresh.outline);
+        }
+        let periods: Vec<ProvenPeriod> = warm.periods.iter().flatten().cloned().collect();
+        Ok(run.checker.certify(Quality::Full, &periods)?)
+    }
+}
+
+/// Gives each thread a run of consecutive periods. The first failure stops them all.
+fn share_out(job: &Job, mut periods: Vec<usize>, threads: usize) -> Result<Vec<Walked>, Error> {
+    let length = periods.len().div_ceil(threads.max(1)).max(SHORTEST_WALK);
+    let walk = |run| job.walk(run).inspect_err(|_| job.run.meter.stop());
+    let walks = std::thread::scope(|scope| {
+        let mut others = Vec::new();
+        while periods.len() > length {
+            let run = periods.split_off(periods.len() - length);
+            others.push(scope.spawn(|| walk(run)));
+        }
+        let own = walk(periods);
+        let others = others.into_iter().rev().map(|other| {
+            other
+                .join()
+                .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        });
+        [own].into_iter().chain(others).collect::<Vec<_>>()
+    });
+    let mut failures = walks.iter().filter_map(|walk| walk.as_ref().err());
+    match failures.find(|failure| **failure != Error::Cancelled) {
+        Some(failure) => Err(failure.clone()),
+        None => Ok(walks
+            .into_iter()
+            .collect::<Result<Vec<_>, _>>()?
+            .into_iter()
+            .flatten()
+            .collect()),
+    }
+}
