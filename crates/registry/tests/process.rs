@@ -1,7 +1,7 @@
 //! A replica on a real disk and real sockets: its config, its folder and its health endpoint.
 
 use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpStream};
 use std::path::Path;
 use std::time::Duration;
 
@@ -9,12 +9,18 @@ use flexgate_registry::{Config, LOG_FILE, Peer, run};
 use protocol::calls::Form;
 use protocol::pki::Authority;
 use protocol::{Client, Connection, Member};
+use tokio::net::TcpSocket;
 
 fn config(folder: &Path) -> (Config, Authority) {
     let authority = Authority::create(&folder.join("authority")).unwrap();
     let identity = authority.issue(&"replica:1".parse().unwrap(), &folder.join("keys"));
-    let held = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    let [listen, metrics] = held.each_ref().map(|it| it.local_addr().unwrap());
+    // Bound for good but not listening, these keep their ports for the replica.
+    let held = Box::leak(Box::new([(); 2].map(|()| TcpSocket::new_v4().unwrap())));
+    let [listen, metrics] = held.each_ref().map(|socket| {
+        socket.set_reuseaddr(true).unwrap();
+        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        socket.local_addr().unwrap()
+    });
     let config = Config {
         id: 1,
         listen,

@@ -1,6 +1,6 @@
 //! One real replica, a generated grid, and areas whose summaries the test saves by hand.
 
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -14,6 +14,7 @@ use summary::{PERIOD, Summary};
 use synthetic::transmission::{self, Demand};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpSocket;
 
 pub const AREAS: [&str; 3] = ["a", "b", "c"];
 pub const PERIODS: usize = 4;
@@ -171,11 +172,12 @@ pub fn stand_in(area: &str) -> Summary {
     synthetic::summaries::stand_in(area, 20.0, START, PERIODS, 1)
 }
 
+/// A socket stays bound to it without listening, so the kernel gives the port to nobody else.
 pub fn free_address() -> SocketAddr {
-    TcpListener::bind("127.0.0.1:0")
-        .unwrap()
-        .local_addr()
-        .unwrap()
+    let socket = Box::leak(Box::new(TcpSocket::new_v4().unwrap()));
+    socket.set_reuseaddr(true).unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    socket.local_addr().unwrap()
 }
 
 /// The limit only stops a broken test from hanging.
