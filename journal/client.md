@@ -61,6 +61,11 @@ Short-lived certificates or stapled proofs would also stop a thief who controls 
 every call depend on clocks, which may jump. Each enquiry has a connection of its own, since keeping one
 to every replica would multiply their connections by five.
 
+Python's `grpcio` shows a client neither its server's certificate nor a way to check a revocation list. A
+separate TLS handshake shows the certificate, but a thief could relay that one connection to an honest
+replica. So each replica's certificate also has a name made from its serial number, and the gRPC channel
+requires the name that the handshake found. Another gRPC library would have made the client asynchronous.
+
 ## Wire types
 
 Generated protobuf types in the ledger would make every field optional. JSON inside gRPC would leave

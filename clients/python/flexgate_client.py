@@ -10,16 +10,11 @@ from typing import Self, TypeVar
 import grpc
 import records_pb2 as records
 import registry_pb2 as calls
+from flexgate_channels import Channels
 from google.protobuf.message import Message
 
 Reply = TypeVar("Reply", bound=Message)
 
-CHANNEL_OPTIONS = [
-    # Every replica's certificate has this name, whatever its address.
-    ("grpc.ssl_target_name_override", "registry.flexgate"),
-    ("grpc.max_receive_message_length", 64 << 20),
-    ("grpc.max_reconnect_backoff_ms", 1000),
-]
 TRANSIENT = {
     grpc.StatusCode.UNAVAILABLE,
     grpc.StatusCode.DEADLINE_EXCEEDED,
@@ -33,10 +28,15 @@ WATCH_MS = 2000
 class RegistryError(Exception):
     """A call failed. `failure` gives its kind, and the rule if the registry refused it."""
 
-    def __init__(self, error: grpc.RpcError) -> None:
-        super().__init__(error.details())
-        metadata = dict(error.trailing_metadata() or ())
-        self.code: grpc.StatusCode = error.code()
+    def __init__(self, error: grpc.RpcError | OSError) -> None:
+        if isinstance(error, OSError):
+            super().__init__(str(error))
+            self.code: grpc.StatusCode = grpc.StatusCode.UNAVAILABLE
+            metadata = {}
+        else:
+            super().__init__(error.details())
+            self.code = error.code()
+            metadata = dict(error.trailing_metadata() or ())
         self.failure = calls.Failure.FromString(metadata.get("grpc-status-details-bin", b""))
 
 
@@ -45,11 +45,9 @@ class Client:
 
     def __init__(self, config: Path | str, timeout_s: float = 30) -> None:
         table = tomllib.loads(Path(config).read_text(encoding="utf-8"))["registry"]
-        keys = Path(config).parent / table["identity"]
-        identity = (keys / "identity.pem").read_bytes()
-        tls = grpc.ssl_channel_credentials((keys / "ca.pem").read_bytes(), identity, identity)
-        self._channels = [grpc.secure_channel(at, tls, CHANNEL_OPTIONS) for at in table["replicas"]]
-        random.shuffle(self._channels)
+        self._addresses = list(table["replicas"])
+        random.shuffle(self._addresses)
+        self._channels = Channels(self._addresses, Path(config).parent / table["identity"])
         self._home = 0
         self._timeout_s = timeout_s
 
@@ -57,8 +55,7 @@ class Client:
         return self
 
     def __exit__(self, *_: object) -> None:
-        for channel in self._channels:
-            channel.close()
+        self._channels.close()
 
     def call(self, method: str, request: Message, reply: type[Reply]) -> Reply:
         """Makes any call of registry.proto, going round the replicas until one answers.
@@ -68,16 +65,20 @@ class Client:
         deadline = time.monotonic() + self._timeout_s
         attempt_s = FIRST_ATTEMPT_S
         while True:
-            send = self._channels[self._home].unary_unary(f"/flexgate.v1.Registry/{method}")
+            address = self._addresses[self._home]
             try:
+                channel = self._channels.get(address, attempt_s)
+                send = channel.unary_unary(f"/flexgate.v1.Registry/{method}")
                 answer: Reply = reply.FromString(send(request.SerializeToString(), attempt_s))
                 return answer
-            except grpc.RpcError as error:
-                if error.code() not in TRANSIENT or time.monotonic() > deadline:
-                    raise RegistryError(error) from None
-                if error.code() == grpc.StatusCode.DEADLINE_EXCEEDED:
+            except (grpc.RpcError, OSError) as error:
+                failed = RegistryError(error)
+                if failed.code not in TRANSIENT or time.monotonic() > deadline:
+                    raise failed from None
+                if failed.code == grpc.StatusCode.DEADLINE_EXCEEDED:
                     attempt_s *= 2
-            self._home = (self._home + 1) % len(self._channels)
+            self._channels.drop(address)
+            self._home = (self._home + 1) % len(self._addresses)
             time.sleep(0.05)
 
     def overview(self) -> records.Overview:

@@ -1,13 +1,18 @@
 """The client against a live cluster. FLEXGATE names the program to test."""
 
 import os
+import socket
 import subprocess
 import tomllib
 from pathlib import Path
 
+import grpc
 import pytest
 import records_pb2 as records
 import registry_pb2 as calls
+from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding
+from flexgate_channels import Channels
 from flexgate_client import Client, RegistryError
 
 PROGRAM = os.environ.get("FLEXGATE", Path(__file__).parents[2] / "target/debug/flexgate")
@@ -70,12 +75,56 @@ def test_failures_are_typed(admin, cluster):
     assert denied.value.failure.WhichOneof("kind") == "denied"
 
 
+def replicas(cluster):
+    return tomllib.loads((cluster / "admin/config.toml").read_text())["registry"]["replicas"]
+
+
+def client_of(addresses, cluster, folder):
+    config = folder / "flexgate.toml"
+    config.write_text(f"[registry]\nreplicas = {addresses}\nidentity = '{cluster}/admin/keys'\n")
+    return Client(config)
+
+
 def test_it_passes_over_addresses_that_fail(cluster, tmp_path):
-    table = tomllib.loads((cluster / "admin/config.toml").read_text())["registry"]
-    # A path where nothing listens fails as a dead replica's address does.
-    replicas = [f"unix:{tmp_path}/{n}" for n in range(9)] + table["replicas"][:1]
-    keys = cluster / "admin" / table["identity"]
-    config = tmp_path / "flexgate.toml"
-    config.write_text(f"[registry]\nreplicas = {replicas}\nidentity = '{keys}'\n")
-    with Client(config) as client:
-        assert client.overview().cycle.number > 1
+    # A port that is taken but not listening fails as a dead replica's does.
+    with socket.socket() as dead:
+        dead.bind(("127.0.0.1", 0))
+        addresses = [f"127.0.0.1:{dead.getsockname()[1]}"] * 9 + replicas(cluster)[:1]
+        with client_of(addresses, cluster, tmp_path) as client:
+            assert client.overview().cycle.number > 1
+
+
+def test_a_channel_takes_only_the_certificate_that_was_vetted(cluster, monkeypatch):
+    first, second = replicas(cluster)[1:3]
+    channels = Channels([first], cluster / "admin/keys")
+    other = channels._serial_at(second, 60)
+    monkeypatch.setattr(channels, "_serial_at", lambda *_: other)
+    with pytest.raises(grpc.RpcError, match=f"{other:x}.registry.flexgate|Hostname Verification"):
+        channels.get(first, 60).unary_unary("/flexgate.v1.Registry/Ping")(b"", 60)
+    channels.close()
+
+
+def test_it_leaves_a_replica_whose_certificate_is_revoked(cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr("random.shuffle", lambda _: None)
+    monkeypatch.setattr("flexgate_channels.ASK_EVERY_S", 0)
+    monkeypatch.setattr("flexgate_channels.ASK_PATIENCE_S", 60)
+    monkeypatch.setattr("flexgate_client.FIRST_ATTEMPT_S", 60)
+    with client_of(replicas(cluster), cluster, tmp_path) as client:
+        assert client.call("Ping", calls.PingRequest(), calls.Health).id == 1
+        revoke = ["admin", "revoke", "replica:registry-1", "--ca", "authority", "--note", "a test"]
+        options = ["--config", "config.toml", "--timeout", "120"]
+        subprocess.run([PROGRAM, *revoke, *options], cwd=cluster / "admin", check=True)
+        with client_of(replicas(cluster)[1:2], cluster, tmp_path) as honest:
+            # After a linearizable read, that replica knows of the revocation.
+            honest.overview()
+            asked = calls.ListRevocationsRequest()
+            [notice] = honest.call("ListRevocations", asked, calls.Revocations).notices
+        assert client.call("Ping", calls.PingRequest(), calls.Health).id == 2
+
+    # A notice counts only with the authority's signature, which is at its end.
+    channels = Channels([], cluster / "admin/keys")
+    assert len(channels.revoked_by(notice)) == 1
+    signed = x509.load_pem_x509_crl(notice.encode()).public_bytes(Encoding.DER)
+    forged = x509.load_der_x509_crl(signed[:-1] + bytes([signed[-1] ^ 1]))
+    assert channels.revoked_by(forged.public_bytes(Encoding.PEM).decode()) == []
+    assert channels.revoked_by("not a notice") == []

@@ -144,7 +144,13 @@ impl Authority {
         if identity.role == Role::Replica {
             let usages = &mut params.extended_key_usages;
             usages.push(ExtendedKeyUsagePurpose::ServerAuth);
-            params.subject_alt_names = vec![rcgen::SanType::DnsName(SERVER_NAME.try_into()?)];
+            // By requiring the second name, a client that can't see certificates can pin this one.
+            let serial: u128 = rand::random();
+            params.serial_number = Some(SerialNumber::from_slice(&serial.to_be_bytes()));
+            for name in [SERVER_NAME.into(), format!("{serial:x}.{SERVER_NAME}")] {
+                let name = rcgen::SanType::DnsName(name.try_into()?);
+                params.subject_alt_names.push(name);
+            }
         }
         let certificate = params.signed_by(key, &self.issuer)?;
         let serial = Caller::from_certificate(certificate.der())?.serial;
