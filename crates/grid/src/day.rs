@@ -117,15 +117,14 @@ impl Day {
         for load in &self.loads {
             fixed[load.bus] += load.power * profiles[load.profile];
         }
-        let (p_min, p_max): (Vec<f64>, Vec<f64>) = self
-            .devices
-            .iter()
-            .map(|device| self.firm_range(device, profiles))
-            .unzip();
-        let plan = self.devices.iter().zip(&p_max).map(|(device, &most)| {
-            let p = device
-                .store
-                .map_or(most, |store| self.stores[store].plan[period]);
+        let count = self.devices.len();
+        let (mut p_min, mut p_max) = (vec![0.0; count], vec![0.0; count]);
+        // Each store's plan is far from the next in memory. With nothing between, the reads overlap.
+        let planned: Vec<f64> = self.stores.iter().map(|it| it.plan[period]).collect();
+        let ranges = p_min.iter_mut().zip(&mut p_max);
+        let plan = (self.devices.iter().zip(ranges)).map(|(device, (least, most))| {
+            (*least, *most) = self.firm_range(device, profiles);
+            let p = device.store.map_or(*most, |store| planned[store]);
             Complex::new(p, device.planned_reactive(p))
         });
         let plan = plan.collect();

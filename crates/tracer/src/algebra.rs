@@ -23,6 +23,15 @@ pub fn by_parts<S: Simd>(left: C32<S>, right: C32<S>) -> C32<S> {
     C32::new(left.re * right.re, left.im * right.im)
 }
 
+/// [`by_parts`], plus `addend`.
+#[inline(always)]
+pub fn by_parts_add<S: Simd>(left: C32<S>, right: C32<S>, addend: C32<S>) -> C32<S> {
+    C32::new(
+        left.re.mul_add(right.re, addend.re),
+        left.im.mul_add(right.im, addend.im),
+    )
+}
+
 /// `first` in the lanes of a mask, and `second` in the others.
 #[inline(always)]
 pub fn choose<S: Simd>(mask: Mask<S>, first: C32<S>, second: C32<S>) -> C32<S> {

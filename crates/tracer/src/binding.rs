@@ -9,7 +9,7 @@ use crate::model::Model;
 use crate::{Multiplier, Prices, Tracer};
 
 /// What is worth keeping of a solve's limits. Each is named by a number: twice the member for a
-/// floor, one more for a ceiling, and −1 less the line for a current.
+/// floor, one more for a ceiling, and −1 less the branch for a current.
 #[derive(Default)]
 pub struct Binding {
     /// The limit with the least slack, and that slack. It is infinite if all are far off.
@@ -52,7 +52,7 @@ impl Binding {
         self.tightest
             .store(slack.simd_lt(least).select(names, self.tightest.load(simd)));
         self.least_slack.store(slack.min(least));
-        let prices = price.multiplier.load(simd) * scale;
+        let prices = (price.multiplier.load(simd) * scale).max(0.0);
         if prices.simd_gt(0.0).any_true() {
             self.priced.push(Priced {
                 names: names.into(),
@@ -66,7 +66,7 @@ impl Binding {
 fn limit(model: &Model, name: f32) -> Limit {
     let number = name.abs() as usize;
     match (name < 0.0, number % 2) {
-        (true, _) => Limit::Current(model.lines[number - 1].branch),
+        (true, _) => Limit::Current(number - 1),
         (false, 0) => Limit::LowVoltage(model.buses[number / 2]),
         (false, _) => Limit::HighVoltage(model.buses[number / 2]),
     }
@@ -86,21 +86,26 @@ impl Tracer<'_> {
 
     /// The prices that hold a lane of the last trace where it is.
     pub fn prices(&self, lane: usize) -> Prices {
-        let all = self.leader.binding.priced.iter();
-        let mut priced: Vec<(f32, &Priced)> = all
-            .map(|priced| (priced.prices.0[lane] * priced.worth, priced))
-            .filter(|(worth, _)| *worth > 0.0)
-            .collect();
-        priced.sort_unstable_by(|a, b| b.0.total_cmp(&a.0));
-        let multiplier = |(_, priced): (f32, &Priced)| Multiplier {
-            limit: limit(self.search.model, priced.names.0[lane]),
-            price: priced.prices.0[lane].into(),
+        let priced = &self.leader.binding.priced;
+        // A positive number's bits are in its order, and integers sort fastest.
+        let key = |(place, priced): (usize, &Priced)| {
+            u64::from((priced.prices.0[lane] * priced.worth).to_bits()) << 32 | place as u64
+        };
+        let mut keys: Vec<u64> = priced.iter().enumerate().map(key).collect();
+        keys.retain(|key| key >> 32 != 0);
+        keys.sort_unstable();
+        let multiplier = |&key: &u64| {
+            let priced = &priced[key as u32 as usize];
+            Multiplier {
+                limit: limit(self.search.model, priced.names.0[lane]),
+                price: priced.prices.0[lane].into(),
+            }
         };
         let price = self.interface_price.lane(lane);
         Prices {
             end: self.lanes[lane].leading_end,
             direction: [(-price.re).into(), (-price.im).into()],
-            limits: priced.into_iter().map(multiplier).collect(),
+            limits: keys.iter().rev().map(multiplier).collect(),
         }
     }
 }

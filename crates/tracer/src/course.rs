@@ -17,11 +17,12 @@ const MOST_ITERATIONS: u32 = 30;
 const SLOW_AGE: u32 = 10;
 const SLOW_SHARE: f32 = 0.7;
 /// The curvature added to every position. A slow lane adds three times as much each iteration.
-const DAMPING: f32 = 0.04;
+const DAMPING: f32 = 0.05;
 /// The damping of a lane whose gap is the size of the region. It goes with the gap's square root.
 const FAR_DAMPING: f32 = 2.0;
 /// The multiple of its gap that a hasty lane is allowed at first. Its age squared is added.
-const HASTY_GAP: f32 = 2.5;
+const HASTY_GAP: f32 = 2.0;
+const AGE_GAP: f32 = 1.0;
 /// The devices' μ at a cold start, and the share of it that each calm iteration keeps.
 const COLD_BARRIER: f32 = 0.25;
 const COOLING: f32 = 0.3;
@@ -117,7 +118,8 @@ impl Course {
         }
     }
 
-    pub fn decide(&mut self, report: &Report, lane: usize) -> Decision {
+    /// `laggards` is how many lanes [lag](Self::lags).
+    pub fn decide(&mut self, report: &Report, lane: usize, laggards: usize) -> Decision {
         self.awaits_mend = false;
         if self.finished {
             return Decision::Pass;
@@ -131,7 +133,8 @@ impl Course {
             self.retreats += 1;
             return Decision::Retreat;
         }
-        self.allowed_gap = self.plan.gap * self.leniency();
+        self.allowed_gap =
+            self.plan.gap * self.leniency() + self.plan.shared_gap / laggards.max(1) as f32;
         let exact = sound
             && moved
                 <= if self.plan.hasty {
@@ -185,12 +188,16 @@ impl Course {
         accepted
     }
 
-    /// What a hasty lane's gap is multiplied by.
+    /// Whether it is one of those that keep the others waiting.
+    pub fn lags(&self, report: &Report, lane: usize) -> bool {
+        !self.finished && report.gap.0[lane] > self.plan.gap * self.leniency()
+    }
+
+    /// What its gap is multiplied by.
     fn leniency(&self) -> f32 {
-        if self.plan.hasty {
-            HASTY_GAP + self.age.min(7).pow(2) as f32
-        } else {
-            1.0
+        match self.plan.hasty {
+            true => HASTY_GAP + AGE_GAP * self.age.min(7).pow(2) as f32,
+            false => 1.0,
         }
     }
 

@@ -1,6 +1,6 @@
 //! The state that lanes carry from one solve to the next.
 
-use grid::lanes::{C32, C32s, F32s, Simd, dispatch, prelude::*};
+use grid::lanes::{C32, C32s, F32, F32s, Simd, dispatch, prelude::*};
 use num_complex::Complex32;
 
 use crate::LANES;
@@ -129,6 +129,9 @@ impl Ring {
     /// Gives the cold lanes a flat profile, at the price that their goals set.
     #[inline(always)]
     pub(crate) fn flatten<S: Simd>(&mut self, simd: S, direction: &C32s) {
+        if self.leader.warm == [true; LANES] {
+            return;
+        }
         let warm = mask(simd, self.leader.warm);
         for Estimate { rise, lean, price } in &mut self.estimates {
             rise.store(warm.select(rise.load(simd), splat(simd, 0.0)));
@@ -201,12 +204,15 @@ impl Path {
 
     fn set(&mut self, lane: usize, seed: &SeedPath) {
         self.reshape(seed.shape);
-        self.clear(std::array::from_fn(|other| other == lane));
         lengthen(&mut self.positions, seed.positions.len());
         self.warm[lane] = true;
         self.tether.set_lane(lane, seed.tether);
-        for (position, &[p, q]) in self.positions.iter_mut().zip(&seed.positions) {
+        let positions = seed.positions.iter().chain(std::iter::repeat(&[0; 2]));
+        for (position, &[p, q]) in self.positions.iter_mut().zip(positions) {
             position.set_lane(lane, Complex32::new(p.into(), q.into()) / POSITION_STEPS);
+        }
+        for (_, multiplier) in &mut self.multipliers {
+            multiplier.0[lane] = 0.0;
         }
         for &(site, multiplier) in &seed.multipliers {
             let place = self
@@ -221,16 +227,19 @@ impl Path {
     }
 
     /// Watches the limits that have multipliers.
-    pub fn recall(&self, limits: &mut Limits) {
-        for &(site, multiplier) in &self.multipliers {
-            match site {
-                Site::Voltage(node) => {
-                    let voltage = limits.watch_voltage(node as usize);
-                    voltage.price.multiplier = F32s(multiplier.0.map(f32::abs));
-                    voltage.side = F32s(multiplier.0.map(f32::signum));
+    #[inline(always)]
+    pub fn recall<S: Simd>(&self, simd: S, limits: &mut Limits) {
+        for (site, multiplier) in &self.multipliers {
+            let multiplier = multiplier.load(simd);
+            match *site {
+                Site::Voltage(section) => {
+                    let voltage = limits.watch_voltage(section as usize);
+                    voltage.price.multiplier.store(multiplier.abs());
+                    voltage.side.store(splat(simd, 1.0).copysign(multiplier));
                 }
-                Site::Current(line) => {
-                    limits.watch_current(line as usize).price.multiplier = multiplier
+                Site::Current(place) => {
+                    let current = limits.watch_current(place as usize);
+                    current.price.multiplier.store(multiplier);
                 }
             }
         }
@@ -238,23 +247,28 @@ impl Path {
 
     /// Keeps the multipliers that are not zero.
     pub fn remember(&mut self, limits: &Limits) {
-        let voltages = limits.voltages.iter().map(|voltage| {
-            let signed =
-                std::array::from_fn(|lane| voltage.price.multiplier.0[lane] * voltage.side.0[lane]);
-            (Site::Voltage(voltage.section as u32), F32s(signed))
-        });
-        let currents = (limits.currents.iter()).map(|current| {
-            (
-                Site::Current(current.place as u32),
-                current.price.multiplier,
-            )
-        });
+        let [_, sections, places] = self.shape;
         self.multipliers.clear();
-        self.multipliers.extend(
-            voltages
-                .chain(currents)
-                .filter(|(_, lanes)| *lanes != F32s::ZERO),
-        );
-        self.multipliers.sort_unstable_by_key(|&(site, _)| site);
+        dispatch!(simd => {
+            for section in 0..sections {
+                if let Some(voltage) = limits.voltage(section) {
+                    let signed = voltage.price.multiplier.load(simd) * voltage.side.load(simd);
+                    self.keep_multiplier(Site::Voltage(section as u32), signed);
+                }
+            }
+            for place in 0..places {
+                if let Some(current) = limits.current(place) {
+                    let multiplier = current.price.multiplier.load(simd);
+                    self.keep_multiplier(Site::Current(place as u32), multiplier);
+                }
+            }
+        });
+    }
+
+    #[inline(always)]
+    fn keep_multiplier<S: Simd>(&mut self, site: Site, multiplier: F32<S>) {
+        if multiplier.abs().simd_gt(0.0).any_true() {
+            self.multipliers.push((site, multiplier.into()));
+        }
     }
 }

@@ -83,7 +83,7 @@ impl<'a> Search<'a> {
             ring.flatten(simd, &direction);
             self.devices.load(simd, self.model, tasks, &ring.estimates);
         });
-        ring.widen(self.devices.slots());
+        ring.widen(self.devices.slots);
     }
 
     /// Starts from each section's estimate, or from a flat profile if there are none.
@@ -95,9 +95,9 @@ impl<'a> Search<'a> {
     ) {
         self.goals = Goals::new(plans);
         self.limits.prepare(self.model, plans);
-        path.recall(&mut self.limits);
         let interface = F32s(plans.map(|plan| plan.interface));
         dispatch!(simd => {
+            path.recall(simd, &mut self.limits);
             let flat = Estimate {
                 price: (path.tether.load(simd) - self.goals.direction.load(simd)).into(),
                 ..Estimate::default()
@@ -199,7 +199,6 @@ impl<'a> Search<'a> {
         limits.press(simd, model, cells);
         let walker = Walker {
             model,
-            supplies: &devices.powers.supplies,
             reader: devices.powers.reader(&path.positions),
             set_aside: &mut self.set_aside,
         };

@@ -41,7 +41,10 @@ impl Solved {
         search.start(plans, path, Some(estimates));
         loop {
             let report = search.evaluate(&courses, path);
-            let decisions: [Decision; LANES] = from_fn(|lane| courses[lane].decide(&report, lane));
+            let laggards = (0..LANES).filter(|&lane| courses[lane].lags(&report, lane));
+            let laggards = laggards.count();
+            let decisions: [Decision; LANES] =
+                from_fn(|lane| courses[lane].decide(&report, lane, laggards));
             let [keep, retreat, restart] = [Decision::Keep, Decision::Retreat, Decision::Restart]
                 .map(|kind| decisions.map(|decision| decision == kind));
             self.keep(search, path, keep);

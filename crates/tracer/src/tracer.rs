@@ -70,7 +70,7 @@ impl<'a> Tracer<'a> {
         );
         let padded: [Task; LANES] = std::array::from_fn(|lane| tasks[lane.min(tasks.len() - 1)]);
         self.search.load(&padded, ring);
-        let reach = dispatch!(simd => self.search.devices.reach(simd));
+        let reach = self.search.devices.reach;
         self.lanes = tasks
             .iter()
             .enumerate()

@@ -6,7 +6,7 @@
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
 use crate::algebra::{scale_add, splat};
-use crate::devices::{Reader, Supply};
+use crate::devices::Reader;
 use crate::model::{Line, Model, Section};
 
 /// Lines whose squared loadings are within half of this blend their flows.
@@ -44,7 +44,7 @@ impl<S: Simd> Worst<S> {
 /// The most loaded end of some lines.
 #[derive(Clone, Copy)]
 pub struct Heaviest<S: Simd> {
-    /// Its squared loading, and its place among the model's lines.
+    /// Its squared loading, and its branch.
     pub loading: Worst<S>,
     /// Its flow, blended with those that are nearly as heavy. A jump from one to another would make
     /// the search cycle.
@@ -62,26 +62,19 @@ impl<S: Simd> Heaviest<S> {
 
     /// Takes in both ends of a line, given its series flow, `w` and `1 / w`.
     #[inline(always)]
-    pub fn weigh(
-        &mut self,
-        index: usize,
-        line: &Line,
-        series: C32<S>,
-        voltage: F32<S>,
-        inverse: F32<S>,
-    ) {
+    pub fn weigh(&mut self, line: &Line, series: C32<S>, voltage: F32<S>, inverse: F32<S>) {
         let Some(ends) = &line.ends else {
-            return self.include(index, series, inverse * line.inverse_rating);
+            return self.include(line.site, series, inverse * line.inverse_rating);
         };
         for end in ends {
             let flow = scale_add(C32::splat(voltage.simd, end.charging), voltage, series);
-            self.include(index, flow, inverse * end.inverse_limit);
+            self.include(line.site, flow, inverse * end.inverse_limit);
         }
     }
 
     /// Takes in a flow whose squared loading is `scale` times its square.
     #[inline(always)]
-    fn include(&mut self, index: usize, flow: C32<S>, scale: F32<S>) {
+    fn include(&mut self, site: f32, flow: C32<S>, scale: F32<S>) {
         let value = flow.norm_sqr() * scale;
         let weight = (value - self.loading.value)
             .mul_add(1.0 / BLEND, 0.5)
@@ -90,7 +83,7 @@ impl<S: Simd> Heaviest<S> {
         self.flow = scale_add(flow - self.flow, weight, self.flow);
         self.loading = self.loading.or(Worst {
             value,
-            site: splat(scale.simd, index as u32 as f32),
+            site: splat(scale.simd, site),
         });
     }
 }
@@ -162,7 +155,6 @@ pub struct Walked<S: Simd> {
 /// Walks every section in turn, from the last to the first.
 pub struct Walker<'a> {
     pub model: &'a Model,
-    pub supplies: &'a [Supply],
     pub reader: Reader<'a>,
     /// A stack, with room for the model's deepest nest of stubs.
     pub set_aside: &'a mut [SetAside],
@@ -180,33 +172,29 @@ impl Walker<'_> {
         inverse: F32<S>,
     ) -> Walked<S> {
         let (simd, model) = (voltage.simd, self.model);
-        let pool = self.reader.pool(simd, index);
+        let pool = self.reader.positions[index].load(simd);
         let slope = -inverse * inverse;
         let shunted = voltage - model.usual_voltage;
         let mut below = Below::new(scale_add(C32::splat(simd, section.shunt), shunted, onward));
         let (mut arriving, mut fall) = (below.flow, splat(simd, 0.0));
         let (mut heaviest, mut depth) = (Heaviest::none(simd), 0);
-        let (stack, lines) = (&mut *self.set_aside, &model.lines[..]);
-        let supplies = &self.supplies[section.members.clone()];
-        for (member, supply) in model.members[section.members.clone()].iter().zip(supplies) {
-            if member.starts_stub {
-                stack[depth] = below.set_aside();
-                (below, depth) = (Below::new(C32::zero(simd)), depth + 1);
+        let (stack, members) = (&mut *self.set_aside, &model.members[..]);
+        for index in section.members.clone() {
+            let member = &members[index];
+            if member.forks != 0 {
+                if member.forks < 0 {
+                    stack[depth] = below.set_aside();
+                    (below, depth) = (Below::new(C32::zero(simd)), depth + 1);
+                }
+                for _ in 0..member.forks {
+                    depth -= 1;
+                    below.join(&stack[depth]);
+                }
             }
-            for _ in 0..member.joins {
-                depth -= 1;
-                below.join(&stack[depth]);
-            }
-            arriving = below.flow - self.reader.next(supply, pool);
+            arriving = below.flow - self.reader.given(index, pool);
             let inverse = fall.mul_add(slope, inverse);
             if let Some(line) = member.loaded {
-                heaviest.weigh(
-                    line as usize,
-                    &lines[line as usize],
-                    arriving,
-                    voltage,
-                    inverse,
-                );
+                heaviest.weigh(&model.lines[line as usize], arriving, voltage, inverse);
             }
             let z = C32::splat(simd, member.impedance);
             let current = (arriving.norm_sqr() * inverse).min(member.most_current);

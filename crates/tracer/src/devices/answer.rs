@@ -7,7 +7,7 @@
 
 use grid::lanes::{C32, C32s, F32, Simd, prelude::*};
 
-use crate::algebra::{Symmetric, by_parts, choose, splat};
+use crate::algebra::{Symmetric, by_parts, by_parts_add, choose, splat};
 
 /// Positions stay this far from ±1, where `f32` could no longer tell the distance.
 const EDGE: f32 = 1.0 - 2e-6;
@@ -24,14 +24,7 @@ pub struct Range {
 impl Range {
     #[inline(always)]
     pub fn output<S: Simd>(&self, simd: S, position: C32<S>) -> C32<S> {
-        by_parts(position, self.half.load(simd)) + self.middle.load(simd)
-    }
-
-    /// Adds a device's range to a pool's.
-    #[inline(always)]
-    pub fn widen<S: Simd>(&mut self, middle: C32<S>, half: C32<S>) {
-        self.middle.accumulate(middle);
-        self.half.accumulate(half);
+        by_parts_add(position, self.half.load(simd), self.middle.load(simd))
     }
 
     /// Draws a position into the disc of squared radius `bound`, and keeps it within its ranges.

@@ -1,21 +1,15 @@
 //! Sets each lane's loads and ranges for a trace, and sorts the devices into units.
 
-use grid::lanes::{C32, F32, F32s, Simd, prelude::*};
-use num_complex::Complex32;
+use grid::lanes::{C32, F32, Simd, prelude::*};
 
-use super::powers::Plain;
 use super::{Devices, Range, Shape, Unit};
-use crate::algebra::splat;
+use crate::algebra::{Mask, mask, splat};
 use crate::model::{Device, Model, Pairs};
 use crate::ring::Estimate;
 use crate::{LANES, Task};
 
-/// The bounds that a run of neighbouring lanes sets on the stores, from its first lane on.
-type Bounds<'a> = (f32, &'a [[f64; 2]]);
-
-const LANE_NUMBERS: F32s = F32s([
-    0., 1., 2., 3., 4., 5., 6., 7., 8., 9., 10., 11., 12., 13., 14., 15.,
-]);
+/// Some lanes, and the bounds that they set on the stores.
+type Bounds<'a, S> = (Mask<S>, &'a [[f64; 2]]);
 
 impl Devices {
     /// `estimates` has the price that each section is expected to see.
@@ -27,31 +21,34 @@ impl Devices {
         tasks: &[Task; LANES],
         estimates: &[Estimate],
     ) {
-        let periods = tasks.each_ref().map(|task| &model.periods[task.period]);
-        let one_period = tasks.iter().all(|task| task.period == tasks[0].period);
+        let periods = tasks.each_ref().map(|task| task.period);
+        if self.periods.replace(periods) != Some(periods) {
+            self.powers.sort(simd, model, periods);
+        }
+        let one_period = periods == [periods[0]; LANES];
         let costed = tasks.iter().any(|task| task.store_pull.is_some());
         let hasty = tasks.iter().all(|task| task.hasty);
-        let bounds = store_bounds(tasks);
-        let demands = periods.map(|period| &period.demand);
-        self.powers.start(simd, model, demands, one_period);
-        let p_ranges = periods.map(|period| &period.p_range);
+        let bounds = store_bounds(simd, tasks);
+        let p_ranges = periods.map(|period| &model.periods[period].p_range);
         let mut tile = [C32::zero(simd); Pairs::IN_TILE];
-        let mut devices = model.devices.iter().enumerate().peekable();
+        let (mut others, mut reach) = (0..0, C32::zero(simd));
         self.units.clear();
         self.sections.resize(model.sections.len(), 0..0);
+        self.slots = model.sections.len();
         for section in (0..model.sections.len()).rev() {
-            let (first, mut pool) = (self.units.len(), Range::default());
-            while let Some((place, device)) = devices.next_if(|(_, next)| next.section == section) {
+            let (first, (plain, count)) = (self.units.len(), self.powers.sections[section]);
+            let mut middle = C32::splat(simd, plain.middle);
+            let mut half = C32::splat(simd, plain.half);
+            let price = estimates[section].price.load(simd);
+            let cosine = price.re / price.norm().max(1e-6);
+            others = others.end..others.end + count;
+            for other in others.clone() {
+                let place = self.powers.others[other].place as usize;
+                let device = &model.devices[place];
                 let mut p_range = if one_period {
-                    let p_range = p_ranges[0].get(place);
-                    if let Some(range) = plain(device, p_range) {
-                        self.powers.add_plain(device, range);
-                        pool.widen(C32::splat(simd, range.middle), C32::splat(simd, range.half));
-                        continue;
-                    }
-                    C32::splat(simd, p_range)
+                    C32::splat(simd, p_ranges[0].get(place))
                 } else {
-                    if place % Pairs::IN_TILE == 0 {
+                    if place.is_multiple_of(Pairs::IN_TILE) {
                         tile = Pairs::tile(simd, p_ranges, place);
                     }
                     tile[place % Pairs::IN_TILE]
@@ -60,22 +57,28 @@ impl Devices {
                     p_range = narrowed(p_range, store, &bounds);
                 }
                 let (range, shape) = if hasty && device.is_small {
-                    let price = estimates[section].price.load(simd);
-                    (squared_off(device, p_range, price), Shape::Rectangle)
+                    (squared_off(device, p_range, cosine), Shape::Rectangle)
                 } else {
                     exact(device, p_range)
                 };
                 if shape == Shape::Rectangle && !(costed && device.store.is_some()) {
-                    self.powers.add(device, range, section);
-                    pool.widen(range.middle.load(simd), range.half.load(simd));
+                    self.powers.set(other, device, range, section);
+                    middle += range.middle.load(simd);
+                    half += range.half.load(simd);
                 } else {
-                    self.powers.add(device, range, device.slot);
+                    self.powers.set(other, device, range, device.slot);
                     self.units.push(Unit::single(device, range, shape));
+                    self.slots = self.slots.max(device.slot + 1);
+                    reach += range.half.load(simd);
                 }
             }
-            self.units.extend(Unit::pool(simd, section, pool));
+            reach += half;
+            if let Some(pool) = Unit::pool(section, middle, half) {
+                self.units.push(pool);
+            }
             self.sections[section] = first..self.units.len();
         }
+        self.reach.store(reach.re + reach.im);
         self.moves
             .resize(self.moves.len().max(self.units.len()), Default::default());
     }
@@ -95,8 +98,7 @@ impl Unit {
 
     /// A section's pool, if it can move.
     #[inline(always)]
-    fn pool<S: Simd>(simd: S, section: usize, range: Range) -> Option<Self> {
-        let half = range.half.load(simd);
+    fn pool<S: Simd>(section: usize, middle: C32<S>, half: C32<S>) -> Option<Self> {
         let shape = if half.im.simd_gt(0.0).any_true() {
             Shape::Rectangle
         } else if half.re.simd_gt(0.0).any_true() {
@@ -105,7 +107,10 @@ impl Unit {
             return None;
         };
         Some(Self {
-            range,
+            range: Range {
+                middle: middle.into(),
+                half: half.into(),
+            },
             slot: section,
             section,
             store: None,
@@ -114,36 +119,27 @@ impl Unit {
     }
 }
 
-/// A device's range, unless it is a store's or its apparent-power limit cuts a corner.
+/// Each distinct list of bounds. Lanes mostly share a few.
 #[inline(always)]
-fn plain(device: &Device, p_range: Complex32) -> Option<Plain> {
-    let ([q_least, q_most], least, most) = (device.q_range, p_range.re, p_range.im);
-    let corner = Complex32::new(most.max(-least), q_most.max(-q_least));
-    let half = Complex32::new(most - least, q_most - q_least) * 0.5;
-    let middle = Complex32::new(least, q_least) + half;
-    let is_plain = device.store.is_none() && corner.norm_sqr() <= device.s_max * device.s_max;
-    is_plain.then_some(Plain { middle, half })
-}
-
-/// Neighbouring lanes mostly share their bounds, which are then set together.
-fn store_bounds<'a>(tasks: &[Task<'a>; LANES]) -> Vec<Bounds<'a>> {
-    let runs = tasks.chunk_by(|a, b| std::ptr::eq(a.store_power, b.store_power));
-    runs.scan(0, |lane, run| {
-        let first = std::mem::replace(lane, *lane + run.len());
-        Some((first as f32, run[0].store_power))
-    })
-    .collect()
+fn store_bounds<'a, S: Simd>(simd: S, tasks: &[Task<'a>; LANES]) -> Vec<Bounds<'a, S>> {
+    let mut bounds = Vec::new();
+    for (lane, task) in tasks.iter().enumerate() {
+        let shares = |other: &Task| std::ptr::eq(other.store_power, task.store_power);
+        if !task.store_power.is_empty() && !tasks[..lane].iter().any(shares) {
+            bounds.push((mask(simd, tasks.each_ref().map(shares)), task.store_power));
+        }
+    }
+    bounds
 }
 
 /// A store's least and most P, within the bounds that each lane sets.
 #[inline(always)]
-fn narrowed<S: Simd>(own: C32<S>, store: usize, bounds: &[Bounds]) -> C32<S> {
+fn narrowed<S: Simd>(own: C32<S>, store: usize, bounds: &[Bounds<S>]) -> C32<S> {
     let (simd, mut asked) = (own.re.simd, own);
-    for (first, powers) in bounds {
-        let [least, most] = powers.get(store).unwrap_or(&[f64::MIN, f64::MAX]);
-        let onward = LANE_NUMBERS.load(simd).simd_ge(*first);
-        asked.re = onward.select(splat(simd, *least as f32), asked.re);
-        asked.im = onward.select(splat(simd, *most as f32), asked.im);
+    for (lanes, powers) in bounds {
+        let [least, most] = powers[store];
+        asked.re = lanes.select(splat(simd, least as f32), asked.re);
+        asked.im = lanes.select(splat(simd, most as f32), asked.im);
     }
     C32::new(
         asked.re.max(own.re).min(own.im),
@@ -181,11 +177,11 @@ fn exact<S: Simd>(device: &Device, p_range: C32<S>) -> (Range, Shape) {
     (range, shape)
 }
 
-/// The rectangle within a device's limits that has its best answer to `price` as a corner.
+/// The rectangle within a device's limits that has its best answer to a price as a corner.
+/// `cosine` is that of the price's angle.
 #[inline(always)]
-fn squared_off<S: Simd>(device: &Device, p_range: C32<S>, price: C32<S>) -> Range {
-    let along = price.re / price.norm().max(1e-6);
-    let best = (along * device.s_max.min(1e9))
+fn squared_off<S: Simd>(device: &Device, p_range: C32<S>, cosine: F32<S>) -> Range {
+    let best = (cosine * device.s_max.min(1e9))
         .max(p_range.re)
         .min(p_range.im);
     let p = best.abs().max(device.p_at_full_q);

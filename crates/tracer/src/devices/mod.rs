@@ -15,7 +15,7 @@ use grid::lanes::{C32, C32s, F32s, Simd, prelude::*};
 use crate::algebra::{Mask, Symmetrics, choose, splat};
 use crate::{LANES, Task};
 use answer::{Range, advance};
-pub use powers::{Powers, Reader, Supply};
+pub use powers::{Powers, Reader};
 
 /// Draws every unit towards the middle of its range. Behind a full transformer the price is about
 /// zero, and devices would otherwise work against each other, which the proof pays for.
@@ -66,7 +66,13 @@ struct Costs {
 #[derive(Default)]
 pub struct Devices {
     pub powers: Powers,
+    /// The lanes' periods that `powers` was last sorted for.
+    periods: Option<[usize; LANES]>,
     units: Vec<Unit>,
+    /// How many slots the positions need.
+    pub slots: usize,
+    /// The sum of all half ranges.
+    pub reach: F32s,
     /// Where each section's are.
     sections: Vec<std::ops::Range<usize>>,
     moves: Vec<Move>,
@@ -93,22 +99,6 @@ impl Devices {
     #[inline(always)]
     pub fn of_section(&self, section: usize) -> &[Unit] {
         &self.units[self.sections[section].clone()]
-    }
-
-    /// How many slots the positions need.
-    pub fn slots(&self) -> usize {
-        let used = self.units.iter().map(|unit| unit.slot + 1);
-        used.fold(self.sections.len(), usize::max)
-    }
-
-    /// The sum of all half ranges.
-    #[inline(always)]
-    pub fn reach<S: Simd>(&self, simd: S) -> F32s {
-        let mut reach = C32::zero(simd);
-        for unit in &self.units {
-            reach += unit.range.half.load(simd);
-        }
-        (reach.re + reach.im).into()
     }
 
     /// Sets the costs on positions: a task's pull on its stores, or else the spring.

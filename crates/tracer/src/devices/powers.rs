@@ -1,16 +1,14 @@
 //! What each bus draws and each device gives, as functions of the units' positions.
 //!
-//! Every sweep reads all of this, so it is kept small. Most devices have the same range in every
-//! lane, and only the others have lanes of their own.
-
-use std::slice::Iter;
+//! Every sweep reads all of this, so it is kept small. A **plain** device has the same rectangle in
+//! every lane and in every trace of a period. Only the **others** have lanes of their own.
 
 use grid::lanes::{C32, C32s, Simd, prelude::*, transposed};
 use num_complex::Complex32;
 
 use super::answer::Range;
 use crate::LANES;
-use crate::algebra::{by_parts, splat};
+use crate::algebra::{by_parts_add, splat};
 use crate::model::{Device, Model, Pairs};
 
 /// The middle and half of a range that all lanes share.
@@ -22,99 +20,159 @@ pub struct Plain {
 
 /// What a bus gives: its loads and its plain devices, which move with the pool, and then some others.
 #[derive(Clone, Copy, Default)]
-pub struct Supply {
+struct Supply {
     plain: Plain,
-    others: u32,
+    /// The first of its others, and one past the last.
+    others: [u32; 2],
 }
 
-/// Where a device's range is.
+/// A device gives the sum of a plain range and one with lanes, of which one is empty.
+#[derive(Clone, Copy, Default)]
+struct Source {
+    plain: Plain,
+    range: u32,
+    slot: u32,
+}
+
+/// A device that isn't plain.
 #[derive(Clone, Copy)]
-enum Source {
-    Plain(Plain),
-    Other(u32),
+pub struct Other {
+    /// Among the model's devices.
+    pub place: u32,
+    slot: u32,
 }
 
 #[derive(Default)]
 pub struct Powers {
     /// By member.
-    pub supplies: Vec<Supply>,
+    supplies: Vec<Supply>,
     /// Each member's fixed loads, if the lanes' periods differ.
     demands: Vec<C32s>,
-    /// The range and slot of each device that isn't plain, in order of member.
+    /// In order of member.
+    pub others: Vec<Other>,
+    /// An empty range, and then that of each other.
     ranges: Vec<Range>,
-    slots: Vec<usize>,
-    /// Each device's range and slot, in the day's order.
-    sources: Vec<(Source, usize)>,
+    /// In the day's order.
+    sources: Vec<Source>,
+    /// For each section, the sum of its plain ranges and how many others it has.
+    pub sections: Vec<(Plain, usize)>,
 }
 
-/// Reads what the members give, each in turn.
+/// Reads what the members give at some positions.
+#[derive(Clone, Copy)]
 pub struct Reader<'a> {
-    demands: Iter<'a, C32s>,
-    others: std::iter::Zip<Iter<'a, Range>, Iter<'a, usize>>,
-    positions: &'a [C32s],
+    supplies: &'a [Supply],
+    demands: &'a [C32s],
+    others: &'a [Other],
+    ranges: &'a [Range],
+    pub positions: &'a [C32s],
 }
 
 impl Plain {
+    /// A device's range, unless it is a store's or its apparent-power limit cuts a corner.
+    #[inline(always)]
+    fn of(device: &Device, p_range: Complex32) -> Option<Self> {
+        let ([q_least, q_most], least, most) = (device.q_range, p_range.re, p_range.im);
+        let corner = Complex32::new(most.max(-least), q_most.max(-q_least));
+        let half = Complex32::new(most - least, q_most - q_least) * 0.5;
+        let middle = Complex32::new(least, q_least) + half;
+        let is_plain = device.store.is_none() && corner.norm_sqr() <= device.s_max * device.s_max;
+        is_plain.then_some(Self { middle, half })
+    }
+
+    #[inline(always)]
+    fn widen(&mut self, other: Self) {
+        self.middle += other.middle;
+        self.half += other.half;
+    }
+
     #[inline(always)]
     fn output<S: Simd>(&self, position: C32<S>) -> C32<S> {
         let simd = position.re.simd;
-        by_parts(C32::splat(simd, self.half), position) + C32::splat(simd, self.middle)
+        by_parts_add(
+            C32::splat(simd, self.half),
+            position,
+            C32::splat(simd, self.middle),
+        )
     }
 }
 
 impl Powers {
-    /// Leaves only each lane's fixed loads, which may be `alike`.
+    /// Sets each lane's fixed loads, and sorts out the plain devices. There are none if the lanes'
+    /// periods differ.
     #[inline(always)]
-    pub fn start<S: Simd>(
-        &mut self,
-        simd: S,
-        model: &Model,
-        demands: [&Pairs; LANES],
-        alike: bool,
-    ) {
-        let members = model.members.len();
+    pub fn sort<S: Simd>(&mut self, simd: S, model: &Model, periods: [usize; LANES]) {
+        let shared = (periods == [periods[0]; LANES]).then(|| &model.periods[periods[0]]);
         self.supplies.clear();
         self.demands.clear();
-        self.ranges.clear();
-        self.slots.clear();
-        self.supplies.resize(members, Supply::default());
-        self.sources
-            .resize(model.devices.len(), (Source::Other(0), 0));
-        if alike {
-            for (member, supply) in self.supplies.iter_mut().enumerate() {
-                supply.plain.middle = -demands[0].get(member);
+        if let Some(period) = shared {
+            let supply = |demand: Complex32| Supply {
+                plain: Plain {
+                    middle: -demand,
+                    half: Complex32::ZERO,
+                },
+                others: [0; 2],
+            };
+            self.supplies.extend(period.demand.iter().map(supply));
+        } else {
+            self.supplies.resize(model.members.len(), Supply::default());
+            let demands = periods.map(|period| &model.periods[period].demand);
+            for first in (0..model.members.len()).step_by(Pairs::IN_TILE) {
+                for demand in Pairs::tile(simd, demands, first) {
+                    self.demands.push(demand.into());
+                }
             }
-            return;
         }
-        for first in (0..members).step_by(Pairs::IN_TILE) {
-            for demand in Pairs::tile(simd, demands, first) {
-                self.demands.push(demand.into());
-            }
+        self.others.clear();
+        self.sections.clear();
+        self.sections
+            .resize(model.sections.len(), Default::default());
+        self.sources.resize(model.devices.len(), Source::default());
+        for (place, device) in model.devices.iter().enumerate() {
+            let plain = shared.and_then(|period| Plain::of(device, period.p_range.get(place)));
+            self.add(place, device, plain);
         }
+        self.ranges.resize(self.others.len() + 1, Range::default());
     }
 
-    /// Adds a device that moves with its section's pool.
     #[inline(always)]
-    pub fn add_plain(&mut self, device: &Device, range: Plain) {
-        let plain = &mut self.supplies[device.member].plain;
-        plain.middle += range.middle;
-        plain.half += range.half;
-        self.sources[device.index] = (Source::Plain(range), device.section);
+    fn add(&mut self, place: usize, device: &Device, plain: Option<Plain>) {
+        let (supply, slot) = (&mut self.supplies[device.member], device.section as u32);
+        let (pool, others) = &mut self.sections[device.section];
+        let mut source = Source {
+            slot,
+            ..Source::default()
+        };
+        if let Some(plain) = plain {
+            supply.plain.widen(plain);
+            pool.widen(plain);
+            source.plain = plain;
+        } else {
+            let place = place as u32;
+            self.others.push(Other { place, slot });
+            source.range = self.others.len() as u32;
+            let earlier = supply.others[1] - supply.others[0];
+            supply.others = [source.range - 1 - earlier, source.range];
+            *others += 1;
+        }
+        self.sources[device.index] = source;
     }
 
-    /// Adds a device that moves with some slot. Devices must come in order of member.
+    /// Gives one of the others its range, and the slot that it moves with.
     #[inline(always)]
-    pub fn add(&mut self, device: &Device, range: Range, slot: usize) {
-        self.supplies[device.member].others += 1;
-        self.sources[device.index] = (Source::Other(self.ranges.len() as u32), slot);
-        self.ranges.push(range);
-        self.slots.push(slot);
+    pub fn set(&mut self, other: usize, device: &Device, range: Range, slot: usize) {
+        self.ranges[other + 1] = range;
+        self.others[other].slot = slot as u32;
+        self.sources[device.index].slot = slot as u32;
     }
 
+    #[inline(always)]
     pub fn reader<'a>(&'a self, positions: &'a [C32s]) -> Reader<'a> {
         Reader {
-            demands: self.demands.iter(),
-            others: self.ranges.iter().zip(&self.slots),
+            supplies: &self.supplies,
+            demands: &self.demands,
+            others: &self.others,
+            ranges: &self.ranges[1..][..self.others.len()],
             positions,
         }
     }
@@ -128,19 +186,18 @@ impl Powers {
         lanes: usize,
     ) -> Vec<Vec<[f32; 2]>> {
         let room = self.sources.len().next_multiple_of(Pairs::IN_TILE);
-        let mut outputs = vec![vec![[0.0; 2]; room]; lanes];
+        let mut outputs: Vec<Vec<[f32; 2]>> =
+            (0..lanes).map(|_| Vec::with_capacity(room)).collect();
         let mut rows = [splat(simd, 0.0); LANES];
-        for (tile, sources) in self.sources.chunks(Pairs::IN_TILE).enumerate() {
-            for (pair, &(source, slot)) in rows.as_chunks_mut().0.iter_mut().zip(sources) {
-                let position = positions[slot].load(simd);
-                let output = match source {
-                    Source::Plain(range) => range.output(position),
-                    Source::Other(place) => self.ranges[place as usize].output(simd, position),
-                };
+        for sources in self.sources.chunks(Pairs::IN_TILE) {
+            for (pair, source) in rows.as_chunks_mut().0.iter_mut().zip(sources) {
+                let position = positions[source.slot as usize].load(simd);
+                let output = source.plain.output(position)
+                    + self.ranges[source.range as usize].output(simd, position);
                 *pair = [output.re, output.im];
             }
-            for (outputs, row) in outputs.iter_mut().zip(transposed(rows)) {
-                row.store_slice(&mut outputs.as_flattened_mut()[tile * LANES..][..LANES]);
+            for (outputs, row) in outputs.iter_mut().zip(&transposed(rows)) {
+                outputs.extend_from_slice(row.to_array().as_chunks().0);
             }
         }
         for outputs in &mut outputs {
@@ -151,21 +208,18 @@ impl Powers {
 }
 
 impl Reader<'_> {
-    /// What the next member gives, while its section's pool is at `pool`.
+    /// What a member gives, while its section's pool is at `pool`.
     #[inline(always)]
-    pub fn next<S: Simd>(&mut self, supply: &Supply, pool: C32<S>) -> C32<S> {
-        let (simd, mut given) = (pool.re.simd, supply.plain.output(pool));
-        if let Some(demand) = self.demands.next() {
+    pub fn given<S: Simd>(&self, member: usize, pool: C32<S>) -> C32<S> {
+        let (simd, supply) = (pool.re.simd, &self.supplies[member]);
+        let mut given = supply.plain.output(pool);
+        if let Some(demand) = self.demands.get(member) {
             given -= demand.load(simd);
         }
-        for (range, &slot) in self.others.by_ref().take(supply.others as usize) {
-            given += range.output(simd, self.positions[slot].load(simd));
+        for other in supply.others[0] as usize..supply.others[1] as usize {
+            let position = &self.positions[self.others[other].slot as usize];
+            given += self.ranges[other].output(simd, position.load(simd));
         }
         given
-    }
-
-    #[inline(always)]
-    pub fn pool<S: Simd>(&self, simd: S, section: usize) -> C32<S> {
-        self.positions[section].load(simd)
     }
 }

@@ -41,7 +41,7 @@ pub struct Voltage {
 pub struct Current {
     pub place: usize,
     pub price: Price,
-    /// The most loaded line.
+    /// The most loaded line's branch.
     pub line: F32s,
     /// Its squared loading, times `w`.
     load: F32s,

@@ -192,7 +192,7 @@ impl Flow {
             self.flows.push(flow);
             let voltage = cells[link.to].voltage.load(simd);
             let (line, mut heaviest) = (&model.lines[link.line], Heaviest::none(simd));
-            heaviest.weigh(link.line, line, flow.load(simd), voltage, voltage.recip());
+            heaviest.weigh(line, flow.load(simd), voltage, voltage.recip());
             limits.note_current(screen, place, heaviest, voltage);
             let Some(current) = limits.current_mut(place) else {
                 continue;

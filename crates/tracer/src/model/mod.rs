@@ -148,9 +148,8 @@ impl Model {
     /// The most stubs that a walk has set aside at once.
     pub(crate) fn deepest_nest(&self) -> usize {
         let depths = self.members.iter().scan(0, |depth, member| {
-            let deepest = *depth + usize::from(member.starts_stub);
-            *depth = deepest - member.joins as usize;
-            Some(deepest)
+            *depth -= member.forks;
+            Some(*depth as usize)
         });
         depths.max().unwrap_or(0)
     }

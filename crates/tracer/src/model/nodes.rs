@@ -43,6 +43,8 @@ pub struct Node {
 #[derive(Clone, Copy)]
 pub struct Line {
     pub branch: usize,
+    /// The same, which `f32` holds exactly.
+    pub site: f32,
     pub impedance: Complex32,
     /// Its ends, unless their currents are so alike that its rating will do for both.
     pub ends: Option<[LineEnd; 2]>,
@@ -64,6 +66,7 @@ impl Default for Line {
     fn default() -> Self {
         Self {
             branch: 0,
+            site: 0.0,
             impedance: Complex32::ZERO,
             ends: None,
             rating: f32::INFINITY,
@@ -91,6 +94,7 @@ impl Line {
         let are_alike = rating >= (1.0 - NEGLIGIBLE) * limits[0].min(limits[1]);
         Self {
             branch: index,
+            site: index as f32,
             impedance: narrow(branch.impedance / ratio),
             ends: (!are_alike).then(|| [end(0), end(1)]),
             rating: rating as f32,

@@ -7,23 +7,32 @@ use crate::LANES;
 
 /// The last tile is filled up with zeros.
 #[derive(Default)]
-pub struct Pairs(Vec<F32s>);
+pub struct Pairs {
+    tiles: Vec<F32s>,
+    len: usize,
+}
 
 impl Pairs {
     pub const IN_TILE: usize = LANES / 2;
 
     pub fn new(pairs: impl ExactSizeIterator<Item = Complex32>) -> Self {
-        let mut tiles = vec![F32s::ZERO; pairs.len().div_ceil(Self::IN_TILE)];
+        let len = pairs.len();
+        let mut tiles = vec![F32s::ZERO; len.div_ceil(Self::IN_TILE)];
         let places = tiles.iter_mut().flat_map(|tile| tile.0.as_chunks_mut().0);
         for (place, pair) in places.zip(pairs) {
             *place = [pair.re, pair.im];
         }
-        Self(tiles)
+        Self { tiles, len }
+    }
+
+    #[inline(always)]
+    pub fn iter(&self) -> impl Iterator<Item = Complex32> {
+        (0..self.len).map(|index| self.get(index))
     }
 
     #[inline(always)]
     pub fn get(&self, index: usize) -> Complex32 {
-        let (tile, place) = (&self.0[index / Self::IN_TILE].0, index % Self::IN_TILE);
+        let (tile, place) = (&self.tiles[index / Self::IN_TILE].0, index % Self::IN_TILE);
         Complex32::new(tile[2 * place], tile[2 * place + 1])
     }
 
@@ -32,7 +41,7 @@ impl Pairs {
     pub fn tile<S: Simd>(simd: S, lists: [&Self; LANES], first: usize) -> [C32<S>; Self::IN_TILE] {
         let mut rows = [F32s::ZERO.load(simd); LANES];
         for (row, list) in rows.iter_mut().zip(lists) {
-            *row = list.0[first / Self::IN_TILE].load(simd);
+            *row = list.tiles[first / Self::IN_TILE].load(simd);
         }
         let (rows, mut pairs) = (transposed(rows), [C32::zero(simd); Self::IN_TILE]);
         for (pair, &[re, im]) in pairs.iter_mut().zip(rows.as_chunks().0) {

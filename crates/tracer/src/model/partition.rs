@@ -16,9 +16,15 @@ const WEIGHT_POWER: f32 = 0.75;
 const MOST_OF_RANGE: f32 = 0.15;
 /// A loaded line must carry this share of the flexibility that its section's top line does.
 const LEAST_SHARE: f32 = 0.7;
+/// Or this share, if it is weaker than the top line.
+const WEAK_SHARE: f32 = 0.99;
 /// The fixed load and the flexibility between it and the top may be these shares of its rating.
 const MOST_FIXED_BETWEEN: f32 = 0.1;
 const MOST_FLEXIBLE_BETWEEN: f32 = 0.4;
+/// Those bounds are waived where no more than this percentage of the flexibility lies beyond, as in a
+/// street, and this smaller share will do. Little is lost if such a section gives way as one.
+const MINOR_PERCENT: f32 = 1.0;
+const MINOR_SHARE: f32 = 0.3;
 /// A line can't reach its rating if this much of all that its subtree could draw or give is within it.
 const HEADROOM: f32 = 1.25;
 
@@ -73,6 +79,9 @@ pub fn partition(nodes: &Nodes, children: &[Vec<usize>], bounds: &Bounds) -> Vec
         }
     };
     let mut places: Vec<Place> = nodes.nodes.iter().enumerate().map(alone).collect();
+    let percent = |node: usize| {
+        100.0 * bounds.flexibility[node] / bounds.whole_flexibility.max(f32::MIN_POSITIVE)
+    };
     for index in (nodes.core..places.len()).rev() {
         let swing = |child: usize| {
             let line = &nodes.nodes[child].line;
@@ -81,15 +90,18 @@ pub fn partition(nodes: &Nodes, children: &[Vec<usize>], bounds: &Bounds) -> Vec
         let fits = |child: usize| {
             let (below, whole) = (&places[child], bounds.flexibility[index]);
             let as_strong = below.rating >= 0.99 * nodes.nodes[index].line.rating;
-            let alike = bounds.fixed[index] - below.fixed <= MOST_FIXED_BETWEEN * below.rating
-                && whole - below.flexibility <= MOST_FLEXIBLE_BETWEEN * below.rating;
-            let percent =
-                100.0 * bounds.flexibility[child] / bounds.whole_flexibility.max(f32::MIN_POSITIVE);
-            let weight = percent.powf(WEIGHT_POWER);
-            swing(child) * weight <= MOST_SWING
+            let alike = match percent(index) <= MINOR_PERCENT {
+                true => below.flexibility >= whole * MINOR_SHARE,
+                false => {
+                    below.flexibility >= whole * LEAST_SHARE
+                        && bounds.fixed[index] - below.fixed <= MOST_FIXED_BETWEEN * below.rating
+                        && whole - below.flexibility <= MOST_FLEXIBLE_BETWEEN * below.rating
+                }
+            };
+            swing(child) * percent(child).powf(WEIGHT_POWER) <= MOST_SWING
                 && swing(child) <= MOST_OF_RANGE * nodes.nodes[child].voltage_range
                 && alike
-                && below.flexibility >= whole * if as_strong { LEAST_SHARE } else { 0.99 }
+                && (as_strong || below.flexibility >= whole * WEAK_SHARE)
         };
         let (spines, stubs): (Vec<usize>, Vec<usize>) =
             (children[index].iter().copied().filter(|&child| fits(child)))

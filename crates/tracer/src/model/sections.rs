@@ -46,10 +46,9 @@ pub struct Member {
     pub spine_weight: f32,
     /// Its own index, which `f32` holds exactly.
     pub site: f32,
-    /// Whether it is the far end of a stub, where the walk sets aside what it has summed.
-    pub starts_stub: bool,
-    /// How many of the sums set aside belong to it.
-    pub joins: u32,
+    /// −1 at the far end of a stub, where the walk sets aside what it has summed. Elsewhere, how many
+    /// of those sums belong to it.
+    pub forks: i32,
     /// Its place among the loaded lines, if its line could reach its rating.
     pub loaded: Option<u32>,
 }
@@ -159,8 +158,7 @@ impl Sections {
                 half_square: node.line.impedance.norm_sqr() / 2.0,
                 spine_weight: 2.0 * f32::from(on_spine),
                 site: self.members.len() as f32,
-                starts_stub: !on_spine && place.next.is_none(),
-                joins: joins as u32,
+                forks: joins as i32 - i32::from(!on_spine && place.next.is_none()),
                 loaded: place.loaded.then_some(self.loaded.len() as u32),
             });
             self.nodes.push(index);
