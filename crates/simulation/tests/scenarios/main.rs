@@ -12,7 +12,7 @@ use flexgate_simulation::{Loss, World};
 use ledger::Revoke;
 use protocol::calls::{ForceJoin, Form, RemoveReplica};
 use protocol::{Error, Member, Role, Span};
-use registry::{LOG_FILE, PAYLOAD_FOLDER, copy_state};
+use registry::{LOG_FILE, PAYLOAD_FOLDER, copy_state, payload_path};
 use summary::Digest;
 
 const REPLICAS: [&str; 5] = [
@@ -122,6 +122,8 @@ fn every_disk_can_be_wiped_in_turn() {
 #[test]
 fn two_starting_replicas_wait_for_a_dead_one_until_an_administrator_overrides() {
     let mut world = world(5, 5);
+    // Three disks go, so a summary that has only just reached its majority could go with them.
+    world.run_for(Duration::from_secs(2));
     world.kill(REPLICAS[4], Loss::Unsynced);
     restart(&mut world, &REPLICAS[..2], Loss::Wipe);
     assert!(!serves_within(&mut world, REPLICAS[0], LONG));
@@ -330,8 +332,11 @@ fn a_backup_made_in_steps_restores_a_cluster_that_lost_every_disk() {
 #[test]
 fn a_backup_that_meets_a_damaged_payload_fails() {
     let (mut world, backup) = (world(13, 3), SimulatedDisk::new(0));
-    world.run_for(Duration::from_secs(2));
-    let path = world.disk(REPLICAS[0]).corrupt(PAYLOAD_FOLDER).unwrap();
+    // Not any file will do, since a backup leaves out the losing scheduler's upload.
+    let path = payload_path(payloads::latest_summary(&mut world));
+    let mut bytes = world.disk(REPLICAS[0]).read(&path).unwrap().unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    disk::replace(world.disk(REPLICAS[0]), &path, &bytes).unwrap();
     let error = copy_state(world.disk(REPLICAS[0]), &backup).unwrap_err();
     assert!(error.to_string().contains(&path));
     assert!(!backup.exists(LOG_FILE).unwrap());

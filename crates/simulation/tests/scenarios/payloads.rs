@@ -13,7 +13,7 @@ use summary::{Basis, Digest, Header, Part, Schedule, Summary};
 use crate::{LONG, REPLICAS, assert_clean, restart, serves_within, world};
 
 /// The digest of the first area's summary, once every replica that can be reached has it.
-fn latest_summary(world: &mut World) -> Digest {
+pub fn latest_summary(world: &mut World) -> Digest {
     world.run_for(Duration::from_secs(3));
     let admin = world.admin();
     let view = world.call(LONG, async move { admin.view("a1").await });
