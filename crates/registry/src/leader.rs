@@ -36,6 +36,10 @@ impl Unavailable {
         }
     }
 
+    pub(crate) fn no_leader() -> Self {
+        Self::because("no leader is within reach")
+    }
+
     pub(crate) fn in_doubt(reason: impl ToString) -> Self {
         Self {
             in_doubt: true,
@@ -47,13 +51,11 @@ impl Unavailable {
 impl From<RaftError<Types, ClientWriteError<Types>>> for Unavailable {
     fn from(error: RaftError<Types, ClientWriteError<Types>>) -> Self {
         match error {
-            RaftError::APIError(ClientWriteError::ForwardToLeader(_)) => Self::because(NO_LEADER),
+            RaftError::APIError(ClientWriteError::ForwardToLeader(_)) => Self::no_leader(),
             other => Self::in_doubt(other),
         }
     }
 }
-
-const NO_LEADER: &str = "no leader is within reach";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Task {
@@ -66,7 +68,8 @@ pub enum Task {
 
 #[derive(Serialize, Deserialize)]
 pub enum Done {
-    Written(Box<ledger::Outcome>),
+    /// With the length of the log up to the entry.
+    Written(Box<ledger::Outcome>, u64),
     /// A replica has started since the payload was stored, and its copy may have gone with its disk.
     StoreAgain,
     MustSee(u64),
@@ -87,8 +90,9 @@ impl Replica {
         let deadline = Instant::now() + PATIENCE;
         loop {
             let leader = raft.server_metrics().borrow_watched().current_leader;
+            let vouch = self.barriers.voucher();
             let mut result = match leader {
-                None => Err(Unavailable::because(NO_LEADER)),
+                None => Err(Unavailable::no_leader()),
                 Some(leader) => tokio::select! {
                     biased;
                     result = self.hand_to(leader, task.clone()) => result,
@@ -97,6 +101,9 @@ impl Replica {
                     }
                 },
             };
+            if let Ok(Done::Written(_, entries) | Done::MustSee(entries)) = result {
+                vouch(entries);
+            }
             let Err(failure) = &mut result else {
                 return result;
             };
@@ -116,7 +123,7 @@ impl Replica {
             Ok(Response::Led(result)) => result,
             Ok(other) => Err(Unavailable::because(other.unexpected())),
             Err(error) if error.kind() == std::io::ErrorKind::NotConnected => {
-                Err(Unavailable::because(NO_LEADER))
+                Err(Unavailable::no_leader())
             }
             Err(error) => Err(Unavailable::in_doubt(error)),
         }
@@ -131,13 +138,13 @@ impl Replica {
                 Ok(Done::StoreAgain)
             }
             Task::Write(entry, _) => {
-                let outcome = raft.client_write(Proposal(*entry)).await?.data;
-                let outcome = outcome.ok_or_else(|| Unavailable::in_doubt("no outcome"))?;
-                Ok(Done::Written(Box::new(outcome)))
+                let written = raft.client_write(Proposal(*entry)).await?;
+                let outcome = (written.data).ok_or_else(|| Unavailable::in_doubt("no outcome"))?;
+                Ok(Done::Written(Box::new(outcome), written.log_id.index + 1))
             }
             Task::Read => match raft.get_read_linearizer(ReadPolicy::ReadIndex).await {
                 Ok(read) => Ok(Done::MustSee(read.read_log_id().index() + 1)),
-                Err(_) => Err(Unavailable::because(NO_LEADER)),
+                Err(_) => Err(Unavailable::no_leader()),
             },
             Task::ChangeMembers(change) => {
                 raft.change_membership(change.into_raft(), false).await?;

@@ -13,7 +13,7 @@ use protocol::Revoked;
 use summary::Digest;
 use tokio::sync::Mutex;
 
-use crate::barrier::{self, Barriers};
+use crate::barrier::Barriers;
 use crate::clock::{Clock, WallClock};
 use crate::consensus::{self, LogStore, Machine, Raft};
 use crate::leader::{Done, Task, Unavailable};
@@ -104,7 +104,6 @@ impl Replica {
             revoked.clone(),
             tuning.page_bytes,
         );
-        let (barriers, waiting) = Barriers::new();
         let replica = Self(Arc::new(Shared {
             id,
             repair: Repair::new(payloads.clone(), machine.clone()),
@@ -115,7 +114,7 @@ impl Replica {
             raft: OnceLock::new(),
             starting: Mutex::new(()),
             forced: AtomicBool::new(false),
-            barriers,
+            barriers: Barriers::default(),
             clock: Clock::new(world.clock),
             revoked,
         }));
@@ -126,13 +125,13 @@ impl Replica {
             tokio::select! {
                 biased;
                 stopped = log_writer => stopped.unwrap_or_else(io::Error::other),
-                error = own.run(boot as u64, &tuning, waiting) => error,
+                error = own.run(boot as u64, &tuning) => error,
             }
         };
         Ok((replica, run))
     }
 
-    async fn run(&self, seed: u64, tuning: &Tuning, barriers: barrier::Queue) -> io::Error {
+    async fn run(&self, seed: u64, tuning: &Tuning) -> io::Error {
         let start = async {
             self.recover().await?;
             self.clock.compare(&self.peers).await;
@@ -145,7 +144,7 @@ impl Replica {
             Err(error) => return error,
         };
         let own = self.clone();
-        tokio::spawn(async move { own.serve_barriers(barriers).await });
+        tokio::spawn(async move { own.serve_barriers().await });
         let own = self.clone();
         tokio::spawn(async move { own.clock.keep_comparing(&own.peers).await });
         let own = self.clone();
@@ -183,7 +182,7 @@ impl Replica {
         };
         let write = Task::Write(Box::new(entry), stored.map(|it| it.boots));
         match self.ask_leader(write).await? {
-            Done::Written(outcome) => Ok(*outcome),
+            Done::Written(outcome, _) => Ok(*outcome),
             Done::StoreAgain => Err(Unavailable::because(
                 "a replica started while the payload was being stored",
             )),

@@ -32,7 +32,7 @@ use crate::{Clock, Inputs, outputs, plan};
 const STANDBY_PATIENCE: Duration = Duration::from_secs(10);
 /// The optimiser's time when no clock sets a deadline.
 const UNCLOCKED_SOLVE: Duration = Duration::from_secs(60);
-const PREFETCH_PAUSE: Duration = Duration::from_millis(50);
+const PREFETCH_PAUSE: Duration = Duration::from_millis(200);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 pub struct Gate {

@@ -21,7 +21,7 @@ use crate::{Error, Health, Transport};
 /// How long a call waits before its replica is pinged, and the time between pings.
 const PING_AFTER: Duration = Duration::from_millis(400);
 /// The same for an area's poll. The whole fleet is always in one, and no schedule waits for it.
-const PING_POLL_AFTER: Duration = Duration::from_secs(1);
+const PING_POLL_AFTER: Duration = Duration::from_secs(2);
 /// How long a ping waits before other replicas are asked. It doubles with each move of a call.
 const PATIENCE: Duration = Duration::from_millis(400);
 /// Sooner than the others are, so that after an election a client usually stays where it is.

@@ -17,7 +17,7 @@ use crate::burst::{millis, quantile};
 use crate::fleet::{self, Area, Fleet, START};
 
 /// The scheduler's pause between looks at the fleet.
-const PREFETCH_PAUSE: Duration = Duration::from_millis(50);
+const PREFETCH_PAUSE: Duration = Duration::from_millis(200);
 const SCHEDULERS: usize = 2;
 
 #[derive(clap::Args)]
