@@ -18,6 +18,8 @@
 //! the point. The exchange is continuous on the sheet, so some blend makes exactly that point. By 3,
 //! that blend uses no more energy than the point declares.
 
+use std::iter::successors;
+
 use grid::Complex;
 use grid::lanes::dispatch;
 use serde::{Deserialize, Serialize};
@@ -275,12 +277,10 @@ impl Sheet {
         let planes = facets.iter().map(|facet| facet.normal).zip(slopes);
         let heights = self.corner_heights(&planes.collect());
         move |cell| {
-            let count = leasts.len();
-            let [a, b, c] = (cell.corners).map(|k| &heights[usize::from(k) * count..][..count]);
-            let is_hopeful =
-                |&k: &usize| (a[k] >= leasts[k]) & (b[k] >= leasts[k]) & (c[k] >= leasts[k]);
-            let mut hopeful = (0..count).filter(is_hopeful).map(|k| facets[k]);
-            hopeful.find(|facet| self.clears(cell, facet, is_wall))
+            let rows = (cell.corners).map(|k| &heights[usize::from(k) * facets.len()..]);
+            let after = |&last: &usize| first_hopeful(rows, &leasts, last + 1);
+            let hopeful = successors(first_hopeful(rows, &leasts, 0), after);
+            hopeful.map(|k| facets[k]).find(|facet| self.clears(cell, facet, is_wall))
         }
     }
 
@@ -317,6 +317,21 @@ impl Sheet {
             Err("its witnesses don't surround its set")
         }
     }
+}
+
+/// The first place, from `first` on, at which all three rows reach `leasts`.
+fn first_hopeful([a, b, c]: [&[f64]; 3], leasts: &[f64], first: usize) -> Option<usize> {
+    // Reading them all has no branch, so it vectorises.
+    let found = dispatch!(_simd => {
+        let (count, mut found) = (leasts.len(), usize::MAX);
+        let (a, b, c) = (&a[..count], &b[..count], &c[..count]);
+        for k in 0..count {
+            let is_hopeful = (k >= first) & (a[k] >= leasts[k]) & (b[k] >= leasts[k]) & (c[k] >= leasts[k]);
+            found = found.min(if is_hopeful { k } else { usize::MAX });
+        }
+        found
+    });
+    (found < usize::MAX).then_some(found)
 }
 
 /// The least of `(1 - t) tail + t head - t (1 - t) sag` for t from 0 to 1.

@@ -123,12 +123,13 @@ impl Ranges {
             let count = in_p.len();
             let (view, in_q) = (self.view(count), &mut in_q[..count]);
             let (outputs, steps) = (&outputs[..count], &steps[..count]);
+            // One loop would be a chain of two divisions and a root, too long for a core to overlap.
             for index in 0..count {
-                let ([p, q], step) = (outputs[index], steps[index]);
-                let along = position(view.p_range(index), p, step);
-                let p = place(view.p_range(index), along);
-                in_p[index] = whole(along);
-                in_q[index] = whole(position(view.q_range(index, p), q, step));
+                in_p[index] = whole(position(view.p_range(index), outputs[index][0], steps[index]));
+            }
+            for index in 0..count {
+                let p = place(view.p_range(index), in_p[index].into());
+                in_q[index] = whole(position(view.q_range(index, p), outputs[index][1], steps[index]));
             }
         });
         positions
