@@ -8,16 +8,20 @@ use grid::Complex;
 
 /// The steps of a normal's smaller part, and then the others as shares of the set's radius.
 const NORMAL_STEP: f64 = 1.0 / 2048.0;
-const WEIGHT_STEP: f64 = 1.0 / 2048.0;
+const SLOPE_STEP: f64 = 1.0 / 2048.0;
+/// The poles' weights are close to a sum of the other columns, so on a fine lattice they would make
+/// nearly singular bases.
+const POLE_STEP: f64 = 1.0 / 256.0;
 const BOUND_STEP: f64 = 1.0 / 16384.0;
-/// A solver that is off by 1e-8 in a row must keep within 1e-7 of it, and within 1 VA of the facet.
-const MOST_DIVISOR: f64 = 4.0;
+/// A solver's tolerances are for rows of about unit size. But 1e-6 in a row must stay a small part of 1 kVA.
+const MOST_DIVISOR: f64 = 16.0;
 
 #[derive(Clone, Copy)]
 pub struct Lattice {
     normal: f64,
-    /// Of the slope and the poles' weights, in MVA.
-    weight: f64,
+    /// In MVA.
+    slope: f64,
+    pole: f64,
     bound: f64,
 }
 
@@ -27,7 +31,8 @@ impl Lattice {
         let [radius, fineness] = [radius, fineness].map(|size| size.log2().round().exp2());
         Self {
             normal: NORMAL_STEP * fineness,
-            weight: WEIGHT_STEP * fineness * radius,
+            slope: SLOPE_STEP * fineness * radius,
+            pole: POLE_STEP * fineness * radius,
             bound: BOUND_STEP * fineness * radius,
         }
     }
@@ -37,18 +42,18 @@ impl Lattice {
         let scale = normal.re.abs().max(normal.im.abs());
         let nearest = |value: f64, step: f64| narrow((value / scale / step).round() * step);
         let [p, q] = [normal.re, normal.im].map(|part| nearest(part, self.normal));
-        (Complex::new(p, q), nearest(slope, self.weight))
+        (Complex::new(p, q), nearest(slope, self.slope))
     }
 
     pub fn slope_below(self, slope: f64) -> f64 {
-        below(slope, self.weight)
+        below(slope, self.slope)
     }
 
     /// The facet that lies just within a height, and within those of the poles.
     pub fn facet(self, normal: Complex, slope: f64, height: f64, poles: [f64; 2]) -> Facet {
         let bound = below(height, self.bound);
         let weight = |height: f64| match height.is_finite() {
-            true => 0.0 - below(height - bound, self.weight),
+            true => 0.0 - below(height - bound, self.pole),
             false => 0.0,
         };
         Facet {

@@ -74,10 +74,11 @@ pub fn choose(sheet: &Sheet, enough: f64) -> Option<(Vec<Facet>, f64)> {
 
 fn assign(sheet: &Sheet, shape: &Shape, care: Care) -> Option<Vec<Facet>> {
     let (fineness, ground) = match care {
-        Care::Reach => (shape.fullness.clamp(FINEST, 1.0), 0.0),
-        Care::Ground | Care::Winding => (FINEST, GROUND_WEIGHT),
+        Care::Reach => (shape.fullness, 0.0),
+        Care::Ground => (0.1 * shape.fullness, GROUND_WEIGHT),
+        Care::Winding => (FINEST, GROUND_WEIGHT),
     };
-    let lattice = Lattice::new(shape.radius, fineness);
+    let lattice = Lattice::new(shape.radius, fineness.clamp(FINEST, 1.0));
     let mut weights = Weights {
         wall: RIM_WEIGHT,
         rim: RIM_WEIGHT,

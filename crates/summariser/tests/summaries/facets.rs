@@ -19,7 +19,7 @@ fn facets_are_few_and_either_parallel_or_clearly_not() {
             let normals = period.facets.iter();
             let normals = normals.map(|(row, _)| Complex::new(row[0], row[1]));
             let normals: Vec<_> = normals.filter(|it| *it != Complex::ZERO).collect();
-            assert!(normals.iter().all(|it| (0.25..1.5).contains(&it.norm())));
+            assert!(normals.iter().all(|it| (0.0625..1.5).contains(&it.norm())));
             let sine = |a: Complex, b: Complex| cross(a, b).abs() / (a.norm() * b.norm());
             let mut pairs = normals
                 .iter()
