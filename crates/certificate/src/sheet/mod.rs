@@ -1,31 +1,19 @@
-//! One period's proven cells, and the facets that they support.
+//! One period's proven cells. `support` says which facets they allow.
 //!
 //! The witnesses are the corners of a sheet of triangles. A dispatch blends one triangle's corners
 //! with weight 1 - y - x, and the two poles with weights y and x. The physics has proved that every
 //! such blend keeps the network's limits, and that with weights m its exchange is within
 //! `sum m_k error_k + sum m_j m_k error_jk` of `sum m_k exchange_k + sum m_j m_k bend_jk`.
-//!
-//! A cell *clears* a facet if none of its blends lies strictly inside that facet. A facet's *wall*
-//! is where it stands when `energy_use` has its greatest value, 1 - y - x. The facets are safe if
-//!
-//! 1. every edge of the sheet's rim clears a wall;
-//! 2. those walls' normals turn through a nonzero angle on the way round the rim; and
-//! 3. every triangle clears a facet.
-//!
-//! Take a point inside all facets, and fix its y, x and interface voltage. More `energy_use` only
-//! relaxes a facet, so the point is inside all walls too. By 1, the vector from the point to the
-//! rim's exchange is always within a right angle of the local wall's normal, so by 2 it winds round
-//! the point. The exchange is continuous on the sheet, so some blend makes exactly that point. By 3,
-//! that blend uses no more energy than the point declares.
 
-use std::iter::successors;
+mod facet;
+mod support;
 
 use grid::Complex;
 use grid::lanes::dispatch;
 use serde::{Deserialize, Serialize};
 
-use crate::energy::{CHARGE, COLUMNS, RELEASE, USE};
-use crate::polygon::{cross, dot};
+use crate::polygon::dot;
+pub use facet::Facet;
 
 /// Covers the rounding of this file's arithmetic, for each MVA of exchange.
 const ROUNDING: f64 = 1e-10;
@@ -80,70 +68,6 @@ impl Edge {
     #[inline]
     pub fn sag(self, normal: Complex, length: f64) -> f64 {
         (length * f64::from(self.error) - dot(normal, self.bend())).max(0.0)
-    }
-}
-
-/// `normal · (P, Q) - slope × energy_use + poles · (charge, release) <= bound`.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Facet {
-    pub normal: Complex,
-    pub slope: f64,
-    pub poles: [f64; 2],
-    pub bound: f64,
-}
-
-impl Facet {
-    /// No energy use is negative. Triangles that use none clear it.
-    pub const GROUND: Self = Self {
-        normal: Complex::ZERO,
-        slope: 1.0,
-        poles: [0.0; 2],
-        bound: 0.0,
-    };
-
-    /// Its coefficients, in the order of a summary's columns.
-    pub(crate) fn row(&self) -> [f64; COLUMNS.len()] {
-        let Self {
-            normal,
-            slope,
-            poles,
-            ..
-        } = *self;
-        [
-            normal.re,
-            normal.im,
-            0.0 - slope,
-            poles[0],
-            poles[1],
-            0.0,
-            0.0,
-        ]
-    }
-
-    /// `None` for a row that only limits the further columns.
-    pub(crate) fn from_row((row, bound): (&[f64], f64)) -> Option<Self> {
-        let at = |column: usize| row.get(column).copied().unwrap_or(0.0);
-        let normal = Complex::new(at(0), at(1));
-        let poles = [at(CHARGE), at(RELEASE)];
-        (normal != Complex::ZERO).then_some(Self {
-            normal,
-            slope: -at(USE),
-            poles,
-            bound,
-        })
-    }
-
-    /// The slope at which heights are taken for it or for its wall, and the least that clears it.
-    fn slope_and_least(&self, is_wall: bool) -> (f64, f64) {
-        match is_wall {
-            true => (0.0, self.bound + self.slope),
-            false => (self.slope, self.bound),
-        }
-    }
-
-    /// Its side of the polygon at one `energy_use`, with neither pole in play.
-    pub fn side(&self, energy_use: f64) -> (Complex, f64) {
-        (self.normal, self.bound + self.slope * energy_use)
     }
 }
 
@@ -257,81 +181,6 @@ impl Sheet {
         });
         heights
     }
-
-    /// Whether a cell clears a facet, or with `is_wall` its wall.
-    fn clears(&self, cell: &Cell, facet: &Facet, is_wall: bool) -> bool {
-        let (slope, least) = facet.slope_and_least(is_wall);
-        facet.slope >= 0.0
-            && self.height(cell, facet.normal, slope) >= least
-            && (self
-                .pole_heights(cell, facet.normal)
-                .iter()
-                .zip(facet.poles))
-            .all(|(height, weight)| height + weight >= facet.bound)
-    }
-
-    /// Finds the first of some facets that a cell clears. Nearly all fail at a corner, which a table shows.
-    fn finder(&self, facets: &[Facet], is_wall: bool) -> impl Fn(&Cell) -> Option<Facet> {
-        let tests = facets.iter().map(|it| it.slope_and_least(is_wall));
-        let (slopes, leasts): (Vec<f64>, Vec<f64>) = tests.unzip();
-        let planes = facets.iter().map(|facet| facet.normal).zip(slopes);
-        let heights = self.corner_heights(&planes.collect());
-        move |cell| {
-            let rows = (cell.corners).map(|k| &heights[usize::from(k) * facets.len()..]);
-            let after = |&last: &usize| first_hopeful(rows, &leasts, last + 1);
-            let hopeful = successors(first_hopeful(rows, &leasts, 0), after);
-            hopeful.map(|k| facets[k]).find(|facet| self.clears(cell, facet, is_wall))
-        }
-    }
-
-    /// Checks the three conditions.
-    pub fn supports(&self, facets: &[Facet]) -> Result<(), &'static str> {
-        let floors = [facets, &[Facet::GROUND]].concat();
-        let floor_of = self.finder(&floors, false);
-        if !self.cells().all(|cell| floor_of(&cell).is_some()) {
-            return Err("its facets allow less energy use than a witness needs");
-        }
-        let mut walls = facets.to_vec();
-        walls.retain(|facet| facet.normal != Complex::ZERO);
-        let (rim, wall_of) = (self.rim(), self.finder(&walls, true));
-        let mut leaving = vec![None; self.corners.len()];
-        let mut normals = Vec::new();
-        for edge in &rim {
-            let wall = wall_of(edge);
-            let normal = wall.ok_or("its facets reach beyond the witnesses")?.normal;
-            let tail = usize::from(edge.corners[0]);
-            if leaving[tail].replace(normal).is_some() {
-                return Err("the rim of its triangles crosses itself");
-            }
-            normals.push(normal);
-        }
-        let turn = |(edge, &before): (&Cell, &Complex)| {
-            let head = usize::from(edge.corners[1]);
-            let after = leaving[head].expect("a rim is made of closed loops");
-            cross(before, after).atan2(dot(before, after))
-        };
-        let angle: f64 = rim.iter().zip(&normals).map(turn).sum();
-        if angle.abs() > std::f64::consts::PI {
-            Ok(())
-        } else {
-            Err("its witnesses don't surround its set")
-        }
-    }
-}
-
-/// The first place, from `first` on, at which all three rows reach `leasts`.
-fn first_hopeful([a, b, c]: [&[f64]; 3], leasts: &[f64], first: usize) -> Option<usize> {
-    // Reading them all has no branch, so it vectorises.
-    let found = dispatch!(_simd => {
-        let (count, mut found) = (leasts.len(), usize::MAX);
-        let (a, b, c) = (&a[..count], &b[..count], &c[..count]);
-        for k in 0..count {
-            let is_hopeful = (k >= first) & (a[k] >= leasts[k]) & (b[k] >= leasts[k]) & (c[k] >= leasts[k]);
-            found = found.min(if is_hopeful { k } else { usize::MAX });
-        }
-        found
-    });
-    (found < usize::MAX).then_some(found)
 }
 
 /// The least of `(1 - t) tail + t head - t (1 - t) sag` for t from 0 to 1.
@@ -366,44 +215,6 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-
-    /// A square at half of all energy use round a centre at none, and two poles that sag by 0.1.
-    fn pyramid() -> Sheet {
-        let corner = |(p, q, share)| Corner {
-            exchange: [Complex::new(p, q); 2],
-            share,
-            to_poles: [Edge::new(Complex::ZERO, 0.05); 2],
-            ..Corner::default()
-        };
-        let rim = [(1.0, 0.0), (0.0, 1.0), (-1.0, 0.0), (0.0, -1.0)].map(|(p, q)| (p, q, 0.5));
-        let centre = (0.0, 0.0, 0.0);
-        let corners = [&[centre][..], &rim, &[centre; 2]].concat();
-        Sheet {
-            corners: corners.into_iter().map(corner).collect(),
-            triangles: vec![[0, 1, 2], [0, 2, 3], [0, 3, 4], [0, 4, 1]],
-            sides: vec![[Edge::default(); 3]; 4],
-            poles: vec![5, 6],
-        }
-    }
-
-    #[test]
-    fn a_sloping_facet_is_a_wall_only_as_far_as_all_energy_use_takes_it() {
-        let supports = |slope: f64, pole: f64, bound: f64| {
-            let facet = |(p, q)| Facet {
-                normal: Complex::new(p, q),
-                slope,
-                poles: [pole; 2],
-                bound,
-            };
-            let facets = [(1.0, 1.0), (-1.0, 1.0), (-1.0, -1.0), (1.0, -1.0)].map(facet);
-            pyramid().supports(&facets).is_ok()
-        };
-        assert!(supports(1.0, 0.1, -0.01));
-        assert!(!supports(1.02, 0.1, -0.01), "it passes the rim");
-        assert!(!supports(0.9, 0.2, 0.01), "it passes the centre");
-        assert!(!supports(1.0, 0.08, -0.01), "it ignores the poles' sag");
-        assert!(!supports(-1.0, 0.1, -0.01), "it is widest at no energy use");
-    }
 
     proptest! {
         #[test]

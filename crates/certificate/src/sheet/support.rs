@@ -1,0 +1,164 @@
+//! Proves that a sheet's blends reach every point within some facets.
+//!
+//! A cell *clears* a facet if none of its blends lies strictly inside that facet. A facet's *wall*
+//! is where it stands when `energy_use` has its greatest value, 1 - y - x. The facets are safe if
+//!
+//! 1. every edge of the sheet's rim clears a wall;
+//! 2. those walls' normals turn through a nonzero angle on the way round the rim; and
+//! 3. every triangle clears a facet.
+//!
+//! Take a point inside all facets, and fix its y, x and interface voltage. More `energy_use` only
+//! relaxes a facet, so the point is inside all walls too. By 1, the vector from the point to the
+//! rim's exchange is always within a right angle of the local wall's normal, so by 2 it winds round
+//! the point. The exchange is continuous on the sheet, so some blend makes exactly that point. By 3,
+//! that blend uses no more energy than the point declares.
+
+use std::iter::successors;
+
+use grid::Complex;
+use grid::lanes::dispatch;
+
+use super::{Cell, Facet, Sheet};
+use crate::polygon::{cross, dot};
+
+impl Sheet {
+    /// Whether a cell clears a facet, or with `is_wall` its wall.
+    fn clears(&self, cell: &Cell, facet: &Facet, is_wall: bool) -> bool {
+        let (slope, least) = facet.slope_and_least(is_wall);
+        facet.slope >= 0.0
+            && self.height(cell, facet.normal, slope) >= least
+            && (self
+                .pole_heights(cell, facet.normal)
+                .iter()
+                .zip(facet.poles))
+            .all(|(height, weight)| height + weight >= facet.bound)
+    }
+
+    /// Finds the first of some facets that a cell clears. Nearly all fail at a corner, which a table shows.
+    fn finder(&self, facets: &[Facet], is_wall: bool) -> impl Fn(&Cell) -> Option<Facet> {
+        let tests = facets.iter().map(|it| it.slope_and_least(is_wall));
+        let (slopes, leasts): (Vec<f64>, Vec<f64>) = tests.unzip();
+        let planes = facets.iter().map(|facet| facet.normal).zip(slopes);
+        let heights = self.corner_heights(&planes.collect());
+        move |cell| {
+            let rows = (cell.corners).map(|k| &heights[usize::from(k) * facets.len()..]);
+            let after = |&last: &usize| first_hopeful(rows, &leasts, last + 1);
+            let hopeful = successors(first_hopeful(rows, &leasts, 0), after);
+            hopeful
+                .map(|k| facets[k])
+                .find(|facet| self.clears(cell, facet, is_wall))
+        }
+    }
+
+    /// Checks the three conditions.
+    pub fn supports(&self, facets: &[Facet]) -> Result<(), &'static str> {
+        let floors = [facets, &[Facet::GROUND]].concat();
+        let floor_of = self.finder(&floors, false);
+        if !self.cells().all(|cell| floor_of(&cell).is_some()) {
+            return Err("its facets allow less energy use than a witness needs");
+        }
+        let mut walls = facets.to_vec();
+        walls.retain(|facet| facet.normal != Complex::ZERO);
+        let (rim, wall_of) = (self.rim(), self.finder(&walls, true));
+        let mut leaving = vec![None; self.corners.len()];
+        let mut normals = Vec::new();
+        for edge in &rim {
+            let wall = wall_of(edge);
+            let normal = wall.ok_or("its facets reach beyond the witnesses")?.normal;
+            let tail = usize::from(edge.corners[0]);
+            if leaving[tail].replace(normal).is_some() {
+                return Err("the rim of its triangles crosses itself");
+            }
+            normals.push(normal);
+        }
+        let turn = |(edge, &before): (&Cell, &Complex)| {
+            let head = usize::from(edge.corners[1]);
+            let after = leaving[head].expect("a rim is made of closed loops");
+            cross(before, after).atan2(dot(before, after))
+        };
+        let angle: f64 = rim.iter().zip(&normals).map(turn).sum();
+        if angle.abs() > std::f64::consts::PI {
+            Ok(())
+        } else {
+            Err("its witnesses don't surround its set")
+        }
+    }
+}
+
+/// The first place, from `first` on, at which all three rows reach `leasts`.
+fn first_hopeful([a, b, c]: [&[f64]; 3], leasts: &[f64], first: usize) -> Option<usize> {
+    // Reading them all has no branch, so it vectorises.
+    let found = dispatch!(_simd => {
+        let (count, mut found) = (leasts.len(), usize::MAX);
+        let (a, b, c) = (&a[..count], &b[..count], &c[..count]);
+        for k in 0..count {
+            let is_hopeful = (k >= first) & (a[k] >= leasts[k]) & (b[k] >= leasts[k]) & (c[k] >= leasts[k]);
+            found = found.min(if is_hopeful { k } else { usize::MAX });
+        }
+        found
+    });
+    (found < usize::MAX).then_some(found)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Corner, Edge};
+
+    /// A square at half of all energy use round a centre at none, and two poles that sag by 0.1.
+    fn pyramid() -> Sheet {
+        let corner = |(p, q, share)| Corner {
+            exchange: [Complex::new(p, q); 2],
+            share,
+            to_poles: [Edge::new(Complex::ZERO, 0.05); 2],
+            ..Corner::default()
+        };
+        let rim = [(1.0, 0.0), (0.0, 1.0), (-1.0, 0.0), (0.0, -1.0)].map(|(p, q)| (p, q, 0.5));
+        let centre = (0.0, 0.0, 0.0);
+        let corners = [&[centre][..], &rim, &[centre; 2]].concat();
+        Sheet {
+            corners: corners.into_iter().map(corner).collect(),
+            triangles: vec![[0, 1, 2], [0, 2, 3], [0, 3, 4], [0, 4, 1]],
+            sides: vec![[Edge::default(); 3]; 4],
+            poles: vec![5, 6],
+        }
+    }
+
+    #[test]
+    fn a_sloping_facet_is_a_wall_only_as_far_as_all_energy_use_takes_it() {
+        let supports = |slope: f64, pole: f64, bound: f64| {
+            let facet = |(p, q)| Facet {
+                normal: Complex::new(p, q),
+                slope,
+                poles: [pole; 2],
+                bound,
+            };
+            let facets = [(1.0, 1.0), (-1.0, 1.0), (-1.0, -1.0), (1.0, -1.0)].map(facet);
+            pyramid().supports(&facets).is_ok()
+        };
+        assert!(supports(1.0, 0.1, -0.01));
+        assert!(!supports(1.02, 0.1, -0.01), "it passes the rim");
+        assert!(!supports(0.9, 0.2, 0.01), "it passes the centre");
+        assert!(!supports(1.0, 0.08, -0.01), "it ignores the poles' sag");
+        assert!(!supports(-1.0, 0.1, -0.01), "it is widest at no energy use");
+    }
+
+    #[test]
+    fn facets_that_no_cell_clears_change_nothing_wherever_they_stand() {
+        let facet = |(p, q), bound| Facet {
+            normal: Complex::new(p, q),
+            slope: 1.0,
+            poles: [0.1; 2],
+            bound,
+        };
+        let sides = [(1.0, 1.0), (-1.0, 1.0), (-1.0, -1.0), (1.0, -1.0)];
+        for idle in 0..40 {
+            let mut facets = vec![facet((1.0, 0.0), 5.0); idle];
+            facets.extend(sides.map(|normal| facet(normal, -0.01)));
+            assert_eq!(pyramid().supports(&facets), Ok(()));
+            facets.pop();
+            assert!(pyramid().supports(&facets).is_err());
+        }
+        assert!(pyramid().supports(&[]).is_err());
+    }
+}
