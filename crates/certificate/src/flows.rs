@@ -8,7 +8,6 @@ use grid::{Complex, Day, Excess, Period};
 pub const LANES: usize = C64s::LANES;
 /// The last step of a flow moves no voltage by more than this.
 const TOLERANCE: f64 = 1e-9;
-const ROUGH_TOLERANCE: f64 = 5e-8;
 
 /// A period, and every flexible device's output in it.
 pub type Case<'a> = (&'a Period, &'a [Complex]);
@@ -39,12 +38,8 @@ impl<'a> Flows<'a> {
         self.solve_to(cases, TOLERANCE)
     }
 
-    /// The same in about two rounds fewer, for a caller that judges no limit by it.
-    pub fn estimate(&mut self, cases: &[Case]) -> Exchanges {
-        self.solve_to(cases, ROUGH_TOLERANCE)
-    }
-
-    fn solve_to(&mut self, cases: &[Case], tolerance: f64) -> Exchanges {
+    /// The same until no voltage moves by more than `tolerance`, for a caller that judges no limit by it.
+    pub fn solve_to(&mut self, cases: &[Case], tolerance: f64) -> Exchanges {
         // Spare lanes repeat a case, so they take no extra rounds.
         let cases: [Case; LANES] = from_fn(|lane| cases[lane % cases.len()]);
         dispatch!(simd => self.inject(simd, cases));

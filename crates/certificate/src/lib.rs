@@ -24,7 +24,7 @@ use summary::Summary;
 pub use checker::{
     Checker, Draft, FREE_NUDGE_MVA, Planned, ProvenPeriod, ProvenSheet, Stage, least_use,
 };
-pub use dispatch::{Failure, Refusal, complete, dispatch, verify};
+pub use dispatch::{ALLOWED_MISS, Failure, Refusal, complete, dispatch, verify};
 pub use energy::{Weights, headroom};
 pub use evidence::Evidence;
 pub use frame::{Frame, Leeway};

@@ -1,7 +1,7 @@
 //! Finds each period's centre: a dispatch with slack at every limit, at both ends of the band.
 
 use grid::{Complex, Day, Excess, Limit, Period};
-use tracer::{Goal, Margin, Status, Task};
+use tracer::{Goal, Margin, Status, Task, Witness};
 
 use crate::Error;
 use crate::across::{Across, Traced};
@@ -78,12 +78,12 @@ fn confirm(day: &Day, period: usize, centre: &mut Traced) {
     if centre.witness.status != Status::Infeasible && centre.slack() > doubt {
         return;
     }
-    let (figures, per_slack) = (day.period(period), margin_for(1.0));
-    for (end, voltage) in centre.witness.ends.iter().cycle().zip(day.band) {
-        let Some((_, voltages)) = flow(day, &figures, &end.outputs, voltage) else {
-            centre.witness.slack = centre.witness.slack.min(-1.0);
-            return;
-        };
+    let Some(flows) = flows(day, &day.period(period), &centre.witness) else {
+        centre.witness.slack = centre.witness.slack.min(-1.0);
+        return;
+    };
+    let per_slack = margin_for(1.0);
+    for (_, voltages) in flows {
         for Excess { limit, amount } in day.network.excesses(&voltages) {
             let slack = match limit {
                 Limit::Current(_) => -amount / per_slack.current,
@@ -100,14 +100,26 @@ fn confirm(day: &Day, period: usize, centre: &mut Traced) {
 pub fn flow(
     day: &Day,
     figures: &Period,
-    outputs: &[[f32; 2]],
+    outputs: &[Complex],
     interface_voltage: f64,
 ) -> Option<(Complex, Vec<Complex>)> {
-    let outputs = outputs
-        .iter()
-        .map(|&[p, q]| Complex::new(p.into(), q.into()));
-    let injections = day.injections(figures, &outputs.collect::<Vec<_>>());
-    let mut voltages = day.flow.cold_start();
+    let (injections, mut voltages) = (day.injections(figures, outputs), day.flow.cold_start());
     let exchange = (day.flow).solve(&injections, interface_voltage, &mut voltages)?;
     Some((exchange * day.network.base_mva, voltages))
+}
+
+/// The same for a witness, at each end of the band.
+pub fn flows(
+    day: &Day,
+    figures: &Period,
+    witness: &Witness,
+) -> Option<[(Complex, Vec<Complex>); 2]> {
+    let [low, high] = [0, 1].map(|end| {
+        let outputs = witness.ends[end % witness.ends.len()].outputs.iter();
+        let outputs: Vec<_> = outputs
+            .map(|&[p, q]| Complex::new(p.into(), q.into()))
+            .collect();
+        flow(day, figures, &outputs, day.band[end])
+    });
+    Some([low?, high?])
 }

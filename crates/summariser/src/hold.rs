@@ -1,14 +1,13 @@
 //! Fallbacks: holding one exchange through the first period, with no need of a summary.
 
 use certificate::polygon::nearest_along;
-use certificate::power_range;
+use certificate::{ALLOWED_MISS, power_range};
 use grid::{Complex, Day, Limit, Period};
 use tracer::{Goal, Model, Pull, Ring, Task, Tracer, Witness};
 
 use crate::Error;
+use crate::centres::flow;
 
-/// How far the exchange may miss and still count as held, in MVA.
-const ALLOWED_MISS: f64 = 1e-3;
 /// Helpers aim this far round the exchange, as a share of the devices' range, to trim the last miss.
 const HELPER_REACH: f64 = 3e-3;
 const HELPERS: usize = 12;
@@ -161,14 +160,6 @@ fn trim(day: &Day, figures: &Period, target: Complex, candidates: &[Safe]) -> Sa
 }
 
 fn try_out(day: &Day, figures: &Period, outputs: Vec<Complex>) -> Option<Safe> {
-    let mut voltages = day.flow.cold_start();
-    let exchange = day.flow.solve(
-        &day.injections(figures, &outputs),
-        day.middle_voltage(),
-        &mut voltages,
-    )?;
-    (day.network.worst_limit(&voltages).amount <= 0.0).then(|| Safe {
-        outputs,
-        exchange: exchange * day.network.base_mva,
-    })
+    let (exchange, voltages) = flow(day, figures, &outputs, day.middle_voltage())?;
+    (day.network.worst_limit(&voltages).amount <= 0.0).then_some(Safe { outputs, exchange })
 }

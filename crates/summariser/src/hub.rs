@@ -7,7 +7,7 @@ use grid::Complex;
 use tracer::{Goal, LANES, Status, Task};
 
 use crate::across::{Across, Traced};
-use crate::centres::{flow, margin_for};
+use crate::centres::{flows, margin_for};
 use crate::point::{Point, Scribe};
 use crate::{Error, Run};
 
@@ -94,15 +94,10 @@ impl<'a> Hubs<'a> {
     }
 
     fn hub(&self, scribe: &mut Scribe, role: Role, Traced { witness, .. }: &Traced) -> Hub {
-        let day = self.run.day;
-        let [low, high] = [0, 1].map(|end| {
-            let outputs = &witness.ends[end % witness.ends.len()].outputs;
-            flow(day, scribe.stage.figures(), outputs, day.band[end])
-                .map_or(f64::NAN.into(), |(exchange, _)| exchange)
-        });
+        let flows = flows(self.run.day, scribe.stage.figures(), witness);
         Hub {
             point: scribe.exact_point(role, witness),
-            swing: (high - low) / 2.0,
+            swing: flows.map_or(f64::INFINITY.into(), |[low, high]| (high.0 - low.0) / 2.0),
         }
     }
 }

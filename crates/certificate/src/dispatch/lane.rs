@@ -9,7 +9,9 @@ use crate::energy::{CHARGE, RELEASE};
 use crate::flows::{Case, Flows, LANES};
 
 /// The search stops at this miss, in MVA.
-const FINE_MISS: f64 = 2e-6;
+const FINE_MISS: f64 = 8e-5;
+/// How far a flow that only corrects the aim may be off, in MVA.
+const ESTIMATE_ERROR: f64 = 2e-5;
 /// A larger miss calls for the slow search.
 const FAIR_MISS: f64 = 1.5e-4;
 const MOST_AIMS: usize = 10;
@@ -34,6 +36,9 @@ pub struct Lane<'a> {
 /// and moves the aim by the model's error.
 pub fn aim(lanes: &mut [Lane], flows: &mut Flows) {
     let mut aims: Vec<Complex> = lanes.iter().map(|lane| lane.target).collect();
+    // An exchange is off by about its flow's last step, times the power that the area moves.
+    let sizes = lanes.iter().map(|lane| lane.surface.size());
+    let tolerance = ESTIMATE_ERROR / sizes.fold(1.0, f64::max);
     for _ in 0..MOST_AIMS {
         let is_open = |lane: &Lane| lane.best.1 > FINE_MISS;
         if !lanes.iter().any(is_open) {
@@ -42,7 +47,7 @@ pub fn aim(lanes: &mut [Lane], flows: &mut Flows) {
         for (lane, &aim) in lanes.iter_mut().zip(&aims).filter(|it| is_open(it.0)) {
             lane.stand(lane.surface.locate(aim, lane.spot));
         }
-        let made = flows.estimate(&lanes.iter().map(Lane::case).collect::<Vec<_>>());
+        let made = flows.solve_to(&lanes.iter().map(Lane::case).collect::<Vec<_>>(), tolerance);
         for ((lane, aim), made) in lanes.iter_mut().zip(&mut aims).zip(made) {
             let Some(made) = made else { continue };
             let miss = lane.target - made - lane.nudge;

@@ -16,7 +16,7 @@ use crate::Evidence;
 use crate::flows::{Flows, LANES};
 
 /// How far the exchange may miss, beyond any declared tolerance. In MVA.
-const ALLOWED_MISS: f64 = 1e-3;
+pub const ALLOWED_MISS: f64 = 1e-3;
 /// How far rounding may take a voltage, a loading or a store's energy past its limit, per unit.
 const ROUNDING: f64 = 1e-7;
 

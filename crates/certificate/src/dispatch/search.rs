@@ -10,7 +10,7 @@ pub type Weights = [f64; 3];
 
 const CORNERS: [Weights; 3] = [[1.0, 0.0, 0.0], [0.0, 1.0, 0.0], [0.0, 0.0, 1.0]];
 /// A miss, in MVA, that is not worth another step.
-const EXACT: f64 = 1e-9;
+const EXACT: f64 = 1e-7;
 /// One that is not worth another triangle.
 const FOUND: f64 = 100.0 * EXACT;
 
@@ -88,6 +88,12 @@ impl Surface {
         self.0.len()
     }
 
+    /// At least the largest exchange at any corner, in MVA.
+    pub fn size(&self) -> f64 {
+        let corners = self.0.iter().flat_map(|patch| patch.corners);
+        corners.map(|corner| corner.l1_norm()).fold(0.0, f64::max)
+    }
+
     pub fn at(&self, spot: Spot) -> Complex {
         self.0[spot.triangle].at(spot.weights)
     }
@@ -98,14 +104,18 @@ impl Surface {
             let (weights, miss) = self.0[triangle].nearest(aim);
             (Spot { triangle, weights }, miss)
         };
-        let mut best = nearest(last.triangle);
-        if best.1 <= FOUND {
-            return best.0;
-        }
-        // Bends are small, so one of the nearest flat triangles nearly always has the answer.
-        let mut triangles: Vec<usize> = (0..self.triangles()).collect();
-        triangles.sort_by_cached_key(|&it| nearest_in_flat(self.0[it].corners, aim).1.to_bits());
-        for next in triangles.into_iter().map(nearest) {
+        // Bends are small, so the flat triangle that holds the aim nearly always has the answer.
+        // Failing that, one of the nearest does.
+        let holding = (0..self.triangles()).filter(|&it| holds(self.0[it].corners, aim));
+        let by_distance = std::iter::once_with(|| {
+            let mut triangles: Vec<usize> = (0..self.triangles()).collect();
+            triangles
+                .sort_by_cached_key(|&it| nearest_in_flat(self.0[it].corners, aim).1.to_bits());
+            triangles
+        });
+        let mut best = (last, f64::INFINITY);
+        let triangles = [last.triangle].into_iter().chain(holding);
+        for next in triangles.chain(by_distance.flatten()).map(nearest) {
             if next.1 < best.1 {
                 best = next;
             }
@@ -202,6 +212,12 @@ fn blend(corners: [Complex; 3], weights: Weights) -> Complex {
         .zip(weights)
         .map(|(corner, weight)| corner * weight)
         .sum()
+}
+
+/// Whether an anticlockwise triangle holds a point.
+fn holds(corners: [Complex; 3], point: Complex) -> bool {
+    let [a, b, c] = corners.map(|corner| corner - point);
+    (cross(a, b) >= 0.0) & (cross(b, c) >= 0.0) & (cross(c, a) >= 0.0)
 }
 
 /// The point of a flat triangle nearest to `aim`, and its distance. The triangle may be a line.
