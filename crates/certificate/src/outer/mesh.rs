@@ -8,7 +8,6 @@ use super::lines::{Lines, ROUNDING, up};
 use crate::physics::disc::{Disc, abs};
 use crate::physics::sweep::{Sweep, UNIT};
 
-const ROUNDS: usize = 3;
 /// A table of shares grows with the square of the core, so a larger core makes do with M.
 const MOST_TABLED_BUSES: usize = 1000;
 
@@ -43,20 +42,19 @@ impl Lines {
             radius: power.most() / limits(bus)[0],
         };
         let mut injected: Vec<Disc> = powers.iter().enumerate().map(around_zero).collect();
-        let mut response = self.response(&injected);
-        for _ in 0..ROUNDS {
-            for (bus, (current, power)) in injected.iter_mut().zip(powers).enumerate() {
-                let voltage = response[bus] + interface;
-                let size = abs(voltage.centre);
-                let least = limits(bus)[0].max(size - voltage.radius);
-                let radius = (power.radius + abs(power.centre) * voltage.radius / size) / least;
-                if radius < current.radius {
-                    let centre = (power.centre / voltage.centre).conj();
-                    *current = Disc { centre, radius };
-                }
+        // Discs round zero give the voltages, and those give discs round the currents' own middles.
+        let rough = self.response(&injected);
+        for (bus, (current, power)) in injected.iter_mut().zip(powers).enumerate() {
+            let voltage = rough[bus] + interface;
+            let size = abs(voltage.centre);
+            let least = limits(bus)[0].max(size - voltage.radius);
+            let radius = (power.radius + abs(power.centre) * voltage.radius / size) / least;
+            if radius < current.radius {
+                let centre = (power.centre / voltage.centre).conj();
+                *current = Disc { centre, radius };
             }
-            response = self.response(&injected);
         }
+        let response = self.response(&injected);
         let mut currents = response[self.core.first_terminal..][..self.core_lines].to_vec();
         if !self.shares.is_empty() {
             self.tighten_by_shares(&injected, &mut currents);

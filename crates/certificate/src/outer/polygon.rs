@@ -10,7 +10,7 @@ const ROUNDING: f64 = 1e-8;
 /// A side is dropped if that adds less than this share of the polygon's width.
 const NEGLIGIBLE: f64 = 5e-4;
 /// Each cut by a curved bound lets its neighbours cut a little deeper.
-const PASSES: usize = 4;
+const PASSES: usize = 2;
 
 /// A stored summary is far smaller if its numbers lie on grids. A bound's step is at most this
 /// share of the polygon's width.

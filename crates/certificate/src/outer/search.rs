@@ -18,7 +18,7 @@ pub const LANES: usize = F32s::LANES;
 /// Rounds towards the state, towards its prices, and towards those that allow for the ceilings.
 const FLOW_ROUNDS: usize = 3;
 const TANGENT_ROUNDS: usize = 2;
-const CAPPED_ROUNDS: usize = 3;
+const CAPPED_ROUNDS: usize = 2;
 
 /// Working space, with one hint in each lane.
 #[derive(Clone, Debug)]
