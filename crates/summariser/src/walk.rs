@@ -7,7 +7,7 @@ use tracer::{Margin, Task};
 
 use crate::across::{Across, HOPELESS_SLACK};
 use crate::attempt::{Attempt, Attempts};
-use crate::layout::{Kind, Layout, Outline, Pace, Probe};
+use crate::layout::{Layout, Outline, Pace, Probe};
 use crate::point::{Point, Scribe};
 use crate::poles::{self, Pole};
 use crate::sketch::Sketch;
@@ -213,15 +213,19 @@ impl Walker<'_> {
         let powers: Vec<_> = powers.collect();
         sketch.points.clear();
         let hinted = self.layout.spread(outer::most_hints(day));
-        for (kind, batch, probes) in self.layout.batches() {
+        for (batch, probes) in self.layout.batches() {
             meter.pulse()?;
             // Only the rim sets the coverage.
-            let is_fine = kind == Kind::Rim;
+            let is_on_rim = |probe: &Probe| probe.level + 1 == levels.len();
             let tasks = probes.iter().map(|probe| Task {
                 store_power: &powers[probe.level],
-                margin: margin(kind, probe),
-                one_dispatch: !is_fine,
-                rough: !is_fine,
+                margin: if is_on_rim(probe) {
+                    TOP_MARGIN
+                } else {
+                    inner_margin(probe)
+                },
+                one_dispatch: !is_on_rim(probe),
+                rough: !is_on_rim(probe),
                 hasty: true,
                 ..Task::new(period, probe.goal)
             });
@@ -246,14 +250,11 @@ impl Walker<'_> {
     }
 }
 
-fn margin(kind: Kind, probe: &Probe) -> Margin {
+fn inner_margin(probe: &Probe) -> Margin {
     let usual = Margin::default();
-    match kind {
-        Kind::Rim => TOP_MARGIN,
-        Kind::Inner => Margin {
-            voltage: usual.voltage + STRAIN_MARGIN.voltage * probe.strain,
-            current: usual.current + STRAIN_MARGIN.current * probe.strain,
-        },
+    Margin {
+        voltage: usual.voltage + STRAIN_MARGIN.voltage * probe.strain,
+        current: usual.current + STRAIN_MARGIN.current * probe.strain,
     }
 }
 

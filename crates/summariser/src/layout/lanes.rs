@@ -1,8 +1,8 @@
 //! Which lane of the tracer each probe runs in.
 //!
 //! A batch costs as much for one probe as for sixteen, and as much as its slowest lane. So the
-//! inner rings' rough probes and the rim's fine ones have batches of their own, and a probe that
-//! would open another batch must be worth more than an ordinary one.
+//! rim's fine probes come first, the inner rings' rough ones fill up the lanes after them, and a
+//! probe that would open another batch of its kind must be worth more than an ordinary one.
 
 use std::ops::Range;
 
@@ -20,29 +20,20 @@ const STRAGGLERS: usize = 5;
 const INNER_OPENING: f64 = 2.5;
 const RIM_OPENING: f64 = 1.3;
 
-/// The kinds of probe, in their order within the layout.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Kind {
     Inner,
     Rim,
 }
 
-/// The warm state of each kind's lanes.
+/// The lanes' warm state. A probe's index is its lane, counted through all batches.
 #[derive(Default)]
-pub struct Batches([[Ring; MOST_BATCHES]; 2]);
+pub struct Batches([Ring; 2 * MOST_BATCHES]);
 
 impl Layout {
-    /// Each batch's kind, warm state and probes, in the order of the probes.
-    pub fn batches(&mut self) -> impl Iterator<Item = (Kind, &mut Ring, &mut [Probe])> {
-        let first_of_rim = self.members(Kind::Rim).start;
-        let (inner, rim) = self.probes.split_at_mut(first_of_rim);
-        let kinds = [(Kind::Inner, inner), (Kind::Rim, rim)].into_iter();
-        kinds
-            .zip(&mut self.batches.0)
-            .flat_map(|((kind, probes), rings)| {
-                let batches = rings.iter_mut().zip(probes.chunks_mut(LANES));
-                batches.map(move |(ring, probes)| (kind, ring, probes))
-            })
+    /// Each batch's warm state and probes, in the order of the probes.
+    pub fn batches(&mut self) -> impl Iterator<Item = (&mut Ring, &mut [Probe])> {
+        self.batches.0.iter_mut().zip(self.probes.chunks_mut(LANES))
     }
 
     pub(super) fn kind(&self, level: usize) -> Kind {
@@ -54,10 +45,10 @@ impl Layout {
     }
 
     pub(super) fn members(&self, kind: Kind) -> Range<usize> {
-        let inner = (self.probes).partition_point(|probe| self.kind(probe.level) == Kind::Inner);
+        let rim = (self.probes).partition_point(|probe| self.kind(probe.level) == Kind::Rim);
         match kind {
-            Kind::Inner => 0..inner,
-            Kind::Rim => inner..self.probes.len(),
+            Kind::Rim => 0..rim,
+            Kind::Inner => rim..self.probes.len(),
         }
     }
 
@@ -83,41 +74,36 @@ impl Layout {
         }
     }
 
-    /// A probe's batch and lane.
-    fn lane(&mut self, probe: usize) -> (&mut Ring, usize) {
-        let kind = self.kind(self.probes[probe].level);
-        let place = probe - self.members(kind).start;
-        (
-            &mut self.batches.0[kind as usize][place / LANES],
-            place % LANES,
-        )
-    }
-
-    pub(super) fn seed(&mut self, probe: usize) -> Seed {
-        let (ring, lane) = self.lane(probe);
-        ring.seed(lane)
+    pub(super) fn seed(&self, probe: usize) -> Seed {
+        self.batches.0[probe / LANES].seed(probe % LANES)
     }
 
     pub(super) fn restart(&mut self, probe: usize, seed: &Seed) {
-        let (ring, lane) = self.lane(probe);
-        ring.set(lane, seed);
+        self.batches.0[probe / LANES].set(probe % LANES, seed);
     }
 
-    /// Renumbers the probes after it.
+    /// An inner probe may move to the end to make room for it.
     pub(super) fn add(&mut self, probe: Probe, seed: &Seed) {
         let place = self.members(self.kind(probe.level)).end;
-        self.probes.insert(place, probe);
+        self.probes.push(probe);
+        self.shift(place, self.probes.len() - 1);
+        self.probes[place] = probe;
         self.restart(place, seed);
     }
 
-    /// The last of its kind takes over its lane, and the probes after that are renumbered.
+    /// The last of its kind takes over its lane, and the last of all that one's.
     pub(super) fn remove(&mut self, probe: usize) {
         let last = self.members(self.kind(self.probes[probe].level)).end - 1;
-        if last != probe {
-            let seed = self.seed(last);
-            self.restart(probe, &seed);
+        self.shift(last, probe);
+        self.shift(self.probes.len() - 1, last);
+        self.probes.pop();
+    }
+
+    /// Puts a probe, with its warm state, in another lane.
+    fn shift(&mut self, from: usize, to: usize) {
+        if from != to {
+            self.probes[to] = self.probes[from];
+            self.restart(to, &self.seed(from));
         }
-        self.probes.swap(probe, last);
-        self.probes.remove(last);
     }
 }

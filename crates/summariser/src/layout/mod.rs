@@ -18,7 +18,7 @@ use grid::Complex;
 use tracer::{Goal, LANES};
 
 use lanes::Batches;
-pub use lanes::Kind;
+use lanes::Kind;
 pub use rings::bearing;
 use rings::sides;
 
@@ -98,7 +98,7 @@ pub struct Outline {
 }
 
 pub struct Layout {
-    /// Those of the inner rings, then those of the rim.
+    /// Those of the rim, then those of the inner rings.
     probes: Vec<Probe>,
     batches: Batches,
     /// Blending two exchanges that are d apart lowers them by up to `loss × |d|² / 4`.
@@ -124,7 +124,7 @@ impl Layout {
             (0..count).map(move |place| Probe::new(level, heading(place), Complex::ZERO))
         };
         Self {
-            probes: (0..levels).flat_map(ring).collect(),
+            probes: (0..levels).rev().flat_map(ring).collect(),
             batches: Batches::default(),
             loss: Complex::ZERO,
             load: Complex::ZERO,

@@ -75,7 +75,7 @@ impl Layout {
     }
 
     /// A probe across a gap. It starts from the neighbour most like it.
-    fn split(&mut self, &Gap { level, side, .. }: &Gap) -> (Probe, Seed) {
+    fn split(&self, &Gap { level, side, .. }: &Gap) -> (Probe, Seed) {
         let [tail, head] = side.map(|lane| self.probes[lane]);
         let outward = (head.point - tail.point) * -Complex::I;
         let likeness = |probe: Probe| (probe.level, dot(probe.direction, outward));
