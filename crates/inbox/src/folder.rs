@@ -49,6 +49,14 @@ pub struct Snapshot<T> {
 /// Tells whether a file has changed, without reading it.
 type Stamp = Option<(u64, u64, i64, i64)>;
 
+fn stamp(path: &Path) -> Stamp {
+    let file = path.metadata().ok()?;
+    Some((file.ino(), file.size(), file.ctime(), file.ctime_nsec()))
+}
+
+/// How often every file is looked at regardless, in case one was written in place.
+const LOOKS_PER_SCAN: usize = 10;
+
 pub struct Inbox<R: Reader> {
     folder: PathBuf,
     reader: R,
@@ -77,8 +85,18 @@ impl<R: Reader> Inbox<R> {
         inbox
     }
 
+    /// Renaming a file into the folder changes the folder's own stamp, so that is all that most
+    /// looks need. A stamp's clock ticks coarsely, so each change is followed by two scans.
     fn poll(inbox: &Weak<Self>) {
-        while inbox.upgrade().map(|inbox| inbox.scan()).is_some() {
+        let mut last_two = [None; 2];
+        for look in (0..LOOKS_PER_SCAN).cycle() {
+            let Some(inbox) = inbox.upgrade() else { return };
+            let now = stamp(&inbox.folder);
+            if look == 0 || last_two != [now; 2] {
+                inbox.scan();
+            }
+            last_two = [last_two[1], now];
+            drop(inbox);
             std::thread::sleep(R::POLL);
         }
     }
@@ -231,7 +249,6 @@ impl<R: Reader> Inbox<R> {
     }
 
     fn stamp(&self, name: &str) -> Stamp {
-        let file = self.folder.join(name).metadata().ok()?;
-        Some((file.ino(), file.size(), file.ctime(), file.ctime_nsec()))
+        stamp(&self.folder.join(name))
     }
 }

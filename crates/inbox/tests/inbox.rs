@@ -4,10 +4,12 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use flexgate_inbox::{Files, Inbox, Reader, api};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
 
 /// Sums the numbers in `a`, which is required, and `b` and `c`.
 struct Sum;
@@ -53,6 +55,26 @@ fn a_bad_file_is_refused_and_blocks_no_other() {
     assert_eq!(put(&[("c", "y")]), (12, vec![bad("b"), bad("c")]));
     assert_eq!(put(&[("a", "3")]), (13, vec![bad("b"), bad("c")]));
     assert_eq!(put(&[("b", "20"), ("c", "100")]), (123, vec![]));
+}
+
+#[tokio::test]
+async fn a_file_is_noticed_whether_it_is_renamed_in_or_written_in_place() {
+    let folder = tempfile::tempdir().unwrap();
+    let inbox = Inbox::open(folder.path().into(), Sum);
+    let (draft, file) = (folder.path().join("draft"), folder.path().join("a"));
+    let noticed = async |sum| {
+        let mut snapshots = inbox.subscribe();
+        let seen = snapshots.wait_for(|it| it.value == Ok(Arc::new(sum)));
+        // The limit is only so that a broken test ends.
+        timeout(Duration::from_mins(5), seen).await.is_ok()
+    };
+    fs::write(&draft, "1").unwrap();
+    fs::rename(&draft, &file).unwrap();
+    assert!(noticed(1).await);
+    for sum in [20, 300] {
+        fs::write(&file, sum.to_string()).unwrap();
+        assert!(noticed(sum).await);
+    }
 }
 
 #[test]
