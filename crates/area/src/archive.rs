@@ -1,10 +1,12 @@
 //! The private part of a summary, and proving it again long after.
 
+use std::collections::BTreeSet;
 use std::path::Path;
+use std::{fs, io};
 
 use anyhow::Context;
 use certificate::{Certified, Evidence};
-use disk::Format;
+use disk::{Format, RealDisk};
 use grid::{Area, AreaFiles, Conditions};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -15,9 +17,12 @@ const FORMAT: Format = Format {
     version: 1,
 };
 
+/// The folder that holds pages of evidence, in an area's state and in its archive.
+pub(crate) const PAGES: &str = "pages";
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Private {
-    /// In the area's state, an index of spooled pages. In the archive, the whole.
+    /// An index of the pages in the [`PAGES`] folder beside it.
     pub evidence: ByteBuf,
     /// Kept only by an area that has an archive.
     pub origin: Option<Origin>,
@@ -32,25 +37,53 @@ pub(crate) struct Origin {
 }
 
 impl Private {
-    pub fn encode(&self) -> std::io::Result<Vec<u8>> {
+    pub fn encode(&self) -> io::Result<Vec<u8>> {
         FORMAT.encode(self)
     }
 
-    pub fn decode(name: &str, bytes: &[u8]) -> std::io::Result<Self> {
+    pub fn decode(name: &str, bytes: &[u8]) -> io::Result<Self> {
         FORMAT.decode(name, bytes)
     }
+}
+
+/// Archives a summary's encoded private part, after the files that its `evidence` is in. They are
+/// copied by the kernel, and only once, though many cycles may share them.
+pub(crate) fn keep(
+    archive: &Path,
+    cycle: u64,
+    private: &[u8],
+    evidence: &Evidence,
+) -> io::Result<()> {
+    let folder = archive.join(PAGES);
+    let pages = RealDisk::open(&folder)?;
+    for file in BTreeSet::from_iter(evidence.files()) {
+        let name = file.file_name().unwrap_or_default().to_string_lossy();
+        // A file only grows, as it does when a full summary follows an archived coarse one.
+        let copied = folder.join(&*name).metadata().map_or(0, |copy| copy.len());
+        if copied < file.metadata()?.len() {
+            disk::replace_with(&pages, &name, |draft| {
+                fs::copy(file, folder.join(draft)).map(drop)
+            })?;
+        }
+    }
+    disk::replace(
+        &RealDisk::open(archive)?,
+        &format!("cycle-{cycle}.proof"),
+        private,
+    )
 }
 
 /// Proves an archived summary again, from the inputs archived with it.
 pub fn reprove(file: &Path) -> anyhow::Result<Certified> {
     let name = file.display().to_string();
-    let bytes = std::fs::read(file).with_context(|| name.clone())?;
+    let bytes = fs::read(file).with_context(|| name.clone())?;
     let private = Private::decode(&name, &bytes)?;
     let origin = private.origin.with_context(|| {
         format!("{name} holds no inputs: the summary was made before the archive was set")
     })?;
     let day = Area::parse(&origin.files)?.day(&origin.conditions)?;
-    let evidence = Evidence::from_bytes(&private.evidence, None)?;
+    let evidence = Evidence::from_bytes(&private.evidence, Some(&file.with_file_name(PAGES)))
+        .with_context(|| name.clone())?;
     let summary = Summary::decode(&origin.summary)?;
     Ok(certificate::check(&day, summary, evidence)?)
 }

@@ -14,7 +14,7 @@ use super::study::Case;
 use super::{inputs, lock};
 use crate::Config;
 use crate::agent::Proof;
-use crate::archive::{Origin, Private};
+use crate::archive::{Origin, PAGES, Private};
 use crate::turns::Board;
 
 /// Input is restless if it has come this soon after the last, twice running. It has settled once
@@ -51,7 +51,7 @@ impl Solver {
         settings.threads = config.threads();
         settings.tolerance = config.tolerance.unwrap_or(settings.tolerance);
         Self {
-            pages: config.state.join("pages"),
+            pages: config.state.join(PAGES),
             board: Board::of_this_machine(),
             needed: Mutex::default(),
             settings,

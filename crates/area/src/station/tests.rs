@@ -175,7 +175,10 @@ async fn a_pass_is_followed_archived_and_verified_again() {
             .contains("12:15:00Z,-2")
     );
     assert_eq!(rig.read("state/outputs/devices.csv").lines().count(), 5);
-    let archived = crate::reprove(&rig.folder.path().join("archive/cycle-1.proof")).unwrap();
+    // The archive needs nothing from the area's state, and may be moved.
+    let moved = tempfile::tempdir().unwrap();
+    fs::rename(rig.folder.path().join("archive"), moved.path().join("old")).unwrap();
+    let archived = crate::reprove(&moved.path().join("old/cycle-1.proof")).unwrap();
     assert_eq!(*archived.summary(), summary);
 
     let restarted = Station::open("a", &station.config).unwrap();

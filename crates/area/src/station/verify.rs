@@ -16,7 +16,7 @@ use super::recheck::Following;
 use super::{Station, lock};
 use crate::Alarm;
 use crate::agent::{Rejection, Setting};
-use crate::archive::Private;
+use crate::archive::{self, Private};
 
 /// A schedule that passed.
 pub struct Passed {
@@ -77,15 +77,12 @@ impl Station {
 
     /// Archives a named summary's private part, and takes the evidence out of it.
     fn unpack(&self, cycle: u64, bytes: &[u8]) -> anyhow::Result<Evidence> {
-        let mut private = Private::decode("the proof", bytes)?;
+        let private = Private::decode("the proof", bytes)?;
         let evidence = Evidence::from_bytes(&private.evidence, Some(&self.solver.pages))?;
-        if let Some(folder) = &self.config.archive {
-            private.evidence = evidence.to_bytes()?.into();
-            let (name, bytes) = (format!("cycle-{cycle}.proof"), private.encode()?);
-            let saved = RealDisk::open(folder).and_then(|disk| disk::replace(&disk, &name, &bytes));
-            if let Err(error) = saved {
-                tracing::warn!(%error, "a proof could not be archived");
-            }
+        if let Some(folder) = &self.config.archive
+            && let Err(error) = archive::keep(folder, cycle, bytes, &evidence)
+        {
+            tracing::warn!(%error, "a proof could not be archived");
         }
         Ok(evidence)
     }
