@@ -54,12 +54,22 @@ def churn(flexgate: Flexgate, fleet: Path, out: Path, repeats: int) -> None:
     calm = [event for event in events if event[0] == "0" or event[1] == "gate"]
     print("| busy areas | others saved: median, s | slowest, s | fallback |")
     print("| --- | --- | --- | --- |")
-    for busy, rows in [(0, calm), (len(updates) - len(others), events)] * repeats:
+    drills = [(0, calm), (len(updates) - len(others), events)]
+    slowest: dict[int, list[float]] = {busy: [] for busy, _ in drills}
+    # Every other pair runs backwards, so that a drift in the machine's speed cancels.
+    for busy, rows in [it for pair in range(repeats) for it in drills[:: (-1) ** pair]]:
         write_events(fleet, rows)
         fallback = flexgate.drill(fleet, out)["cycles"][0]["on_fallback"]
         seconds = seconds_to_save(out, others)
         median = statistics.median(seconds)
         print(f"| {busy} | {median:.2f} | {max(seconds):.2f} | {fallback} |", flush=True)
+        slowest[busy].append(max(seconds))
+    ratios = [busy / calm for calm, busy in zip(*slowest.values(), strict=True)]
+    error = statistics.stdev(ratios) / len(ratios) ** 0.5 if repeats > 1 else float("nan")
+    print(
+        f"\nWith busy areas, the slowest of the others takes {statistics.mean(ratios):.2f} times "
+        f"as long (standard error {error:.2f}, pairs from {min(ratios):.2f} to {max(ratios):.2f})."
+    )
 
 
 def main() -> None:
@@ -69,7 +79,7 @@ def main() -> None:
     parser.add_argument(
         "--coarse", choices=MODES, nargs="+", default=MODES, help="coarse summaries"
     )
-    parser.add_argument("--repeats", type=int, default=3, help="pairs of churn drills")
+    parser.add_argument("--repeats", type=int, default=8, help="pairs of churn drills")
     args = parser.parse_args()
     flexgate = Flexgate(args.flexgate)
     for drill in [args.only] if args.only else [*GATES_S, "churn"]:
