@@ -2,9 +2,10 @@
 
 mod sampling;
 
-use flexgate_certificate::physics::{CENTRE, Dispatch, Model, Proof, Prover, Unproven};
+use flexgate_certificate::physics::{CENTRE, Model, Proof, Prover, Unproven};
 use grid::testing::{Solution, newton, random_day};
-use grid::{Area, Complex, Conditions, Day, ForecastError, Limit, Period, PowerFlow};
+use grid::{Area, Complex, Conditions, Day, ForecastError, Limit, Network, Period, PowerFlow};
+use num_complex::Complex32;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use sampling::{narrow, random_outputs, solve};
@@ -77,22 +78,15 @@ impl Case {
         })
     }
 
-    fn prove_in(&self, order: &[usize], poles: &[usize]) -> Result<Proof, Unproven> {
-        let model = Model::new(&self.day)?;
-        let mut prover = Prover::new(&model);
-        let outputs: Vec<_> = self
-            .witnesses
-            .iter()
-            .map(|ends| ends.each_ref().map(|end| narrow(end)))
-            .collect();
-        let dispatch =
-            |&slot: &usize| -> (usize, Dispatch) { (slot, [&outputs[slot][0], &outputs[slot][1]]) };
-        let dispatches: Vec<_> = order.iter().map(dispatch).collect();
-        prover.prove(&self.period, &dispatches, &self.faces, poles)
+    fn prove(&self, poles: &[usize]) -> Result<Proof, Unproven> {
+        self.prove_by(&mut Prover::new(&Model::new(&self.day)?), poles)
     }
 
-    fn prove(&self, poles: &[usize]) -> Result<Proof, Unproven> {
-        self.prove_in(&Vec::from_iter(0..self.witnesses.len()), poles)
+    fn prove_by(&self, prover: &mut Prover, poles: &[usize]) -> Result<Proof, Unproven> {
+        let mut outputs = |slot: usize, end: usize, outputs: &mut [Complex32]| {
+            outputs.copy_from_slice(&narrow(&self.witnesses[slot][end]));
+        };
+        prover.prove(&self.period, &mut outputs, &self.faces, poles)
     }
 
     /// Moves each voltage limit in to the witnesses' worst, as far as the centre allows. Each then
@@ -124,9 +118,13 @@ impl Case {
     /// Weights on one cell. Most leave out some of its vertices, since edges are where bounds bind.
     fn weights(&mut self, poles: &[usize]) -> Vec<(usize, f64)> {
         let face = self.faces[self.random.random_range(0..self.faces.len())];
-        let mut weights: Vec<(usize, f64)> = (face.iter().chain(poles).chain(&[CENTRE]))
-            .map(|&slot| (slot, self.random.random_range(-1.0..1.0_f64).max(1e-12)))
-            .collect();
+        let mut weights: Vec<(usize, f64)> = (face
+            .iter()
+            .chain(poles)
+            .chain((!face.contains(&CENTRE)).then_some(&CENTRE)))
+        .map(|&slot| (slot, self.random.random_range(-1.0..1.0_f64).max(1e-12)))
+        .collect();
+        weights.dedup_by_key(|(slot, _)| *slot);
         let total: f64 = weights.iter().map(|(_, weight)| weight).sum();
         weights.iter_mut().for_each(|(_, weight)| *weight /= total);
         weights
@@ -315,6 +313,89 @@ fn a_limit_that_only_a_blend_breaks_causes_a_pull() {
     assert!(tried > 20, "only {tried} limits were tried");
 }
 
+/// The prover's power flows stop early, so its own figures for a witness may be on the safe side of
+/// a limit that the witness breaks.
+#[test]
+fn a_limit_that_a_witness_just_breaks_causes_a_pull() {
+    let mut tried = [0; 3];
+    for mut case in (8000..8100).filter_map(unlimited_case) {
+        case.witnesses[1][0] = case.witnesses[CENTRE][0].clone();
+        let states = [(CENTRE, 0), (CENTRE, 1), (1, 1)].map(|(slot, end)| {
+            solve(
+                &case.day,
+                &case.period,
+                &case.witnesses[slot][end],
+                case.day.band[end],
+            )
+        });
+        let [Some(low), Some(high), Some(own)] = states else {
+            continue;
+        };
+        case.faces = vec![[CENTRE, 1, 1]];
+        let unlimited = case.day.network.clone();
+        let mut try_limit = |kind: usize, limit: &dyn Fn(&mut Network)| {
+            case.day.network = unlimited.clone();
+            limit(&mut case.day.network);
+            let pull = case.prove(&[]).unwrap().vertex(1).pull;
+            assert!(pull > 0.0, "{}: a limit of kind {kind}", case.day.area);
+            tried[kind] += 1;
+        };
+        for bus in 1..unlimited.buses.len() {
+            let [low, high, own] = [&low, &high, &own].map(|it| it.voltages[bus].norm());
+            if own > low.max(high) + 2e-3 {
+                try_limit(0, &|network| network.buses[bus].v_max = own - 1e-7);
+            } else if own < low.min(high) - 2e-3 {
+                try_limit(1, &|network| network.buses[bus].v_min = own + 1e-7);
+            }
+        }
+        for branch in 0..unlimited.branches.len() {
+            let [low, high, own] = [&low, &high, &own].map(|it| it.currents[branch][1]);
+            if own > 1.2 * low.max(high) {
+                try_limit(2, &|network| {
+                    network.branches[branch].limits[1] = own * (1.0 - 1e-7)
+                });
+            }
+        }
+    }
+    assert!(
+        tried.iter().all(|&count| count > 20),
+        "only {tried:?} were tried"
+    );
+}
+
+/// A witness whose ends differ has less loss inside the band than at its ends.
+#[test]
+fn witnesses_that_change_across_the_band_are_safe() {
+    let mut nearest = f64::MIN;
+    for mut case in (9000..9300).filter_map(unlimited_case) {
+        case.witnesses[1][1] = case.witnesses[3][1].clone();
+        case.witnesses[CENTRE] = case.witnesses[1].clone();
+        case.faces = vec![[CENTRE, 1, 1]];
+        if let Ok(proof) = case.prove(&[]) {
+            nearest = nearest.max(case.sample(&proof, &[], 20)[1]);
+        }
+    }
+    assert!(
+        nearest > 0.9,
+        "no exchange used more than {nearest} of its bound"
+    );
+}
+
+/// Shunts that draw real power turn the no-load voltages, and so twist the flows.
+#[test]
+fn networks_with_large_shunts_are_safe() {
+    sample_seeds(10_000..10_300, |day| {
+        let buses = day.network.buses.len() as f64;
+        for bus in &mut day.network.buses[1..] {
+            bus.shunt += Complex::new(0.5, 0.2) / buses;
+            (bus.v_min, bus.v_max) = (0.7, 1.15);
+        }
+        for branch in &mut day.network.branches {
+            branch.limits = [f64::INFINITY; 2];
+        }
+    });
+}
+
 /// Inside a wide band the interface's squared voltage is well below its blend.
 #[test]
 fn wide_bands_are_safe() {
@@ -342,14 +423,22 @@ fn generated_areas_are_safe() {
     );
 }
 
+/// A prover keeps its working space, with whatever a larger proof or a failed one left in it.
 #[test]
-fn a_proof_does_not_depend_on_the_order_of_dispatches() {
-    let case = some_case(0);
-    let proof = case.prove(&POLES).unwrap();
-    assert_eq!(
-        case.prove_in(&[9, 3, 1, 8, 5, 0, 7, 4, 2, 6], &POLES),
-        Ok(proof)
-    );
+fn a_proof_does_not_depend_on_earlier_ones() {
+    for seed in 0..20 {
+        let mut case = some_case(10 * seed);
+        let model = Model::new(&case.day).unwrap();
+        let mut prover = Prover::new(&model);
+        let mut other = some_case(10 * seed);
+        other.faces = wide_faces();
+        other.witnesses = case.witnesses.iter().cycle().take(22).cloned().collect();
+        assert_eq!(other.prove_by(&mut prover, &POLES), other.prove(&POLES));
+        other.witnesses[20][0].fill(Complex::ONE * f64::NAN);
+        assert!(other.prove_by(&mut prover, &POLES).is_err());
+        case.faces.truncate(3);
+        assert_eq!(case.prove_by(&mut prover, &[]), case.prove(&[]));
+    }
 }
 
 #[test]
@@ -359,12 +448,6 @@ fn a_witness_with_no_power_flow_is_refused() {
         case.witnesses[4][1][0] += Complex::ONE * factor;
         assert_eq!(case.prove(&[]), Err(Unproven::NoPowerFlow(4)));
     }
-}
-
-#[test]
-fn a_missing_witness_is_refused() {
-    let proof = some_case(0).prove_in(&[0, 1, 2, 3, 4, 5, 7], &[]);
-    assert_eq!(proof, Err(Unproven::NoWitness(6)));
 }
 
 #[test]

@@ -5,7 +5,7 @@
 use std::f64::consts::TAU;
 use std::time::{Duration, Instant};
 
-use certificate::physics::{Dispatch, Model, Prover};
+use certificate::physics::{Model, Prover};
 use grid::{Area, Conditions, Day};
 use num_complex::Complex32;
 use tracer::{Goal, LANES, Ring, Task, Tracer, Witness};
@@ -27,13 +27,12 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 .iter()
                 .map(outputs)
                 .collect();
-            let dispatches: Vec<(usize, Dispatch)> =
-                (outputs.iter().map(|[low, high]| [&low[..], high]))
-                    .enumerate()
-                    .collect();
+            let mut outputs = |slot: usize, end: usize, into: &mut [Complex32]| {
+                into.copy_from_slice(&outputs[slot][end]);
+            };
             let figures = day.period(period);
             let start = Instant::now();
-            let proof = prover.prove(&figures, &dispatches, &faces, &POLES)?;
+            let proof = prover.prove(&figures, &mut outputs, &faces, &POLES)?;
             proving += start.elapsed();
             pulls += (0..LANES)
                 .map(|place| proof.vertex(slot(RINGS - 1, place)).pull)

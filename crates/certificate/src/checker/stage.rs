@@ -78,20 +78,19 @@ impl<'a> Stage<'a> {
             let cause = "its witnesses don't fit the area's devices";
             return Err(Rejected::period(period, cause));
         }
-        let decode = |witness: &Witness| {
-            let ranges = self.decoder.ranges(witness.role);
-            witness.ends.iter().map(|end| ranges.decode(end)).collect()
-        };
-        let outputs: Vec<Vec<_>> = draft.witnesses.iter().map(decode).collect();
-        let at_ends = |slot: usize| {
-            let ends = &outputs[slot];
-            [&ends[0][..], &ends[ends.len() - 1]]
+        let mut outputs = |slot: usize, end: usize, outputs: &mut [Complex32]| {
+            let Witness { role, ends, .. } = &draft.witnesses[slot];
+            let positions = ends.get(end).unwrap_or(&ends[0]);
+            self.decoder.ranges(*role).decode_into(positions, outputs);
         };
         let faces = draft.triangles.iter().map(|face| face.map(usize::from));
         let faces: Vec<[usize; 3]> = faces.collect();
         let poles: Vec<usize> = draft.poles.iter().map(|&pole| pole.into()).collect();
-        let slots: Vec<_> = draft.used().map(|slot| (slot, at_ends(slot))).collect();
-        let proof = prover.prove(&self.figures, &slots, &faces, &poles);
+        let proof = prover.prove(&self.figures, &mut outputs, &faces, &poles);
+        let mut hinted = vec![vec![Complex32::ZERO; day.devices.len()]; draft.hints.len()];
+        for ((slot, hint), hinted) in draft.hints.iter().zip(&mut hinted) {
+            outputs(usize::from(*slot), hint.end, hinted);
+        }
         let sheet = sheet(
             &draft,
             &proof.map_err(|cause| Rejected::period(period, cause))?,
@@ -100,15 +99,13 @@ impl<'a> Stage<'a> {
             let gains = self.leeway().gains(draft.witnesses[pole].role);
             gains.map(|gain| gain * (1.0 - sheet.corners[pole].pull))
         });
-        let hints = draft.hints.iter();
-        let hinted = hints.map(|(slot, hint)| at_ends(usize::from(*slot))[hint.end].to_vec());
         Ok(ProvenSheet {
             period,
             figures: self.figures.clone(),
             inputs: self.checker.inputs[period],
             frame: self.frame.clone(),
             gains: gains.collect(),
-            hinted: hinted.collect(),
+            hinted,
             draft,
             sheet,
         })

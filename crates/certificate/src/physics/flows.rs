@@ -1,213 +1,229 @@
-//! Solves the power flows of eight dispatches at once, each at both ends of the band.
+//! Solves the power flows of a batch of witnesses, each at both ends of the band.
 //!
-//! A round sums the flows up the rows, and the squared voltages down them. So the linear equations
-//! always hold, and nothing depends on convergence: what it leaves is the residual of l w = |F|².
+//! A round sums the flows up the rows, and the squared voltages down them. Only the voltages are
+//! kept, since one more sweep up gives everything else. Nothing depends on convergence.
 
-use std::mem::take;
+use std::ops::Range;
 
-use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*, transposed};
-use grid::{Period, narrow};
-use num_complex::Complex32;
+use grid::lanes::{C32, C32s, F32, F32s, Simd, dispatch, prelude::*};
 
-use super::Dispatch;
-use super::mesh::MeshFlows;
+use super::injections::Injected;
+use super::mesh::Mesh;
 use super::model::Model;
-use super::row::Row;
-use super::sweep::UNIT;
-use super::tile::{LANES, add_multiple, add_product, add_real_part, dot, fit, refill};
+use super::row::{Row, Running};
+use super::sweep::Sweep;
+use super::tile::{Ends, add_multiple, add_real_part, conj_times, dot, fit, fused, refill};
 
-/// Witnesses that one sweep solves. Each takes a lane for each end of the band.
-pub const AT_ONCE: usize = LANES / 2;
 const MOST_ROUNDS: usize = 60;
-/// The last round moves no squared voltage by more than this.
-const SETTLED: f32 = 1.5e-3;
-/// The squared voltages for which the bounds on rounding hold.
-const SANE_SQUARES: [f32; 2] = [0.0625, 4.0];
+/// The last round moves no case's least or greatest squared voltage by more than this. The next
+/// would move them by about a twentieth of it.
+const SETTLED: f32 = 1.5e-2;
 
-/// Working space, with one case in each lane.
-#[derive(Clone, Debug, Default)]
-pub struct Flows {
-    /// For each row, F and l.
-    pub rows: Vec<(C32s, F32s)>,
-    /// Each row's bus's squared voltage, and then the interface's.
-    pub squares: Vec<F32s>,
-    pub mesh: MeshFlows,
-    /// The largest squared voltage in any flow of this period.
-    pub highest: f32,
-    /// For each bus, and then for no bus: its loads' flow.
-    fixed: Vec<Complex32>,
-    /// For each site, its devices' flow.
-    injected: Vec<C32s>,
-    /// For every eight devices, their largest |P| and |Q| in this period, in turn.
-    largest: Vec<F32s>,
-    sums: Vec<C32s>,
+/// A sweep's result in one row, at one end of the band.
+#[derive(Clone, Copy)]
+pub struct Passage<S: Simd> {
+    /// F over w.
+    pub ratio: C32<S>,
+    /// Its bus's squared voltage less its parent's, by the linear equation.
+    pub step: F32<S>,
 }
 
-impl Flows {
-    pub fn begin(&mut self, model: &Model, period: &Period) {
-        let devices = model.day.devices.len();
-        self.fixed.clear();
-        (self.fixed).extend(period.fixed.iter().map(|power| narrow(power.conj())));
-        self.fixed.push(Complex32::ZERO);
-        let sites = model.sites.iter().max().map_or(0, |&last| last as usize);
-        fit(&mut self.injected, sites + 1);
-        fit(&mut self.squares, model.rows.len() + 1);
-        fit(&mut self.rows, model.blocks() * LANES);
-        refill(&mut self.largest, devices.div_ceil(AT_ONCE));
-        self.highest = 0.0;
-    }
-
-    /// For each bus, and then for no bus: how far rounding may have moved its injection.
-    pub fn rounding(&self, model: &Model) -> Vec<f32> {
-        let mut totals = vec![(0.0, 0.0); self.fixed.len()];
-        let largest = self.largest.iter().flat_map(|it| it.0.as_chunks().0);
-        for (device, [p, q]) in model.day.devices.iter().zip(largest) {
-            let (count, size) = &mut totals[device.bus];
-            (*count, *size) = (*count + 1.0, *size + p + q);
+/// Goes up through one row, whose w is `squares`.
+#[inline(always)]
+pub fn pass<S: Simd>(
+    simd: S,
+    (running, injected): (&mut Running<Ends<C32s>>, Injected),
+    row: &Row,
+    squares: &Ends<F32s>,
+) -> Ends<Passage<S>> {
+    running.enter(row);
+    let own = injected.at(simd, row.source as usize);
+    let [low, high] = &mut running.sum;
+    let passages = [
+        pass_at_end(simd, row, low, own[0], &squares[0]),
+        pass_at_end(simd, row, high, own[1], &squares[1]),
+    ];
+    if let Some((sums, others)) = running.leave(row) {
+        for (sum, others) in sums.iter_mut().zip(others) {
+            let (own, others) = (sum.load(simd), others.load(simd));
+            sum.re.store(fused(own.re, row.passes, others.re));
+            sum.im.store(fused(own.im, row.passes, others.im));
         }
-        // A least pull rounds each output too, by a few units of the centre's and its own.
-        let bound = |((count, size), fixed): ((f32, f32), &Complex32)| {
-            ((count + 8.0) * size + 4.0 * fixed.l1_norm()) * UNIT as f32
-        };
-        totals.into_iter().zip(&self.fixed).map(bound).collect()
+    }
+    passages
+}
+
+#[inline(always)]
+fn pass_at_end<S: Simd>(
+    simd: S,
+    row: &Row,
+    sum: &mut C32s,
+    own: C32<S>,
+    square: &F32s,
+) -> Passage<S> {
+    let (flow, inverse) = (
+        sum.load(simd) + own,
+        F32::splat(simd, 1.0) / square.load(simd),
+    );
+    let loss = dot(flow, flow) * inverse;
+    sum.store(add_multiple(loss, row.loss.value, flow));
+    Passage {
+        ratio: flow * inverse,
+        step: add_real_part(flow, row.rise.value, loss * row.bow),
+    }
+}
+
+/// The mesh's part of a sweep, in the slots of one of its [`Sweep`]s.
+#[derive(Clone, Debug, Default)]
+pub struct Response {
+    pub slots: Vec<Ends<C32s>>,
+}
+
+impl Response {
+    /// Finds the currents that the buses' flows in `sums` and their own injections make, if their e
+    /// are `rises` and the root's w is `square`.
+    pub fn inject(
+        &mut self,
+        (mesh, sweep): (&Mesh, &Sweep),
+        flows: (&[Ends<C32s>], Injected),
+        (rises, square): (&[Ends<C32s>], &Ends<F32s>),
+    ) {
+        fit(&mut self.slots, sweep.slots);
+        [self.slots[0], self.slots[sweep.zero]] = [[C32s::ZERO; 2]; 2];
+        for ((&bus, rises), slot) in mesh.buses.iter().zip(rises).zip(&mut self.slots[1..]) {
+            dispatch!(simd => currents(simd, mesh_flows(simd, flows, bus), (rises, square), slot));
+        }
     }
 
-    /// Solves up to [`AT_ONCE`] dispatches. Fails with the place of a dispatch that has no solution.
-    #[inline(always)]
-    pub fn solve<S: Simd>(
+    /// Replaces the currents by the buses' e, and returns those.
+    pub fn solve(&mut self, (mesh, sweep): (&Mesh, &Sweep)) -> &[Ends<C32s>] {
+        dispatch!(simd => sweep.solve_each(simd, &mut self.slots));
+        &self.slots[1..=mesh.buses.len()]
+    }
+
+    /// Replaces the buses' flows in `sums` by their e, and adds what reaches the root.
+    pub fn hand_over(&self, (mesh, sweep): (&Mesh, &Sweep), sums: &mut [Ends<C32s>]) {
+        for (sum, arriving) in sums[mesh.root].iter_mut().zip(&self.slots[sweep.interface]) {
+            dispatch!(simd => sum.accumulate(arriving.load(simd)));
+        }
+        for (&bus, &rises) in mesh.buses.iter().zip(&self.slots[1..]) {
+            sums[bus] = rises;
+        }
+    }
+}
+
+/// The F of a bus of the mesh: what its trees have summed, and its own injection.
+#[inline(always)]
+pub fn mesh_flows<S: Simd>(
+    simd: S,
+    (sums, injected): (&[Ends<C32s>], Injected),
+    bus: usize,
+) -> Ends<C32<S>> {
+    let ([low, high], own) = (&sums[bus], injected.at(simd, bus));
+    [low.load(simd) + own[0], high.load(simd) + own[1]]
+}
+
+/// F over the conjugate of 1 + e/w.
+#[inline(always)]
+fn currents<S: Simd>(
+    simd: S,
+    flows: Ends<C32<S>>,
+    (rises, square): (&Ends<C32s>, &Ends<F32s>),
+    found: &mut Ends<C32s>,
+) {
+    for end in 0..2 {
+        let (square, mut voltage) = (square[end].load(simd), rises[end].load(simd));
+        voltage.re += square;
+        found[end].store(conj_times(voltage.conj(), flows[end]) * (square / dot(voltage, voltage)));
+    }
+}
+
+/// Working space.
+#[derive(Clone, Debug, Default)]
+pub struct Solver {
+    sums: Vec<Ends<C32s>>,
+    response: Response,
+}
+
+impl Solver {
+    /// Finds each row's bus's squared voltage and then the interface's, and the mesh's e.
+    pub fn solve(
         &mut self,
-        simd: S,
-        model: &Model,
-        dispatches: &[Dispatch],
-    ) -> Result<(), usize> {
-        self.inject(simd, model, dispatches);
-        let band = model.day.band.map(|voltage| (voltage * voltage) as f32);
-        self.squares
-            .fill(F32s(std::array::from_fn(|lane| band[lane % 2])));
-        self.mesh.clear(&model.mesh);
-        refill(&mut self.sums, model.slots);
-        for _ in 0..MOST_ROUNDS {
-            self.up(simd, model, 0..model.hanging);
-            if !model.mesh.buses.is_empty() {
-                for &bus in &model.mesh.buses {
-                    let devices = &self.injected[model.sites[bus] as usize];
-                    self.sums[bus].accumulate(injection(simd, devices, self.fixed[bus]));
+        (model, injected): (&Model, Injected),
+        squares: &mut [Ends<F32s>],
+        rises: &mut [Ends<C32s>],
+    ) {
+        let band = (model.day.band).map(|voltage| F32s::splat((voltage * voltage) as f32));
+        squares.fill(band);
+        rises.fill([C32s::ZERO; 2]);
+        let (trees, core) = (0..model.hanging, model.hanging..model.rows.len());
+        let (mesh, mut extremes) = ((&model.mesh, &model.mesh.bare_sweep), [band; 2]);
+        for round in 0..MOST_ROUNDS {
+            refill(&mut self.sums, model.slots);
+            self.up((model, injected), trees.clone(), squares);
+            if !rises.is_empty() {
+                // The mesh settles more slowly than the trees, so it gets a start on them.
+                for _ in 0..if round == 0 { 2 } else { 1 } {
+                    let root = &squares[model.mesh_root()];
+                    self.response
+                        .inject(mesh, (&self.sums, injected), (rises, root));
+                    rises.copy_from_slice(self.response.solve(mesh));
                 }
-                let square = self.squares[model.divisor(model.hanging)].load(simd);
-                self.mesh.solve(simd, &model.mesh, square, &mut self.sums);
+                self.response.hand_over(mesh, &mut self.sums);
             }
-            self.up(simd, model, model.hanging..model.rows.len());
-            if !self.down(simd, &model.rows) {
+            self.up((model, injected), core.clone(), squares);
+            let before = extremes;
+            extremes = dispatch!(simd => down(simd, &model.rows, squares));
+            let lanes =
+                |extremes: [Ends<F32s>; 2]| extremes.into_iter().flatten().flat_map(|it| it.0);
+            let mut changes = lanes(before).zip(lanes(extremes));
+            if !changes.any(|(before, now)| (now - before).abs() > SETTLED) {
                 break;
             }
         }
-        let inverse = F32::splat(simd, 1.0) / self.squares[model.divisor(model.hanging)].load(simd);
-        let terminals = self.mesh.terminals(simd, &model.mesh);
-        for (row, &flow) in self.rows[model.rows.len()..].iter_mut().zip(terminals) {
-            *row = (
-                flow,
-                (dot(flow.load(simd), flow.load(simd)) * inverse).into(),
-            );
-        }
-        self.check(simd)
     }
 
-    #[inline(always)]
-    fn inject<S: Simd>(&mut self, simd: S, model: &Model, dispatches: &[Dispatch]) {
-        self.injected.fill(C32s::ZERO);
-        // Spare lanes repeat a dispatch, so they take no extra rounds.
-        let lanes: [&[Complex32]; LANES] =
-            std::array::from_fn(|lane| dispatches[lane / 2 % dispatches.len()][lane % 2]);
-        for (chunk, devices) in model.day.devices.chunks(AT_ONCE).enumerate() {
-            let mut largest = self.largest[chunk].load(simd);
-            let mut lines = [largest; LANES];
-            for lane in 0..LANES {
-                lines[lane] = flattened(simd, &lanes[lane][chunk * AT_ONCE..]);
-                largest = largest.max(lines[lane].abs());
-            }
-            self.largest[chunk].store(largest);
-            for (device, &[p, q]) in devices.iter().zip(transposed(lines).as_chunks().0) {
-                self.injected[model.sites[device.bus] as usize].accumulate(C32::new(p, -q));
-            }
-        }
-    }
-
-    /// Most rows are the parent of the row before. So the latest sum stays in registers, since
-    /// waiting for it to pass through memory would take longer than the arithmetic.
-    #[inline(always)]
-    fn up<S: Simd>(&mut self, simd: S, model: &Model, rows: std::ops::Range<usize>) {
-        let (sums, squares) = (&mut self.sums[..], &self.squares[..]);
-        let (sites, injected, fixed) = (&model.sites[..], &self.injected[..], &self.fixed[..]);
-        let mut held = model.top();
-        let mut sum = take(&mut sums[held]).load(simd);
-        for (row, found) in model.rows[rows.clone()].iter().zip(&mut self.rows[rows]) {
-            let (slot, onto, bus) = (row.slot as usize, row.onto as usize, row.source as usize);
-            if slot != held {
-                sums[held].store(sum);
-                sum = take(&mut sums[slot]).load(simd);
-            }
-            let flow = sum + injection(simd, &injected[sites[bus] as usize], fixed[bus]);
-            let inverse = F32::splat(simd, 1.0) / squares[row.divisor as usize].load(simd);
-            let loss = dot(flow, flow) * inverse;
-            *found = (flow.into(), loss.into());
-            // The held slot is zero in memory, so a row that shares its parent's finds nothing there.
-            let others = take(&mut sums[onto]).load(simd);
-            let passed = add_product(flow, row.forward.value, others);
-            (held, sum) = (onto, add_multiple(loss, row.loss.value, passed));
-        }
-        sums[held].store(sum);
-    }
-
-    /// Returns whether any squared voltage is still moving.
-    #[inline(always)]
-    fn down<S: Simd>(&mut self, simd: S, rows: &[Row]) -> bool {
-        let squares = &mut self.squares[..=rows.len()];
-        let (mut change, mut square) = (F32::splat(simd, 0.0), squares[rows.len()].load(simd));
-        for (index, (row, (flow, loss))) in rows.iter().zip(&self.rows).enumerate().rev() {
-            if row.parent as usize != index + 1 {
-                square = squares[row.parent as usize].load(simd);
-            }
-            square += add_real_part(flow.load(simd), row.rise.value, loss.load(simd) * row.bow);
-            change = change.max((square - squares[index].load(simd)).abs());
-            squares[index].store(square);
-        }
-        change.simd_gt(SETTLED).any_true()
-    }
-
-    /// Any flow that isn't a number reaches some squared voltage, and fails here.
-    #[inline(always)]
-    fn check<S: Simd>(&mut self, simd: S) -> Result<(), usize> {
-        let mut highest = F32::splat(simd, self.highest);
-        let mut is_sane = highest.simd_eq(highest);
-        for square in &self.squares {
-            let square = square.load(simd);
-            is_sane &= square.simd_ge(SANE_SQUARES[0]) & square.simd_le(SANE_SQUARES[1]);
-            highest = highest.max(square);
-        }
-        self.highest = highest.reduce_max();
-        match is_sane.to_bitmask().trailing_ones() as usize {
-            LANES.. => Ok(()),
-            lane => Err(lane / 2),
-        }
+    /// Replaces the rows' squared voltages by their steps. No row divides by an earlier one's.
+    fn up(
+        &mut self,
+        (model, injected): (&Model, Injected),
+        indices: Range<usize>,
+        squares: &mut [Ends<F32s>],
+    ) {
+        let (rows, sums) = (&model.rows[indices.clone()], &mut self.sums[..]);
+        dispatch!(simd => up(simd, (sums, injected), rows, indices.start, squares));
     }
 }
 
 #[inline(always)]
-fn injection<S: Simd>(simd: S, devices: &C32s, loads: Complex32) -> C32<S> {
-    devices.load(simd) + C32::splat(simd, loads)
+fn up<S: Simd>(
+    simd: S,
+    (sums, injected): (&mut [Ends<C32s>], Injected),
+    rows: &[Row],
+    first: usize,
+    squares: &mut [Ends<F32s>],
+) {
+    let mut running = Running::new(sums, rows);
+    for (row, index) in rows.iter().zip(first..) {
+        let divisor = &squares[row.divisor as usize];
+        let [low, high] = pass(simd, (&mut running, injected), row, divisor);
+        squares[index] = [low.step.into(), high.step.into()];
+    }
+    running.finish();
 }
 
-/// The first eight outputs' P and Q in turn, with zeros for any that are missing.
+/// Replaces the rows' steps by their squared voltages. Returns the least and the greatest.
 #[inline(always)]
-fn flattened<S: Simd>(simd: S, outputs: &[Complex32]) -> F32<S> {
-    let eight = outputs.first_chunk().copied().unwrap_or_else(|| {
-        let mut padded = [Complex32::ZERO; AT_ONCE];
-        padded[..outputs.len()].copy_from_slice(outputs);
-        padded
-    });
-    let mut line = F32s::ZERO;
-    for (pair, output) in line.0.as_chunks_mut().0.iter_mut().zip(eight) {
-        *pair = [output.re, output.im];
+fn down<S: Simd>(simd: S, rows: &[Row], squares: &mut [Ends<F32s>]) -> [Ends<F32s>; 2] {
+    let [mut least, mut most] = [squares[rows.len()]; 2];
+    for (index, row) in rows.iter().enumerate().rev() {
+        for end in 0..2 {
+            let square =
+                squares[row.parent as usize][end].load(simd) + squares[index][end].load(simd);
+            squares[index][end].store(square);
+            least[end].store(least[end].load(simd).min(square));
+            most[end].store(most[end].load(simd).max(square));
+        }
     }
-    line.load(simd)
+    [least, most]
 }

@@ -1,15 +1,15 @@
 //! Writes each branch's current limits as linear bounds on one row's F, l and w.
 
-use grid::lanes::F32s;
+use grid::lanes::{F32, F32s, Simd, prelude::*};
 use grid::{Branch, Complex, Network, narrow};
 use num_complex::Complex32;
 
+use super::block::{State, ends};
 use super::circuit::{Terminal, terminals};
 use super::disc::{Disc, abs};
 use super::model::FORMULA_ROUNDING;
 use super::sweep::UNIT;
-use super::tile::LANES;
-use super::witness::State;
+use super::tile::{LANES, add_real_part, dot, fused};
 
 /// A current below this share of a limit is taken off the limit, which saves following it.
 const NEGLIGIBLE: f64 = 1e-4;
@@ -34,18 +34,26 @@ pub struct Gauge {
 }
 
 impl Gauge {
-    /// How far each of up to 16 witnesses is beyond its bound, at the worse end of the band.
-    pub fn excesses(&self, states: &[State]) -> F32s {
-        let reading = |values: &[F32s; 4]| {
-            let [re, im, loss, square] = values.each_ref().map(|it| it.0[self.row % LANES]);
-            let cross = self.per_flow.re * re - self.per_flow.im * im;
-            self.per_loss * loss + cross + self.per_square * square
-        };
-        let mut excesses = F32s::ZERO;
-        for (excess, [mean, half]) in excesses.0.iter_mut().zip(states) {
-            *excess = reading(mean) + reading(half).abs() - self.bound;
+    /// How far each of up to 16 witnesses is beyond its bound, at the worse end of the band. The
+    /// gauge's row is one `line` of their states.
+    #[inline(always)]
+    pub fn excesses<S: Simd>(&self, simd: S, states: &[State; LANES], line: usize) -> F32s {
+        let mut gathered = State::default();
+        for (lane, state) in states.iter().enumerate() {
+            for (values, own) in gathered.iter_mut().zip(state) {
+                values.0[lane] = own.0[line % LANES];
+            }
         }
-        excesses
+        let mut most = F32::splat(simd, f32::MIN);
+        for (ratio, square) in ends(simd, &gathered) {
+            let own = fused(
+                dot(ratio, ratio),
+                self.per_loss,
+                F32::splat(simd, self.per_square),
+            );
+            most = most.max(add_real_part(ratio, self.per_flow, own) * square);
+        }
+        (most - self.bound).into()
     }
 }
 

@@ -17,9 +17,12 @@ pub struct Layout {
     pub mesh: Vec<usize>,
     /// From the mesh's root upwards, without the interface.
     pub stem: Vec<usize>,
-    /// For each hanging or stem bus: its parent, the impedance to it, and the share of a current
-    /// that reaches it. The others have no parent, which is `usize::MAX`.
-    pub uplinks: Vec<(usize, Disc, Disc)>,
+    /// For each hanging or stem bus: its parent, and the impedance to it over the bus's twist. The
+    /// others have no parent, which is `usize::MAX`.
+    pub uplinks: Vec<(usize, Disc)>,
+    /// For each bus, the factor on its flow that lets the flow reach its parent unchanged. It is 1
+    /// in the mesh, and elsewhere turns by twice the angle of the no-load voltage.
+    pub twists: Vec<Disc>,
     /// For each bus, the number of links that join it to another.
     pub children: Vec<usize>,
     /// For each bus, the slot of its running sum. A bus of the core keeps its own number. The
@@ -31,12 +34,15 @@ pub struct Layout {
 impl Layout {
     pub fn new(network: &Network, links: &[Link]) -> Self {
         let (buses, core) = (network.buses.len(), network.core);
-        let mut uplinks = vec![(usize::MAX, Disc::default(), Disc::default()); buses];
+        let mut uplinks = vec![(usize::MAX, Disc::default()); buses];
+        // The share of each bus's current that reaches its parent.
+        let mut shares = vec![Disc::ONE; buses];
         let mut hang = |link: &Link, bus: usize| {
             let own = usize::from(bus == link.low);
             let impedance = link.couplings[own].inv();
             let parent = link.high + link.low - bus;
-            uplinks[bus] = (parent, impedance, link.couplings[1 - own] * impedance);
+            uplinks[bus] = (parent, impedance);
+            shares[bus] = link.couplings[1 - own] * impedance;
         };
         let (mut children, mut in_core) = (vec![0; buses], vec![Vec::new(); core]);
         for link in links {
@@ -64,11 +70,22 @@ impl Layout {
 
         let parents: Vec<usize> = uplinks.iter().map(|uplink| uplink.0).collect();
         let (hanging, slot) = depth_first(&parents, core);
+        let mut twists = vec![Disc::ONE; buses];
+        for &bus in &stem {
+            twists[parents[bus]] = twists[bus] * shares[bus].inv();
+        }
+        for &bus in hanging.iter().rev() {
+            twists[bus] = twists[parents[bus]] * shares[bus];
+        }
+        for &bus in hanging.iter().chain(&stem) {
+            uplinks[bus].1 = uplinks[bus].1 * twists[bus].inv();
+        }
         Self {
             hanging,
             mesh: [root].into_iter().chain(others).collect(),
             stem,
             uplinks,
+            twists,
             children,
             slots: slot.iter().max().map_or(0, |last| last + 1),
             slot,

@@ -11,17 +11,19 @@ use grid::Limit;
 use grid::lanes::{F32, F32s, Simd, prelude::*};
 
 use super::CENTRE;
+use super::gather::Gather;
 use super::pull::Quadratics;
 use super::reach::Reach;
+use super::row::TOP;
 use super::scene::{Lanes, Scene};
 use super::skeleton::{Edge, Rank};
-use super::spread::Spread;
-use super::tile::{LANES, at, fused, refill};
+use super::spread::{Spread, Watched};
+use super::tile::{LANES, at, fit, fused};
 
 /// The edges in one group's lanes. A lane with no edge has a floor that no entry passes.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Group {
-    ends: [[u32; LANES]; 2],
+    ends: [Gather; 2],
     /// Four times the square of each edge's share.
     shares: F32s,
     floors: F32s,
@@ -43,6 +45,7 @@ pub struct Judge<'a> {
     reaches: &'a [F32s],
     /// The most that any blend lowers, and raises, any squared voltage.
     rooms: [f32; 2],
+    shifts: [f32; 2],
     groups: Vec<Group>,
     /// The centre and the poles.
     hubs: Vec<usize>,
@@ -63,7 +66,7 @@ impl<'a> Judge<'a> {
     ) -> Self {
         let reaches = &reach.terms[..];
         let empty = Group {
-            ends: [[0; LANES]; 2],
+            ends: Default::default(),
             shares: F32s::ZERO,
             floors: F32s::splat(f32::INFINITY),
             is_far: true,
@@ -71,7 +74,8 @@ impl<'a> Judge<'a> {
         let mut groups = vec![empty; reaches.len()];
         for (edge, lane) in edges.iter().zip(lanes.first_edge..) {
             let (group, lane) = (&mut groups[lane / LANES], lane % LANES);
-            [group.ends[0][lane], group.ends[1][lane]] = edge.ends.map(|end| end as u32);
+            group.ends[0].pick(lane, edge.ends[0]);
+            group.ends[1].pick(lane, edge.ends[1]);
             group.shares.0[lane] = (3.999 * edge.share * edge.share) as f32;
             group.floors.0[lane] = 0.0;
             group.is_far &= edge.ranks[1] >= Rank::Centre;
@@ -88,6 +92,7 @@ impl<'a> Judge<'a> {
             lanes,
             reaches,
             rooms: [0, 1].map(|way| reach.most(lanes, &reach.strays(way))),
+            shifts: reach.shifts,
             groups,
             hubs: poles.map(|edge| edge.ends[1]).chain([CENTRE]).collect(),
             excesses: padding.clone(),
@@ -108,15 +113,21 @@ impl<'a> Judge<'a> {
         let (model, groups) = (scene.model, self.groups.len());
         let of_witnesses = spread.excesses.chunks_exact(self.excesses.len());
         let readings = spread.readings.chunks_exact(groups).zip(of_witnesses);
-        for (gauge, (added, excesses)) in spread.watched.iter().zip(readings) {
+        for (Watched { gauge, .. }, (added, excesses)) in spread.watched.iter().zip(readings) {
             self.excesses.copy_from_slice(excesses);
-            self.judge(simd, Limit::Current(gauge.branch), added, gauge.per_square);
+            self.judge(
+                simd,
+                || Limit::Current(gauge.branch),
+                added,
+                gauge.per_square,
+            );
         }
 
         for path in &mut *paths {
-            refill(path, model.slots * groups);
+            fit(path, model.slots * groups);
+            path[TOP * groups..][..groups].fill(F32s::ZERO);
         }
-        let shifts = scene.shifts();
+        let shifts = self.shifts;
         let concerns = self.concerns(simd, scene);
         let steps = spread.steps.chunks_exact(groups);
         for (stretch, (rows, steps)) in model.stretches.iter().zip(steps).enumerate().rev() {
@@ -139,8 +150,10 @@ impl<'a> Judge<'a> {
                 for (excess, own) in self.excesses.iter_mut().zip(own_excesses) {
                     excess.store(own.load(simd) + shifts[side]);
                 }
-                let bus = scene.witnesses.tightest[stretch][side] as usize;
-                let limit = [Limit::LowVoltage(bus), Limit::HighVoltage(bus)][side];
+                let limit = || {
+                    let bus = scene.witnesses.tightest(model, stretch, side);
+                    [Limit::LowVoltage(bus), Limit::HighVoltage(bus)][side]
+                };
                 self.judge(simd, limit, &path[own..][..groups], 0.0);
             }
         }
@@ -150,7 +163,7 @@ impl<'a> Judge<'a> {
     /// For each stretch, its lower limits and then its upper ones.
     #[inline(always)]
     fn concerns<S: Simd>(&self, simd: S, scene: Scene) -> Vec<[Concern; 2]> {
-        let (model, shifts) = (scene.model, scene.shifts());
+        let (model, shifts) = (scene.model, self.shifts);
         let mut concerns = vec![[Concern::None; 2]; model.stretches.len()];
         let mut is_near_below = vec![[false; 2]; model.slots];
         for (stretch, rows) in model.stretches.iter().enumerate() {
@@ -177,7 +190,13 @@ impl<'a> Judge<'a> {
     /// `self.excesses` holds the witnesses' own, and `added` what each term adds before feedback.
     /// The limit also moves by `per_square` for each unit that a squared voltage does.
     #[inline(always)]
-    fn judge<S: Simd>(&mut self, simd: S, limit: Limit, added: &[F32s], per_square: f32) {
+    fn judge<S: Simd>(
+        &mut self,
+        simd: S,
+        limit: impl Fn() -> Limit,
+        added: &[F32s],
+        per_square: f32,
+    ) {
         let Self { lanes, reaches, .. } = *self;
         let per_reach = at(added, lanes.unit) + per_square;
         let total = |lane: usize| at(added, lane) + at(reaches, lane) * per_reach;
@@ -194,7 +213,7 @@ impl<'a> Judge<'a> {
         if !(central < 0.0 && central.is_normal())
             && self.broken.is_none_or(|(most, _)| central > most)
         {
-            self.broken = Some((central, limit));
+            self.broken = Some((central, limit()));
         }
 
         let of_hubs = self.hubs.iter().map(|&hub| at(&self.excesses, hub));
@@ -214,12 +233,8 @@ impl<'a> Judge<'a> {
             {
                 continue;
             }
-            let (mut first, mut second) = (F32s::ZERO, F32s::ZERO);
-            for lane in 0..LANES {
-                first.0[lane] = at(&self.excesses, group.ends[0][lane] as usize);
-                second.0[lane] = at(&self.excesses, group.ends[1][lane] as usize);
-            }
-            let (first, second) = (first.load(simd), second.load(simd));
+            let first = group.ends[0].from(simd, &self.excesses);
+            let second = group.ends[1].from(simd, &self.excesses);
             let twice = first + second + moved;
             let room = first * second * group.shares.load(simd);
             let fits = first.simd_lt(0.0) & (twice * twice).simd_lt(room);

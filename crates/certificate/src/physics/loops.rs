@@ -1,11 +1,44 @@
 //! How one group's deviations pass through the mesh.
 
-use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
+use grid::lanes::{C32, C32s, F32, F32s, Simd, dispatch, prelude::*};
 
+use super::block::Block;
+use super::mesh::Mesh;
+use super::replay::MeshStates;
 use super::scene::Scene;
 use super::sum::Sum;
+use super::sweep::Sweep;
 use super::terms;
-use super::tile::{LANES, Tile, fit, fused, refill, size};
+use super::tile::{LANES, fit, fused, size};
+use super::tube::Tube;
+
+/// What is known of the mesh's buses, a block at a time.
+#[derive(Clone, Copy)]
+pub struct Core<'a> {
+    pub blocks: &'a [Block],
+    pub states: &'a [MeshStates],
+    pub tube: &'a Tube,
+    /// The mesh's sweep, for the terminals that are watched.
+    pub sweep: &'a Sweep,
+}
+
+/// One group's sums, once it has been through the trees.
+#[derive(Clone, Copy)]
+pub struct Trees<'a> {
+    pub sums: &'a [Sum],
+    pub has_trees: &'a [bool],
+}
+
+impl<'a> Trees<'a> {
+    /// What they bring to a slot of the core.
+    #[inline(always)]
+    pub fn under(self, slot: usize) -> &'a Sum {
+        match self.has_trees.get(slot) {
+            Some(true) => &self.sums[slot],
+            _ => &Sum::ZERO,
+        }
+    }
+}
 
 /// Working space.
 #[derive(Clone, Debug, Default)]
@@ -18,27 +51,32 @@ pub struct Loops {
 }
 
 impl Loops {
-    /// Replaces a group's sums at the mesh's buses by their rows', and adds what reaches the root.
+    /// Puts a group's sums for the rows of the mesh's buses in `sums`, and adds what reaches the root.
     /// Returns the most that each term moves any e.
-    #[inline(always)]
-    pub fn solve<S: Simd>(
+    pub fn solve(
         &mut self,
-        simd: S,
-        scene: Scene,
+        (scene, core): (Scene, Core),
         group: usize,
-        sums: &mut [Sum],
+        (trees, sums): (Trees, &mut [Sum]),
     ) -> F32s {
-        let (mesh, groups) = (&scene.model.mesh, scene.lanes.groups());
-        self.inject(simd, scene, group, sums);
-        mesh.sweep.solve(simd, &mut self.centres);
-        self.feed_back(simd, scene);
+        let mesh = &scene.model.mesh;
+        dispatch!(simd => self.inject(simd, (scene, core), group, trees));
+        dispatch!(simd => core.sweep.solve(simd, &mut self.centres));
+        dispatch!(simd => self.feed_back(simd, mesh, core));
+        dispatch!(simd => self.hand_over(simd, mesh, trees, sums))
+    }
 
+    #[inline(always)]
+    fn hand_over<S: Simd>(&self, simd: S, mesh: &Mesh, trees: Trees, sums: &mut [Sum]) -> F32s {
         let arriving = self.sum(simd, mesh.sweep.interface);
-        sums[mesh.root * groups + group].add(simd, &arriving);
+        sums[mesh.root].join(simd, 1.0, &arriving);
         let mut rise = F32::splat(simd, 0.0);
         for (&bus, slot) in mesh.buses.iter().zip(1..) {
-            let (sum, found) = (&mut sums[bus * groups + group], self.sum(simd, slot));
-            (sum.centre, sum.radius, sum.size) = (found.centre, found.radius, found.size);
+            let found = self.sum(simd, slot);
+            sums[bus] = Sum {
+                strays: trees.under(bus).strays,
+                ..found
+            };
             rise = rise.max(found.size.load(simd));
         }
         rise.into()
@@ -52,39 +90,35 @@ impl Loops {
             centre,
             radius,
             size: (size(centre.load(simd)) + radius.load(simd)).into(),
-            ..Sum::default()
+            ..Sum::ZERO
         }
     }
 
     /// Turns each bus's flow and its own residual into a current.
     #[inline(always)]
-    fn inject<S: Simd>(&mut self, simd: S, scene: Scene, group: usize, sums: &[Sum]) {
+    fn inject<S: Simd>(
+        &mut self,
+        simd: S,
+        (scene, core): (Scene, Core),
+        group: usize,
+        trees: Trees,
+    ) {
         let Scene { model, lanes, .. } = scene;
         fit(&mut self.centres, model.mesh.sweep.slots);
         fit(&mut self.mismatches, model.mesh.buses.len());
-        let (weights, groups) = (
-            lanes.weights.get(group).copied().unwrap_or_default(),
-            lanes.groups(),
-        );
-        let mut tiles = [Tile::default(); 3];
-        let buses = model.mesh.buses.iter().zip(&scene.tube.mesh_gains);
+        let weights = lanes.weights.get(group).copied().unwrap_or_default();
+        let mut discs = [[F32s::ZERO; 3]; LANES];
+        let buses = model.mesh.buses.iter().zip(&core.tube.mesh_gains);
         for (place, (&bus, gain)) in buses.enumerate() {
             let (block, line) = (place / LANES, place % LANES);
             if line == 0 {
-                let (rows, scales) = scene.block(simd, model.hanging / LANES + block);
-                let states = [rows, scene.witnesses.block(model.blocks() + block)];
-                terms::of_mesh(
-                    simd,
-                    lanes.group(group),
-                    (states, scales),
-                    model.rounding,
-                    &mut tiles,
-                );
+                let (states, range) = (&core.states[block].states, &core.blocks[block].range);
+                terms::of_mesh(simd, lanes.group(group), (states, range), model, &mut discs);
             }
-            let sum = &sums[bus * groups + group];
-            let residual = C32::new(tiles[0][line].load(simd), tiles[1][line].load(simd));
+            let sum = trees.under(bus);
+            let residual = C32::new(discs[line][0].load(simd), discs[line][1].load(simd));
             let centre = sum.centre.load(simd) + residual;
-            let radius = sum.radius.load(simd) + tiles[2][line].load(simd);
+            let radius = sum.radius.load(simd) + discs[line][2].load(simd);
             let radius = radius + weights.of(simd, gain.noise, gain.doubt);
             let turned = fused(size(centre) + radius, gain.turn, radius);
             self.centres[1 + place].store(centre);
@@ -95,15 +129,15 @@ impl Loops {
     /// Finds the radii. Each e moves its own bus's current, and what all that adds to any e is at
     /// most the contraction's share of the largest.
     #[inline(always)]
-    fn feed_back<S: Simd>(&mut self, simd: S, scene: Scene) {
-        let (mesh, tube, count) = (&scene.model.mesh, scene.tube, self.mismatches.len());
-        refill(&mut self.radii, mesh.bare_sweep.slots);
+    fn feed_back<S: Simd>(&mut self, simd: S, mesh: &Mesh, Core { tube, sweep, .. }: Core) {
+        let count = mesh.buses.len();
+        fit(&mut self.radii, sweep.slots);
+        [self.radii[0], self.radii[mesh.bare_sweep.zero]] = [F32s::ZERO; 2];
         self.radii[1..=count].copy_from_slice(&self.mismatches);
         mesh.bare_sweep.bound(simd, &mut self.radii);
-        self.radii.truncate(1 + count);
 
         let mut largest = F32::splat(simd, 0.0);
-        for (radius, centre) in self.radii.iter_mut().zip(&self.centres) {
+        for (radius, centre) in self.radii[..=count].iter_mut().zip(&self.centres) {
             radius.accumulate(size(centre.load(simd)));
             largest = largest.max(radius.load(simd));
         }
@@ -113,7 +147,7 @@ impl Loops {
             let rise = radius.load(simd) + added;
             radius.store(fused(rise, gain.per_rise, mismatch.load(simd)));
         }
-        self.radii.resize(mesh.sweep.slots, F32s::ZERO);
-        mesh.sweep.bound(simd, &mut self.radii);
+        self.radii[sweep.zero] = F32s::ZERO;
+        sweep.bound(simd, &mut self.radii);
     }
 }

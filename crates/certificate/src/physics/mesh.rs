@@ -13,13 +13,10 @@
 
 use std::collections::BTreeMap;
 
-use grid::lanes::{C32s, F32, Simd, prelude::*};
-
 use super::Unproven;
 use super::circuit::{Circuit, Terminal};
 use super::gauge::Rating;
 use super::sweep::Sweep;
-use super::tile::{LANES, conj_times, dot, fit, refill};
 
 #[derive(Clone, Debug)]
 pub struct Mesh {
@@ -75,55 +72,5 @@ impl Mesh {
             sums[bus] = rise;
         }
         bounds[self.sweep.first_terminal..][..self.terminals].to_vec()
-    }
-}
-
-/// The mesh's part of a power flow, with one case in each lane.
-#[derive(Clone, Debug, Default)]
-pub struct MeshFlows {
-    /// For each bus but the root: i, and F - i.
-    pub currents: Vec<[C32s; 2]>,
-    response: Vec<C32s>,
-}
-
-impl MeshFlows {
-    pub fn clear(&mut self, mesh: &Mesh) {
-        fit(&mut self.currents, mesh.buses.len().next_multiple_of(LANES));
-        refill(&mut self.response, mesh.bare_sweep.slots);
-    }
-
-    /// Replaces the buses' flows in `sums` by their rows' flows, and adds what reaches the root.
-    #[inline(always)]
-    pub fn solve<S: Simd>(&mut self, simd: S, mesh: &Mesh, square: F32<S>, sums: &mut [C32s]) {
-        let one = F32::splat(simd, 1.0);
-        let inverse = one / square;
-        let slots = self.response[1..].iter_mut().zip(&mut self.currents);
-        for (&bus, (slot, [current, rest])) in mesh.buses.iter().zip(slots) {
-            let (flow, mut ratio) = (sums[bus].load(simd), slot.load(simd) * inverse);
-            ratio.re += 1.0;
-            let injected = conj_times(ratio.conj(), flow) * (one / dot(ratio, ratio));
-            slot.store(injected);
-            current.store(injected);
-            rest.store(flow - injected);
-        }
-        mesh.bare_sweep.solve(simd, &mut self.response);
-        sums[mesh.root].accumulate(self.response[mesh.bare_sweep.interface].load(simd));
-        for (&bus, &rise) in mesh.buses.iter().zip(&self.response[1..]) {
-            sums[bus] = rise;
-        }
-    }
-
-    /// The terminals' flows, once the power flow has ended.
-    #[inline(always)]
-    pub fn terminals<S: Simd>(&mut self, simd: S, mesh: &Mesh) -> &[C32s] {
-        refill(&mut self.response, mesh.sweep.slots);
-        for (slot, [current, _]) in self.response[1..=mesh.buses.len()]
-            .iter_mut()
-            .zip(&self.currents)
-        {
-            *slot = *current;
-        }
-        mesh.sweep.solve(simd, &mut self.response);
-        &self.response[mesh.sweep.first_terminal..][..mesh.terminals]
     }
 }

@@ -15,10 +15,14 @@
 //! The arithmetic is `f32`, and a bound on its rounding is part of every radius. Every processor
 //! gets the same bits.
 
+mod ascent;
+mod block;
 pub(crate) mod circuit;
 pub(crate) mod disc;
 mod flows;
+mod gather;
 mod gauge;
+mod injections;
 mod layout;
 mod limits;
 mod loops;
@@ -27,11 +31,13 @@ mod model;
 mod proof;
 mod pull;
 mod reach;
+mod replay;
 mod reserve;
 mod row;
 mod scene;
 mod skeleton;
 mod spread;
+mod stretch;
 mod sum;
 pub(crate) mod sweep;
 mod terms;
@@ -40,9 +46,10 @@ mod tube;
 mod witness;
 
 use grid::lanes::{F32s, dispatch};
-use grid::{Day, Limit, Period};
+use grid::{Limit, Period};
 use num_complex::Complex32;
 
+use ascent::Ascent;
 use limits::Judge;
 pub use model::Model;
 pub use proof::{EdgeProof, Proof, VertexProof};
@@ -51,8 +58,7 @@ use reach::Reach;
 pub use reserve::Reserves;
 use scene::{Lanes, Scene};
 use skeleton::Skeleton;
-use spread::Spread;
-use tube::{Extent, Tube, Widths};
+use tube::Widths;
 use witness::Witnesses;
 
 /// The pulls that every witness gets in turn, for as long as no tube holds their blends.
@@ -64,16 +70,14 @@ const MOST_WIDTHS: usize = 4;
 /// The slot of the witness that the others are pulled towards. It needs room at every limit.
 pub const CENTRE: usize = 0;
 
-/// Every flexible device's output, per unit, at the low and the high end of the band.
-pub type Dispatch<'a> = [&'a [Complex32]; 2];
+/// Writes every flexible device's output, per unit, given a witness and an end of the band (0 or 1).
+pub type Outputs<'a> = &'a mut dyn FnMut(usize, usize, &mut [Complex32]);
 
 /// Why there is no proof.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Unproven {
     #[error("the network is too ill-conditioned to bound its rounding errors")]
     IllConditioned,
-    #[error("witness {0} is missing, or doesn't have one output for each device")]
-    NoWitness(usize),
     #[error("witness {0} has no power flow solution")]
     NoPowerFlow(usize),
     #[error("the network is too near voltage collapse")]
@@ -89,8 +93,7 @@ pub enum Unproven {
 pub struct Prover<'a> {
     model: &'a Model<'a>,
     witnesses: Witnesses,
-    tube: Tube,
-    spread: Spread,
+    ascent: Ascent,
     paths: [Vec<F32s>; 2],
     quadratics: Quadratics,
 }
@@ -100,8 +103,7 @@ impl<'a> Prover<'a> {
         Self {
             model,
             witnesses: Witnesses::default(),
-            tube: Tube::default(),
-            spread: Spread::default(),
+            ascent: Ascent::default(),
             paths: Default::default(),
             quadratics: Quadratics::default(),
         }
@@ -109,36 +111,27 @@ impl<'a> Prover<'a> {
 
     /// Proves the cells that join each face with the centre and all of the poles.
     ///
-    /// Each dispatch comes with its slot, and a face is any list of slots. Poles are witnesses that,
-    /// like the centre, have room at the limits. Witnesses are solved eight at a time.
+    /// Witnesses are named by their slots, and a face is any list of those. Poles are witnesses that,
+    /// like the centre, have room at the limits. `outputs` must give the same each time it is asked.
     pub fn prove(
         &mut self,
         period: &Period,
-        dispatches: &[(usize, Dispatch)],
+        outputs: Outputs,
         faces: &[impl AsRef<[usize]>],
         poles: &[usize],
     ) -> Result<Proof, Unproven> {
-        let (skeleton, devices) = (Skeleton::new(faces, poles), self.model.day.devices.len());
-        let of_slot = |&slot: &usize| {
-            let found = dispatches.iter().find(|(own, _)| *own == slot);
-            let whole = found.filter(|(_, ends)| ends.iter().all(|end| end.len() == devices));
-            whole
-                .map(|&(_, ends)| ends)
-                .ok_or(Unproven::NoWitness(slot))
-        };
-        let dispatches: Vec<Dispatch> =
-            (skeleton.vertices.iter().map(of_slot)).collect::<Result<_, _>>()?;
+        let skeleton = Skeleton::new(faces, poles);
         let lanes = Lanes::new(&skeleton);
-        let (least_pull, reach) = self.enclose(period, (&skeleton, &lanes), &dispatches)?;
+        let (least_pull, reach) = self.enclose(period, (&skeleton, &lanes), outputs)?;
 
         let scene = Scene {
             model: self.model,
+            period,
             witnesses: &self.witnesses,
-            tube: &self.tube,
             lanes: &lanes,
         };
         let judge = Judge::new(&lanes, &skeleton.edges, &reach, &mut self.quadratics);
-        let found = (scene, &self.spread);
+        let found = (scene, &self.ascent.spread);
         dispatch!(simd => judge.run(simd, found, &mut self.paths)).map_err(|limit| {
             let name = self.model.day.network.describe(limit);
             Unproven::Centre { limit, name }
@@ -146,7 +139,7 @@ impl<'a> Prover<'a> {
         let odds = self.quadratics.odds(&skeleton.edges)?;
         Ok(Proof::new(
             scene,
-            &skeleton,
+            (&skeleton, &self.ascent.arriving),
             &reach,
             &odds,
             least_pull.into(),
@@ -158,21 +151,25 @@ impl<'a> Prover<'a> {
         &mut self,
         period: &Period,
         (skeleton, lanes): (&Skeleton, &Lanes),
-        dispatches: &[Dispatch],
+        outputs: Outputs,
     ) -> Result<(f32, Reach), Unproven> {
+        let mut central = Vec::new();
         for pull in LEAST_PULLS {
-            let outputs: Vec<[Vec<Complex32>; 2]>;
-            let mut dispatches = dispatches.to_vec();
-            if pull > 0.0 {
-                outputs = dispatches
-                    .iter()
-                    .map(|own| pulled(own, &dispatches[CENTRE], pull))
-                    .collect();
-                dispatches = outputs.iter().map(|[low, high]| [&low[..], high]).collect();
-            }
-            dispatch!(simd => self.witnesses.solve(simd, self.model, period, &dispatches))
+            let mut pulled = |place: usize, end: usize, own: &mut [Complex32]| {
+                outputs(skeleton.vertices[place], end, own);
+                if pull > 0.0 {
+                    central.resize(own.len(), Complex32::ZERO);
+                    outputs(CENTRE, end, &mut central);
+                    for (own, central) in own.iter_mut().zip(&central) {
+                        *own = *own * (1.0 - pull) + central * pull;
+                    }
+                }
+            };
+            let dispatches = (skeleton.vertices.len(), &mut pulled as Outputs);
+            self.witnesses
+                .solve(self.model, period, dispatches)
                 .map_err(|place| Unproven::NoPowerFlow(skeleton.vertices[place]))?;
-            let widths = first_widths(self.model.day, pull);
+            let widths = first_widths(self.model, pull);
             if let Some(reach) = self.find_tube(period, lanes, widths) {
                 return Ok((pull, reach));
             }
@@ -182,26 +179,16 @@ impl<'a> Prover<'a> {
 
     /// Widens the tube until it holds the deviations that its own gains allow.
     fn find_tube(&mut self, period: &Period, lanes: &Lanes, mut widths: Widths) -> Option<Reach> {
-        let (model, witnesses) = (self.model, &self.witnesses);
-        let extent = Extent {
-            ranges: &witnesses.ranges,
-            currents: &witnesses.currents,
-            highest: witnesses.flows.highest,
-            rounding: &witnesses.flows.rounding(model),
-            uncertainty: &period.uncertainty,
+        let scene = Scene {
+            model: self.model,
+            period,
+            witnesses: &self.witnesses,
+            lanes,
         };
         for _ in 0..MOST_WIDTHS {
-            self.tube.fit(model, extent, widths)?;
-            let scene = Scene {
-                model,
-                witnesses,
-                tube: &self.tube,
-                lanes,
-            };
-            let tops = dispatch!(simd => self.spread.run(simd, scene));
-            let reach = Reach::new(scene, tops)?;
+            let reach = self.ascent.run(scene, widths)?;
             let [fall, rise] = [0, 1].map(|way| reach.most(lanes, &reach.strays(way)));
-            let mesh = reach.most(lanes, &self.spread.rises);
+            let mesh = reach.most(lanes, &self.ascent.rises);
             if fall < widths.fall && rise < widths.rise && mesh < widths.mesh {
                 return Some(reach);
             }
@@ -216,13 +203,14 @@ impl<'a> Prover<'a> {
 }
 
 /// Few networks need a wider tube, and a narrower one would gain little.
-fn first_widths(day: &Day, pull: f32) -> Widths {
-    let doubt = 0.5 * day.forecast_error.load as f32;
-    let [fall, rise, mesh] = [0.02, 0.1, 0.025].map(|width| (width + doubt) * (1.01 - pull));
+fn first_widths(model: &Model, pull: f32) -> Widths {
+    let doubt = 0.5 * model.day.forecast_error.load as f32;
+    // In a tree, less loss hardly lowers any voltage.
+    let fall = if model.mesh.buses.is_empty() {
+        0.005
+    } else {
+        0.015
+    };
+    let [fall, rise, mesh] = [fall, 0.1, 0.025].map(|width| (width + doubt) * (1.01 - pull));
     Widths { fall, rise, mesh }
-}
-
-fn pulled(own: &Dispatch, central: &Dispatch, pull: f32) -> [Vec<Complex32>; 2] {
-    let between = |(own, central): (&Complex32, &Complex32)| own * (1.0 - pull) + central * pull;
-    [0, 1].map(|end| own[end].iter().zip(central[end]).map(between).collect())
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use grid::Day;
+use grid::{Complex, Day};
 
 use super::Unproven;
 use super::circuit::Circuit;
@@ -10,7 +10,8 @@ use super::disc::Disc;
 use super::gauge::{Gauge, Rating, ratings};
 use super::layout::Layout;
 use super::mesh::Mesh;
-use super::row::{Row, Rows, path_rounding, stretches};
+use super::row::{Factor, Row, Rows, path_rounding};
+use super::stretch::stretches;
 use super::sweep::UNIT;
 use super::tile::LANES;
 
@@ -25,24 +26,41 @@ pub struct Model<'a> {
     pub(super) day: &'a Day,
     /// Whole blocks. The last is the interface's.
     pub(super) rows: Vec<Row>,
-    /// The rows that have a bus, in runs whose voltage limits are judged as one. Each row of a run
-    /// is the only child of the next, so they have much the same voltage.
+    /// The rows that have a bus, in runs whose voltage limits are judged as one.
     pub(super) stretches: Vec<Range<usize>>,
     /// The rows before this one hang from the core, and so come before the mesh's.
     pub(super) hanging: usize,
+    /// For each bus of the core, whether any hang from it.
+    pub(super) has_trees: Vec<bool>,
     pub(super) mesh: Mesh,
     /// In order of their rows. Those of the mesh's terminals come after all of `rows`.
     pub(super) gauges: Vec<Gauge>,
-    /// The number of running sums that a sweep needs: the layout's, one for padding, and the top.
+    /// For each block of rows, and then for the mesh's terminals: where its gauges begin.
+    first_gauges: Vec<usize>,
+    /// The number of running sums that a sweep needs: the layout's, one for padding, and a zero.
     pub(super) slots: usize,
-    /// For each bus, and then for no bus: where its devices' outputs are summed, or 0 if it has none.
-    pub(super) sites: Vec<u32>,
-    /// For each bus, and then for no bus: the size of its leak.
-    pub(super) leaks: Vec<f32>,
+    /// For each bus, and then for no bus.
+    pub(super) sources: Vec<Source>,
+    /// For each device, its bus's.
+    pub(super) device_sources: Vec<Source>,
+    /// The number of places where devices' outputs are summed.
+    pub(super) sites: usize,
     /// The current that the network draws with no injections, at an interface voltage of 1.
     pub(super) idle_current: Disc,
+    /// Undoes the twist of the interface's flow.
+    pub(super) untwist: Complex,
     /// The most that rounding changes a sweep up and down, as a share of that sweep on magnitudes.
     pub(super) rounding: f32,
+}
+
+/// How a bus's injection joins its flow.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Source {
+    /// Where its devices' outputs are summed, or 0 if it has none.
+    pub site: u32,
+    pub twist: Factor,
+    /// The size of its leak, twisted.
+    pub leak: f32,
 }
 
 impl<'a> Model<'a> {
@@ -57,6 +75,7 @@ impl<'a> Model<'a> {
             mut rows,
             hanging,
             row_of,
+            has_trees,
         } = Rows::new(day, &circuit, &layout)?;
 
         let mut gauges: Vec<Gauge> = (in_mesh.iter().zip(rows.len()..))
@@ -73,23 +92,25 @@ impl<'a> Model<'a> {
         if rounding > MOST_ROUNDING {
             return Err(Unproven::IllConditioned);
         }
-        let leak = |(bus, leak): (usize, &Disc)| (leak.most() * f64::from(bus > 0)) as f32;
+        let (sources, sites) = sources(day, &circuit, &layout)?;
+        let count = rows.len();
         Ok(Self {
             day,
-            stretches: stretches(&mut rows),
+            stretches: stretches(&mut rows, hanging),
             rows,
             hanging,
+            has_trees,
             mesh,
+            first_gauges: (0..=count)
+                .step_by(LANES)
+                .map(|row| gauges.partition_point(|gauge| gauge.row < row))
+                .collect(),
             gauges,
             slots: layout.slots + 2,
-            sites: sites(day),
-            leaks: circuit
-                .leaks
-                .iter()
-                .enumerate()
-                .map(leak)
-                .chain([0.0])
-                .collect(),
+            device_sources: day.devices.iter().map(|it| sources[it.bus]).collect(),
+            sources,
+            sites,
+            untwist: layout.twists[0].centre.inv(),
             idle_current: circuit.leaks[0],
             rounding,
         })
@@ -101,32 +122,38 @@ impl<'a> Model<'a> {
         1.0 + 2.0 * self.rounding
     }
 
-    /// The number of blocks of rows, with those of the mesh's terminals.
-    pub(super) fn blocks(&self) -> usize {
-        (self.rows.len() + self.mesh.terminals).div_ceil(LANES)
+    /// The gauges of the block of rows from `first`. After the last block, those of the mesh's terminals.
+    pub(super) fn gauges_from(&self, first: usize) -> &[Gauge] {
+        let end = self.first_gauges.get(first / LANES + 1);
+        &self.gauges[self.first_gauges[first / LANES]..*end.unwrap_or(&self.gauges.len())]
     }
 
-    /// The row whose bus gives a row its w. For the mesh's terminals, that is the mesh's root.
+    /// The row of the bus that gives the mesh its w.
     #[inline(always)]
-    pub(super) fn divisor(&self, row: usize) -> usize {
-        self.rows
-            .get(row)
-            .unwrap_or(&self.rows[self.hanging])
-            .divisor as usize
-    }
-
-    /// The slot above the interface's row, which receives the sum of everything.
-    pub(super) fn top(&self) -> usize {
-        self.slots - 1
+    pub(super) fn mesh_root(&self) -> usize {
+        self.rows[self.hanging].divisor as usize
     }
 }
 
-fn sites(day: &Day) -> Vec<u32> {
-    let (mut sites, mut next) = (vec![0; day.network.buses.len() + 1], 1..);
-    for device in &day.devices {
-        if sites[device.bus] == 0 {
-            sites[device.bus] = next.next().expect("the range has no end");
-        }
+/// Returns the number of sites too. They are in the order that a sweep reads them.
+fn sources(
+    day: &Day,
+    circuit: &Circuit,
+    layout: &Layout,
+) -> Result<(Vec<Source>, usize), Unproven> {
+    let mut sources = vec![Source::default(); layout.twists.len() + 1];
+    for (bus, &twist) in layout.twists.iter().enumerate() {
+        sources[bus].twist = Factor::new(twist)?;
+        sources[bus].leak = ((circuit.leaks[bus] * twist).most() * f64::from(bus > 0)) as f32;
     }
-    sites
+    let mut has_devices = vec![false; layout.twists.len()];
+    for device in &day.devices {
+        has_devices[device.bus] = true;
+    }
+    let mut sites = 1;
+    let buses = layout.hanging.iter().copied().chain(0..day.network.core);
+    for bus in buses.filter(|&bus| has_devices[bus]) {
+        (sources[bus].site, sites) = (sites as u32, sites + 1);
+    }
+    Ok((sources, sites))
 }

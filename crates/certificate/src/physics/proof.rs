@@ -1,15 +1,13 @@
 //! What a proof says about the exchange.
 
-use std::collections::BTreeMap;
-
 use grid::{Complex, widen};
 
 use super::CENTRE;
 use super::disc::abs;
 use super::reach::Reach;
 use super::scene::Scene;
-use super::skeleton::Skeleton;
-use super::tile::{LANES, at};
+use super::skeleton::{Edge, Skeleton};
+use super::tile::{Ends, LANES, at};
 
 /// The cells of the *pulled* witnesses are safe.
 ///
@@ -20,8 +18,12 @@ use super::tile::{LANES, at};
 /// `sum of l_k exchange_k + sum over j < k of l_j l_k bend_jk`.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Proof {
-    vertices: BTreeMap<usize, VertexProof>,
-    edges: BTreeMap<(usize, usize), EdgeProof>,
+    /// For each slot, its place in `vertices`.
+    places: Vec<Option<usize>>,
+    vertices: Vec<VertexProof>,
+    /// For each two vertices, their place in `edges`.
+    pairs: Vec<u32>,
+    edges: Vec<EdgeProof>,
     /// The limits also hold under the day's forecast error, which moves the exchange by at most this.
     pub drift_mva: f64,
 }
@@ -45,36 +47,43 @@ pub struct EdgeProof {
 impl Proof {
     /// A witness of any cell, by its slot. Panics for another slot.
     pub fn vertex(&self, slot: usize) -> VertexProof {
-        self.vertices[&slot]
+        self.vertices[self.place(slot)]
     }
 
     /// Two different witnesses of one cell, in either order. Panics for another pair.
     pub fn edge(&self, one: usize, other: usize) -> EdgeProof {
-        self.edges[&(one.min(other), one.max(other))]
+        let pair = self.place(one) * self.vertices.len() + self.place(other);
+        self.edges[self.pairs[pair] as usize]
+    }
+
+    fn place(&self, slot: usize) -> usize {
+        self.places[slot].expect("the slot is in a cell")
     }
 
     /// The exchange and its error are quadratics in the weights, and so they are again in the
     /// weights of the pulled witnesses.
     pub(super) fn new(
         scene: Scene,
-        skeleton: &Skeleton,
+        (skeleton, arriving): (&Skeleton, &[Ends<Complex>]),
         Reach { tops, terms, .. }: &Reach,
         odds: &[f64],
         least_pull: f64,
     ) -> Self {
         let (day, idle) = (scene.model.day, scene.model.idle_current);
         let (base, lanes) = (day.network.base_mva, scene.lanes);
-        let radius = |lane: usize| f64::from(tops[lane / LANES].radius.0[lane % LANES]);
+        let untwist = scene.model.untwist;
+        let radius =
+            |lane: usize| abs(untwist) * f64::from(tops[lane / LANES].radius.0[lane % LANES]);
         let term = |lane: usize| EdgeProof {
-            bend: -base * widen(tops[lane / LANES].centre.lane(lane % LANES)).conj(),
+            bend: -base * (untwist * widen(tops[lane / LANES].centre.lane(lane % LANES))).conj(),
             error_mva: base * (radius(lane) + f64::from(at(terms, lane)) * radius(lanes.unit)),
         };
         let plain_edge = |index: usize| term(lanes.first_edge + index);
         let half_band = 0.5 * (day.band[1] - day.band[0]);
         let idling = abs(idle.centre) * half_band.powi(2) + idle.radius * day.band[1].powi(2);
         let plain_vertex = |k: usize| {
-            let (arriving, EdgeProof { bend, error_mva }) = (scene.witnesses.arriving[k], term(k));
-            let drawn = |end: usize| idle.centre * day.band[end].powi(2) - arriving[end];
+            let (arriving, EdgeProof { bend, error_mva }) = (arriving[k], term(k));
+            let drawn = |end: usize| idle.centre * day.band[end].powi(2) - untwist * arriving[end];
             let exchange = [0, 1].map(|end| base * drawn(end).conj() + bend);
             (exchange, error_mva + base * idling)
         };
@@ -83,16 +92,15 @@ impl Proof {
         let pull = |k: usize| odds[k] / (1.0 + odds[k]);
 
         let (central, central_error) = plain_vertex(CENTRE);
-        let vertices = skeleton.vertices.iter().enumerate().map(|(k, &slot)| {
+        let vertices = (0..odds.len()).map(|k| {
             let (t, (own, error)) = (pull(k), plain_vertex(k));
             let (rest, both) = (1.0 - t, t * (1.0 - t));
-            let vertex = VertexProof {
+            VertexProof {
                 pull: t + rest * least_pull * f64::from(k != CENTRE),
                 exchange: [0, 1]
                     .map(|end| t * central[end] + rest * own[end] + both * spokes[k].bend),
                 error_mva: t * central_error + rest * error + both * spokes[k].error_mva,
-            };
-            (slot, vertex)
+            }
         });
         let edges = skeleton.edges.iter().enumerate().map(|(index, edge)| {
             let [j, k] = edge.ends;
@@ -106,14 +114,18 @@ impl Proof {
                 .iter()
                 .map(|(weight, part)| weight * part.error_mva)
                 .sum();
-            let pulled = EdgeProof {
+            EdgeProof {
                 bend: parts.iter().map(|(weight, part)| weight * part.bend).sum(),
                 error_mva: error.max(0.0),
-            };
-            let [one, other] = edge.ends.map(|end| skeleton.vertices[end]);
-            ((one.min(other), one.max(other)), pulled)
+            }
         });
+        let mut pairs = vec![u32::MAX; odds.len() * odds.len()];
+        for (&Edge { ends: [j, k], .. }, index) in skeleton.edges.iter().zip(0..) {
+            [pairs[j * odds.len() + k], pairs[k * odds.len() + j]] = [index; 2];
+        }
         Self {
+            places: skeleton.places.clone(),
+            pairs,
             vertices: vertices.collect(),
             edges: edges.collect(),
             drift_mva: term(lanes.doubt).error_mva,

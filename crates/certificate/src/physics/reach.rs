@@ -14,14 +14,19 @@ pub struct Reach {
     pub tops: Vec<Sum>,
     /// For each term, the most that it moves any squared voltage, its own feedback included.
     pub terms: Vec<F32s>,
+    /// The most that every squared voltage falls, and rises, in any blend alike.
+    pub shifts: [f32; 2],
 }
 
 impl Reach {
-    /// `None` unless the feedback is a contraction.
-    pub fn new(scene: Scene, mut tops: Vec<Sum>) -> Option<Self> {
+    /// `None` unless the feedback is a contraction. Rounding moves squared voltages by up to `noise`.
+    pub fn new(scene: Scene, mut tops: Vec<Sum>, noise: f32) -> Option<Self> {
+        // Inside the band, the interface's squared voltage is below its blend.
+        let [low, high] = scene.model.day.band;
+        let shifts = [noise + (0.25 * (high - low).powi(2)) as f32, noise];
         let (lanes, round_up) = (scene.lanes, scene.model.round_up());
         for vertex in 0..lanes.unit {
-            for (stray, shift) in tops[vertex / LANES].strays.iter_mut().zip(scene.shifts()) {
+            for (stray, shift) in tops[vertex / LANES].strays.iter_mut().zip(shifts) {
                 stray.0[vertex % LANES] += shift;
             }
         }
@@ -30,7 +35,11 @@ impl Reach {
         let scale = round_up / (1.0 - feedback);
         let reach = |top: &Sum| F32s(std::array::from_fn(|lane| farther(top, lane) * scale));
         let terms: Vec<F32s> = tops.iter().map(reach).collect();
-        (feedback < 1.0).then_some(Self { tops, terms })
+        (feedback < 1.0).then_some(Self {
+            tops,
+            terms,
+            shifts,
+        })
     }
 
     /// The most that any blend adds to a quantity, given what each term adds before feedback.

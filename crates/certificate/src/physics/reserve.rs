@@ -4,7 +4,6 @@ use grid::Limit;
 
 use super::disc::abs;
 use super::model::Model;
-use super::tile::LANES;
 
 /// Allows for the losses that a voltage's change moves in turn, which the estimate leaves out.
 const FEEDBACK: f32 = 1.15;
@@ -41,7 +40,7 @@ impl Model<'_> {
         let (mut squares, mut voltages) =
             (vec![0.0; rows.len() + 1], vec![0.0; network.buses.len()]);
         for (index, (row, [flow, loss])) in self.rows.iter().zip(&rows).enumerate().rev() {
-            let step = FEEDBACK * (row.rise.size * flow + row.bow.abs() * loss);
+            let step = FEEDBACK * (row.rise.size * flow + row.bow_size * loss);
             squares[index] = squares[row.parent as usize] + step;
             if let Some((bus, [lower, _])) = row.bus {
                 let share = 0.5 * squares[index] / lower;
@@ -74,7 +73,7 @@ impl Model<'_> {
             let corner = grid::Complex::new(p, device.q_max.max(-device.q_min));
             buses[device.bus][0] += abs(corner).min(device.s_max) as f32;
         }
-        let mut ratings = vec![f32::MAX; self.blocks() * LANES];
+        let mut ratings = vec![f32::MAX; self.rows.len() + self.mesh.terminals];
         for gauge in &self.gauges {
             ratings[gauge.row] = gauge.per_loss.sqrt().recip();
         }
@@ -100,8 +99,8 @@ impl Model<'_> {
             });
             let flow = flow.min(ratings[index]);
             let loss = 2.0 * flow * error / LOW;
-            sums[0][row.onto as usize] += row.forward.size * flow;
-            sums[1][row.onto as usize] += row.forward.size * error + row.loss.size * loss;
+            sums[0][row.onto as usize] += row.passes * flow;
+            sums[1][row.onto as usize] += row.passes * error + row.loss.size * loss;
             errors.push([error, loss]);
         }
         errors.extend(terminals.into_iter().map(|error| [error, 0.0]));

@@ -2,14 +2,12 @@
 //! squared voltage w, and the only nonlinear quantity, l = |F|² / w. Everything else is linear:
 //!
 //! ```text
-//! the parent's F gains   forward F + loss l
+//! the parent's F gains   passes F + loss l
 //! its bus's w is         the parent's w + Re(rise F) + bow l
 //! ```
 //!
-//! For a branch of a tree, F is the conjugate of the power that enters it from below, and l its
-//! squared current. Loops add the rows that `mesh` describes.
-
-use std::ops::Range;
+//! For a branch of a tree, F is the conjugate of the power that enters it from below, times its
+//! twist, and l its squared current. Loops add the rows that `mesh` describes.
 
 use grid::{Complex, Day, narrow};
 use num_complex::Complex32;
@@ -22,29 +20,35 @@ use super::model::FORMULA_ROUNDING;
 use super::sweep::UNIT;
 use super::tile::LANES;
 
-/// The most impedance within a stretch, as a share of that from its top to the interface.
-const STRETCH_SHARE: f32 = 0.5;
+/// The interface's slot, which receives the sum of everything.
+pub const TOP: usize = 0;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Row {
     /// The slot that sums its F, and the slot of its parent's.
     pub slot: u32,
     pub onto: u32,
+    /// The slot that it reads its sum from: its own, or for a leaf one that is always zero.
+    pub from: u32,
+    /// The slot with what its parent has already: `onto`, or for a core bus's first tree the zero.
+    pub joins: u32,
     /// The row of its parent, and the row whose bus gives it its w.
     pub parent: u32,
     pub divisor: u32,
     /// The bus whose injection joins its F, or the number of buses.
     pub source: u32,
-    pub forward: Factor,
+    /// 0 for a bus of the mesh, and otherwise 1.
+    pub passes: f32,
     pub loss: Factor,
     pub rise: Factor,
     pub bow: f32,
-    /// How much it and its parent's sum may round its F and its loss, as a share of them.
+    pub bow_size: f32,
+    /// How much it and its parent's sum may round what it passes on, as a share of that.
     pub slack: f32,
     /// Its bus, with the limits on that bus's w. A row that pads a block has none.
     pub bus: Option<(u32, [f32; 2])>,
-    /// The index of its stretch.
-    pub stretch: u32,
+    /// The stretch that it is the top of.
+    pub tops: Option<u32>,
 }
 
 /// A coefficient within two units of rounding of its exact value, and a bound on its size.
@@ -63,6 +67,47 @@ impl Factor {
     }
 }
 
+/// The running sums of a sweep up the rows. Most rows are the parent of the row before, so the
+/// latest sum is held in registers. A slot of the core must start at zero, unless a tree hangs from it.
+pub struct Running<'a, T> {
+    slots: &'a mut [T],
+    held: usize,
+    pub sum: T,
+}
+
+impl<'a, T: Copy> Running<'a, T> {
+    #[inline(always)]
+    pub fn new(slots: &'a mut [T], rows: &[Row]) -> Self {
+        let held = rows.first().map_or(TOP, |row| row.from as usize);
+        let sum = slots[held];
+        Self { slots, held, sum }
+    }
+
+    /// Takes up the sum of a row's children.
+    #[inline(always)]
+    pub fn enter(&mut self, row: &Row) {
+        if row.from as usize != self.held {
+            self.slots[self.held] = self.sum;
+            self.sum = self.slots[row.from as usize];
+        }
+    }
+
+    /// Hands the sum to a row's parent. Returns what the parent has already, for the caller to add.
+    #[inline(always)]
+    pub fn leave(&mut self, row: &Row) -> Option<(&mut T, &T)> {
+        self.held = row.onto as usize;
+        match row.onto == row.slot {
+            true => None,
+            false => Some((&mut self.sum, &self.slots[row.joins as usize])),
+        }
+    }
+
+    #[inline(always)]
+    pub fn finish(self) {
+        self.slots[self.held] = self.sum;
+    }
+}
+
 /// The trees' rows, then the mesh's, then the stem's and the interface's.
 pub struct Rows {
     pub rows: Vec<Row>,
@@ -70,6 +115,8 @@ pub struct Rows {
     pub hanging: usize,
     /// For each bus.
     pub row_of: Vec<usize>,
+    /// For each bus of the core.
+    pub has_trees: Vec<bool>,
 }
 
 impl Rows {
@@ -87,10 +134,12 @@ impl Rows {
         }
 
         // A row that pads a block changes nothing. It has a slot and a parent only to fit the sweeps.
-        let (spare, top) = (layout.slots, count as u32);
+        let (spare, zero, top) = (layout.slots, layout.slots + 1, count as u32);
         let idle = Row {
             slot: spare as u32,
             onto: spare as u32,
+            from: zero as u32,
+            joins: zero as u32,
             parent: top,
             divisor: top,
             source: network.buses.len() as u32,
@@ -98,6 +147,7 @@ impl Rows {
         };
         let under = |parent: usize| Row {
             onto: layout.slot[parent] as u32,
+            joins: layout.slot[parent] as u32,
             parent: row_of[parent] as u32,
             divisor: row_of[parent] as u32,
             ..idle
@@ -112,34 +162,47 @@ impl Rows {
         };
         let mut rows = vec![idle; count];
         for &bus in layout.hanging.iter().chain(&layout.stem) {
-            let (parent, impedance, forward) = layout.uplinks[bus];
+            let (parent, impedance) = layout.uplinks[bus];
+            let is_leaf = bus >= network.core && layout.children[bus] == 0;
             rows[row_of[bus]] = Row {
                 slot: layout.slot[bus] as u32,
+                from: if is_leaf { zero } else { layout.slot[bus] } as u32,
                 divisor: row_of[bus] as u32,
                 source: bus as u32,
-                forward: Factor::new(forward)?,
-                loss: Factor::new(-forward * impedance.conj())?,
+                passes: 1.0,
+                loss: Factor::new(-impedance.conj())?,
                 rise: Factor::new(impedance + impedance)?,
                 bow: -impedance.centre.norm_sqr() as f32,
-                slack: (6 + 3 * layout.children[parent]) as f32 * UNIT as f32,
+                bow_size: impedance.centre.norm_sqr() as f32,
+                slack: (2 + layout.children[parent]) as f32 * UNIT as f32,
                 bus: limited(bus),
                 ..under(parent)
             };
         }
+        let mut has_trees = vec![false; network.core];
+        for row in &mut rows[..layout.hanging.len()] {
+            let has_trees = has_trees.get_mut(row.onto as usize);
+            if has_trees.is_some_and(|has_trees| !std::mem::replace(has_trees, true)) {
+                row.joins = zero as u32;
+            }
+        }
         for &bus in &layout.mesh[1..] {
             rows[row_of[bus]] = Row {
                 slot: layout.slot[bus] as u32,
+                from: layout.slot[bus] as u32,
                 rise: Factor::new(Disc::exact(Complex::from(2.0)))?,
                 bow: 1.0,
+                bow_size: 1.0,
                 bus: limited(bus),
                 ..under(layout.mesh[0])
             };
         }
         rows[count - 1] = Row {
-            slot: 0,
-            onto: spare as u32 + 1,
+            slot: TOP as u32,
+            onto: TOP as u32,
+            from: TOP as u32,
             source: 0,
-            forward: Factor::new(Disc::ONE)?,
+            passes: 1.0,
             slack: 4.0 * UNIT as f32,
             bus: limited(0),
             ..idle
@@ -149,6 +212,7 @@ impl Rows {
             rows,
             hanging,
             row_of,
+            has_trees,
         })
     }
 }
@@ -160,31 +224,4 @@ pub fn path_rounding(rows: &[Row]) -> f32 {
         above[index] = above[row.parent as usize] + row.slack + 8.0 * UNIT as f32;
     }
     2.0 * above.into_iter().fold(0.0, f32::max)
-}
-
-/// Splits the rows that have a bus into stretches, and tells each row its own.
-pub fn stretches(rows: &mut [Row]) -> Vec<Range<usize>> {
-    // For each row, its number of children and twice the impedance from it to the interface.
-    let (mut children, mut depths) = (vec![0; rows.len() + 1], vec![0.0; rows.len() + 1]);
-    for (index, row) in rows.iter().enumerate().rev() {
-        children[row.parent as usize] += 1;
-        depths[index] = depths[row.parent as usize] + row.rise.size * row.forward.size;
-    }
-    let mut stretches: Vec<Range<usize>> = Vec::new();
-    // A child that shares its parent's slot hangs from the core, and is in the row before it if alone.
-    let mut last_slots = None;
-    for (index, row) in rows
-        .iter_mut()
-        .enumerate()
-        .filter(|(_, row)| row.bus.is_some())
-    {
-        let is_chained = children[index] == 1 && last_slots == Some([row.slot; 2]);
-        let is_short = |first: usize| depths[first] <= (1.0 + STRETCH_SHARE) * depths[index];
-        match stretches.last_mut() {
-            Some(stretch) if is_chained && is_short(stretch.start) => stretch.end += 1,
-            _ => stretches.push(index..index + 1),
-        }
-        (row.stretch, last_slots) = (stretches.len() as u32 - 1, Some([row.slot, row.onto]));
-    }
-    stretches
 }

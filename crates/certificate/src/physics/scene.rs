@@ -1,14 +1,13 @@
-//! What the sweeps over a proof's terms read: the terms in their lanes, the witnesses and the tube.
+//! What the sweeps over a proof's terms read: the terms in their lanes, and the witnesses.
 
+use grid::Period;
 use grid::lanes::{F32, F32s, Simd};
 
-use super::gauge::Gauge;
 use super::model::Model;
 use super::skeleton::Skeleton;
 use super::terms::Term;
 use super::tile::{LANES, fused};
-use super::tube::{Scales, Tube};
-use super::witness::{State, Witnesses};
+use super::witness::Witnesses;
 
 /// A proof's terms: its vertices, the unit, the doubt, and its edges. Every 16 are a *group*, which
 /// shares the lanes of a sweep.
@@ -80,30 +79,7 @@ impl Weights {
 #[derive(Clone, Copy)]
 pub struct Scene<'a> {
     pub model: &'a Model<'a>,
+    pub period: &'a Period,
     pub witnesses: &'a Witnesses,
-    pub tube: &'a Tube,
     pub lanes: &'a Lanes,
-}
-
-impl<'a> Scene<'a> {
-    /// The most that every squared voltage falls, and rises, in any blend alike. Rounding does
-    /// both, and inside the band the interface's own is below its blend.
-    pub fn shifts(&self) -> [f32; 2] {
-        let ([low, high], noise) = (self.model.day.band, self.tube.square_noise);
-        [noise + (0.25 * (high - low).powi(2)) as f32, noise]
-    }
-
-    /// One block's states, and what turns their residuals into deviations.
-    #[inline(always)]
-    pub fn block<S: Simd>(&self, simd: S, block: usize) -> (&'a [State], Scales<S>) {
-        let scales = self.tube.scales(simd, &self.witnesses.ranges[block]);
-        (self.witnesses.block(block), scales)
-    }
-
-    /// Whether a current may reach its limit anywhere in the tube.
-    pub fn could_bind(&self, gauge: &Gauge) -> bool {
-        let flowing = gauge.per_loss * self.tube.gains[gauge.row].most_loss;
-        let idle = gauge.per_square * (self.witnesses.flows.highest + self.tube.widths.rise);
-        (flowing.sqrt() + idle.sqrt()).powi(2) >= gauge.bound
-    }
 }

@@ -19,6 +19,8 @@ pub enum Rank {
 pub struct Skeleton {
     /// Each vertex's slot, in order, so the centre is first.
     pub vertices: Vec<usize>,
+    /// For each slot, its position among those, if it is a vertex.
+    pub places: Vec<Option<usize>>,
     /// The *spokes* are first: the centre's edge to each other vertex, in order. Then come the poles' edges.
     pub edges: Vec<Edge>,
 }
@@ -34,6 +36,20 @@ pub struct Edge {
 }
 
 impl Edge {
+    fn new([low, high]: [usize; 2], ranks: &[Rank], peers: u32) -> Self {
+        let ends = if ranks[high] < ranks[low] {
+            [high, low]
+        } else {
+            [low, high]
+        };
+        let ranks = ends.map(|end| ranks[end]);
+        let share = match ranks[0] == ranks[1] {
+            true => 1.0 / f64::from(peers - 1),
+            false => 0.0,
+        };
+        Self { ends, ranks, share }
+    }
+
     /// Its other end, if one is the centre.
     pub fn spoke(&self) -> Option<usize> {
         match self.ends {
@@ -45,70 +61,82 @@ impl Edge {
 
 impl Skeleton {
     pub fn new(faces: &[impl AsRef<[usize]>], poles: &[usize]) -> Self {
-        let corners = faces.iter().flat_map(AsRef::as_ref);
-        let vertices = distinct(corners.chain(poles).chain(&[CENTRE]).copied());
-        let places = |slots: &[usize]| {
-            distinct(
-                slots
+        let slots = || faces.iter().flat_map(AsRef::as_ref).chain(poles);
+        let mut places = vec![None; 1 + slots().max().unwrap_or(&CENTRE)];
+        for &slot in slots().chain(&[CENTRE]) {
+            places[slot] = Some(0);
+        }
+        let vertices: Vec<usize> = (0..places.len())
+            .filter(|&it| places[it].is_some())
+            .collect();
+        for (place, &slot) in vertices.iter().enumerate() {
+            places[slot] = Some(place);
+        }
+        let (count, mut cell) = (vertices.len(), Vec::new());
+        let fill = |cell: &mut Vec<usize>, parts: &[&[usize]]| {
+            cell.clear();
+            cell.extend(
+                parts
                     .iter()
-                    .map(|slot| vertices.partition_point(|it| it < slot)),
-            )
+                    .copied()
+                    .flatten()
+                    .filter_map(|&slot| places[slot]),
+            );
+            cell.sort_unstable();
+            cell.dedup();
         };
-        let faces: Vec<Vec<usize>> = faces.iter().map(|face| places(face.as_ref())).collect();
-        let (poles, count) = (places(poles), vertices.len());
-        let ranks = ranks(count, &faces, &poles);
+
+        let mut ranks = vec![Rank::Inner; count];
+        let mut faces_of_pair = vec![0_u8; count * count];
+        for face in faces {
+            fill(&mut cell, &[face.as_ref()]);
+            for [low, high] in pairs(&cell) {
+                let faces = &mut faces_of_pair[low * count + high];
+                *faces = faces.saturating_add(1);
+            }
+        }
+        for pair in (0..count * count).filter(|&pair| faces_of_pair[pair] == 1) {
+            (ranks[pair / count], ranks[pair % count]) = (Rank::Rim, Rank::Rim);
+        }
+        for pole in poles.iter().filter_map(|&slot| places[slot]) {
+            ranks[pole] = Rank::Pole;
+        }
+        ranks[CENTRE] = Rank::Centre;
 
         // For each pair of vertices in a cell, the most of its higher end's rank in any such cell.
-        let mut peers = vec![0; count * count];
-        for face in faces.iter().chain([&Vec::new()]) {
-            let cell = distinct(face.iter().chain(&poles).chain(&[CENTRE]).copied());
-            for (place, &high) in cell.iter().enumerate() {
-                let alike = cell.iter().filter(|&&it| ranks[it] == ranks[high]).count();
-                for &low in &cell[..place] {
-                    peers[low * count + high] = alike.max(peers[low * count + high]);
+        let mut peers = vec![0_u32; count * count];
+        for face in faces.iter().map(AsRef::as_ref).chain([&[][..]]) {
+            fill(&mut cell, &[&[CENTRE], face, poles]);
+            let mut alike = [0; Rank::Pole as usize + 1];
+            for &vertex in &cell {
+                alike[ranks[vertex] as usize] += 1;
+            }
+            for [low, high] in pairs(&cell) {
+                let peers = &mut peers[low * count + high];
+                *peers = alike[ranks[high] as usize].max(*peers);
+            }
+        }
+        let (mut edges, mut of_faces) = (Vec::new(), Vec::new());
+        for (low, peers) in peers.chunks_exact(count).enumerate() {
+            for high in (low + 1..count).filter(|&high| peers[high] > 0) {
+                let edge = Edge::new([low, high], &ranks, peers[high]);
+                match low == CENTRE || edge.ranks[1] == Rank::Pole {
+                    true => edges.push(edge),
+                    false => of_faces.push(edge),
                 }
             }
         }
-        let pairs = peers.iter().enumerate().filter(|(_, peers)| **peers > 0);
-        let edges = pairs.map(|(pair, &peers)| {
-            let mut ends = [pair / count, pair % count];
-            ends.sort_by_key(|&end| ranks[end]);
-            let ranks = ends.map(|end| ranks[end]);
-            let share = match ranks[0] == ranks[1] {
-                true => 1.0 / (peers - 1) as f64,
-                false => 0.0,
-            };
-            Edge { ends, ranks, share }
-        });
-        let mut edges: Vec<Edge> = edges.collect();
-        edges[count - 1..].sort_by_key(|edge| edge.ranks[1] != Rank::Pole);
-        Self { vertices, edges }
-    }
-}
-
-fn distinct(values: impl Iterator<Item = usize>) -> Vec<usize> {
-    let mut values: Vec<usize> = values.collect();
-    values.sort_unstable();
-    values.dedup();
-    values
-}
-
-fn ranks(count: usize, faces: &[Vec<usize>], poles: &[usize]) -> Vec<Rank> {
-    let mut faces_of_pair = vec![0; count * count];
-    for face in faces {
-        for (place, &high) in face.iter().enumerate() {
-            for &low in &face[..place] {
-                faces_of_pair[low * count + high] += 1;
-            }
+        edges.append(&mut of_faces);
+        Self {
+            vertices,
+            places,
+            edges,
         }
     }
-    let mut ranks = vec![Rank::Inner; count];
-    for pair in (0..count * count).filter(|&pair| faces_of_pair[pair] == 1) {
-        (ranks[pair / count], ranks[pair % count]) = (Rank::Rim, Rank::Rim);
-    }
-    for &pole in poles {
-        ranks[pole] = Rank::Pole;
-    }
-    ranks[CENTRE] = Rank::Centre;
-    ranks
+}
+
+/// Every two of some vertices, in their order.
+fn pairs(vertices: &[usize]) -> impl Iterator<Item = [usize; 2]> {
+    let with_earlier = |(place, &high)| vertices[..place].iter().map(move |&low| [low, high]);
+    vertices.iter().enumerate().flat_map(with_earlier)
 }

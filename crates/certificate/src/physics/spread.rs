@@ -8,174 +8,191 @@
 
 use std::ops::Range;
 
-use grid::lanes::{F32s, Simd};
+use grid::lanes::{F32s, Simd, dispatch};
 
+use super::block::Block;
 use super::gauge::Gauge;
-use super::loops::Loops;
-use super::scene::Scene;
-use super::sum::{Residual, Step, Sum};
-use super::terms;
-use super::tile::{LANES, fit, refill};
+use super::loops::{Loops, Trees};
+use super::row::{Running, TOP};
+use super::scene::{Scene, Weights};
+use super::sum::{Step, Sum};
+use super::terms::{self, Residual, Residuals, Scales};
+use super::tile::{LANES, fit, fused};
+use super::tube::Widths;
+
+/// A gauge that the tube alone doesn't clear, with its row's line in its block.
+#[derive(Clone, Copy, Debug)]
+pub struct Watched {
+    pub gauge: Gauge,
+    pub line: usize,
+}
 
 #[derive(Clone, Debug, Default)]
 pub struct Spread {
     /// For each stretch, and each group.
     pub steps: Vec<Step>,
-    /// The gauges that the tube alone doesn't clear.
-    pub watched: Vec<Gauge>,
+    pub watched: Vec<Watched>,
     /// For each of those and each group, the most that its terms add to it.
     pub readings: Vec<F32s>,
-    /// For each of those and every 16 witnesses, how far they are beyond its bound.
+    /// For each of those and each batch, how far the witnesses are beyond its bound.
     pub excesses: Vec<F32s>,
-    /// For each group, the most that its terms move any e of the mesh.
-    pub rises: Vec<F32s>,
-    /// For each slot, and each group. A run leaves them all zero.
+    /// What has reached the interface, for each group.
+    pub tops: Vec<Sum>,
+    /// A *bank* of slots for each group's trees, and then one for the core, which the groups take in turn.
     sums: Vec<Sum>,
-    /// For each group, and each row of a block.
-    residuals: Vec<[Residual; LANES]>,
-    /// For each group, the step of the stretch at hand so far.
-    climbed: Vec<[F32s; 2]>,
-    loops: Loops,
+    /// The tube's width below.
+    fall: f32,
 }
 
 impl Spread {
-    /// Returns what reaches the interface, for each group.
-    #[inline(always)]
-    pub fn run<S: Simd>(&mut self, simd: S, scene: Scene) -> Vec<Sum> {
-        let (model, groups) = (scene.model, scene.lanes.groups());
-        self.prepare(scene);
-        for block in 0..model.rows.len() / LANES {
-            if block * LANES == model.hanging && !model.mesh.buses.is_empty() {
-                for group in 0..groups {
-                    self.rises[group] = self.loops.solve(simd, scene, group, &mut self.sums);
-                    self.at_terminals(simd, scene, group);
-                }
-            }
-            self.through_block(simd, scene, block);
-        }
-        let tops = &mut self.sums[model.top() * groups..][..groups];
-        tops.iter_mut().map(std::mem::take).collect()
-    }
-
-    fn prepare(&mut self, scene: Scene) {
+    pub fn begin(&mut self, scene: Scene, widths: Widths) {
+        self.fall = widths.fall;
         let (model, groups) = (scene.model, scene.lanes.groups());
         self.watched.clear();
-        let is_watched = |gauge: &&Gauge| scene.could_bind(gauge);
-        self.watched.extend(model.gauges.iter().filter(is_watched));
-        let of_vertices = scene.witnesses.count.div_ceil(LANES);
+        self.readings.clear();
+        self.excesses.clear();
         fit(&mut self.steps, model.stretches.len() * groups);
-        fit(&mut self.readings, self.watched.len() * groups);
-        fit(&mut self.excesses, self.watched.len() * of_vertices);
-        fit(&mut self.sums, model.slots * groups);
-        fit(&mut self.residuals, groups);
-        fit(&mut self.climbed, groups);
-        refill(&mut self.rises, groups);
+        self.tops.clear();
+        fit(&mut self.sums, (groups + 1) * model.slots);
     }
 
-    /// The places in `watched` of a block's gauges.
-    fn watched_in(&self, block: usize) -> Range<usize> {
-        let before = |block| self.watched.partition_point(|it| it.row / LANES < block);
-        before(block)..before(block + 1)
+    /// A group's bank, and the core's, in which the stem starts from that group's trees.
+    pub fn enter_core<'a>(
+        &'a mut self,
+        scene: Scene<'a>,
+        group: usize,
+    ) -> (Trees<'a>, &'a mut [Sum]) {
+        let model = scene.model;
+        let (trees, core) = self.sums.split_at_mut(scene.lanes.groups() * model.slots);
+        let trees = Trees {
+            sums: &trees[group * model.slots..],
+            has_trees: &model.has_trees,
+        };
+        for row in &model.rows[model.hanging + model.mesh.buses.len()..] {
+            core[row.slot as usize] = *trees.under(row.slot as usize);
+        }
+        (trees, core)
     }
 
-    /// Finds some groups' residuals in a block. With the first group, reads the witnesses too, while
-    /// they are in the cache.
+    pub fn leave_core(&mut self, scene: Scene) {
+        self.tops
+            .push(self.sums[scene.lanes.groups() * scene.model.slots + TOP]);
+    }
+
+    /// Takes a block's gauges that could bind, in order of their lines.
+    pub fn watch(&mut self, scene: Scene, block: &mut Block, gauges: &[Watched]) {
+        block.watched = self.watched.len()..self.watched.len() + gauges.len();
+        self.watched.extend(gauges);
+        self.readings
+            .resize(self.watched.len() * scene.lanes.groups(), F32s::ZERO);
+        for Watched { gauge, line } in gauges {
+            for states in &block.states {
+                let excesses = dispatch!(simd => gauge.excesses(simd, states, *line));
+                self.excesses.push(excesses);
+            }
+        }
+    }
+
+    /// Takes some groups on through the block of rows from `first`.
+    pub fn rows(&mut self, scene: Scene, groups: Range<usize>, first: usize, block: &Block) {
+        dispatch!(simd => self.through(simd, scene, groups, first, block));
+    }
+
     #[inline(always)]
-    fn enter<S: Simd>(&mut self, simd: S, scene: Scene, block: usize, groups: Range<usize>) {
-        let (states, scales) = scene.block(simd, block);
-        for (group, residuals) in groups.clone().zip(&mut self.residuals) {
-            let terms = scene.lanes.group(group);
-            terms::of_rows(
+    fn through<S: Simd>(
+        &mut self,
+        simd: S,
+        scene: Scene,
+        groups: Range<usize>,
+        first: usize,
+        block: &Block,
+    ) {
+        let Scene { model, lanes, .. } = scene;
+        let scales = Scales::new(simd, model, &block.range, self.fall);
+        let mut residuals = Residuals::default();
+        for group in groups {
+            terms::of_rows(simd, lanes.group(group), block, &scales, &mut residuals);
+            let found = (block, &residuals);
+            // Most groups have only edges, and get a loop without the vertices' work.
+            match lanes.weights.get(group) {
+                None => self.climb(simd, scene, (group, None), first, found),
+                weights => self.climb(simd, scene, (group, weights), first, found),
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn climb<S: Simd>(
+        &mut self,
+        simd: S,
+        scene: Scene,
+        (group, weights): (usize, Option<&Weights>),
+        first: usize,
+        (block, residuals): (&Block, &Residuals),
+    ) {
+        let (rows, in_core) = (
+            &scene.model.rows[first..][..LANES],
+            first >= scene.model.hanging,
+        );
+        let (slots, groups) = (scene.model.slots, scene.lanes.groups());
+        let bank = if in_core { groups } else { group };
+        let mut running = Running::new(&mut self.sums[bank * slots..][..slots], rows);
+        let (watched, steps) = (&self.watched[..block.watched.end], &mut self.steps[group..]);
+        let (mut place, misfits) = (block.watched.start, block.misfits.get(group));
+        for (line, (row, gain)) in rows.iter().zip(&block.gains).enumerate() {
+            let residual = Residual(residuals[line][0]);
+            running.enter(row);
+            if let Some(weights) = weights {
+                running.sum.widen(weights.of(simd, gain.noise, gain.doubt));
+            }
+            while let Some(Watched { gauge, .. }) = watched.get(place).filter(|it| it.line == line)
+            {
+                self.readings[place * groups + group] =
+                    running.sum.reading(simd, gauge, gain, residual);
+                place += 1;
+            }
+            running.sum.advance(simd, row, gain, residual);
+            if let (Some(weights), Some(misfits)) = (weights, misfits) {
+                for (climbed, misfit) in running.sum.climbed.iter_mut().zip(&misfits[line]) {
+                    climbed.store(fused(
+                        misfit.load(simd),
+                        weights.vertex.load(simd),
+                        climbed.load(simd),
+                    ));
+                }
+            }
+            if let Some(stretch) = row.tops {
+                steps[stretch as usize * groups] = running.sum.end_stretch(simd);
+            }
+            if let Some((sum, others)) = running.leave(row) {
+                sum.join(simd, row.passes, others);
+            }
+        }
+        running.finish();
+    }
+
+    /// Reads a block of the mesh's gauges, once `loops` has solved a group.
+    #[inline(always)]
+    pub fn terminals<S: Simd>(
+        &mut self,
+        simd: S,
+        (scene, loops): (Scene, &Loops),
+        group: usize,
+        block: &Block,
+    ) {
+        let Scene { model, lanes, .. } = scene;
+        let scales = &Scales::new(simd, model, &block.range, self.fall);
+        let mut residuals = Residuals::default();
+        terms::of_rows(simd, lanes.group(group), block, scales, &mut residuals);
+        for place in block.watched.clone() {
+            let Watched { gauge, line } = self.watched[place];
+            let sum = loops.sum(
                 simd,
-                terms,
-                (states, scales),
-                scene.model.rounding,
-                residuals,
+                model.mesh.sweep.first_terminal + gauge.row - model.rows.len(),
             );
-        }
-        for place in self.watched_in(block).filter(|_| groups.start == 0) {
-            let (gauge, groups) = (&self.watched[place], states.chunks(LANES));
-            for (excesses, states) in self.excesses[place * groups.len()..].iter_mut().zip(groups) {
-                *excesses = gauge.excesses(states);
-            }
-        }
-    }
-
-    #[inline(always)]
-    fn through_block<S: Simd>(&mut self, simd: S, scene: Scene, block: usize) {
-        let (Scene { model, tube, .. }, groups) = (scene, scene.lanes.groups());
-        self.enter(simd, scene, block, 0..groups);
-        let mut watched = self.watched_in(block).peekable();
-        let (residuals, climbed) = (&self.residuals[..groups], &mut self.climbed[..groups]);
-        let span = |item: usize| item * groups..(item + 1) * groups;
-        for (line, index) in (0..LANES).zip(block * LANES..) {
-            let (row, gain) = (model.rows[index], tube.gains[index]);
-            if row.bus.is_none() {
-                continue;
-            }
-            let sums = &mut self.sums[span(row.slot as usize)];
-            for (sum, weights) in sums.iter_mut().zip(&scene.lanes.weights) {
-                sum.widen(weights.of(simd, gain.noise, gain.doubt));
-            }
-            while let Some(place) = watched.next_if(|&place| self.watched[place].row == index) {
-                let (gauge, readings) = (self.watched[place], &mut self.readings[span(place)]);
-                for ((sum, residuals), reading) in sums.iter().zip(residuals).zip(readings) {
-                    *reading = sum.reading(simd, &gauge, &gain, &residuals[line]);
-                }
-            }
-
-            let stretch = &model.stretches[row.stretch as usize];
-            // The first row of a stretch has nothing below to keep.
-            let kept = f32::from(index > stretch.start);
-            let inputs = residuals.iter().zip(&mut *climbed);
-            let along = (&row, gain.per_flow, kept);
-            if index + 1 < stretch.end {
-                for (sum, (residuals, climbed)) in sums.iter_mut().zip(inputs) {
-                    let step = sum.advance(simd, along, &residuals[line], climbed);
-                    *climbed = [step[0].into(), step[1].into()];
-                }
-                continue;
-            }
-            let inputs = inputs.zip(&mut self.steps[span(row.stretch as usize)]);
-            let slots = [span(row.slot as usize), span(row.onto as usize)];
-            if let Ok([sums, parents]) = self.sums.get_disjoint_mut(slots) {
-                let sums = sums.iter_mut().zip(parents);
-                for ((sum, parent), ((residuals, climbed), stored)) in sums.zip(inputs) {
-                    // A copy stays in registers from here to its parent.
-                    let mut sum = std::mem::take(sum);
-                    let step = sum.advance(simd, along, &residuals[line], climbed);
-                    *stored = sum.climb(simd, step);
-                    parent.add(simd, &sum);
-                }
-            } else {
-                // A row that shares its parent's slot is there already.
-                let sums = self.sums[span(row.slot as usize)].iter_mut();
-                for (sum, ((residuals, climbed), stored)) in sums.zip(inputs) {
-                    let step = sum.advance(simd, along, &residuals[line], climbed);
-                    *stored = sum.climb(simd, step);
-                }
-            }
-        }
-    }
-
-    /// Reads the mesh's gauges, once [`Loops`] has solved a group.
-    #[inline(always)]
-    fn at_terminals<S: Simd>(&mut self, simd: S, scene: Scene, group: usize) {
-        let Scene { model, tube, .. } = scene;
-        for block in model.rows.len() / LANES..model.blocks() {
-            let watched = self.watched_in(block);
-            if !watched.is_empty() {
-                self.enter(simd, scene, block, group..group + 1);
-            }
-            for (place, gauge) in watched.clone().zip(&self.watched[watched]) {
-                let slot = model.mesh.sweep.first_terminal + gauge.row - model.rows.len();
-                let (gain, residual) = (
-                    &tube.gains[gauge.row],
-                    &self.residuals[0][gauge.row % LANES],
-                );
-                self.readings[place * scene.lanes.groups() + group] =
-                    (self.loops.sum(simd, slot)).reading(simd, gauge, gain, residual);
-            }
+            let residual = Residual(residuals[line][0]);
+            self.readings[place * lanes.groups() + group] =
+                sum.reading(simd, &gauge, &block.gains[line], residual);
         }
     }
 }

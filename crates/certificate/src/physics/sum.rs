@@ -1,17 +1,15 @@
 //! How deviations, each a centre and a radius with one term in each lane, pass through a row.
 
-use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
+use grid::lanes::{C32s, F32, F32s, Simd, prelude::*};
 
 use super::gauge::Gauge;
 use super::row::Row;
-use super::tile::{add_product, add_real_part, fused};
+use super::terms::Residual;
+use super::tile::{add_multiple, add_real_part, fused};
 use super::tube::Gain;
 
 /// More than the share that a number loses with the lower half of its bits.
 const TRUNCATION: f32 = 0.01;
-
-/// What the terms' residuals add to a row's l: an interval's centre and its radius.
-pub type Residual = [F32s; 2];
 
 /// A running sum of the deviations of flows.
 #[derive(Clone, Copy, Debug, Default)]
@@ -20,65 +18,83 @@ pub struct Sum {
     pub radius: F32s,
     /// At least the centre's size plus the radius.
     pub size: F32s,
-    /// The most that any squared voltage below falls, and rises, against the one here.
+    /// The most that any squared voltage falls, and rises, against the one here: in the stretch at
+    /// hand, and in the stretches below it against where they hang.
+    pub climbed: [F32s; 2],
     pub strays: [F32s; 2],
 }
 
 impl Sum {
+    pub const ZERO: Self = Self {
+        centre: C32s::ZERO,
+        radius: F32s::ZERO,
+        size: F32s::ZERO,
+        climbed: [F32s::ZERO; 2],
+        strays: [F32s::ZERO; 2],
+    };
+
     #[inline(always)]
     pub fn widen<S: Simd>(&mut self, radius: F32<S>) {
         self.radius.accumulate(radius);
         self.size.accumulate(radius);
     }
 
+    /// Adds what a row's parent has already, to as much of this as the row passes on.
     #[inline(always)]
-    pub fn add<S: Simd>(&mut self, simd: S, other: &Self) {
-        self.centre.accumulate(other.centre.load(simd));
-        self.radius.accumulate(other.radius.load(simd));
-        self.size.accumulate(other.size.load(simd));
-        for (own, others) in self.strays.iter_mut().zip(&other.strays) {
-            own.store(own.load(simd).max(others.load(simd)));
+    pub fn join<S: Simd>(&mut self, simd: S, passes: f32, other: &Self) {
+        let own = [
+            &mut self.centre.re,
+            &mut self.centre.im,
+            &mut self.radius,
+            &mut self.size,
+        ];
+        let others = [
+            &other.centre.re,
+            &other.centre.im,
+            &other.radius,
+            &other.size,
+        ];
+        for (own, others) in own.into_iter().zip(others) {
+            own.store(fused(own.load(simd), passes, others.load(simd)));
+        }
+        for (own, others) in [
+            (&mut self.climbed, &other.climbed),
+            (&mut self.strays, &other.strays),
+        ] {
+            for way in 0..2 {
+                own[way].store(own[way].load(simd).max(others[way].load(simd)));
+            }
         }
     }
 
-    /// Turns the sum at a row into what that row adds to its parent's, apart from the strays.
-    ///
-    /// Returns the most that any squared voltage of its stretch so far falls, and rises, against its
-    /// parent's. `climbed` is that of the row before, and counts if `kept` is 1 and not if it is 0.
+    /// Adds a row's own loss. From here on, `climbed` is against its parent.
     #[inline(always)]
-    pub fn advance<S: Simd>(
-        &mut self,
-        simd: S,
-        (row, per_flow, kept): (&Row, f32, f32),
-        residual: &Residual,
-        climbed: &[F32s; 2],
-    ) -> [F32<S>; 2] {
+    pub fn advance<S: Simd>(&mut self, simd: S, row: &Row, gain: &Gain, residual: Residual) {
         let (flow, radius, size) = (
             self.centre.load(simd),
             self.radius.load(simd),
             self.size.load(simd),
         );
-        let loss = residual[0].load(simd);
-        let loss_radius = fused(size, per_flow, residual[1].load(simd));
+        let (loss, loss_radius) = residual.load(simd);
+        let loss_radius = fused(size, gain.per_flow, loss_radius);
 
         let step = add_real_part(flow, row.rise.value, loss * row.bow);
-        let step_radius = fused(radius, row.rise.size, loss_radius * row.bow.abs());
+        let step_radius = fused(radius, row.rise.size, loss_radius * row.bow_size);
 
-        let lost = C32::new(loss * row.loss.value.re, loss * row.loss.value.im);
-        self.centre
-            .store(add_product(flow, row.forward.value, lost));
-        (self.radius).store(fused(radius, row.forward.size, loss_radius * row.loss.size));
-        let lost_size = (loss.abs() + loss_radius) * row.loss.size;
-        self.size.store(fused(size, row.forward.size, lost_size));
-        [
-            fused(climbed[0].load(simd).max(0.0), kept, step_radius - step),
-            fused(climbed[1].load(simd).max(0.0), kept, step_radius + step),
-        ]
+        self.centre.store(add_multiple(loss, row.loss.value, flow));
+        self.radius.store(fused(loss_radius, row.loss.size, radius));
+        self.size
+            .store(fused(loss_radius - loss, row.loss.size, size));
+        let [fall, rise] = &mut self.climbed;
+        fall.store(fall.load(simd).max(0.0) + (step_radius - step));
+        rise.store(rise.load(simd).max(0.0) + (step_radius + step));
     }
 
     /// Adds a stretch's step to the strays.
     #[inline(always)]
-    pub fn climb<S: Simd>(&mut self, simd: S, step: [F32<S>; 2]) -> Step {
+    pub fn end_stretch<S: Simd>(&mut self, simd: S) -> Step {
+        let [fall, rise] = std::mem::take(&mut self.climbed);
+        let step = [fall.load(simd), rise.load(simd)];
         for (stray, step) in self.strays.iter_mut().zip(step) {
             stray.store((stray.load(simd) + step).max(0.0));
         }
@@ -92,10 +108,10 @@ impl Sum {
         simd: S,
         gauge: &Gauge,
         gain: &Gain,
-        residual: &Residual,
+        residual: Residual,
     ) -> F32s {
-        let own = residual[0].load(simd) + residual[1].load(simd);
-        let loss = fused(self.size.load(simd), gain.per_flow, own);
+        let (centre, radius) = residual.load(simd);
+        let loss = fused(self.size.load(simd), gain.per_flow, centre + radius);
         let turned = self.radius.load(simd) * gauge.per_flow.l1_norm();
         let centre = self.centre.load(simd);
         add_real_part(centre, gauge.per_flow, fused(loss, gauge.per_loss, turned)).into()
@@ -103,7 +119,7 @@ impl Sum {
 }
 
 /// The most that any squared voltage in a stretch falls, and rises, against the one above it.
-/// Each takes half of a lane's bits, since the steps are the largest array but for the witnesses.
+/// Each takes half of a lane's bits, since the steps are the largest array.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Step(F32s);
 

@@ -30,6 +30,8 @@ pub struct Sweep {
     pub first_terminal: usize,
     /// The slot for the share of the injected currents that reaches the interface.
     pub interface: usize,
+    /// Only this slot and the buses' need a value at the start.
+    pub zero: usize,
     pub slots: usize,
     pub rounding: f64,
 }
@@ -107,9 +109,10 @@ impl Sweep {
             return Err(Unproven::IllConditioned);
         }
         Ok(Self {
-            steps: writer.steps,
+            steps: staggered(writer.steps, writer.roundings.len()),
             first_terminal,
             interface,
+            zero,
             slots: writer.roundings.len(),
             rounding: longest / (1.0 - longest),
         })
@@ -119,11 +122,39 @@ impl Sweep {
     /// interface's own, and currents leave out the no-load current.
     #[inline(always)]
     pub fn solve<S: Simd>(&self, simd: S, x: &mut [C32s]) {
+        self.solve_each::<S, 1>(simd, x.as_chunks_mut().0);
+    }
+
+    /// [`Sweep::solve`] for several sets of lanes at once.
+    #[inline(always)]
+    pub fn solve_each<S: Simd, const N: usize>(&self, simd: S, x: &mut [[C32s; N]]) {
         for step in &self.steps {
-            let from = x[step.from as usize].load(simd);
-            let base = x[step.base as usize].load(simd);
-            x[step.to as usize].store(add_product(from, step.factor, base));
+            let (from, mut sums) = (x[step.from as usize], x[step.base as usize]);
+            for (sum, from) in sums.iter_mut().zip(&from) {
+                sum.store(add_product(from.load(simd), step.factor, sum.load(simd)));
+            }
+            x[step.to as usize] = sums;
         }
+    }
+
+    /// The same sweep, but of the terminals' slots only the given ones are right.
+    pub fn only_for(&self, terminals: &[usize]) -> Self {
+        let mut is_needed = vec![false; self.slots];
+        is_needed[..self.first_terminal].fill(true);
+        is_needed[self.interface] = true;
+        for terminal in terminals {
+            is_needed[self.first_terminal + terminal] = true;
+        }
+        let mut steps = self.steps.clone();
+        steps.reverse();
+        steps.retain(|step| {
+            let is_kept = std::mem::take(&mut is_needed[step.to as usize]);
+            is_needed[step.base as usize] |= is_kept;
+            is_needed[step.from as usize] |= is_kept;
+            is_kept
+        });
+        steps.reverse();
+        Self { steps, ..*self }
     }
 
     /// Replaces the magnitudes in the buses' slots by M of them, to within [`Sweep::rounding`].
@@ -155,6 +186,23 @@ impl Sweep {
         }
         x
     }
+}
+
+/// The same steps with the same results, each as early as it can be. Neighbours then seldom wait
+/// for each other.
+fn staggered(steps: Vec<Step>, slots: usize) -> Vec<Step> {
+    let (mut written, mut read) = (vec![0; slots], vec![0; slots]);
+    let mut timed = Vec::new();
+    for step in steps {
+        let [to, base, from] = [step.to, step.base, step.from].map(|slot| slot as usize);
+        let time = 1 + written[to]
+            .max(read[to])
+            .max(written[base].max(written[from]));
+        (written[to], read[base], read[from]) = (time, read[base].max(time), read[from].max(time));
+        timed.push((time, step));
+    }
+    timed.sort_by_key(|&(time, _)| time);
+    timed.into_iter().map(|(_, step)| step).collect()
 }
 
 /// For each bus, the lower buses other than the interface from which its difference is needed.

@@ -8,24 +8,20 @@ use num_complex::Complex32;
 
 pub const LANES: usize = F32s::LANES;
 
-pub type Tile = [F32s; LANES];
+/// A value for the low end of the band, and one for the high end.
+pub type Ends<T> = [T; 2];
 
-/// Exchanges rows and columns.
+/// Exchanges rows and columns, in each of `N` tiles whose lines alternate.
 #[inline(always)]
-pub fn turned<S: Simd>(simd: S, tile: &Tile) -> [F32<S>; LANES] {
-    let mut lines = [F32s::ZERO.load(simd); LANES];
-    for lane in 0..LANES {
-        lines[lane] = tile[lane].load(simd);
-    }
-    transposed(lines)
-}
-
-/// [`turned`], in place.
-#[inline(always)]
-pub fn turn<S: Simd>(simd: S, tile: &mut Tile) {
-    let lines = turned(simd, tile);
-    for lane in 0..LANES {
-        tile[lane].store(lines[lane]);
+pub fn turn<S: Simd, const N: usize>(simd: S, tiles: &mut [[F32s; N]; LANES]) {
+    for tile in 0..N {
+        let mut lines = [F32::splat(simd, 0.0); LANES];
+        for (line, tiles) in lines.iter_mut().zip(&*tiles) {
+            *line = tiles[tile].load(simd);
+        }
+        for (line, tiles) in transposed(lines).iter().zip(&mut *tiles) {
+            tiles[tile].store(*line);
+        }
     }
 }
 

@@ -7,15 +7,19 @@
 
 use std::mem::take;
 
-use grid::lanes::{F32, F32s, Simd, prelude::*};
+use grid::lanes::F32s;
 
+use super::block::{Block, Range};
+use super::gauge::Gauge;
 use super::model::{FORMULA_ROUNDING, Model};
+use super::replay::MeshStates;
+use super::row::{Row, TOP};
+use super::scene::Scene;
 use super::sweep::UNIT;
 use super::tile::{LANES, refill};
-use super::witness::Range;
 
 /// More than any square or root loses when it underflows.
-const UNDERFLOW: f32 = 1e-15;
+pub const UNDERFLOW: f32 = 1e-15;
 /// Keeps every sum far from overflow.
 const MOST_LOSS: f32 = 1e16;
 
@@ -27,19 +31,6 @@ pub struct Widths {
     pub rise: f32,
     /// In any e of the mesh.
     pub mesh: f32,
-}
-
-/// What the tube must allow for.
-#[derive(Clone, Copy)]
-pub struct Extent<'a> {
-    pub ranges: &'a [Range],
-    pub currents: &'a [[F32s; 3]],
-    /// The largest squared voltage of any witness.
-    pub highest: f32,
-    /// For each bus, and then for no bus: how far rounding may have moved its injection.
-    pub rounding: &'a [f32],
-    /// For each bus, how far its loads may be off. It may be empty.
-    pub uncertainty: &'a [f64],
 }
 
 /// For one row, how deviations spread inside the tube.
@@ -69,12 +60,12 @@ pub struct MeshGain {
 #[derive(Clone, Debug, Default)]
 pub struct Tube {
     pub widths: Widths,
-    pub gains: Vec<Gain>,
     pub mesh_gains: Vec<MeshGain>,
     /// The most that any e moves when each e moves by 1. It is below 1.
     pub mesh_contraction: f32,
-    /// The most that rounding has moved any witness's squared voltages.
-    pub square_noise: f32,
+    /// Whether every row so far has finite gains. Maxima drop a value that isn't a number, so none
+    /// may arise.
+    is_finite: bool,
     /// For each slot: the most that its flow strays from a blend's, and that it differs between two
     /// points whose squared voltages differ by 1.
     strays: Vec<f32>,
@@ -85,43 +76,32 @@ pub struct Tube {
 }
 
 impl Tube {
-    /// Finds the gains, or `None` unless the equations contract within these widths.
-    pub fn fit(&mut self, model: &Model, extent: Extent, widths: Widths) -> Option<()> {
-        let is_above = |range: &Range| {
-            range.squares[0]
-                .0
-                .iter()
-                .all(|&low| low > 2.0 * widths.fall)
-        };
-        extent.ranges.iter().all(is_above).then_some(())?;
-        self.widths = widths;
-        self.gains.clear();
-        refill(&mut self.strays, model.slots);
-        refill(&mut self.slopes, model.slots);
-        refill(&mut self.depths, model.slots);
-        self.rows(model, extent, model.hanging);
-        let terminals = self.mesh(model, extent)?;
-        self.rows(model, extent, model.rows.len());
-        for (flow, row) in terminals.into_iter().zip(model.rows.len()..) {
-            let bounds = Bounds::new(model, extent.ranges, row, widths);
-            self.gains.push(bounds.gain(flow));
-        }
-        self.gains.resize(model.blocks() * LANES, Gain::default());
-        let [noise, contraction] = self.depths[model.top()].map(|it| it * model.round_up());
-        self.square_noise = noise;
-        // Maxima drop a value that isn't a number, so none may arise, here or later.
-        let is_finite = self.gains.iter().all(|gain| gain.most_loss < MOST_LOSS);
-        (is_finite && self.slopes[model.top()].is_finite() && contraction < 1.0).then_some(())
+    /// Starts a sweep. `None` if the tube would come too near a voltage of zero.
+    pub fn begin(&mut self, scene: Scene, widths: Widths) -> Option<()> {
+        (self.widths, self.is_finite) = (widths, true);
+        refill(&mut self.strays, scene.model.slots);
+        refill(&mut self.slopes, scene.model.slots);
+        refill(&mut self.depths, scene.model.slots);
+        (scene.witnesses.squares[0] > 2.0 * widths.fall).then_some(())
     }
 
-    /// Goes on through the rows up to `end`.
-    fn rows(&mut self, model: &Model, extent: Extent, end: usize) {
-        let width = self.widths.fall.max(self.widths.rise);
-        for (index, row) in (model.rows[..end].iter().enumerate()).skip(self.gains.len()) {
-            let bounds = Bounds::new(model, extent.ranges, index, self.widths);
+    /// Ends the sweep with the most that rounding has moved any witness's squared voltages. `None`
+    /// unless the equations contract.
+    pub fn finish(&self, model: &Model) -> Option<f32> {
+        let [noise, contraction] = self.depths[TOP].map(|it| it * model.round_up());
+        (self.is_finite && self.slopes[TOP].is_finite() && contraction < 1.0).then_some(noise)
+    }
+
+    /// Goes on through a block of rows, and leaves their gains in it.
+    pub fn rows(&mut self, scene: Scene, rows: &[Row], block: &mut Block) {
+        let (model, width) = (scene.model, self.widths.fall.max(self.widths.rise));
+        for (line, row) in rows.iter().enumerate() {
+            let bounds = Bounds::of_line(model, &block.range, line, self.widths);
             let (source, slot, onto) = (row.source as usize, row.slot as usize, row.onto as usize);
-            let (own, doubt) = extent.injection(model, source, self.widths);
-            let rounded = row.slack * (bounds.most_flow + row.loss.size * bounds.loss);
+            let (own, doubt) = self.injection(scene, source);
+            // Its l and the coefficient on that are rounded too.
+            let lost = row.loss.size * bounds.loss;
+            let rounded = row.slack * (bounds.most_flow + lost) + 8.0 * UNIT as f32 * lost;
             let noise = own + rounded * model.round_up();
 
             let flow = take(&mut self.strays[slot]) + (noise + doubt);
@@ -129,33 +109,83 @@ impl Tube {
             // Its l strays by no more than its residual and gains allow, and is never negative.
             let by_gains = bounds.loss + gain.per_flow * flow + bounds.per_square() * width;
             let loss = by_gains.min(gain.most_loss.max(bounds.loss));
-            self.strays[onto] += row.forward.size * flow + row.loss.size * loss;
-            self.gains.push(Gain {
+            self.strays[onto] += row.passes * flow + row.loss.size * loss;
+            self.is_finite &= gain.most_loss < MOST_LOSS;
+            block.gains[line] = Gain {
                 noise,
                 doubt,
                 ..gain
-            });
+            };
 
-            let (ratio, slope) = (
-                bounds.ratio(flow),
-                take(&mut self.slopes[slot]) + model.leaks[source],
-            );
+            let slope = take(&mut self.slopes[slot]) + model.sources[source].leak;
+            let ratio = bounds.ratio(flow);
             let loss_slope = ratio * (2.0 * slope + ratio);
-            self.slopes[onto] += row.forward.size * slope + row.loss.size * loss_slope;
+            self.slopes[onto] += row.passes * slope + row.loss.size * loss_slope;
 
-            let step = |flow: f32, loss: f32| row.rise.size * flow + row.bow.abs() * loss;
-            let rounded =
-                UNIT as f32 * (8.0 * step(bounds.most_flow, bounds.loss) + extent.highest);
+            let step = |flow: f32, loss: f32| row.rise.size * flow + row.bow_size * loss;
+            let steps = 12.0 * step(bounds.most_flow, bounds.loss);
+            let rounded = UNIT as f32 * (steps + scene.witnesses.squares[1]);
             let (below, above) = (take(&mut self.depths[slot]), &mut self.depths[onto]);
             above[0] = above[0].max(below[0] + rounded);
             above[1] = above[1].max(below[1] + step(slope, loss_slope));
         }
     }
 
-    /// Returns how far the terminals' flows stray.
-    fn mesh(&mut self, model: &Model, extent: Extent) -> Option<Vec<f32>> {
-        let mesh = &model.mesh;
-        let buses = (0..mesh.buses.len()).map(|place| self.mesh_bus(model, extent, place));
+    /// Finds the gains in a block of the mesh's terminals, given how far each one's flow strays.
+    pub fn terminals(
+        &mut self,
+        model: &Model,
+        strays: impl Iterator<Item = f32>,
+        block: &mut Block,
+    ) {
+        for (line, flow) in strays.enumerate() {
+            block.gains[line] = Bounds::of_line(model, &block.range, line, self.widths).gain(flow);
+            self.is_finite &= block.gains[line].most_loss < MOST_LOSS;
+        }
+    }
+
+    /// The largest l in the tube, of a row whose witnesses have at most `loss`.
+    pub fn most_loss(&self, scene: Scene, loss: f32, stray: f32) -> f32 {
+        let [low, high] = scene.witnesses.squares;
+        let bounds = Bounds::new(scene.model, [loss, loss / low, low, high], self.widths);
+        bounds.gain(stray).most_loss
+    }
+
+    /// Whether a current may reach its limit anywhere in the tube, given its row's largest l there.
+    #[inline(always)]
+    pub fn could_bind(&self, scene: Scene, gauge: &Gauge, most_loss: f32) -> bool {
+        let idle = gauge.per_square * (scene.witnesses.squares[1] + self.widths.rise);
+        let is_clear = ((gauge.per_loss * most_loss).sqrt() + idle.sqrt()).powi(2) < gauge.bound;
+        !is_clear
+    }
+
+    /// How far a bus's injection may be off by rounding and its leak, and by forecast error.
+    #[inline(always)]
+    fn injection(&self, scene: Scene, bus: usize) -> (f32, f32) {
+        let (source, round_up) = (scene.model.sources[bus], scene.model.round_up());
+        let leaked = source.leak * (scene.witnesses.squares[1] + self.widths.rise);
+        let own = scene.witnesses.injections.rounding[bus] + leaked;
+        let doubt = scene
+            .period
+            .uncertainty
+            .get(bus)
+            .map_or(0.0, |&radius| radius as f32);
+        (own * round_up, doubt * source.twist.size * round_up)
+    }
+
+    /// Goes on through the mesh, given its buses' blocks. Returns how far its terminals' flows stray.
+    pub fn mesh(
+        &mut self,
+        scene: Scene,
+        blocks: &[Block],
+        states: &[MeshStates],
+    ) -> Option<Vec<f32>> {
+        let (model, mesh) = (scene.model, &scene.model.mesh);
+        let bus = |place: usize| {
+            let (range, currents) = (&blocks[place / LANES].range, &states[place / LANES].most);
+            self.mesh_bus(scene, place, range, currents)
+        };
+        let buses = (0..mesh.buses.len()).map(bus);
         let buses: Vec<MeshBus> = buses.collect::<Option<_>>()?;
         let of = |value: &dyn Fn(&MeshBus) -> f32| buses.iter().map(value).collect::<Vec<f32>>();
         let largest =
@@ -179,19 +209,26 @@ impl Tube {
     }
 
     /// Its current is F over the conjugate of 1 + e/w.
-    fn mesh_bus(&self, model: &Model, extent: Extent, place: usize) -> Option<MeshBus> {
-        let (bus, widths) = (model.mesh.buses[place], self.widths);
-        let bounds = Bounds::new(model, extent.ranges, model.hanging + place, widths);
-        let [current, rest, blended] = (extent.currents[place / LANES].each_ref())
+    fn mesh_bus(
+        &self,
+        scene: Scene,
+        place: usize,
+        range: &Range,
+        currents: &[F32s; 3],
+    ) -> Option<MeshBus> {
+        let (model, widths) = (scene.model, self.widths);
+        let bus = model.mesh.buses[place];
+        let bounds = Bounds::of_line(model, range, place % LANES, widths);
+        let [current, rest, blended] = (currents.each_ref())
             .map(|most| most.0[place % LANES].sqrt() * model.round_up() + UNDERFLOW);
         // The most of |e|/w, and of 1/|1 + e/w|, on the blends and in the tube.
         let ratios = [bounds.least_flow / bounds.low, bounds.ratio(widths.mesh)];
         let stretches = ratios.map(|ratio| model.round_up() / (1.0 - ratio));
         let residual = rest + current * ratios[0];
 
-        let (own, doubt) = extent.injection(model, bus, widths);
+        let (own, doubt) = self.injection(scene, bus);
         let rounded = (model.mesh.rounding() + 4.0 * UNIT as f32) * (current + rest)
-            + 2.0 * FORMULA_ROUNDING * residual * extent.highest / bounds.low;
+            + 2.0 * FORMULA_ROUNDING * residual * scene.witnesses.squares[1] / bounds.low;
         let per_rise = blended * stretches[0] * stretches[1] / bounds.floor;
         let gain = MeshGain {
             turn: ratios[1] * stretches[1] + 2.0 * model.rounding,
@@ -206,37 +243,12 @@ impl Tube {
         let found = MeshBus {
             gain,
             stray: (flow + residual) * stretches[1] + feedback,
-            slope: (self.slopes[bus] + model.leaks[bus]) * stretches[1] + rise_slope * ratios[1],
+            slope: (self.slopes[bus] + model.sources[bus].leak) * stretches[1]
+                + rise_slope * ratios[1],
             rise_slope,
         };
         (ratios[1] < 0.5 && found.stray + found.slope < MOST_LOSS).then_some(found)
     }
-
-    /// What `terms` needs for one block of rows.
-    #[inline(always)]
-    pub fn scales<S: Simd>(&self, simd: S, range: &Range) -> Scales<S> {
-        let (low, high) = (range.squares[0].load(simd), range.squares[1].load(simd));
-        let one = F32::splat(simd, 1.0);
-        let (most, least) = (one / low, one / high);
-        Scales {
-            inverse: (most + least) * 0.5,
-            inverse_radius: (most - least) * 0.5 + most * FORMULA_ROUNDING,
-            noise: range.loss.load(simd) * high * most * (2.0 * FORMULA_ROUNDING) + UNDERFLOW,
-            per_square: range.ratio.load(simd) * low / (low - self.widths.fall) + UNDERFLOW,
-        }
-    }
-}
-
-/// For a block of rows.
-#[derive(Clone, Copy)]
-pub struct Scales<S: Simd> {
-    /// An interval that holds 1/w on the blends.
-    pub inverse: F32<S>,
-    pub inverse_radius: F32<S>,
-    /// The most that rounding the residuals adds to l.
-    pub noise: F32<S>,
-    /// The most that l moves for each unit that w does.
-    pub per_square: F32<S>,
 }
 
 struct MeshBus {
@@ -262,15 +274,24 @@ struct Bounds {
 }
 
 impl Bounds {
-    fn new(model: &Model, ranges: &[Range], row: usize, widths: Widths) -> Self {
-        let (range, round_up) = (&ranges[row / LANES], model.round_up());
-        let [loss, ratio, low, high] = [
-            &range.loss,
-            &range.ratio,
-            &range.squares[0],
-            &range.squares[1],
-        ]
-        .map(|values| values.0[row % LANES]);
+    #[inline(always)]
+    fn of_line(model: &Model, range: &Range, line: usize, widths: Widths) -> Self {
+        let Range {
+            loss,
+            ratio,
+            squares: [low, high],
+            ..
+        } = range;
+        Self::new(
+            model,
+            [loss.0[line], ratio.0[line], low.0[line], high.0[line]],
+            widths,
+        )
+    }
+
+    #[inline(always)]
+    fn new(model: &Model, [loss, ratio, low, high]: [f32; 4], widths: Widths) -> Self {
+        let round_up = model.round_up();
         let loss = loss * round_up + UNDERFLOW * UNDERFLOW;
         Self {
             loss,
@@ -287,7 +308,7 @@ impl Bounds {
         (self.least_flow + flow * self.round_up) * (self.round_up / self.floor)
     }
 
-    /// As in [`Scales`].
+    /// The most that l moves for each unit that w does.
     fn per_square(self) -> f32 {
         self.least_flow * self.least_flow / (self.low * self.floor)
     }
@@ -299,17 +320,5 @@ impl Bounds {
             most_loss: root * root * (self.round_up / self.floor),
             ..Gain::default()
         }
-    }
-}
-
-impl Extent<'_> {
-    /// How far a bus's injection may be off by rounding and its leak, and by forecast error.
-    fn injection(&self, model: &Model, bus: usize, widths: Widths) -> (f32, f32) {
-        let own = self.rounding[bus] + model.leaks[bus] * (self.highest + widths.rise);
-        let doubt = self
-            .uncertainty
-            .get(bus)
-            .map_or(0.0, |&radius| radius as f32);
-        (own * model.round_up(), doubt * model.round_up())
     }
 }
