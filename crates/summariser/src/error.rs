@@ -3,6 +3,9 @@
 use certificate::Rejected;
 use grid::{Day, Limit};
 
+/// A message names at most this many runs of periods.
+const MOST_RUNS: usize = 5;
+
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Error {
     #[error("no dispatch keeps {limit} in {periods}")]
@@ -25,10 +28,14 @@ pub enum Error {
 impl Error {
     /// Names the periods in runs: "periods 72 to 79 (from 2027-06-01T18:00:00Z), period 84 (…)".
     pub(crate) fn infeasible(day: &Day, periods: &[usize], limit: Limit) -> Self {
-        let runs: Vec<String> = periods
+        let mut runs: Vec<String> = periods
             .chunk_by(|a, b| a + 1 == *b)
             .map(|run| name(day, run))
             .collect();
+        if runs.len() > MOST_RUNS {
+            let rest = runs.split_off(MOST_RUNS - 1).len();
+            runs.push(format!("and {rest} later runs of periods"));
+        }
         Self::Infeasible {
             periods: runs.join(", "),
             limit: day.network.describe(limit),

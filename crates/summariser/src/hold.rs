@@ -11,6 +11,7 @@ use crate::centres::flow;
 /// Helpers aim this far round the exchange, as a share of the devices' range, to trim the last miss.
 const HELPER_REACH: f64 = 3e-3;
 const HELPERS: usize = 12;
+const MOST_AIMS: usize = 4;
 
 /// What an area can do about its fallback in the first period.
 #[derive(Clone, Debug, PartialEq)]
@@ -24,6 +25,7 @@ pub struct Held {
 }
 
 /// Outputs that a full power flow at the middle of the band has found to keep every limit.
+#[derive(Clone)]
 struct Safe {
     outputs: Vec<Complex>,
     exchange: Complex,
@@ -38,7 +40,7 @@ pub fn hold(day: &Day, exchange: [f64; 2]) -> Result<Held, Error> {
         try_out(day, &figures, figures.plan.clone()).filter(|safe| miss(safe) <= ALLOWED_MISS);
     let best = match on_plan {
         Some(safe) => safe,
-        None => trim(day, &figures, target, &candidates(day, &figures, target)?),
+        None => search(day, &figures, target)?,
     };
     Ok(Held {
         exact: miss(&best) <= ALLOWED_MISS,
@@ -47,8 +49,9 @@ pub fn hold(day: &Day, exchange: [f64; 2]) -> Result<Held, Error> {
     })
 }
 
-/// The dispatch nearest to the target, then those nearest to some points around it.
-fn candidates(day: &Day, figures: &Period, target: Complex) -> Result<Vec<Safe>, Error> {
+/// Traces the dispatch nearest to the target, and those nearest to some points around it. While no
+/// blend of them makes the target, it aims further by what they miss.
+fn search(day: &Day, figures: &Period, target: Complex) -> Result<Safe, Error> {
     let power = |store: &grid::Store| {
         let [low, high] = power_range(day, figures, store.device);
         [store.energy_max[0], store.energy_min[0]]
@@ -63,15 +66,14 @@ fn candidates(day: &Day, figures: &Period, target: Complex) -> Result<Vec<Safe>,
     let range: f64 = spans
         .map(|(device, (low, high))| (high - low).max(device.q_max - device.q_min))
         .sum();
-    let task = |helper: usize| {
+    let task = |aim: Complex, helper: usize| {
         let turn = Complex::cis(std::f64::consts::TAU * helper as f64 / HELPERS as f64);
-        let aim = target / day.network.base_mva
-            + turn
-                * if helper == 0 {
-                    0.0
-                } else {
-                    HELPER_REACH * range
-                };
+        let reach = if helper == 0 {
+            0.0
+        } else {
+            HELPER_REACH * range
+        };
+        let aim = aim / day.network.base_mva + turn * reach;
         Task {
             store_power: &powers,
             store_pull: Some(Pull {
@@ -82,21 +84,24 @@ fn candidates(day: &Day, figures: &Period, target: Complex) -> Result<Vec<Safe>,
         }
     };
     let model = Model::new(day);
-    let mut tracer = Tracer::new(&model);
-    let witnesses = tracer.trace(
-        &mut Ring::default(),
-        &(0..=HELPERS).map(task).collect::<Vec<_>>(),
-    );
-    let safe = |witness: &Witness| try_out(day, figures, lawful(day, figures, &powers, witness));
-    let found: Vec<Safe> = witnesses.iter().filter_map(safe).collect();
-    if found.is_empty() {
-        return Err(Error::infeasible(
-            day,
-            &[0],
-            tracer.tightest(0).unwrap_or(Limit::LowVoltage(0)),
-        ));
+    let (mut tracer, mut ring) = (Tracer::new(&model), Ring::default());
+    let (mut aim, mut found, mut best) = (target, Vec::new(), None);
+    for _ in 0..MOST_AIMS {
+        let tasks: Vec<Task> = (0..=HELPERS).map(|helper| task(aim, helper)).collect();
+        let safe = |witness| try_out(day, figures, lawful(day, figures, &powers, &witness));
+        found.extend(tracer.trace(&mut ring, &tasks).into_iter().filter_map(safe));
+        let Some(first) = best.or_else(|| found.first().cloned()) else {
+            let limit = tracer.tightest(0).unwrap_or(Limit::LowVoltage(0));
+            return Err(Error::infeasible(day, &[0], limit));
+        };
+        let trimmed = trim(day, figures, target, first, &found);
+        let miss = target - trimmed.exchange;
+        (aim, best) = (aim + miss, Some(trimmed));
+        if miss.norm() <= ALLOWED_MISS {
+            break;
+        }
     }
-    Ok(found)
+    Ok(best.expect("it aims at least once"))
 }
 
 /// The mean of a witness's ends, held to the devices' exact limits.
@@ -125,12 +130,8 @@ fn lawful(day: &Day, figures: &Period, powers: &[[f64; 2]], witness: &Witness) -
     day.devices.iter().enumerate().map(output).collect()
 }
 
-/// Starts from the first candidate, and blends in whichever other brings it nearest to the target.
-fn trim(day: &Day, figures: &Period, target: Complex, candidates: &[Safe]) -> Safe {
-    let mut best = Safe {
-        outputs: candidates[0].outputs.clone(),
-        exchange: candidates[0].exchange,
-    };
+/// Blends into `best` whichever candidate brings it nearest to the target, again and again.
+fn trim(day: &Day, figures: &Period, target: Complex, mut best: Safe, candidates: &[Safe]) -> Safe {
     for _ in 0..HELPERS {
         let toward = |other: &Safe| {
             let share = nearest_along(best.exchange, other.exchange, target);

@@ -1,7 +1,7 @@
 //! Sets with no inside: when they may declare a tolerance, and when they are too rigid for one.
 
 use certificate::Certified;
-use flexgate_summariser::{Error, Settings, WarmStart, summarise};
+use flexgate_summariser::{Error, Settings, WarmStart, hold, summarise};
 use grid::Day;
 use summary::Quality;
 
@@ -74,5 +74,15 @@ fn a_swing_beyond_the_devices_and_the_tolerance_is_refused_by_period_and_size() 
         };
         assert!(period.starts_with("period 0 ("), "{period}");
         assert!((0.03..0.034).contains(&miss_mva), "{miss_mva}");
+    }
+}
+
+#[test]
+fn a_fallback_is_held_exactly_where_the_swing_is_a_large_part_of_the_reach() {
+    let day = with_band("0.99, 1.04", 1.0, &["shed,2,battery,0.1,0.1,,2,0.5,0.93,,"]);
+    let [p, q] = day.plan_exchange(0).unwrap();
+    for (more_p, more_q) in [(0.05, 0.0), (-0.05, 0.04), (0.0, -0.04)] {
+        let held = hold(&day, [p + more_p, q + more_q]).unwrap();
+        assert!(held.exact, "{more_p}, {more_q}: {held:?}");
     }
 }
