@@ -17,7 +17,8 @@ use crate::Replica;
 use crate::peers::{Request, Response};
 use crate::recovery::rule::ReplicaId;
 
-const CHECKS_AT_ONCE: usize = 8;
+/// Enough that the threads never wait for a read to come back.
+const CHECKS_AT_ONCE: usize = 32;
 /// How long after its own share a replica starts on those that are still unanswered.
 const PATIENCE: Duration = Duration::from_millis(50);
 
