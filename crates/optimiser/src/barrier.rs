@@ -5,21 +5,29 @@
 use crate::lanes::*;
 
 /// How much of the way to a boundary a problem's step may go when it is solved on its own.
-const BOUNDARY_SHARE: f64 = 0.995;
+pub const BOUNDARY_SHARE: f64 = 0.995;
 
 /// What a Newton step aims each product of slack and multiplier at.
 #[derive(Clone, Copy, Default)]
-pub struct Aim {
-    pub target: f64,
+pub struct Aim<T = f64> {
+    pub target: T,
     /// The share of the previous direction's second-order error to cancel.
-    pub correction: f64,
+    pub correction: T,
+}
+
+impl Aim {
+    /// At the point where every product is `target`.
+    pub fn centre(target: f64) -> Self {
+        let correction = 0.0;
+        Self { target, correction }
+    }
 }
 
 /// The shares of a direction to take.
 #[derive(Clone, Copy, Default)]
-pub struct Step {
-    pub primal: f64,
-    pub dual: f64,
+pub struct Step<T = f64> {
+    pub primal: T,
+    pub dual: T,
 }
 
 impl Step {
@@ -45,6 +53,17 @@ impl Reach {
     pub fn within(self, boundary_share: f64) -> Self {
         Self {
             boundary_share,
+            ..self
+        }
+    }
+
+    /// Over the limits of both.
+    pub fn and(self, other: Self) -> Self {
+        Self {
+            primal_use: self.primal_use.max(other.primal_use),
+            dual_use: self.dual_use.max(other.dual_use),
+            limits: self.limits + other.limits,
+            sums: std::array::from_fn(|index| self.sums[index] + other.sums[index]),
             ..self
         }
     }
@@ -81,6 +100,7 @@ pub struct Tally<S: Simd> {
     pub simd: S,
     uses: [F64<S>; 2],
     sums: [F64<S>; 4],
+    /// In each lane.
     limits: usize,
 }
 
@@ -105,7 +125,7 @@ impl<S: Simd> Tally<S> {
         self.sums[1] = d_slack.mul_add(dual, self.sums[1]);
         self.sums[2] = slack.mul_add(d_dual, self.sums[2]);
         self.sums[3] = d_slack.mul_add(d_dual, self.sums[3]);
-        self.limits += LANES;
+        self.limits += 1;
     }
 
     /// Shortens the primal step, given what share of an allowed change a full one would make.
@@ -116,19 +136,22 @@ impl<S: Simd> Tally<S> {
 
     #[inline(always)]
     pub fn reach(self) -> Reach {
-        let [a, b, c, d] = self.sums;
-        Reach {
+        let [first, others @ ..] = self.reach_of_each_lane();
+        others.into_iter().fold(first, Reach::and)
+    }
+
+    #[inline(always)]
+    pub fn reach_of_each_lane(self) -> [Reach; LANES] {
+        let ([primal_use, dual_use], [a, b, c, d]) = (self.uses, self.sums);
+        let [primal_use, dual_use] = [primal_use.to_array(), dual_use.to_array()];
+        let sums = [a.to_array(), b.to_array(), c.to_array(), d.to_array()];
+        std::array::from_fn(|lane| Reach {
             boundary_share: BOUNDARY_SHARE,
-            primal_use: self.uses[0].reduce_max(),
-            dual_use: self.uses[1].reduce_max(),
+            primal_use: primal_use[lane],
+            dual_use: dual_use[lane],
             limits: self.limits,
-            sums: [
-                a.reduce_sum(),
-                b.reduce_sum(),
-                c.reduce_sum(),
-                d.reduce_sum(),
-            ],
-        }
+            sums: sums.map(|sums| sums[lane]),
+        })
     }
 }
 
@@ -153,31 +176,5 @@ impl Gap {
     pub fn target(&self, wanted_gap: f64) -> f64 {
         let centring = (self.after / self.now).clamp(0.2, 1.0).powi(2);
         (centring * self.now).max(0.3 * wanted_gap) / self.limits as f64
-    }
-}
-
-/// A problem that can be solved on its own.
-pub trait Newton {
-    /// Linearises and factors at the present point.
-    fn factor(&mut self);
-    fn direction(&mut self, aim: Aim) -> Reach;
-    fn advance(&mut self, step: Step);
-
-    /// Takes one predictor-corrector step, and aims no lower than `wanted_gap` needs.
-    fn improve(&mut self, wanted_gap: f64) -> Reach {
-        self.factor();
-        let predictor = self.direction(Aim::default());
-        let reach = self.direction(predictor.corrector(predictor.gap().target(wanted_gap)));
-        self.advance(reach.step());
-        reach
-    }
-
-    /// Takes one step towards the point where every product is `target`.
-    fn centre(&mut self, target: f64) -> Step {
-        self.factor();
-        let correction = 0.0;
-        let step = self.direction(Aim { target, correction }).step();
-        self.advance(step);
-        step
     }
 }

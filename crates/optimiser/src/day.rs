@@ -2,9 +2,9 @@
 
 use grid::Complex;
 
-use crate::area::{AreaSet, Point};
+use crate::area::{AreaSet, Group, Point, grouped};
 use crate::crew::Crew;
-use crate::lanes::LANES;
+use crate::lanes::*;
 use crate::network::{Dispatch, GridIterate, Model, Site};
 use crate::{Area, Bus, Offer, Outlook, Transmission};
 
@@ -12,13 +12,15 @@ pub struct Day<'a> {
     pub crew: &'a Crew,
     pub model: Model<'a>,
     pub outlooks: &'a [Outlook],
-    pub flexible: Vec<Flexible<'a>>,
+    pub teams: Vec<Team<'a>>,
     /// What the other areas exchange, for each period and site.
-    fixed: Vec<Vec<Complex>>,
+    pub fixed: Vec<Vec<Complex>>,
 }
 
 #[derive(Clone, Copy)]
 pub struct Flexible<'a> {
+    /// Its place among all areas.
+    pub index: usize,
     pub site: usize,
     pub set: &'a AreaSet,
     pub price: f64,
@@ -31,7 +33,36 @@ impl Flexible<'_> {
     }
 }
 
-/// A point for each flexible area, and the grid that carries them. Costs are for an hour a period.
+/// Flexible areas that are worked on together, an area to a lane.
+pub struct Team<'a> {
+    pub members: Vec<Flexible<'a>>,
+    pub group: Group<'a>,
+    /// Each member's site. The spare lanes have the one past the last.
+    sites: Places,
+}
+
+impl<'a> Team<'a> {
+    fn new(members: Vec<Flexible<'a>>, spare: usize) -> Self {
+        let sites = std::array::from_fn(|lane| members.get(lane).map_or(spare, |a| a.site) as u32);
+        let group = Group::new(members.iter().map(|area| &area.set.shape).collect());
+        Self {
+            members,
+            group,
+            sites,
+        }
+    }
+
+    /// For each period, the members' part of a list by site.
+    pub fn series(&self, periods: &[impl AsRef<[Complex]>]) -> Vec<C64s> {
+        let lanes = |by_site: &[Complex]| {
+            let value = |lane: usize| by_site.get(self.sites[lane] as usize).copied();
+            pairs_by_lane(|lane| value(lane).unwrap_or_default())
+        };
+        periods.iter().map(|list| lanes(list.as_ref())).collect()
+    }
+}
+
+/// A point for each flexible area, in the teams' order, and the grid that carries them. Costs are for an hour a period.
 pub struct Candidate {
     pub points: Vec<Point>,
     pub periods: Vec<Dispatch>,
@@ -59,7 +90,7 @@ impl<'a> Day<'a> {
             .collect();
         let mut flexible = Vec::new();
         let mut fixed = vec![vec![Complex::ZERO; sites.len()]; outlooks.len()];
-        for area in areas {
+        for (index, area) in areas.iter().enumerate() {
             let site = buses.partition_point(|bus| *bus < area.bus);
             let ([low, high], range) = (
                 area.supply_pu.unwrap_or(any_voltage),
@@ -70,7 +101,12 @@ impl<'a> Day<'a> {
                 Offer::Flexible {
                     set,
                     price_per_mwh: price,
-                } => flexible.push(Flexible { site, set, price }),
+                } => flexible.push(Flexible {
+                    index,
+                    site,
+                    set,
+                    price,
+                }),
                 Offer::Fixed(setpoints) => {
                     for (sums, point) in fixed.iter_mut().zip(setpoints) {
                         sums[site] += Complex::new(point[0], point[1]);
@@ -79,13 +115,35 @@ impl<'a> Day<'a> {
             }
         }
         let model = Model::new(grid, sites, flexible.iter().map(|area| area.price));
+        // A team then reads and writes few parts of each period's lists.
+        flexible.sort_by_key(|area| area.site);
+        let teams = grouped(flexible, |area| &area.set.shape);
+        let teams = crew.map(teams, |members| Team::new(members, model.sites.len()));
         Self {
             crew,
             model,
             outlooks,
-            flexible,
+            teams,
             fixed,
         }
+    }
+
+    pub fn flexible(&self) -> impl Iterator<Item = &Flexible<'a>> {
+        self.teams.iter().flat_map(|team| &team.members)
+    }
+
+    /// Sums each team's lanes by their members' sites.
+    pub fn by_site<'v>(&self, teams: impl Iterator<Item = &'v C64s>) -> Vec<Complex> {
+        // Other cores wrote these, and a tight loop fetches many at once.
+        let values: Vec<C64s> = teams.copied().collect();
+        let mut sums = vec![Complex::ZERO; self.model.sites.len() + 1];
+        for (team, values) in self.teams.iter().zip(&values) {
+            for (lane, &site) in team.sites.iter().enumerate() {
+                sums[site as usize] += values.lane(lane);
+            }
+        }
+        sums.pop();
+        sums
     }
 
     /// Each site's exchange in one period, given each flexible area's point.
@@ -95,7 +153,7 @@ impl<'a> Day<'a> {
         period: usize,
     ) -> Vec<Complex> {
         let mut sums = self.fixed[period].clone();
-        for (area, point) in self.flexible.iter().zip(points) {
+        for (area, point) in self.flexible().zip(points) {
             sums[area.site] += point[period / LANES].exchange(period % LANES);
         }
         sums
@@ -104,8 +162,7 @@ impl<'a> Day<'a> {
     /// Every area as near its plan as its set allows. Also returns a warm start for each period.
     pub fn on_plan(&self, warmth: f64) -> (Candidate, Vec<GridIterate<'_>>) {
         let points: Vec<Point> = self
-            .flexible
-            .iter()
+            .flexible()
             .map(|area| area.set.nearest.clone())
             .collect();
         let solve = |(period, outlook)| {
@@ -122,8 +179,7 @@ impl<'a> Day<'a> {
 
     pub fn candidate(&self, points: Vec<Point>, periods: Vec<Dispatch>) -> Candidate {
         let payments = self
-            .flexible
-            .iter()
+            .flexible()
             .zip(&points)
             .map(|(area, point)| area.payment(point));
         Candidate {

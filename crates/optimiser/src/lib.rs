@@ -6,7 +6,6 @@
 
 mod area;
 mod barrier;
-mod coupling;
 mod crew;
 mod day;
 mod joint;

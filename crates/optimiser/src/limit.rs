@@ -22,10 +22,10 @@ pub struct Hard {
 }
 
 impl Hard {
-    pub fn centred(slack: F64s, barrier: f64) -> Self {
+    pub fn centred(slack: F64s, barrier: impl PerLane) -> Self {
         Self {
             slack,
-            dual: by_lane(|lane| barrier / slack.0[lane]),
+            dual: by_lane(|lane| barrier.lane(lane) / slack.0[lane]),
             d_slack: F64s::ZERO,
             d_dual: F64s::ZERO,
         }
@@ -37,13 +37,18 @@ impl Hard {
     }
 
     #[inline(always)]
-    pub fn force<S: Simd>(&self, simd: S, aim: Aim) -> F64<S> {
+    pub fn force<S: Simd>(&self, simd: S, aim: Aim<impl PerLane>) -> F64<S> {
         self.product(simd, aim) / self.slack.load(simd)
     }
 
     /// Takes the change in `g` along the new direction.
     #[inline(always)]
-    pub fn respond<S: Simd>(&mut self, change: F64<S>, aim: Aim, tally: &mut Tally<S>) {
+    pub fn respond<S: Simd>(
+        &mut self,
+        change: F64<S>,
+        aim: Aim<impl PerLane>,
+        tally: &mut Tally<S>,
+    ) {
         let (simd, dual) = (tally.simd, self.dual.load(tally.simd));
         let d_dual = dual.mul_add(change, self.product(simd, aim)) / self.slack.load(simd) - dual;
         self.point_along(-change, d_dual, tally);
@@ -58,9 +63,17 @@ impl Hard {
     }
 
     #[inline(always)]
-    pub fn advance<S: Simd>(&mut self, simd: S, step: Step) {
-        self.slack.accumulate(self.d_slack.load(simd) * step.primal);
-        self.dual.accumulate(self.d_dual.load(simd) * step.dual);
+    pub fn advance<S: Simd>(&mut self, simd: S, step: Step<impl PerLane>) {
+        self.slack
+            .accumulate(self.d_slack.load(simd) * step.primal.widen(simd));
+        self.dual
+            .accumulate(self.d_dual.load(simd) * step.dual.widen(simd));
+    }
+
+    /// The multiplier after a full step.
+    #[inline(always)]
+    pub fn next_dual<S: Simd>(&self, simd: S) -> F64<S> {
+        self.dual.load(simd) + self.d_dual.load(simd)
     }
 
     /// Follows a change in the multiplier, whose reciprocal is given.
@@ -69,7 +82,7 @@ impl Hard {
         &mut self,
         d_dual: F64<S>,
         per_dual: F64<S>,
-        aim: Aim,
+        aim: Aim<impl PerLane>,
         tally: &mut Tally<S>,
     ) {
         let slack = self.slack.load(tally.simd);
@@ -78,8 +91,9 @@ impl Hard {
     }
 
     #[inline(always)]
-    fn product<S: Simd>(&self, simd: S, aim: Aim) -> F64<S> {
-        (self.d_slack.load(simd) * self.d_dual.load(simd)).mul_add(-aim.correction, aim.target)
+    fn product<S: Simd>(&self, simd: S, aim: Aim<impl PerLane>) -> F64<S> {
+        let second_order = self.d_slack.load(simd) * self.d_dual.load(simd);
+        second_order.mul_add(-aim.correction.widen(simd), aim.target.widen(simd))
     }
 }
 
@@ -105,18 +119,27 @@ impl Soft {
     }
 
     /// The cost `price · |g|`, which is `2 · price · max(g, 0) − price · g`.
-    pub fn absolute(value: F64s, price: f64, barrier: f64) -> Self {
+    pub fn absolute(value: F64s, price: F64s, barrier: F64s) -> Self {
         let dual = by_lane(|lane| {
-            let scaled = price * value.0[lane] / barrier;
-            price * (1.0 + scaled / (1.0 + scaled.hypot(1.0)))
+            let scaled = price.0[lane] * value.0[lane] / barrier.0[lane];
+            price.0[lane] * (1.0 + scaled / (1.0 + scaled.hypot(1.0)))
         });
-        Self::with_dual(value, dual, 2.0 * price, barrier)
+        Self::with_dual(value, dual, by_lane(|lane| 2.0 * price.0[lane]), barrier)
     }
 
-    pub fn with_dual(value: F64s, dual: F64s, penalty: f64, barrier: f64) -> Self {
+    pub fn with_dual(
+        value: F64s,
+        dual: F64s,
+        penalty: impl PerLane,
+        barrier: impl PerLane,
+    ) -> Self {
+        let side = |dual: F64s| {
+            let slack = by_lane(|lane| barrier.lane(lane) / dual.0[lane]);
+            Hard::centred(slack, barrier)
+        };
         Self {
-            under: Hard::centred(by_lane(|lane| barrier / dual.0[lane]), barrier),
-            over: Hard::centred(by_lane(|lane| barrier / (penalty - dual.0[lane])), barrier),
+            under: side(dual),
+            over: side(by_lane(|lane| penalty.lane(lane) - dual.0[lane])),
             value,
         }
     }
@@ -130,6 +153,12 @@ impl Soft {
     #[inline(always)]
     pub fn signed_dual<S: Simd>(&self, simd: S) -> F64<S> {
         (self.dual(simd) - self.over.dual.load(simd)) * 0.5
+    }
+
+    /// The same after a full step.
+    #[inline(always)]
+    pub fn next_signed_dual<S: Simd>(&self, simd: S) -> F64<S> {
+        (self.under.next_dual(simd) - self.over.next_dual(simd)) * 0.5
     }
 
     /// What `value` will be once the iterates have converged.
@@ -160,7 +189,7 @@ impl Soft {
 
     /// The step changes the multiplier by `(strain + Δg) / compliance`.
     #[inline(always)]
-    pub fn strain<S: Simd>(&self, simd: S, aim: Aim) -> F64<S> {
+    pub fn strain<S: Simd>(&self, simd: S, aim: Aim<impl PerLane>) -> F64<S> {
         let [under, over] = self.reciprocals(simd);
         self.value.load(simd) + self.under.product(simd, aim) * under
             - self.over.product(simd, aim) * over
@@ -168,7 +197,7 @@ impl Soft {
 
     /// The change in the multiplier if `g` stayed as it is. With no aim, there is none.
     #[inline(always)]
-    pub fn shift<S: Simd>(&self, simd: S, aim: Option<Aim>) -> F64<S> {
+    pub fn shift<S: Simd>(&self, simd: S, aim: Option<Aim<impl PerLane>>) -> F64<S> {
         match aim {
             Some(aim) => self.strain(simd, aim) / self.compliance(simd),
             None => zero(simd),
@@ -177,20 +206,30 @@ impl Soft {
 
     /// Takes the change in `g` along the new direction.
     #[inline(always)]
-    pub fn respond<S: Simd>(&mut self, change: F64<S>, aim: Aim, tally: &mut Tally<S>) {
+    pub fn respond<S: Simd>(
+        &mut self,
+        change: F64<S>,
+        aim: Aim<impl PerLane>,
+        tally: &mut Tally<S>,
+    ) {
         let d_dual = (self.strain(tally.simd, aim) + change) / self.compliance(tally.simd);
         self.respond_to_dual(d_dual, aim, tally);
     }
 
     #[inline(always)]
-    pub fn respond_to_dual<S: Simd>(&mut self, d_dual: F64<S>, aim: Aim, tally: &mut Tally<S>) {
+    pub fn respond_to_dual<S: Simd>(
+        &mut self,
+        d_dual: F64<S>,
+        aim: Aim<impl PerLane>,
+        tally: &mut Tally<S>,
+    ) {
         let [under, over] = self.reciprocals(tally.simd);
         self.under.follow(d_dual, under, aim, tally);
         self.over.follow(-d_dual, over, aim, tally);
     }
 
     #[inline(always)]
-    pub fn advance<S: Simd>(&mut self, simd: S, step: Step) {
+    pub fn advance<S: Simd>(&mut self, simd: S, step: Step<impl PerLane>) {
         self.under.advance(simd, step);
         self.over.advance(simd, step);
     }

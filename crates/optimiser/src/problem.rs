@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use grid::Complex;
 use summary::Costs;
 
 use crate::{AreaSet, Bus, GridState, Violations};
@@ -43,6 +44,8 @@ pub struct Outcome {
     pub setpoints: Vec<Vec<Vec<f64>>>,
     pub periods: Vec<GridState>,
     pub costs: Costs,
+    /// For each period and bus, where the AC equations are linearised in the lower bound's model.
+    pub bound_voltages: Vec<Vec<Complex>>,
     pub violations: Violations,
     /// Newton steps of the whole day, and conjugate-gradient rounds within them.
     pub steps: usize,

@@ -5,7 +5,7 @@ use summary::Costs;
 
 use crate::crew::Crew;
 use crate::day::{Candidate, Day};
-use crate::joint::Joint;
+use crate::joint::{Bound, Coupling, Joint};
 use crate::{Area, Ending, Offer, Outcome, Outlook, Transmission, Violations};
 
 /// Threads with less to do than this would mostly wait.
@@ -32,8 +32,9 @@ const COST_RESOLUTION: f64 = 1e-9;
 /// The complementarity gap to aim for at first, and at least, as a multiple of what may be left.
 /// Limits that are far from binding make up most of that gap, but little of the proven one.
 const GAP_MULTIPLES: [f64; 2] = [1.3, 0.7];
-/// A loosely coupled fleet looks for its first proof at this multiple of that gap.
-const HOPEFUL_MULTIPLE: f64 = 2.2;
+/// The first proof is tried at these multiples of that gap, where the coupling is loose and where
+/// it is tight. A proof that fails costs as much as two steps.
+const FIRST_PROOF_MULTIPLES: [f64; 2] = [2.2, 0.6];
 
 /// Minimises the cost of generation plus each area's price for leaving its plan.
 ///
@@ -51,15 +52,15 @@ pub fn optimise(
     Crew::with(useful.min(most_threads), |crew| {
         let day = Day::new(crew, grid, outlooks, areas);
         let (on_plan, starts) = day.on_plan(Joint::warmth(&day));
+        let mut joint = Joint::new(&day, starts);
         let mut search = Search {
             cost_on_plan: on_plan.cost,
             best: on_plan,
-            bound: f64::NEG_INFINITY,
+            bound: joint.floor(),
             savings_left: SAVINGS_LEFT,
         };
-        let mut joint = Joint::new(&day, starts);
         search.run(&mut joint, should_stop);
-        search.outcome(&joint, areas)
+        search.outcome(&day, &joint, areas)
     })
 }
 
@@ -67,14 +68,12 @@ pub fn optimise(
 struct Search {
     cost_on_plan: f64,
     best: Candidate,
-    bound: f64,
+    bound: Bound,
     savings_left: f64,
 }
 
 impl Search {
     fn run(&mut self, joint: &mut Joint, should_stop: &dyn Fn() -> bool) {
-        let floor = joint.floor();
-        self.bound = floor;
         let [mut multiple, least_multiple] = GAP_MULTIPLES;
         let mut wanted_gap = multiple * self.allowance(self.cost_on_plan);
         for (proofs, fewest) in STEPS_BEFORE_PROOFS.into_iter().enumerate() {
@@ -95,15 +94,18 @@ impl Search {
                 }
                 wanted_gap = multiple * self.allowance(joint.cost);
                 let is_overdue = joint.steps >= PATIENT_STEPS && taken >= STEPS_A_LATE_PROOF;
-                let is_hopeful = proofs == 0 && joint.is_loosely_coupled();
-                let enough = wanted_gap * if is_hopeful { HOPEFUL_MULTIPLE } else { 1.0 };
+                let enough = match joint.pace.coupling() {
+                    Coupling::Loose if proofs == 0 => FIRST_PROOF_MULTIPLES[0] * wanted_gap,
+                    Coupling::Tight if proofs == 0 => FIRST_PROOF_MULTIPLES[1] * wanted_gap,
+                    _ => wanted_gap,
+                };
                 if (gap <= enough && taken >= fewest) || is_overdue {
                     break;
                 }
             }
             self.consider(joint.settle());
             // Each bound is for its own linearisation, so the latest stands, not the highest.
-            self.bound = joint.lower_bound().max(floor);
+            self.bound = joint.lower_bound();
             if self.is_optimal() || !can_go_on {
                 return;
             }
@@ -127,10 +129,10 @@ impl Search {
     }
 
     fn is_optimal(&self) -> bool {
-        self.best.cost - self.bound <= self.allowance(self.best.cost)
+        self.best.cost - self.bound.cost <= self.allowance(self.best.cost)
     }
 
-    fn outcome(self, joint: &Joint, areas: &[Area]) -> Outcome {
+    fn outcome(self, day: &Day, joint: &Joint, areas: &[Area]) -> Outcome {
         let ending = match (self.best.is_balanced, self.is_optimal()) {
             (true, true) => Ending::Optimal,
             (true, false) => Ending::Stopped,
@@ -146,22 +148,30 @@ impl Search {
             .iter()
             .map(|state| state.violations)
             .fold(Violations::default(), Violations::worst);
-        let mut points = self.best.points.iter();
-        let setpoints = areas.iter().filter_map(|area| match area.offer {
-            Offer::Flexible { set, .. } => points.next().map(|point| set.setpoints(point)),
-            Offer::Fixed(setpoints) => Some(setpoints.to_vec()),
+        let fixed = |area: &Area| match area.offer {
+            Offer::Flexible { .. } => Vec::new(),
+            Offer::Fixed(setpoints) => setpoints.to_vec(),
+        };
+        let mut setpoints: Vec<_> = areas.iter().map(fixed).collect();
+        let flexible = day.flexible().zip(&self.best.points);
+        let flexible = day.crew.map(flexible, |(area, point)| {
+            (area.index, area.set.setpoints(point))
         });
+        for (index, found) in flexible {
+            setpoints[index] = found;
+        }
         Outcome {
             ending,
-            setpoints: setpoints.collect(),
+            setpoints,
             costs: Costs {
                 cost: self.best.cost * PERIOD_HOURS,
                 cost_on_plan: self.cost_on_plan * PERIOD_HOURS,
-                cost_lower_bound: self.bound.min(self.best.cost) * PERIOD_HOURS,
+                cost_lower_bound: self.bound.cost.min(self.best.cost) * PERIOD_HOURS,
                 overload_mw: violations.overload_mva.max(violations.unserved_mva),
                 unserved_mw: violations.unserved_mva,
                 voltage_excess_pu: violations.voltage_pu,
             },
+            bound_voltages: self.bound.voltages,
             periods,
             violations,
             steps: joint.steps,

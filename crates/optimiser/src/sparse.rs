@@ -1,4 +1,6 @@
-//! Sparse LDLᵀ without pivoting, over numbers or small blocks, for patterns that never change.
+//! Sparse LDLᵀ without pivoting, over lanes or small blocks, for patterns that never change.
+
+use crate::lanes::*;
 
 /// Where a symmetric matrix and its factor have entries below the diagonal, column by column.
 pub struct Pattern {
@@ -58,23 +60,31 @@ impl Pattern {
     }
 }
 
-pub trait Entry: Copy + Default {
-    type Vector: Copy + Default;
+/// What a factored matrix needs of its entries to solve.
+pub trait Operator: Copy {
+    type Vector: Copy;
 
-    /// The inverse of a symmetric pivot, and how many of its eigenvalues are negative.
-    fn invert(&self) -> (Self, usize);
-    fn times(&self, other: &Self) -> Self;
-    /// Subtracts `a · bᵀ`.
-    fn subtract_outer(&mut self, a: &Self, b: &Self);
+    fn apply<S: Simd>(&self, simd: S, x: &Self::Vector) -> Self::Vector;
     /// Subtracts `self · x` from `sum`.
-    fn subtract_product(&self, x: &Self::Vector, sum: &mut Self::Vector);
+    fn subtract_product<S: Simd>(&self, simd: S, x: &Self::Vector, sum: &mut Self::Vector);
     /// Subtracts `selfᵀ · x` from `sum`.
-    fn subtract_transposed(&self, x: &Self::Vector, sum: &mut Self::Vector);
-    fn apply(&self, x: &Self::Vector) -> Self::Vector;
+    #[inline(always)]
+    fn subtract_transposed<S: Simd>(&self, simd: S, x: &Self::Vector, sum: &mut Self::Vector) {
+        self.subtract_product(simd, x, sum);
+    }
+}
+
+/// What a matrix needs of its entries to be factored.
+pub trait Entry: Copy + Default {
+    /// The inverse of a symmetric pivot, and how many of its eigenvalues are negative.
+    fn invert<S: Simd>(&self, simd: S) -> (Self, usize);
+    fn times<S: Simd>(&self, simd: S, other: &Self) -> Self;
+    /// Subtracts `a · bᵀ`.
+    fn subtract_outer<S: Simd>(&mut self, simd: S, a: &Self, b: &Self);
 }
 
 /// The diagonal, then the lower triangle. Factoring replaces them with `D⁻¹` and `L`.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Matrix<E> {
     pub entries: Vec<E>,
 }
@@ -87,56 +97,76 @@ impl<E: Entry> Matrix<E> {
 
     /// Returns the number of negative eigenvalues.
     #[inline(always)]
-    pub fn factor(&mut self, pattern: &Pattern) -> usize {
+    pub fn factor<S: Simd>(&mut self, simd: S, pattern: &Pattern) -> usize {
         let (diagonal, lower) = self.entries.split_at_mut(pattern.size());
         let mut negatives = 0;
         for index in 0..pattern.size() {
-            let (inverse, count) = diagonal[index].invert();
+            let (inverse, count) = diagonal[index].invert(simd);
             diagonal[index] = inverse;
             negatives += count;
             let column = pattern.column(index);
             for at in column.clone() {
                 let row = pattern.rows[at] as usize;
-                let multiplier = lower[at].times(&inverse);
-                diagonal[row].subtract_outer(&lower[at], &multiplier);
+                let multiplier = lower[at].times(simd, &inverse);
+                diagonal[row].subtract_outer(simd, &lower[at], &multiplier);
                 let mut target = pattern.starts[row] as usize;
                 for below in at + 1..column.end {
                     target = pattern.seek(target, pattern.rows[below]);
                     let entry = lower[below];
-                    lower[target].subtract_outer(&entry, &multiplier);
+                    lower[target].subtract_outer(simd, &entry, &multiplier);
                 }
                 lower[at] = multiplier;
             }
         }
         negatives
     }
+}
+
+impl<E: Operator> Matrix<E> {
+    /// Becomes a copy of another matrix, in this one's precision.
+    #[inline(always)]
+    pub fn round<T>(&mut self, exact: &Matrix<T>, round: impl Fn(&T) -> E) {
+        self.entries.clear();
+        self.entries.reserve_exact(exact.entries.len());
+        for entry in &exact.entries {
+            self.entries.push(round(entry));
+        }
+    }
 
     /// Solves in place, once factored.
     #[inline(always)]
-    pub fn solve(&self, pattern: &Pattern, x: &mut [E::Vector]) {
+    pub fn solve<S: Simd>(&self, simd: S, pattern: &Pattern, x: &mut [E::Vector]) {
         let (diagonal, lower) = self.entries.split_at(pattern.size());
-        for index in 0..pattern.size() {
+        let columns = || {
+            pattern
+                .starts
+                .windows(2)
+                .map(|ends| ends[0] as usize..ends[1] as usize)
+        };
+        let (rows, lower) = (&pattern.rows[..], &lower[..pattern.rows.len()]);
+        for (index, column) in columns().enumerate() {
             let known = x[index];
-            for at in pattern.column(index) {
-                lower[at].subtract_product(&known, &mut x[pattern.rows[at] as usize]);
+            for (entry, &row) in lower[column.clone()].iter().zip(&rows[column]) {
+                entry.subtract_product(simd, &known, &mut x[row as usize]);
             }
         }
-        for index in (0..pattern.size()).rev() {
-            let mut sum = diagonal[index].apply(&x[index]);
-            for at in pattern.column(index) {
-                lower[at].subtract_transposed(&x[pattern.rows[at] as usize], &mut sum);
+        for (index, column) in columns().enumerate().rev() {
+            let mut sum = diagonal[index].apply(simd, &x[index]);
+            // The nearest row's value is the last to be known.
+            for (entry, &row) in lower[column.clone()].iter().zip(&rows[column]).rev() {
+                entry.subtract_transposed(simd, &x[row as usize], &mut sum);
             }
             x[index] = sum;
         }
     }
 }
 
-impl Matrix<f64> {
+impl Matrix<F64s> {
     /// The entries of a factored matrix's inverse that lie in the pattern, by Takahashi's recurrence.
     #[inline(always)]
-    pub fn partial_inverse(&self, pattern: &Pattern) -> Vec<f64> {
+    pub fn partial_inverse<S: Simd>(&self, simd: S, pattern: &Pattern) -> Vec<F64s> {
         let size = pattern.size();
-        let mut inverse = vec![0.0; self.entries.len()];
+        let mut inverse = vec![F64s::ZERO; self.entries.len()];
         let (diagonal, lower) = inverse.split_at_mut(size);
         let factor = &self.entries[size..];
         for index in (0..size).rev() {
@@ -144,50 +174,52 @@ impl Matrix<f64> {
             diagonal[index] = self.entries[index];
             for at in column.clone() {
                 let row = pattern.rows[at] as usize;
-                lower[at] -= diagonal[row] * factor[at];
+                lower[at].subtract_outer(simd, &diagonal[row], &factor[at]);
                 let mut shared = pattern.starts[row] as usize;
                 for below in at + 1..column.end {
                     shared = pattern.seek(shared, pattern.rows[below]);
-                    lower[at] -= lower[shared] * factor[below];
-                    lower[below] -= lower[shared] * factor[at];
+                    let entry = lower[shared];
+                    lower[at].subtract_outer(simd, &entry, &factor[below]);
+                    lower[below].subtract_outer(simd, &entry, &factor[at]);
                 }
-                diagonal[index] -= lower[at] * factor[at];
+                diagonal[index].subtract_outer(simd, &lower[at], &factor[at]);
             }
         }
         inverse
     }
 }
 
-/// For positive definite matrices. A pivot lost to rounding drops its unknown.
-impl Entry for f64 {
-    type Vector = f64;
-
-    fn invert(&self) -> (f64, usize) {
-        if *self > 0.0 {
-            (1.0 / self, 0)
-        } else {
-            (0.0, 1)
-        }
+/// Each lane is a positive definite matrix of its own. A pivot lost to rounding drops its unknown.
+impl Entry for F64s {
+    #[inline(always)]
+    fn invert<S: Simd>(&self, simd: S) -> (Self, usize) {
+        let pivot = self.load(simd);
+        let inverse = pivot.simd_gt(0.0).select(pivot.recip(), zero(simd));
+        (inverse.into(), 0)
     }
 
-    fn times(&self, other: &f64) -> f64 {
-        self * other
+    #[inline(always)]
+    fn times<S: Simd>(&self, simd: S, other: &Self) -> Self {
+        self.apply(simd, other)
     }
 
-    fn subtract_outer(&mut self, a: &f64, b: &f64) {
-        *self -= a * b;
+    #[inline(always)]
+    fn subtract_outer<S: Simd>(&mut self, simd: S, a: &Self, b: &Self) {
+        a.subtract_product(simd, b, self);
+    }
+}
+
+impl<T: PerLane> Operator for T {
+    type Vector = F64s;
+
+    #[inline(always)]
+    fn apply<S: Simd>(&self, simd: S, x: &F64s) -> F64s {
+        (self.widen(simd) * x.load(simd)).into()
     }
 
-    fn subtract_product(&self, x: &f64, sum: &mut f64) {
-        *sum -= self * x;
-    }
-
-    fn subtract_transposed(&self, x: &f64, sum: &mut f64) {
-        *sum -= self * x;
-    }
-
-    fn apply(&self, x: &f64) -> f64 {
-        self * x
+    #[inline(always)]
+    fn subtract_product<S: Simd>(&self, simd: S, x: &F64s, sum: &mut F64s) {
+        sum.store((-self.widen(simd)).mul_add(x.load(simd), sum.load(simd)));
     }
 }
 
@@ -199,22 +231,26 @@ mod tests {
     fn a_ring_fills_in_and_its_partial_inverse_matches_solves() {
         let size = 7;
         let ring = || (0..size).map(|index| (index, (index + 1) % size));
+        let diagonal = |index: usize| by_lane(|lane| (3 + index + lane) as f64);
         let pattern = Pattern::new(size, ring());
-        let mut matrix = Matrix::<f64>::zero(&pattern);
+        let mut matrix = Matrix::<F64s>::zero(&pattern);
         for (a, b) in ring() {
-            matrix.entries[a] = 3.0 + a as f64;
-            matrix.entries[pattern.position(a, b)] = -1.0;
+            matrix.entries[a] = diagonal(a);
+            matrix.entries[pattern.position(a, b)] = F64s::splat(-1.0);
         }
-        assert_eq!(matrix.factor(&pattern), 0);
-        let inverse = matrix.partial_inverse(&pattern);
+        dispatch!(simd => matrix.factor(simd, &pattern));
+        let inverse = dispatch!(simd => matrix.partial_inverse(simd, &pattern));
         for (a, b) in ring() {
-            let mut x = vec![0.0; size];
-            x[a] = 1.0;
-            matrix.solve(&pattern, &mut x);
-            let product = (3.0 + a as f64) * x[a] - x[b] - x[(a + size - 1) % size];
-            assert!((product - 1.0).abs() < 1e-12);
-            assert!((inverse[a] - x[a]).abs() < 1e-12);
-            assert!((inverse[pattern.position(a, b)] - x[b]).abs() < 1e-12);
+            let mut x = vec![F64s::ZERO; size];
+            x[a] = F64s::splat(1.0);
+            dispatch!(simd => matrix.solve(simd, &pattern, &mut x));
+            for lane in 0..LANES {
+                let x = |index: usize| x[index].0[lane];
+                let product = diagonal(a).0[lane] * x(a) - x(b) - x((a + size - 1) % size);
+                assert!((product - 1.0).abs() < 1e-12);
+                assert!((inverse[a].0[lane] - x(a)).abs() < 1e-12);
+                assert!((inverse[pattern.position(a, b)].0[lane] - x(b)).abs() < 1e-12);
+            }
         }
     }
 }

@@ -38,11 +38,15 @@ fn main() -> anyhow::Result<()> {
     let outlooks = inputs.outlooks(periods[0].start, periods.len())?;
 
     let started = Instant::now();
-    let prepare = |member: &Member| {
-        AreaSet::new(&Summary::decode(&member.payload)?).context(member.settings.id.clone())
+    let prepare = |members: &[Member]| {
+        let summaries = members.iter().map(|m| Summary::decode(&m.payload));
+        let sets = AreaSet::prepare(&summaries.collect::<Result<Vec<_>, _>>()?);
+        let named =
+            |(set, member): (Result<_, _>, &Member)| set.context(member.settings.id.clone());
+        sets.into_iter().zip(members).map(named).collect()
     };
-    let sets = fleet.par_iter().map(prepare);
-    let sets: Vec<_> = sets.collect::<anyhow::Result<_>>()?;
+    let sets = fleet.par_chunks(AreaSet::BATCH).map(prepare);
+    let sets: Vec<Vec<_>> = sets.collect::<anyhow::Result<_>>()?;
     let prepare_s = started.elapsed().as_secs_f64();
     let connect = |(Member { settings, .. }, set): (&Member, _)| {
         Ok(Area {
@@ -56,7 +60,7 @@ fn main() -> anyhow::Result<()> {
             },
         })
     };
-    let areas = fleet.iter().zip(&sets).map(connect);
+    let areas = fleet.iter().zip(sets.iter().flatten()).map(connect);
     let areas: Vec<_> = areas.collect::<anyhow::Result<_>>()?;
 
     let threads = args.threads.unwrap_or_else(rayon::current_num_threads);

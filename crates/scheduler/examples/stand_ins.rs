@@ -70,8 +70,8 @@ fn main() -> anyhow::Result<()> {
     let summaries: Vec<_> = summaries.collect();
     let started = Instant::now();
     let sets: Vec<_> = summaries
-        .par_iter()
-        .map(AreaSet::new)
+        .par_chunks(AreaSet::BATCH)
+        .flat_map_iter(AreaSet::prepare)
         .collect::<Result<_, _>>()?;
     let prepare_s = started.elapsed().as_secs_f64();
 

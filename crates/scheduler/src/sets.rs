@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use optimiser::AreaSet;
 use protocol::calls::MAX_FETCH;
@@ -12,7 +12,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use summary::{Digest, Summary};
 use tokio::sync::oneshot;
 
-const BATCHES_AT_ONCE: usize = 8;
+const BATCHES_AT_ONCE: usize = 24;
 
 /// Each summary's set, or why it can't be used.
 pub type Sets = HashMap<Digest, Result<Arc<AreaSet>, String>>;
@@ -42,7 +42,7 @@ impl Cache {
                 .collect()
         };
         let batches: Vec<_> = missing
-            .chunks(MAX_FETCH)
+            .chunks(AreaSet::BATCH.min(MAX_FETCH))
             .map(|batch| self.load_batch(client, batch))
             .collect();
         stream::iter(batches)
@@ -63,18 +63,14 @@ impl Cache {
             }
             fetched => fetched?.into_iter().map(Ok).collect::<Vec<_>>(),
         };
-        let start = |(&digest, payload): (&Digest, Result<_, Error>)| {
-            let (cache, (sender, done)) = (self.clone(), oneshot::channel());
-            self.pool.spawn(move || {
-                let set = payload.map_err(Into::into).and_then(prepare);
-                cache
-                    .sets()
-                    .insert(digest, set.map_err(|error| error.to_string()));
-                sender.send(()).ok();
-            });
-            done
-        };
-        try_join_all(batch.iter().zip(payloads).map(start)).await?;
+        let fetched: Vec<_> = batch.iter().copied().zip(payloads).collect();
+        let (cache, (sender, done)) = (self.clone(), oneshot::channel());
+        self.pool.spawn(move || {
+            let sets = prepare(fetched);
+            cache.sets().extend(sets);
+            sender.send(()).ok();
+        });
+        done.await?;
         Ok(())
     }
 
@@ -83,6 +79,20 @@ impl Cache {
     }
 }
 
-fn prepare(payload: impl AsRef<[u8]>) -> anyhow::Result<Arc<AreaSet>> {
-    Ok(Arc::new(AreaSet::new(&Summary::decode(payload.as_ref())?)?))
+fn prepare(fetched: Vec<(Digest, Result<impl AsRef<[u8]>, Error>)>) -> Sets {
+    let (mut sets, mut digests, mut summaries) = (Sets::new(), Vec::new(), Vec::new());
+    for (digest, payload) in fetched {
+        let payload = payload.map_err(|error| error.to_string());
+        match payload.and_then(|bytes| Summary::decode(bytes.as_ref()).map_err(|e| e.to_string())) {
+            Ok(summary) => {
+                digests.push(digest);
+                summaries.push(summary);
+            }
+            Err(cause) => drop(sets.insert(digest, Err(cause))),
+        }
+    }
+    let prepared = AreaSet::prepare(&summaries).into_iter();
+    let prepared = prepared.map(|set| set.map(Arc::new).map_err(|cause| cause.to_string()));
+    sets.extend(digests.into_iter().zip(prepared));
+    sets
 }

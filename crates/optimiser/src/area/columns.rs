@@ -1,4 +1,4 @@
-//! The columns of eight periods, a period to a lane, and the small matrices over them.
+//! The columns of eight periods or of eight areas, in lanes, and the small matrices over them.
 
 use grid::Complex;
 
@@ -9,7 +9,7 @@ pub const WIDTH: usize = 8;
 /// Keeps a column that nothing bounds from making a matrix singular.
 const LEAST_CURVATURE: f64 = 1e-12;
 
-/// Unused columns are zero, and so are the lanes past the last period.
+/// Unused columns are zero, and so are the spare lanes.
 #[derive(Clone, Copy, Default)]
 pub struct Columns(pub [F64s; WIDTH]);
 
@@ -24,24 +24,20 @@ impl Columns {
     }
 
     #[inline(always)]
+    pub fn unit(column: usize) -> Self {
+        let mut columns = Self::default();
+        columns.0[column] = F64s::splat(1.0);
+        columns
+    }
+
+    #[inline(always)]
     pub fn exchange(&self, lane: usize) -> Complex {
         Complex::new(self.0[0].0[lane], self.0[1].0[lane])
     }
 
     #[inline(always)]
     pub fn load<S: Simd>(&self, simd: S) -> Loaded<S> {
-        let mut loaded = [zero(simd); WIDTH];
-        for (loaded, column) in loaded.iter_mut().zip(&self.0) {
-            *loaded = column.load(simd);
-        }
-        loaded
-    }
-
-    #[inline(always)]
-    pub fn store<S: Simd>(&mut self, loaded: Loaded<S>) {
-        for (column, loaded) in self.0.iter_mut().zip(loaded) {
-            column.store(loaded);
-        }
+        widen_all(simd, &self.0)
     }
 
     /// Adds to the leading columns.
@@ -55,11 +51,15 @@ impl Columns {
 
 /// The lower triangle of a symmetric matrix. Factoring replaces it with `D⁻¹` and `L`.
 #[derive(Clone, Copy)]
-pub struct Triangle([F64s; WIDTH * (WIDTH + 1) / 2]);
+pub struct Triangle(pub [F64s; WIDTH * (WIDTH + 1) / 2]);
+
+impl Default for Triangle {
+    fn default() -> Self {
+        Self([F64s::ZERO; _])
+    }
+}
 
 impl Triangle {
-    pub const ZERO: Self = Self([F64s::ZERO; _]);
-
     #[inline(always)]
     pub fn at(&mut self, row: usize, column: usize) -> &mut F64s {
         &mut self.0[row * (row + 1) / 2 + column]
@@ -94,7 +94,8 @@ impl Triangle {
 
     /// Once factored.
     #[inline(always)]
-    pub fn solve<S: Simd>(&self, simd: S, mut x: Loaded<S>) -> Loaded<S> {
+    pub fn solve<S: Simd>(&self, simd: S, x: &Columns) -> Columns {
+        let mut x = x.load(simd);
         for row in 1..WIDTH {
             for column in 0..WIDTH {
                 if column < row {
@@ -110,6 +111,10 @@ impl Triangle {
                 }
             }
         }
-        x
+        let mut solution = Columns::default();
+        for (column, x) in solution.0.iter_mut().zip(x) {
+            column.store(x);
+        }
+        solution
     }
 }

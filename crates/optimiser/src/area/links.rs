@@ -1,46 +1,56 @@
-//! A summary's links, arranged for periods that come eight at a time.
-//!
-//! A period's links fill its first *slots*, in ascending order. A slot that a period doesn't need
-//! names the spare link `0 ≤ 1`, with coefficients of zero.
+//! A summary's links. Areas whose links join the same columns share a layout, and then differ only
+//! in numbers, so eight of them can be worked on at once.
 
 use std::ops::Range;
 
-use summary::Summary;
+use summary::{Digest, Summary};
 
-use super::columns::{Columns, Loaded, WIDTH};
+use super::columns::{Columns, WIDTH};
 use super::{MARGIN, Unusable};
 use crate::lanes::*;
 use crate::sparse::Pattern;
 
 /// A Newton step costs the square of the links that share a period.
 const MOST_LINKS: usize = 2_000;
-const MOST_LINK_PAIRS: usize = 4_000_000;
+const MOST_LINK_PAIRS: usize = 2_000_000;
+const MOST_FACTOR_ENTRIES: usize = 200_000;
 
+/// One area's links.
 pub struct Links {
-    /// Sorted by their last period, which keeps a chain's factor banded. Spare ones follow.
-    pub bounds: Vec<F64s>,
-    /// Two links are neighbours when they share a period.
-    pub pattern: Pattern,
-    /// The link that each slot names.
-    pub slots: Vec<Places>,
-    /// For each slot, its part of `columns` and `coefficients`.
-    terms: Vec<Range<usize>>,
-    columns: Vec<u8>,
-    coefficients: Vec<F64s>,
-    /// Where the links' matrix joins each slot with itself and each later one of its batch.
-    pub pairs: Vec<Places>,
-    pub batches: Vec<Span>,
+    pub layout: Layout,
+    pub bounds: Vec<f64>,
+    /// One for each of the layout's terms.
+    pub coefficients: Vec<f64>,
 }
 
-/// One batch's part of the slots, and of the pairs.
-#[derive(Clone)]
+/// Links are numbered by their last period, which keeps a chain's factor banded.
+pub struct Layout {
+    /// Equal for equal layouts.
+    pub id: Digest,
+    /// Two links are neighbours when they share a period.
+    pub pattern: Pattern,
+    pub periods: Vec<Span>,
+    pub slots: Vec<Slot>,
+    /// Each term's column.
+    columns: Vec<u8>,
+    /// Where the links' matrix joins each slot with itself and each later one of its period.
+    pub pairs: Vec<u32>,
+}
+
+/// One period's part of the slots, and of the pairs.
 pub struct Span {
     pub slots: Range<usize>,
     pub pairs: Range<usize>,
 }
 
-/// A link that involves a period, and its coefficients there.
-type Involvement = (u32, [f64; WIDTH]);
+/// One link's terms in one period.
+pub struct Slot {
+    link: u32,
+    terms: Range<u32>,
+}
+
+/// A term's period, link and column.
+type Place = [u32; 3];
 
 impl Links {
     pub fn new(summary: &Summary) -> Result<Self, Unusable> {
@@ -48,137 +58,118 @@ impl Links {
         sorted.sort_by_cached_key(|link| {
             (link.terms.iter().map(|term| term.0).max(), link.terms.len())
         });
-        let mut periods = vec![Vec::<Involvement>::new(); summary.periods.len()];
+        let mut terms = Vec::new();
         for (index, link) in (0..).zip(&sorted) {
-            for &(period, column, coefficient) in &link.terms {
-                let involved = &mut periods[period];
-                if involved.last().is_none_or(|last| last.0 != index) {
-                    involved.push((index, [0.0; WIDTH]));
-                }
-                let last = involved.len() - 1;
-                involved[last].1[column] += coefficient;
-            }
+            let placed = |&(t, column, a): &summary::Term| ([t as u32, index, column as u32], a);
+            terms.extend(link.terms.iter().map(placed));
         }
-        let batches = periods.chunks(LANES);
-        let pairs = batches.clone().map(|batch| LANES * slots(batch).pow(2));
-        if sorted.len() > MOST_LINKS || pairs.sum::<usize>() > MOST_LINK_PAIRS {
-            return Err(Unusable::TooManyLinks);
-        }
-        let bound = |link: usize| sorted.get(link).map_or(1.0, |link| link.max + MARGIN);
-        let bounds: Vec<_> = (0..=sorted.len() / LANES)
-            .map(|group| by_lane(|lane| bound(group * LANES + lane)))
-            .collect();
-        // Eliminating a period's first link fills in the pairs among its others.
-        let neighbours = periods.iter().flat_map(|involved| {
-            let links = involved.iter();
-            links.map(|link| (involved[0].0 as usize, link.0 as usize))
-        });
-        let mut links = Self {
-            pattern: Pattern::new(bounds.len() * LANES, neighbours),
-            bounds,
-            slots: Vec::new(),
-            terms: Vec::new(),
-            columns: Vec::new(),
-            coefficients: Vec::new(),
-            pairs: Vec::new(),
-            batches: Vec::new(),
-        };
-        batches.for_each(|batch| links.add_batch(batch, sorted.len() as u32));
-        Ok(links)
+        terms.sort_by_key(|term| term.0);
+        let (places, coefficients): (Vec<Place>, _) = terms
+            .chunk_by(|a, b| a.0 == b.0)
+            .map(|same| (same[0].0, same.iter().map(|term| term.1).sum::<f64>()))
+            .unzip();
+        Ok(Self {
+            layout: Layout::new(summary.periods.len(), sorted.len(), &places)?,
+            bounds: sorted.iter().map(|link| link.max + MARGIN).collect(),
+            coefficients,
+        })
     }
 
-    fn add_batch(&mut self, batch: &[Vec<Involvement>], spare: u32) {
-        let (first_slot, first_pair) = (self.slots.len(), self.pairs.len());
-        for slot in 0..slots(batch) {
-            let of = |lane: usize| batch.get(lane).and_then(|involved| involved.get(slot));
-            self.slots.push(std::array::from_fn(|lane| {
-                of(lane).map_or(spare, |link| link.0)
-            }));
-            let first_term = self.columns.len();
-            for column in 0..WIDTH {
-                let coefficients = by_lane(|lane| of(lane).map_or(0.0, |link| link.1[column]));
-                if coefficients != F64s::ZERO {
-                    self.columns.push(column as u8);
-                    self.coefficients.push(coefficients);
+    /// Each link's `b − a · point`, and the sum of all terms' sizes.
+    pub fn slacks(&self, point: &[Columns]) -> (Vec<f64>, f64) {
+        let (mut slacks, mut sizes) = (self.bounds.clone(), 0.0);
+        for period in 0..self.layout.periods.len() {
+            for slot in self.layout.slots_in(period) {
+                for (column, a) in self.layout.terms(slot, &self.coefficients) {
+                    let term = a * point[period / LANES].0[column].0[period % LANES];
+                    slacks[slot.link()] -= term;
+                    sizes += term.abs();
                 }
             }
-            self.terms.push(first_term..self.columns.len());
         }
-        let slots = &self.slots[first_slot..];
-        for (index, first) in slots.iter().enumerate() {
-            for second in &slots[index..] {
-                self.pairs
-                    .push(std::array::from_fn(|lane| match second[lane] {
-                        link if link == spare => spare,
-                        link => self.pattern.position(first[lane] as usize, link as usize) as u32,
-                    }));
-            }
-        }
-        self.batches.push(Span {
-            slots: first_slot..self.slots.len(),
-            pairs: first_pair..self.pairs.len(),
-        });
-    }
-
-    /// A slot's columns that any lane uses, with their coefficients.
-    #[inline(always)]
-    pub fn terms(&self, slot: usize) -> impl Iterator<Item = (usize, &F64s)> {
-        let terms = self.terms[slot].clone();
-        let columns = self.columns[terms.clone()].iter();
-        (columns.map(|&column| usize::from(column) % WIDTH)).zip(&self.coefficients[terms])
-    }
-
-    #[inline(always)]
-    pub fn coefficients<S: Simd>(&self, simd: S, slot: usize) -> Loaded<S> {
-        let mut dense = Columns::default();
-        for (column, a) in self.terms(slot) {
-            dense.0[column] = *a;
-        }
-        dense.load(simd)
-    }
-
-    #[inline(always)]
-    pub fn dot<S: Simd>(&self, simd: S, slot: usize, x: &Columns) -> F64<S> {
-        let mut sum = zero(simd);
-        for (column, a) in self.terms(slot) {
-            sum = a.load(simd).mul_add(x.0[column].load(simd), sum);
-        }
-        sum
-    }
-
-    /// Adds one batch's part of `A x`.
-    #[inline(always)]
-    pub fn add_values<S: Simd>(&self, simd: S, batch: usize, x: &Columns, values: &mut [f64]) {
-        for slot in self.batches[batch].slots.clone() {
-            scatter(self.dot(simd, slot, x), &self.slots[slot], values);
-        }
-    }
-
-    /// Subtracts one batch's part of `Aᵀ y`.
-    #[inline(always)]
-    pub fn subtract<S: Simd>(&self, simd: S, batch: usize, y: &[f64], sum: &mut Columns) {
-        for slot in self.batches[batch].slots.clone() {
-            let y = gather(simd, &self.slots[slot], |link| y[link]);
-            for (column, a) in self.terms(slot) {
-                sum.0[column].accumulate(-y * a.load(simd));
-            }
-        }
-    }
-
-    /// `b − A x`.
-    #[inline(always)]
-    pub fn slacks<S: Simd>(&self, simd: S, point: &[Columns]) -> Vec<F64s> {
-        let mut values = vec![0.0; self.pattern.size()];
-        for (batch, x) in point.iter().enumerate() {
-            self.add_values(simd, batch, x, &mut values);
-        }
-        let groups = self.bounds.iter().zip(values.chunks(LANES));
-        groups
-            .map(|(bounds, values)| by_lane(|lane| bounds.0[lane] - values[lane]))
-            .collect()
+        (slacks, sizes)
     }
 }
 
-fn slots(batch: &[Vec<Involvement>]) -> usize {
-    batch.iter().map(Vec::len).fold(0, usize::max)
+impl Layout {
+    /// `places` are in ascending order.
+    fn new(periods: usize, links: usize, places: &[Place]) -> Result<Self, Unusable> {
+        let (mut slots, mut counts, mut first) = (Vec::new(), vec![0; periods], 0);
+        for same in places.chunk_by(|a, b| a[..2] == b[..2]) {
+            let ([period, link, _], terms) = (same[0], first..first + same.len() as u32);
+            first = terms.end;
+            slots.push(Slot { link, terms });
+            counts[period as usize] += 1;
+        }
+        let (mut slots_end, mut pairs_end) = (0, 0);
+        let span = |count: usize| {
+            let starts = (slots_end, pairs_end);
+            slots_end += count;
+            pairs_end += count * (count + 1) / 2;
+            Span {
+                slots: starts.0..slots_end,
+                pairs: starts.1..pairs_end,
+            }
+        };
+        let spans: Vec<_> = counts.into_iter().map(span).collect();
+        if links > MOST_LINKS || pairs_end > MOST_LINK_PAIRS {
+            return Err(Unusable::TooManyLinks);
+        }
+
+        let by_period = || spans.iter().map(|span| &slots[span.slots.clone()]);
+        // Eliminating a period's first link fills in the pairs among its others.
+        let neighbours =
+            by_period().flat_map(|slots| slots.iter().map(|slot| (slots[0].link(), slot.link())));
+        let pattern = Pattern::new(links, neighbours);
+        if pattern.entries() > MOST_FACTOR_ENTRIES {
+            return Err(Unusable::TooManyLinks);
+        }
+        let mut pairs = Vec::with_capacity(pairs_end);
+        for slots in by_period() {
+            for (index, first) in slots.iter().enumerate() {
+                let position = |second: &Slot| pattern.position(first.link(), second.link()) as u32;
+                pairs.extend(slots[index..].iter().map(position));
+            }
+        }
+        let numbers = [periods as u32, links as u32].into_iter();
+        let numbers = numbers.chain(places.as_flattened().iter().copied());
+        Ok(Self {
+            id: Digest::of(&numbers.flat_map(u32::to_le_bytes).collect::<Vec<_>>()),
+            columns: places.iter().map(|place| place[2] as u8).collect(),
+            periods: spans,
+            pattern,
+            slots,
+            pairs,
+        })
+    }
+
+    #[inline(always)]
+    pub fn slots_in(&self, period: usize) -> &[Slot] {
+        &self.slots[self.periods[period].slots.clone()]
+    }
+
+    #[inline(always)]
+    pub fn pairs_in(&self, period: usize) -> &[u32] {
+        &self.pairs[self.periods[period].pairs.clone()]
+    }
+
+    /// A slot's columns, with their part of `coefficients`.
+    #[inline(always)]
+    pub fn terms<'a, T>(
+        &'a self,
+        slot: &Slot,
+        coefficients: &'a [T],
+    ) -> impl Iterator<Item = (usize, &'a T)> {
+        let terms = slot.terms.start as usize..slot.terms.end as usize;
+        let columns = self.columns[terms.clone()].iter();
+        // The remainder spares callers a check of the bounds.
+        (columns.map(|&column| usize::from(column) % WIDTH)).zip(&coefficients[terms])
+    }
+}
+
+impl Slot {
+    #[inline(always)]
+    pub fn link(&self) -> usize {
+        self.link as usize
+    }
 }

@@ -1,133 +1,91 @@
-//! How an area's exchanges answer to prices, once its facets and links are eliminated.
+//! How a group's exchanges answer to prices, once its facets and links are eliminated.
 //!
-//! Each period has a small curvature matrix `D`. With the links' coefficients `A` and weights `W`,
-//! the Newton step solves `(D + AᵀWA) Δx = pull` through the links' own matrix `W⁻¹ + A D⁻¹ Aᵀ`.
+//! It is read in every round of the coupling, which needs only a few digits, so it is kept in
+//! single precision.
 
-use super::columns::{Columns, Triangle, WIDTH};
-use super::links::Links;
+use super::columns::{Columns, Triangle};
+use super::group::Group;
+use super::links::Layout;
 use crate::lanes::*;
-use crate::limit::Hard;
 use crate::sparse::Matrix;
 
 /// How much P and Q fall for a unit rise in their prices: the entries `PP`, `PQ` and `QQ`.
 pub type Elasticity<T = f64> = [T; 3];
 
-#[derive(Clone)]
 pub struct Response<'a> {
-    links: &'a Links,
-    matrix: Matrix<f64>,
+    layout: &'a Layout,
+    /// The links' matrix, factored.
+    matrix: Matrix<Singles>,
     /// For each slot, the P and Q entries of `D⁻¹ a`.
-    leverage: Vec<C64s>,
-    /// For each batch, how much of its response to its own prices the links hold back.
-    held: Vec<Elasticity<F64s>>,
+    leverage: Vec<[Singles; 2]>,
+    /// For each period, how much of its response to its own prices the links hold back.
+    held: Vec<Elasticity<Singles>>,
+    /// Each period's response to its own prices, with the links counted.
+    pub elasticities: Vec<Elasticity<F64s>>,
 }
 
 impl<'a> Response<'a> {
-    pub fn new(links: &'a Links) -> Self {
-        Self {
-            links,
-            matrix: Matrix::zero(&links.pattern),
-            leverage: vec![C64s::ZERO; links.slots.len()],
-            held: vec![[F64s::ZERO; 3]; links.batches.len()],
-        }
-    }
-
-    /// Takes the links' limits, and each batch's factored curvature.
+    /// Takes the links' matrix and each period's curvature `D`, all factored.
     #[inline(always)]
-    pub fn factor<'t, S: Simd>(
-        &mut self,
+    pub fn new<'t, S: Simd>(
         simd: S,
-        limits: &[Hard],
+        group: &Group<'a>,
+        matrix: &Matrix<F64s>,
         curvatures: impl Iterator<Item = &'t Triangle>,
-    ) {
-        let (links, entries) = (self.links, &mut self.matrix.entries);
-        entries.fill(0.0);
-        for (entries, limit) in entries.chunks_mut(LANES).zip(limits) {
-            entries.copy_from_slice(&limit.weight(simd).recip().to_array());
-        }
-        for (span, curvature) in links.batches.iter().zip(curvatures) {
-            let mut pairs = links.pairs[span.pairs.clone()].iter();
-            for first in span.slots.clone() {
-                let mut divided = Columns::default();
-                divided.store(curvature.solve(simd, links.coefficients(simd, first)));
-                let [re, im, ..] = divided.0;
-                self.leverage[first] = C64s { re, im };
-                for (second, pair) in (first..span.slots.end).zip(&mut pairs) {
-                    scatter(links.dot(simd, second, &divided), pair, entries);
-                }
+    ) -> Self {
+        let layout = group.layout;
+        let inverse = matrix.partial_inverse(simd, &layout.pattern);
+        let mut response = Self {
+            layout,
+            matrix: Matrix::default(),
+            leverage: Vec::with_capacity(layout.slots.len()),
+            held: Vec::with_capacity(group.periods()),
+            elasticities: Vec::with_capacity(group.periods()),
+        };
+        response.matrix.round(matrix, |lanes| singles(*lanes));
+        let mut leverage = Vec::new();
+        for (period, curvature) in curvatures.enumerate() {
+            let p = curvature.solve(simd, &Columns::unit(0));
+            let q = curvature.solve(simd, &Columns::unit(1));
+            leverage.clear();
+            for slot in layout.slots_in(period) {
+                let (p, q) = (group.dot(simd, slot, &p), group.dot(simd, slot, &q));
+                leverage.push(C64::new(p, q));
+                response.leverage.push([singles(p), singles(q)]);
             }
+            let free = widen_all(simd, &[p.0[0], p.0[1], q.0[1]]);
+            let [pp, pq, qq] = restrained(free, &leverage, layout.pairs_in(period), &inverse);
+            let held = [free[0] - pp, free[1] - pq, free[2] - qq];
+            response
+                .held
+                .push([singles(held[0]), singles(held[1]), singles(held[2])]);
+            response
+                .elasticities
+                .push([pp.into(), pq.into(), qq.into()]);
         }
-        self.matrix.factor(&links.pattern);
-    }
-
-    /// Turns the links' strains into the changes in their multipliers.
-    #[inline(always)]
-    pub fn solve(&self, strains: &mut [f64]) {
-        self.matrix.solve(&self.links.pattern, strains);
-    }
-
-    /// Each period's response to its own prices, with the links counted.
-    #[inline(always)]
-    pub fn elasticities<'t, S: Simd>(
-        &mut self,
-        simd: S,
-        curvatures: impl Iterator<Item = &'t Triangle>,
-    ) -> Vec<Elasticity<F64s>> {
-        let links = self.links;
-        let inverse = self.matrix.partial_inverse(&links.pattern);
-        let mut elasticities = Vec::with_capacity(self.held.len());
-        for ((span, curvature), held) in links.batches.iter().zip(curvatures).zip(&mut self.held) {
-            let free = free_elasticity(simd, curvature);
-            let [mut pp, mut pq, mut qq] = free;
-            let mut pairs = links.pairs[span.pairs.clone()].iter();
-            for first in span.slots.clone() {
-                let mut b = C64::zero(simd);
-                for (second, pair) in (first..span.slots.end).zip(&mut pairs) {
-                    let share = if second == first { 0.5 } else { 1.0 };
-                    let entry = gather(simd, pair, |at| inverse[at]) * share;
-                    b += self.leverage[second].load(simd) * entry;
-                }
-                let a = self.leverage[first].load(simd);
-                pp -= a.re * b.re * 2.0;
-                pq -= a.re * b.im + a.im * b.re;
-                qq -= a.im * b.im * 2.0;
-            }
-            // Rounding must not turn it indefinite.
-            let (pp, qq) = (pp.max(0.0), qq.max(0.0));
-            let most = (pp * qq).sqrt();
-            let pq = pq.max(-most).min(most);
-            *held = [
-                (free[0] - pp).into(),
-                (free[1] - pq).into(),
-                (free[2] - qq).into(),
-            ];
-            elasticities.push([pp.into(), pq.into(), qq.into()]);
-        }
-        elasticities
+        response
     }
 
     /// Sets `answers` to the change in each period's exchange that the other periods' `rises` in
     /// price cause. Returns the sum of their products.
     pub fn across_periods(&self, rises: &[C64s], answers: &mut [C64s]) -> f64 {
-        let links = self.links;
-        let mut link_rises = vec![0.0; links.pattern.size()];
+        let layout = self.layout;
+        let mut link_rises = vec![F64s::ZERO; layout.pattern.size()];
         dispatch!(simd => {
-            for (span, rise) in links.batches.iter().zip(rises) {
-                for slot in span.slots.clone() {
-                    let strain = self.leverage[slot].load(simd).dot(rise.load(simd));
-                    scatter(strain, &links.slots[slot], &mut link_rises);
+            for (period, rise) in rises.iter().enumerate() {
+                for (link, leverage) in self.leverage_in(period) {
+                    let [p, q] = widen_all(simd, leverage);
+                    link_rises[link].accumulate(C64::new(p, q).dot(rise.load(simd)));
                 }
             }
-            self.solve(&mut link_rises);
+            self.matrix.solve(simd, &layout.pattern, &mut link_rises);
             let mut product = zero(simd);
-            let batches = links.batches.iter().zip(&self.held);
-            for ((span, [pp, pq, qq]), (rise, answer)) in batches.zip(rises.iter().zip(answers)) {
-                let (pp, pq, qq) = (pp.load(simd), pq.load(simd), qq.load(simd));
-                let rise = rise.load(simd);
+            for (period, (rise, answer)) in rises.iter().zip(answers).enumerate() {
+                let (rise, [pp, pq, qq]) = (rise.load(simd), widen_all(simd, &self.held[period]));
                 let mut sum = -C64::new(rise.dot(C64::new(pp, pq)), rise.dot(C64::new(pq, qq)));
-                for slot in span.slots.clone() {
-                    let link_rise = gather(simd, &links.slots[slot], |link| link_rises[link]);
-                    sum += self.leverage[slot].load(simd) * link_rise;
+                for (link, leverage) in self.leverage_in(period) {
+                    let [p, q] = widen_all(simd, leverage);
+                    sum += C64::new(p, q) * link_rises[link].load(simd);
                 }
                 answer.store(sum);
                 product += sum.dot(rise);
@@ -135,16 +93,37 @@ impl<'a> Response<'a> {
             product.reduce_sum()
         })
     }
+
+    /// Each of a period's links, with its leverage.
+    #[inline(always)]
+    fn leverage_in(&self, period: usize) -> impl Iterator<Item = (usize, &[Singles; 2])> {
+        let links = self.layout.slots_in(period).iter().map(|slot| slot.link());
+        links.zip(&self.leverage[self.layout.periods[period].slots.clone()])
+    }
 }
 
-/// The part of `D⁻¹` in P and Q.
+/// What is left of a period's `free` elasticity, given the inverse of the links' matrix.
 #[inline(always)]
-fn free_elasticity<S: Simd>(simd: S, curvature: &Triangle) -> Elasticity<F64<S>> {
-    let mut units = [[zero(simd); WIDTH]; 2];
-    (units[0][0], units[1][1]) = (F64::splat(simd, 1.0), F64::splat(simd, 1.0));
-    let [p, q] = [
-        curvature.solve(simd, units[0]),
-        curvature.solve(simd, units[1]),
-    ];
-    [p[0], p[1], q[1]]
+fn restrained<S: Simd>(
+    free: Elasticity<F64<S>>,
+    leverage: &[C64<S>],
+    pairs: &[u32],
+    inverse: &[F64s],
+) -> Elasticity<F64<S>> {
+    let ([mut pp, mut pq, mut qq], mut pairs) = (free, pairs.iter());
+    let simd = pp.simd;
+    for (first, a) in leverage.iter().enumerate() {
+        let mut b = C64::zero(simd);
+        for (index, (second, &pair)) in leverage[first..].iter().zip(&mut pairs).enumerate() {
+            let share = if index == 0 { 0.5 } else { 1.0 };
+            b += *second * (inverse[pair as usize].load(simd) * share);
+        }
+        pp -= a.re * b.re * 2.0;
+        pq -= a.re * b.im + a.im * b.re;
+        qq -= a.im * b.im * 2.0;
+    }
+    // Rounding must not turn it indefinite.
+    let (pp, qq) = (pp.max(0.0), qq.max(0.0));
+    let most = (pp * qq).sqrt();
+    [pp, pq.max(-most).min(most), qq]
 }

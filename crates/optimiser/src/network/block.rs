@@ -2,7 +2,10 @@
 
 use std::array::from_fn;
 
-use crate::sparse::Entry;
+use grid::lanes::fearless_simd::f64x4;
+
+use crate::lanes::*;
+use crate::sparse::{Entry, Operator};
 
 pub const ANGLE: usize = 0;
 pub const VOLTAGE: usize = 1;
@@ -13,33 +16,74 @@ pub type Vector = [f64; 4];
 
 #[derive(Clone, Copy, Default)]
 #[repr(align(64))]
-pub struct Block(pub [Vector; 4]);
+pub struct Block<T = f64>(pub [[T; 4]; 4]);
 
 impl Block {
     #[inline(always)]
-    fn transposed(&self) -> Self {
-        Self(from_fn(|row| from_fn(|column| self.0[column][row])))
+    pub fn single(&self) -> Block<f32> {
+        Block(from_fn(|row| from_fn(|column| self.0[row][column] as f32)))
+    }
+}
+
+impl<T: Copy + Into<f64>> Block<T> {
+    /// The first two rows, and the last two.
+    #[inline(always)]
+    fn halves<S: Simd>(&self, simd: S) -> [F64<S>; 2] {
+        let half = |first: usize| by_lane(|lane| self.0.as_flattened()[first + lane].into());
+        [half(0).load(simd), half(LANES).load(simd)]
     }
 
     /// `xᵀ · self`.
     #[inline(always)]
-    fn combine_rows(&self, x: &Vector) -> Vector {
-        let [a, b, c, d] = &self.0;
-        from_fn(|i| (x[0] * a[i] + x[1] * b[i]) + (x[2] * c[i] + x[3] * d[i]))
+    fn combine_rows<S: Simd>(&self, simd: S, x: &Vector) -> f64x4<S> {
+        let [top, bottom] = self.halves(simd);
+        let first = f64x4::splat(simd, x[0]).combine(x[1]);
+        let second = f64x4::splat(simd, x[2]).combine(x[3]);
+        let (low, high) = top.mul_add(first, bottom * second).split();
+        low + high
+    }
+
+    /// `self · x`.
+    #[inline(always)]
+    fn combine_columns<S: Simd>(&self, simd: S, x: &Vector) -> f64x4<S> {
+        let ([top, bottom], x) = (self.halves(simd), f64x4::load_array_ref(simd, x));
+        let (even, odd) = (top * x.combine(x)).deinterleave(bottom * x.combine(x));
+        let (low, high) = (even + odd).split();
+        let (even, odd) = low.deinterleave(high);
+        even + odd
+    }
+}
+
+impl Block {
+    #[inline(always)]
+    fn transposed<S: Simd>(&self, simd: S) -> Self {
+        let [top, bottom] = self.halves(simd);
+        let (low, high) = top.interleave(bottom);
+        let (top, bottom) = low.interleave(high);
+        let ((a, b), (c, d)) = (top.split(), bottom.split());
+        Self([a.to_array(), b.to_array(), c.to_array(), d.to_array()])
+    }
+
+    /// `xᵀ · self`, for a block that is used several times.
+    #[inline(always)]
+    fn times_row<S: Simd>(&self, simd: S, x: &Vector) -> f64x4<S> {
+        let mut sum = f64x4::load_array_ref(simd, &self.0[0]) * x[0];
+        for (row, x) in self.0.iter().zip(x).skip(1) {
+            sum = f64x4::load_array_ref(simd, row).mul_add(*x, sum);
+        }
+        sum
     }
 }
 
 #[inline(always)]
-fn subtract(sum: &mut Vector, x: Vector) {
-    *sum = from_fn(|i| sum[i] - x[i]);
+fn subtract<S: Simd>(sum: &mut Vector, x: f64x4<S>) {
+    (f64x4::load_array_ref(x.simd, sum) - x).store_array(sum);
 }
 
 impl Entry for Block {
-    type Vector = Vector;
-
     /// By cofactors, which don't mind entries that differ by twenty orders of magnitude.
     #[inline(always)]
-    fn invert(&self) -> (Self, usize) {
+    fn invert<S: Simd>(&self, _: S) -> (Self, usize) {
         let [[a, ..], [b, e, ..], [c, f, h, _], [d, g, i, j]] = self.0;
         let top = [
             a * e - b * b,
@@ -79,31 +123,39 @@ impl Entry for Block {
     }
 
     #[inline(always)]
-    fn times(&self, other: &Self) -> Self {
-        Self(from_fn(|row| other.combine_rows(&self.0[row])))
+    fn times<S: Simd>(&self, simd: S, other: &Self) -> Self {
+        let mut product = Self::default();
+        for (product, row) in product.0.iter_mut().zip(&self.0) {
+            other.times_row(simd, row).store_array(product);
+        }
+        product
     }
 
     #[inline(always)]
-    fn subtract_outer(&mut self, a: &Self, b: &Self) {
-        let product = a.times(&b.transposed());
-        for (row, less) in self.0.iter_mut().zip(product.0) {
-            subtract(row, less);
+    fn subtract_outer<S: Simd>(&mut self, simd: S, a: &Self, b: &Self) {
+        let b = b.transposed(simd);
+        for (sum, row) in self.0.iter_mut().zip(&a.0) {
+            subtract(sum, b.times_row(simd, row));
         }
     }
+}
+
+impl<T: Copy + Into<f64>> Operator for Block<T> {
+    type Vector = Vector;
 
     #[inline(always)]
-    fn subtract_product(&self, x: &Vector, sum: &mut Vector) {
-        subtract(sum, self.transposed().combine_rows(x));
+    fn apply<S: Simd>(&self, simd: S, x: &Vector) -> Vector {
+        self.combine_rows(simd, x).to_array()
     }
 
     #[inline(always)]
-    fn subtract_transposed(&self, x: &Vector, sum: &mut Vector) {
-        subtract(sum, self.combine_rows(x));
+    fn subtract_product<S: Simd>(&self, simd: S, x: &Vector, sum: &mut Vector) {
+        subtract(sum, self.combine_columns(simd, x));
     }
 
     #[inline(always)]
-    fn apply(&self, x: &Vector) -> Vector {
-        self.combine_rows(x)
+    fn subtract_transposed<S: Simd>(&self, simd: S, x: &Vector, sum: &mut Vector) {
+        subtract(sum, self.combine_rows(simd, x));
     }
 }
 
@@ -119,9 +171,13 @@ mod tests {
             [7.0, 2.5, -0.5, 0.1],
             [-2.0, 6.0, 0.1, -0.2],
         ]);
-        let (inverse, negatives) = block.invert();
+        let (inverse, negatives) = dispatch!(simd => block.invert(simd));
         assert_eq!(negatives, 2);
-        for (row, values) in block.times(&inverse).0.iter().enumerate() {
+        for (row, values) in dispatch!(simd => block.times(simd, &inverse))
+            .0
+            .iter()
+            .enumerate()
+        {
             for (column, value) in values.iter().enumerate() {
                 assert!((value - f64::from(row == column)).abs() < 1e-12);
             }

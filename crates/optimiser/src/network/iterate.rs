@@ -18,9 +18,9 @@ use super::node::Nodes;
 use super::output::Outputs;
 use crate::Outlook;
 use crate::area::Elasticity;
-use crate::barrier::{Aim, Newton, Reach, Step, Tally};
+use crate::barrier::{Aim, Reach, Step, Tally};
 use crate::lanes::*;
-use crate::sparse::Matrix;
+use crate::sparse::{Matrix, Operator};
 
 const LEAST_DAMPING: f64 = 1e-4;
 const MOST_DAMPING: f64 = 1e12;
@@ -37,6 +37,8 @@ pub struct GridIterate<'a> {
     pub(super) exchanges: Vec<Complex>,
     pub elasticities: Vec<Elasticity>,
     matrix: Matrix<Block>,
+    /// The same factor in half the bytes, for probes.
+    rough: Matrix<Block<f32>>,
     aim: Aim,
     pull: Vec<Vector>,
     direction: Vec<Vector>,
@@ -64,6 +66,7 @@ impl<'a> GridIterate<'a> {
             elasticities: vec![[0.0; 3]; exchanges.len()],
             exchanges,
             matrix: Matrix::zero(&model.grid.pattern),
+            rough: Matrix::default(),
             aim: Aim::default(),
             pull: vec![[0.0; 4]; size],
             direction: vec![[0.0; 4]; size],
@@ -96,8 +99,9 @@ impl<'a> GridIterate<'a> {
         }
     }
 
-    pub fn price(&self, site: usize) -> Complex {
-        self.prices[self.model.sites[site].bus]
+    pub fn site_prices(&self) -> Vec<Complex> {
+        let sites = self.model.sites.iter();
+        sites.map(|site| self.prices[site.bus]).collect()
     }
 
     /// Sets up the right-hand side of a direction.
@@ -119,7 +123,7 @@ impl<'a> GridIterate<'a> {
     pub fn steer(&mut self, changes: impl Iterator<Item = Complex>) {
         let mut direction = std::mem::take(&mut self.direction);
         direction.copy_from_slice(&self.pull);
-        self.solve(&mut direction, changes);
+        self.solve(&self.matrix, &mut direction, changes);
         self.direction = direction;
     }
 
@@ -128,10 +132,15 @@ impl<'a> GridIterate<'a> {
         self.read_prices(&self.direction, rises);
     }
 
-    /// Sets `rises` to the effect of those changes alone.
-    pub fn probe(&self, changes: impl Iterator<Item = Complex>, rises: &mut [Complex]) {
+    /// Call it after factoring, and before any probe.
+    pub fn ready_probes(&mut self) {
+        dispatch!(_ => self.rough.round(&self.matrix, Block::single));
+    }
+
+    /// Sets `rises` to about the effect of those changes alone.
+    pub fn probe(&self, changes: &[Complex], rises: &mut [Complex]) {
         let mut effect = vec![[0.0; 4]; self.pull.len()];
-        self.solve(&mut effect, changes);
+        self.solve(&self.rough, &mut effect, changes.iter().copied());
         self.read_prices(&effect, rises);
     }
 
@@ -233,12 +242,17 @@ impl<'a> GridIterate<'a> {
         }
     }
 
-    fn solve(&self, x: &mut [Vector], changes: impl Iterator<Item = Complex>) {
+    fn solve(
+        &self,
+        matrix: &Matrix<impl Operator<Vector = Vector>>,
+        x: &mut [Vector],
+        changes: impl Iterator<Item = Complex>,
+    ) {
         for (site, change) in self.model.sites.iter().zip(changes) {
             x[site.bus][PRICE] -= change.re;
             x[site.bus][PRICE + 1] -= change.im;
         }
-        dispatch!(_ => self.matrix.solve(&self.model.grid.pattern, x));
+        dispatch!(simd => matrix.solve(simd, &self.model.grid.pattern, x));
     }
 
     fn read_prices(&self, x: &[Vector], rises: &mut [Complex]) {
@@ -246,12 +260,27 @@ impl<'a> GridIterate<'a> {
             *rise = Complex::new(x[site.bus][PRICE], x[site.bus][PRICE + 1]);
         }
     }
-}
 
-impl Newton for GridIterate<'_> {
+    /// Takes one predictor-corrector step on its own, and aims no lower than `wanted_gap` needs.
+    pub(super) fn improve(&mut self, wanted_gap: f64) -> Reach {
+        self.factor();
+        let predictor = self.direction(Aim::default());
+        let reach = self.direction(predictor.corrector(predictor.gap().target(wanted_gap)));
+        self.advance(reach.step());
+        reach
+    }
+
+    /// Takes one step on its own, towards the point where every product is `target`.
+    pub(super) fn centre(&mut self, target: f64) -> Step {
+        self.factor();
+        let step = self.direction(Aim::centre(target)).step();
+        self.advance(step);
+        step
+    }
+
     /// The AC equations aren't convex. Where they curve the wrong way, the matrix has too many
     /// negative eigenvalues and its direction climbs, so curvature is added until it descends.
-    fn factor(&mut self) {
+    pub fn factor(&mut self) {
         self.damping = if self.damping > LEAST_DAMPING {
             self.damping / 5.0
         } else {
@@ -260,7 +289,7 @@ impl Newton for GridIterate<'_> {
         self.damping = self.damping.max(self.least_damping);
         loop {
             dispatch!(simd => self.assemble(simd));
-            let negatives = dispatch!(_ => self.matrix.factor(&self.model.grid.pattern));
+            let negatives = dispatch!(simd => self.matrix.factor(simd, &self.model.grid.pattern));
             if negatives <= 2 * self.pull.len() || self.damping > MOST_DAMPING {
                 break;
             }
@@ -274,7 +303,7 @@ impl Newton for GridIterate<'_> {
         self.respond()
     }
 
-    fn advance(&mut self, step: Step) {
+    pub fn advance(&mut self, step: Step) {
         dispatch!(simd => {
             for (nodes, changes) in self.nodes.iter_mut().zip(self.direction.as_chunks().0) {
                 nodes.advance(simd, changes, step);

@@ -145,11 +145,12 @@ impl GridIterate<'_> {
 
     /// The same for other exchanges, which only shift it by what they pay.
     pub fn lower_bound_with(&self, exchanges: &[Complex]) -> f64 {
-        let changes = exchanges.iter().zip(&self.exchanges).enumerate();
-        self.lower_bound()
-            + changes
-                .map(|(site, (new, old))| along(self.price(site), new - old))
-                .sum::<f64>()
+        let changes = exchanges
+            .iter()
+            .zip(&self.exchanges)
+            .zip(self.site_prices());
+        let payments = changes.map(|((new, old), price)| along(price, new - old));
+        self.lower_bound() + payments.sum::<f64>()
     }
 
     pub fn least_generation_cost(&self) -> f64 {
@@ -164,6 +165,11 @@ impl GridIterate<'_> {
 
     pub fn prices(&self) -> Vec<f64> {
         self.by_row(|bus| self.prices[bus].re)
+    }
+
+    pub fn voltages(&self) -> Vec<Complex> {
+        let phasors = self.phasors();
+        self.by_row(|bus| phasors[bus])
     }
 
     /// A value for each of the case's buses.
@@ -218,9 +224,8 @@ impl GridIterate<'_> {
                 .map(|mva| beyond(mva, 2.0 * TOLERANCE))
                 .sum::<f64>();
         }
-        let phasors = self.phasors();
         GridState {
-            voltages: self.by_row(|bus| phasors[bus]),
+            voltages: self.voltages(),
             prices: self.prices(),
             generation,
             flows,

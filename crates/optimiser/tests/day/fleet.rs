@@ -60,14 +60,20 @@ impl Fleet {
         self.solve_with(2, &|| false)
     }
 
-    /// Whatever else happens, every setpoint must lie in its set and the costs must be in order.
     pub fn solve_with(&self, threads: usize, should_stop: &dyn Fn() -> bool) -> Outcome {
+        let summaries: Vec<_> = self.members.iter().map(|m| m.summary.clone()).collect();
+        let sets = AreaSet::prepare(&summaries).into_iter().map(Result::unwrap);
+        self.solve_sets(&sets.collect::<Vec<_>>(), threads, should_stop)
+    }
+
+    /// Whatever else happens, every setpoint must lie in its set and the costs must be in order.
+    pub fn solve_sets(
+        &self,
+        sets: &[AreaSet],
+        threads: usize,
+        should_stop: &dyn Fn() -> bool,
+    ) -> Outcome {
         let grid = Transmission::new("case", self.case.clone()).unwrap();
-        let sets: Vec<_> = self
-            .members
-            .iter()
-            .map(|member| AreaSet::new(&member.summary).unwrap())
-            .collect();
         let area = |(member, set): (&Member, _)| Area {
             bus: grid.bus(self.case.buses[member.bus].id).unwrap(),
             supply_pu: member.supply_pu,
@@ -76,7 +82,7 @@ impl Fleet {
                 price_per_mwh: member.price,
             },
         };
-        let areas: Vec<_> = self.members.iter().zip(&sets).map(area).collect();
+        let areas: Vec<_> = self.members.iter().zip(sets).map(area).collect();
         let outcome = optimise(&grid, &self.outlooks, &areas, threads, should_stop);
         for (member, setpoints) in self.members.iter().zip(&outcome.setpoints) {
             member.summary.contains(setpoints).unwrap();

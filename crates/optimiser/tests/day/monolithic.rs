@@ -1,12 +1,14 @@
-//! The whole day as one quadratic program for Clarabel, with the grid linearised at our answer.
+//! The whole day as one quadratic program for Clarabel, with the grid linearised at given voltages.
+//!
+//! Each linearisation is a model of its own, with its own optimum. The lower bound is for one, and
+//! the schedule is a point of another.
 
 use clarabel::algebra::CscMatrix;
 use clarabel::solver::{
     DefaultSettings, DefaultSolver, IPSolver, NonnegativeConeT, SolverStatus, ZeroConeT,
 };
-use flexgate_optimiser::Outcome;
-use grid::PERIOD_HOURS;
 use grid::matpower::Cost;
+use grid::{Complex, PERIOD_HOURS};
 
 use crate::ac::{branch_powers, drawn, jacobian};
 use crate::fleet::{Fleet, Member};
@@ -71,16 +73,12 @@ impl Program {
     fn add_period(
         &mut self,
         fleet: &Fleet,
-        outcome: &Outcome,
+        voltages: &[Complex],
         areas: &[Vec<Vec<usize>>],
         t: usize,
     ) {
         let case = &fleet.case;
-        let x: Vec<f64> = outcome.periods[t]
-            .voltages
-            .iter()
-            .flat_map(|v| [v.arg(), v.norm()])
-            .collect();
+        let x: Vec<f64> = voltages.iter().flat_map(|v| [v.arg(), v.norm()]).collect();
         let moves: Vec<usize> = x.iter().map(|_| self.variable(0.0, 0.0)).collect();
         for &variable in &moves {
             self.bound(variable, -RADIUS, RADIUS);
@@ -161,33 +159,34 @@ impl Program {
     }
 }
 
-#[test]
-fn the_monolithic_optimum_lies_between_the_bound_and_the_cost() {
-    for seed in 0..5 {
-        let fleet = Fleet::generated(3 + 3 * seed as usize, 12, seed);
-        let outcome = fleet.solve();
-        let mut program = Program::default();
-        let areas: Vec<_> = fleet
-            .members
-            .iter()
-            .map(|member| program.add_area(member))
-            .collect();
-        (0..fleet.outlooks.len()).for_each(|t| program.add_period(&fleet, &outcome, &areas, t));
-        let (optimum, costs) = (program.minimum() * PERIOD_HOURS, outcome.costs);
+fn optimum<'a>(fleet: &Fleet, voltages: impl Iterator<Item = &'a Vec<Complex>>) -> f64 {
+    let mut program = Program::default();
+    let members = fleet.members.iter();
+    let areas: Vec<_> = members.map(|member| program.add_area(member)).collect();
+    for (t, voltages) in voltages.enumerate() {
+        program.add_period(fleet, voltages, &areas, t);
+    }
+    program.minimum() * PERIOD_HOURS
+}
 
-        let savings = costs.cost_on_plan - optimum;
-        assert!(savings > 0.01 * optimum, "{outcome} against {optimum}");
-        assert!(
-            costs.cost_lower_bound <= optimum + 1e-6 * optimum,
-            "{outcome} against {optimum}"
-        );
-        assert!(
-            optimum <= costs.cost + 1e-6 * optimum,
-            "{outcome} against {optimum}"
-        );
+#[test]
+fn the_bound_is_under_its_models_optimum_and_the_cost_is_near_its_own() {
+    for seed in 0..5 {
+        let fleet = Fleet::generated(3 + 3 * (seed % 5) as usize, 12, seed);
+        let outcome = fleet.solve();
+        let costs = outcome.costs;
+        let bounded = optimum(&fleet, outcome.bound_voltages.iter());
+        let published = optimum(&fleet, outcome.periods.iter().map(|state| &state.voltages));
+        let savings = costs.cost_on_plan - published;
+        let report = format!("{outcome} against {bounded} and {published}");
+
+        assert!(savings > 0.01 * published, "{report}");
+        assert!(costs.cost_lower_bound <= (1.0 + 1e-8) * bounded, "{report}");
+        assert!(published <= (1.0 + 1e-6) * costs.cost, "{report}");
+        assert!(costs.cost - published <= 2e-3 * savings, "{report}");
         assert!(
             costs.cost - costs.cost_lower_bound <= 2e-3 * savings,
-            "{outcome} against {optimum}"
+            "{report}"
         );
     }
 }

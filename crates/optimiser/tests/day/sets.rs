@@ -3,7 +3,7 @@
 use flexgate_optimiser::{AreaSet, Ending, Unusable};
 use summary::{Facets, Link, Summary};
 
-use crate::fleet::{Fleet, assert_near, rectangle, summary};
+use crate::fleet::{Fleet, Member, assert_near, rectangle, summary};
 
 const PERIODS: usize = 8;
 
@@ -131,7 +131,7 @@ fn a_set_with_no_far_side_still_gets_setpoints_inside_it() {
 
 #[test]
 fn sets_with_nothing_in_them_are_unusable() {
-    let refusal = |summary: Summary| AreaSet::new(&summary).err();
+    let refusal = |summary: Summary| AreaSet::prepare(&[summary]).remove(0).err();
     let crossed = rectangle([4.0, 3.999], [0.0, 1.0]);
     assert_eq!(
         refusal(summary(3, [4.0, 0.0], &crossed, Vec::new())),
@@ -150,4 +150,39 @@ fn sets_with_nothing_in_them_are_unusable() {
         refusal(summary(1, [0.0; 2], &[[1.0; 10]], Vec::new())),
         Some(Unusable::TooManyColumns)
     );
+}
+
+#[test]
+fn links_too_dense_to_factor_in_time_are_refused() {
+    let link = |index: usize| Link {
+        terms: vec![(0, 0, 1.0)],
+        max: 2.0 + index as f64,
+    };
+    let square = rectangle([1.0, 2.0], [0.0, 1.0]);
+    let dense = summary(1, [1.5, 0.0], &square, (0..700).map(link).collect());
+    let refusal = AreaSet::prepare(&[dense]).remove(0).err();
+    assert_eq!(refusal, Some(Unusable::TooManyLinks));
+}
+
+/// Summaries are prepared in whatever batches they arrive in.
+#[test]
+fn the_schedule_does_not_depend_on_what_a_summary_was_prepared_with() {
+    let mut fleet = Fleet::generated(11, PERIODS, 4);
+    let square = rectangle([1.0, 6.0], [-1.0, 1.0]);
+    fleet.members[2].summary = summary(PERIODS, [5.0, 0.0], &square, Vec::new());
+    let together = fleet.solve();
+    assert_eq!(together.ending, Ending::Optimal, "{together}");
+
+    // Its links are laid out as the others' are, so it shares their lanes.
+    let mut empty = fleet.members[0].summary.clone();
+    empty.links[0].max = -1e3;
+    let beside_an_empty_one = |member: &Member| {
+        let mut sets = AreaSet::prepare(&[empty.clone(), member.summary.clone()]);
+        assert_eq!(sets.remove(0).err(), Some(Unusable::Empty));
+        sets.remove(0).unwrap()
+    };
+    let sets: Vec<_> = fleet.members.iter().map(beside_an_empty_one).collect();
+    let apart = fleet.solve_sets(&sets, 2, &|| false);
+    assert_eq!(together.setpoints, apart.setpoints);
+    assert_eq!(together.costs, apart.costs);
 }

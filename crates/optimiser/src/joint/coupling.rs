@@ -1,0 +1,88 @@
+//! Reconciles the periods' Newton steps with the areas' links, by conjugate gradients.
+//!
+//! A period's matrix knows how each area answers to that period's prices. It doesn't know that,
+//! through the links, the area also answers to other periods' prices. This module finds that
+//! further change in the exchanges, with the periods' own matrices as the preconditioner.
+//!
+//! A round has only two phases, one over teams and one over periods, since the curvature along a
+//! search direction follows from the last one's.
+
+use grid::Complex;
+
+use super::period::{Period, rises};
+use super::team::TeamIterate;
+use crate::day::Day;
+use crate::lanes::C64s;
+
+/// A change in exchange for each team and period, in one piece, since every period reads across it.
+pub struct Changes<'a> {
+    day: &'a Day<'a>,
+    values: Vec<C64s>,
+}
+
+impl<'a> Changes<'a> {
+    pub fn new(day: &'a Day<'a>) -> Self {
+        let values = vec![C64s::ZERO; day.outlooks.len() * day.teams.len()];
+        Self { day, values }
+    }
+
+    pub fn of_each_team(&mut self) -> impl Iterator<Item = &mut [C64s]> {
+        self.values.chunks_mut(self.day.outlooks.len().max(1))
+    }
+
+    pub fn by_site(&self, period: usize) -> Vec<Complex> {
+        let teams = self.values.iter().skip(period);
+        self.day.by_site(teams.step_by(self.day.outlooks.len()))
+    }
+}
+
+/// Searches until the error's effect on the cost is under `tolerance`, and returns the rounds taken.
+/// Each period must have taken aim, and is left to respond. `answers` is only room to work in.
+pub fn reconcile(
+    teams: &[TeamIterate],
+    periods: &mut [Period],
+    answers: &mut Changes,
+    (tolerance, most_rounds): (f64, usize),
+) -> usize {
+    let crew = answers.day.crew;
+    ask(teams, periods, answers);
+    let mut errors = crew.map(&mut *periods, |period| {
+        period.begin_search(answers);
+        period.probe()
+    });
+    let (mut last_error, mut curvature) = (f64::INFINITY, 0.0);
+    for round in 0..most_rounds {
+        // A period's part may be negative, since the AC equations aren't convex.
+        if errors.iter().map(|error| error.abs()).sum::<f64>() <= tolerance {
+            return round;
+        }
+        let error: f64 = errors.iter().sum();
+        let keep = error / last_error;
+        curvature = error - ask(teams, periods, answers) - keep * keep * curvature;
+        let length = error / curvature;
+        if !length.is_finite() {
+            return round;
+        }
+        errors = crew.map(&mut *periods, |period| {
+            period.search(answers, keep, length);
+            // Nothing would use the last round's probe.
+            if round + 1 < most_rounds {
+                period.probe()
+            } else {
+                0.0
+            }
+        });
+        last_error = error;
+    }
+    most_rounds
+}
+
+/// Sets the areas' answers to other periods' rises, and returns the sum of their products.
+fn ask(teams: &[TeamIterate], periods: &[Period], answers: &mut Changes) -> f64 {
+    let (crew, rises) = (answers.day.crew, rises(periods));
+    let teams = teams.iter().zip(answers.of_each_team());
+    let products = crew.map(teams, |(TeamIterate { team, response, .. }, answers)| {
+        response.across_periods(&team.series(&rises), answers)
+    });
+    products.iter().sum()
+}

@@ -1,0 +1,166 @@
+//! The interior-point iterate of the whole day: every flexible area, and every period of the grid.
+//!
+//! All share one Newton direction, but each area and each period takes as long a step as it can,
+//! and one that lags keeps a higher barrier. The next step puts right what that leaves unbalanced.
+
+mod coupling;
+mod pace;
+mod period;
+mod proof;
+mod team;
+
+use coupling::{Changes, reconcile};
+pub use pace::{Coupling, Pace};
+use period::{Period, rises};
+pub use proof::Bound;
+use team::TeamIterate;
+
+use crate::barrier::{Aim, Gap, Reach};
+use crate::day::Day;
+use crate::network::GridIterate;
+
+/// The areas' first barrier, in MW at the dearest price.
+const FIRST_BARRIER_MW: f64 = 0.1;
+const MOST_GRID_WEIGHT: f64 = 10.0;
+/// After a shorter step than this, an area or a period is too far from the centre to go on as it is.
+const SHORT_STEP: f64 = 0.55;
+
+pub struct Joint<'a> {
+    day: &'a Day<'a>,
+    teams: Vec<TeamIterate<'a>>,
+    periods: Vec<Period<'a>>,
+    /// The areas' drifts, and while a search runs, their answers.
+    changes: Changes<'a>,
+    /// The last step's target for each of the areas' products.
+    barrier: f64,
+    grid_weight: f64,
+    pub pace: Pace,
+    /// The cost of an hour of each period, as if the grid were in balance.
+    pub cost: f64,
+    /// How many Newton steps, and conjugate-gradient rounds, have run.
+    pub steps: usize,
+    pub rounds: usize,
+}
+
+impl<'a> Joint<'a> {
+    /// The barrier that the periods should start with, in MW at their prices.
+    pub fn warmth(day: &Day) -> f64 {
+        FIRST_BARRIER_MW * grid_weight(day)
+    }
+
+    pub fn new(day: &'a Day<'a>, starts: Vec<GridIterate<'a>>) -> Self {
+        let barrier = FIRST_BARRIER_MW * day.model.dearest_mwh;
+        let pace = Pace::new(day.flexible().count());
+        let prices: Vec<_> = starts.iter().map(GridIterate::site_prices).collect();
+        let mut changes = Changes::new(day);
+        let teams = day.teams.iter().zip(changes.of_each_team());
+        let teams = day.crew.map(teams, |(team, drifts)| {
+            TeamIterate::new(team, &prices, barrier, pace.damping, drifts)
+        });
+        let period = |(index, grid)| Period::new(index, grid, day.model.sites.len());
+        Self {
+            day,
+            teams,
+            periods: starts.into_iter().enumerate().map(period).collect(),
+            changes,
+            barrier,
+            grid_weight: grid_weight(day),
+            pace,
+            cost: f64::INFINITY,
+            steps: 0,
+            rounds: 0,
+        }
+    }
+
+    /// Takes one predictor-corrector step, aiming no lower than `wanted_gap` needs. Returns the gap.
+    pub fn improve(&mut self, wanted_gap: f64) -> f64 {
+        let (crew, day) = (self.day.crew, self.day);
+        crew.map(&mut self.periods, |period| {
+            period.factor(day, &self.teams);
+            period.take_aim(Aim::default(), &self.changes);
+        });
+        let predicting = self.reconcile(self.pace.predictor_error());
+        let of_periods = crew.map(&mut self.periods, Period::respond);
+        let rises = rises(&self.periods);
+        let of_teams = crew.map(&mut self.teams, |team| team.predict(&rises));
+
+        let mut of_grid = total(&of_periods);
+        of_grid.limits = (self.grid_weight * of_grid.limits as f64) as usize;
+        let of_areas = total(of_teams.iter().flatten());
+        self.barrier = of_areas.plus(of_grid).target(wanted_gap);
+        self.aim_corrector(&of_teams, &of_periods);
+        let correcting = self.reconcile(self.pace.corrector_error());
+
+        let is_concave = self.periods.iter().any(|period| period.grid.is_concave());
+        self.pace.follow([predicting, correcting], is_concave);
+        self.rounds += predicting + correcting;
+        self.steps += 1;
+        let gap = self.advance().after;
+        self.pace.approach(gap / wanted_gap);
+        gap
+    }
+
+    /// Puts more into balance, since where only areas can restore it, settling is dear.
+    pub fn tighten(&mut self) {
+        self.pace.tighten();
+        for period in &mut self.periods {
+            period.grid.calm();
+        }
+    }
+
+    /// Aims at the barrier, given each area's and period's predictor.
+    fn aim_corrector(&mut self, of_teams: &[Vec<Reach>], of_periods: &[Reach]) {
+        let crew = self.day.crew;
+        let teams = self.teams.iter_mut().zip(self.changes.of_each_team());
+        crew.map(teams.zip(of_teams), |((team, drifts), reaches)| {
+            team.aim_corrector(reaches, self.barrier, drifts);
+        });
+        let periods = self.periods.iter_mut().zip(of_periods);
+        crew.map(periods, |(period, reach)| {
+            let barrier = period.relief() * self.grid_weight * self.barrier;
+            period.take_aim(corrector(reach, barrier), &self.changes);
+        });
+    }
+
+    /// Steps along the corrector.
+    fn advance(&mut self) -> Gap {
+        let crew = self.day.crew;
+        let periods = crew.map(&mut self.periods, |period| {
+            (period.advance(), period.grid.site_prices())
+        });
+        let (periods, prices): (Vec<_>, Vec<_>) = periods.into_iter().unzip();
+        let rises = rises(&self.periods);
+        let teams = self.teams.iter_mut().zip(self.changes.of_each_team());
+        let areas = crew.map(teams, |(team, drifts)| {
+            team.advance(&rises, &prices, self.pace.damping, drifts)
+        });
+        let (reaches, costs): (Vec<_>, Vec<f64>) =
+            areas.into_iter().flatten().chain(periods).unzip();
+        self.cost = costs.iter().sum();
+        total(&reaches)
+    }
+
+    /// Returns the rounds that it took. `error` is in barriers.
+    fn reconcile(&mut self, error: f64) -> usize {
+        let limits = (error * self.barrier, self.pace.most_rounds);
+        reconcile(&self.teams, &mut self.periods, &mut self.changes, limits)
+    }
+}
+
+/// Aims at the barrier, or for one that lags, as low as its own predictor suggests.
+fn corrector(predictor: &Reach, barrier: f64) -> Aim {
+    predictor.corrector(predictor.gap().target(0.0).max(barrier))
+}
+
+/// How much higher the grid's barrier is than the areas'. Giving each side about half of the gap
+/// keeps a small grid's few limits from turning sharp while the areas still have far to go.
+fn grid_weight(day: &Day) -> f64 {
+    let facets = day.flexible().map(|area| area.set.shape.facets.count());
+    let limits = day.model.limits() * day.outlooks.len();
+    (facets.sum::<usize>() as f64 / limits as f64).clamp(1.0, MOST_GRID_WEIGHT)
+}
+
+fn total<'r>(reaches: impl IntoIterator<Item = &'r Reach>) -> Gap {
+    let gaps = reaches.into_iter().map(Reach::gap);
+    gaps.fold(Gap::default(), Gap::plus)
+}

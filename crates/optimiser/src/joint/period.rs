@@ -1,0 +1,145 @@
+//! One period's part in a step of the whole day, and in the [coupling](super::coupling)'s search.
+
+use grid::Complex;
+
+use super::SHORT_STEP;
+use super::coupling::Changes;
+use super::team::TeamIterate;
+use crate::barrier::{Aim, Reach};
+use crate::day::Day;
+use crate::lanes::along;
+use crate::network::GridIterate;
+
+/// Lets each site's balance give a little, in MW for each unit of price. A blocked area's
+/// shortfall then can't throw the prices behind a full line.
+const SITE_GIVE: f64 = 1e-3;
+/// How much of the way to a boundary a period's step may go.
+const BOUNDARY_SHARE: f64 = 0.97;
+/// After a short step, the next barrier is this many times higher.
+const JAM_RELIEF: f64 = 3.0;
+
+/// Its lists are by site.
+pub struct Period<'a> {
+    pub index: usize,
+    pub grid: GridIterate<'a>,
+    is_jammed: bool,
+    /// The change in prices from the last solve.
+    rises: Vec<Complex>,
+    /// The change in exchange at unchanged prices, and the further one that is being sought.
+    drifts: Vec<Complex>,
+    extras: Vec<Complex>,
+    /// How far `extras` are from what the areas would do.
+    residuals: Vec<Complex>,
+    /// The search direction as a change in `extras`, and the change in `residuals` that it makes.
+    heading: Vec<[Complex; 2]>,
+    /// Whether the grid's direction takes in all of `extras`.
+    is_steered: bool,
+}
+
+/// For each period, the change in each site's prices from its last solve.
+pub fn rises<'p>(periods: &'p [Period]) -> Vec<&'p [Complex]> {
+    periods.iter().map(|period| &period.rises[..]).collect()
+}
+
+impl<'a> Period<'a> {
+    pub fn new(index: usize, grid: GridIterate<'a>, sites: usize) -> Self {
+        Self {
+            index,
+            grid,
+            is_jammed: false,
+            rises: vec![Complex::ZERO; sites],
+            drifts: Vec::new(),
+            extras: vec![Complex::ZERO; sites],
+            residuals: Vec::new(),
+            heading: vec![[Complex::ZERO; 2]; sites],
+            is_steered: false,
+        }
+    }
+
+    /// Begins a step, with the areas' exchanges and their answers to this period's prices.
+    pub fn factor(&mut self, day: &Day, teams: &[TeamIterate]) {
+        let (index, grid) = (self.index, &mut self.grid);
+        let mut exchanges = day.by_site(teams.iter().map(|team| &team.areas.exchanges[index]));
+        for (exchange, fixed) in exchanges.iter_mut().zip(&day.fixed[index]) {
+            *exchange += fixed;
+        }
+        grid.set_exchanges(exchanges);
+        grid.elasticities.fill([SITE_GIVE, 0.0, SITE_GIVE]);
+        for TeamIterate { team, response, .. } in teams {
+            for (lane, area) in team.members.iter().enumerate() {
+                let sums = grid.elasticities[area.site].iter_mut();
+                for (sum, more) in sums.zip(&response.elasticities[index]) {
+                    *sum += more.0[lane];
+                }
+            }
+        }
+        grid.factor();
+        grid.ready_probes();
+        self.extras.fill(Complex::ZERO);
+    }
+
+    /// What its barrier should be multiplied by.
+    pub fn relief(&self) -> f64 {
+        if self.is_jammed { JAM_RELIEF } else { 1.0 }
+    }
+
+    /// Readies a search. The corrector's starts from the predictor's answer.
+    pub fn take_aim(&mut self, aim: Aim, drifts: &Changes) {
+        self.grid.take_aim(aim);
+        self.drifts = drifts.by_site(self.index);
+        self.steer();
+    }
+
+    pub fn begin_search(&mut self, answers: &Changes) {
+        self.residuals = answers.by_site(self.index);
+        for (residual, extra) in self.residuals.iter_mut().zip(&self.extras) {
+            *residual -= extra;
+        }
+        self.heading.fill([Complex::ZERO; 2]);
+    }
+
+    /// Finds the rise in prices that the residuals would cause, and returns what that would cost.
+    pub fn probe(&mut self) -> f64 {
+        self.grid.probe(&self.residuals, &mut self.rises);
+        let sites = self.residuals.iter().zip(&self.rises);
+        sites.map(|(residual, rise)| along(*residual, *rise)).sum()
+    }
+
+    /// Moves along the next search direction.
+    pub fn search(&mut self, answers: &Changes, keep: f64, length: f64) {
+        let sites = self.extras.iter_mut().zip(&mut self.residuals);
+        let turns = self.heading.iter_mut().zip(answers.by_site(self.index));
+        for ((extra, residual), ([cause, image], answer)) in sites.zip(turns) {
+            *cause = *cause * keep + *residual;
+            *image = *image * keep + *residual - answer;
+            *extra += *cause * length;
+            *residual -= *image * length;
+        }
+        self.is_steered = false;
+    }
+
+    /// Ends a search: completes the grid's direction, and sets the rises to its change in prices.
+    pub fn respond(&mut self) -> Reach {
+        if self.is_steered {
+            self.grid.read_rises(&mut self.rises);
+        } else {
+            self.steer();
+        }
+        self.grid.respond().within(BOUNDARY_SHARE)
+    }
+
+    /// Steps along the corrector. Returns its reach, and the cost of an hour after it.
+    pub fn advance(&mut self) -> (Reach, f64) {
+        let reach = self.respond();
+        self.grid.advance(reach.step());
+        self.is_jammed = reach.step().shorter() < SHORT_STEP;
+        (reach, self.grid.cost())
+    }
+
+    fn steer(&mut self) {
+        let changes = self.drifts.iter().zip(&self.extras);
+        self.grid.steer(changes.map(|(drift, extra)| drift + extra));
+        self.grid.read_rises(&mut self.rises);
+        self.is_steered = true;
+    }
+}
