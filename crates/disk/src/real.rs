@@ -24,6 +24,13 @@ impl RealDisk {
         Ok(Self { root })
     }
 
+    /// Fails if another process has locked the folder. The lock lasts as long as the result.
+    pub fn lock(&self) -> io::Result<impl Sized + use<>> {
+        let folder = self.at("", |root| File::open(root))?;
+        folder.try_lock()?;
+        Ok(folder)
+    }
+
     /// Runs `call` on a file's full path, and names that path in any error.
     fn at<T>(&self, path: &str, call: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
         let path = self.root.join(path);

@@ -30,9 +30,8 @@ pub fn back_up(from: &Path, to: &Path) -> Result<Backup> {
     let has_log = from.join(LOG_FILE).is_file();
     ensure!(has_log, "{} holds no registry log", from.display());
     let (source, target) = (RealDisk::open(from)?, RealDisk::open(to)?);
-    let folder = std::fs::File::open(to)?;
     let in_use = || format!("a replica or another backup is using {}", to.display());
-    folder.try_lock().with_context(in_use)?;
+    let _lock = target.lock().with_context(in_use)?;
     copy_state(&source, &target).with_context(|| from.display().to_string())
 }
 

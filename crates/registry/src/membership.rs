@@ -15,7 +15,7 @@ use crate::Replica;
 use crate::consensus::{Image, LEASE, Membership};
 use crate::leader::{Task, Unavailable, replaced};
 use crate::peers::{Request, Response};
-use crate::recovery::rule::ReplicaId;
+use crate::recovery::rule::{ReplicaId, is_majority};
 
 /// How long a call waits for its effect. Each of them can be repeated, and then carries on.
 const WAIT: Duration = Duration::from_secs(10);
@@ -96,11 +96,11 @@ impl Replica {
         let members = self.members().await?;
         let staying: BTreeSet<_> = members.voter_ids().filter(|&other| other != id).collect();
         if members.voter_ids().any(|voter| voter == id) {
-            let mut whole = 0;
+            let mut whole = BTreeSet::new();
             for &other in &staying {
-                whole += usize::from(self.is_whole(other).await);
+                whole.extend(self.is_whole(other).await.then_some(other));
             }
-            if 2 * whole <= staying.len() {
+            if !is_majority(&[staying], |id| whole.contains(&id)) {
                 bail!("without replica {id}, no majority is running and holds every payload");
             }
             self.change(Change::Demote(id)).await?;

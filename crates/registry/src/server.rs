@@ -1,6 +1,5 @@
 //! The process: a replica on a real disk and real sockets.
 
-use std::fs::File;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -51,9 +50,8 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         bulk: Arc::new(lane(BULK_SILENCE)?),
     };
     let disk = Arc::new(RealDisk::open(&config.state)?);
-    let folder = File::open(&config.state)?;
     let in_use = || format!("another replica is using {}", config.state.display());
-    folder.try_lock().with_context(in_use)?;
+    let _lock = disk.lock().with_context(in_use)?;
     let listener = listen(&config).with_context(|| format!("can't listen on {}", config.listen))?;
     let (replica, running) = Replica::open(Surroundings {
         id: config.id,

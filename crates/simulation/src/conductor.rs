@@ -79,7 +79,7 @@ impl World {
     /// Closes the gate now, ready or not.
     pub(crate) fn close_gate(&mut self) -> JoinHandle<()> {
         let admin = self.admin();
-        self.conductor.spawn(async move {
+        self.spawn(async move {
             if let Ok(overview) = admin.overview().await {
                 _ = admin.close(overview.cycle.number).await;
             }
@@ -90,8 +90,7 @@ impl World {
         let (tie, ends) = TIES[self.random.random_range(0..TIES.len())];
         let [caller, feeder] = [(); 2].map(|()| ends[self.random.random_range(0..2)]);
         let client = self.client(Role::Area, caller);
-        self.conductor
-            .spawn(async move { _ = client.switch(caller, tie, feeder, None).await })
+        self.spawn(async move { _ = client.switch(caller, tie, feeder, None).await })
     }
 
     /// Starts the spare, adds it and removes `old`, asking again until both are done.
@@ -99,7 +98,7 @@ impl World {
         let (id, admin) = (self.replicas + 1, self.admin());
         let address = replica_name(id);
         self.start(&address);
-        self.conductor.spawn(async move {
+        self.spawn(async move {
             while admin
                 .call(AddReplica {
                     id,

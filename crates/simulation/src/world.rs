@@ -281,7 +281,7 @@ impl World {
         limit: Duration,
         future: impl Future<Output = T> + 'static,
     ) -> Option<T> {
-        let mut task = self.conductor.spawn(future);
+        let mut task = self.spawn(future);
         let result = self.run_until(limit, |_| result_of(&mut task));
         task.abort();
         result

@@ -289,6 +289,7 @@ impl RaftLogStorage<Types> for LogStore {
                 saved.send_replace(Saved::now(ballot, began.elapsed()));
             })?;
         }
+        // A lone voter wins with no answer to hold back.
         if vote.committed || ballot.candidate != self.me {
             self.until_saved(ballot).await;
         }
