@@ -319,16 +319,13 @@ fn a_limit_that_only_a_blend_breaks_causes_a_pull() {
 fn a_limit_that_a_witness_just_breaks_causes_a_pull() {
     let mut tried = [0; 3];
     for mut case in (8000..8100).filter_map(unlimited_case) {
-        case.witnesses[1][0] = case.witnesses[CENTRE][0].clone();
-        let states = [(CENTRE, 0), (CENTRE, 1), (1, 1)].map(|(slot, end)| {
-            solve(
-                &case.day,
-                &case.period,
-                &case.witnesses[slot][end],
-                case.day.band[end],
-            )
+        // With no band, next to nothing is added to those figures.
+        case.day.band[0] = case.day.band[1];
+        let states = [CENTRE, 1].map(|slot| {
+            let outputs = &case.witnesses[slot][0];
+            solve(&case.day, &case.period, outputs, case.day.band[0])
         });
-        let [Some(low), Some(high), Some(own)] = states else {
+        let [Some(centre), Some(own)] = states else {
             continue;
         };
         case.faces = vec![[CENTRE, 1, 1]];
@@ -341,16 +338,16 @@ fn a_limit_that_a_witness_just_breaks_causes_a_pull() {
             tried[kind] += 1;
         };
         for bus in 1..unlimited.buses.len() {
-            let [low, high, own] = [&low, &high, &own].map(|it| it.voltages[bus].norm());
-            if own > low.max(high) + 2e-3 {
+            let [centre, own] = [&centre, &own].map(|it| it.voltages[bus].norm());
+            if own > centre + 2e-3 {
                 try_limit(0, &|network| network.buses[bus].v_max = own - 1e-7);
-            } else if own < low.min(high) - 2e-3 {
+            } else if own < centre - 2e-3 {
                 try_limit(1, &|network| network.buses[bus].v_min = own + 1e-7);
             }
         }
         for branch in 0..unlimited.branches.len() {
-            let [low, high, own] = [&low, &high, &own].map(|it| it.currents[branch][1]);
-            if own > 1.2 * low.max(high) {
+            let [centre, own] = [&centre, &own].map(|it| it.currents[branch][1]);
+            if own > 1.2 * centre {
                 try_limit(2, &|network| {
                     network.branches[branch].limits[1] = own * (1.0 - 1e-7)
                 });

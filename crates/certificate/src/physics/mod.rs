@@ -41,6 +41,8 @@ mod stretch;
 mod sum;
 pub(crate) mod sweep;
 mod terms;
+#[cfg(test)]
+mod tests;
 mod tile;
 mod tube;
 mod witness;

@@ -212,24 +212,3 @@ pub fn of_mesh<S: Simd>(
     }
     turn(simd, discs);
 }
-
-#[cfg(test)]
-mod tests {
-    use grid::lanes::dispatch;
-
-    use super::*;
-
-    #[test]
-    fn packing_loses_no_more_than_is_allowed_for() {
-        for bits in (1e-12_f32.to_bits()..1e12_f32.to_bits()).step_by(4099) {
-            let value = f32::from_bits(bits);
-            let [centre, radius] = dispatch!(simd => {
-                let values = F32::splat(simd, value);
-                let (centre, radius) = Residual(Residual::pack(-values, values).into()).load(simd);
-                [centre[0], radius[0]]
-            });
-            assert!((centre + value).abs() <= Residual::CENTRE_LOSES * value);
-            assert!(radius * Residual::RADIUS_GAINS >= value && radius <= value);
-        }
-    }
-}

@@ -17,7 +17,7 @@ pub struct Witnesses {
     pub count: usize,
     pub injections: Injections,
     /// For each batch: each row's bus's squared voltage, and then the interface's.
-    voltages: Vec<Ends<F32s>>,
+    pub voltages: Vec<Ends<F32s>>,
     /// For each batch, the mesh's e.
     rises: Vec<Ends<C32s>>,
     /// The least and the greatest squared voltage of all.
