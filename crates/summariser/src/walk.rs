@@ -37,10 +37,11 @@ const RETRYING: Pace = Pace {
     turn: 0.1,
     moves: 4,
 };
-/// From one period to the next, where every change costs the tracer iterations.
+/// Once in this many periods, since every change costs the tracer iterations.
+const STRIDE: usize = 2;
 const WALKING: Pace = Pace {
-    turn: 0.04,
-    moves: 2,
+    turn: 0.06,
+    moves: 4,
 };
 /// The outermost ring keeps hardly any margin, since the proof pulls each witness only as it must.
 const TOP_MARGIN: Margin = Margin {
@@ -100,7 +101,9 @@ impl Job<'_> {
         for period in periods {
             let is_first = (walked.last()).is_none_or(|last| period > last.period + LONGEST_STEP);
             let proven = walker.prove(period, poles.next(), is_first)?;
-            walker.layout.adapt(WALKING);
+            if walked.len().is_multiple_of(STRIDE) {
+                walker.layout.adapt(WALKING);
+            }
             walked.push(Walked {
                 period,
                 proven,

@@ -2,7 +2,7 @@
 //!
 //! A level's *ring* is the outline of its own probes and of those lower ones that reach as far, as
 //! they do wherever the network binds before the stores. The outermost ring has only its own.
-//! From one period to the next, each probe turns towards its best place between its neighbours
+//! As the periods go by, each probe turns towards its best place between its neighbours
 //! (`steer`), and the least useful ones move to the largest gaps (`worth`).
 
 mod lanes;
