@@ -59,6 +59,16 @@ Thin sets need more witnesses than this has. With solar plants alone, a 900-bus 
 periods, where the old coarse summary declared none. With no reactive control, its P reach is a tenth of the full summary's towards export,
 against 45% before. Both cost several attempts a period, as they did.
 
+[Hubs](thin-sets.md) have since removed most of those tolerances.
+
+## Its share of a storm
+
+On twelve areas of a generated fleet, the coarse summary is 7% of an area's time from new input to verification. The set-up is 2.5%, of which
+the anchor is a fifth, and verification 2%. The proof is three fifths of the coarse summary, and most of that is a cost for each bus that fewer witnesses
+would not lower. The full run can reuse none of it: its witnesses have other margins, and a proof's tube depends on all of them.
+
+No more reach in one period is free. It is lost to the two tips being points where the full set has sides, and a ninth witness starts a second batch.
+
 ## Centres that stall
 
 Two of a set of strained random areas had feasible days that were refused. A centre's limits are soft, and its search had

@@ -63,14 +63,18 @@ Figures are the mean over 10 to 12 areas of the day's median.
 | lowering the trunk's ceilings from a first batch's polygon (`alternatives/outer-trunk.patch`) | 9.9 to 8.1 on the 85-bus feeder, nothing on 14 others, and it needs two batches | no |
 | thinning hints by the tangent of half their turn, in place of its sine | the day's worst 3.36 to 3.24. Counting a straight side for less than 0.2 raised the median | yes |
 | hints from lanes that are not hasty | 1.83 to 1.74, and the day's worst 3.24 to 2.67 | no: it slows the tracer |
-| two rounds with the ceilings, in place of three | 0.03 more on 16 areas and 0.11 at worst, for a twentieth of the time | no |
+| two rounds with the ceilings, in place of three | 0.05 more on 16 areas, for a twentieth of the time | yes, once the rest had become faster |
+| one round for the core's discs, in place of three; two passes over the polygon, in place of four | 0.001 and 0.01 more. One pass added 0.3 | yes |
 | normals in steps of 1/1024 and bounds in steps of 1/4096 of the width, which a summary packs well | at most 0.06 more | yes |
 
 A later profile at 1,600 buses, in ms a day: the loose polygon 10, loading the hints 3, their state 9, entering their prices 5, the five rounds
 10, and the bound itself 5. Most of it waits for memory, since the proof has just emptied the cache. Gathering
 the lanes in one pass and working out each limit's terms once took off a little, and no one step is left that is large.
 
-Reusing a neighbouring period's prices was not built. One batch is about a twentieth of a summary's
+With the tracer and the proof faster, the bound is 8% of an area's time. No phase is over a fifth of it, and each runs at about
+10 ns a line, so tuning them all promised under 2% of that area's time. Halving it would take fewer hints or sweeps, and a larger error.
+
+Reusing a neighbouring period's prices was not built. It would save under a third of the bound's
 time, and a period's proof would no longer stand alone.
 
 Of the gap at a hint, the largest part is devices that the tracer's smoothing leaves short of their best

@@ -30,7 +30,9 @@ Limits sat just beyond one known dispatch, so each day keeps them. Networks were
   periods kept a few percent of it.
 - Standing use was budgeted in `energy_use` and not in energy, which cost one wide band its summary.
 
-## Still wrong
+## Left open
+
+[Thin sets](thin-sets.md) follows each of these up.
 
 - Of 1,700 days, 3 fail because the proof finds no room at a centre that the tracer accepted. In the one
   that was traced, charging current grows towards the band's high end, and the tracer looks at the low end.

@@ -84,11 +84,8 @@ impl<'a> Attempts<'a> {
     /// Settles on an attempt, and has the checker bound it.
     pub fn accept(&mut self, attempt: Attempt) -> Result<ProvenPeriod, Error> {
         self.drafts.spare_use -= attempt.spare_use;
-        Ok(self
-            .drafts
-            .run
-            .checker
-            .bound(attempt.proven, attempt.facets)?)
+        let checker = &self.drafts.run.checker;
+        Ok(checker.bound(attempt.proven, attempt.facets)?)
     }
 
     /// Proves a sketch. One that can't be proved is shrunk, and one with no inside is nudged.

@@ -23,6 +23,8 @@ const LAST_RUNG: i32 = 20;
 const ROOM_FOR_SWING: f64 = 3.0;
 /// It then doubles rather than go below this rung.
 const TOLERANT_RUNG: i32 = 6;
+/// Later hubs need more energy, so the first that leaves this share of the last one's room will do.
+const MOST_OF_THE_ROOM: f64 = 0.6;
 /// Keeps a nudge within its limit when it is rounded.
 const ROUNDED: f64 = 0.999;
 
@@ -39,6 +41,7 @@ impl<'a> Thin<'a> {
         Self { run, hubs, rung: 0 }
     }
 
+    /// Uses the free nudge if any part of the set will hold with it.
     pub fn prove(
         &mut self,
         drafts: &mut Drafts,
@@ -51,8 +54,8 @@ impl<'a> Thin<'a> {
         let most = ROUNDED * self.run.checker.most_nudge_mva();
         let mut nudge = ROUNDED * FREE_NUDGE_MVA;
         loop {
-            // Later hubs need more energy, so one that leaves most of the room will do.
-            let is_enough = |hub: &&Hub| nudge - length(hub.swing) > 0.6 * (nudge - swing);
+            let is_enough =
+                |hub: &&Hub| nudge - length(hub.swing) > MOST_OF_THE_ROOM * (nudge - swing);
             let hub = hubs.iter().find(is_enough).unwrap_or(steadiest);
             let lowest = match nudge < FREE_NUDGE_MVA || nudge >= most {
                 // The traced rings may hold the exchange better than any hub, by using more energy.
@@ -115,6 +118,7 @@ fn climb(
     Ok(best)
 }
 
+/// The traced sketch, shrunk to a rung and nudged by `mva`.
 fn nudged(scribe: &mut Scribe, traced: &Sketch, hub: &Hub, mva: f64, rung: i32) -> Sketch {
     // What is left of a swing runs across the set.
     let axis = match rung == LAST_RUNG {
