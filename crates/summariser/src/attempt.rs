@@ -27,7 +27,7 @@ pub type Learn<'a> = &'a mut dyn FnMut(&Sketch, &Sheet);
 
 /// One thread's attempts, over a run of periods.
 pub struct Attempts<'a> {
-    drafts: Drafts<'a>,
+    pub drafts: Drafts<'a>,
     thin: Thin<'a>,
 }
 
@@ -95,7 +95,7 @@ impl<'a> Attempts<'a> {
         traced: &Sketch,
         learn: Learn,
     ) -> Result<Attempt, Error> {
-        let mut outcome = self.attempt(scribe, traced, learn);
+        let mut outcome = self.drafts.attempt(scribe, traced, learn);
         for step in 1..=MOST_SHRINKS {
             if matches!(outcome, Ok(_) | Err(Setback::Thin)) {
                 break;
@@ -103,7 +103,7 @@ impl<'a> Attempts<'a> {
             self.drafts.run.meter.pulse()?;
             let mut shrunk = traced.clone();
             retreat::draw_in(&mut shrunk, scribe, &traced.centre, SHRINKING.powi(step));
-            outcome = self.attempt(scribe, &shrunk, learn);
+            outcome = self.drafts.attempt(scribe, &shrunk, learn);
         }
         if let Ok(attempt) = outcome
             && attempt.width > LEAST_WIDTH * FREE_NUDGE_MVA
@@ -118,16 +118,6 @@ impl<'a> Attempts<'a> {
             }
             outcome => outcome,
         }
-    }
-
-    /// Proves a sketch as it stands.
-    pub fn attempt(
-        &mut self,
-        scribe: &mut Scribe,
-        sketch: &Sketch,
-        learn: Learn,
-    ) -> Result<Attempt, Setback> {
-        self.drafts.attempt(scribe, sketch, learn)
     }
 }
 

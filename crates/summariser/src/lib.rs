@@ -5,7 +5,7 @@
 //! 1. a day of store outputs that the network can carry (`anchor`);
 //! 2. how far the stores may leave it (`allowances`), and cycle around it (`poles`);
 //! 3. in each period, rings of witnesses placed by error (`layout`), joined into a sheet
-//!    (`sketch`), proved (`walk`), and wrapped in facets (`facets`).
+//!    (`sketch`), proved (`walk`), and wrapped in facets (`facets`). A set with no inside is nudged (`thin`).
 
 mod across;
 mod allowances;

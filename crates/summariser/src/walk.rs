@@ -183,7 +183,10 @@ impl Walker<'_> {
             if !is_resumed && round % 2 == 0 {
                 let (layout, base) = (&mut self.layout, self.job.run.day.network.base_mva);
                 let mut learn = |sketch: &Sketch, sheet: &Sheet| learn(layout, base, sketch, sheet);
-                self.attempts.attempt(scribe, sketch, &mut learn).ok();
+                self.attempts
+                    .drafts
+                    .attempt(scribe, sketch, &mut learn)
+                    .ok();
             }
             self.layout.adapt(SETTLING);
         }
