@@ -24,7 +24,6 @@ use protocol::{Client, Role};
 pub use archive::reprove;
 pub use config::{Config, MaxAge, Simulation, Tie};
 pub use enrolment::{first_fallback, terms};
-pub use os::restart_on_huge_pages;
 use station::Station;
 pub use station::with_sections;
 pub use status::{Alarm, Saved, Status, status_path};
@@ -41,7 +40,7 @@ pub fn run(config: Config) -> anyhow::Result<()> {
         "{} is not a folder",
         config.folder.display()
     );
-    os::share_arenas(config.threads());
+    os::prepare_heap(config.threads());
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;

@@ -1,35 +1,33 @@
 //! Asks the allocator and the kernel to suit an area, which works hard for about a second in every
 //! 15 minutes, often beside many others. These are hints: nothing depends on them but speed and size.
 
-use std::env;
-use std::os::unix::process::CommandExt;
-use std::process::Command;
+/// How much of the heap is put on huge pages. Until it is used, it takes no memory.
+const HUGE_HEAP_BYTES: usize = 256 << 20;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 
-/// Replaces this process with itself, with its heap on huge pages, which makes summaries about 7%
-/// cheaper. glibc takes that setting only from the environment that a program starts with. It
-/// returns at once if it has been done, or if the operator has tuned glibc. Call before all else.
-pub fn restart_on_huge_pages() -> std::io::Result<()> {
-    const TUNABLES: &str = "GLIBC_TUNABLES";
-    // glibc hides its own variable from a privileged program, which would restart for ever.
-    const RESTARTED: &str = "FLEXGATE_RESTARTED";
-    if env::var_os(TUNABLES).or(env::var_os(RESTARTED)).is_some() {
-        return Ok(());
-    }
-    let mut arguments = env::args_os();
-    Err(Command::new(env::current_exe()?)
-        .arg0(arguments.next().unwrap_or_default())
-        .args(arguments)
-        .envs([(TUNABLES, "glibc.malloc.hugetlb=1"), (RESTARTED, "1")])
-        .exec())
-}
-
-/// Each run has a new thread, and glibc would keep every one's peak. Call before any thread starts.
+/// Puts the heap on huge pages, and keeps it between summaries. Call before any thread starts.
 #[allow(unsafe_code)]
-pub fn share_arenas(threads: usize) {
+pub fn prepare_heap(threads: usize) {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    // SAFETY: it takes no pointers, and only changes where later allocations come from.
+    // SAFETY: `mallopt` takes no pointers. The advice covers only bytes of `room`, and changes how
+    // the kernel backs them, not what they hold.
     unsafe {
+        // Each run has a new thread, and glibc would keep every one's peak.
         libc::mallopt(libc::M_ARENA_MAX, threads.try_into().unwrap_or(1));
+        libc::mallopt(libc::M_TRIM_THRESHOLD, -1);
+        libc::mallopt(libc::M_MMAP_MAX, 0);
+        // With those two, the heap keeps this room once it is freed, and the advice with it.
+        let mut room = Vec::<u8>::new();
+        if room.try_reserve_exact(HUGE_HEAP_BYTES).is_ok() {
+            let start = room
+                .as_mut_ptr()
+                .map_addr(|at| at.next_multiple_of(HUGE_PAGE_BYTES));
+            libc::madvise(
+                start.cast(),
+                HUGE_HEAP_BYTES - HUGE_PAGE_BYTES,
+                libc::MADV_HUGEPAGE,
+            );
+        }
     }
 }
 

@@ -2,8 +2,6 @@
 
 use std::path::PathBuf;
 
-use anyhow::Context;
-
 #[derive(clap::Args)]
 pub struct Args {
     /// The area process's TOML config file
@@ -12,6 +10,5 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    area::restart_on_huge_pages().context("can't start this program again")?;
     area::run(crate::config::enter(&args.config)?)
 }
