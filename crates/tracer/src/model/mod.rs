@@ -3,6 +3,7 @@
 //! Flows and voltages are worked out bus by bus, so limits are judged exactly. Prices, and the
 //! Newton step, are worked out on **sections** of several buses each, which is far cheaper.
 
+mod fold;
 mod limbs;
 mod nodes;
 mod pairs;
@@ -13,6 +14,7 @@ use grid::{Day, Limit, narrow};
 use num_complex::Complex32;
 
 use crate::mesh::Mesh;
+use fold::Folded;
 pub(crate) use limbs::Limb;
 pub(crate) use nodes::{Line, Nodes};
 pub(crate) use pairs::Pairs;
@@ -79,24 +81,28 @@ pub(crate) struct Period {
 impl Model {
     /// Takes about as long as reading every period of the day once.
     pub fn new(day: &Day) -> Self {
-        let nodes = Nodes::new(&day.network);
+        let mut nodes = Nodes::new(day);
         let usual_voltage = day.middle_voltage().powi(2) as f32;
         let (figures, bounds) = read_periods(day, &nodes, usual_voltage);
+        let folded = Folded::new(&mut nodes, &bounds);
         let Sections {
             sections,
             members,
             nodes: member_nodes,
             loaded: mut lines,
-        } = Sections::new(day, &nodes, &bounds);
+        } = Sections::new(day, &nodes, &folded.children, &bounds);
         let buses: Vec<usize> = member_nodes
             .iter()
             .map(|&node| nodes.nodes[node].bus)
             .collect();
         let devices = place_devices(day, &sections, &buses, bounds.whole_flexibility);
-        let arrange = |(demand, p_range): Figures| Period {
-            demand: Pairs::new(member_nodes.iter().map(|&node| demand[node])),
-            p_range: Pairs::new(devices.iter().map(|device| p_range[device.index])),
-            reserves: Vec::new(),
+        let arrange = |(mut demand, p_range): Figures| {
+            folded.share_out(&mut demand);
+            Period {
+                demand: Pairs::new(member_nodes.iter().map(|&node| demand[node])),
+                p_range: Pairs::new(devices.iter().map(|device| p_range[device.index])),
+                reserves: Vec::new(),
+            }
         };
         let periods = figures.into_iter().map(arrange).collect();
         let mesh = (nodes.core > 1).then(|| Mesh::new(&day.network, &nodes, lines.len()));
@@ -252,7 +258,7 @@ fn place_devices(
     buses: &[usize],
     flexibility: f32,
 ) -> Vec<Device> {
-    let mut places = vec![(0, 0); buses.len()];
+    let mut places = vec![(0, 0); day.network.buses.len()];
     for (index, section) in sections.iter().enumerate() {
         for member in section.members.clone() {
             places[buses[member]] = (member, index);

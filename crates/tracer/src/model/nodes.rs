@@ -3,7 +3,7 @@
 //! Within a tree, taps are referred to the tree's top and phase shifts are dropped, which changes
 //! no power and no magnitude.
 
-use grid::{Branch, Complex, Network, narrow};
+use grid::{Branch, Complex, Day, Network, narrow};
 use num_complex::Complex32;
 
 /// The share of a line's limit that may be given up to save judging its ends one by one.
@@ -31,6 +31,9 @@ pub struct Node {
     pub shunt: Complex32,
     /// The bus's squared voltage over `w`.
     pub ratio: f32,
+    /// Its floor and its ceiling, as bounds on `w`.
+    pub limits: [f32; 2],
+    pub has_device: bool,
     /// From its floor to its ceiling, in per unit, but no more than is usual.
     pub voltage_range: f32,
     /// The impedance of the shortest path from the interface.
@@ -104,7 +107,8 @@ impl Line {
 }
 
 impl Nodes {
-    pub fn new(network: &Network) -> Self {
+    pub fn new(day: &Day) -> Self {
+        let network = &day.network;
         let (order, core) = order(network);
         let mut node_of = vec![0; order.len()];
         for (node, &bus) in order.iter().enumerate() {
@@ -125,6 +129,9 @@ impl Nodes {
             core_lines: Vec::new(),
             node_of,
         };
+        for device in &day.devices {
+            nodes.nodes[nodes.node_of[device.bus]].has_device = true;
+        }
         nodes.refer(network);
         nodes.measure_distances(network);
         nodes
@@ -161,7 +168,10 @@ impl Nodes {
         }
         for ((node, shunt), ratio) in self.nodes.iter_mut().zip(shunts).zip(ratios) {
             (node.shunt, node.ratio) = (narrow(shunt.conj() * ratio), ratio as f32);
+            let bus = &network.buses[node.bus];
+            node.limits = [bus.v_min, bus.v_max].map(|limit| (limit * limit / ratio) as f32);
         }
+        self.nodes[0].limits = [-1e3, 1e3];
     }
 
     fn measure_distances(&mut self, network: &Network) {

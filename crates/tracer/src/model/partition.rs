@@ -4,7 +4,7 @@
 //! it. Other sections hang only from the spine's bottom. A line that could reach its rating lies
 //! on a spine and carries nearly what the top does, so that one multiplier serves them all.
 
-use super::nodes::Nodes;
+use super::nodes::{Line, Node, Nodes};
 
 /// The most voltage, per unit, that may drop within a section below its top line, where a hundredth of
 /// the area's flexibility lies beyond. One price costs in step with the devices that share it, so a
@@ -40,6 +40,13 @@ pub struct Bounds {
     pub whole_flexibility: f32,
 }
 
+impl Bounds {
+    /// Whether the line to a node could reach its rating.
+    pub fn is_loaded(&self, node: usize, line: &Line) -> bool {
+        HEADROOM * self.power[node] > line.rating
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct Place {
     /// Whether a section starts here.
@@ -60,8 +67,8 @@ pub struct Place {
 
 /// Each node's place, given the children of each.
 pub fn partition(nodes: &Nodes, children: &[Vec<usize>], bounds: &Bounds) -> Vec<Place> {
-    let alone = |(index, node): (usize, &super::nodes::Node)| {
-        let loaded = HEADROOM * bounds.power[index] > node.line.rating;
+    let alone = |(index, node): (usize, &Node)| {
+        let loaded = bounds.is_loaded(index, &node.line);
         let when_loaded = |value: f32| if loaded { value } else { f32::INFINITY };
         let (rating, flexibility) = (
             when_loaded(node.line.rating),

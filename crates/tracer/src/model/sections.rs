@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use grid::{Day, Network};
+use grid::Day;
 use num_complex::Complex32;
 
 use super::nodes::{Line, Nodes};
@@ -67,22 +67,16 @@ pub struct Sections {
 
 /// What the sections are built from.
 struct Source<'a> {
-    network: &'a Network,
     nodes: &'a Nodes,
-    children: Vec<Vec<usize>>,
+    children: &'a [Vec<usize>],
     places: Vec<Place>,
 }
 
 impl Sections {
-    pub fn new(day: &Day, nodes: &Nodes, bounds: &Bounds) -> Self {
-        let mut children = vec![Vec::new(); nodes.nodes.len()];
-        for (index, node) in nodes.nodes.iter().enumerate().skip(nodes.core) {
-            children[node.parent].push(index);
-        }
+    pub fn new(day: &Day, nodes: &Nodes, children: &[Vec<usize>], bounds: &Bounds) -> Self {
         let source = Source {
-            network: &day.network,
             nodes,
-            places: partition(nodes, &children, bounds),
+            places: partition(nodes, children, bounds),
             children,
         };
         let mut built = Self::default();
@@ -144,12 +138,7 @@ impl Sections {
         }
         for &(index, on_spine, joins) in walk.iter().rev() {
             let (node, place) = (&source.nodes.nodes[index], &source.places[index]);
-            let bus = &source.network.buses[node.bus];
-            let [floor, ceiling] = if index == 0 {
-                [-1e3, 1e3]
-            } else {
-                [bus.v_min, bus.v_max].map(|v| (v * v) as f32 / node.ratio)
-            };
+            let [floor, ceiling] = node.limits;
             self.members.push(Member {
                 impedance: node.line.impedance,
                 most_current: (0.1 / node.line.impedance.norm_sqr()).min(f32::MAX),
