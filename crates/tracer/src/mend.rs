@@ -148,13 +148,13 @@ impl Mender {
                     .output
                     .accumulate(by_parts(half, positions[unit.slot].load(simd)));
             }
-            if let Some(voltage) = limits.voltage(limb.section) {
+            if let Some(voltage) = limits.voltages.get(limb.section) {
                 let scale = over / (VOLTAGE_SCALE * model.sections[limb.section].ratio);
                 let excess = (voltage.price.excess.load(simd) - tolerance) * scale;
                 let (is_high, slack) = (voltage.side.load(simd).simd_gt(0.0), splat(simd, -1.0));
                 subtree.require(is_high.select(excess, slack), is_high.select(slack, excess));
             }
-            if let Some(current) = limits.current(limb.place) {
+            if let Some(current) = limits.currents.get(limb.place) {
                 let excess = (current.price.excess.load(simd) - tolerance) * over;
                 let gradient = current.gradient.load(simd) * limb.loading;
                 let retreat = subtree.give(gradient, excess);
@@ -172,7 +172,11 @@ impl Mender {
             parent.adopt(simd, subtree, limb);
             self.subtrees.pop();
         }
-        for current in model.ties.iter().filter_map(|&place| limits.current(place)) {
+        for current in model
+            .ties
+            .iter()
+            .filter_map(|&place| limits.currents.get(place))
+        {
             left = left.max(current.price.excess.load(simd) - tolerance);
         }
         let Subtree {

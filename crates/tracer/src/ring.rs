@@ -1,11 +1,11 @@
 //! The state that lanes carry from one solve to the next.
 
-use grid::lanes::{C32, C32s, F32, F32s, Simd, dispatch, prelude::*};
+use grid::lanes::{C32, C32s, F32s, Simd, dispatch, prelude::*};
 use num_complex::Complex32;
 
 use crate::LANES;
 use crate::algebra::{choose, mask, splat};
-use crate::limits::Limits;
+use crate::limits::{Multipliers, Site};
 use crate::model::Model;
 use crate::plan::Order;
 
@@ -16,47 +16,45 @@ pub struct Ring {
     /// Its positions are offsets from the leader's.
     pub(crate) follower: Path,
     pub(crate) orders: [Order; LANES],
-    /// For each section, as the leader left it.
-    pub(crate) estimates: Vec<Estimate>,
+    pub(crate) estimates: Estimates,
 }
 
-/// A section's last voltage and price, which save the next solve its first sweep.
+/// Where the leader left the network, which saves the next solve its first sweep.
+#[derive(Clone, Default)]
+pub(crate) struct Estimates {
+    pub sections: Vec<Estimate>,
+    /// For each node of the core, the part of its voltage across that at no load.
+    pub leans: Vec<F32s>,
+}
+
+/// A section's last voltage and price.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Estimate {
     /// How far its `w` is above the interface's.
     pub rise: F32s,
-    /// In the core, the part of its voltage across that at no load.
-    pub lean: F32s,
     pub price: C32s,
 }
 
-/// One lane's solution, in about four bytes a device and end.
+/// One lane's solution.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Seed {
     /// None for a path that is cold.
     paths: [Option<SeedPath>; 2],
     order: Order,
-    estimates: Vec<([f32; 2], Complex32)>,
+    estimates: Vec<(f32, Complex32)>,
+    leans: Vec<f32>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
 struct SeedPath {
     shape: Shape,
-    positions: Vec<[i16; 2]>,
+    positions: Vec<Complex32>,
     multipliers: Vec<(Site, f32)>,
     tether: Complex32,
 }
 
 /// The numbers of devices, sections and current limits. A solution is of no use to a model with others.
 type Shape = [usize; 3];
-
-/// Where a multiplier belongs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Site {
-    /// The multiplier is negative for the node's lower limit.
-    Voltage(u32),
-    Current(u32),
-}
 
 /// The lanes' solutions at one end of the band.
 #[derive(Clone, Default)]
@@ -65,42 +63,42 @@ pub(crate) struct Path {
     pub warm: [bool; LANES],
     /// For each slot, P and Q from −1 to 1 of their ranges.
     pub positions: Vec<C32s>,
-    /// In order of site, and only where some lane has one.
-    multipliers: Vec<(Site, F32s)>,
+    pub multipliers: Multipliers,
     /// The interface's price of power, plus the goal's direction.
     pub tether: C32s,
 }
 
-/// A seed's steps for each unit of position. An offset may be as large as 2.
-const POSITION_STEPS: f32 = 16_384.0;
-
 impl Ring {
     /// A lane's last solution.
     pub fn seed(&self, lane: usize) -> Seed {
-        let paths =
-            [&self.leader, &self.follower].map(|path| path.warm[lane].then(|| path.seed(lane)));
-        let estimates = self.estimates.iter().filter(|_| self.leader.warm[lane]);
+        let (Estimates { sections, leans }, order) = (&self.estimates, self.orders[lane]);
+        if !self.leader.warm[lane] {
+            return Seed {
+                order,
+                ..Seed::default()
+            };
+        }
+        let own = |estimate: &Estimate| (estimate.rise.0[lane], estimate.price.lane(lane));
         Seed {
-            paths,
-            estimates: estimates
-                .map(|estimate| {
-                    (
-                        [estimate.rise.0[lane], estimate.lean.0[lane]],
-                        estimate.price.lane(lane),
-                    )
-                })
-                .collect(),
-            order: self.orders[lane],
+            paths: [&self.leader, &self.follower].map(|path| path.seed(lane)),
+            estimates: sections.iter().map(own).collect(),
+            leans: leans.iter().map(|lean| lean.0[lane]).collect(),
+            order,
         }
     }
 
     /// Makes a lane start from `seed`. The default seed makes it start cold.
     pub fn set(&mut self, lane: usize, seed: &Seed) {
         self.orders[lane] = seed.order;
-        lengthen(&mut self.estimates, seed.estimates.len());
-        for (estimate, &([rise, lean], price)) in self.estimates.iter_mut().zip(&seed.estimates) {
-            (estimate.rise.0[lane], estimate.lean.0[lane]) = (rise, lean);
+        let Estimates { sections, leans } = &mut self.estimates;
+        lengthen(sections, seed.estimates.len());
+        lengthen(leans, seed.leans.len());
+        for (estimate, &(rise, price)) in sections.iter_mut().zip(&seed.estimates) {
+            estimate.rise.0[lane] = rise;
             estimate.price.set_lane(lane, price);
+        }
+        for (lean, &own) in leans.iter_mut().zip(&seed.leans) {
+            lean.0[lane] = own;
         }
         for (path, seed) in [&mut self.leader, &mut self.follower]
             .into_iter()
@@ -122,8 +120,9 @@ impl Ring {
         ];
         self.leader.reshape(shape);
         self.follower.reshape(shape);
-        self.estimates
-            .resize(model.sections.len(), Estimate::default());
+        let Estimates { sections, leans } = &mut self.estimates;
+        sections.resize(model.sections.len(), Estimate::default());
+        leans.resize(model.core, F32s::ZERO);
     }
 
     /// Gives the cold lanes a flat profile, at the price that their goals set.
@@ -133,9 +132,11 @@ impl Ring {
             return;
         }
         let warm = mask(simd, self.leader.warm);
-        for Estimate { rise, lean, price } in &mut self.estimates {
-            rise.store(warm.select(rise.load(simd), splat(simd, 0.0)));
+        for lean in &mut self.estimates.leans {
             lean.store(warm.select(lean.load(simd), splat(simd, 0.0)));
+        }
+        for Estimate { rise, price } in &mut self.estimates.sections {
+            rise.store(warm.select(rise.load(simd), splat(simd, 0.0)));
             price.store(choose(warm, price.load(simd), -direction.load(simd)));
         }
     }
@@ -148,6 +149,7 @@ impl Ring {
 }
 
 fn lengthen<T: Clone + Default>(list: &mut Vec<T>, least: usize) {
+    list.reserve_exact(least.saturating_sub(list.len()));
     list.resize(list.len().max(least), T::default());
 }
 
@@ -171,9 +173,7 @@ impl Path {
             for position in self.positions.iter_mut().chain([&mut self.tether]) {
                 position.store(choose(cleared, C32::zero(simd), position.load(simd)));
             }
-            for (_, multiplier) in &mut self.multipliers {
-                multiplier.store(cleared.select(splat(simd, 0.0), multiplier.load(simd)));
-            }
+            self.multipliers.clear(simd, cleared);
         });
     }
 
@@ -183,23 +183,14 @@ impl Path {
         self.warm = [true; LANES];
     }
 
-    fn seed(&self, lane: usize) -> SeedPath {
-        let quantise = |position: f32| (position * POSITION_STEPS) as i16;
+    fn seed(&self, lane: usize) -> Option<SeedPath> {
         let positions = self.positions.iter().map(|position| position.lane(lane));
-        let multipliers = self
-            .multipliers
-            .iter()
-            .map(|(site, lanes)| (*site, lanes.0[lane]));
-        SeedPath {
+        self.warm[lane].then(|| SeedPath {
             shape: self.shape,
-            positions: positions
-                .map(|position| [quantise(position.re), quantise(position.im)])
-                .collect(),
-            multipliers: multipliers
-                .filter(|&(_, multiplier)| multiplier != 0.0)
-                .collect(),
+            positions: positions.collect(),
+            multipliers: self.multipliers.lane(lane),
             tether: self.tether.lane(lane),
-        }
+        })
     }
 
     fn set(&mut self, lane: usize, seed: &SeedPath) {
@@ -207,68 +198,13 @@ impl Path {
         lengthen(&mut self.positions, seed.positions.len());
         self.warm[lane] = true;
         self.tether.set_lane(lane, seed.tether);
-        let positions = seed.positions.iter().chain(std::iter::repeat(&[0; 2]));
-        for (position, &[p, q]) in self.positions.iter_mut().zip(positions) {
-            position.set_lane(lane, Complex32::new(p.into(), q.into()) / POSITION_STEPS);
+        let own = seed
+            .positions
+            .iter()
+            .chain(std::iter::repeat(&Complex32::ZERO));
+        for (position, &own) in self.positions.iter_mut().zip(own) {
+            position.set_lane(lane, own);
         }
-        for (_, multiplier) in &mut self.multipliers {
-            multiplier.0[lane] = 0.0;
-        }
-        for &(site, multiplier) in &seed.multipliers {
-            let place = self
-                .multipliers
-                .binary_search_by_key(&site, |&(site, _)| site);
-            let place = place.unwrap_or_else(|place| {
-                self.multipliers.insert(place, (site, F32s::ZERO));
-                place
-            });
-            self.multipliers[place].1.0[lane] = multiplier;
-        }
-    }
-
-    /// Watches the limits that have multipliers.
-    #[inline(always)]
-    pub fn recall<S: Simd>(&self, simd: S, limits: &mut Limits) {
-        for (site, multiplier) in &self.multipliers {
-            let multiplier = multiplier.load(simd);
-            match *site {
-                Site::Voltage(section) => {
-                    let voltage = limits.watch_voltage(section as usize);
-                    voltage.price.multiplier.store(multiplier.abs());
-                    voltage.side.store(splat(simd, 1.0).copysign(multiplier));
-                }
-                Site::Current(place) => {
-                    let current = limits.watch_current(place as usize);
-                    current.price.multiplier.store(multiplier);
-                }
-            }
-        }
-    }
-
-    /// Keeps the multipliers that are not zero.
-    pub fn remember(&mut self, limits: &Limits) {
-        let [_, sections, places] = self.shape;
-        self.multipliers.clear();
-        dispatch!(simd => {
-            for section in 0..sections {
-                if let Some(voltage) = limits.voltage(section) {
-                    let signed = voltage.price.multiplier.load(simd) * voltage.side.load(simd);
-                    self.keep_multiplier(Site::Voltage(section as u32), signed);
-                }
-            }
-            for place in 0..places {
-                if let Some(current) = limits.current(place) {
-                    let multiplier = current.price.multiplier.load(simd);
-                    self.keep_multiplier(Site::Current(place as u32), multiplier);
-                }
-            }
-        });
-    }
-
-    #[inline(always)]
-    fn keep_multiplier<S: Simd>(&mut self, site: Site, multiplier: F32<S>) {
-        if multiplier.abs().simd_gt(0.0).any_true() {
-            self.multipliers.push((site, multiplier.into()));
-        }
+        self.multipliers.set_lane(lane, &seed.multipliers);
     }
 }

@@ -15,7 +15,7 @@ use crate::mend::Mender;
 use crate::mesh::{flow::Flow, step::Step};
 use crate::model::Model;
 use crate::plan::Plan;
-use crate::ring::{Estimate, Path, Ring};
+use crate::ring::{Estimate, Estimates, Path, Ring};
 use crate::tree::{self, Cell};
 use crate::walk::{SetAside, Walker};
 use crate::{LANES, Task};
@@ -81,33 +81,29 @@ impl<'a> Search<'a> {
         ring.fit(self.model);
         dispatch!(simd => {
             ring.flatten(simd, &direction);
-            self.devices.load(simd, self.model, tasks, &ring.estimates);
+            self.devices.load(simd, self.model, tasks, &ring.estimates.sections);
         });
         ring.widen(self.devices.slots);
     }
 
     /// Starts from each section's estimate, or from a flat profile if there are none.
-    pub fn start(
-        &mut self,
-        plans: &[Plan; LANES],
-        path: &mut Path,
-        estimates: Option<&[Estimate]>,
-    ) {
+    pub fn start(&mut self, plans: &[Plan; LANES], path: &mut Path, estimates: Option<&Estimates>) {
         self.goals = Goals::new(plans);
         self.limits.prepare(self.model, plans);
         let interface = F32s(plans.map(|plan| plan.interface));
         dispatch!(simd => {
-            path.recall(simd, &mut self.limits);
+            path.multipliers.recall(simd, &mut self.limits);
             let flat = Estimate {
                 price: (path.tether.load(simd) - self.goals.direction.load(simd)).into(),
                 ..Estimate::default()
             };
             for (index, cell) in self.cells.iter_mut().enumerate() {
-                let estimate = estimates.map_or(&flat, |estimates| &estimates[index]);
+                let estimate = estimates.map_or(&flat, |estimates| &estimates.sections[index]);
                 cell.voltage.store(interface.load(simd) + estimate.rise.load(simd));
                 cell.price = estimate.price;
                 if let Some(mesh) = &self.model.mesh && index < self.model.core {
-                    self.core_flow.start(mesh, index, cell.voltage.load(simd), estimate.lean.load(simd));
+                    let lean = estimates.map_or(&F32s::ZERO, |estimates| &estimates.leans[index]);
+                    self.core_flow.start(mesh, index, cell.voltage.load(simd), lean.load(simd));
                 }
             }
             self.devices.admit(simd, &mut path.positions);
@@ -116,16 +112,16 @@ impl<'a> Search<'a> {
     }
 
     /// Records where the last evaluation left each section.
-    pub fn estimate(&self, estimates: &mut [Estimate]) {
+    pub fn estimate(&self, estimates: &mut Estimates) {
         dispatch!(simd => {
             let interface = self.cells[0].voltage.load(simd);
-            for (estimate, cell) in estimates.iter_mut().zip(&self.cells) {
+            for (estimate, cell) in estimates.sections.iter_mut().zip(&self.cells) {
                 estimate.rise.store(cell.voltage.load(simd) - interface);
                 estimate.price = cell.price;
             }
             if let Some(mesh) = &self.model.mesh {
-                for (node, estimate) in estimates[..self.model.core].iter_mut().enumerate() {
-                    estimate.lean.store(self.core_flow.lean(simd, mesh, node));
+                for (node, lean) in estimates.leans.iter_mut().enumerate() {
+                    lean.store(self.core_flow.lean(simd, mesh, node));
                 }
             }
         });

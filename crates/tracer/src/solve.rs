@@ -5,10 +5,10 @@ use std::array::from_fn;
 use grid::lanes::{C32s, F32s, dispatch};
 
 use crate::algebra::mask;
-use crate::binding::Binding;
 use crate::course::{Answer, Course, Decision};
+use crate::limits::Limits;
 use crate::plan::Plan;
-use crate::ring::{Estimate, Path};
+use crate::ring::{Estimates, Path};
 use crate::search::{Report, Search};
 use crate::{LANES, Status};
 
@@ -21,8 +21,8 @@ pub struct Solved {
     pub answers: [Answer; LANES],
     /// By slot.
     pub positions: Vec<C32s>,
-    /// As at the last iterate.
-    pub binding: Binding,
+    /// As at the last iterate. The search has them during a solve.
+    pub limits: Limits,
 }
 
 impl Solved {
@@ -31,12 +31,13 @@ impl Solved {
         &mut self,
         search: &mut Search,
         path: &mut Path,
-        estimates: &[Estimate],
+        estimates: &Estimates,
         plans: &[Plan; LANES],
     ) -> usize {
         self.positions.resize(path.positions.len(), C32s::ZERO);
         let mut courses = from_fn(|lane| Course::new(plans[lane], path.warm[lane]));
         let mut steps = 0;
+        std::mem::swap(&mut self.limits, &mut search.limits);
         path.clear(path.warm.map(|warm| !warm));
         search.start(plans, path, Some(estimates));
         loop {
@@ -55,7 +56,7 @@ impl Solved {
                 for lane in (0..LANES).filter(|&lane| retreat[lane]) {
                     search.devices.retreat(lane, &mut path.positions);
                 }
-                path.remember(&search.limits);
+                dispatch!(simd => path.multipliers.remember(simd, &search.limits));
                 path.clear(restart);
                 search.start(plans, path, None);
             } else {
@@ -63,8 +64,8 @@ impl Solved {
                 steps += 1;
             }
         }
-        path.remember(&search.limits);
-        dispatch!(simd => self.binding.record(simd, search.model, &search.limits));
+        dispatch!(simd => path.multipliers.remember(simd, &search.limits));
+        std::mem::swap(&mut self.limits, &mut search.limits);
         for lane in (0..LANES).filter(|&lane| plans[lane].active) {
             self.answers[lane] = courses[lane].answer;
             path.warm[lane] = courses[lane].answer.status != Status::Infeasible;

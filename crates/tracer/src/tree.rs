@@ -123,7 +123,7 @@ pub fn spread<S: Simd>(simd: S, model: &Model, cells: &mut [Cell], limits: &mut 
         let curvature =
             pressure.mul_add(-section.impedance.norm_sqr(), price.dot(z)) * (inverse + inverse);
         let mut price = scale_add(flow, curvature, scale_add(z, pressure * -2.0, price));
-        if let Some(current) = limits.current_mut(index) {
+        if let Some(current) = limits.currents.get_mut(index) {
             price += current.price_of_power(section.rating, voltage);
         }
         cell.voltage.store(voltage);
@@ -146,7 +146,7 @@ pub fn eliminate<S: Simd>(simd: S, model: &Model, cells: &mut [Cell], limits: &L
     for (index, section) in model.sections.iter().enumerate().skip(model.core).rev() {
         let cell = &mut cells[index];
         let (response, losses) = (cell.response.load(simd), cell.pressure.load(simd));
-        let response = match limits.current(index) {
+        let response = match limits.currents.get(index) {
             Some(current) => response.through(current.toll(losses)),
             None => response.through_losses(losses),
         };
@@ -175,7 +175,7 @@ pub fn substitute<S: Simd>(share: F32<S>, model: &Model, cells: &mut [Cell], lim
         let (flow, pressure) = cell.response.load(simd).at(price, voltage);
         let drop = -drop(section, growth);
         let (price, losses) = (scale_add(drop, pressure, price), cell.pressure.load(simd));
-        let price = match limits.current_mut(index) {
+        let price = match limits.currents.get_mut(index) {
             Some(current) => {
                 let toll = current.toll(losses).at(flow);
                 current.step(section.rating, flow, share);

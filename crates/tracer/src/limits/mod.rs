@@ -5,7 +5,9 @@
 //! times the excess of squared voltage. Each line of the core has a current limit of its own,
 //! numbered after the sections.
 
+mod multipliers;
 mod price;
+mod watched;
 
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
@@ -16,18 +18,19 @@ use crate::plan::Plan;
 use crate::response::Toll;
 use crate::tree::Cell;
 use crate::walk::{Heaviest, Worst};
+pub use multipliers::{Multipliers, Site};
 use price::REACH;
-pub use price::{Aim, Price, Verdict};
+pub use price::Verdict;
+use price::{Aim, Price};
+use watched::Watched;
 
 /// `g` for each unit of squared voltage.
 pub const VOLTAGE_SCALE: f32 = 10.0;
 /// The squared voltage that counts as one unit of slack.
 pub const VOLTAGE_SLACK: f32 = 0.12;
-const UNWATCHED: u32 = u32::MAX;
 
 #[derive(Clone, Copy, Default)]
 pub struct Voltage {
-    pub section: usize,
     pub price: Price,
     /// 1 where the nearest limit is a ceiling, and −1 where it is a floor.
     pub side: F32s,
@@ -39,7 +42,6 @@ pub struct Voltage {
 
 #[derive(Clone, Copy, Default)]
 pub struct Current {
-    pub place: usize,
     pub price: Price,
     /// The most loaded line's branch.
     pub line: F32s,
@@ -58,11 +60,10 @@ pub struct Limits {
     pub aim: Aim,
     /// As in the model's periods, for each lane's own.
     reserves: Vec<[F32s; 2]>,
-    pub voltages: Vec<Voltage>,
-    pub currents: Vec<Current>,
-    /// Where each limit is in those lists.
-    voltage_slots: Vec<u32>,
-    current_slots: Vec<u32>,
+    /// By section.
+    pub voltages: Watched<Voltage>,
+    /// By place.
+    pub currents: Watched<Current>,
 }
 
 /// How near a limit must be, in any lane, to be watched.
@@ -83,10 +84,8 @@ impl Limits {
             softness: each(|plan| plan.softness),
             barrier: each(|plan| plan.limit_barrier),
         };
-        self.voltage_slots.clear();
-        self.voltage_slots.resize(model.sections.len(), UNWATCHED);
-        self.current_slots.clear();
-        self.current_slots.resize(model.current_limits(), UNWATCHED);
+        self.voltages.clear(model.sections.len());
+        self.currents.clear(model.current_limits());
         self.reserves.clear();
         for (lane, plan) in plans.iter().enumerate() {
             let reserves = &model.periods[plan.period].reserves;
@@ -96,51 +95,6 @@ impl Limits {
                 [lanes[0].0[lane], lanes[1].0[lane]] = *reserve;
             }
         }
-        self.voltages.clear();
-        self.currents.clear();
-    }
-
-    /// The section's voltage limit, which is watched from now on.
-    #[inline(always)]
-    pub fn watch_voltage(&mut self, section: usize) -> &mut Voltage {
-        if self.voltage_slots[section] == UNWATCHED {
-            self.voltage_slots[section] = self.voltages.len() as u32;
-            self.voltages.push(Voltage {
-                section,
-                ..Voltage::default()
-            });
-        }
-        &mut self.voltages[self.voltage_slots[section] as usize]
-    }
-
-    /// A current limit, which is watched from now on.
-    #[inline(always)]
-    pub fn watch_current(&mut self, place: usize) -> &mut Current {
-        if self.current_slots[place] == UNWATCHED {
-            self.current_slots[place] = self.currents.len() as u32;
-            self.currents.push(Current {
-                place,
-                ..Current::default()
-            });
-        }
-        &mut self.currents[self.current_slots[place] as usize]
-    }
-
-    /// A current limit, if it is watched.
-    #[inline(always)]
-    pub fn current(&self, place: usize) -> Option<&Current> {
-        self.currents.get(self.current_slots[place] as usize)
-    }
-
-    #[inline(always)]
-    pub fn current_mut(&mut self, place: usize) -> Option<&mut Current> {
-        self.currents.get_mut(self.current_slots[place] as usize)
-    }
-
-    /// A section's voltage limit, if it is watched.
-    #[inline(always)]
-    pub fn voltage(&self, section: usize) -> Option<&Voltage> {
-        self.voltages.get(self.voltage_slots[section] as usize)
     }
 
     #[inline(always)]
@@ -169,8 +123,10 @@ impl Limits {
         let near = (voltage + high.value)
             .max(low.value - voltage)
             .simd_gt(-screen.voltage);
-        if self.voltage_slots[section] != UNWATCHED || near.any_true() {
-            let watched = self.watch_voltage(section);
+        if self.voltages.get(section).is_none() && near.any_true() {
+            self.voltages.watch(section).price.multiplier = F32s::ZERO;
+        }
+        if let Some(watched) = self.voltages.get_mut(section) {
             watched.bounds = [low.value.into(), (-high.value).into()];
             watched.members = [low.site.into(), high.site.into()];
         }
@@ -189,14 +145,11 @@ impl Limits {
             let loading = heaviest.loading.value.sqrt() + reserve.load(voltage.simd);
             heaviest.loading.value = loading * loading;
         }
-        if self.current_slots[place] != UNWATCHED
-            || heaviest
-                .loading
-                .value
-                .simd_gt(screen.squared_loading)
-                .any_true()
-        {
-            let watched = self.watch_current(place);
+        let near = heaviest.loading.value.simd_gt(screen.squared_loading);
+        if self.currents.get(place).is_none() && near.any_true() {
+            self.currents.watch(place).price.multiplier = F32s::ZERO;
+        }
+        if let Some(watched) = self.currents.get_mut(place) {
             watched.line.store(heaviest.loading.site);
             watched.load.store(heaviest.loading.value * voltage);
             watched.gradient.store(heaviest.flow);
@@ -206,16 +159,16 @@ impl Limits {
     /// Adds the limits' prices to the sections' prices of voltage.
     #[inline(always)]
     pub fn press<S: Simd>(&self, simd: S, model: &Model, cells: &mut [Cell]) {
-        for voltage in &self.voltages {
+        for (index, voltage) in self.voltages.iter() {
             let priced = voltage.price.multiplier.load(simd) * voltage.side.load(simd);
-            cells[voltage.section]
+            cells[index]
                 .pressure
-                .accumulate(priced * model.sections[voltage.section].strength);
+                .accumulate(priced * model.sections[index].strength);
         }
-        for current in &self.currents {
-            if let Some(cell) = cells.get_mut(current.place) {
-                let priced = current.price.multiplier.load(simd)
-                    * (-0.5 * model.sections[current.place].rating);
+        for (place, current) in self.currents.iter() {
+            if let Some(cell) = cells.get_mut(place) {
+                let priced =
+                    current.price.multiplier.load(simd) * (-0.5 * model.sections[place].rating);
                 cell.pressure.accumulate(priced / cell.voltage.load(simd));
             }
         }
@@ -233,11 +186,8 @@ impl Limits {
             slack,
             ..Verdict::default()
         };
-        for watched in &mut self.voltages {
-            let (section, cell) = (
-                &model.sections[watched.section],
-                &mut cells[watched.section],
-            );
+        for (index, watched) in self.voltages.iter_mut() {
+            let (section, cell) = (&model.sections[index], &mut cells[index]);
             let (voltage, scale) = (cell.voltage.load(simd), VOLTAGE_SCALE * section.ratio);
             let (low, high) = (
                 watched.bounds[0].load(simd) - voltage,
@@ -265,8 +215,8 @@ impl Limits {
                 .stiffness
                 .store(stiffness * (section.strength * scale));
         }
-        for watched in &mut self.currents {
-            let (section, rating) = model.current_limit(watched.place);
+        for (place, watched) in self.currents.iter_mut() {
+            let (section, rating) = model.current_limit(place);
             let voltage = cells[section].voltage.load(simd);
             let squared = watched.load.load(simd) / voltage;
             let excess = squared.sqrt() - 1.0 + self.aim.current.load(simd);
@@ -284,11 +234,10 @@ impl Limits {
     /// Moves the voltages' multipliers by a share of their steps.
     #[inline(always)]
     pub fn step_voltages<S: Simd>(&mut self, share: F32<S>, model: &Model, cells: &[Cell]) {
-        for voltage in &mut self.voltages {
-            let change =
-                cells[voltage.section].change(share.simd).1 * voltage.side.load(share.simd);
+        for (index, voltage) in self.voltages.iter_mut() {
+            let change = cells[index].change(share.simd).1 * voltage.side.load(share.simd);
             voltage.price.step(
-                change * (VOLTAGE_SCALE * model.sections[voltage.section].ratio),
+                change * (VOLTAGE_SCALE * model.sections[index].ratio),
                 share,
             );
         }

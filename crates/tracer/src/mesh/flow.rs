@@ -194,7 +194,7 @@ impl Flow {
             let (line, mut heaviest) = (&model.lines[link.line], Heaviest::none(simd));
             heaviest.weigh(line, flow.load(simd), voltage, voltage.recip());
             limits.note_current(screen, place, heaviest, voltage);
-            let Some(current) = limits.current_mut(place) else {
+            let Some(current) = limits.currents.get_mut(place) else {
                 continue;
             };
             let toll = current.price_of_power(line.rating, voltage);

@@ -114,7 +114,7 @@ fn toll<S: Simd>(
     let losses = price
         .dot(C32::splat(simd, model.lines[link.line].impedance))
         .abs();
-    match limits.current(place) {
+    match limits.currents.get(place) {
         Some(current) => current.toll(losses),
         None => Toll {
             force: C32::zero(simd),
@@ -278,7 +278,7 @@ impl Step {
             .zip(&flow.flows)
             .zip(model.sections.len()..)
         {
-            if let Some(current) = limits.current_mut(place) {
+            if let Some(current) = limits.currents.get_mut(place) {
                 let difference =
                     self.values[link.from][0].load(simd) - self.values[link.to][0].load(simd);
                 current.step(
