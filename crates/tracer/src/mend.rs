@@ -5,12 +5,12 @@
 //! make the proof pull the whole witness in. Instead, only the devices below it give way, as far as
 //! the linearised network says they must. What they can't mend falls to the next larger subtree.
 
-use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
+use grid::lanes::{C32, C32s, F32, Simd, prelude::*};
 
-use crate::algebra::{Mask, by_parts, choose, splat};
+use crate::algebra::{Mask, by_parts, by_parts_add, choose, splat};
 use crate::devices::Devices;
 use crate::limits::{Limits, VOLTAGE_SCALE};
-use crate::model::{Limb, Model};
+use crate::model::Model;
 
 /// Devices give way by this multiple of the linear estimate, which covers its error.
 const OVERSHOOT: f32 = 1.3;
@@ -19,15 +19,15 @@ const MOST_SHARE: f32 = 0.5;
 
 /// A section with everything below it.
 #[derive(Clone, Copy)]
-struct Subtree {
+struct Subtree<S: Simd> {
     /// The sum of its units' half ranges, and of their outputs less their middles.
-    half: C32s,
-    output: C32s,
+    half: C32<S>,
+    output: C32<S>,
     /// How much more it gives than before.
-    change: C32s,
+    change: C32<S>,
     /// How far the `w` at its top must still fall, and rise.
-    high: F32s,
-    low: F32s,
+    high: F32<S>,
+    low: F32<S>,
 }
 
 /// Takes a position `u` to `offset + (1 − share) u`, part by part.
@@ -42,7 +42,6 @@ struct Retreat {
 pub struct Mender {
     /// The limbs whose subtrees retreat, in order.
     retreats: Vec<(usize, Retreat)>,
-    subtrees: Vec<Subtree>,
     inherited: Vec<Retreat>,
 }
 
@@ -72,52 +71,47 @@ impl Retreat {
     }
 }
 
-impl Subtree {
-    const EMPTY: Self = Self {
-        half: C32s::ZERO,
-        output: C32s::ZERO,
-        change: C32s::ZERO,
-        high: F32s::splat(-1.0),
-        low: F32s::splat(-1.0),
-    };
+impl<S: Simd> Subtree<S> {
+    #[inline(always)]
+    fn empty(simd: S) -> Self {
+        let (zero, slack) = (C32::zero(simd), splat(simd, -1.0));
+        Self {
+            half: zero,
+            output: zero,
+            change: zero,
+            high: slack,
+            low: slack,
+        }
+    }
 
     /// Gives more along `gradient`, until `gradient · change` is `excess`, if it is any less.
     #[inline(always)]
-    fn give<S: Simd>(&mut self, gradient: C32<S>, excess: F32<S>) -> Option<Retreat> {
-        let (simd, one) = (excess.simd, splat(excess.simd, 1.0));
-        let excess = excess - gradient.dot(self.change.load(simd));
+    fn give(&mut self, gradient: C32<S>, excess: F32<S>) -> Option<Retreat> {
+        let (one, excess) = (splat(excess.simd, 1.0), excess - gradient.dot(self.change));
         if !excess.simd_gt(0.0).any_true() {
             return None;
         }
         let side = C32::new(one.copysign(gradient.re), one.copysign(gradient.im));
-        let room = by_parts(side, self.half.load(simd)) - self.output.load(simd);
+        let room = by_parts(side, self.half) - self.output;
         let size = by_parts(side, gradient);
         let rate = excess.max(0.0) / by_parts(size, room).dot(gradient).max(1e-20);
-        let most = MOST_SHARE;
-        let share = C32::new((size.re * rate).min(most), (size.im * rate).min(most));
-        self.output.accumulate(by_parts(share, room));
-        self.change.accumulate(by_parts(share, room));
+        let share = size * rate;
+        let share = C32::new(share.re.min(MOST_SHARE), share.im.min(MOST_SHARE));
+        self.output += by_parts(share, room);
+        self.change += by_parts(share, room);
         Some(Retreat {
             offset: by_parts(side, share).into(),
             share: share.into(),
         })
     }
 
-    /// Takes in a child, which hangs from a limb.
+    /// Takes in another that hangs from the same place.
     #[inline(always)]
-    fn adopt<S: Simd>(&mut self, simd: S, child: &Self, limb: &Limb) {
-        let change = child.change.load(simd);
-        let rise = change.dot(C32::splat(simd, limb.impedance * 2.0));
-        self.half.accumulate(child.half.load(simd));
-        self.output.accumulate(child.output.load(simd));
-        self.change.accumulate(change);
-        self.require(child.high.load(simd) + rise, child.low.load(simd) - rise);
-    }
-
-    #[inline(always)]
-    fn require<S: Simd>(&mut self, high: F32<S>, low: F32<S>) {
-        self.high.store(self.high.load(high.simd).max(high));
-        self.low.store(self.low.load(low.simd).max(low));
+    fn join(&mut self, other: &Self) {
+        self.half += other.half;
+        self.output += other.output;
+        self.change += other.change;
+        (self.high, self.low) = (self.high.max(other.high), self.low.max(other.low));
     }
 }
 
@@ -132,45 +126,47 @@ impl Mender {
         limits: &Limits,
         tolerance: F32<S>,
     ) -> Mended<S> {
-        let (simd, over) = (tolerance.simd, OVERSHOOT);
+        let (simd, slack) = (tolerance.simd, splat(tolerance.simd, -1.0));
+        let (mut subtree, mut set_aside) = (Subtree::empty(simd), Vec::with_capacity(16));
         let mut left = splat(simd, 0.0);
         self.retreats.clear();
-        self.subtrees.clear();
         for (index, limb) in model.limbs.iter().enumerate() {
-            self.subtrees.resize(limb.depth + 2, Subtree::EMPTY);
-            let [.., parent, subtree] = &mut self.subtrees[..] else {
-                unreachable!("there are at least two");
-            };
+            if limb.children == 0 {
+                set_aside.push(std::mem::replace(&mut subtree, Subtree::empty(simd)));
+            }
+            for _ in 1..limb.children {
+                subtree.join(&set_aside.pop().expect("each leaf sets one aside"));
+            }
             for unit in devices.of_section(limb.section) {
                 let half = unit.range.half.load(simd);
-                subtree.half.accumulate(half);
-                subtree
-                    .output
-                    .accumulate(by_parts(half, positions[unit.slot].load(simd)));
+                subtree.half += half;
+                subtree.output =
+                    by_parts_add(half, positions[unit.slot].load(simd), subtree.output);
             }
             if let Some(voltage) = limits.voltages.get(limb.section) {
-                let scale = over / (VOLTAGE_SCALE * model.sections[limb.section].ratio);
-                let excess = (voltage.price.excess.load(simd) - tolerance) * scale;
-                let (is_high, slack) = (voltage.side.load(simd).simd_gt(0.0), splat(simd, -1.0));
-                subtree.require(is_high.select(excess, slack), is_high.select(slack, excess));
+                let excess = (voltage.price.excess.load(simd) - tolerance)
+                    * (OVERSHOOT / (VOLTAGE_SCALE * model.sections[limb.section].ratio));
+                let is_high = voltage.side.load(simd).simd_gt(0.0);
+                subtree.high = subtree.high.max(is_high.select(excess, slack));
+                subtree.low = subtree.low.max(is_high.select(slack, excess));
             }
             if let Some(current) = limits.currents.get(limb.place) {
-                let excess = (current.price.excess.load(simd) - tolerance) * over;
+                let excess = (current.price.excess.load(simd) - tolerance) * OVERSHOOT;
                 let gradient = current.gradient.load(simd) * limb.loading;
-                let retreat = subtree.give(gradient, excess);
-                self.retreats
-                    .extend(retreat.map(|retreat| (index, retreat)));
-                left = left.max(excess - gradient.dot(subtree.change.load(simd)));
+                if let Some(retreat) = subtree.give(gradient, excess) {
+                    self.retreats.push((index, retreat));
+                }
+                left = left.max(excess - gradient.dot(subtree.change));
             }
-            let (high, low) = (subtree.high.load(simd), subtree.low.load(simd));
+            let (high, low) = (subtree.high, subtree.low);
             let gradient = C32::splat(simd, limb.path) * splat(simd, 2.0).copysign(low - high);
-            if limb.depth > 0 {
-                let retreat = subtree.give(gradient, high.max(low));
-                self.retreats
-                    .extend(retreat.map(|retreat| (index, retreat)));
+            if limb.depth > 0
+                && let Some(retreat) = subtree.give(gradient, high.max(low))
+            {
+                self.retreats.push((index, retreat));
             }
-            parent.adopt(simd, subtree, limb);
-            self.subtrees.pop();
+            let rise = subtree.change.dot(C32::splat(simd, limb.impedance * 2.0));
+            (subtree.high, subtree.low) = (high + rise, low - rise);
         }
         for current in model
             .ties
@@ -179,12 +175,9 @@ impl Mender {
         {
             left = left.max(current.price.excess.load(simd) - tolerance);
         }
-        let Subtree {
-            high, low, change, ..
-        } = &self.subtrees[0];
         Mended {
-            left: left.max(high.load(simd).max(low.load(simd)) * VOLTAGE_SCALE),
-            change: -change.load(simd),
+            left: left.max(subtree.high.max(subtree.low) * VOLTAGE_SCALE),
+            change: -subtree.change,
         }
     }
 

@@ -56,7 +56,12 @@ impl Devices {
                 if let Some(store) = device.store {
                     p_range = narrowed(p_range, store, &bounds);
                 }
-                let (range, shape) = if hasty && device.is_small {
+                let (range, shape) = if device.is_boxed {
+                    (
+                        rectangle(p_range, C32::splat(simd, device.q_range)),
+                        Shape::Rectangle,
+                    )
+                } else if hasty && device.is_small {
                     (squared_off(device, p_range, cosine), Shape::Rectangle)
                 } else {
                     exact(device, p_range)
@@ -147,25 +152,29 @@ fn narrowed<S: Simd>(own: C32<S>, store: usize, bounds: &[Bounds<S>]) -> C32<S> 
     )
 }
 
-/// A device's range, with Q as wide as it can be at a P of size `p`.
+/// From the least and most of P, and of Q.
 #[inline(always)]
-fn rectangle<S: Simd>(device: &Device, p_range: C32<S>, p: F32<S>) -> Range {
-    let room = (-p).mul_add(p, device.s_max * device.s_max).max(0.0).sqrt();
-    let [q_least, q_most] = device.q_range;
-    let q_most = room.min(q_most).max(q_least);
-    let least = C32::new(p_range.re, (-room).max(q_least).min(q_most));
-    let half = C32::new((p_range.im - least.re).max(0.0), q_most - least.im) * 0.5;
+fn rectangle<S: Simd>(p_range: C32<S>, q_range: C32<S>) -> Range {
+    let half = C32::new((p_range.im - p_range.re).max(0.0), q_range.im - q_range.re) * 0.5;
     Range {
-        middle: (least + half).into(),
+        middle: (C32::new(p_range.re, q_range.re) + half).into(),
         half: half.into(),
     }
+}
+
+/// A device's least and most Q at a P of size `p`.
+#[inline(always)]
+fn q_range<S: Simd>(device: &Device, p: F32<S>) -> C32<S> {
+    let room = (-p).mul_add(p, device.s_max * device.s_max).max(0.0).sqrt();
+    let most = room.min(device.q_range.im).max(device.q_range.re);
+    C32::new((-room).max(device.q_range.re).min(most), most)
 }
 
 /// The smallest rectangle around a device's limits, and whether its apparent-power limit cuts that.
 #[inline(always)]
 fn exact<S: Simd>(device: &Device, p_range: C32<S>) -> (Range, Shape) {
     let (least, most, s_max) = (p_range.re, p_range.im, device.s_max);
-    let range = rectangle(device, p_range, least.max(-most).max(0.0));
+    let range = rectangle(p_range, q_range(device, least.max(-most).max(0.0)));
     let (middle, half) = (range.middle.load(least.simd), range.half.load(least.simd));
     let corner = C32::new(middle.re.abs(), middle.im.abs()) + half;
     let is_cut = corner.norm_sqr().simd_gt(s_max * s_max * 1.000_001);
@@ -185,5 +194,8 @@ fn squared_off<S: Simd>(device: &Device, p_range: C32<S>, cosine: F32<S>) -> Ran
         .max(p_range.re)
         .min(p_range.im);
     let p = best.abs().max(device.p_at_full_q);
-    rectangle(device, C32::new(p_range.re.max(-p), p_range.im.min(p)), p)
+    rectangle(
+        C32::new(p_range.re.max(-p), p_range.im.min(p)),
+        q_range(device, p),
+    )
 }

@@ -72,7 +72,8 @@ impl Plain {
     /// A device's range, unless it is a store's or its apparent-power limit cuts a corner.
     #[inline(always)]
     fn of(device: &Device, p_range: Complex32) -> Option<Self> {
-        let ([q_least, q_most], least, most) = (device.q_range, p_range.re, p_range.im);
+        let (least, most) = (p_range.re, p_range.im);
+        let (q_least, q_most) = (device.q_range.re, device.q_range.im);
         let corner = Complex32::new(most.max(-least), q_most.max(-q_least));
         let half = Complex32::new(most - least, q_most - q_least) * 0.5;
         let middle = Complex32::new(least, q_least) + half;

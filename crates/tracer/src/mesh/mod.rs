@@ -3,6 +3,7 @@
 //! The trees enter it as loads, with their responses. Its state is evaluated exactly, in complex
 //! voltages ([`flow`]), and its step is solved by block elimination ([`step`]).
 
+mod block;
 pub mod flow;
 pub mod step;
 

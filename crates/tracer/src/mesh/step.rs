@@ -15,89 +15,23 @@
 use grid::lanes::{C32, C32s, F32, Simd, prelude::*};
 use grid::narrow;
 
+use super::block::{Block, Vector, load};
 use super::flow::Flow;
 use super::{Link, Mesh, entry};
-use crate::algebra::{Matrices, Matrix, Symmetric, scale_add, splat};
+use crate::algebra::{Matrix, Symmetric, scale_add, splat};
 use crate::limits::Limits;
 use crate::model::Model;
 use crate::response::Toll;
 use crate::tree::Cell;
 
-/// By rows. The first row and column belong to ξ.
-#[derive(Clone, Copy, Default)]
-struct Block([[Matrices; 2]; 2]);
-
-type Vector = [C32s; 2];
-
 #[derive(Default)]
 pub struct Step {
+    /// In each block, the first row and column belong to ξ.
     grounds: Vec<Block>,
     /// One for each entry of the factor. Elimination divides it by its node's pivot.
     weights: Vec<Block>,
     /// The sources, and in the end the solution.
     values: Vec<Vector>,
-}
-
-impl Block {
-    #[inline(always)]
-    fn part<S: Simd>(&self, simd: S, row: usize, column: usize, transposed: bool) -> Matrix<S> {
-        if transposed {
-            self.0[column][row].load(simd).transpose()
-        } else {
-            self.0[row][column].load(simd)
-        }
-    }
-
-    #[inline(always)]
-    fn add<S: Simd>(&mut self, row: usize, column: usize, value: Matrix<S>) {
-        let part = &mut self.0[row][column];
-        part.store(part.load(value.0.re.simd) + value);
-    }
-
-    /// Adds `leftᵀ * right`.
-    #[inline(always)]
-    fn add_product<S: Simd>(&mut self, simd: S, left: &Self, right: &Self) {
-        for row in 0..2 {
-            let (first, second) = (left.part(simd, row, 0, true), left.part(simd, row, 1, true));
-            for column in 0..2 {
-                let sum = first.mul_add(
-                    right.0[0][column].load(simd),
-                    self.0[row][column].load(simd),
-                );
-                self.0[row][column].store(second.mul_add(right.0[1][column].load(simd), sum));
-            }
-        }
-    }
-
-    /// Adds the block, or its transpose, times `vector` to `sum`.
-    #[inline(always)]
-    fn apply<S: Simd>(&self, simd: S, transposed: bool, vector: Vector, sum: &mut Vector) {
-        for (row, sum) in sum.iter_mut().enumerate() {
-            let first = self
-                .part(simd, row, 0, transposed)
-                .apply_add(vector[0].load(simd), sum.load(simd));
-            sum.store(
-                self.part(simd, row, 1, transposed)
-                    .apply_add(vector[1].load(simd), first),
-            );
-        }
-    }
-
-    /// Pivots on the lower left part, which holds the lines' admittances and is never singular.
-    #[inline(always)]
-    fn inverse<S: Simd>(&self, simd: S) -> Self {
-        let [[curvature, upper], [lower, compliance]] = &self.0;
-        let first = lower.load(simd).inverse();
-        let (left, right) = (curvature.load(simd) * first, first * compliance.load(simd));
-        let second = (upper.load(simd) - curvature.load(simd) * right).inverse();
-        let corner = -(second * left);
-        let mut inverse = Self::default();
-        inverse.0[0][0].store(-(right * second));
-        inverse.0[0][1].store(first - right * corner);
-        inverse.0[1][0].store(second);
-        inverse.0[1][1].store(corner);
-        inverse
-    }
 }
 
 /// The cost on the change in a line's flow.
@@ -149,31 +83,26 @@ impl Step {
         self.assemble(simd, model, mesh, flows, cells, limits);
         let factor = &mesh.factor;
         for node in (1..model.core).rev() {
-            let (own, ground) = (
-                factor.starts[node]..factor.starts[node + 1],
-                self.grounds[node],
-            );
-            let mut pivot = ground;
-            for weight in &self.weights[own.clone()] {
-                for (row, column) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
-                    pivot.add(row, column, weight.0[row][column].load(simd));
-                }
+            let (neighbours, first) = (factor.entries_of(node), factor.starts[node]);
+            let (earlier, weights) = self.weights.split_at_mut(first);
+            let (grounds, rest) = self.grounds.split_at_mut(node);
+            let ground = &rest[0];
+            let mut pivot = ground.load(simd);
+            for weight in &weights[..neighbours.len()] {
+                pivot = pivot.plus(weight.load(simd));
             }
-            let inverse = pivot.inverse(simd);
-            let source = std::mem::take(&mut self.values[node]);
-            inverse.apply(simd, false, source, &mut self.values[node]);
-            let (earlier, weights) = self.weights.split_at_mut(own.start);
-            let neighbours = factor.entries_of(node);
+            let (inverse, source) = (pivot.inverse(), load(simd, &self.values[node]));
+            self.values[node] = Vector::default();
+            inverse.apply(source, &mut self.values[node]);
             for (place, high) in neighbours.iter().enumerate().rev() {
-                // The pivot is symmetric, so its inverse is its own transpose.
-                let mut share = Block::default();
-                share.add_product(simd, &inverse, &weights[place]);
-                self.grounds[high.bus].add_product(simd, &share, &ground);
-                share.apply(simd, true, source, &mut self.values[high.bus]);
-                for (low, weight) in neighbours[..place].iter().zip(&*weights) {
-                    earlier[entry(factor, high.bus, low.bus)].add_product(simd, &share, weight);
+                let (others, rest) = weights.split_at_mut(place);
+                let share = &mut rest[0];
+                share.multiply(simd, &inverse);
+                grounds[high.bus].add_product(simd, share, ground);
+                (share.load(simd).transpose()).apply(source, &mut self.values[high.bus]);
+                for (low, weight) in neighbours.iter().zip(&*others) {
+                    earlier[entry(factor, high.bus, low.bus)].add_product(simd, share, weight);
                 }
-                weights[place] = share;
             }
         }
         let response = &mut cells[0].response;
@@ -263,7 +192,7 @@ impl Step {
                 .iter()
                 .zip(&self.weights[factor.starts[node]..])
             {
-                weight.apply(simd, false, self.values[neighbour.bus], &mut value);
+                (weight.load(simd)).apply(load(simd, &self.values[neighbour.bus]), &mut value);
             }
             self.values[node] = value;
             let voltage = value[0].re.load(simd) * cell.voltage.load(simd) * 2.0;

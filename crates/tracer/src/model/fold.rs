@@ -5,8 +5,8 @@
 
 use num_complex::Complex32;
 
+use super::bounds::Bounds;
 use super::nodes::Nodes;
-use super::partition::Bounds;
 
 /// The most that a folded bus's load could bend the voltage along its line, per unit. That shows only
 /// where the flow turns round within the line, which is seldom near a limit.

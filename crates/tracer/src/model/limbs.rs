@@ -17,6 +17,7 @@ const CORE_SHARE: f32 = 0.5;
 pub struct Limb {
     pub section: usize,
     pub depth: usize,
+    pub children: usize,
     /// From its parent, and from the interface.
     pub impedance: Complex32,
     pub path: Complex32,
@@ -39,12 +40,11 @@ pub fn limbs(network: &Network, nodes: &Nodes, sections: &[Section]) -> (Vec<Lim
             ties.push(place);
             continue;
         };
-        let share = CORE_SHARE;
         children[parent].push(Limb {
             section,
-            impedance: line.impedance * share,
+            impedance: line.impedance * CORE_SHARE,
             place,
-            loading: sign * share / line.rating,
+            loading: sign * CORE_SHARE / line.rating,
             ..Limb::default()
         });
     }
@@ -64,7 +64,10 @@ pub fn limbs(network: &Network, nodes: &Nodes, sections: &[Section]) -> (Vec<Lim
             path: limb.path + child.impedance,
             ..*child
         }));
-        limbs.push(limb);
+        limbs.push(Limb {
+            children: children[limb.section].len(),
+            ..limb
+        });
     }
     limbs.reverse();
     (limbs, ties)

@@ -1,8 +1,10 @@
 //! The network and devices of a day, arranged for the search.
 //!
-//! Flows and voltages are worked out bus by bus, so limits are judged exactly. Prices, and the
+//! Flows and voltages are worked out at every bus that could meet a limit. Prices, and the
 //! Newton step, are worked out on **sections** of several buses each, which is far cheaper.
 
+mod bounds;
+mod devices;
 mod fold;
 mod limbs;
 mod nodes;
@@ -14,16 +16,15 @@ use grid::{Day, Limit, narrow};
 use num_complex::Complex32;
 
 use crate::mesh::Mesh;
+use bounds::{Bounds, Extremes};
+pub(crate) use devices::Device;
 use fold::Folded;
 pub(crate) use limbs::Limb;
+use nodes::Node;
 pub(crate) use nodes::{Line, Nodes};
 pub(crate) use pairs::Pairs;
-use partition::Bounds;
 use sections::Sections;
 pub(crate) use sections::{Member, Section};
-
-/// A device is small if its apparent power is within this share of the area's flexibility.
-const SMALL_SHARE: f32 = 0.002;
 
 /// What the search knows of a [`Day`]. Threads share one.
 pub struct Model {
@@ -50,24 +51,6 @@ pub struct Model {
     pub(crate) carried_share: f32,
 }
 
-#[derive(Clone, Copy)]
-pub(crate) struct Device {
-    /// Among the day's flexible devices.
-    pub index: usize,
-    pub member: usize,
-    pub section: usize,
-    pub store: Option<usize>,
-    pub q_range: [f32; 2],
-    pub s_max: f32,
-    /// The most P at which it still has all its range of Q.
-    pub p_at_full_q: f32,
-    /// Whether it is so small that a rectangle within its limits may stand in for them.
-    pub is_small: bool,
-    /// Where its position is kept if it moves alone. The sections have the first slots, and small
-    /// devices the last.
-    pub slot: usize,
-}
-
 pub(crate) struct Period {
     /// What each member's fixed loads and shunts draw.
     pub demand: Pairs,
@@ -83,7 +66,15 @@ impl Model {
     pub fn new(day: &Day) -> Self {
         let mut nodes = Nodes::new(day);
         let usual_voltage = day.middle_voltage().powi(2) as f32;
-        let (figures, bounds) = read_periods(day, &nodes, usual_voltage);
+        let mut extremes = Extremes::new(day);
+        let read = |period| {
+            let period = day.period(period);
+            let figures = Figures::new(&period, &nodes, usual_voltage);
+            extremes.include(&figures.demand, &figures.p_range, &period.uncertainty);
+            figures
+        };
+        let figures: Vec<Figures> = (0..day.periods).map(read).collect();
+        let bounds = Bounds::new(day, &nodes, &extremes);
         let folded = Folded::new(&mut nodes, &bounds);
         let Sections {
             sections,
@@ -95,8 +86,17 @@ impl Model {
             .iter()
             .map(|&node| nodes.nodes[node].bus)
             .collect();
-        let devices = place_devices(day, &sections, &buses, bounds.whole_flexibility);
-        let arrange = |(mut demand, p_range): Figures| {
+        let devices = devices::place(
+            day,
+            &sections,
+            &buses,
+            &extremes.p_range,
+            bounds.whole_flexibility,
+        );
+        let arrange = |Figures {
+                           mut demand,
+                           p_range,
+                       }| {
             folded.share_out(&mut demand);
             Period {
                 demand: Pairs::new(member_nodes.iter().map(|&node| demand[node])),
@@ -111,7 +111,7 @@ impl Model {
 
         Self {
             devices,
-            carried_share: carried_share(&nodes, &bounds),
+            carried_share: bounds.carried_share(&nodes),
             core: nodes.core,
             sections,
             members,
@@ -178,119 +178,21 @@ impl Model {
     }
 }
 
-/// A period's demand by node, and each device's least and most P in the day's order.
-type Figures = (Vec<Complex32>, Vec<Complex32>);
-
-/// The periods, and the bounds that they set.
-fn read_periods(day: &Day, nodes: &Nodes, usual_voltage: f32) -> (Vec<Figures>, Bounds) {
-    let mut most_demand = vec![0.0_f32; nodes.nodes.len()];
-    let mut most_doubt = vec![0.0_f64; nodes.nodes.len()];
-    let mut widest = vec![[f32::INFINITY, f32::NEG_INFINITY]; day.devices.len()];
-    let read = |period: usize| {
-        let grid::Period {
-            fixed,
-            p_min,
-            p_max,
-            uncertainty,
-            ..
-        } = day.period(period);
-        let demand: Vec<Complex32> = nodes
-            .nodes
-            .iter()
-            .map(|node| node.shunt * usual_voltage - narrow(fixed[node.bus]))
-            .collect();
-        let p_range: Vec<Complex32> = p_min
-            .iter()
-            .zip(&p_max)
-            .map(|(&least, &most)| Complex32::new(least as f32, most as f32))
-            .collect();
-        for (most, demand) in most_demand.iter_mut().zip(&demand) {
-            *most = most.max(demand.norm_sqr());
-        }
-        for (most, radius) in most_doubt.iter_mut().zip(uncertainty) {
-            *most = most.max(radius);
-        }
-        for (widest, range) in widest.iter_mut().zip(&p_range) {
-            *widest = [widest[0].min(range.re), widest[1].max(range.im)];
-        }
-        (demand, p_range)
-    };
-    let periods = (0..day.periods).map(read).collect();
-
-    // Each node's power lies within a box, plus a disc.
-    let mut discs: Vec<f32> = (nodes.nodes.iter().zip(most_demand))
-        .map(|(node, most)| most.sqrt() + most_doubt[node.bus] as f32)
-        .collect();
-    let mut boxes = vec![[Complex32::ZERO; 2]; discs.len()];
-    for (device, [least, most]) in day.devices.iter().zip(widest) {
-        let [low, high] = &mut boxes[nodes.node_of[device.bus]];
-        *low += Complex32::new(least, device.q_min as f32);
-        *high += Complex32::new(most, device.q_max as f32);
-    }
-    for (index, node) in nodes.nodes.iter().enumerate().skip(nodes.core).rev() {
-        discs[node.parent] += discs[index];
-        boxes[node.parent] = [0, 1].map(|side| boxes[node.parent][side] + boxes[index][side]);
-    }
-    let corner = |[low, high]: &[Complex32; 2]| high.re.max(-low.re).hypot(high.im.max(-low.im));
-    let power = boxes
-        .iter()
-        .zip(&discs)
-        .map(|(range, disc)| corner(range) + disc)
-        .collect();
-    let flexibility: Vec<f32> = boxes
-        .iter()
-        .map(|[low, high]| (high - low).norm() / 2.0)
-        .collect();
-    (
-        periods,
-        Bounds {
-            whole_flexibility: flexibility[..nodes.core].iter().sum(),
-            power,
-            flexibility,
-            fixed: discs,
-        },
-    )
+/// A period, before it is put in the model's order.
+struct Figures {
+    /// By node.
+    demand: Vec<Complex32>,
+    /// Each device's least and most P, in the day's order.
+    p_range: Vec<Complex32>,
 }
 
-fn place_devices(
-    day: &Day,
-    sections: &[Section],
-    buses: &[usize],
-    flexibility: f32,
-) -> Vec<Device> {
-    let mut places = vec![(0, 0); day.network.buses.len()];
-    for (index, section) in sections.iter().enumerate() {
-        for member in section.members.clone() {
-            places[buses[member]] = (member, index);
+impl Figures {
+    fn new(period: &grid::Period, nodes: &Nodes, usual_voltage: f32) -> Self {
+        let demand = |node: &Node| node.shunt * usual_voltage - narrow(period.fixed[node.bus]);
+        let range = |(&least, &most): (&f64, &f64)| Complex32::new(least as f32, most as f32);
+        Self {
+            demand: nodes.nodes.iter().map(demand).collect(),
+            p_range: period.p_min.iter().zip(&period.p_max).map(range).collect(),
         }
     }
-    let place = |(index, device): (usize, &grid::Flexible)| Device {
-        index,
-        member: places[device.bus].0,
-        section: places[device.bus].1,
-        store: device.store,
-        q_range: [device.q_min as f32, device.q_max as f32],
-        s_max: device.s_max as f32,
-        p_at_full_q: (device.s_max.powi(2) - device.q_max.max(-device.q_min).powi(2))
-            .clamp(0.0, 1e18)
-            .sqrt() as f32,
-        is_small: device.s_max as f32 <= SMALL_SHARE * flexibility,
-        slot: 0,
-    };
-    let mut devices: Vec<Device> = day.devices.iter().enumerate().map(place).collect();
-    // Rings keep positions up to the last slot in use, so the likeliest singles come first.
-    devices.sort_by_key(|device| (device.s_max.is_infinite(), device.is_small));
-    for (device, slot) in devices.iter_mut().zip(sections.len()..) {
-        device.slot = slot;
-    }
-    devices.sort_by_key(|device| device.member);
-    devices
-}
-
-fn carried_share(nodes: &Nodes, bounds: &Bounds) -> f32 {
-    let mut carried = bounds.flexibility.clone();
-    for (index, node) in nodes.nodes.iter().enumerate().skip(nodes.core).rev() {
-        carried[node.parent] -= bounds.flexibility[index] - carried[index].min(node.line.rating);
-    }
-    (carried[..nodes.core].iter().sum::<f32>() / bounds.whole_flexibility).min(1.0)
 }

@@ -4,7 +4,8 @@
 //! it. Other sections hang only from the spine's bottom. A line that could reach its rating lies
 //! on a spine and carries nearly what the top does, so that one multiplier serves them all.
 
-use super::nodes::{Line, Node, Nodes};
+use super::bounds::Bounds;
+use super::nodes::{Node, Nodes};
 
 /// The most voltage, per unit, that may drop within a section below its top line, where a hundredth of
 /// the area's flexibility lies beyond. One price costs in step with the devices that share it, so a
@@ -25,27 +26,6 @@ const MOST_FLEXIBLE_BETWEEN: f32 = 0.4;
 /// street, and this smaller share will do. Little is lost if such a section gives way as one.
 const MINOR_PERCENT: f32 = 1.0;
 const MINOR_SHARE: f32 = 0.3;
-/// A line can't reach its rating if this much of all that its subtree could draw or give is within it.
-const HEADROOM: f32 = 1.25;
-
-/// For each node, bounds over the whole day on it and everything below it.
-pub struct Bounds {
-    /// On the size of the power drawn.
-    pub power: Vec<f32>,
-    /// On how far the devices can move it.
-    pub flexibility: Vec<f32>,
-    /// On the size of the part that they can't move.
-    pub fixed: Vec<f32>,
-    /// The flexibility of the whole area.
-    pub whole_flexibility: f32,
-}
-
-impl Bounds {
-    /// Whether the line to a node could reach its rating.
-    pub fn is_loaded(&self, node: usize, line: &Line) -> bool {
-        HEADROOM * self.power[node] > line.rating
-    }
-}
 
 #[derive(Clone, Copy)]
 pub struct Place {
@@ -86,9 +66,6 @@ pub fn partition(nodes: &Nodes, children: &[Vec<usize>], bounds: &Bounds) -> Vec
         }
     };
     let mut places: Vec<Place> = nodes.nodes.iter().enumerate().map(alone).collect();
-    let percent = |node: usize| {
-        100.0 * bounds.flexibility[node] / bounds.whole_flexibility.max(f32::MIN_POSITIVE)
-    };
     for index in (nodes.core..places.len()).rev() {
         let swing = |child: usize| {
             let line = &nodes.nodes[child].line;
@@ -97,7 +74,7 @@ pub fn partition(nodes: &Nodes, children: &[Vec<usize>], bounds: &Bounds) -> Vec
         let fits = |child: usize| {
             let (below, whole) = (&places[child], bounds.flexibility[index]);
             let as_strong = below.rating >= 0.99 * nodes.nodes[index].line.rating;
-            let alike = match percent(index) <= MINOR_PERCENT {
+            let alike = match bounds.percent(index) <= MINOR_PERCENT {
                 true => below.flexibility >= whole * MINOR_SHARE,
                 false => {
                     below.flexibility >= whole * LEAST_SHARE
@@ -105,7 +82,7 @@ pub fn partition(nodes: &Nodes, children: &[Vec<usize>], bounds: &Bounds) -> Vec
                         && whole - below.flexibility <= MOST_FLEXIBLE_BETWEEN * below.rating
                 }
             };
-            swing(child) * percent(child).powf(WEIGHT_POWER) <= MOST_SWING
+            swing(child) * bounds.percent(child).powf(WEIGHT_POWER) <= MOST_SWING
                 && swing(child) <= MOST_OF_RANGE * nodes.nodes[child].voltage_range
                 && alike
                 && (as_strong || below.flexibility >= whole * WEAK_SHARE)

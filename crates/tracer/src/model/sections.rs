@@ -5,8 +5,9 @@ use std::ops::Range;
 use grid::Day;
 use num_complex::Complex32;
 
+use super::bounds::Bounds;
 use super::nodes::{Line, Nodes};
-use super::partition::{Bounds, Place, partition};
+use super::partition::{Place, partition};
 
 /// Under load, a rise at the interface also lowers the losses, which adds a little to it.
 const LIFT_ALLOWANCE: f32 = 1.02;
