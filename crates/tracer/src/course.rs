@@ -17,7 +17,7 @@ const MOST_ITERATIONS: u32 = 30;
 const SLOW_AGE: u32 = 10;
 const SLOW_SHARE: f32 = 0.7;
 /// The curvature added to every position. A slow lane adds three times as much each iteration.
-const DAMPING: f32 = 0.05;
+const DAMPING: f32 = 0.08;
 /// The damping of a lane whose gap is the size of the region. It goes with the gap's square root.
 const FAR_DAMPING: f32 = 2.0;
 /// The multiple of its gap that a hasty lane is allowed at first. Its age squared is added.

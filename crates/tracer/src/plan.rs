@@ -11,26 +11,26 @@ use crate::{Goal, Task};
 /// How far beyond its margin a witness aims, in units of `g`. It may end anywhere in between.
 const AIM: f32 = 7e-4;
 /// A hasty lane need not step until it is within its aim, so it can afford a closer one.
-const MENDED_AIM: f32 = 2e-4;
+const MENDED_AIM: f32 = 1e-4;
 /// The barriers' μ. The devices' costs about that share of their ranges.
-const DEVICE_BARRIER: f32 = 2e-4;
-const LIMIT_BARRIER: f32 = 5e-5;
+const DEVICE_BARRIER: f32 = 2.5e-4;
+const LIMIT_BARRIER: f32 = 8e-5;
 /// The gap that may remain, as a share of the region's size.
 const GAP: f32 = 3e-4;
 /// A step costs the same however few lanes need it, so hasty lanes that lag share this much more.
 const SHARED_GAP: f32 = 3e-3;
 /// A rough task multiplies those by this, and the aim by its square root.
-const ROUGH: f32 = 4.0;
+const ROUGH: f32 = 3.2;
 /// A follower's price is gone this share of the region's size beyond the leader.
 const FOLLOWER_LEAD: f32 = 0.005;
 /// A follower has room to spare, so it can be this much rougher than its leader.
-const FOLLOWER_EASE: f32 = 4.0;
+const FOLLOWER_EASE: f32 = 5.0;
 /// The weight that draws a follower's devices towards the leader's. It must be weak against the
 /// goal's price, unless a tether can raise that price as far as it needs.
 const FOLLOWER_PULL: f32 = 0.3;
 const TETHERED_PULL: f32 = 8.0;
 /// What a change of places must promise, as a share of the region's size.
-const WORTH_SWAPPING: f32 = 4e-3;
+const WORTH_SWAPPING: f32 = 8e-3;
 /// How much of the other order's shortfall is remembered from one trace to the next.
 const MEMORY: f32 = 0.9;
 

@@ -24,7 +24,7 @@ use crate::{LANES, Task};
 const STALE: f32 = 0.035;
 
 /// The share of what a mend takes from the goal that counts as lost. The optimum must give up some too.
-const MEND_COST: f32 = 0.5;
+const MEND_COST: f32 = 0.3;
 /// The share of its tolerance that rounding may leave unmended.
 const MEND_ROUNDING: f32 = 0.1;
 

@@ -11,12 +11,12 @@ use super::{VOLTAGE_SCALE, VOLTAGE_SLACK};
 use crate::algebra::splat;
 
 /// How far inside a limit its barrier ends.
-pub const REACH: f32 = 0.15;
+pub const REACH: f32 = 0.1;
 /// How far a limit's excess moves its multiplier before the step. Values near 1 cycle.
 const PENALTY: f32 = 0.1;
 /// The least that a limit gives way in a step, for each unit of a small multiplier's change.
 /// Stiffer limits overshoot whenever a device is about to leave its bound.
-const GIVE: f32 = 0.025;
+const GIVE: f32 = 0.035;
 /// A step leaves at least this share of a multiplier.
 const LEAST_KEPT: f32 = 0.1;
 /// A step at most doubles a multiplier and adds this.

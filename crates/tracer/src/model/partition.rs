@@ -10,8 +10,8 @@ use super::nodes::{Node, Nodes};
 /// The most voltage, per unit, that may drop within a section below its top line, where a hundredth of
 /// the area's flexibility lies beyond. One price costs in step with the devices that share it, so a
 /// drop weighs by a power of that share: large devices get prices of their own, and small ones few.
-const MOST_SWING: f32 = 0.007;
-const WEIGHT_POWER: f32 = 0.75;
+const MOST_SWING: f32 = 0.006;
+const WEIGHT_POWER: f32 = 1.0;
 /// However small the devices, no more than this share of a bus's range of voltage may drop. A section
 /// has one voltage limit, so the search cycles if its buses can meet floors and ceilings at once.
 const MOST_OF_RANGE: f32 = 0.15;
