@@ -22,7 +22,6 @@ const DAMPING: f32 = 0.08;
 const FAR_DAMPING: f32 = 2.0;
 /// The multiple of its gap that a hasty lane is allowed at first. Its age squared is added.
 const HASTY_GAP: f32 = 2.0;
-const AGE_GAP: f32 = 1.0;
 /// The devices' μ at a cold start, and the share of it that each calm iteration keeps.
 const COLD_BARRIER: f32 = 0.25;
 const COOLING: f32 = 0.3;
@@ -196,7 +195,7 @@ impl Course {
     /// What its gap is multiplied by.
     fn leniency(&self) -> f32 {
         match self.plan.hasty {
-            true => HASTY_GAP + AGE_GAP * self.age.min(7).pow(2) as f32,
+            true => HASTY_GAP + self.age.min(7).pow(2) as f32,
             false => 1.0,
         }
     }

@@ -59,7 +59,7 @@ impl<'a> Search<'a> {
     pub fn new(model: &'a Model) -> Self {
         Self {
             model,
-            devices: Devices::default(),
+            devices: Devices::new(model),
             limits: Limits::default(),
             goals: Goals::default(),
             cells: vec![Cell::default(); model.sections.len()],

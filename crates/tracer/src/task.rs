@@ -37,7 +37,6 @@ impl Task<'_> {
             period,
             goal,
             store_power: &[],
-
             store_pull: None,
             margin: Margin::default(),
             one_dispatch: false,

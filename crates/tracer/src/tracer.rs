@@ -25,7 +25,6 @@ pub struct Tracer<'a> {
     pub(crate) lanes: Vec<Lane>,
     /// The leader's price of power at the interface.
     pub(crate) interface_price: C32s,
-
     steps: usize,
 }
 
@@ -53,7 +52,6 @@ impl<'a> Tracer<'a> {
             follower: Solved::default(),
             lanes: Vec::new(),
             interface_price: C32s::ZERO,
-
             steps: 0,
         }
     }
@@ -62,7 +60,8 @@ impl<'a> Tracer<'a> {
     /// same for one task as for [`LANES`], and as much as its slowest lane.
     ///
     /// # Panics
-    /// If there are no tasks or more than [`LANES`], or a task's period is not in the day.
+    /// If there are no tasks or more than [`LANES`], a task's period is not in the day, or its lists
+    /// leave out some of the day's stores.
     pub fn trace(&mut self, ring: &mut Ring, tasks: &[Task]) -> Vec<Witness> {
         assert!(
             (1..=LANES).contains(&tasks.len()),

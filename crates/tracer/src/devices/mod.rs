@@ -13,6 +13,7 @@ mod respond;
 use grid::lanes::{C32, C32s, F32s, Simd, prelude::*};
 
 use crate::algebra::{Mask, Symmetrics, choose, splat};
+use crate::model::Model;
 use crate::{LANES, Task};
 use answer::{Range, advance};
 pub use powers::{Powers, Reader};
@@ -96,6 +97,16 @@ impl Unit {
 }
 
 impl Devices {
+    /// Has room for every device to move alone. Lists that grew as they went would leave holes in the heap.
+    pub fn new(model: &Model) -> Self {
+        let most = model.sections.len() + model.devices.len();
+        Self {
+            units: Vec::with_capacity(most),
+            moves: Vec::with_capacity(most),
+            ..Self::default()
+        }
+    }
+
     #[inline(always)]
     pub fn of_section(&self, section: usize) -> &[Unit] {
         &self.units[self.sections[section].clone()]

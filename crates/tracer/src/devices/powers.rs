@@ -118,6 +118,8 @@ impl Powers {
         } else {
             self.supplies.resize(model.members.len(), Supply::default());
             let demands = periods.map(|period| &model.periods[period].demand);
+            self.demands
+                .reserve_exact(model.members.len().next_multiple_of(Pairs::IN_TILE));
             for first in (0..model.members.len()).step_by(Pairs::IN_TILE) {
                 for demand in Pairs::tile(simd, demands, first) {
                     self.demands.push(demand.into());

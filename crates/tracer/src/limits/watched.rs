@@ -15,6 +15,7 @@ impl<T: Default> Watched<T> {
     /// Watches none of this many places.
     pub fn clear(&mut self, places: usize) {
         self.places.clear();
+        self.limits.reserve_exact(places - self.limits.len());
         self.slots.clear();
         self.slots.resize(places, UNWATCHED);
     }

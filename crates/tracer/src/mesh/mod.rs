@@ -30,7 +30,6 @@ pub struct Link {
     /// The series current is `from_gain * v_from - admittance * v_to`.
     from_gain: Complex,
     admittance: Complex,
-
     /// The entry of the factor that joins its ends.
     entry: usize,
 }
@@ -96,14 +95,12 @@ impl Mesh {
 impl Link {
     fn new(line: usize, branch: &Branch, factor: &Factor) -> Self {
         let admittance = branch.impedance.inv();
-
         Self {
             line,
             from: branch.from,
             to: branch.to,
             from_gain: admittance / branch.tap,
             admittance,
-
             entry: entry(
                 factor,
                 branch.from.max(branch.to),

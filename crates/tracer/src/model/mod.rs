@@ -93,14 +93,11 @@ impl Model {
             &extremes.p_range,
             bounds.whole_flexibility,
         );
-        let arrange = |Figures {
-                           mut demand,
-                           p_range,
-                       }| {
-            folded.share_out(&mut demand);
+        let arrange = |mut figures: Figures| {
+            folded.share_out(&mut figures.demand);
             Period {
-                demand: Pairs::new(member_nodes.iter().map(|&node| demand[node])),
-                p_range: Pairs::new(devices.iter().map(|device| p_range[device.index])),
+                demand: Pairs::new(member_nodes.iter().map(|&node| figures.demand[node])),
+                p_range: Pairs::new(devices.iter().map(|device| figures.p_range[device.index])),
                 reserves: Vec::new(),
             }
         };

@@ -7,13 +7,12 @@
 use super::bounds::Bounds;
 use super::nodes::{Node, Nodes};
 
-/// The most voltage, per unit, that may drop within a section below its top line, where a hundredth of
-/// the area's flexibility lies beyond. One price costs in step with the devices that share it, so a
-/// drop weighs by a power of that share: large devices get prices of their own, and small ones few.
+/// The most voltage, per unit, that may drop within a section below its top line, times the percentage
+/// of the area's flexibility that lies beyond. One price costs in step with the devices that share it,
+/// so large devices get prices of their own, and small ones few.
 const MOST_SWING: f32 = 0.006;
-const WEIGHT_POWER: f32 = 1.0;
-/// However small the devices, no more than this share of a bus's range of voltage may drop. A section
-/// has one voltage limit, so the search cycles if its buses can meet floors and ceilings at once.
+/// However small the devices, no more than this share of a bus's range of voltage may drop. The step
+/// takes all of a section's buses to move alike, and at half as much again the search cycles.
 const MOST_OF_RANGE: f32 = 0.15;
 /// A loaded line must carry this share of the flexibility that its section's top line does.
 const LEAST_SHARE: f32 = 0.7;
@@ -82,7 +81,7 @@ pub fn partition(nodes: &Nodes, children: &[Vec<usize>], bounds: &Bounds) -> Vec
                         && whole - below.flexibility <= MOST_FLEXIBLE_BETWEEN * below.rating
                 }
             };
-            swing(child) * bounds.percent(child).powf(WEIGHT_POWER) <= MOST_SWING
+            swing(child) * bounds.percent(child) <= MOST_SWING
                 && swing(child) <= MOST_OF_RANGE * nodes.nodes[child].voltage_range
                 && alike
                 && (as_strong || below.flexibility >= whole * WEAK_SHARE)

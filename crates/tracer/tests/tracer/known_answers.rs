@@ -4,7 +4,7 @@ use flexgate_tracer::{Goal, Margin, Model, Pull, Ring, Status, Task, Tracer};
 use grid::matpower::{Branch, Bus, BusKind, Case, Generator};
 use grid::{Area, AreaFiles, Complex, Conditions, Day, Limit};
 
-use crate::{assert_sound, compass, complex, direction, trace_cold};
+use crate::{assert_sound, compass, complex, direction, outputs, trace_cold};
 
 const EXPORT: Goal = Goal::Support([-1.0, 0.0]);
 const NO_MARGIN: Margin = Margin {
@@ -367,4 +367,29 @@ fn an_area_with_no_flexible_device_has_one_exchange() {
             witness.exchange
         );
     }
+}
+
+#[test]
+fn loads_along_an_idle_street_count_where_they_are() {
+    // The buses between have no flexible device, so they are folded into their neighbours.
+    let street: Vec<Branch> = (0..6)
+        .map(|bus| line(bus, bus + 1, [0.01, 0.002 * bus as f64], 0.0))
+        .collect();
+    let devices = [
+        "b,7,battery,2,,,100,0.5,,,",
+        "near,2,load,0.02,0.01,,,,,one,",
+        "far,5,load,0.04,0.02,,,,,one,",
+    ];
+    let day = day([1.0, 1.0], &street, &devices);
+    let task = Task {
+        margin: NO_MARGIN,
+        ..Task::new(0, EXPORT)
+    };
+    let witness = trace_cold(&day, &[task]).remove(0);
+    let injections = day.injections(&day.period(0), &outputs(&witness.ends[0]));
+    let mut voltages = day.flow.cold_start();
+    let exchange = day.flow.solve(&injections, 1.0, &mut voltages).unwrap();
+    let room = -day.network.worst_limit(&voltages).amount;
+    assert!((0.0..2e-4).contains(&room), "{room} pu from the ceiling");
+    assert!((exchange - complex(witness.exchange)).norm() < 2e-4);
 }

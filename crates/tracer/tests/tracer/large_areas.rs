@@ -167,3 +167,30 @@ fn both_ends_make_an_exchange_just_inside_the_boundary() {
         assert!(found.filter(misses).count() <= 2, "period {period}");
     }
 }
+
+#[test]
+fn a_tracer_keeps_nothing_from_one_trace_that_changes_the_next() {
+    let day = congested(14, 400, true);
+    let model = Model::new(&day);
+    let mut tracer = Tracer::new(&model);
+    let held = vec![[0.0; 2]; day.stores.len()];
+    // The same period twice with other bounds, then many periods at once, and the first again.
+    for (stride, store_power, hasty) in [
+        (0, &[][..], true),
+        (0, &held, false),
+        (3, &held, true),
+        (0, &[], false),
+    ] {
+        let task = |lane: usize| Task {
+            store_power,
+            hasty,
+            ..Task::new(16 + stride * lane, Goal::Support(direction(lane)))
+        };
+        let tasks: Vec<Task> = (0..LANES).map(task).collect();
+        let used = tracer.trace(&mut Ring::default(), &tasks);
+        for (used, fresh) in used.iter().zip(trace_cold(&day, &tasks)) {
+            assert_eq!(used.exchange, fresh.exchange);
+            assert_eq!(used.ends[1].outputs, fresh.ends[1].outputs);
+        }
+    }
+}
