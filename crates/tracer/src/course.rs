@@ -21,7 +21,7 @@ const DAMPING: f32 = 0.08;
 /// The damping of a lane whose gap is the size of the region. It goes with the gap's square root.
 const FAR_DAMPING: f32 = 2.0;
 /// The multiple of its gap that a hasty lane is allowed at first. Its age squared is added.
-const HASTY_GAP: f32 = 2.0;
+const HASTY_GAP: f32 = 4.0;
 /// The devices' μ at a cold start, and the share of it that each calm iteration keeps.
 const COLD_BARRIER: f32 = 0.25;
 const COOLING: f32 = 0.3;
@@ -87,7 +87,7 @@ pub struct Course {
     may_restart: bool,
     /// Whether the last iterate was good enough but for some broken limits.
     pub awaits_mend: bool,
-    /// The gap that it was allowed.
+    /// The gap that it was allowed, and then that of its answer.
     allowed_gap: f32,
     pub finished: bool,
     pub answer: Answer,
@@ -117,11 +117,10 @@ impl Course {
         }
     }
 
-    /// `laggards` is how many lanes [lag](Self::lags).
-    pub fn decide(&mut self, report: &Report, lane: usize, laggards: usize) -> Decision {
+    pub fn decide(&mut self, report: &Report, lane: usize) -> Decision {
         self.awaits_mend = false;
         if self.finished {
-            return Decision::Pass;
+            return self.reconsider(report, lane);
         }
         let (excess, moved) = (report.limits.excess.0[lane], report.moved.0[lane]);
         let (gap, exchange) = (report.gap.0[lane], report.exchange.lane(lane));
@@ -132,8 +131,7 @@ impl Course {
             self.retreats += 1;
             return Decision::Retreat;
         }
-        self.allowed_gap =
-            self.plan.gap * self.leniency() + self.plan.shared_gap / laggards.max(1) as f32;
+        self.allowed_gap = self.plan.gap * self.leniency();
         let exact = sound
             && moved
                 <= if self.plan.hasty {
@@ -163,12 +161,31 @@ impl Course {
             (false, false) if stuck && sound && has_nothing => Status::Infeasible,
             _ => return Decision::Pass,
         };
+        self.accept(status, report, lane);
+        Decision::Keep
+    }
+
+    /// A hasty lane that has its answer still takes the others' steps, and keeps any that does better.
+    fn reconsider(&mut self, report: &Report, lane: usize) -> Decision {
+        let is_better = self.plan.hasty
+            && self.answer.status == Status::Found
+            && report.moved.0[lane] <= HASTY_MOVE
+            && report.gap.0[lane] < self.allowed_gap;
+        if is_better && report.limits.excess.0[lane] <= self.plan.excess {
+            self.accept(Status::Found, report, lane);
+            return Decision::Keep;
+        }
+        self.awaits_mend = is_better;
+        Decision::Pass
+    }
+
+    fn accept(&mut self, status: Status, report: &Report, lane: usize) {
+        self.allowed_gap = report.gap.0[lane];
         self.answer = Answer {
             status,
-            exchange,
+            exchange: report.exchange.lane(lane),
             slack: report.limits.slack.0[lane],
         };
-        Decision::Keep
     }
 
     /// Ends the lane on a mend that leaves it good enough. Returns whether it does.
@@ -178,18 +195,9 @@ impl Course {
             && report.gap.0[lane] <= self.allowed_gap;
         if accepted {
             self.finished = true;
-            self.answer = Answer {
-                status: Status::Found,
-                exchange: report.exchange.lane(lane),
-                slack: report.limits.slack.0[lane],
-            };
+            self.accept(Status::Found, report, lane);
         }
         accepted
-    }
-
-    /// Whether it is one of those that keep the others waiting.
-    pub fn lags(&self, report: &Report, lane: usize) -> bool {
-        !self.finished && report.gap.0[lane] > self.plan.gap * self.leniency()
     }
 
     /// What its gap is multiplied by.

@@ -17,8 +17,6 @@ const DEVICE_BARRIER: f32 = 2.5e-4;
 const LIMIT_BARRIER: f32 = 8e-5;
 /// The gap that may remain, as a share of the region's size.
 const GAP: f32 = 3e-4;
-/// A step costs the same however few lanes need it, so hasty lanes that lag share this much more.
-const SHARED_GAP: f32 = 3e-3;
 /// A rough task multiplies those by this, and the aim by its square root.
 const ROUGH: f32 = 3.2;
 /// A follower's price is gone this share of the region's size beyond the leader.
@@ -56,8 +54,6 @@ pub struct Plan {
     pub excess: f32,
     /// How large a gap may remain.
     pub gap: f32,
-    /// What the lanes that lag may leave between them, beyond that.
-    pub shared_gap: f32,
     /// The weight that draws its devices towards the leader's, if it follows.
     pub pull: f32,
     /// Whether the gap grows as the lane ages, and broken limits may be mended.
@@ -87,7 +83,6 @@ impl Plan {
             limit_barrier: LIMIT_BARRIER * ease,
             excess: aim,
             gap: GAP * ease * size,
-            shared_gap: SHARED_GAP * ease.sqrt() * size * f32::from(task.hasty),
             pull: FOLLOWER_PULL,
             hasty: task.hasty,
             active: true,
@@ -106,7 +101,6 @@ impl Plan {
             limit_barrier: 1e-3,
             excess: slack / 10.0,
             gap: 3e-3 * self.size,
-            shared_gap: 0.0,
             hasty: false,
             ..self
         }
@@ -127,7 +121,6 @@ impl Plan {
             },
             limit_barrier: self.limit_barrier * FOLLOWER_EASE,
             gap: self.gap * FOLLOWER_EASE,
-            shared_gap: self.shared_gap * FOLLOWER_EASE,
             excess: self.excess + further,
             voltage_aim: self.voltage_aim + further,
             current_aim: self.current_aim + further,

@@ -42,10 +42,7 @@ impl Solved {
         search.start(plans, path, Some(estimates));
         loop {
             let report = search.evaluate(&courses, path);
-            let laggards = (0..LANES).filter(|&lane| courses[lane].lags(&report, lane));
-            let laggards = laggards.count();
-            let decisions: [Decision; LANES] =
-                from_fn(|lane| courses[lane].decide(&report, lane, laggards));
+            let decisions: [Decision; LANES] = from_fn(|lane| courses[lane].decide(&report, lane));
             let [keep, retreat, restart] = [Decision::Keep, Decision::Retreat, Decision::Restart]
                 .map(|kind| decisions.map(|decision| decision == kind));
             self.keep(search, path, keep);
