@@ -12,7 +12,7 @@ use super::reach::Reach;
 use super::replay::{MeshStates, Replay};
 use super::scene::Scene;
 use super::spread::{Spread, Watched};
-use super::tile::{Ends, LANES, refill};
+use super::tile::{Ends, LANES, refill, resize};
 use super::tube::{Tube, Widths};
 
 #[derive(Clone, Debug, Default)]
@@ -43,7 +43,7 @@ impl Ascent {
         self.spread.begin(scene, widths);
         refill(&mut self.rises, groups);
         let of_core = (model.rows.len() - model.hanging) / LANES;
-        self.blocks.resize_with(of_core, Default::default);
+        resize(&mut self.blocks, of_core);
 
         for first in (0..model.hanging).step_by(LANES) {
             self.replay.rows(scene, first, &mut self.blocks[0]);
@@ -96,7 +96,7 @@ impl Ascent {
             sweep: &model.mesh.sweep.only_for(&watched),
         };
         for group in 0..scene.lanes.groups() {
-            let sums = self.spread.enter_core(scene, group);
+            let sums = self.spread.enter_core(model, group);
             if is_meshed {
                 self.rises[group] = self.loops.solve((scene, core), group, sums);
             }
@@ -106,7 +106,7 @@ impl Ascent {
             for (first, block) in firsts.clone().zip(&self.blocks) {
                 self.spread.rows(scene, group..group + 1, first, block);
             }
-            self.spread.leave_core(scene);
+            self.spread.leave_core();
         }
         Some(())
     }
@@ -123,7 +123,7 @@ impl Ascent {
         let chosen: Vec<usize> = (0..gauges.len()).filter(could_bind).collect();
         let blocks = chosen.len().div_ceil(LANES);
         if self.terminals.len() < blocks {
-            self.terminals.resize_with(blocks, Default::default);
+            resize(&mut self.terminals, blocks);
         }
         for (chosen, block) in chosen.chunks(LANES).zip(&mut self.terminals) {
             self.replay.terminals(scene, chosen, block);

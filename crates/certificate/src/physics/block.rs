@@ -2,7 +2,7 @@
 
 use grid::lanes::{C32, C32s, F32, F32s, Simd, dispatch, prelude::*};
 
-use super::tile::{Ends, LANES, dot, turn};
+use super::tile::{Ends, LANES, dot, resize, turn};
 use super::tube::Gain;
 
 /// Re F/w, Im F/w and w, at the low end of the band and then at the high end.
@@ -49,8 +49,8 @@ pub struct Block {
 
 impl Block {
     pub fn resize(&mut self, batches: usize) {
-        self.states.resize_with(batches, Default::default);
-        self.misfits.resize_with(batches, Default::default);
+        resize(&mut self.states, batches);
+        resize(&mut self.misfits, batches);
     }
 
     /// Puts rows in the lanes, and finds their range over the first `count` witnesses.

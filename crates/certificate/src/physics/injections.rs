@@ -83,10 +83,8 @@ impl Injections {
     ) {
         let sites = &mut self.sites[batch * model.sites..][..model.sites];
         sites.fill([C32s::ZERO; 2]);
-        let (places, lines) = (
-            batch * LANES..count.min((batch + 1) * LANES),
-            self.largest.len(),
-        );
+        let places = batch * LANES..count.min((batch + 1) * LANES);
+        let lines = self.largest.len();
         // Spare lanes repeat a witness, so they take no extra rounds and widen no range.
         let starts: [usize; LANES] = std::array::from_fn(|lane| lane % places.len() * lines);
         for end in [0, 1] {

@@ -6,7 +6,7 @@ use super::block::Block;
 use super::mesh::Mesh;
 use super::replay::MeshStates;
 use super::scene::Scene;
-use super::sum::Sum;
+use super::sum::{Brought, Sum};
 use super::sweep::Sweep;
 use super::terms;
 use super::tile::{LANES, fit, fused, size};
@@ -22,20 +22,19 @@ pub struct Core<'a> {
     pub sweep: &'a Sweep,
 }
 
-/// One group's sums, once it has been through the trees.
+/// What the trees bring to the core, in one group.
 #[derive(Clone, Copy)]
 pub struct Trees<'a> {
-    pub sums: &'a [Sum],
-    pub has_trees: &'a [bool],
+    pub brought: &'a [Brought],
+    pub roots: &'a [Option<usize>],
 }
 
 impl<'a> Trees<'a> {
-    /// What they bring to a slot of the core.
     #[inline(always)]
-    pub fn under(self, slot: usize) -> &'a Sum {
-        match self.has_trees.get(slot) {
-            Some(true) => &self.sums[slot],
-            _ => &Sum::ZERO,
+    pub fn under(self, slot: usize) -> &'a Brought {
+        match self.roots.get(slot) {
+            Some(&Some(root)) => &self.brought[root],
+            _ => &Brought::ZERO,
         }
     }
 }
@@ -86,12 +85,12 @@ impl Loops {
     #[inline(always)]
     pub fn sum<S: Simd>(&self, simd: S, slot: usize) -> Sum {
         let (centre, radius) = (self.centres[slot], self.radii[slot]);
-        Sum {
+        Brought {
             centre,
             radius,
-            size: (size(centre.load(simd)) + radius.load(simd)).into(),
-            ..Sum::ZERO
+            ..Brought::ZERO
         }
+        .sum(simd)
     }
 
     /// Turns each bus's flow and its own residual into a current.

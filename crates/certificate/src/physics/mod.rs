@@ -4,13 +4,16 @@
 //!
 //! 1. In flows and squared voltages, the network is linear but for one quadratic equation in each
 //!    row, and every limit is linear (`circuit`, `layout`, `row`, `mesh`, `gauge`, `model`).
-//! 2. Each *witness* is a dispatch and its state at both ends of the band (`flows`, `witness`).
-//! 3. In a wide tube round every blend of those, the equations contract (`tube`).
-//! 4. A blend misses the quadratic equations by one term for each vertex and edge (`terms`). Within
-//!    the tube, what each term does to the solution is bounded by a linear sweep (`spread`, `sum`,
-//!    `loops`, `reach`).
-//! 5. So each limit is bounded by a quadratic in the weights (`limits`). Where that isn't enough,
-//!    witnesses are pulled towards the centre until it is (`pull`).
+//! 2. Each *witness* is a dispatch and its voltages at both ends of the band (`injections`, `flows`,
+//!    `witness`).
+//! 3. One pass up the rows, a block at a time, then bounds how far the true solution is from any
+//!    blend of those (`ascent`):
+//!    - It finds the witnesses' whole states from their voltages (`replay`, `block`).
+//!    - In a wide tube round their blends, the equations contract (`tube`).
+//!    - A blend misses the equations by one term for each vertex and edge (`terms`).
+//!    - Within the tube, a linear sweep bounds what each term does (`spread`, `sum`, `loops`, `reach`).
+//! 4. So each limit is bounded by a quadratic in the weights (`stretch`, `limits`). Where that isn't
+//!    enough, witnesses are pulled towards the centre until it is (`pull`).
 //!
 //! The arithmetic is `f32`, and a bound on its rounding is part of every radius. Every processor
 //! gets the same bits.
@@ -33,7 +36,9 @@ mod pull;
 mod reach;
 mod replay;
 mod reserve;
+mod response;
 mod row;
+mod running;
 mod scene;
 mod skeleton;
 mod spread;

@@ -30,8 +30,8 @@ pub struct Model<'a> {
     pub(super) stretches: Vec<Range<usize>>,
     /// The rows before this one hang from the core, and so come before the mesh's.
     pub(super) hanging: usize,
-    /// For each bus of the core, whether any hang from it.
-    pub(super) has_trees: Vec<bool>,
+    /// For each bus of the core that has trees, its place among those.
+    pub(super) roots: Vec<Option<usize>>,
     pub(super) mesh: Mesh,
     /// In order of their rows. Those of the mesh's terminals come after all of `rows`.
     pub(super) gauges: Vec<Gauge>,
@@ -75,7 +75,7 @@ impl<'a> Model<'a> {
             mut rows,
             hanging,
             row_of,
-            has_trees,
+            roots,
         } = Rows::new(day, &circuit, &layout)?;
 
         let mut gauges: Vec<Gauge> = (in_mesh.iter().zip(rows.len()..))
@@ -99,7 +99,7 @@ impl<'a> Model<'a> {
             stretches: stretches(&mut rows, hanging),
             rows,
             hanging,
-            has_trees,
+            roots,
             mesh,
             first_gauges: (0..=count)
                 .step_by(LANES)
@@ -126,6 +126,12 @@ impl<'a> Model<'a> {
     pub(super) fn gauges_from(&self, first: usize) -> &[Gauge] {
         let end = self.first_gauges.get(first / LANES + 1);
         &self.gauges[self.first_gauges[first / LANES]..*end.unwrap_or(&self.gauges.len())]
+    }
+
+    /// The number of slots, if the core's share one.
+    #[inline(always)]
+    pub(super) fn tree_slots(&self) -> usize {
+        self.slots + 1 - self.roots.len()
     }
 
     /// The row of the bus that gives the mesh its w.

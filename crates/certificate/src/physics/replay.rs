@@ -7,10 +7,12 @@ use grid::lanes::{C32, C32s, F32, F32s, Simd, dispatch, prelude::*};
 use grid::{Complex, widen};
 
 use super::block::{Block, state};
-use super::flows::{Response, mesh_flows, pass};
-use super::row::{Running, TOP};
+use super::flows::pass;
+use super::response::{Response, mesh_flows};
+use super::row::TOP;
+use super::running::Running;
 use super::scene::Scene;
-use super::tile::{Ends, LANES, dot, fit, fused, refill, turn};
+use super::tile::{Ends, LANES, dot, fit, fused, refill, resize, turn};
 
 /// A bus of the mesh has e, i and F - i, each in two parts, and then w. These are their means over
 /// the band's ends, and then half their differences.
@@ -53,24 +55,18 @@ impl Replay {
 
     #[inline(always)]
     fn sweep<S: Simd>(&mut self, simd: S, scene: Scene, first: usize, block: &mut Block) {
-        let Scene {
-            model, witnesses, ..
-        } = scene;
+        let (model, witnesses) = (scene.model, scene.witnesses);
         let rows = &model.rows[first..][..LANES];
         for (batch, sums) in self.sums.chunks_exact_mut(model.slots).enumerate() {
-            let (squares, injected) = (
-                witnesses.voltages(model, batch),
-                witnesses.injections.of(model, batch),
-            );
+            let squares = witnesses.voltages(model, batch);
+            let injected = witnesses.injections.of(model, batch);
             let mut running = Running::new(sums, rows);
             let lines = block.states[batch]
                 .iter_mut()
                 .zip(&mut block.misfits[batch]);
             for ((row, own), (found, misfit)) in rows.iter().zip(&squares[first..]).zip(lines) {
-                let (divisor, above) = (
-                    &squares[row.divisor as usize],
-                    &squares[row.parent as usize],
-                );
+                let divisor = &squares[row.divisor as usize];
+                let above = &squares[row.parent as usize];
                 let [low, high] = pass(simd, (&mut running, injected), row, divisor);
                 *found = state([low.ratio.into(), high.ratio.into()], divisor);
 
@@ -88,19 +84,15 @@ impl Replay {
     /// Goes on through the mesh, once the trees are done.
     #[inline(always)]
     pub fn mesh<S: Simd>(&mut self, simd: S, scene: Scene, blocks: &mut Vec<MeshStates>) {
-        let Scene {
-            model, witnesses, ..
-        } = scene;
+        let (model, witnesses) = (scene.model, scene.witnesses);
         let (mesh, sweep, batches) = (&model.mesh, &model.mesh.sweep, witnesses.batches());
-        blocks.resize_with(mesh.buses.len().div_ceil(LANES), Default::default);
+        resize(blocks, mesh.buses.len().div_ceil(LANES));
         fit(&mut self.currents, mesh.buses.len());
         fit(&mut self.terminals, mesh.terminals * batches);
         for (batch, sums) in self.sums.chunks_exact_mut(model.slots).enumerate() {
             let square = &witnesses.voltages(model, batch)[model.mesh_root()];
-            let (injected, rises) = (
-                witnesses.injections.of(model, batch),
-                witnesses.rises(model, batch),
-            );
+            let injected = witnesses.injections.of(model, batch);
+            let rises = witnesses.rises(model, batch);
             self.response
                 .inject((mesh, sweep), (sums, injected), (rises, square));
             let found = self.response.slots[1..].iter().zip(&mut self.currents);
@@ -115,7 +107,7 @@ impl Replay {
 
             let buses = mesh.buses.chunks(LANES).zip(self.currents.chunks(LANES));
             for (block, (buses, currents)) in blocks.iter_mut().zip(buses) {
-                block.states.resize_with(batches, Default::default);
+                resize(&mut block.states, batches);
                 let states = &mut block.states[batch];
                 states[buses.len()..].fill(MeshState::default());
                 for ((&bus, currents), state) in buses.iter().zip(currents).zip(&mut *states) {
@@ -139,9 +131,7 @@ impl Replay {
     /// The largest l of one of the mesh's terminals.
     #[inline(always)]
     pub fn most_loss<S: Simd>(&self, simd: S, scene: Scene, terminal: usize) -> f32 {
-        let Scene {
-            model, witnesses, ..
-        } = scene;
+        let (model, witnesses) = (scene.model, scene.witnesses);
         let mut most = F32::splat(simd, 0.0);
         for batch in 0..witnesses.batches() {
             let ratios = &self.terminals[terminal * witnesses.batches() + batch];
@@ -157,9 +147,7 @@ impl Replay {
 
     /// Makes a block of up to 16 of the mesh's terminals.
     pub fn terminals(&self, scene: Scene, terminals: &[usize], block: &mut Block) {
-        let Scene {
-            model, witnesses, ..
-        } = scene;
+        let (model, witnesses) = (scene.model, scene.witnesses);
         block.resize(witnesses.batches());
         for (batch, states) in block.states.iter_mut().enumerate() {
             let square = &witnesses.voltages(model, batch)[model.mesh_root()];

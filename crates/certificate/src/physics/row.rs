@@ -67,47 +67,6 @@ impl Factor {
     }
 }
 
-/// The running sums of a sweep up the rows. Most rows are the parent of the row before, so the
-/// latest sum is held in registers. A slot of the core must start at zero, unless a tree hangs from it.
-pub struct Running<'a, T> {
-    slots: &'a mut [T],
-    held: usize,
-    pub sum: T,
-}
-
-impl<'a, T: Copy> Running<'a, T> {
-    #[inline(always)]
-    pub fn new(slots: &'a mut [T], rows: &[Row]) -> Self {
-        let held = rows.first().map_or(TOP, |row| row.from as usize);
-        let sum = slots[held];
-        Self { slots, held, sum }
-    }
-
-    /// Takes up the sum of a row's children.
-    #[inline(always)]
-    pub fn enter(&mut self, row: &Row) {
-        if row.from as usize != self.held {
-            self.slots[self.held] = self.sum;
-            self.sum = self.slots[row.from as usize];
-        }
-    }
-
-    /// Hands the sum to a row's parent. Returns what the parent has already, for the caller to add.
-    #[inline(always)]
-    pub fn leave(&mut self, row: &Row) -> Option<(&mut T, &T)> {
-        self.held = row.onto as usize;
-        match row.onto == row.slot {
-            true => None,
-            false => Some((&mut self.sum, &self.slots[row.joins as usize])),
-        }
-    }
-
-    #[inline(always)]
-    pub fn finish(self) {
-        self.slots[self.held] = self.sum;
-    }
-}
-
 /// The trees' rows, then the mesh's, then the stem's and the interface's.
 pub struct Rows {
     pub rows: Vec<Row>,
@@ -115,8 +74,8 @@ pub struct Rows {
     pub hanging: usize,
     /// For each bus.
     pub row_of: Vec<usize>,
-    /// For each bus of the core.
-    pub has_trees: Vec<bool>,
+    /// For each bus of the core that has trees, its place among those.
+    pub roots: Vec<Option<usize>>,
 }
 
 impl Rows {
@@ -179,11 +138,10 @@ impl Rows {
                 ..under(parent)
             };
         }
-        let mut has_trees = vec![false; network.core];
+        let (mut roots, mut places) = (vec![None; network.core], 0..);
         for row in &mut rows[..layout.hanging.len()] {
-            let has_trees = has_trees.get_mut(row.onto as usize);
-            if has_trees.is_some_and(|has_trees| !std::mem::replace(has_trees, true)) {
-                row.joins = zero as u32;
+            if let Some(root @ None) = roots.get_mut(row.onto as usize) {
+                (*root, row.joins) = (places.next(), zero as u32);
             }
         }
         for &bus in &layout.mesh[1..] {
@@ -212,7 +170,7 @@ impl Rows {
             rows,
             hanging,
             row_of,
-            has_trees,
+            roots,
         })
     }
 }

@@ -13,9 +13,11 @@ use grid::lanes::{F32s, Simd, dispatch};
 use super::block::Block;
 use super::gauge::Gauge;
 use super::loops::{Loops, Trees};
-use super::row::{Running, TOP};
+use super::model::Model;
+use super::row::TOP;
+use super::running::Running;
 use super::scene::{Scene, Weights};
-use super::sum::{Step, Sum};
+use super::sum::{Brought, Step, Sum};
 use super::terms::{self, Residual, Residuals, Scales};
 use super::tile::{LANES, fit, fused};
 use super::tube::Widths;
@@ -38,8 +40,13 @@ pub struct Spread {
     pub excesses: Vec<F32s>,
     /// What has reached the interface, for each group.
     pub tops: Vec<Sum>,
-    /// A *bank* of slots for each group's trees, and then one for the core, which the groups take in turn.
-    sums: Vec<Sum>,
+    /// For each group, the slots of its sweep through the trees.
+    in_trees: Vec<Sum>,
+    /// For each group, what the trees bring to each of their roots.
+    brought: Vec<Brought>,
+    roots: usize,
+    /// The slots of the sweep through the core, which the groups take in turn.
+    in_core: Vec<Sum>,
     /// The tube's width below.
     fall: f32,
 }
@@ -53,30 +60,31 @@ impl Spread {
         self.excesses.clear();
         fit(&mut self.steps, model.stretches.len() * groups);
         self.tops.clear();
-        fit(&mut self.sums, (groups + 1) * model.slots);
+        self.roots = model.roots.iter().flatten().count();
+        fit(&mut self.in_trees, groups * model.tree_slots());
+        fit(&mut self.brought, groups * self.roots);
+        fit(&mut self.in_core, model.slots);
     }
 
-    /// A group's bank, and the core's, in which the stem starts from that group's trees.
+    /// Starts the stem's slots from a group's trees. Returns those trees, and all the core's slots.
     pub fn enter_core<'a>(
         &'a mut self,
-        scene: Scene<'a>,
+        model: &'a Model,
         group: usize,
     ) -> (Trees<'a>, &'a mut [Sum]) {
-        let model = scene.model;
-        let (trees, core) = self.sums.split_at_mut(scene.lanes.groups() * model.slots);
         let trees = Trees {
-            sums: &trees[group * model.slots..],
-            has_trees: &model.has_trees,
+            brought: &self.brought[group * self.roots..],
+            roots: &model.roots,
         };
         for row in &model.rows[model.hanging + model.mesh.buses.len()..] {
-            core[row.slot as usize] = *trees.under(row.slot as usize);
+            let slot = row.slot as usize;
+            self.in_core[slot] = dispatch!(simd => trees.under(slot).sum(simd));
         }
-        (trees, core)
+        (trees, &mut self.in_core)
     }
 
-    pub fn leave_core(&mut self, scene: Scene) {
-        self.tops
-            .push(self.sums[scene.lanes.groups() * scene.model.slots + TOP]);
+    pub fn leave_core(&mut self) {
+        self.tops.push(self.in_core[TOP]);
     }
 
     /// Takes a block's gauges that could bind, in order of their lines.
@@ -130,13 +138,17 @@ impl Spread {
         first: usize,
         (block, residuals): (&Block, &Residuals),
     ) {
-        let (rows, in_core) = (
-            &scene.model.rows[first..][..LANES],
-            first >= scene.model.hanging,
-        );
-        let (slots, groups) = (scene.model.slots, scene.lanes.groups());
-        let bank = if in_core { groups } else { group };
-        let mut running = Running::new(&mut self.sums[bank * slots..][..slots], rows);
+        let (model, groups) = (scene.model, scene.lanes.groups());
+        let (rows, slots) = (&model.rows[first..][..LANES], model.tree_slots());
+        let (sums, shared, roots) = match first < model.hanging {
+            true => (
+                &mut self.in_trees[group * slots..],
+                model.slots - slots,
+                &model.roots[..],
+            ),
+            false => (&mut self.in_core[..], 0, &[][..]),
+        };
+        let mut running = Running::sharing(sums, rows, shared);
         let (watched, steps) = (&self.watched[..block.watched.end], &mut self.steps[group..]);
         let (mut place, misfits) = (block.watched.start, block.misfits.get(group));
         for (line, (row, gain)) in rows.iter().zip(&block.gains).enumerate() {
@@ -166,6 +178,9 @@ impl Spread {
             }
             if let Some((sum, others)) = running.leave(row) {
                 sum.join(simd, row.passes, others);
+                if let Some(Some(root)) = roots.get(row.onto as usize) {
+                    self.brought[group * self.roots + root] = sum.brought();
+                }
             }
         }
         running.finish();

@@ -10,14 +10,26 @@ use super::row::Row;
 /// The most impedance within a stretch, as a share of that from its top to the core.
 const SHARE: f32 = 0.5;
 
-/// The stretch that a row tops, if its parent doesn't take it over.
+/// Some rows up to the one at hand, as one stretch.
 #[derive(Clone, Copy)]
 struct Growing {
     first: usize,
-    /// The greatest depth in it.
+    /// The greatest depth in it, or infinity if no parent may take it over.
     deepest: f32,
     /// Whether no other stretch hangs from it.
     is_whole: bool,
+}
+
+impl Growing {
+    /// With a later sibling's. Only a first child shares its parent's slot, which is where the
+    /// stretches below look for theirs.
+    fn with(self, later: Self) -> Self {
+        let deepest = match later.is_whole {
+            true => self.deepest.max(later.deepest),
+            false => f32::INFINITY,
+        };
+        Self { deepest, ..self }
+    }
 }
 
 /// Splits the rows that have a bus into stretches, and tells the top row of each. Only the first
@@ -27,35 +39,27 @@ pub fn stretches(rows: &mut [Row], hanging: usize) -> Vec<Range<usize>> {
     for (index, row) in rows.iter().enumerate().rev() {
         depths[index] = depths[row.parent as usize] + row.rise.size * row.passes;
     }
-    // For each row, its children's stretches as one, and whether they can be one.
-    let mut below: Vec<Option<(Growing, bool)>> = vec![None; rows.len() + 1];
-    let mut grown = Vec::new();
+    // For each row: its children's stretches as one, and where its own begins.
+    let mut below: Vec<Option<Growing>> = vec![None; rows.len() + 1];
+    let mut firsts = vec![usize::MAX; rows.len() + 1];
     for (index, row) in rows.iter().enumerate() {
-        let alone = Growing {
-            first: index,
-            deepest: depths[index],
-            is_whole: below[index].is_none(),
+        let own = match below[index] {
+            Some(own) if index < hanging && own.deepest < (1.0 + SHARE) * depths[index] => own,
+            children => Growing {
+                first: index,
+                deepest: depths[index],
+                is_whole: children.is_none(),
+            },
         };
-        let fits = |(below, can_join): &(Growing, bool)| {
-            *can_join && index < hanging && below.deepest <= (1.0 + SHARE) * depths[index]
-        };
-        let own = below[index].filter(fits).map_or(alone, |(below, _)| below);
         let siblings = &mut below[row.parent as usize];
-        // Only the first child shares its parent's slot, so only it can carry a path further down.
-        *siblings = Some(siblings.map_or((own, true), |(others, can_join)| {
-            let deepest = others.deepest.max(own.deepest);
-            (Growing { deepest, ..others }, can_join && own.is_whole)
-        }));
-        grown.push(own.first);
+        *siblings = Some(siblings.map_or(own, |earlier| earlier.with(own)));
+        firsts[index] = own.first;
     }
     let mut stretches = Vec::new();
     for (index, row) in rows.iter_mut().enumerate() {
-        let is_taken_over = grown
-            .get(row.parent as usize)
-            .is_some_and(|&first| first <= index);
-        if row.bus.is_some() && !is_taken_over {
+        if row.bus.is_some() && firsts[row.parent as usize] > index {
             row.tops = Some(stretches.len() as u32);
-            stretches.push(grown[index]..index + 1);
+            stretches.push(firsts[index]..index + 1);
         }
     }
     stretches

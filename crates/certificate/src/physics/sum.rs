@@ -5,7 +5,7 @@ use grid::lanes::{C32s, F32, F32s, Simd, prelude::*};
 use super::gauge::Gauge;
 use super::row::Row;
 use super::terms::Residual;
-use super::tile::{add_multiple, add_real_part, fused};
+use super::tile::{add_multiple, add_real_part, fused, size};
 use super::tube::Gain;
 
 /// More than the share that a number loses with the lower half of its bits.
@@ -24,14 +24,42 @@ pub struct Sum {
     pub strays: [F32s; 2],
 }
 
-impl Sum {
+/// All that need be kept of a [`Sum`] between stretches.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Brought {
+    pub centre: C32s,
+    pub radius: F32s,
+    pub strays: [F32s; 2],
+}
+
+impl Brought {
     pub const ZERO: Self = Self {
         centre: C32s::ZERO,
         radius: F32s::ZERO,
-        size: F32s::ZERO,
-        climbed: [F32s::ZERO; 2],
         strays: [F32s::ZERO; 2],
     };
+
+    #[inline(always)]
+    pub fn sum<S: Simd>(&self, simd: S) -> Sum {
+        Sum {
+            centre: self.centre,
+            radius: self.radius,
+            size: (size(self.centre.load(simd)) + self.radius.load(simd)).into(),
+            climbed: [F32s::ZERO; 2],
+            strays: self.strays,
+        }
+    }
+}
+
+impl Sum {
+    #[inline(always)]
+    pub fn brought(&self) -> Brought {
+        Brought {
+            centre: self.centre,
+            radius: self.radius,
+            strays: self.strays,
+        }
+    }
 
     #[inline(always)]
     pub fn widen<S: Simd>(&mut self, radius: F32<S>) {
@@ -70,11 +98,9 @@ impl Sum {
     /// Adds a row's own loss. From here on, `climbed` is against its parent.
     #[inline(always)]
     pub fn advance<S: Simd>(&mut self, simd: S, row: &Row, gain: &Gain, residual: Residual) {
-        let (flow, radius, size) = (
-            self.centre.load(simd),
-            self.radius.load(simd),
-            self.size.load(simd),
-        );
+        let flow = self.centre.load(simd);
+        let radius = self.radius.load(simd);
+        let size = self.size.load(simd);
         let (loss, loss_radius) = residual.load(simd);
         let loss_radius = fused(size, gain.per_flow, loss_radius);
 

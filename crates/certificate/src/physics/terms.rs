@@ -76,10 +76,8 @@ impl<S: Simd> Scales<S> {
     #[inline(always)]
     pub fn new(simd: S, model: &Model, range: &Range, fall: f32) -> Self {
         let (low, high) = (range.squares[0].load(simd), range.squares[1].load(simd));
-        let (one, round_up) = (
-            F32::splat(simd, 1.0),
-            model.round_up() * Residual::RADIUS_GAINS,
-        );
+        let one = F32::splat(simd, 1.0);
+        let round_up = model.round_up() * Residual::RADIUS_GAINS;
         let (most, least) = (one / low, one / high);
         let margin = Residual::CENTRE_LOSES + FORMULA_ROUNDING + 2.0 * model.rounding;
         let noise = range.loss.load(simd) * high * most * (2.0 * FORMULA_ROUNDING);
@@ -150,18 +148,14 @@ pub fn of_rows<S: Simd>(
 /// A disc that holds `e* i - w (F - i)` across the band.
 #[inline(always)]
 fn mesh_form<S: Simd>(state: [F32<S>; 14]) -> (C32<S>, F32<S>) {
-    let (e, i, rest, w) = (
-        C32::new(state[0], state[1]),
-        C32::new(state[2], state[3]),
-        C32::new(state[4], state[5]),
-        state[6],
-    );
-    let (e_slope, i_slope, rest_slope, w_slope) = (
-        C32::new(state[7], state[8]),
-        C32::new(state[9], state[10]),
-        C32::new(state[11], state[12]),
-        state[13],
-    );
+    let e = C32::new(state[0], state[1]);
+    let i = C32::new(state[2], state[3]);
+    let rest = C32::new(state[4], state[5]);
+    let w = state[6];
+    let e_slope = C32::new(state[7], state[8]);
+    let i_slope = C32::new(state[9], state[10]);
+    let rest_slope = C32::new(state[11], state[12]);
+    let w_slope = state[13];
     let middle = conj_times(e, i) - rest * w;
     let linear = conj_times(e, i_slope) + conj_times(e_slope, i) - rest * w_slope - rest_slope * w;
     let curved = (conj_times(e_slope, i_slope) - rest_slope * w_slope) * 0.5;
@@ -179,14 +173,10 @@ pub fn of_mesh<S: Simd>(
     discs: &mut [[F32s; 3]; LANES],
 ) {
     let (states, one) = (states.as_flattened(), F32::splat(simd, 1.0));
-    let (most, least) = (
-        one / range.squares[0].load(simd),
-        one / range.squares[1].load(simd),
-    );
-    let (inverse, inverse_radius) = (
-        (most + least) * 0.5,
-        (most - least) * 0.5 + most * FORMULA_ROUNDING,
-    );
+    let most = one / range.squares[0].load(simd);
+    let least = one / range.squares[1].load(simd);
+    let inverse = (most + least) * 0.5;
+    let inverse_radius = (most - least) * 0.5 + most * FORMULA_ROUNDING;
     for (lane, disc) in discs.iter_mut().enumerate() {
         let mut state = [one; 14];
         let (centre, radius) = match terms.get(lane) {

@@ -89,7 +89,13 @@ pub fn fit<T: Clone + Default>(space: &mut Vec<T>, length: usize) {
 }
 
 /// Exactly this many default values.
-pub fn refill<T: Clone + Default>(space: &mut Vec<T>, length: usize) {
+pub fn refill<T: Default>(space: &mut Vec<T>, length: usize) {
     space.clear();
-    space.resize(length, T::default());
+    resize(space, length);
+}
+
+/// Exactly this many values, of which any old ones are kept. It allocates no more than that.
+pub fn resize<T: Default>(space: &mut Vec<T>, length: usize) {
+    space.reserve_exact(length.saturating_sub(space.len()));
+    space.resize_with(length, T::default);
 }

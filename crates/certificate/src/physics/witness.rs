@@ -96,10 +96,8 @@ impl Witnesses {
     /// Finds a batch's excesses. Fails with a lane whose squared voltages aren't sane.
     #[inline(always)]
     fn check<S: Simd>(&mut self, simd: S, model: &Model, batch: usize) -> Result<(), usize> {
-        let (batches, voltages) = (
-            self.batches(),
-            &self.voltages[batch * (model.rows.len() + 1)..],
-        );
+        let batches = self.batches();
+        let voltages = &self.voltages[batch * (model.rows.len() + 1)..];
         let mut least = F32::splat(simd, self.squares[0]);
         let [mut most, mut total] = [F32::splat(simd, self.squares[1]); 2];
         let excesses = self.excesses.chunks_exact_mut(2 * batches);
