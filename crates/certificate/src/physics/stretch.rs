@@ -1,14 +1,14 @@
 //! Groups neighbouring buses whose voltage limits are judged as one.
 //!
-//! A *stretch* is a chain of rows, with any whole subtrees beside and below it. Any such grouping
-//! is sound. It costs little where the buses have much the same voltage.
+//! A *stretch* is a chain of rows, or a whole subtree. Any such grouping is sound. It costs little
+//! where the buses have much the same voltage.
 
 use std::ops::Range;
 
 use super::row::Row;
 
 /// The most impedance within a stretch, as a share of that from its top to the core.
-const SHARE: f32 = 0.5;
+const SHARE: f32 = 0.4;
 
 /// Some rows up to the one at hand, as one stretch.
 #[derive(Clone, Copy)]
@@ -21,10 +21,9 @@ struct Growing {
 }
 
 impl Growing {
-    /// With a later sibling's. Only a first child shares its parent's slot, which is where the
-    /// stretches below look for theirs.
+    /// With a later sibling's. Both must be whole, since any stretch below would hang from a branch.
     fn with(self, later: Self) -> Self {
-        let deepest = match later.is_whole {
+        let deepest = match self.is_whole && later.is_whole {
             true => self.deepest.max(later.deepest),
             false => f32::INFINITY,
         };

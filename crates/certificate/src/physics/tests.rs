@@ -8,6 +8,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::block::{Block, State};
+use super::row::Row;
 use super::scene::Lanes;
 use super::skeleton::Skeleton;
 use super::terms::{self, Residual, Residuals, Scales, Term};
@@ -159,7 +160,8 @@ fn singly<'a>(model: &Model<'a>) -> Model<'a> {
 fn a_stretch_bounds_each_of_its_buses() {
     for day in generated_days() {
         let model = Model::new(&day).unwrap();
-        assert!(model.stretches.len() < day.network.buses.len() / 2);
+        let is_fork = |row: &Row| row.bus.is_some() && row.tops.is_none() && row.onto != row.slot;
+        assert!(model.rows.iter().any(is_fork), "no stretch branches");
         let [together, alone] = [&model, &singly(&model)].map(|model| paths(model, |_| ()));
         for (together, alone) in together.as_flattened().iter().zip(alone.as_flattened()) {
             assert!(
