@@ -40,6 +40,33 @@ areas run side by side. Gate to published was 0.7 to 1.0 s with no fault. Eleven
 
 openraft's timer was last used before the commit "Close the registry's gaps in recovery, revocation and elections".
 
+## A winner deposed by a silent rival
+
+A change that only shifted timing made seed 45 take 2.2 s, with syncs of up to 0.2 s. The trace showed why. Replica 3
+won its pre-vote, and was then silent while it synced its own vote. Replica 2 stood meanwhile, with a lower
+ballot, and won. Replica 3's requests came too late, and were refused under the new lease. But its higher ballot
+deposed replica 2, so everyone sat out that lease and voted again. The test's 60 seeds had missed it.
+
+| slowest sync | allowed | before: worst, and seeds over of 500 | after: worst of 2,000 |
+| --- | --- | --- | --- |
+| 0.2 s | 1.6 s | 2.2 s, 4 | 1.15 s |
+| 0.6 s | 2.4 s | 2.2 s, 0 | 1.8 s |
+| 1.5 s | 4.2 s | 10.3 s, 4 | 3.3 s |
+
+| option | |
+| --- | --- |
+| A pre-vote as an exclusive promise | It would have to last as long as another machine's sync, which no voter knows. Not built |
+| Ask at once, and wait for the own sync after winning | 50 of 1,000 seeds over, at 1.5 s. openraft starts replicating before it saves the win, which is also unsafe ground |
+| **Ask at once, and hold back the answers until the own vote is synced** | Rivals now collide only within a round trip, and the higher simply wins. The two syncs overlap |
+
+A vote's call also lasts 10 s in place of 2, which two slow syncs could pass.
+
+## A slow disk on the leader
+
+Commits never needed the leader's own disk, but clients at that replica read summaries from it. With up to 3 s
+for each access, 36 of 500 gates were over 3 s, and the worst took 16 s. A read now asks the others after 0.1 s, and
+the worst of 1,500 is 1.6 s. Repair and the daily pass don't, since their job is to learn what this disk has.
+
 ## Two solves at once
 
 The logs of the 40 kills showed a second cause. The active scheduler was the one that the leader had known
@@ -56,3 +83,8 @@ Double faults with 380 areas still gave one 7.5 s and one 10.4 s, at load averag
 the new leader served after 0.7 s and the standby was active after 1.3 s, and the rest went in making the
 schedule. The second left no logs. In six more the standby's processor time was sampled. It was busy from
 the moment that it took over, on the 3 to 13 cores that it could get, so no wait was found there.
+
+With 48 areas on four cores beside twelve spinning threads, the logs give a new leader in about 0.7 s and the standby's
+takeover in about 1.5 s, as on an idle machine. The solve varied from 0.4 to 1.7 s. With 380 areas at a load
+of 40 to 75, no fault took 0.5 to 1.2 s, and both killed 2.2 to 2.7 s. At a load of 118, two gates with no
+fault at all took 5.2 and 6.1 s. So the 10 s was most likely a starved solve, and not a slow failover. It did not recur.

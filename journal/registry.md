@@ -92,7 +92,36 @@ creating and syncing files a fifth.
 Drills of 380 small areas used about 15 CPU seconds a round before and 9.5 after. Summaries shrank from 260
 to 85 kB in between, and the loads differed, so not all of that is these changes.
 
-Not built: sending only the changed areas in an overview, and pack files.
+Counting calls in a storm drill of 110 s, on an overloaded machine, gave 135,000. Pings of waiting areas were 37%,
+and the rounds of heartbeats behind reads about 18%. The writes themselves were under a third.
+
+| change | |
+| --- | --- |
+| An area's poll is pinged every 2 s | Halves the pings. An area leaves a paused replica in up to 2.4 s |
+| A committed write vouches for the reads that began before it | A poll seldom needs a round of its own |
+| A scheduler looks every 0.2 s, and at the changed areas only | Its looks had cost the fleet's size times the storm's length |
+| Appends 15 ms apart, and no heartbeat after an append | 6 to 19% less CPU, but every write in a storm waits longer. Not taken |
+| One thread | 14% less, but a burst and a schedule's check need several. Not taken |
+| Decoding summaries between the gate and the schedule | The check is 0.1 to 0.25 s of a 1,520-area publication. It would hold a fifth of the fleet in memory, decoded. Not built |
+
+Side by side in `fan_in cycles`, whose clients seldom wait, the first three saved only 3 to 6%. The profile is flat: half is
+the kernel, mostly waking threads, and no function of ours reaches 1%. Pack files were not built.
+
+Wrong guess: that 15 times the CPU for 10 times the fleet meant quadratic work. The larger storm also lasted 6.6 times
+as long, and waiting costs by the second. With both at 33 s it is 27 and 100 CPU s.
+
+## A copy that was wiped before its entry
+
+Playing `every_disk_can_be_wiped_in_turn` with other timings lost an acknowledged summary in one run of 20. A replica
+confirmed its copy and was wiped. It recovered, found nothing missing, and said so. Only then was the entry proposed, on the
+strength of that copy. The next wipe, within repair's half second, took the last one. Raft's quorums were already tied
+to one set of boots, and now a payload's are too: the leader refuses an entry whose payload was stored under another set.
+
+## One wrong clock
+
+With a shortened cycle, the gate counts from the stamp on the cycle's opening, which came from one replica's clock.
+Counting from when a scheduler first saw the cycle would restart with the scheduler. Asking for the time at each gate would
+add two round trips to it. So replicas compare clocks every second, and every stamp is right, the timeline's too.
 
 ## Memory that kept rising
 

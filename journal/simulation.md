@@ -31,6 +31,7 @@ Three things had to be pinned down for a seed to replay:
 | the first real drill | `RealDisk::rename` didn't create the folder it moved into, so no payload could be saved. The simulated disk has no folders, so 1,500 seeds had passed | Create it, and run one test against both disks |
 | reading the backup again, after bursts began to send only a majority of copies | A backup copied whatever files the replica had, so it could silently lack a payload that the replica had yet to fetch | Copy exactly what the log names, or fail |
 | seed 1205, once snapshots came more often | After a power cut, two of three replicas waited for ever for an archive page. Only the third had taken a snapshot, so it had the only file, which was damaged | A starting replica makes the pages of its own log again, and offers them |
+| the set scenarios, with hundreds of other timings | An acknowledged summary could be [lost to two wipes in turn](registry.md#a-copy-that-was-wiped-before-its-entry). Two scenarios were themselves wrong for 2% of timings: one damaged a file that no backup needs, and one took three disks from a summary that was on only those | Refuse the entry. Damage a named payload. Let the copies arrive first |
 | a profile of the fan-in | rcgen's default key is P-384, whose handshakes were the top cost in user space | P-256 |
 
 A checker that finds nothing proves little, so there are nine planted bugs, at least one for each
