@@ -22,7 +22,12 @@ and only a small index is synced. A kill loses nothing. A power cut within secon
 can lose pages, which their digests show, and the result is then `unverifiable`.
 
 **Polling, not inotify.** Linux allows a user 128 inotify instances by default, and a drill runs 380
-areas. Polling adds 25 ms to an update on average, and works on network file systems.
+areas. Polling adds 25 ms to an update on average, and works on network file systems. Looking at
+eight files each time took 1% of a storm's processor time, so most looks now read only the folder's own stamp.
+
+**The archive copies evidence files.** It first packed each cycle's evidence into one file, through several
+copies in memory, and wrote it all again though a cycle with no new forecast shares all but a few pages with the
+last. The price is that a proof is no longer one file.
 
 **A coarse summary comes first.** Four rules were considered:
 

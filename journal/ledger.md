@@ -42,10 +42,10 @@ a hundredfold at ten times the fleet. Each area now lists its own.
 ## The model check
 
 `tests/rules/model.rs` runs the real ledger under stateright: two neighbours, one tie, two cycles, and
-86 commands that may each arrive at any time and any number of times. A witness sees only outcomes.
+88 commands that may each arrive at any time and any number of times. A witness sees only outcomes.
 
 The first version had 1,904,240 states and took 128 s, because the event counters differ for every order
-of the same commands. No rule reads them, so the state's hash now leaves them out: 25,925 states, 2.5 s.
+of the same commands. No rule reads them, so the state's hash now leaves them out: 25,925 states and 2.5 s, with 86 commands.
 Neither found a bug. To see that it can, nine were put in by hand, and the model and the transcripts each
 caught all nine:
 

@@ -78,10 +78,61 @@ area of 2,000 buses over four storms, three runs in all:
 
 The price is that an idle area of 3,000 buses keeps about 45 MB of heap, not 12.
 
+The area first got its huge pages by starting itself again with glibc's tunable set. But glibc 2.36 made no
+`madvise` call in 8 of 30 such starts. The area now makes that call itself, on room that the heap keeps. In two
+runs side by side on ten areas, that took 16.6 and 17.0 s against 17.7 and 17.4 s, with the same peak.
+
 ## Memory
 
 Drills write no outputs by default, which hid that a live area peaked at 131 MB, not 74. It copied all
 its evidence into one file at each schedule, read that back at each new input, and built its output
 files in memory. It now keeps the pages where they are and streams the outputs, and outputs add under
-1 MB. Of the 68 MB left at 3,000 buses, 15 are the program's own file, which areas share, 11 the model
-and warm start, and about 40 the solver's working memory. Four threads took 150 MB, so the default is one.
+1 MB. Four threads took 150 MB, so the default is one.
+
+An area with an archive still packed its evidence through memory. Over six gates at 3,000 buses it peaked at
+119 MB and archived 95 MB. Copying the files, together with a smaller prover, made that 63 and 23 MB.
+
+Three areas of 3,000 buses then peaked at 73, 61 and 58 MB, so 60 is still missed. By heaptrack, the worst has:
+
+| what | MB |
+| --- | --- |
+| the program and its libraries, which areas share | 18 |
+| holes in the heap | 7 |
+| the prover | 15 |
+| the tracer and its model | 16 |
+| the day, and the inputs that it came from | 8 |
+| the rest | 9 |
+
+Mapping every block of over 128 kB apart saved 1 to 8 MB, and cost 8% more processor time. Dropping the program's
+pages before each summary would lower the figure and free nothing, so we didn't.
+
+Threads share an arena in fours. With three threads, one arena in place of three took the peak from 161 to 134 MB,
+for 1% more processor time. With eight threads on one, the time rose by 17%.
+
+## What an area costs beyond its summaries
+
+Shares of all processor time from the weather to the last result, for 48 areas on four cores, by `perf`:
+
+| what | % |
+| --- | --- |
+| full summaries, with their allocations | 67 |
+| replicas, schedulers and the drill | 19 |
+| coarse summaries, and the set-up that both kinds share | 6.4 |
+| verification | 2.0 |
+| polling the input folder | 2.0 |
+| taking turns | 1.4 |
+| calls to the registry | 1.1 |
+| reading input, building the day, saving proofs and results | 0.6 |
+
+We had suspected parsing, evidence and idle cores. None matters: in a storm of 380, cores were at most 6% idle
+until the last summary. The zeroing of fresh huge pages falls mostly in the first summary, before the storm.
+
+## Busy areas
+
+Wall times couldn't say whether areas that are updated five times a second hold up the others. Over eight pairs of
+drills (`bench/stragglers.py --only churn --areas 40 --seed 31`, four busy cores), the slowest of the others took
+1.07 times as long, with a standard error of 0.10.
+
+So we counted all the processor time spent until the last of the others was saved, as a multiple of their own. Other
+load hardly moves that. For 60 areas on five cores, it was 1.16 to 1.23 in four calm drills, and 1.17 to 1.19 in four
+with three busy areas. Those three used 4 to 5% as much as the others, and 5 to 6% when calm, since their full summaries wait.

@@ -4,6 +4,8 @@
 /// How much of the heap is put on huge pages. Until it is used, it takes no memory.
 const HUGE_HEAP_BYTES: usize = 256 << 20;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// Each of glibc's arenas keeps its own peak, but too many threads on one wait for its lock.
+const THREADS_PER_ARENA: usize = 4;
 
 /// Puts the heap on huge pages, and keeps it between summaries. Call before any thread starts.
 #[allow(unsafe_code)]
@@ -12,11 +14,11 @@ pub fn prepare_heap(threads: usize) {
     // SAFETY: `mallopt` takes no pointers. The advice covers only bytes of `room`, and changes how
     // the kernel backs them, not what they hold.
     unsafe {
-        // Each run has a new thread, and glibc would keep every one's peak.
-        libc::mallopt(libc::M_ARENA_MAX, threads.try_into().unwrap_or(1));
+        let arenas = threads.div_ceil(THREADS_PER_ARENA);
+        libc::mallopt(libc::M_ARENA_MAX, arenas.try_into().unwrap_or(1));
         libc::mallopt(libc::M_TRIM_THRESHOLD, -1);
         libc::mallopt(libc::M_MMAP_MAX, 0);
-        // With those two, the heap keeps this room once it is freed, and the advice with it.
+        // With the last two, the heap keeps this room once it is freed, and the advice with it.
         let mut room = Vec::<u8>::new();
         if room.try_reserve_exact(HUGE_HEAP_BYTES).is_ok() {
             let start = room
