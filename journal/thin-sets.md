@@ -54,7 +54,7 @@ Aiming again by the miss leaves 18. All but four of those miss by under 4 kVA, o
 
 ## The outside solver
 
-The referee gave no verdict on 11 of 150 hostile areas with real stores, and its projection looped on 7. In every case
+The referee gave no verdict on 8 of 150 hostile areas with real stores, at its default of 32 series, and its projection looped on 4. In every case
 that we opened, the final basis was sound: factorising it again left 1e-13 where the solver had reported 1e-6. The error
 is drift from an earlier, nearly singular basis. Loops came from its dual tolerance, which is in the rows' own units.
 
@@ -70,4 +70,8 @@ Our first trials used the failing areas with the same seed, and any change at al
 
 Scaling the poles' bounds would let a series that is within 1e-6 of every row lie over 0.5 kVA outside. Cutting off the apex
 at the poles did nothing. Making the two poles' columns exactly dependent, or leaving out a chain of links, each took off
-about a third, and leaving out the poles nearly all. On 232 fresh areas, 3 still got no verdict.
+about a third, and leaving out the poles nearly all. A lattice 32 or 256 times coarser for thin sets did nothing either: 74 thin areas gave it no trouble to begin with.
+
+It is not cured. With the chains' weights made distinct as well, 5 of the same 150 get no verdict and 3 loop, and 3 of 232 fresh ones got none.
+Most are wide sets made by one to three devices. On 60 areas of a generated fleet, neither happened before or after, and the worst excess in a row
+fell from 3e-8 to 2e-9, where the referee allows 1e-7.
