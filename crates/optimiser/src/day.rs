@@ -6,7 +6,7 @@ use crate::area::{AreaSet, Group, Point, grouped};
 use crate::crew::Crew;
 use crate::lanes::*;
 use crate::network::{Dispatch, GridIterate, Model, Site};
-use crate::{Area, Bus, Offer, Outlook, Transmission};
+use crate::{Area, Bus, GridState, Offer, Outlook, Transmission};
 
 pub struct Day<'a> {
     pub crew: &'a Crew,
@@ -62,12 +62,20 @@ impl<'a> Team<'a> {
     }
 }
 
-/// A point for each flexible area, in the teams' order, and the grid that carries them. Costs are for an hour a period.
+/// A schedule, and the grid that carries it. Costs are for an hour a period.
 pub struct Candidate {
+    /// For each flexible area, in the teams' order.
     pub points: Vec<Point>,
     pub periods: Vec<Dispatch>,
     pub cost: f64,
     pub is_balanced: bool,
+}
+
+impl Candidate {
+    pub fn into_states(self) -> Vec<GridState> {
+        let periods = self.periods.into_iter();
+        periods.map(|period| period.state).collect()
+    }
 }
 
 impl<'a> Day<'a> {
@@ -147,16 +155,26 @@ impl<'a> Day<'a> {
     }
 
     /// Each site's exchange in one period, given each flexible area's point.
-    pub fn exchanges<'p>(
-        &self,
-        points: impl IntoIterator<Item = &'p Point>,
-        period: usize,
-    ) -> Vec<Complex> {
+    pub fn exchanges(&self, points: &[Point], period: usize) -> Vec<Complex> {
         let mut sums = self.fixed[period].clone();
         for (area, point) in self.flexible().zip(points) {
             sums[area.site] += point[period / LANES].exchange(period % LANES);
         }
         sums
+    }
+
+    /// Every area's setpoints, in the order in which the areas were given.
+    pub fn setpoints(&self, areas: &[Area], points: &[Point]) -> Vec<Vec<Vec<f64>>> {
+        let fixed = |area: &Area| match area.offer {
+            Offer::Flexible { .. } => Vec::new(),
+            Offer::Fixed(setpoints) => setpoints.to_vec(),
+        };
+        let mut setpoints: Vec<_> = areas.iter().map(fixed).collect();
+        let unpack = |(area, point): (&Flexible, &Point)| (area.index, area.set.setpoints(point));
+        for (index, found) in self.crew.map(self.flexible().zip(points), unpack) {
+            setpoints[index] = found;
+        }
+        setpoints
     }
 
     /// Every area as near its plan as its set allows. Also returns a warm start for each period.

@@ -20,5 +20,5 @@ mod transmission;
 pub use area::{AreaSet, Unusable};
 pub use network::{GridState, Violations};
 pub use problem::{Area, Ending, Offer, Outcome};
-pub use search::optimise;
+pub use search::{carry, optimise};
 pub use transmission::{Bus, Outlook, Transmission};

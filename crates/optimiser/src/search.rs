@@ -6,10 +6,11 @@ use summary::Costs;
 use crate::crew::Crew;
 use crate::day::{Candidate, Day};
 use crate::joint::{Bound, Coupling, Joint};
-use crate::{Area, Ending, Offer, Outcome, Outlook, Transmission, Violations};
+use crate::lanes::LANES;
+use crate::{Area, Ending, GridState, Outcome, Outlook, Transmission, Violations};
 
 /// Threads with less to do than this would mostly wait.
-const AREAS_A_THREAD: usize = 6;
+const AREAS_A_THREAD: usize = LANES;
 const BUSES_A_THREAD: usize = 40;
 /// Past this, memory is the limit, and each thread is one more that can be set aside in mid-item.
 /// Only a fleet with eight times the work for each gets more.
@@ -47,9 +48,7 @@ pub fn optimise(
     most_threads: usize,
     should_stop: &dyn Fn() -> bool,
 ) -> Outcome {
-    let useful = 1 + areas.len() / AREAS_A_THREAD + grid.buses.len() / BUSES_A_THREAD;
-    let useful = useful.min(ENOUGH_THREADS.max(useful / 8));
-    Crew::with(useful.min(most_threads), |crew| {
+    Crew::with(useful_threads(grid, areas).min(most_threads), |crew| {
         let day = Day::new(crew, grid, outlooks, areas);
         let (on_plan, starts) = day.on_plan(Joint::warmth(&day));
         let mut joint = Joint::new(&day, starts);
@@ -58,10 +57,29 @@ pub fn optimise(
             best: on_plan,
             bound: joint.floor(),
             savings_left: SAVINGS_LEFT,
+            wanted_gap: 0.0,
         };
         search.run(&mut joint, should_stop);
         search.outcome(&day, &joint, areas)
     })
+}
+
+/// The cheapest generation, and the flows, with every area as near its plan as its offer allows.
+pub fn carry(
+    grid: &Transmission,
+    outlooks: &[Outlook],
+    areas: &[Area],
+    most_threads: usize,
+) -> Vec<GridState> {
+    Crew::with(useful_threads(grid, areas).min(most_threads), |crew| {
+        let day = Day::new(crew, grid, outlooks, areas);
+        day.on_plan(0.0).0.into_states()
+    })
+}
+
+fn useful_threads(grid: &Transmission, areas: &[Area]) -> usize {
+    let useful = 1 + areas.len() / AREAS_A_THREAD + grid.buses.len() / BUSES_A_THREAD;
+    useful.min(ENOUGH_THREADS.max(useful / 8))
 }
 
 /// Costs are for an hour a period.
@@ -70,48 +88,67 @@ struct Search {
     best: Candidate,
     bound: Bound,
     savings_left: f64,
+    wanted_gap: f64,
+}
+
+#[derive(PartialEq)]
+enum Halt {
+    ForProof,
+    OutOfTime,
+    /// The iterate is no longer finite.
+    Broken,
 }
 
 impl Search {
     fn run(&mut self, joint: &mut Joint, should_stop: &dyn Fn() -> bool) {
         let [mut multiple, least_multiple] = GAP_MULTIPLES;
-        let mut wanted_gap = multiple * self.allowance(self.cost_on_plan);
-        for (proofs, fewest) in STEPS_BEFORE_PROOFS.into_iter().enumerate() {
-            let mut can_go_on = true;
-            for taken in 1.. {
-                can_go_on = joint.steps < MOST_STEPS && !should_stop();
-                if !can_go_on {
-                    break;
-                }
-                let gap = joint.improve(wanted_gap);
-                if !gap.is_finite() {
-                    return;
-                }
-                if joint.steps >= LATE_STEPS
-                    && joint.steps * self.best.points.len() >= LATE_AREA_STEPS
-                {
-                    self.savings_left = SAVINGS_LEFT_LATE;
-                }
-                wanted_gap = multiple * self.allowance(joint.cost);
-                let is_overdue = joint.steps >= PATIENT_STEPS && taken >= STEPS_A_LATE_PROOF;
-                let enough = match joint.pace.coupling() {
-                    Coupling::Loose if proofs == 0 => FIRST_PROOF_MULTIPLES[0] * wanted_gap,
-                    Coupling::Tight if proofs == 0 => FIRST_PROOF_MULTIPLES[1] * wanted_gap,
-                    _ => wanted_gap,
-                };
-                if (gap <= enough && taken >= fewest) || is_overdue {
-                    break;
-                }
+        self.wanted_gap = multiple * self.allowance(self.cost_on_plan);
+        for proofs in 0..STEPS_BEFORE_PROOFS.len() {
+            let halt = self.step_to_proof(joint, proofs, multiple, should_stop);
+            if halt == Halt::Broken {
+                return;
             }
             self.consider(joint.settle());
             // Each bound is for its own linearisation, so the latest stands, not the highest.
             self.bound = joint.lower_bound();
-            if self.is_optimal() || !can_go_on {
+            if self.is_optimal() || halt == Halt::OutOfTime {
                 return;
             }
             joint.tighten();
             multiple = least_multiple.max(0.7 * multiple);
         }
+    }
+
+    /// Steps until another proof is worth trying, after this many that failed.
+    fn step_to_proof(
+        &mut self,
+        joint: &mut Joint,
+        proofs: usize,
+        gap_multiple: f64,
+        should_stop: &dyn Fn() -> bool,
+    ) -> Halt {
+        let before = joint.steps;
+        while joint.steps < MOST_STEPS && !should_stop() {
+            let gap = joint.improve(self.wanted_gap);
+            if !gap.is_finite() {
+                return Halt::Broken;
+            }
+            let (steps, taken) = (joint.steps, joint.steps - before);
+            if steps >= LATE_STEPS && steps * self.best.points.len() >= LATE_AREA_STEPS {
+                self.savings_left = SAVINGS_LEFT_LATE;
+            }
+            self.wanted_gap = gap_multiple * self.allowance(joint.cost);
+            let leeway = match joint.pace.coupling() {
+                Coupling::Loose if proofs == 0 => FIRST_PROOF_MULTIPLES[0],
+                Coupling::Tight if proofs == 0 => FIRST_PROOF_MULTIPLES[1],
+                _ => 1.0,
+            };
+            let is_ready = gap <= leeway * self.wanted_gap && taken >= STEPS_BEFORE_PROOFS[proofs];
+            if is_ready || (steps >= PATIENT_STEPS && taken >= STEPS_A_LATE_PROOF) {
+                return Halt::ForProof;
+            }
+        }
+        Halt::OutOfTime
     }
 
     fn consider(&mut self, candidate: Candidate) {
@@ -138,35 +175,17 @@ impl Search {
             (true, false) => Ending::Stopped,
             (false, _) => Ending::Unbalanced,
         };
-        let periods: Vec<_> = self
-            .best
-            .periods
-            .into_iter()
-            .map(|period| period.state)
-            .collect();
-        let violations = periods
-            .iter()
-            .map(|state| state.violations)
-            .fold(Violations::default(), Violations::worst);
-        let fixed = |area: &Area| match area.offer {
-            Offer::Flexible { .. } => Vec::new(),
-            Offer::Fixed(setpoints) => setpoints.to_vec(),
-        };
-        let mut setpoints: Vec<_> = areas.iter().map(fixed).collect();
-        let flexible = day.flexible().zip(&self.best.points);
-        let flexible = day.crew.map(flexible, |(area, point)| {
-            (area.index, area.set.setpoints(point))
-        });
-        for (index, found) in flexible {
-            setpoints[index] = found;
-        }
+        let (cost, setpoints) = (self.best.cost, day.setpoints(areas, &self.best.points));
+        let periods = self.best.into_states();
+        let violations = periods.iter().map(|state| state.violations);
+        let violations = violations.fold(Violations::default(), Violations::worst);
         Outcome {
             ending,
             setpoints,
             costs: Costs {
-                cost: self.best.cost * PERIOD_HOURS,
+                cost: cost * PERIOD_HOURS,
                 cost_on_plan: self.cost_on_plan * PERIOD_HOURS,
-                cost_lower_bound: self.bound.cost.min(self.best.cost) * PERIOD_HOURS,
+                cost_lower_bound: self.bound.cost.min(cost) * PERIOD_HOURS,
                 overload_mw: violations.overload_mva.max(violations.unserved_mva),
                 unserved_mw: violations.unserved_mva,
                 voltage_excess_pu: violations.voltage_pu,

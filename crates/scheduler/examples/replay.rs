@@ -6,9 +6,10 @@ use std::time::Instant;
 use anyhow::Context;
 use clap::Parser;
 use flexgate_scheduler::Inputs;
-use optimiser::{Area, AreaSet, Offer, optimise};
+use jiff::Timestamp;
+use optimiser::{Area, AreaSet, Offer, Outcome, optimise};
 use rayon::prelude::*;
-use summary::Summary;
+use summary::{Basis, Digest, Header, Part, Quality, Schedule, Summary};
 
 #[derive(Parser)]
 struct Args {
@@ -77,7 +78,33 @@ fn main() -> anyhow::Result<()> {
     }
     let megabytes = fleet.iter().map(|m| m.payload.len()).sum::<usize>() as f64 / 1e6;
     println!("{outcome}\n{megabytes:.1} MB, prepare {prepare_s:.3} s, optimise {seconds:.3?} s");
+    let (megabytes, seconds) = seal(&fleet, periods[0].start, outcome);
+    println!("the schedule's {megabytes:.1} MB are hashed and encoded in {seconds:.3} s");
     Ok(())
+}
+
+/// The size of the schedule, and the time from its setpoints to its bytes.
+fn seal(fleet: &[Member], start: Timestamp, outcome: Outcome) -> (f64, f64) {
+    let started = Instant::now();
+    let part = |(member, setpoints): (&Member, _)| Part {
+        area: member.settings.id.clone(),
+        basis: Basis::Summary {
+            version: 1,
+            digest: Digest([0; 32]),
+            quality: Quality::Full,
+        },
+        ties: Default::default(),
+        setpoints,
+    };
+    let header = Header {
+        cycle: 1,
+        start,
+        costs: outcome.costs,
+        congested: Vec::new(),
+    };
+    let parts = fleet.iter().zip(outcome.setpoints).map(part);
+    let bytes = Schedule::new(header, parts.collect()).encode();
+    (bytes.len() as f64 / 1e6, started.elapsed().as_secs_f64())
 }
 
 fn read_fleet(fleet: &Path, summaries: &Path) -> anyhow::Result<Vec<Member>> {

@@ -14,7 +14,7 @@ use anyhow::Context;
 use inbox::Inbox;
 use jiff::Timestamp;
 use ledger::{Cycle, Frozen, Overview, Rule};
-use optimiser::{Ending, Outcome};
+use optimiser::{Ending, GridState, Outcome};
 use protocol::Client;
 
 use summary::{Basis, Quality, Schedule};
@@ -53,7 +53,7 @@ pub struct Gate {
 struct Made {
     inputs: Arc<Inputs>,
     schedule: Schedule,
-    outcome: Outcome,
+    periods: Vec<GridState>,
 }
 
 impl Gate {
@@ -186,23 +186,31 @@ impl Gate {
             let frozen = Arc::new(self.client.frozen(overview.cycle.number).await?);
             anyhow::Ok((self.make(frozen.clone(), solve_time).await?, frozen))
         };
-        let (made, frozen) = tokio::select! {
+        let ((inputs, schedule, outcome), frozen) = tokio::select! {
             made = make => made?,
             ended = self.client.watch_gate(overview) => return ended.map(|_| None).map_err(Into::into),
         };
         let made_s = seen.elapsed().as_secs_f64();
-        self.client.publish(&frozen, &made.schedule).await?;
-        let (published_s, outcome) = (seen.elapsed().as_secs_f64(), &made.outcome);
-        self.metrics.record(&made.schedule, published_s);
-        let (cycle, id) = (frozen.cycle.number, made.schedule.id());
+        self.client.publish(&frozen, &schedule).await?;
+        let published_s = seen.elapsed().as_secs_f64();
+        self.metrics.record(&schedule, published_s);
+        let (cycle, id) = (frozen.cycle.number, schedule.id());
         tracing::info!(cycle, %id, made_s, published_s, outcome.steps, ?outcome.costs, "published");
         if outcome.violations != Default::default() || outcome.ending != Ending::Optimal {
             tracing::warn!(cycle, ?outcome.ending, ?outcome.violations, "the schedule falls short");
         }
-        Ok(Some(made))
+        Ok(Some(Made {
+            inputs,
+            schedule,
+            periods: outcome.periods,
+        }))
     }
 
-    async fn make(&self, frozen: Arc<Frozen>, solve_time: Duration) -> anyhow::Result<Made> {
+    async fn make(
+        &self,
+        frozen: Arc<Frozen>,
+        solve_time: Duration,
+    ) -> anyhow::Result<(Arc<Inputs>, Schedule, Outcome)> {
         let deadline = Instant::now() + solve_time;
         let digests = frozen.areas.values().filter_map(|area| match area.basis {
             Basis::Summary { digest, .. } => Some(digest),
@@ -215,13 +223,8 @@ impl Gate {
             // The receiver is dropped once another scheduler has published.
             let should_stop = || sender.is_closed() || Instant::now() >= deadline;
             let planned = plan::plan(&inputs, &frozen, &sets, threads, &should_stop);
-            sender
-                .send(planned.map(|(schedule, outcome)| Made {
-                    inputs,
-                    schedule,
-                    outcome,
-                }))
-                .ok();
+            let planned = planned.map(|(schedule, outcome)| (inputs, schedule, outcome));
+            sender.send(planned).ok();
         });
         Ok(receiver.await.context("the optimiser failed")??)
     }
@@ -250,7 +253,7 @@ impl Gate {
                     &folder,
                     made.inputs.grid.case(),
                     &made.schedule,
-                    &made.outcome.periods,
+                    &made.periods,
                 )
             };
             anyhow::Ok(spawn_blocking(write).await??)
@@ -273,11 +276,11 @@ async fn read_back(
 ) -> anyhow::Result<Made> {
     let (frozen, schedule) = (client.frozen(cycle).await?, client.schedule(cycle).await?);
     let carry = move || {
-        let outcome = plan::carry(&inputs, &frozen, &schedule, threads)?;
+        let periods = plan::carry(&inputs, &frozen, &schedule, threads)?;
         Ok(Made {
             inputs,
             schedule,
-            outcome,
+            periods,
         })
     };
     spawn_blocking(carry).await?

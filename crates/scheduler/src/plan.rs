@@ -68,7 +68,7 @@ pub fn carry(
     frozen: &Frozen,
     schedule: &Schedule,
     threads: usize,
-) -> grid::Result<Outcome> {
+) -> grid::Result<Vec<GridState>> {
     let outlooks = inputs.outlooks(frozen.cycle.start, frozen.cycle.periods as usize)?;
     let (_, areas) = connect(
         inputs,
@@ -76,9 +76,7 @@ pub fn carry(
         schedule.parts(),
         &vec![None; frozen.areas.len()],
     );
-    Ok(optimise(&inputs.grid, &outlooks, &areas, threads, &|| {
-        false
-    }))
+    Ok(optimiser::carry(&inputs.grid, &outlooks, &areas, threads))
 }
 
 /// `None` for an area that the gate put on fallback.

@@ -79,16 +79,18 @@ impl Cache {
     }
 }
 
-fn prepare(fetched: Vec<(Digest, Result<impl AsRef<[u8]>, Error>)>) -> Sets {
+fn prepare<P: AsRef<[u8]>>(fetched: Vec<(Digest, Result<P, Error>)>) -> Sets {
     let (mut sets, mut digests, mut summaries) = (Sets::new(), Vec::new(), Vec::new());
+    let decode = |payload: Result<P, Error>| anyhow::Ok(Summary::decode(payload?.as_ref())?);
     for (digest, payload) in fetched {
-        let payload = payload.map_err(|error| error.to_string());
-        match payload.and_then(|bytes| Summary::decode(bytes.as_ref()).map_err(|e| e.to_string())) {
+        match decode(payload) {
             Ok(summary) => {
                 digests.push(digest);
                 summaries.push(summary);
             }
-            Err(cause) => drop(sets.insert(digest, Err(cause))),
+            Err(error) => {
+                sets.insert(digest, Err(error.to_string()));
+            }
         }
     }
     let prepared = AreaSet::prepare(&summaries).into_iter();
