@@ -6,6 +6,8 @@ use crate::lanes::*;
 
 /// The most columns that a summary may have.
 pub const WIDTH: usize = 8;
+/// Nearly all facets use no more than this many leading columns.
+pub const NARROW: usize = 5;
 /// Keeps a column that nothing bounds from making a matrix singular.
 const LEAST_CURVATURE: f64 = 1e-12;
 
@@ -62,22 +64,51 @@ impl Default for Triangle {
 impl Triangle {
     #[inline(always)]
     pub fn at(&mut self, row: usize, column: usize) -> &mut F64s {
-        &mut self.0[row * (row + 1) / 2 + column]
+        &mut self.0[place(row, column)]
     }
 
     #[inline(always)]
     fn get<S: Simd>(&self, simd: S, row: usize, column: usize) -> F64<S> {
-        self.0[row * (row + 1) / 2 + column].load(simd)
+        self.0[place(row, column)].load(simd)
     }
 
-    /// The matrix must be positive definite but for rounding.
+    /// The places of the entries that may not be zero.
+    pub fn places(joined: usize) -> impl Iterator<Item = usize> + Clone {
+        let diagonal = (joined..WIDTH).map(|row| place(row, row));
+        (0..place(joined, 0)).chain(diagonal)
+    }
+
+    /// The matrix must be positive definite but for rounding. Past the first `joined` columns,
+    /// which is [`NARROW`] or all of them, only its diagonal counts.
     #[inline(always)]
-    pub fn factor<S: Simd>(&mut self, simd: S) {
+    pub fn factor<S: Simd>(&mut self, simd: S, joined: usize) {
+        match joined {
+            NARROW => self.factor_with::<S, NARROW>(simd),
+            _ => self.factor_with::<S, WIDTH>(simd),
+        }
+    }
+
+    /// Once factored.
+    #[inline(always)]
+    pub fn solve<S: Simd>(&self, simd: S, joined: usize, x: &Columns) -> Columns {
+        let x = match joined {
+            NARROW => self.solve_with::<S, NARROW>(simd, x.load(simd)),
+            _ => self.solve_with::<S, WIDTH>(simd, x.load(simd)),
+        };
+        let mut solution = Columns::default();
+        for (column, x) in solution.0.iter_mut().zip(x) {
+            column.store(x);
+        }
+        solution
+    }
+
+    #[inline(always)]
+    fn factor_with<S: Simd, const JOINED: usize>(&mut self, simd: S) {
         for row in 0..WIDTH {
             let mut unscaled = [zero(simd); WIDTH];
             let whole = self.get(simd, row, row);
             let mut pivot = whole;
-            for column in 0..row {
+            for column in 0..if row < JOINED { row } else { 0 } {
                 let mut entry = self.get(simd, row, column);
                 for (k, earlier) in unscaled.iter().enumerate().take(column) {
                     entry -= *earlier * self.get(simd, column, k);
@@ -92,12 +123,10 @@ impl Triangle {
         }
     }
 
-    /// Once factored.
     #[inline(always)]
-    pub fn solve<S: Simd>(&self, simd: S, x: &Columns) -> Columns {
-        let mut x = x.load(simd);
-        for row in 1..WIDTH {
-            for column in 0..WIDTH {
+    fn solve_with<S: Simd, const JOINED: usize>(&self, simd: S, mut x: Loaded<S>) -> Loaded<S> {
+        for row in 1..JOINED {
+            for column in 0..JOINED {
                 if column < row {
                     x[row] = (-x[column]).mul_add(self.get(simd, row, column), x[row]);
                 }
@@ -105,16 +134,17 @@ impl Triangle {
         }
         for column in (0..WIDTH).rev() {
             x[column] *= self.get(simd, column, column);
-            for row in 0..WIDTH {
+            for row in 0..JOINED {
                 if row > column {
                     x[column] = (-x[row]).mul_add(self.get(simd, row, column), x[column]);
                 }
             }
         }
-        let mut solution = Columns::default();
-        for (column, x) in solution.0.iter_mut().zip(x) {
-            column.store(x);
-        }
-        solution
+        x
     }
+}
+
+#[inline(always)]
+fn place(row: usize, column: usize) -> usize {
+    row * (row + 1) / 2 + column
 }

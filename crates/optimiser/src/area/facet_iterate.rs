@@ -5,8 +5,8 @@
 //! precision, because it only weights a step: the next one corrects its rounding.
 
 use super::Point;
-use super::columns::{Columns, Triangle, WIDTH};
-use super::facets::{Batch, Facets, NARROW, Rows, dot};
+use super::columns::{Columns, NARROW, Triangle, WIDTH};
+use super::facets::{Batch, Facets, Rows, dot};
 use crate::barrier::{Aim, Reach, Step, Tally};
 use crate::lanes::*;
 

@@ -4,15 +4,14 @@
 use std::ops::Range;
 
 use super::MARGIN;
-use super::columns::{Columns, WIDTH};
+use super::columns::{Columns, NARROW, WIDTH};
 use crate::lanes::*;
-
-/// Nearly all facets use no more than this many leading columns.
-pub const NARROW: usize = 5;
 
 pub struct Facets {
     pub narrow: Rows<NARROW>,
     pub wide: Rows<WIDTH>,
+    /// [`NARROW`] if each wide facet has only one column, and otherwise [`WIDTH`].
+    pub joined: usize,
 }
 
 /// Facets over the first `N` columns. A period with fewer than others is filled up with `0 ≤ 1`.
@@ -37,7 +36,11 @@ enum Table<const N: usize> {
 impl Facets {
     pub fn new(periods: &[summary::Period]) -> Self {
         let is_narrow = |normal: &[f64]| normal.iter().skip(NARROW).all(|a| *a == 0.0);
+        let is_single = |normal: &[f64]| normal.iter().filter(|a| **a != 0.0).count() == 1;
+        let mut facets = periods.iter().flat_map(|period| period.facets.iter());
+        let are_apart = facets.all(|(normal, _)| is_narrow(normal) || is_single(normal));
         Self {
+            joined: if are_apart { NARROW } else { WIDTH },
             narrow: Rows::new(periods, is_narrow),
             wide: Rows::new(periods, |normal| !is_narrow(normal)),
         }

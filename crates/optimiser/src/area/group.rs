@@ -6,7 +6,7 @@
 use grid::Complex;
 
 use super::Point;
-use super::columns::{Columns, WIDTH};
+use super::columns::{Columns, NARROW, WIDTH};
 use super::links::{Layout, Slot};
 use super::shape::Shape;
 use crate::lanes::*;
@@ -16,6 +16,8 @@ pub struct Group<'a> {
     pub shapes: Vec<&'a Shape>,
     pub layout: &'a Layout,
     coefficients: Vec<F64s>,
+    /// The most leading columns that any facet joins.
+    pub joined: usize,
     /// For each period.
     pub plans: Vec<C64s>,
 }
@@ -46,6 +48,9 @@ impl<'a> Group<'a> {
             pairs_by_lane(|lane| shapes.get(lane).map_or(Complex::ZERO, plan))
         };
         Self {
+            joined: shapes
+                .iter()
+                .fold(NARROW, |most, shape| most.max(shape.facets.joined)),
             layout: &links.layout,
             coefficients: (0..links.coefficients.len()).map(coefficients).collect(),
             plans: (0..links.layout.periods.len()).map(plans).collect(),
@@ -114,24 +119,27 @@ impl<'a> Group<'a> {
     }
 }
 
-/// From a part of each area's batches to a part of each period. An empty area gives zeros.
-#[inline(always)]
-pub fn by_period<S: Simd, B, P>(
-    simd: S,
+/// From some entries of each area's batches to those of each period. An empty area gives zeros.
+pub fn by_period<B, P>(
+    entries: impl Iterator<Item = usize> + Clone,
     (areas, source): (&[impl AsRef<[B]>], impl Fn(&B) -> &[F64s]),
     (periods, target): (&mut [P], impl Fn(&mut P) -> &mut [F64s]),
 ) {
-    for (batch, periods) in periods.chunks_mut(LANES).enumerate() {
-        for entry in 0..target(&mut periods[0]).len() {
-            let mut rows = [zero(simd); LANES];
-            for (row, area) in rows.iter_mut().zip(areas) {
-                if let Some(batch) = area.as_ref().get(batch) {
-                    *row = source(batch)[entry].load(simd);
+    dispatch!(simd => {
+        for (batch, periods) in periods.chunks_mut(LANES).enumerate() {
+            let sources: [&[F64s]; LANES] = std::array::from_fn(|lane| {
+                let batches = areas.get(lane).map_or(&[][..], AsRef::as_ref);
+                batches.get(batch).map_or(&[][..], &source)
+            });
+            for entry in entries.clone() {
+                let mut rows = [zero(simd); LANES];
+                for (row, source) in rows.iter_mut().zip(sources) {
+                    *row = source.get(entry).unwrap_or(&F64s::ZERO).load(simd);
+                }
+                for (period, row) in periods.iter_mut().zip(transposed(rows)) {
+                    target(period)[entry].store(row);
                 }
             }
-            for (period, row) in periods.iter_mut().zip(transposed(rows)) {
-                target(period)[entry].store(row);
-            }
         }
-    }
+    });
 }

@@ -5,7 +5,7 @@
 //! Each area has its own aim and length of step. One with no aim sits a step out.
 
 use super::Point;
-use super::columns::{Columns, Triangle};
+use super::columns::{Columns, Triangle, WIDTH};
 use super::facet_iterate::{Bend, FacetIterate};
 use super::group::{Group, by_period};
 use super::response::Response;
@@ -121,11 +121,19 @@ impl<'a> GroupIterate<'a> {
     pub fn factor(&mut self, bends: &Bends, damping: f64) {
         let points: Vec<_> = self.areas.iter().map(|area| &area.place.point).collect();
         let mut exchanges = vec![[F64s::ZERO; 2]; self.periods.len()];
+        let (periods, places) = (&mut self.periods[..], Triangle::places(self.group.joined));
+        by_period(
+            places,
+            (bends, |b: &Bend| &b.curvature.0),
+            (periods, |p| &mut p.curvature.0),
+        );
+        by_period(
+            0..WIDTH,
+            (bends, |b: &Bend| &b.push.0),
+            (periods, |p| &mut p.pushes[0].0),
+        );
+        by_period(0..2, (&points, |x: &Columns| &x.0), (&mut exchanges, |x| x));
         dispatch!(simd => {
-            let periods = &mut self.periods[..];
-            by_period(simd, (bends, |b: &Bend| &b.curvature.0), (periods, |p| &mut p.curvature.0));
-            by_period(simd, (bends, |b: &Bend| &b.push.0), (periods, |p| &mut p.pushes[0].0));
-            by_period(simd, (&points, |x: &Columns| &x.0), (&mut exchanges, |x| x));
             for (period, (state, [re, im])) in periods.iter_mut().zip(exchanges).enumerate() {
                 self.exchanges[period] = C64s { re, im };
                 let away = self.exchanges[period].load(simd) - self.group.plans[period].load(simd);
@@ -137,7 +145,7 @@ impl<'a> GroupIterate<'a> {
                     }
                     state.curvature.at(axis, axis).accumulate(more);
                 }
-                state.curvature.factor(simd);
+                state.curvature.factor(simd, self.group.joined);
             }
         });
         dispatch!(simd => self.factor_links(simd));
@@ -208,9 +216,11 @@ impl<'a> GroupIterate<'a> {
             pushes.push(push);
         }
         let periods = &mut self.periods[..];
-        dispatch!(simd => {
-            by_period(simd, (&pushes, |x: &Columns| &x.0), (periods, |p| &mut p.pushes[1].0))
-        });
+        by_period(
+            0..WIDTH,
+            (&pushes, |x: &Columns| &x.0),
+            (periods, |p| &mut p.pushes[1].0),
+        );
         reaches
     }
 
@@ -287,9 +297,11 @@ impl<'a> GroupIterate<'a> {
 
     pub(super) fn columns_by_period(&self, points: &[impl AsRef<[Columns]>]) -> Vec<Columns> {
         let mut periods = vec![Columns::default(); self.periods.len()];
-        dispatch!(simd => {
-            by_period(simd, (points, |x: &Columns| &x.0), (&mut periods, |x| &mut x.0))
-        });
+        by_period(
+            0..WIDTH,
+            (points, |x: &Columns| &x.0),
+            (&mut periods, |x| &mut x.0),
+        );
         periods
     }
 
@@ -314,7 +326,10 @@ impl<'a> GroupIterate<'a> {
         for (period, state) in self.periods.iter().enumerate() {
             let (slots, mut pairs) = (layout.slots_in(period), layout.pairs_in(period).iter());
             for (index, first) in slots.iter().enumerate() {
-                let divided = state.curvature.solve(simd, &group.coefficients(first));
+                let divided =
+                    state
+                        .curvature
+                        .solve(simd, self.group.joined, &group.coefficients(first));
                 for (second, &pair) in slots[index..].iter().zip(&mut pairs) {
                     entries[pair as usize].accumulate(group.dot(simd, second, &divided));
                 }
@@ -328,7 +343,7 @@ impl<'a> GroupIterate<'a> {
     fn link_rises<S: Simd>(&self, simd: S) -> Vec<F64s> {
         let mut rises = self.link_pull.clone();
         for (period, state) in self.periods.iter().enumerate() {
-            let free = state.curvature.solve(simd, &state.pull);
+            let free = state.curvature.solve(simd, self.group.joined, &state.pull);
             self.group.add_values(simd, period, &free, &mut rises);
         }
         self.matrix
@@ -340,6 +355,8 @@ impl<'a> GroupIterate<'a> {
     fn period_direction<S: Simd>(&self, simd: S, period: usize, link_rises: &[F64s]) -> Columns {
         let mut pull = self.periods[period].pull;
         self.group.subtract(simd, period, link_rises, &mut pull);
-        self.periods[period].curvature.solve(simd, &pull)
+        self.periods[period]
+            .curvature
+            .solve(simd, self.group.joined, &pull)
     }
 }

@@ -45,8 +45,8 @@ impl<'a> Response<'a> {
         response.matrix.round(matrix, |lanes| singles(*lanes));
         let mut leverage = Vec::new();
         for (period, curvature) in curvatures.enumerate() {
-            let p = curvature.solve(simd, &Columns::unit(0));
-            let q = curvature.solve(simd, &Columns::unit(1));
+            let p = curvature.solve(simd, group.joined, &Columns::unit(0));
+            let q = curvature.solve(simd, group.joined, &Columns::unit(1));
             leverage.clear();
             for slot in layout.slots_in(period) {
                 let (p, q) = (group.dot(simd, slot, &p), group.dot(simd, slot, &q));
