@@ -52,6 +52,12 @@ impl<'a> Team<'a> {
         }
     }
 
+    /// Each member's set, and its price for leaving the plan.
+    pub fn offers(&self) -> Vec<(&'a AreaSet, f64)> {
+        let members = self.members.iter();
+        members.map(|area| (area.set, area.price)).collect()
+    }
+
     /// For each period, the members' part of a list by site.
     pub fn series(&self, periods: &[impl AsRef<[Complex]>]) -> Vec<C64s> {
         let lanes = |by_site: &[Complex]| {

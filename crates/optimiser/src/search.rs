@@ -35,7 +35,7 @@ const COST_RESOLUTION: f64 = 1e-9;
 const GAP_MULTIPLES: [f64; 2] = [1.3, 0.7];
 /// The first proof is tried at these multiples of that gap, where the coupling is loose and where
 /// it is tight. A proof that fails costs as much as two steps.
-const FIRST_PROOF_MULTIPLES: [f64; 2] = [2.2, 0.6];
+const FIRST_PROOF_MULTIPLES: [f64; 2] = [2.2, 0.5];
 
 /// Minimises the cost of generation plus each area's price for leaving its plan.
 ///

@@ -86,13 +86,13 @@ fn find_inside<'a>(group: &'a Group) -> (GroupIterate<'a>, Vec<Option<Point>>) {
 impl<'a> GroupIterate<'a> {
     /// Starts at the centres, with barriers strong enough to stand up to the prices. Each set
     /// comes with its area's price for leaving the plan.
-    pub fn at_centres<'s>(
+    pub fn at_centres(
         group: &'a Group<'a>,
-        sets: impl Iterator<Item = (&'s AreaSet, f64)>,
+        sets: &[(&AreaSet, f64)],
         prices: Vec<C64s>,
         least_barrier: f64,
     ) -> Self {
-        let start = |(lane, (set, price)): (usize, (&AreaSet, f64))| {
+        let start = |(lane, &(set, price)): (usize, &(&AreaSet, f64))| {
             let sizes = prices.iter().map(|prices| prices.lane(lane).l1_norm());
             let dearest = sizes.fold(price.max(1.0), f64::max);
             Start {
@@ -102,13 +102,13 @@ impl<'a> GroupIterate<'a> {
                 price,
             }
         };
-        let mut iterate = Self::new(group, sets.enumerate().map(start).collect(), 1);
+        let mut iterate = Self::new(group, sets.iter().enumerate().map(start).collect(), 1);
         iterate.prices = prices;
         iterate
     }
 
     /// Takes predictor-corrector steps until each area that has a wanted gap is within it.
-    fn solve(&mut self, mut wanted_gaps: Vec<Option<f64>>) {
+    pub(super) fn solve(&mut self, mut wanted_gaps: Vec<Option<f64>>) {
         let mut bends = self.bends();
         for _ in 0..MOST_STEPS {
             if wanted_gaps.iter().all(Option::is_none) {

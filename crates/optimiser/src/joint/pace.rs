@@ -16,7 +16,7 @@ const AREAS_AN_ERROR: f64 = 250.0;
 const TIGHTENING: f64 = 30.0;
 /// The most rounds in one search: at first, near the end, and after a failed proof. The next step
 /// mends what a short search leaves, so only the last few need long ones.
-const MOST_ROUNDS: [usize; 3] = [10, 30, 60];
+const MOST_ROUNDS: [usize; 3] = [14, 30, 60];
 /// The end is near at this multiple of the wanted gap.
 const NEAR_THE_END: f64 = 100.0;
 

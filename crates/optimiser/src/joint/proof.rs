@@ -6,7 +6,6 @@ use super::Joint;
 use super::period::Period;
 use crate::area::Point;
 use crate::day::{Candidate, Flexible};
-use crate::lanes::of_each;
 
 /// The areas' part of the lower bound has this share of the barrier. A lower one is slower to reach.
 const BARRIER_SHARE: f64 = 0.5;
@@ -46,8 +45,8 @@ impl Joint<'_> {
     pub fn lower_bound(&self) -> Bound {
         let day = self.day;
         let areas = day.crew.map(&self.teams, |team| {
-            let prices = of_each(&team.team.members, |area| area.price);
-            team.areas.least_cost(prices, BARRIER_SHARE * self.barrier)
+            team.areas
+                .least_cost(&team.team.offers(), BARRIER_SHARE * self.barrier)
         });
         let periods = day.crew.map(&self.periods, |period| {
             period.grid.lower_bound_with(&day.fixed[period.index])

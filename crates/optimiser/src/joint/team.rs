@@ -30,9 +30,8 @@ impl<'a> TeamIterate<'a> {
         damping: f64,
         drifts: &mut [C64s],
     ) -> Self {
-        let members = team.members.iter().map(|area| (area.set, area.price));
         let mut areas =
-            GroupIterate::at_centres(&team.group, members, team.series(prices), barrier);
+            GroupIterate::at_centres(&team.group, &team.offers(), team.series(prices), barrier);
         let bends = areas.bends();
         Self {
             team,
