@@ -48,7 +48,7 @@ const TOP_MARGIN: Margin = Margin {
     voltage: 5e-5,
     current: 5e-4,
 };
-/// What an inner probe adds to its margin for each unit of strain: about what the centre has. Room
+/// What a probe adds to its margin for each unit of strain: about what the centre has. Room
 /// at the limits that bind costs less than a pull, which moves every device.
 const STRAIN_MARGIN: Margin = Margin {
     voltage: 0.02,
@@ -225,11 +225,7 @@ impl Walker<'_> {
             let is_on_rim = |probe: &Probe| probe.level + 1 == levels.len();
             let tasks = probes.iter().map(|probe| Task {
                 store_power: &powers[probe.level],
-                margin: if is_on_rim(probe) {
-                    TOP_MARGIN
-                } else {
-                    inner_margin(probe)
-                },
+                margin: margin(probe, is_on_rim(probe)),
                 one_dispatch: !is_on_rim(probe),
                 rough: !is_on_rim(probe),
                 hasty: true,
@@ -256,19 +252,23 @@ impl Walker<'_> {
     }
 }
 
-fn inner_margin(probe: &Probe) -> Margin {
-    let usual = Margin::default();
+fn margin(probe: &Probe, is_on_rim: bool) -> Margin {
+    let usual = if is_on_rim {
+        TOP_MARGIN
+    } else {
+        Margin::default()
+    };
     Margin {
         voltage: usual.voltage + STRAIN_MARGIN.voltage * probe.strain,
         current: usual.current + STRAIN_MARGIN.current * probe.strain,
     }
 }
 
-/// Tells the layout how far the proof pulled the inner rings, and how much its blends sag along the rim.
+/// Tells the layout how far the proof pulled the rings, and how much its blends sag along the rim.
 fn learn(layout: &mut Layout, base: f64, sketch: &Sketch, sheet: &Sheet) {
     let ring = &sketch.rings[sketch.rings.len() - 1];
     let first_slot = sheet.corners.len() - sheet.poles.len() - ring.len();
-    for (corner, probe) in sheet.corners[1..first_slot].iter().zip(sketch.order()) {
+    for (corner, probe) in sheet.corners[1..].iter().zip(sketch.order()) {
         layout.note_pull(probe, corner.pull);
     }
     let (mut bends, mut squares) = (Complex::ZERO, f64::MIN_POSITIVE);

@@ -10,7 +10,7 @@ mod rings;
 mod steer;
 mod worth;
 
-use std::f64::consts::TAU;
+use std::f64::consts::{PI, TAU};
 use std::sync::Arc;
 
 use certificate::polygon::length;
@@ -28,8 +28,8 @@ const DEEPEST_DENT: f64 = 0.005;
 const STRAIN_KEPT: f64 = 0.8;
 const STRAIN_GAIN: f64 = 0.5;
 const MOST_STRAIN: f64 = 0.15;
-/// How many periods a side that a probe found flat is left alone.
-const FLAT_PERIODS: usize = 12;
+/// For how many adaptations a side that a probe found flat is left alone.
+const FLAT_ROUNDS: usize = 12;
 /// Tethers follow a change of load that is over this share of the diameter. After a smaller one they
 /// stay, as do the sides that the network sets.
 const FAR_MOVE: f64 = 0.5;
@@ -43,12 +43,15 @@ pub struct Probe {
     /// The angle of its direction, from 0 to a full turn.
     heading: f64,
     pub point: Complex,
-    /// For how many more periods the side to the next probe is known to have nothing to gain.
+    /// For how many more adaptations the side to the next probe is known to have nothing to gain.
     flat_for: usize,
     /// How deep the proof found the side to the next probe to sag, for its squared length.
     dent: f64,
     /// How far the proof would lately have pulled it in, had it left no extra margin.
     pub strain: f64,
+    /// Stored energy is bought for its active power, so each inner ring that uses any has a probe
+    /// that always seeks the most export.
+    is_pinned: bool,
 }
 
 impl Probe {
@@ -63,6 +66,7 @@ impl Probe {
             flat_for: 0,
             dent: 0.0,
             strain: 0.0,
+            is_pinned: false,
         }
     }
 
@@ -121,7 +125,14 @@ impl Layout {
                 (LANES / (levels - 1)).min(8)
             };
             let heading = move |place: usize| TAU * (place as f64 + 0.5) / count as f64;
-            (0..count).map(move |place| Probe::new(level, heading(place), Complex::ZERO))
+            (0..count).map(move |place| {
+                let is_pinned = (1..levels - 1).contains(&level) && place == count / 2;
+                let heading = if is_pinned { PI } else { heading(place) };
+                Probe {
+                    is_pinned,
+                    ..Probe::new(level, heading, Complex::ZERO)
+                }
+            })
         };
         Self {
             probes: (0..levels).rev().flat_map(ring).collect(),
@@ -167,7 +178,7 @@ impl Layout {
         }
     }
 
-    /// Notes how far the proof pulled an inner probe's witness.
+    /// Notes how far the proof pulled a probe's witness.
     pub fn note_pull(&mut self, probe: usize, pull: f64) {
         if let Some(probe) = self.probes.get_mut(probe) {
             probe.strain = (STRAIN_KEPT * probe.strain + STRAIN_GAIN * pull).min(MOST_STRAIN);
@@ -197,7 +208,7 @@ impl Layout {
             if let Some([before, _]) =
                 sides(&rings[self.probes[spare].level]).find(|side| side[1] == spare)
             {
-                self.probes[before].flat_for = FLAT_PERIODS;
+                self.probes[before].flat_for = FLAT_ROUNDS;
             }
             self.remove(spare);
             rings = self.rings();

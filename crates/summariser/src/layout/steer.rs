@@ -12,9 +12,10 @@ use super::Layout;
 const WIDEST_TURN: f64 = 0.3 * TAU;
 
 impl Layout {
-    /// Whether its level's directions stay close enough together without it.
+    /// Whether it may go, and its level's directions stay close enough together without it.
     pub(super) fn is_spare(&self, lane: usize) -> bool {
-        self.turns_to_neighbours(lane).iter().sum::<f64>() <= WIDEST_TURN
+        !self.probes[lane].is_pinned
+            && self.turns_to_neighbours(lane).iter().sum::<f64>() <= WIDEST_TURN
     }
 
     /// The angles from its direction to the nearest of its level: clockwise, then anticlockwise.
@@ -40,11 +41,9 @@ impl Layout {
         let diameter = self.diameter;
         let mut steered = self.probes.clone();
         for (level, ring) in rings.iter().enumerate() {
-            for (place, &lane) in ring
-                .iter()
-                .enumerate()
-                .filter(|(_, lane)| self.probes[**lane].level == level)
-            {
+            let is_own =
+                |lane: usize| self.probes[lane].level == level && !self.probes[lane].is_pinned;
+            for (place, &lane) in ring.iter().enumerate().filter(|(_, lane)| is_own(**lane)) {
                 let ([before, _, after], probe) = (self.around(ring, place), &mut steered[lane]);
                 let chord = after.point - before.point;
                 if length(chord) > 1e-3 * diameter {
@@ -59,13 +58,15 @@ impl Layout {
                 let along = probe.direction * Complex::I;
                 let point = probe.point
                     + along * dot(along, (before.point + after.point) / 2.0 - probe.point);
-                probe.flat_for = probe.flat_for.saturating_sub(1);
                 probe.goal = Goal::Tethered {
                     direction: [probe.direction.re, probe.direction.im],
                     point: [point.re, point.im],
                     stiffness: 0.15 / diameter + 6.0 * dot(self.loss, probe.direction).abs(),
                 };
             }
+        }
+        for probe in &mut steered {
+            probe.flat_for = probe.flat_for.saturating_sub(1);
         }
         self.probes = steered;
     }
