@@ -207,7 +207,11 @@ impl<'a> Tracer<'a> {
                 (led.exchange - followed.exchange).norm() > 10.0 * REACHED * lane.plan.size
             }
             _ => {
-                let short = (goal.merit(pair(&led)) - goal.merit(pair(&followed))) / size;
+                let mut short = (goal.merit(pair(&led)) - goal.merit(pair(&followed))) / size;
+                if followed.status == Status::Infeasible {
+                    // It may have broken its limits to keep up.
+                    short = short.max(2.0 * FAR_SHORT);
+                }
                 let swapped = !lane.swapped && ring.orders[index].reconsider(short as f32);
                 if swapped {
                     ring.follower.warm[index] = false;

@@ -194,3 +194,24 @@ fn a_tracer_keeps_nothing_from_one_trace_that_changes_the_next() {
         }
     }
 }
+
+#[test]
+fn a_follower_that_finds_nothing_leads_instead() {
+    // From period 37, the low end can't reach what the high end makes in the last two lanes.
+    let mut spec = AreaSpec::new(1, 30_000);
+    spec.meshed = false;
+    let model = Model::new(&generated(&spec));
+    let (mut tracer, mut ring) = (Tracer::new(&model), Ring::default());
+    for period in 28..44 {
+        let task = |lane: usize| {
+            let (sine, cosine) = (std::f64::consts::PI * lane as f64 / LANES as f64).sin_cos();
+            Task {
+                hasty: true,
+                ..Task::new(period, Goal::Support([cosine, sine]))
+            }
+        };
+        let witnesses = tracer.trace(&mut ring, &(0..LANES).map(task).collect::<Vec<_>>());
+        let is_found = |witness: &Witness| witness.status != Status::Infeasible;
+        assert!(witnesses.iter().all(is_found), "period {period}");
+    }
+}
