@@ -2,6 +2,7 @@
 //!
 //! `cargo run --release -p flexgate-summariser --example proof`
 
+use std::error::Error;
 use std::f64::consts::TAU;
 use std::time::{Duration, Instant};
 
@@ -13,37 +14,46 @@ use tracer::{Goal, LANES, Ring, Task, Tracer, Witness};
 const RINGS: usize = 3;
 const POLES: [usize; 2] = [1 + RINGS * LANES, 2 + RINGS * LANES];
 
-fn main() -> Result<(), Box<dyn std::error::Error>> {
-    println!("buses  seconds  mean pull of the rim");
+fn main() -> Result<(), Box<dyn Error>> {
+    println!("buses  loops  seconds  mean pull of the rim");
     for buses in [30, 500, 1750, 3000, 30_000] {
-        let area = Area::parse(&synthetic::area(1, buses))?;
-        let day = area.day(&Conditions::new(area.forecast.start, 96))?;
-        let (model, search) = (Model::new(&day)?, tracer::Model::new(&day));
-        let (mut prover, mut tracer) = (Prover::new(&model), Tracer::new(&search));
-        let (mut rings, faces) = (vec![Ring::default(); RINGS + 1], faces());
-        let (mut proving, mut pulls) = (Duration::ZERO, 0.0);
-        for period in 0..day.periods {
-            let outputs: Vec<_> = trace(&day, period, &mut tracer, &mut rings)
-                .iter()
-                .map(outputs)
-                .collect();
-            let mut outputs = |slot: usize, end: usize, into: &mut [Complex32]| {
-                into.copy_from_slice(&outputs[slot][end]);
-            };
-            let figures = day.period(period);
-            let start = Instant::now();
-            let proof = prover.prove(&figures, &mut outputs, &faces, &POLES)?;
-            proving += start.elapsed();
-            pulls += (0..LANES)
-                .map(|place| proof.vertex(slot(RINGS - 1, place)).pull)
-                .sum::<f64>();
-        }
-        let proving = proving.as_secs_f64();
-        println!(
-            "{buses:5}  {proving:7.3}  {:.4}",
-            pulls / (LANES * day.periods) as f64
-        );
+        time(&day(1, buses)?)?;
     }
+    for buses in [500, 1750, 3000] {
+        let mut days = (1..).map(|seed| day(seed, buses));
+        let is_meshed = |day: &Day| day.network.core > buses / 20;
+        if let Some(day) = days.find(|day| day.as_ref().map_or(true, is_meshed)) {
+            time(&day?)?;
+        }
+    }
+    Ok(())
+}
+
+fn day(seed: u64, buses: usize) -> grid::Result<Day> {
+    let area = Area::parse(&synthetic::area(seed, buses))?;
+    area.day(&Conditions::new(area.forecast.start, 96))
+}
+
+fn time(day: &Day) -> Result<(), Box<dyn Error>> {
+    let (model, search) = (Model::new(day)?, tracer::Model::new(day));
+    let (mut prover, mut tracer) = (Prover::new(&model), Tracer::new(&search));
+    let (mut rings, faces) = (vec![Ring::default(); RINGS + 1], faces());
+    let (mut proving, mut pulls) = (Duration::ZERO, 0.0);
+    for period in 0..day.periods {
+        let witnesses = trace(day, period, &mut tracer, &mut rings);
+        let outputs: Vec<_> = witnesses.iter().map(outputs).collect();
+        let mut outputs = |slot: usize, end: usize, into: &mut [Complex32]| {
+            into.copy_from_slice(&outputs[slot][end]);
+        };
+        let (figures, start) = (day.period(period), Instant::now());
+        let proof = prover.prove(&figures, &mut outputs, &faces, &POLES)?;
+        proving += start.elapsed();
+        let rim = (0..LANES).map(|place| proof.vertex(slot(RINGS - 1, place)));
+        pulls += rim.map(|vertex| vertex.pull).sum::<f64>();
+    }
+    let (buses, loops) = (day.network.buses.len(), day.network.loops());
+    let (seconds, pull) = (proving.as_secs_f64(), pulls / (LANES * day.periods) as f64);
+    println!("{buses:5}  {loops:5}  {seconds:7.3}  {pull:.4}");
     Ok(())
 }
 

@@ -12,7 +12,7 @@ use super::reach::Reach;
 use super::replay::{MeshStates, Replay};
 use super::scene::Scene;
 use super::spread::{Spread, Watched};
-use super::tile::{Ends, LANES, refill, resize};
+use super::tile::{Ends, LANES, grow, refill, resize};
 use super::tube::{Tube, Widths};
 
 #[derive(Clone, Debug, Default)]
@@ -121,10 +121,7 @@ impl Ascent {
             tube.could_bind(scene, &gauges[terminal], in_tube)
         };
         let chosen: Vec<usize> = (0..gauges.len()).filter(could_bind).collect();
-        let blocks = chosen.len().div_ceil(LANES);
-        if self.terminals.len() < blocks {
-            resize(&mut self.terminals, blocks);
-        }
+        grow(&mut self.terminals, chosen.len().div_ceil(LANES));
         for (chosen, block) in chosen.chunks(LANES).zip(&mut self.terminals) {
             self.replay.terminals(scene, chosen, block);
             tube.terminals(model, chosen.iter().map(|&it| strays[it]), block);

@@ -7,7 +7,7 @@ use num_complex::Complex32;
 use super::Outputs;
 use super::model::Model;
 use super::sweep::UNIT;
-use super::tile::{Ends, LANES, add_product, fit, refill};
+use super::tile::{Ends, LANES, add_product, fit, grow, refill};
 
 /// The devices whose P and Q fill a line of lanes.
 const IN_A_LINE: usize = LANES / 2;
@@ -17,7 +17,7 @@ pub struct Injections {
     /// For each bus, and then for no bus: its site, and its loads' flow.
     buses: Vec<(u32, Complex32)>,
     /// For each batch and each site, its devices' flow.
-    sites: Vec<Ends<C32s>>,
+    sites: Vec<Vec<Ends<C32s>>>,
     /// For each witness of the batch at hand, and each line of devices: their outputs at one end.
     outputs: Vec<[Complex32; IN_A_LINE]>,
     /// For each line of devices, their largest |P| and |Q| in any witness, in turn.
@@ -57,7 +57,7 @@ impl Injections {
             &mut self.outputs,
             LANES * model.day.devices.len().div_ceil(IN_A_LINE),
         );
-        fit(&mut self.sites, batches * model.sites);
+        grow(&mut self.sites, batches);
         refill(
             &mut self.largest,
             model.day.devices.len().div_ceil(IN_A_LINE),
@@ -65,10 +65,10 @@ impl Injections {
     }
 
     #[inline(always)]
-    pub fn of(&self, model: &Model, batch: usize) -> Injected<'_> {
+    pub fn of(&self, batch: usize) -> Injected<'_> {
         Injected {
             buses: &self.buses,
-            sites: &self.sites[batch * model.sites..][..model.sites],
+            sites: &self.sites[batch],
         }
     }
 
@@ -81,8 +81,8 @@ impl Injections {
         batch: usize,
         (count, outputs): (usize, Outputs),
     ) {
-        let sites = &mut self.sites[batch * model.sites..][..model.sites];
-        sites.fill([C32s::ZERO; 2]);
+        refill(&mut self.sites[batch], model.sites);
+        let sites = &mut self.sites[batch][..];
         let places = batch * LANES..count.min((batch + 1) * LANES);
         let lines = self.largest.len();
         // Spare lanes repeat a witness, so they take no extra rounds and widen no range.

@@ -58,8 +58,8 @@ impl Replay {
         let (model, witnesses) = (scene.model, scene.witnesses);
         let rows = &model.rows[first..][..LANES];
         for (batch, sums) in self.sums.chunks_exact_mut(model.slots).enumerate() {
-            let squares = witnesses.voltages(model, batch);
-            let injected = witnesses.injections.of(model, batch);
+            let squares = &witnesses.batches[batch].voltages;
+            let injected = witnesses.injections.of(batch);
             let mut running = Running::new(sums, rows);
             let lines = block.states[batch]
                 .iter_mut()
@@ -90,9 +90,9 @@ impl Replay {
         fit(&mut self.currents, mesh.buses.len());
         fit(&mut self.terminals, mesh.terminals * batches);
         for (batch, sums) in self.sums.chunks_exact_mut(model.slots).enumerate() {
-            let square = &witnesses.voltages(model, batch)[model.mesh_root()];
-            let injected = witnesses.injections.of(model, batch);
-            let rises = witnesses.rises(model, batch);
+            let square = &witnesses.batches[batch].voltages[model.mesh_root()];
+            let injected = witnesses.injections.of(batch);
+            let rises = &witnesses.batches[batch].rises;
             self.response
                 .inject((mesh, sweep), (sums, injected), (rises, square));
             let found = self.response.slots[1..].iter().zip(&mut self.currents);
@@ -137,7 +137,7 @@ impl Replay {
             let ratios = &self.terminals[terminal * witnesses.batches() + batch];
             for (ratio, square) in ratios
                 .iter()
-                .zip(&witnesses.voltages(model, batch)[model.mesh_root()])
+                .zip(&witnesses.batches[batch].voltages[model.mesh_root()])
             {
                 most = most.max(dot(ratio.load(simd), ratio.load(simd)) * square.load(simd));
             }
@@ -150,7 +150,7 @@ impl Replay {
         let (model, witnesses) = (scene.model, scene.witnesses);
         block.resize(witnesses.batches());
         for (batch, states) in block.states.iter_mut().enumerate() {
-            let square = &witnesses.voltages(model, batch)[model.mesh_root()];
+            let square = &witnesses.batches[batch].voltages[model.mesh_root()];
             for (found, terminal) in states.iter_mut().zip(terminals.iter().cycle()) {
                 *found = state(
                     self.terminals[terminal * witnesses.batches() + batch],

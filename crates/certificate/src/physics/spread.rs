@@ -58,11 +58,13 @@ impl Spread {
         self.watched.clear();
         self.readings.clear();
         self.excesses.clear();
-        fit(&mut self.steps, model.stretches.len() * groups);
+        // A little room to spare saves growing the largest arrays over and over.
+        let room = groups.next_multiple_of(4);
+        fit(&mut self.steps, room * model.stretches.len());
         self.tops.clear();
         self.roots = model.roots.iter().flatten().count();
-        fit(&mut self.in_trees, groups * model.tree_slots());
-        fit(&mut self.brought, groups * self.roots);
+        fit(&mut self.in_trees, room * model.tree_slots());
+        fit(&mut self.brought, room * self.roots);
         fit(&mut self.in_core, model.slots);
     }
 

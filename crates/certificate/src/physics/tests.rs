@@ -112,7 +112,7 @@ fn paths(model: &Model, spoil: impl FnMut(&mut Ends<F32s>)) -> Vec<[F32s; 2]> {
         .witnesses
         .solve(model, &period, (4, &mut outputs))
         .unwrap();
-    prover.witnesses.voltages[..model.rows.len()]
+    prover.witnesses.batches[0].voltages[..model.rows.len()]
         .iter_mut()
         .for_each(spoil);
     let reach = prover

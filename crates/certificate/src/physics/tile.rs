@@ -99,3 +99,8 @@ pub fn resize<T: Default>(space: &mut Vec<T>, length: usize) {
     space.reserve_exact(length.saturating_sub(space.len()));
     space.resize_with(length, T::default);
 }
+
+/// At least this many values, of which any old ones are kept.
+pub fn grow<T: Default>(space: &mut Vec<T>, length: usize) {
+    resize(space, length.max(space.len()));
+}

@@ -7,19 +7,26 @@ use super::Outputs;
 use super::flows::Solver;
 use super::injections::Injections;
 use super::model::Model;
-use super::tile::{Ends, LANES, fit};
+use super::tile::{Ends, LANES, fit, grow};
 
 /// The squared voltages for which the bounds on rounding hold.
 const SANE_SQUARES: [f32; 2] = [0.0625, 4.0];
+
+/// What is kept of the power flows of 16 witnesses.
+#[derive(Clone, Debug, Default)]
+pub struct Batch {
+    /// Each row's bus's squared voltage, and then the interface's.
+    pub voltages: Vec<Ends<F32s>>,
+    /// The e of each bus of the mesh.
+    pub rises: Vec<Ends<C32s>>,
+}
 
 #[derive(Clone, Debug, Default)]
 pub struct Witnesses {
     pub count: usize,
     pub injections: Injections,
-    /// For each batch: each row's bus's squared voltage, and then the interface's.
-    pub voltages: Vec<Ends<F32s>>,
-    /// For each batch, the mesh's e.
-    rises: Vec<Ends<C32s>>,
+    /// Each has its own allocation, so that one more doesn't leave a hole in the heap.
+    pub batches: Vec<Batch>,
     /// The least and the greatest squared voltage of all.
     pub squares: [f32; 2],
     /// For each stretch, its lower limits and then its upper ones: how far each witness is beyond
@@ -37,18 +44,17 @@ impl Witnesses {
         (count, outputs): (usize, Outputs),
     ) -> Result<(), usize> {
         (self.count, self.squares) = (count, [f32::MAX, 0.0]);
-        let (batches, rows, meshed) =
-            (self.batches(), model.rows.len() + 1, model.mesh.buses.len());
-        fit(&mut self.voltages, batches * rows);
-        fit(&mut self.rises, batches * meshed);
+        let batches = self.batches();
+        grow(&mut self.batches, batches);
         fit(&mut self.excesses, batches * 2 * model.stretches.len());
         self.injections.begin(model, period, batches);
         for batch in 0..batches {
             dispatch!(simd => self.injections.take(simd, model, batch, (count, &mut *outputs)));
-            let injected = self.injections.of(model, batch);
-            let voltages = &mut self.voltages[batch * rows..][..rows];
-            let rises = &mut self.rises[batch * meshed..][..meshed];
-            self.solver.solve((model, injected), voltages, rises);
+            let Batch { voltages, rises } = &mut self.batches[batch];
+            fit(voltages, model.rows.len() + 1);
+            fit(rises, model.mesh.buses.len());
+            self.solver
+                .solve((model, self.injections.of(batch)), voltages, rises);
             let checked = dispatch!(simd => self.check(simd, model, batch));
             checked.map_err(|lane| batch * LANES + lane)?;
         }
@@ -61,20 +67,6 @@ impl Witnesses {
         self.count.div_ceil(LANES)
     }
 
-    /// Each row's bus's squared voltage, and then the interface's.
-    #[inline(always)]
-    pub fn voltages(&self, model: &Model, batch: usize) -> &[Ends<F32s>] {
-        let rows = model.rows.len() + 1;
-        &self.voltages[batch * rows..][..rows]
-    }
-
-    /// The e of each bus of the mesh.
-    #[inline(always)]
-    pub fn rises(&self, model: &Model, batch: usize) -> &[Ends<C32s>] {
-        let meshed = model.mesh.buses.len();
-        &self.rises[batch * meshed..][..meshed]
-    }
-
     /// How far each witness is beyond a stretch's lower limits (side 0) or its upper ones (1).
     #[inline(always)]
     pub fn excesses(&self, stretch: usize, side: usize) -> &[F32s] {
@@ -85,7 +77,7 @@ impl Witnesses {
     pub fn tightest(&self, model: &Model, stretch: usize, side: usize) -> usize {
         let room = |index: usize| {
             let (bus, [lower, upper]) = model.rows[index].bus.unwrap_or_default();
-            let [low, high] = self.voltages[index].map(|squares| squares.0[0]);
+            let [low, high] = self.batches[0].voltages[index].map(|squares| squares.0[0]);
             ([low.min(high) - lower, upper - low.max(high)][side], bus)
         };
         let rooms = model.stretches[stretch].clone().map(room);
@@ -97,7 +89,7 @@ impl Witnesses {
     #[inline(always)]
     fn check<S: Simd>(&mut self, simd: S, model: &Model, batch: usize) -> Result<(), usize> {
         let batches = self.batches();
-        let voltages = &self.voltages[batch * (model.rows.len() + 1)..];
+        let voltages = &self.batches[batch].voltages;
         let mut least = F32::splat(simd, self.squares[0]);
         let [mut most, mut total] = [F32::splat(simd, self.squares[1]); 2];
         let excesses = self.excesses.chunks_exact_mut(2 * batches);
