@@ -179,16 +179,49 @@ that surely has, and it fails if a restart alone is let excuse a hold.
 | The simulation | Stricter. It has the same seeds and faults, and also checks a joining replica's payloads. Its stand-in area finishes a full summary at the same time as before, and a coarse one up to 0.1 s sooner. Its scenarios moved to a folder unchanged. |
 | The `slow` event | The same on an idle core, and **lighter** on a busy machine: it multiplies processor time, so waits for a core no longer count. No check of a promise rests on it, but straggler figures from before and after can't be compared. |
 | `summaries/updates.rs`, which is no fault test | **Weaker** than its first form in one way: the mean loss of 0.1% is over six areas of 100 buses together, not for each of 150. The floor of 98% on any period and the count of periods to prove were restored. |
+| `a_reading_from_before_a_switch_is_not_declared` | Stricter. Two tests of a live area and a real replica replace it, with the watch held up: the earlier reading is not declared, and a later one is. |
+| The ledger's model, and the simulation's stand-in area | Stricter. The model has two more reports, and requires each to be verified under the ties in force. |
+| `a_backup_that_meets_a_damaged_payload_fails` | As strict. It damaged any file, which could be an unused upload that no backup copies. It now damages a named summary. |
+| `two_starting_replicas_wait_for_a_dead_one_until_an_administrator_overrides` | As strict for what is promised. It waits 2 s first, since it takes away three disks of five, and a new summary could be on only those. |
+| `test_it_passes_over_addresses_that_fail` | As strict. Its nine dead addresses are a bound port that doesn't listen, in place of socket paths. |
 
-## An open finding: verifying against a stale tie
+## Races around a tie's switch
 
-`audit/play.py chaos --areas 16 --replicas 3 --seed 77` on `8199bcd` reported one wrong fallback. An area was cut off
-for 3 s, and its tie switched meanwhile. When the cut healed, the watch's held-up answer arrived first, so the area
-verified the schedule with the old feeder and reported `passed`. Its alarm came 0.1 s later, but its next fallback was
-off by the section. That is read from the history: the area doesn't log the ties that it verifies with.
+`chaos --areas 16 --replicas 3 --seed 77` on `8199bcd` gave one wrong fallback. The race was too rare there to
+test a fix, so the `races` scenario now switches ties, and stops their neighbours, within moments of each step
+of a cycle. `ready_gates_are_clean` now covers every undisturbed `ready` gate, where it had covered the last.
 
-`alternatives/area-fresh-ties.patch` reads the ties again after `receive`. Six drills with it had no finding, but the race
-is rare, so that is weak evidence. It is not applied. Its extra call shifts the simulation's timing, and
-`slow_disks_delay_an_election_only_by_their_syncs` then fails at seed 45, with 2.2 s against 1.6 s allowed. The patch doesn't
-touch elections, so they probably have a slow case, perhaps a second round, that the test's seeds had missed. Mend that
-first, then apply the patch with a test that holds up a watch's answer.
+| defect | how it showed | fix |
+| --- | --- | --- |
+| An area that was cut off or paused took its watch's held-up answer, and verified with a tie's old feeder | Its next fallback was off by the section, in seed 77 and twice in `races --seed 1003` | A report names the revision of the ties, and the ledger refuses a stale one |
+| In a drill, a section moved before its old feeder had written down its store's charge. The new feeder saw that up to 0.5 s later | It withdrew just after a `ready` gate, in 1 of 59 runs of the tests' drill and in `races --seed 1004` | A `ready` gate also waits for the section's charge |
+| A summary could be saved before the exchange that preceded it was declared | Found by reading | A summary waits for the declaration |
+
+Before the fixes, 2 of 4 `races` drills had a finding. After them, 27 of 27 had none, and nor had five of
+`chaos`, seed 77 included. Every scenario was then played on seeds 2,000 to 2,045, with 48 areas in `peak`:
+46 drills, 52,683 calls and 625 schedules, with no finding. After the changes to the registry's reads and
+to its count of copies, 12 more drills, 20 campaign drills and 400 simulation seeds had none. Nor had 13
+drills on a later build, with the faster prover. The machine's load was 45 to 150 on 32 cores.
+
+One case remains, which [area.md](../docs/area.md#live-inputs) states. If news of one tie's two switches arrives
+in the wrong order, a live reading from between them is off by the section until the next. Drills have no live meter.
+
+## Falsifications that depended on the run
+
+`lose_a_version` failed once in CI. It dropped an area's last saved version, and the checker rightly found nothing.
+In 3 of 59 records that version was for the cycle after the last gate, and its call was the last line that the area wrote:
+the drill had ended before the answer. No history line was lost. Each other falsification was then read for the same fault.
+
+| falsification | it assumed | now |
+| --- | --- | --- |
+| `lose_a_version` | The last saved version was acknowledged | It drops the last acknowledged one |
+| `count_a_section_twice`, and its form after a settled switch | A killed area is on fallback at the next gate. In 3 of 173 records it had saved a summary first | It writes the fallback itself: the last setpoint, plus the section again |
+| `follow_other_setpoints` | An area followed a named version at one of the last two gates, of which one didn't wait | The drill ends with two `ready` gates |
+
+A separate review found them as strict or stricter. Every check and falsification then held on 173 new records from two
+builds, made on one core, on two, and on a busy machine's 32. In 10 of them the old `lose_a_version` would have failed.
+
+The whole Rust suite then ran nine times under that load, four on two cores and five on six, and the tests that
+start processes or open sockets ran 21 to 149 times each. None failed. Two test rigs freed a port before their server
+bound it, which reading found, and they now keep it bound. `hosts_that_share_only_a_start_time_play_a_storm` still needs its
+commands to start within 3 s, and the deployment test still allows two late withdrawals at most.
