@@ -79,6 +79,8 @@ struct Walker<'a> {
     layout: Layout,
     /// The share of its traced outline that a period has lately kept.
     usually_kept: f64,
+    /// Whether it is at the first of a run of periods.
+    is_first: bool,
 }
 
 impl Job<'_> {
@@ -92,6 +94,7 @@ impl Job<'_> {
             across: Across::new(model, meter),
             attempts: Attempts::new(self.run, self.frames, STANDING_USE, periods.len()),
             usually_kept: 1.0,
+            is_first: true,
             layout: Layout::new(self.levels.len(), self.tolerance),
         };
         let has_poles = self.frames[0].pattern.iter().any(|energy| *energy > 0.0);
@@ -99,8 +102,9 @@ impl Job<'_> {
         let mut poles = poles::trace(day, self.frames, poled, &mut walker.across)?.into_iter();
         let mut walked: Vec<Walked> = Vec::new();
         for period in periods {
-            let is_first = (walked.last()).is_none_or(|last| period > last.period + LONGEST_STEP);
-            let proven = walker.prove(period, poles.next(), is_first)?;
+            walker.is_first =
+                (walked.last()).is_none_or(|last| period > last.period + LONGEST_STEP);
+            let proven = walker.prove(period, poles.next())?;
             if walked.len().is_multiple_of(STRIDE) {
                 walker.layout.adapt(WALKING);
             }
@@ -119,13 +123,8 @@ impl Walker<'_> {
     /// A period that keeps too little of its outline has a probe astray, so it gets another go with
     /// the layout adapted to it. Where losses can be made large, cold lanes need several such goes
     /// to agree on which feeders import and which export.
-    fn prove(
-        &mut self,
-        period: usize,
-        poles: Option<[Pole; 2]>,
-        is_first: bool,
-    ) -> Result<ProvenPeriod, Error> {
-        let Job { run, tolerance, .. } = *self.job;
+    fn prove(&mut self, period: usize, poles: Option<[Pole; 2]>) -> Result<ProvenPeriod, Error> {
+        let (run, tolerance, is_first) = (self.job.run, self.job.tolerance, self.is_first);
         let scribe = &mut run.scribe(period, &self.job.frames[period]);
         let centre = run.centre(scribe);
         let load = -scribe.stage.figures().fixed.iter().sum::<Complex>();
@@ -182,7 +181,9 @@ impl Walker<'_> {
             self.trace(scribe, sketch)?;
             if !is_resumed && round % 2 == 0 {
                 let (layout, base) = (&mut self.layout, self.job.run.day.network.base_mva);
-                let mut learn = |sketch: &Sketch, sheet: &Sheet| learn(layout, base, sketch, sheet);
+                let mut learn = |sketch: &Sketch, sheet: &Sheet| {
+                    learn(layout, base, self.is_first, sketch, sheet)
+                };
                 self.attempts
                     .drafts
                     .attempt(scribe, sketch, &mut learn)
@@ -200,7 +201,8 @@ impl Walker<'_> {
             sketch.include(plan);
         }
         let (layout, base) = (&mut self.layout, self.job.run.day.network.base_mva);
-        let mut learn = |sketch: &Sketch, sheet: &Sheet| learn(layout, base, sketch, sheet);
+        let mut learn =
+            |sketch: &Sketch, sheet: &Sheet| learn(layout, base, self.is_first, sketch, sheet);
         let attempt = self.attempts.prove(scribe, sketch, &mut learn)?;
         Ok((attempt.area / sketch.area(), attempt))
     }
@@ -265,10 +267,16 @@ fn margin(probe: &Probe, is_on_rim: bool) -> Margin {
 }
 
 /// Tells the layout how far the proof pulled the rings, and how much its blends sag along the rim.
-fn learn(layout: &mut Layout, base: f64, sketch: &Sketch, sheet: &Sheet) {
+fn learn(layout: &mut Layout, base: f64, is_first: bool, sketch: &Sketch, sheet: &Sheet) {
     let ring = &sketch.rings[sketch.rings.len() - 1];
     let first_slot = sheet.corners.len() - sheet.poles.len() - ring.len();
-    for (corner, probe) in sheet.corners[1..].iter().zip(sketch.order()) {
+    // Lanes that are still settling get pulled for other reasons, and the rim can't spare the margin.
+    let strained = if is_first {
+        first_slot
+    } else {
+        sheet.corners.len()
+    };
+    for (corner, probe) in sheet.corners[1..strained].iter().zip(sketch.order()) {
         layout.note_pull(probe, corner.pull);
     }
     let (mut bends, mut squares) = (Complex::ZERO, f64::MIN_POSITIVE);
