@@ -100,6 +100,7 @@ and the rounds of heartbeats behind reads about 18%. The writes themselves were 
 | An area's poll is pinged every 2 s | Halves the pings. An area leaves a paused replica in up to 2.4 s |
 | A committed write vouches for the reads that began before it | A poll seldom needs a round of its own |
 | A scheduler looks every 0.2 s, and at the changed areas only | Its looks had cost the fleet's size times the storm's length |
+| Keys are agreed over X25519, where rustls chose P-384 | 1.8 ms less for each handshake, and as strong as the P-256 certificates. Listing it first was not enough |
 | Appends 15 ms apart, and no heartbeat after an append | 6 to 19% less CPU, but every write in a storm waits longer. Not taken |
 | One thread | 14% less, but a burst and a schedule's check need several. Not taken |
 | Decoding summaries between the gate and the schedule | The check is 0.1 to 0.25 s of a 1,520-area publication. It would hold a fifth of the fleet in memory, decoded. Not built |

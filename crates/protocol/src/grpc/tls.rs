@@ -106,5 +106,10 @@ impl Keys {
     reason = "ring has no post-quantum key exchange, but builds without cmake"
 )]
 fn provider() -> Arc<CryptoProvider> {
-    Arc::new(rustls::crypto::ring::default_provider())
+    use rustls::crypto::ring::{default_provider, kx_group};
+    Arc::new(CryptoProvider {
+        // P-384 would be chosen if it were offered, and costs more than all the rest of a handshake.
+        kx_groups: vec![kx_group::X25519, kx_group::SECP256R1],
+        ..default_provider()
+    })
 }
