@@ -88,15 +88,67 @@ their mean pull from 0.2236% to 0.2242%. The worst run was a radial area of 1,16
 We had hoped for far more. The failures suggest that the time goes to the arithmetic and to the number
 of bytes, not to their order, so a large gain needs fewer witnesses or smaller states.
 
+## One pass from the voltages
+
+The proof was still the largest part of an area's time, and its time for each bus doubled when other
+processes competed for the cache. Two fifths went to the witnesses, two fifths to the terms, and
+a twelfth to the limits. Each witness's state, 32 bytes a row, was written out and read back.
+
+We now keep only the squared voltages and the summed injections. One more sweep up the rows gives a block's
+states, and the tube, the terms and their spread take that block at once. The old design is the parent of commit
+"Prove each block of rows in one pass, from the voltages alone". Taking the voltages as given moved what
+the power flow leaves unsettled from the quadratic equation to the linear one, and the rest followed:
+
+- With lw = |F|² exactly, a blend's residual is a variance. An edge needs 6 values and no curvature, where it needed 8.
+- The last sweep stands in for a round of the power flow, so two rounds do for three.
+- A term's centre has one sign, so centre and radius fit one lane, and one turn of a tile moves both.
+- Twisting each flow removed a complex product from every row of every sweep.
+
+We replayed recorded proofs with both programs in turn, by CPU time, with every core busy. These areas
+are from `flexgate generate --areas 10 --seed 90417`, and the last from `--buses 30000-30000 --seed 4411`. We chose
+the size of stretches on four of the ten, and tuned nothing else on them. Each cell gives old, then new.
+
+| buses, core | ms a period | MB | rim's pull, % |
+| --- | --- | --- | --- |
+| 705, 1 | 0.89, 0.60 | 2.6, 1.7 | 0.133, 0.134 |
+| 1,448, 1 | 2.9, 1.5 | 5.5, 3.7 | 0.188, 0.187 |
+| 2,828, 1 | 5.9, 3.5 | 9.6, 6.1 | 0.154, 0.154 |
+| 1,509, 193 | 5.7, 3.9 | 9.9, 7.3 | 0.424, 0.429 |
+| 2,210, 196 | 6.7, 4.7 | 12.2, 8.5 | 0.177, 0.176 |
+| 30,000, 1 | 70, 46 | 112, 71 | 0.301, 0.299 |
+
+Over 25 areas it is 1.6 to 1.8 times as fast, 1.4 to 1.6 on AVX2, and holds two thirds of the memory. Vertex errors fell by
+5%, and the poles' edges' rose by 0.5%. We aimed at half the time and half the bytes, and **missed both**. Small areas gain
+1.3 to 1.4 times. A proof of 8 witnesses gains only 7%, since a batch now has 16 lanes for them.
+Single runs ranged from 0.9 to 2.4 times, as the machine's load changed.
+
+| change | effect | kept |
+| --- | --- | --- |
+| the one pass alone | 1.4 times as fast, with vertex errors 23% larger | yes |
+| counting each row's roundings exactly, one more step of the mesh's iteration, a narrower tube below | vertex errors 6% smaller than at first | yes |
+| asking for each dispatch when its batch is due | they are never all in memory | yes |
+| whole subtrees as stretches | fewer steps to store and judge, for no more pull | yes |
+| side branches in a chain's stretch too | 4% less memory, but up to 7% more pull | no: commit "Judge only chains and whole subtrees as one" |
+| the mesh's steps sorted so that neighbours don't wait for each other | its sweeps from 13% to 8% of a meshed area's time | yes |
+| prefetching the next block | nothing that we could measure | no |
+| unrolled edges, no search for a row's gauges, no first fill of the voltages | 1% | no |
+
+Two things surprised us. Inlining the whole pass into one function took four minutes to compile, so each stage now
+chooses its instruction set itself. And on AVX2 one spilled register took an eighth of the time in one run. The stack
+frame wasn't aligned, so we suspect a store across two pages. It has not recurred since the frame has an aligned local.
+
 ### What is left
 
-Setting each bound to zero in turn shows that the interval of 1/w, the flow's feedback and the
-voltage's feedback are each about a third of an edge's error. Gains for each edge, not for each
-period, would cut them, at the price of the maxima that we removed.
+The profile is flat, and removing scalar work gained nothing, so the vector arithmetic is what counts: about 45
+operations for a row and a group of terms, which is a third of the time. Large gains need fewer terms or fewer rows.
 
-Only 14% of buses are in subtrees with no flexible device, so bounding those once gains little. Half
-are in chains with none, which would need a proof of their own. Recomputing flows from the squared
-voltages would halve the witnesses' memory, for an estimated 12% of the time. We built neither.
+- 14% of buses are in subtrees with no flexible device. Leaving their edges out would save about 4%.
+- A third are in chains with none. On paper, bounding such a row's terms by its neighbour's adds about 2% of the chain's
+  largest residual to every vertex, which is ten times what we could accept.
+- Going feeder by feeder through the power flow too needs the busbar's voltage first, and the devices in order of feeder.
+- The tracer's voltages would save a tenth, but a checker would then need them in the evidence.
+- Setting each bound to zero in turn shows that the interval of 1/w, the flow's feedback and the voltage's feedback
+  are each about a third of an edge's error. Gains for each edge would cut them, at the price of maxima over neighbours.
 
 ## Forecast error
 
@@ -116,13 +168,18 @@ both costs. We didn't build it.
 
 ## Do the tests have teeth?
 
-We weakened one bound at a time, and ran `crates/certificate/tests/physics.rs`.
+We weakened one bound at a time, and ran the physics' tests. All 24 changes below fail some test.
 
-| tests fail when this is | bound |
+| tests fail when this is | bound or step |
 | --- | --- |
-| halved | the interval of 1/w, the flow's feedback, the band's radius in a row, forecast error, the rise of voltages |
-| removed | the voltage's feedback, the mesh's θ, its δ, its band's radius, the feedback in a current limit |
-| made ten times as large | an edge's share of its ends' room |
+| halved | the interval of 1/w, the flow's feedback, a vertex's term, either side of a misfit, the loss that clears a terminal |
+| removed | the voltage's feedback, the rounding of flows, the centre's lost bits, an edge's high end, one or both swings |
+| left out | the twist of devices, loads, impedances or the exchange; a stretch's side branch or its lower rows; the trees' strays at a mesh; a watched terminal's steps |
+| wrong | an edge's weights, its second end, the order of the mesh's steps, a stretch hanging from a branch |
 
-They still pass without the mesh's δ′, the interface's dip inside the band, or the steps below the top
-of a chain, and with a falling voltage's credit doubled. Other bounds' slack hides those from sampling.
+Sampling blends missed seven of those, because other bounds' slack hid them. So `src/physics/tests.rs`
+checks those bounds against their definitions.
+
+On the earlier design, the tests also caught a halved forecast error, a missing θ, δ or band radius in the mesh, missing
+feedback in a current limit, and ten times an edge's share. They passed without the mesh's δ′ or the
+interface's dip inside the band, and with a falling voltage's credit doubled. We didn't repeat those.

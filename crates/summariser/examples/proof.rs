@@ -4,7 +4,7 @@
 
 use std::error::Error;
 use std::f64::consts::TAU;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use certificate::physics::{Model, Prover};
 use grid::{Area, Conditions, Day};
@@ -15,7 +15,7 @@ const RINGS: usize = 3;
 const POLES: [usize; 2] = [1 + RINGS * LANES, 2 + RINGS * LANES];
 
 fn main() -> Result<(), Box<dyn Error>> {
-    println!("buses  loops  seconds  mean pull of the rim");
+    println!("buses  loops  median ms  mean pull of the rim");
     for buses in [30, 500, 1750, 3000, 30_000] {
         time(&day(1, buses)?)?;
     }
@@ -38,7 +38,7 @@ fn time(day: &Day) -> Result<(), Box<dyn Error>> {
     let (model, search) = (Model::new(day)?, tracer::Model::new(day));
     let (mut prover, mut tracer) = (Prover::new(&model), Tracer::new(&search));
     let (mut rings, faces) = (vec![Ring::default(); RINGS + 1], faces());
-    let (mut proving, mut pulls) = (Duration::ZERO, 0.0);
+    let (mut times, mut pulls) = (Vec::new(), 0.0);
     for period in 0..day.periods {
         let witnesses = trace(day, period, &mut tracer, &mut rings);
         let outputs: Vec<_> = witnesses.iter().map(outputs).collect();
@@ -47,13 +47,15 @@ fn time(day: &Day) -> Result<(), Box<dyn Error>> {
         };
         let (figures, start) = (day.period(period), Instant::now());
         let proof = prover.prove(&figures, &mut outputs, &faces, &POLES)?;
-        proving += start.elapsed();
+        times.push(start.elapsed());
         let rim = (0..LANES).map(|place| proof.vertex(slot(RINGS - 1, place)));
         pulls += rim.map(|vertex| vertex.pull).sum::<f64>();
     }
     let (buses, loops) = (day.network.buses.len(), day.network.loops());
-    let (seconds, pull) = (proving.as_secs_f64(), pulls / (LANES * day.periods) as f64);
-    println!("{buses:5}  {loops:5}  {seconds:7.3}  {pull:.4}");
+    times.sort();
+    let median = 1e3 * times[times.len() / 2].as_secs_f64();
+    let pull = pulls / (LANES * day.periods) as f64;
+    println!("{buses:5}  {loops:5}  {median:9.2}  {pull:.4}");
     Ok(())
 }
 
