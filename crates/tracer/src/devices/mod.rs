@@ -20,8 +20,8 @@ pub use powers::{Powers, Reader};
 
 /// Draws every unit towards the middle of its range. Behind a full transformer the price is about
 /// zero, and devices would otherwise work against each other, which the proof pays for.
-const SPRING: f32 = 0.007;
-const ROUGH_SPRING: f32 = 0.016;
+const SPRING: f32 = 0.006;
+const ROUGH_SPRING: f32 = 0.012;
 
 /// Which limits a unit has in any lane.
 #[derive(Clone, Copy, PartialEq)]
