@@ -3,6 +3,9 @@
 //! [`optimise`] solves one AC optimal power flow over every period and every area's certified set,
 //! by an interior-point method that follows the problem's shape: areas join periods, and periods
 //! join areas. `docs/scheduler.md` has the equations.
+//!
+//! From the top down: `search` decides when to stop, `joint` takes a step of the whole `day`, and
+//! `area` and `network` are its two halves. `barrier` and `limit` hold the formulas that they share.
 
 mod area;
 mod barrier;

@@ -31,7 +31,7 @@ pub enum Offer<'a> {
 pub enum Ending {
     /// The lower bound proves that 99.9% of the possible savings are kept, or on a hard day 99.4%.
     Optimal,
-    /// It ran out of time or steps. The costs show how far from the optimum it may be.
+    /// It ran out of time or steps, or stopped gaining. The costs show how far from the optimum it may be.
     Stopped,
     /// Some period's AC equations did not converge. What is left over counts as unserved.
     Unbalanced,

@@ -28,6 +28,8 @@ const SAVINGS_LEFT: f64 = 1e-3;
 const SAVINGS_LEFT_LATE: f64 = 6e-3;
 const LATE_STEPS: usize = 30;
 const LATE_AREA_STEPS: usize = 10_000;
+/// From one proof to the next, less than this share of what may be left is no progress.
+const LEAST_PROGRESS: f64 = 0.05;
 /// Below this share of the whole cost, differences are rounding.
 const COST_RESOLUTION: f64 = 1e-9;
 /// The complementarity gap to aim for at first, and at least, as a multiple of what may be left.
@@ -108,10 +110,11 @@ impl Search {
             if halt == Halt::Broken {
                 return;
             }
+            let before = (self.best.cost, self.bound.cost);
             self.consider(joint.settle());
             // Each bound is for its own linearisation, so the latest stands, not the highest.
             self.bound = joint.lower_bound();
-            if self.is_optimal() || halt == Halt::OutOfTime {
+            if self.is_optimal() || self.has_stalled_since(before) || halt == Halt::OutOfTime {
                 return;
             }
             joint.tighten();
@@ -167,6 +170,16 @@ impl Search {
 
     fn is_optimal(&self) -> bool {
         self.best.cost - self.bound.cost <= self.allowance(self.best.cost)
+    }
+
+    /// Whether the savings are kept, and neither the cost nor the bound is getting any better.
+    /// At negative prices the bound stays loose, however long the search goes on.
+    fn has_stalled_since(&self, (earlier_cost, earlier_bound): (f64, f64)) -> bool {
+        let (cost, bound) = (self.best.cost, self.bound.cost);
+        let progress = (earlier_cost - cost) + (bound - earlier_bound).max(0.0);
+        self.best.is_balanced
+            && cost - bound <= SAVINGS_LEFT * (self.cost_on_plan - cost)
+            && progress <= LEAST_PROGRESS * self.allowance(cost)
     }
 
     fn outcome(self, day: &Day, joint: &Joint, areas: &[Area]) -> Outcome {

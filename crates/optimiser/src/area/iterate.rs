@@ -34,7 +34,7 @@ pub struct GroupIterate<'a> {
     pub prices: Vec<C64s>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 struct PeriodState {
     /// `D`, factored.
     curvature: Triangle,
@@ -64,21 +64,14 @@ impl<'a> GroupIterate<'a> {
         let areas: Vec<_> = (group.shapes.iter().zip(starts))
             .map(|(shape, s)| FacetIterate::new(&shape.facets, s.point, s.relaxation, s.barrier))
             .collect();
-        let slacks: Vec<_> = (group.shapes.iter().zip(&areas))
-            .map(|(shape, area)| {
-                (
-                    shape.links.slacks(&area.place.point).0,
-                    area.place.relaxation,
-                )
-            })
-            .collect();
-        let link = |link: usize| {
-            let slack = |(slacks, relaxation): &(Vec<f64>, f64)| slacks[link] + relaxation;
-            Hard::centred(
-                by_lane(|lane| slacks.get(lane).map_or(1.0, slack)),
-                barriers,
-            )
-        };
+        let mut link_slacks = vec![F64s::splat(1.0); group.layout.pattern.size()];
+        for (lane, (shape, area)) in group.shapes.iter().zip(&areas).enumerate() {
+            let (slacks, _) = shape.links.slacks(&area.place.point);
+            for (all, slack) in link_slacks.iter_mut().zip(slacks) {
+                all.0[lane] = slack + area.place.relaxation;
+            }
+        }
+        let link = |slacks: F64s| Hard::centred(slacks, barriers);
         let deviations = |(period, plan): (usize, &C64s)| {
             let deviation = |axis: usize| {
                 let x = of_each(&areas, |a| {
@@ -89,17 +82,12 @@ impl<'a> GroupIterate<'a> {
             };
             (0..priced_axes).map(deviation).collect()
         };
-        let state = PeriodState {
-            curvature: Triangle::default(),
-            pushes: Default::default(),
-            pull: Columns::default(),
-        };
         let pattern = &group.layout.pattern;
         Self {
             group,
-            periods: vec![state; group.periods()],
+            periods: vec![PeriodState::default(); group.periods()],
             deviations: group.plans.iter().enumerate().map(deviations).collect(),
-            links: (0..pattern.size()).map(link).collect(),
+            links: link_slacks.into_iter().map(link).collect(),
             matrix: Matrix::zero(pattern),
             link_pull: vec![F64s::ZERO; pattern.size()],
             aims: Vec::new(),
