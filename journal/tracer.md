@@ -229,3 +229,77 @@ outputs.
 
 What remains is flat: a quarter in the walk, a tenth in writing out the outputs, an eighth in loading the
 ranges, and in meshed areas nearly half in the core.
+
+## Trying to halve it again
+
+The tracer was still a third of a summary, and the gate cycle needed half of that. We gained 1.3 times. The
+design before is in "Keep the conversions between precisions in the grid crate".
+
+Times here are the tracer's CPU time in a summary after a new forecast, over that of the rest of the same run,
+because the machine's load moved both by up to 70%. Old and new ran at the same time under the same summariser.
+
+| on areas that we had not tuned to | old, ms | new, ms | gain against the rest | area | `error_mva`: mean, worst five periods |
+| --- | --- | --- | --- | --- | --- |
+| 30 areas | 217 | 148 | 1.31, from 1.09 to 1.47 | 0.00%, at worst −0.11% | −1%, −1% |
+| 24 others, with a looser hasty gap | 195 | 148 | 1.32, from 1.21 to 1.52 | −0.04%, at worst −0.17% | +1%, +4% |
+| 10 of those with AVX2 | 276 | 218 | 1.29 | −0.02% | +1%, +8% |
+
+The slice at an eighth of the energy use changed by −0.35% on the first set and +0.04% on the second. It moves by
+up to 4% in single areas, with the number of inner probes that the layout settles on.
+
+### Where the time goes
+
+We expected cache misses, and were wrong. A section cost about the same in areas of 150 and of 9,600 buses.
+Running each trace twice made the second only 15% faster, huge pages changed nothing, and nor did flushing
+subnormals. The samples sit behind square roots and divisions: each loop waits on its own chain, and overlaps
+little with its next turn. Steps are only a third of the time. The rest is the first sweep, loading, mending and
+writing out, none over a tenth.
+
+### What we kept
+
+| change | gain |
+| --- | --- |
+| sorting out a period's plain devices once, writing outputs without clearing them, keeping multipliers in order | about 7% |
+| folding idle buses, by 25 to 44% of the walk's buses | about 4% |
+| packed limits that are never cleared, and prices read only when asked for | about 3% |
+| mending and the core's elimination in registers | about 2% |
+| looser sections in streets, and the settings below | about 10% |
+
+Single figures are within the noise of about 2%. The prototype's folding had broken ratings. This one keeps every
+line that could reach its rating.
+
+We tuned by regression. Each of 850 pairs of summaries moved about thirty settings up or down at random, and the
+other of the pair the opposite way. That gave each setting's effect on time to 0.2%, and on area to 0.004%.
+Larger barriers, more damping, a shorter reach and fewer changes of order cost next to no area.
+
+Changing order less often exposed a fault, which only a 30,000-bus area showed. A follower could break its limits to
+keep up with the leader, and so never seemed to fall short. It now leads at once.
+
+### What didn't pay
+
+| tried | result |
+| --- | --- |
+| fusing nine passes over the sections into four, with multipliers kept in place | 2% slower. Longer loops overlap less |
+| an allowance of gap shared by the lanes that lag | 20% fewer steps for 7% of the time, but 0.04% less area and 3 to 7% more `error_mva` |
+| taking a line's losses from the flow one bus earlier, to shorten the walk's chain | nothing |
+| approximate reciprocals in the step | nothing |
+| leaving marginal losses out of the streets' step | nothing |
+| a drop of 22% of the range in a section | 3% faster, but lanes of 12,000-bus areas cycled. At 18% they didn't |
+| half as many sections | 15% faster, for 0.2% of area |
+| one dispatch on the rim | 18% faster, for 0.4% of area |
+| springs a sixth to a third stronger | under 1% faster |
+
+The first is `alternatives/tracer-fused-sweeps.patch`. It applies to "Take a fifth fewer steps in the tracer, on fewer
+sections", which also has the shared allowance.
+
+We didn't build three larger designs. Iterating on the medium-voltage trunk alone, with the streets as fixed
+responses, could save a tenth at most. Reducing the core's chains could save about 5% of a fleet's tracing. Two rings
+in one pass would give each loop two chains: AVX2 does twice the operations in 1.5 times the time, so we
+estimate a gain of 1.4, for twice the working memory. That is the one to try next.
+
+### Regions that only losses make
+
+With solar plants alone, a night's region is about 15 kVA wide and 17 Mvar long. Its certified area fell on some
+SimBench grids after these changes, at worst to a tenth, and rose on others. The old settings didn't bring it
+back, and nor did a gap ten or thirty times tighter. Every setting that we moved changed it by as much, either way.
+We left it.
