@@ -12,7 +12,7 @@ use super::row::Row;
 use super::scene::Lanes;
 use super::skeleton::Skeleton;
 use super::terms::{self, Residual, Residuals, Scales, Term};
-use super::tile::Ends;
+use super::tile::{Ends, LANES};
 use super::{Model, Prover, first_widths};
 
 /// Four radial areas, and four with loops.
@@ -163,16 +163,16 @@ fn a_stretch_bounds_each_of_its_buses() {
         let is_fork = |row: &Row| row.bus.is_some() && row.tops.is_none() && row.onto != row.slot;
         assert!(model.rows.iter().any(is_fork), "no stretch branches");
         let [together, alone] = [&model, &singly(&model)].map(|model| paths(model, |_| ()));
-        for (together, alone) in together.as_flattened().iter().zip(alone.as_flattened()) {
-            assert!(
-                alone
-                    .0
-                    .iter()
-                    .zip(together.0)
-                    .all(|(&own, bound)| is_at_most(own, bound)),
-                "{}",
-                day.area
-            );
+        for rows in &model.stretches {
+            let above = model.rows[rows.end - 1].parent as usize;
+            for (row, way) in rows.clone().flat_map(|row| [(row, 0), (row, 1)]) {
+                let holds = |lane: usize| {
+                    let step =
+                        |paths: &[[F32s; 2]]| paths[row][way].0[lane] - paths[above][way].0[lane];
+                    is_at_most(step(&alone), step(&together))
+                };
+                assert!((0..LANES).all(holds), "{}: row {row}", day.area);
+            }
         }
     }
 }
@@ -199,7 +199,11 @@ fn misfits_make_up_for_wrong_voltages() {
 /// The sweep down the stretches keeps each one's path in the slot of its top.
 #[test]
 fn a_stretch_hangs_from_the_slot_of_the_one_above() {
-    for day in generated_days() {
+    for mut day in generated_days() {
+        // Long branches here and there make for stretches of every shape.
+        for branch in day.network.branches.iter_mut().step_by(7) {
+            branch.impedance *= 100.0;
+        }
         let Model {
             rows, stretches, ..
         } = Model::new(&day).unwrap();
