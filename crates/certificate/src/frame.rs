@@ -49,20 +49,17 @@ pub struct Leeway<'a> {
 impl Leeway<'_> {
     /// Whether its frame has a lawful anchor and allowances for each of the day's stores.
     pub(crate) fn is_lawful(&self) -> bool {
-        let Frame {
-            anchor,
-            up,
-            down,
-            pattern,
-        } = self.frame;
+        let frame = self.frame;
         let is_allowance = |list: &Arc<[f32]>| {
             list.len() == self.own.len()
                 && list.iter().all(|energy| (0.0..f32::MAX).contains(energy))
         };
         let is_within = |(&[low, high], anchor): (&[f64; 2], &f64)| (low..=high).contains(anchor);
-        [up, down, pattern].into_iter().all(is_allowance)
-            && anchor.len() == self.own.len()
-            && self.own.iter().zip(&**anchor).all(is_within)
+        [&frame.up, &frame.down, &frame.pattern]
+            .into_iter()
+            .all(is_allowance)
+            && frame.anchor.len() == self.own.len()
+            && self.own.iter().zip(&*frame.anchor).all(is_within)
     }
 
     /// Every store's range of power under a role, within its own range.
