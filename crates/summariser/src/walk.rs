@@ -26,8 +26,10 @@ const UNUSUAL: f64 = 0.5;
 /// A new layout has not settled while it loses this many.
 const UNSETTLED: f64 = 1.0;
 /// A walk's first period is tried this often at most, and until this many tries in a row gain nothing.
-const MOST_TRIES: usize = 14;
-const PATIENCE: usize = 5;
+const MOST_TRIES: usize = 24;
+const PATIENCE: usize = 9;
+/// The last run's layout has had those tries already.
+const RESUMED_PATIENCE: usize = 5;
 /// While the first period's layout settles.
 const SETTLING: Pace = Pace {
     turn: 0.2,
@@ -143,15 +145,18 @@ impl Walker<'_> {
             rings: Vec::new(),
         };
         let mut enough = (self.usually_kept - UNUSUAL * tolerance).min(1.0 - ASTRAY * tolerance);
+        let mut patience = PATIENCE;
         if is_first {
-            let is_resumed = self.settle(period, load, scribe, sketch)?;
-            enough = 1.0 - tolerance * if is_resumed { ASTRAY } else { UNSETTLED };
+            (enough, patience) = match self.settle(period, load, scribe, sketch)? {
+                true => (1.0 - tolerance * ASTRAY, RESUMED_PATIENCE),
+                false => (1.0 - tolerance * UNSETTLED, PATIENCE),
+            };
         }
         self.layout.follow(load);
         let (mut kept, mut best) = self.go(scribe, sketch)?;
         let mut in_vain = 0;
         for _ in 1..if is_first { MOST_TRIES } else { 2 } {
-            if kept >= enough || best.is_nudged || in_vain == PATIENCE {
+            if kept >= enough || best.is_nudged || in_vain == patience {
                 break;
             }
             self.layout.adapt(RETRYING);
