@@ -35,9 +35,24 @@ thinned. Two state columns make them exact with four terms each.
 The first version of B could release only what it had charged. Trading a day with two price peaks on
 `tiny`, it kept 0.58 of a central AC optimisation's savings, which the four-hour test doesn't show.
 Opening `banked` at the share that every store has in stock needs no new column, but gave only 0.59
-there. We have not found where the rest goes. The proof slowed the poles by up to 90% on congested
+there. We did not then know where the rest went. The proof slowed the poles by up to 90% on congested
 areas, and `of_ceiling` fell to 0.44. The proof in branch flows no longer does, which brought those to 0.88, but
-`tiny` only to 0.67. The remaining suspect is the chargers, which cycle only once.
+`tiny` only to 0.67. We suspected the chargers, which cycle only once.
+
+They are not the cause: without a network, they make only 5 to 19% of the savings. One lumped battery for a
+generated area shows where it goes:
+
+| the battery has | savings |
+| --- | --- |
+| all its stores' energy and power: 90 MWh and 33 MW | 100% |
+| only the pattern and the loan, 67 MWh | 76% |
+| and the poles' pace, 21 MW | 66% |
+| and the 0.7 of a pole that the facets allow | 57% |
+
+`energy_use` brings that area back to 65% of what all its stores could save. The first two steps come from moving all batteries in step. The last is the sag in
+Q between a pole and the far side of the rim. Turning the poles either way in Q lost up to 11%. A faster
+pattern, or a larger loan, moved the savings by −3 to +2% and cost up to 5% of a four-hour export. So 95% needs
+more poles, for classes of store and for both sides in Q. Each pair adds a third to the proof's terms, and none was built.
 
 ## What failed
 

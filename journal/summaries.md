@@ -85,6 +85,56 @@ Two changes to the inner rings were free. Bands priced their edges' length at 0.
 was not convex then set a floor for its whole side: 0.006 added 3% to the low slices. And a pulled inner probe
 now leaves more margin, which added 1%, where one larger margin for all had cost 6%.
 
+## The work round the kernels
+
+A call-graph profile of a weather update gave 35% to the prover, 28% to the tracer, 6% to the outer
+bound and 31% to all else. The aim was to halve that last part, and it fell by 28%. No one
+piece of it was over 3%. Variants ran on one core at once, since otherwise the machine's noise was 30%.
+
+| change | what it saved |
+| --- | --- |
+| a `Stage` holds a period's figures and ranges; drafts share witnesses; one table of heights for all facets | 3% |
+| frames share their lists; hints are chosen before their prices are read; weights are found only if needed | 2 to 3%, and about 4 MB |
+| inner probes fill the rim's last batch, so a period has four batches, not 4.4 | 2% |
+| the layout adapts in every second period | 2% |
+| a rim probe that the proof pulls leaves more margin, which saves retries and probes | 3 to 4% |
+| facets in order of direction | 4% of a summary's bytes |
+
+That margin had once been rejected for costing 0.05 points. The cost came from a walk's first period, whose
+lanes are still settling, so it now starts after that.
+
+| not kept | time | what it cost |
+| --- | --- | --- |
+| carrying the inner rings over every other period as positions (`alternatives/summaries-carry-inner.patch`) | −3% | 1.5% of the slices on average, all in those periods |
+| a dearer third batch on the rim | −3% | 0.1 points of coverage, and 0.2 on the worst areas |
+| dropping probes sooner | −9% | 0.1 points, and up to 2% of the slices |
+| adapting in every third period | −1% more | 0.2% of the slices, and 2% on `error_mva` |
+
+Three ideas fell to a count. Few periods are traced twice: 0 to 6% on twelve areas. One dispatch can't serve both ends of
+the band on the rim, since 85% of its probes have a voltage limit that binds. And the poles can't ride
+in idle lanes, since in congested areas up to half of the charging ones need a second, slower try.
+No witness outlives a weather update that moves every profile by several percent.
+
+What is left is flat: packing and writing evidence is 5%, the allocator 5%, facets 4% and encoding 2%.
+
+## The tip of an inner ring
+
+A one-hour block on `tiny` kept 0.99 or 0.96 of its optimum, by chance, depending on whether a probe
+stood where the ring exports most. One probe a ring is now pinned to that direction. With seven numbers of threads
+the block went from 0.966–0.999 of the best run's to 0.996–1.000, for 0.2% of the slices. With a tether it
+slid along the side, and gained less. Congested noons still have single hours that lose 10% or more, where a
+triangle from the first ring to the rim sets the floor for its whole side.
+
+## Updates against cold runs
+
+The test of updates first held each area to a mean loss of 0.1% against a cold run. It now holds six
+areas together to that. We tried to make each area meet it, and failed. Over 120 updates the mean difference
+is within 0.02% of nothing, but its spread is 0.04 to 0.08%, and 2 to 4% of areas are past the limit.
+Periods that an update keeps, which a cold run made, differ as much: the probes' paths diverge, and their number has
+hysteresis. Neither a narrower hysteresis, a second settling round, nor a cold run's patience changed the spread.
+`alternatives/summaries-each-area-update.patch` has the first limits. They passed on one commit and failed a few
+later, at 0.14% on seed 41.
+
 ## What is left on urban
 
 On the side of most Q the optimum makes losses large, and each feeder does that by either importing
@@ -99,6 +149,7 @@ it were charged to the wall. Counting such a cut 100 times, not 3, raised urban 
 Cold lanes sit at the saddle where all feeders move together, and leave it slowly. With eight threads
 urban fell to 0.974. Doubling the settling rounds won back half. Trying the first period again until it
 stops gaining won back all, and costs nothing where a run resumes the last one's layout.
+With a faster tracer, five tries in vain left 0.981, and nine give 0.983.
 
 ## Thin sets
 
@@ -147,6 +198,11 @@ The noise itself came from pivots between a wall and its nearly parallel floor.
 
 The two chains of links also weighed the poles alike up to rounding, which makes nearly singular
 bases. Their weights are coarser, and the poles' lower bounds are scaled by a quarter.
+
+That was not enough: the solver still left two of 33 summaries by more than 1e-7. Coarse weights had left
+the two chains' ratio differing by 0.3% between periods. Of 928 series, 22 had an excess over 1e-10. With the
+ratios either equal or 2% apart, 4 have, and the worst is 7e-9. Making the weights of `energy_use` equal
+changed nothing.
 
 ## A failure that did not come back
 
