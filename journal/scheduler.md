@@ -89,14 +89,61 @@ The higher damping that suits congested days stopped the proof on days with nega
 concavity alone now raises it only to 0.003. Of 16 such days with stand-in summaries, two still end
 unproven, with 99.99% of the savings kept. None did before.
 
-Three things were not built.
+Two things were not built.
 
 - **A solve before the gate.** A `ready` gate closes as the last summary arrives, an interior-point
   method restarts poorly from its own answer, and on a shared machine it doubles the CPU.
 - **Starting a period's plan from its neighbour's.** It would save about 7 of 20 steps of a part that
   is under a fifth of the solve.
-- **Sixteen areas to a vector in the coupling, in `f32`.** The areas' side of the rounds is 23% of a
-  solve, and this should cut it to a third. It needs areas with equal links, and care with rounding.
+
+## Beyond 380 areas
+
+On eight cores, 1,520 areas took 4.1 to 6.8 s, and we guessed that the iterates had outgrown the cache. They hadn't:
+an area's step cost the same at both sizes. Of 30 CPU-s, 14 went on 611 rounds of the coupling, and 6 on four proofs.
+Searches cut off at ten rounds left the last steps inexact, so the gap closed while the proof kept failing. With exact
+steps, even a hard fleet needed only 16.
+
+So rounds had to become cheap enough to afford 30 a search near the end. The design before this one is the parent of
+"Optimise eight areas at a time, and settle from a loosened iterate".
+
+| change | effect at 1,520 areas |
+| --- | --- |
+| Links in lanes across eight areas, with the coupling's numbers in `f32` | The areas' side of a round fell from 20 to 5 ms |
+| The grid's factor copied to `f32` for probes, with explicit SIMD for its blocks | Its side fell by about 40% |
+| Normals as `i16`, multipliers as `f32`, and slacks worked out again | 144 bytes a row, from 288. With the lanes, the areas' part of a step fell by about 40% |
+| Up to 30 rounds near the end, and a more exact predictor | 16 to 20 steps, from 24 to 27, and mostly one proof |
+| A period that can't settle raises its barrier, where it had started flat | 8 steps, from 16 |
+| No work on columns that no facet joins | 5% |
+
+Old and new were run at the same time on one thread each, on a busy machine. Seeds 721 and 722 were never used for tuning.
+
+| fleet | CPU-s before | after | steps and rounds before | after |
+| --- | --- | --- | --- | --- |
+| 380, seed 721 | 4.1 | 2.2 | 18, 224 | 16, 258 |
+| the same on 1,354 buses | 6.0 | 4.0 | 19, 39 | 19, 35 |
+| 1,520, seed 712 | 31.2 | 9.6 | 25, 600 | 17, 425 |
+| 1,520, seed 722, one after the other | 25.3 | 10.1 | 25, 581 | 20, 483 |
+| 3,800 small ones, seed 714 | 124 | 43 | 33, 1,324, and only 99.76% kept | 25, 1,108 |
+
+These were tried on two fleets of 380, which took 15 and 17 or 18 steps as they stood.
+
+| tried | steps | why it lost |
+| --- | --- | --- |
+| No predictor, and a fixed centring | 21 and 28 | A step would cost a third less, which only breaks even |
+| A rough search for the predictor | 19 and 25 | The corrector's second-order term needs the true direction |
+| Starting areas nearer their plans, or their likely answers | 21 to over 32 | They start off centre, and never recover |
+| A dual step for each period of an area | 15 to 18, and 20 to 23 | The links' multipliers fall out of step with the facets' |
+| Clipping multipliers in place of centring | 16 and 20, or no end | A floor does nothing, and a ceiling spoils the gradient |
+| More give at the sites, to steady the prices | 16 and 22, or no end | The imbalance that it allows is paid for in settling |
+| A higher barrier for an area whose bound jams | | It ran away: raising the target shortens the step too |
+
+We removed the restart of an area whose bound jams, as it seemed unneeded. On small areas the bound was then up to
+3,800 times too loose, so it is back, with a test.
+
+Solving before the gate was again not built. It could save only the first seven or so steps, which are the cheap ones,
+and the schedule would depend on the order of arrival. Dropping far facets was not built either: facets are now a sixth
+of the time, and each step must still check them all. What would help most is a preconditioner that knows how a
+congested pocket's price level moves across periods, since rounds still grow with the fleet.
 
 ## The size of a summary
 
@@ -125,9 +172,12 @@ producer, and loses nothing. A general compressor was not measured.
 
 ## Checks
 
-On 100 further seeds of the monolithic test, Clarabel's optimum at the bound's own linearisation was
-never below the bound. The test itself linearises at the published voltages, one settling later. There
-the bound passed the optimum on 2 of 62 seeds, by 0.004% of the savings at most.
+The monolithic test once found the bound above Clarabel's optimum, on 2 of 62 seeds, by 0.004% of the savings. The
+comparison was wrong, not the bound. It linearised at the published voltages, and the bound one settling earlier. Two
+linearisations are two relaxations of the losses, and neither optimum bounds the other. The test now uses the bound's own
+voltages, with a hundredth of its old tolerance. On 92 seeds that optimum was above the bound by at least 0.008% of the
+savings, and on the next Clarabel did not converge. Ipopt's optimum of the full AC equations was above the bound on all of
+24 drills with real summaries, by 0.008 to 0.045% of the savings.
 
 With no areas, the 1,354-bus case costs 1,258,844 an hour, and PGLib gives 1.2588e6. Nine IEEE cases
 of 6 to 300 buses, each at an ordinary load and at about twice that, all ended optimal.
