@@ -7,12 +7,16 @@ use num_complex::Complex32;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::block::{Block, State};
+use super::block::{Block, Range, State};
+use super::gauge::Gauge;
+use super::replay::MeshState;
 use super::row::Row;
-use super::scene::Lanes;
+use super::scene::{Lanes, Scene};
 use super::skeleton::Skeleton;
+use super::sum::Sum;
 use super::terms::{self, Residual, Residuals, Scales, Term};
-use super::tile::{Ends, LANES};
+use super::tile::{Ends, LANES, at};
+use super::tube::{Gain, Widths};
 use super::{Model, Prover, first_widths};
 
 /// Four radial areas, and four with loops.
@@ -94,9 +98,8 @@ fn the_terms_hold_every_blends_residual() {
     }
 }
 
-/// Follows the terms of one cell round the plan, once `spoil` has had the witnesses' voltages.
-/// Returns for each row the most that each term has its bus's squared voltage fall, and rise.
-fn paths(model: &Model, spoil: impl FnMut(&mut Ends<F32s>)) -> Vec<[F32s; 2]> {
+/// A prover that has solved the witnesses of one cell round the plan, and that cell's terms.
+fn solved_cell<'a>(model: &'a Model) -> (Prover<'a>, Lanes) {
     let (period, skeleton) = (model.day.period(0), Skeleton::new(&[[1, 2, 3]], &[]));
     let mut outputs = |slot: usize, _, outputs: &mut [Complex32]| {
         let mut random = ChaCha8Rng::seed_from_u64(slot as u64);
@@ -112,6 +115,13 @@ fn paths(model: &Model, spoil: impl FnMut(&mut Ends<F32s>)) -> Vec<[F32s; 2]> {
         .witnesses
         .solve(model, &period, (4, &mut outputs))
         .unwrap();
+    (prover, lanes)
+}
+
+/// Follows the terms of that cell, once `spoil` has had the witnesses' voltages.
+/// Returns for each row the most that each term has its bus's squared voltage fall, and rise.
+fn paths(model: &Model, spoil: impl FnMut(&mut Ends<F32s>)) -> Vec<[F32s; 2]> {
+    let (period, (mut prover, lanes)) = (model.day.period(0), solved_cell(model));
     prover.witnesses.batches[0].voltages[..model.rows.len()]
         .iter_mut()
         .for_each(spoil);
@@ -239,4 +249,107 @@ fn a_sweep_for_some_terminals_gets_them_right() {
         }
     }
     assert!(tried > 20, "only {tried} terminals were tried");
+}
+
+/// Up a chain of two buses whose steps cancel, the upper one's step must survive, and so must
+/// the bits that a [`Step`](super::sum::Step) has no room for.
+#[test]
+fn a_stretchs_step_is_at_least_that_to_its_top() {
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let row = |rise: f32| {
+        let mut row = Row::default();
+        row.rise.value.re = rise;
+        row
+    };
+    for _ in 0..100 {
+        let mut sum = Sum::default();
+        sum.centre.re = F32s([(); LANES].map(|()| random.random_range(-1.0..1.0)));
+        let flows = sum.centre.re.0;
+        let [falls, rises] = dispatch!(simd => {
+            for rise in [-0.5, 1.0] {
+                sum.advance(simd, &row(rise), &Gain::default(), Residual::default());
+            }
+            let step = sum.end_stretch(simd);
+            [0, 1].map(|way| F32s::from(step.load(simd, way)).0)
+        });
+        for (flow, (fall, rise)) in flows.into_iter().zip(falls.into_iter().zip(rises)) {
+            assert!(-fall <= flow && flow <= rise, "{flow} in {fall} and {rise}");
+        }
+    }
+}
+
+/// The states are the same at both ends of the band, so only the range of w widens a disc.
+#[test]
+fn the_mesh_terms_hold_every_blends_residual() {
+    let day = random_day(0, 1);
+    let (model, mut random) = (Model::new(&day).unwrap(), ChaCha8Rng::seed_from_u64(0));
+    let terms = [Term::Vertex(0), Term::Vertex(1), Term::Edge([0, 1])];
+    let squares = [0.8, 1.2].map(F32s::splat);
+    let range = Range {
+        squares,
+        ..Range::default()
+    };
+    for _ in 0..50 {
+        let mut states = [MeshState::default(); LANES];
+        for (state, square) in states.iter_mut().zip(squares) {
+            state[..6].fill_with(|| F32s([(); LANES].map(|()| random.random_range(-1.0..1.0))));
+            state[6] = square;
+        }
+        let mut discs = [[F32s::ZERO; 3]; LANES];
+        dispatch!(simd => terms::of_mesh(simd, &terms, (&[states], &range), &model, &mut discs));
+        for (line, disc) in discs.into_iter().enumerate() {
+            let share: f32 = random.random();
+            let at = |part: usize| {
+                (1.0 - share) * states[0][part].0[line] + share * states[1][part].0[line]
+            };
+            let [rise, current, rest] = [0, 2, 4].map(|it| Complex32::new(at(it), at(it + 1)));
+            let exact = rest - rise.conj() * current / at(6);
+            let [re, im, radius] = disc.map(|F32s([one, other, edge, ..])| {
+                (1.0 - share) * one + share * other + share * (1.0 - share) * edge
+            });
+            assert!((exact - Complex32::new(re, im)).norm() <= radius);
+        }
+    }
+}
+
+#[test]
+fn a_tube_that_is_too_narrow_is_widened() {
+    for day in generated_days() {
+        let model = Model::new(&day).unwrap();
+        let (period, (mut prover, lanes)) = (day.period(0), solved_cell(&model));
+        let flat = Widths {
+            fall: 0.0,
+            ..first_widths(&model, 0.0)
+        };
+        let widened = prover.find_tube(&period, &lanes, flat);
+        let scene = Scene {
+            model: &model,
+            period: &period,
+            witnesses: &prover.witnesses,
+            lanes: &lanes,
+        };
+        let narrow = prover.ascent.run(scene, flat);
+        let [widened, narrow] = [widened, narrow].map(|it| at(&it.unwrap().terms, lanes.unit));
+        assert!(widened > narrow, "{}", day.area);
+    }
+}
+
+#[test]
+fn a_reading_holds_for_every_flow_within_the_radius() {
+    let gauge = Gauge {
+        branch: 0,
+        row: 0,
+        per_loss: 0.0,
+        per_flow: Complex32::new(0.3, -0.4),
+        per_square: 0.0,
+        bound: 1.0,
+    };
+    let mut sum = Sum::default();
+    (sum.centre.re, sum.centre.im, sum.radius) = [1.0, 2.0, 0.5].map(F32s::splat).into();
+    let F32s([most, ..]) =
+        dispatch!(simd => sum.reading(simd, &gauge, &Gain::default(), Residual::default()));
+    for angle in 0..63 {
+        let flow = Complex32::new(1.0, 2.0) + Complex32::from_polar(0.5, 0.1 * angle as f32);
+        assert!((gauge.per_flow * flow).re <= most);
+    }
 }
