@@ -43,3 +43,43 @@ Limits sat just beyond one known dispatch, so each day keeps them. Networks were
 - The referee's own LP gave up on 5 of about 1,160 summaries, and its projection doesn't finish on about 1% of
   areas. That happens with the earlier code too, partly on other areas.
 - A coarse summary of a solar-only area declares up to 3.2 kVA of tolerance in 38 periods. The full one needs it in 3.
+
+## A second review, after the work on speed
+
+The prover then gained twists, replayed states, branching stretches and batches of 16. The checker gained stages,
+a table of heights, shared ratios in the links and a smaller declared tolerance. Another model that wrote none of
+that read every change, up to the commit "Test the proof's bounds in every batch of witnesses". It found no
+unsound step, and the arguments in the docs match the code.
+
+| test | size | result |
+| --- | --- | --- |
+| one voltage or current limit, set just inside a blend's value by a separate power flow | 982,000 limits, 21,700 of them broken by the blend alone | every proof left the blend out; 26,000 by under 0.1% of its weight |
+| a blend's exchange against its bound | 219,000 blends | all held; the nearest used 0.99997 of it |
+| the outside referee's safety test: real stores, ample stores, coarse | 645 verdicts on 216 areas, 1.5 million points | none unsafe |
+| `outer` against Ipopt's points and other summaries, `error_mva`, and `check` | 70 areas | all held |
+| a summary made with AVX-512 and checked with AVX2 | 8 areas | all accepted |
+
+The networks were those above, generated areas, and 80 new ones of up to 400 buses, most with long chains. Over a third had loops.
+
+The first row's tester at first reported seven broken limits, all on branches of about 10⁻⁹ pu in one network. Its dense
+inverse had those currents up to 4% too high, and Newton's method put all seven within their limits. It now iterates on
+the branches' own currents, and allows 10⁻¹⁵ pu of voltage across a branch. The table's figures are from that version.
+
+### Unsound versions that the tests passed
+
+Each of 51 bounds was made unsound in turn. The prover's tests passed 15 of the 47 in `physics/`, and the other four were caught.
+The sharp tests used only the first batch of witnesses, and elsewhere one witness's pull hid another's fault. So misfits read from the
+wrong batch passed, as did ranges over one batch, a screen that forgot the poles, and steps rounded down.
+
+`tests/exclusion.rs` and four unit tests now catch 12 of the 15. The tester above doesn't catch the other three either:
+
+- Without the shift inside the band, the witnesses' lesser losses there seem to make up for it.
+- Without the test for a squared voltage that isn't a number, the test of the arriving flows still refuses it.
+- With a mesh's largest currents taken from the centre alone, other slack seems to cover the gains.
+
+### Left open
+
+- The referee found three summaries of thin areas too ill-conditioned to draw from. On those areas the earlier code
+  does the same once, gives no summary once, and passes once.
+- Twelve of 228 areas were refused as too rigid. The earlier code refuses the two that were compared.
+- Without fused multiply-add, `check` refused six of eight summaries made with it. The earlier code refuses most too.
