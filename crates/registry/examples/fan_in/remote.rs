@@ -36,6 +36,7 @@ struct Sender {
     /// A second connection, for the small writes.
     apart: Client,
     name: String,
+    ties_revision: u64,
 }
 
 impl Share {
@@ -92,6 +93,7 @@ impl Sender {
             submission,
             apart,
             name,
+            ties_revision: view.ties_revision,
         })
     }
 
@@ -104,7 +106,7 @@ impl Sender {
         };
         let declare = Declare {
             stamp,
-            ties_revision: 0,
+            ties_revision: self.ties_revision,
             fallback: Default::default(),
         };
         let client = self.apart.clone();
