@@ -58,6 +58,13 @@ pub struct Attempt {
     spare_use: f64,
 }
 
+impl Attempt {
+    /// Its area, marked down by the share of the day's energy that it takes from other periods.
+    pub fn merit(&self) -> f64 {
+        self.area * (1.0 - self.spare_use)
+    }
+}
+
 /// Why an attempt at a proof failed.
 pub enum Setback {
     /// The set has no inside.

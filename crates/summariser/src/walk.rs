@@ -21,12 +21,12 @@ const STANDING_USE: f64 = 0.25;
 const SETTLING_ROUNDS: usize = 4;
 /// A period is astray if the proof and its own hollows lose this many tolerances of its outline,
 /// and this many more than is usual.
-const ASTRAY: f64 = 1.5;
-const UNUSUAL: f64 = 0.5;
-/// A new layout has not settled while it loses this many.
-const UNSETTLED: f64 = 1.0;
+const ASTRAY: f64 = 1.0;
+const UNUSUAL: f64 = 0.3;
+/// The most tries at such a period. Few need a second, but each try may set another probe astray.
+const MOST_TRIES: usize = 7;
 /// A walk's first period is tried this often at most, and until this many tries in a row gain nothing.
-const MOST_TRIES: usize = 24;
+const MOST_FIRST_TRIES: usize = 24;
 const PATIENCE: usize = 9;
 /// The last run's layout has had those tries already.
 const RESUMED_PATIENCE: usize = 5;
@@ -122,9 +122,10 @@ impl Job<'_> {
 }
 
 impl Walker<'_> {
-    /// A period that keeps too little of its outline has a probe astray, so it gets another go with
-    /// the layout adapted to it. Where losses can be made large, cold lanes need several such goes
-    /// to agree on which feeders import and which export.
+    /// A period that keeps too little of its outline has a probe astray, so it gets more goes with
+    /// the layout adapted to it. Each leaves more margin where the last proof pulled the rim in.
+    /// Where losses can be made large, cold lanes also need several such goes to agree on which
+    /// feeders import and which export.
     fn prove(&mut self, period: usize, poles: Option<[Pole; 2]>) -> Result<ProvenPeriod, Error> {
         let (run, tolerance, is_first) = (self.job.run, self.job.tolerance, self.is_first);
         let scribe = &mut run.scribe(period, &self.job.frames[period]);
@@ -144,24 +145,25 @@ impl Walker<'_> {
             points: Vec::new(),
             rings: Vec::new(),
         };
-        let mut enough = (self.usually_kept - UNUSUAL * tolerance).min(1.0 - ASTRAY * tolerance);
-        let mut patience = PATIENCE;
-        if is_first {
-            (enough, patience) = match self.settle(period, load, scribe, sketch)? {
-                true => (1.0 - tolerance * ASTRAY, RESUMED_PATIENCE),
-                false => (1.0 - tolerance * UNSETTLED, PATIENCE),
-            };
-        }
+        let mut enough = 1.0 - ASTRAY * tolerance;
+        let (tries, patience) = if !is_first {
+            enough = enough.min(self.usually_kept - UNUSUAL * tolerance);
+            (MOST_TRIES, MOST_TRIES)
+        } else if self.settle(period, load, scribe, sketch)? {
+            (MOST_FIRST_TRIES, RESUMED_PATIENCE)
+        } else {
+            (MOST_FIRST_TRIES, PATIENCE)
+        };
         self.layout.follow(load);
         let (mut kept, mut best) = self.go(scribe, sketch)?;
         let mut in_vain = 0;
-        for _ in 1..if is_first { MOST_TRIES } else { 2 } {
+        for _ in 1..tries {
             if kept >= enough || best.is_nudged || in_vain == patience {
                 break;
             }
             self.layout.adapt(RETRYING);
             match self.go(scribe, sketch) {
-                Ok(next) if next.1.area > best.area => ((kept, best), in_vain) = (next, 0),
+                Ok(next) if next.1.merit() > best.merit() => ((kept, best), in_vain) = (next, 0),
                 _ => in_vain += 1,
             }
         }
@@ -199,7 +201,7 @@ impl Walker<'_> {
         Ok(is_resumed)
     }
 
-    /// Traces and proves a period once. Also returns the share of its outline that it keeps.
+    /// Traces and proves a period once. Also returns its merit, as a share of its outline.
     fn go(&mut self, scribe: &mut Scribe, sketch: &mut Sketch) -> Result<(f64, Attempt), Error> {
         self.trace(scribe, sketch)?;
         if let Some(plan) = self.job.run.on_plan(scribe) {
@@ -209,7 +211,7 @@ impl Walker<'_> {
         let mut learn =
             |sketch: &Sketch, sheet: &Sheet| learn(layout, base, self.is_first, sketch, sheet);
         let attempt = self.attempts.prove(scribe, sketch, &mut learn)?;
-        Ok((attempt.area / sketch.area(), attempt))
+        Ok((attempt.merit() / sketch.area(), attempt))
     }
 
     /// Runs every probe, and makes the sketch's rings of where they end.

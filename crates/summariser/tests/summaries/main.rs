@@ -11,5 +11,6 @@ mod judge;
 mod outer;
 mod properties;
 mod small_region;
+mod steadiness;
 mod thin;
 mod updates;
