@@ -25,11 +25,14 @@ const ASTRAY: f64 = 1.0;
 const UNUSUAL: f64 = 0.3;
 /// The most tries at such a period. Few need a second, but each try may set another probe astray.
 const MOST_TRIES: usize = 7;
+/// With each further try it may lose this many tolerances more, so only deep losses get them all.
+const EASING: f64 = 0.1;
 /// A walk's first period is tried this often at most, and until this many tries in a row gain nothing.
 const MOST_FIRST_TRIES: usize = 24;
 const PATIENCE: usize = 9;
-/// The last run's layout has had those tries already.
+/// The last run's layout has had those tries already, so it gets fewer and may lose more tolerances.
 const RESUMED_PATIENCE: usize = 5;
+const RESUMED_ASTRAY: f64 = 1.5;
 /// While the first period's layout settles.
 const SETTLING: Pace = Pace {
     turn: 0.2,
@@ -150,6 +153,7 @@ impl Walker<'_> {
             enough = enough.min(self.usually_kept - UNUSUAL * tolerance);
             (MOST_TRIES, MOST_TRIES)
         } else if self.settle(period, load, scribe, sketch)? {
+            enough = 1.0 - RESUMED_ASTRAY * tolerance;
             (MOST_FIRST_TRIES, RESUMED_PATIENCE)
         } else {
             (MOST_FIRST_TRIES, PATIENCE)
@@ -160,6 +164,9 @@ impl Walker<'_> {
         for _ in 1..tries {
             if kept >= enough || best.is_nudged || in_vain == patience {
                 break;
+            }
+            if !is_first {
+                enough -= EASING * tolerance;
             }
             self.layout.adapt(RETRYING);
             match self.go(scribe, sketch) {
