@@ -210,3 +210,48 @@ In one longer run of the random-area test, during development, seed 528 gave a d
 outside its exact range, by an amount that the test didn't print. After the later fixes, seeds 500 to
 1,499 pass, and so do seeds 515 to 544 at every length from 1 to 8 periods. The cause was not found.
 The test now prints the device and the figures.
+
+## Periods that keep less than in another run
+
+We took these for the changeover of feeders, as on urban, and thought that one area in 30 had them.
+`bench/steadiness.py` showed otherwise. With ample energy, two of the 380 areas of seed 11 had a period
+over 1% short of another run's: a041 and a341. Runs with a quarter of the tolerance are a better yardstick,
+since they also show losses that all ordinary runs share. They keep 0.44% more, so a loss of about 1.1% against
+them is a coverage of 0.98.
+
+In the six worst periods that we plotted, the traced outline was within 0.6% of the finer run's. The loss came
+from the proof, which pulled one witness of the rim, or both ends of one edge, in by 3 to 7%. That moves a whole wall.
+A retry usually cures it, since it leaves more margin there. But a period had only one, and none until it lost 1.2% of its outline.
+
+| change, on the 39 worst areas with 1, 2 and 3 threads | periods over 1% short | over 2% |
+| --- | --- | --- |
+| none | 56 | 5 |
+| the pulled witnesses dropped, and the rest proved again | 50 | 1 |
+| a retry without haste | 37 | 0 |
+| four tries | 29 | 0 |
+| a retry from a loss of 0.8% | 29 | 4 |
+| that, and four tries | 8 | 1 |
+| that, and six tries | 6 | 0 |
+
+With more tries, neither dropping witnesses nor tracing without haste added anything. Retries that left the layout alone
+did worse. Stopping when two tries agreed left one period 1.8% short.
+
+Seven tries at a fixed aim (commit "Retry a period sooner, and more often, when its proof pulls the rim in") added 0.8% to the
+tries with ample energy. With real stores they added 3.5%, and 5.5% in a weather update, mostly for shallow losses. So the aim now eases with each
+try, and a resumed walk's first period keeps its old one. That leaves 2.1% and 2.3% more tries on 127 areas.
+
+The new paths also made a small test area need 2.8% of the day's energy in one period at dusk, where 0.1 to 0.9% is
+usual. Tries were compared by reach alone. What one takes from other periods' energy now counts against it.
+
+| the referee's coverage, worst of 1, 2 and 8 threads | before | after |
+| --- | --- | --- |
+| a341, periods 29 and 31 | 0.959, 0.960 | 0.983, 0.982 |
+| a041, periods 41 and 44 | 0.966, 0.980 | 0.982, 0.979 |
+| a316, period 11 | 0.977 | 0.982 |
+
+On 300 areas of seed 4242, which chose no setting, summaries with a period over 1% short fell from 3.0% to 1.2%.
+The worst period stayed at 1.1%, and CPU time rose by 0 to 1.3%. The 27 areas with full references kept their coverage to four places.
+
+What is left: a041's congested noon still varies by chance, between 0.979 and 0.984. A loss that grows slowly
+counts as usual, and gets no retry. With real stores the gain is less sure: of 12,192 periods in cold runs, those over 0.7%
+short of another variant's fell from 21 to 12, but those over 1% rose from 4 to 11. In updates they fell from 26 to 7, and from 3 to 1.
