@@ -22,6 +22,8 @@ The audit is model-written, from the requirements and the manuals, without readi
 | An area follows only an acknowledged pass, and its output files agree | brief, area.md | `outputs_match_schedules` |
 | A stopped area holds up no other on its machine | area.md | `turns`, whose times are read by script |
 | No single clock closes a gate early, or skips a cycle | scheduler.md | by script, with a live clock |
+| 1. A copy that is wiped before its entry is proposed doesn't count | registry.md | the simulation's `a_copy_that_is_wiped_before_its_entry_is_proposed_does_not_count` |
+| One wrong clock moves no entry's stamp | registry.md | the simulation's `one_wrong_clock_moves_no_gate` |
 | An area raises an alarm when a passed schedule no longer fits | area.md | by script |
 | A fault costs time, never a right answer | brief | `results_have_causes`, `plans_match_inputs` |
 | A fallback is the last setpoint followed, and a moved section counts once | brief | `fallbacks_hold_the_exchange`, `first_fallbacks_are_the_plan` |
@@ -36,6 +38,7 @@ The audit is model-written, from the requirements and the manuals, without readi
 **Not checked here:** `fsync` and votes, which clients can't see; the physics of a certified set; the
 3 s limit on failover, since the machine was overloaded; corrupted payloads, which
 `bench/campaign.py` plays; and what operations.md and api.md promise about access, revocation, limits and backups.
+That reads are linearizable is checked only through its effects on the seven promises.
 `replicas_catch_up` relies on the drill's probes, and so on each replica's word.
 
 `audit/test_check.py` falsifies a real record, and every check must catch at least one falsification.
@@ -225,3 +228,26 @@ The whole Rust suite then ran nine times under that load, four on two cores and 
 start processes or open sockets ran 21 to 149 times each. None failed. Two test rigs freed a port before their server
 bound it, which reading found, and they now keep it bound. `hosts_that_share_only_a_start_time_play_a_storm` still needs its
 commands to start within 3 s, and the deployment test still allows two late withdrawals at most.
+
+## Final pass after the last fixes, at `8b8dbb4`
+
+Each drill was played once on the release build, and the checker was not changed. The machine's load was 23 to over 100 on 32 cores.
+
+| what | seeds | count | findings |
+| --- | --- | --- | --- |
+| Every scenario, on three or five replicas with 4 to 380 areas | 5,000 to 5,045 | 46 drills, 56,008 calls, 625 schedules | none |
+| `bench/campaign.py --seed 5000 --drills 20 --large 32 --buses 30-60` | 5,000 to 5,019 | 20 drills | none |
+| The simulation | 5,000,000 to 5,002,999 | 3,000 seeds, 27,928 schedules | none |
+
+The checks made by script were not repeated. The other changes to tests since `f83ce52` weaken no fault test.
+
+| test | verdict |
+| --- | --- |
+| The optimiser's `monolithic.rs`, which is no fault test | The old form was wrong: it compared the bound with the optimum of another linearisation than the documented one. On the same fleets, the bound must now be under its own model's optimum to 1e-8, where it was 1e-6. It may exceed the published linearisation's optimum, by 0.2% of the savings at most. |
+| The registry's API tests, and the simulation's world | As strict. Calls gained the ties' revision, and simulated replicas gained running clocks. |
+| `clocks.rs`, `slow_disks.rs`, and the wiped copy in `payloads.rs` | New. |
+
+**The count of copies, read in full.** The boots are noted before any copy is sent, and the leader refuses an entry
+if it knows others. If it learns of a start only afterwards, the entry precedes its next ballot in the log, or is never
+committed. The starting replica can then join before that entry commits, but its first sweep waits for a linearizable
+read and so includes it. Until then `payloads_missing` is above 0, so that figure, and not joining, shows that a wipe is repaired.
