@@ -78,9 +78,31 @@ the [tracer](tracer.md) by 2.7, the coarse summary by 3 to 4, and the summaries'
 witnesses, and gained nothing there: [summaries.md](summaries.md) has each cut that was tried. `error_mva` got worse
 on some areas, from 1.8% to 3.3% of the diameter at worst, because the rim's lanes now end early.
 
+## The third push
+
+Alternately on the slower machine, with fresh seeds. `8b8dbb4` differs from `3d15a61` only in how a period is retried.
+
+| storm cycle, s | seeds | before | after |
+| --- | --- | --- | --- |
+| `fc6136e` against `3d15a61` | 81 to 83 | 131.1, 104.9, 86.8 | 14.1, 12.2, 11.5 |
+| `f83ce52` against `3d15a61` | 71 to 74 | 18.1, 19.0, 19.2, 19.5 | 12.4, 14.5, 15.4, 12.0 |
+| `f83ce52` against `8b8dbb4` | 91 to 94 | 21.8, 19.1, 17.8, 18.7 | 15.0, 14.1, 13.4, 13.0 |
+| the same, on the development machine | 101 to 103 | 10.4, 10.8, 10.1 | 8.0, 8.2, 7.2 |
+
+So the gain is 1.4, where 10 s needed 1.9. The [proof](certificate.md) gave 1.65, the [tracer](tracer.md) 1.3, and the work
+[round their kernels](summaries.md) 1.4. Each had aimed at 2.
+
+Some things got worse. A scheduler's peak rose from about 365 to 410 to 440 MB. On the development machine, gate to the last
+result rose in two storms of three, from 0.9 and 1.0 s to 1.3 and 1.2 s, and we didn't find why. Savings kept were lower in
+about half of the cycles, but never under 99.90%. With heavy tails, 6 and 15 areas fell back at 5 and 3 s, against 4 and 8, in single runs
+hours apart.
+
+We had blamed the slower machine's times on cores that share a cache, and so aimed at touching fewer bytes. Only afterwards did we
+look at its instruction set: it has no AVX-512. On the development machine, `FLEXGATE_SIMD=avx2` alone makes ten summaries take 1.42
+times as long. The largest kernel takes 2.1 times as long, and none falls back on scalar code.
+
 ## What to try next
 
-- After a weather update, keep the old witnesses wherever a period barely changed, and only prove them again.
-- Prove passive subtrees once for a period, and hold a witness in fewer bytes. The prover's 7 to 16 MB don't fit a
-  core's cache.
-- Reduce chains in a mesh's core. Meshed areas cost two to three times as much as radial ones.
+- Tune for AVX2. A batch of sixteen lanes takes two of its sixteen registers for each value, so try the kernels on half a batch at a time.
+- Trace two rings in one pass, which [we estimate](tracer.md) would make the tracer 1.4 times as fast.
+- Let the full run reuse the coarse one's work, and make the outer bound cheaper. Each is about 7% of an area's time.
