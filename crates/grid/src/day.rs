@@ -183,13 +183,21 @@ impl Day {
 
     /// The same exchange per unit, with the bus voltages.
     pub fn plan_flow(&self, period: usize) -> Option<(Complex, Vec<Complex>)> {
-        let (period, mut voltages) = (self.period(period), self.flow.cold_start());
-        let injections = self.injections(&period, &period.plan);
-        Some((
-            self.flow
-                .solve(&injections, self.middle_voltage(), &mut voltages)?,
-            voltages,
-        ))
+        let period = self.period(period);
+        self.solve(&period, &period.plan, self.middle_voltage())
+    }
+
+    /// The exchange per unit and the bus voltages when the flexible devices give `outputs`, or
+    /// `None` if the power flow has no solution.
+    pub fn solve(
+        &self,
+        period: &Period,
+        outputs: &[Complex],
+        interface_voltage: f64,
+    ) -> Option<(Complex, Vec<Complex>)> {
+        let (injections, mut voltages) = (self.injections(period, outputs), self.flow.cold_start());
+        let exchange = (self.flow).solve(&injections, interface_voltage, &mut voltages)?;
+        Some((exchange, voltages))
     }
 
     /// The stores' states after they give `outputs` in the first period, in the form that

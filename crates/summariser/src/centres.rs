@@ -103,8 +103,7 @@ pub fn flow(
     outputs: &[Complex],
     interface_voltage: f64,
 ) -> Option<(Complex, Vec<Complex>)> {
-    let (injections, mut voltages) = (day.injections(figures, outputs), day.flow.cold_start());
-    let exchange = (day.flow).solve(&injections, interface_voltage, &mut voltages)?;
+    let (exchange, voltages) = day.solve(figures, outputs, interface_voltage)?;
     Some((exchange * day.network.base_mva, voltages))
 }
 

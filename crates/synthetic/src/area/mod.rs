@@ -153,20 +153,15 @@ fn carries_extremes(files: &AreaFiles, tie_branches: &[usize]) -> bool {
         let day = area.day(&conditions).expect("generated files are valid");
         day.band.into_iter().enumerate().all(|(extreme, voltage)| {
             let period = day.period(extreme);
-            let mut voltages = day.flow.cold_start();
-            let solved = day.flow.solve(
-                &day.injections(&period, &period.plan),
-                voltage,
-                &mut voltages,
-            );
-            solved.is_some()
-                && day
-                    .network
-                    .excesses(&voltages)
-                    .all(|excess| match excess.limit {
-                        Limit::Current(_) => excess.amount < -CURRENT_MARGIN,
-                        _ => excess.amount < -VOLTAGE_MARGIN,
-                    })
+            let Some((_, voltages)) = day.solve(&period, &period.plan, voltage) else {
+                return false;
+            };
+            day.network
+                .excesses(&voltages)
+                .all(|excess| match excess.limit {
+                    Limit::Current(_) => excess.amount < -CURRENT_MARGIN,
+                    _ => excess.amount < -VOLTAGE_MARGIN,
+                })
         })
     })
 }
