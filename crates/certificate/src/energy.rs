@@ -17,7 +17,7 @@
 //! ```
 //!
 //! So x releases only what y has banked, or what z has left of the `loan`: the share of its pattern
-//! that every store has in stock. `docs/energy.md` has the proof.
+//! that every store has in stock. `docs/internals/energy.md` has the proof.
 
 use grid::{Day, Store};
 use summary::Link;

@@ -1,4 +1,4 @@
-//! The columns of a summary with stores, and their positions. `docs/energy.md` says what they mean.
+//! The columns of a summary with stores, and their positions. `docs/internals/energy.md` says what they mean.
 
 pub const COLUMNS: [&str; 7] = [
     "p_mw",

@@ -3,7 +3,7 @@
 //! It allows every store its full power, so it holds whatever the stores did before.
 //! `flows` and `mesh` enclose the flow in each of the `lines`, which gives a loose polygon.
 //! `lagrangian` proves a tight bound from any `prices`, and `search` derives good ones from a
-//! [`Hint`]. `docs/outer-bound.md` has the theorem.
+//! [`Hint`]. `docs/internals/outer-bound.md` has the theorem.
 
 mod flows;
 mod lagrangian;

@@ -1,6 +1,6 @@
 //! Proves that every blend of some dispatches has an AC solution within the network's limits.
 //!
-//! `docs/certificate.md` has the theorem and its proof. In short:
+//! `docs/internals/certificate.md` has the theorem and its proof. In short:
 //!
 //! 1. In flows and squared voltages, the network is linear but for one quadratic equation in each
 //!    row, and every limit is linear (`circuit`, `layout`, `row`, `mesh`, `gauge`, `model`).
