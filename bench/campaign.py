@@ -57,6 +57,7 @@ def run(flexgate: Flexgate, case: Case, buses: str, keep: Path) -> Counter[str]:
         areas=case.areas,
         seed=case.seed,
         buses=buses,
+        mix="plain",
         cycles=CYCLES,
         drill=case.drill,
         replicas=case.replicas,

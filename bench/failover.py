@@ -40,7 +40,12 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as scratch:
         fleet = Path(scratch, "fleet")
         flexgate.generate(
-            fleet, areas=args.areas, seed=args.seed, buses=args.buses, cycles=len(rounds)
+            fleet,
+            areas=args.areas,
+            seed=args.seed,
+            buses=args.buses,
+            cycles=len(rounds),
+            mix="plain",
         )
         write_events(fleet, events)
         cycles = flexgate.drill(fleet, Path(scratch, "out"))["cycles"]

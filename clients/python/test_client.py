@@ -23,7 +23,7 @@ def cluster(tmp_path_factory):
     """The folder of a running cluster of two areas, once it has published a schedule."""
     top = tmp_path_factory.mktemp("live")
     generate = ["generate", "--areas", "2", "--buses", "40", "--cycles", "500", "--out", "fleet"]
-    subprocess.run([PROGRAM, *generate], cwd=top, check=True)
+    subprocess.run([PROGRAM, *generate, "--mix", "plain"], cwd=top, check=True)
     command = [PROGRAM, "up", "fleet", "--out", "up", "--every", "2"]
     with subprocess.Popen(command, cwd=top, stdout=subprocess.PIPE, text=True) as up:
         try:

@@ -52,7 +52,7 @@ def rename(fleet, old, new):
 def cluster(tmp_path_factory):
     folder = tmp_path_factory.mktemp("console")
     fleet, root = folder / "fleet", folder / "up"
-    size = ["--areas", "4", "--buses", "30-40", "--cycles", "400"]
+    size = ["--areas", "4", "--buses", "30-40", "--cycles", "400", "--mix", "plain"]
     subprocess.run([FLEXGATE, "generate", *size, "--seed", "8", "--out", fleet], check=True)
     (fleet / "events.csv").unlink()
     rename(fleet, "a001", MARKUP)

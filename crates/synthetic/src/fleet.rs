@@ -11,7 +11,7 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 use rayon::prelude::*;
 
-use crate::area::{AreaSpec, BUSES, TieEnd};
+use crate::area::{AreaSpec, BUSES, Mix, TieEnd};
 use crate::events::{Script, weather_file};
 use crate::transmission::{self, Demand};
 use crate::{csv, stream, weather};
@@ -25,6 +25,7 @@ pub struct Options {
     pub areas: usize,
     pub seed: u64,
     pub buses: RangeInclusive<usize>,
+    pub mix: Mix,
     /// The forecasts are long enough for this many cycles in a row.
     pub cycles: usize,
     /// A MATPOWER case to attach the areas to, in place of a generated transmission grid.
@@ -32,12 +33,13 @@ pub struct Options {
 }
 
 impl Options {
-    /// Areas of the usual sizes, for two cycles.
+    /// Plain areas of the usual sizes, for two cycles.
     pub fn new(areas: usize, seed: u64) -> Self {
         Self {
             areas,
             seed,
             buses: 500..=3000,
+            mix: Mix::PLAIN,
             cycles: 2,
             transmission: None,
         }
@@ -85,11 +87,18 @@ impl Fleet {
     pub fn new(options: Options) -> Result<Self> {
         options.check()?;
         let random = &mut stream(options.seed, 1);
-        let mut areas: Vec<AreaSpec> = (operators(options.areas).into_iter().zip(1..))
-            .map(|(operator, number)| AreaSpec {
+        let kinds = options
+            .mix
+            .kinds(options.areas, &mut stream(options.seed, 1 << 32));
+        let mut areas: Vec<AreaSpec> = (operators(options.areas).into_iter().zip(kinds).zip(1..))
+            .map(|((operator, kind), number)| AreaSpec {
                 id: format!("a{number:03}"),
                 operator: format!("op{operator:02}"),
-                ..AreaSpec::new(random.random(), random.random_range(options.buses.clone()))
+                ..AreaSpec::of_kind(
+                    kind,
+                    random.random(),
+                    random.random_range(options.buses.clone()),
+                )
             })
             .collect();
         let mut ties = Vec::new();

@@ -7,7 +7,7 @@ pub mod summaries;
 pub mod transmission;
 mod weather;
 
-pub use area::{AreaSpec, BUSES, area};
+pub use area::{AreaKind, AreaSpec, BUSES, Mix, area};
 pub use fleet::{Fleet, Options, Tie};
 
 use rand::SeedableRng;

@@ -23,6 +23,10 @@ pub const WINDS: [&str; 2] = ["wind_1", "wind_2"];
 pub const CYCLE: &str = "cycle";
 /// Each charging plan, with the share of chargers that have a vehicle plugged in.
 pub const CHARGING: [[&str; 2]; 2] = [["cars_home", "plugged_home"], ["cars_work", "plugged_work"]];
+/// Battery plans that fill or empty a store, and may overload the network.
+pub const BOLD_PLANS: [&str; 3] = ["fill_at_noon", "fill_at_night", "sell_at_peaks"];
+/// As [`CHARGING`], for chargers that have no vehicle at all for part of the day.
+pub const SHIFTS: [[&str; 2]; 2] = [["vans", "vans_in"], ["staff", "staff_in"]];
 
 pub fn times(periods: usize) -> Vec<Timestamp> {
     (0..periods)
@@ -47,8 +51,9 @@ fn noise(seed: u64, id: u64, memory: f64, periods: usize) -> Vec<f64> {
     (0..periods).map(next).collect()
 }
 
-/// The `profiles.csv` of an area. Each `update` is another forecast for the same periods.
-pub fn forecast(seed: u64, update: u64, periods: usize) -> Vec<u8> {
+/// The `profiles.csv` of an area. Each `update` is another forecast for the same periods. Only
+/// a `bold` one has [`BOLD_PLANS`] and [`SHIFTS`].
+pub fn forecast(seed: u64, update: u64, periods: usize, bold: bool) -> Vec<u8> {
     let mut id = (update + 1) << 16;
     let mut noise = |memory| {
         id += 1;
@@ -112,10 +117,27 @@ pub fn forecast(seed: u64, update: u64, periods: usize) -> Vec<u8> {
             0.35 + 0.55 * bump(hour, present, 6.0) + 0.05 * noise
         });
     }
+    if bold {
+        let hours = [(12.0, 19.0), (3.0, 8.5), (14.5, 18.0)];
+        for (name, (fills, empties)) in BOLD_PLANS.into_iter().zip(hours) {
+            add(name, 0.0, &|_, hour, _| {
+                0.6 * (bump(hour, empties, 1.8) - bump(hour, fills, 2.2))
+            });
+        }
+        for ([plan, plugged], (arrive, stay)) in SHIFTS.into_iter().zip([(18.0, 13.0), (7.5, 9.5)])
+        {
+            let present = |hour: f64| f64::from((hour - arrive).rem_euclid(24.0) < stay);
+            add(plan, 0.7, &|_, hour, noise| {
+                CHARGER_PLAN * demand(0.8 * present(hour), noise)
+            });
+            add(plugged, 0.0, &|_, hour, _| present(hour));
+        }
+    }
     table(&columns)
 }
 
-/// Two periods that bound every forecast: the most demand, and none. Neither has sun or wind.
+/// Two periods that bound every forecast: the most demand, and none. Neither has sun or wind, and
+/// batteries with bold plans stand idle.
 pub fn extremes() -> Vec<u8> {
     let mut columns = vec![(CYCLE, vec![-BATTERY_PLAN, BATTERY_PLAN])];
     columns.extend(
@@ -127,9 +149,10 @@ pub fn extremes() -> Vec<u8> {
     columns.extend(
         SUNS.into_iter()
             .chain(WINDS)
+            .chain(BOLD_PLANS)
             .map(|name| (name, vec![0.0; 2])),
     );
-    for [plan, plugged] in CHARGING {
+    for [plan, plugged] in CHARGING.into_iter().chain(SHIFTS) {
         columns.extend([(plan, vec![CHARGER_PLAN, 0.0]), (plugged, vec![1.0; 2])]);
     }
     table(&columns)

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use flexgate_synthetic::{AreaSpec, Fleet, Options, events};
+use flexgate_synthetic::{AreaKind, AreaSpec, Fleet, Mix, Options, events};
 use grid::table::Table;
-use grid::{Area, AreaFiles, Complex, Conditions, Day, Flexible, Limit, Period};
+use grid::{Area, AreaFiles, Complex, Conditions, Day, Flexible, Kind, Limit, Period};
 
 fn small(areas: usize, seed: u64) -> Fleet {
     Fleet::new(Options {
@@ -72,8 +72,24 @@ fn broken(
 
 #[test]
 fn every_area_has_a_feasible_day_under_any_forecast_and_tie_state() {
-    let fleet = small(24, 5);
-    let folder = written(&fleet);
+    has_feasible_days(&small(24, 5), Kind::is_store);
+}
+
+#[test]
+fn so_has_every_other_kind_with_its_batteries_idle() {
+    for kind in AreaKind::all() {
+        let options = Options {
+            mix: Mix::Only(kind),
+            buses: 30..=300,
+            ..Options::new(4, 6)
+        };
+        has_feasible_days(&Fleet::new(options).unwrap(), |kind| kind == Kind::Charger);
+    }
+}
+
+/// Checks the dispatch in which some kinds of device follow their plans, and the rest are off.
+fn has_feasible_days(fleet: &Fleet, on_plan: fn(Kind) -> bool) {
+    let folder = written(fleet);
     let ends: Vec<_> = ties(folder.path()).into_values().flatten().collect();
     for spec in &fleet.areas {
         let rows: Vec<usize> = ends
@@ -95,7 +111,7 @@ fn every_area_has_a_feasible_day_under_any_forecast_and_tie_state() {
                 (0..200).flat_map(|period| day.band.map(|voltage| (day.period(period), voltage)))
             {
                 let no_sun = |at: usize, device: &Flexible| {
-                    period.plan[at] * f64::from(device.kind.is_store())
+                    period.plan[at] * f64::from(on_plan(device.kind))
                 };
                 assert_eq!(
                     broken(&day, &period, voltage, no_sun),
@@ -183,6 +199,51 @@ fn a_full_fleet_has_forty_uneven_operators_and_a_quarter_meshed() {
         .for_each(|area| *sizes.entry(&area.operator).or_default() += 1);
     assert!(sizes.len() == 40 && sizes["op01"] > 20 * sizes["op40"]);
     assert!((70..120).contains(&fleet.areas.iter().filter(|area| area.meshed).count()));
+}
+
+#[test]
+fn a_realistic_fleet_has_every_kind_in_its_share() {
+    let options = Options {
+        mix: Mix::Realistic,
+        ..Options::new(200, 3)
+    };
+    let areas = Fleet::new(options).unwrap().areas;
+    let count = |kind| areas.iter().filter(|area| area.kind == kind).count();
+    let counts: Vec<usize> = AreaKind::all().map(count).collect();
+    assert_eq!(counts, [0, 110, 48, 8, 6, 6, 6, 12, 4]);
+}
+
+#[test]
+fn each_kind_is_hard_in_its_own_way() {
+    let day = |kind: AreaKind| {
+        let files = AreaSpec::of_kind(kind, 4, 1200).files(96);
+        assert!(
+            files
+                .settings
+                .starts_with(format!("# kind: {} ", kind.name()).as_bytes())
+        );
+        let area = Area::parse(&files).unwrap();
+        let day = area.day(&Conditions::new(area.forecast.start, 96)).unwrap();
+        assert_eq!(day.network.buses.len(), 1200);
+        day
+    };
+    let highest_on_plan = |day: &Day| {
+        let noon = day.period(16);
+        let (_, voltages) = day.solve(&noon, &noon.plan, day.band[1]).unwrap();
+        voltages.iter().map(|it| it.norm()).fold(0.0, f64::max)
+    };
+    assert_eq!(day(AreaKind::Radial).network.loops(), 0);
+    assert!(day(AreaKind::Rings).network.loops() > 8);
+    assert!(day(AreaKind::CityMesh).network.loops() > 80);
+    assert!(highest_on_plan(&day(AreaKind::WeakFeeders)) > 1.15);
+    assert_eq!(day(AreaKind::WideBand).band, [0.99, 1.05]);
+    let long = day(AreaKind::LongLv);
+    let rated = long.network.branches.iter().filter(|it| it.is_rated());
+    assert!(rated.count() < 600);
+    assert!(highest_on_plan(&long) > 1.15, "{}", highest_on_plan(&long));
+    let mixed = day(AreaKind::MixedStores);
+    let full = (mixed.stores.iter()).filter(|it| it.energy > 0.0 && it.energy == it.energy_max[0]);
+    assert!(full.count() > 10);
 }
 
 #[test]

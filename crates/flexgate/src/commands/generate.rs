@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use anstream::println;
-use synthetic::{Fleet, Options, events};
+use synthetic::{Fleet, Mix, Options, events};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -20,6 +20,10 @@ pub struct Args {
     /// Buses in each area, from 30 to 30000
     #[arg(long, value_name = "MIN-MAX", default_value = "500-3000", value_parser = bus_range)]
     buses: RangeInclusive<usize>,
+    /// Which kinds of area: realistic, or only plain, radial, rings, congested, weak-feeders,
+    /// long-lv, wide-band, mixed-stores or city-mesh
+    #[arg(long, default_value_t = Mix::Realistic)]
+    mix: Mix,
     /// How many cycles the drill plays
     #[arg(long, default_value_t = 2)]
     cycles: usize,
@@ -63,6 +67,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         seed,
         out,
         buses,
+        mix,
         cycles,
         transmission,
         drill,
@@ -72,6 +77,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         areas,
         seed,
         buses,
+        mix,
         cycles,
         transmission,
     })?;

@@ -58,7 +58,9 @@ impl Left {
 impl Rig {
     pub fn new(options: &str) -> Self {
         let rig = Self(tempfile::tempdir().unwrap());
-        rig.succeed(&format!("generate --out fleet --buses 40 {options}"));
+        rig.succeed(&format!(
+            "generate --out fleet --mix plain --buses 40 {options}"
+        ));
         rig
     }
 

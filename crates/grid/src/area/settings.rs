@@ -21,6 +21,8 @@ pub struct Settings {
     /// The transmission voltages at which the tap changer keeps the band.
     pub supply_voltage: Option<[f64; 2]>,
     pub price_per_mwh: f64,
+    /// Paid for each Mvarh away from the plan, if the area states it.
+    pub price_per_mvarh: Option<f64>,
     pub forecast_error: Option<ForecastError>,
     /// The share of its capacity that a battery always keeps.
     pub battery_reserve: f64,
@@ -116,6 +118,7 @@ impl Settings {
             price_per_mwh: keys
                 .optional("price_per_mwh", price)
                 .unwrap_or(DEFAULT_PRICE),
+            price_per_mvarh: keys.optional("price_per_mvarh", price),
             forecast_error: states_error.then(|| ForecastError {
                 load: keys.required("forecast_error.load", share),
                 solar: keys.required("forecast_error.solar", share),

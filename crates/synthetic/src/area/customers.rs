@@ -5,7 +5,10 @@ use grid::{Complex, Kind};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::weather::{BATTERY_PLAN, BUSINESSES, CHARGER_PLAN, CHARGING, CYCLE, HOMES, SUNS, WINDS};
+use super::kinds::{Stores, Traits};
+use crate::weather::{
+    BATTERY_PLAN, BOLD_PLANS, BUSINESSES, CHARGER_PLAN, CHARGING, CYCLE, HOMES, SHIFTS, SUNS, WINDS,
+};
 use crate::{csv, rounded};
 
 /// A load's reactive power for each MW.
@@ -22,6 +25,9 @@ pub struct Device {
     /// How long its store lasts at full power.
     hours: f64,
     soc: f64,
+    efficiency: f64,
+    /// An inverter's most reactive power, for each MW.
+    reactive: f64,
 }
 
 impl Device {
@@ -42,14 +48,14 @@ impl Device {
         let times = |factor: f64| Some(self.mw * factor);
         match self.kind {
             Kind::Load => [mw, times(REACTIVE_SHARE), None, None, None, None],
-            Kind::Solar | Kind::Wind => [mw, times(0.33), times(1.0), None, None, None],
+            Kind::Solar | Kind::Wind => [mw, times(self.reactive), times(1.0), None, None, None],
             Kind::Battery => [
                 mw,
-                times(0.5),
+                times(self.reactive),
                 times(1.05),
                 energy,
                 Some(self.soc),
-                Some(0.95),
+                Some(self.efficiency),
             ],
             Kind::Charger => [mw, None, None, energy, None, None],
         }
@@ -65,6 +71,7 @@ pub struct Customers<'a, R> {
     pub first: usize,
     /// How widely solar, batteries and chargers have been taken up. 1 is usual.
     pub uptake: f64,
+    pub(super) traits: Traits,
 }
 
 impl<R: Rng> Customers<'_, R> {
@@ -87,8 +94,14 @@ impl<R: Rng> Customers<'_, R> {
             limit_profile: "",
             hours: self.random.random_range(hours),
             soc: self.random.random_range(0.3..0.7),
+            efficiency: 0.95,
+            reactive: if kind == Kind::Battery { 0.5 } else { 0.33 },
         });
-        self.devices.last_mut().expect("one was just added")
+        let device = self.devices.last_mut().expect("one was just added");
+        if self.traits.stores != Stores::Alike {
+            vary(device, self.traits.stores, self.random);
+        }
+        device
     }
 
     /// With the usual `chance`, adds a device of about the size `mw`.
@@ -106,7 +119,7 @@ impl<R: Rng> Customers<'_, R> {
             _ => &[],
         };
         let device = self.add(node, kind, mw, profiles);
-        if kind == Kind::Charger {
+        if kind == Kind::Charger && device.limit_profile.is_empty() {
             device.limit_profile = plugged;
         }
     }
@@ -118,10 +131,28 @@ impl<R: Rng> Customers<'_, R> {
         } else {
             (self.random.random_range(0.0015..0.004), &HOMES)
         };
-        self.add(node, Kind::Load, mw, profiles);
-        self.maybe(0.27, node, Kind::Solar, 0.011 + mw);
-        self.maybe(0.15, node, Kind::Battery, 0.012);
-        self.maybe(0.12, node, Kind::Charger, 0.011);
+        let (size, sunny) = (self.traits.home_size, self.traits.home_solar);
+        self.add(node, Kind::Load, size * mw, profiles);
+        self.maybe(0.27 * sunny, node, Kind::Solar, size * (0.011 + mw));
+        self.maybe(0.15, node, Kind::Battery, size * 0.012);
+        self.maybe(0.12, node, Kind::Charger, size * 0.011);
+    }
+
+    /// A farm or a hamlet, on a transformer of its own.
+    pub fn farm(&mut self, node: usize) {
+        let mw = self.random.random_range(0.008..0.045);
+        self.add(node, Kind::Load, mw, &[HOMES[0], HOMES[3], BUSINESSES[2]]);
+        self.maybe(0.55, node, Kind::Solar, 1.3 * mw);
+        self.maybe(0.12, node, Kind::Battery, mw);
+        self.maybe(0.06, node, Kind::Charger, 0.011);
+    }
+
+    /// Wind and solar far beyond the demand nearby, and perhaps a battery.
+    pub fn park(&mut self, node: usize) {
+        let mw = self.random.random_range(0.5..2.2);
+        self.add(node, Kind::Wind, mw, &WINDS);
+        self.maybe(0.9, node, Kind::Solar, 0.6);
+        self.maybe(0.3, node, Kind::Battery, 0.7);
     }
 
     /// A business, or a village taken as a whole, on a medium-voltage feeder.
@@ -143,6 +174,32 @@ impl<R: Rng> Customers<'_, R> {
         let mw = self.random.random_range(1.5..3.5);
         self.add(node, Kind::Wind, mw, &WINDS);
         self.add(node, Kind::Battery, 0.6 * mw, &[]);
+    }
+}
+
+/// Makes a device less like the others of its kind.
+fn vary(device: &mut Device, stores: Stores, random: &mut impl Rng) {
+    match (device.kind, stores) {
+        (Kind::Solar, _) => device.reactive = [0.33, 0.44][random.random_range(0..2)],
+        (Kind::Battery, Stores::Unlike) => {
+            device.hours = 0.25 * 32_f64.powf(random.random());
+            device.soc = random.random_range(-0.25..1.25_f64).clamp(0.0, 1.0);
+            device.efficiency = random.random_range(0.85..0.98);
+            device.reactive = random.random_range(-0.2..1.0_f64).max(0.0);
+            if random.random_bool(0.6) {
+                device.profile = BOLD_PLANS[random.random_range(0..BOLD_PLANS.len())];
+            }
+        }
+        (Kind::Battery, _) => {
+            device.hours = random.random_range(1.0..4.0);
+            device.soc = random.random_range(0.15..0.85);
+            device.efficiency = random.random_range(0.92..0.97);
+        }
+        (Kind::Charger, Stores::Unlike) => {
+            device.hours = random.random_range(0.25..3.0);
+            [device.profile, device.limit_profile] = SHIFTS[random.random_range(0..SHIFTS.len())];
+        }
+        _ => {}
     }
 }
 

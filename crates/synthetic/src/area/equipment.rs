@@ -11,7 +11,8 @@ use super::layout::{Layout, Level};
 use crate::{rounded, stream};
 
 const BASE_MVA: f64 = 10.0;
-pub const SETPOINT: f64 = 1.025;
+/// A line regulator's ratio, which lifts the voltage behind it.
+const BOOST: f64 = 0.9875;
 
 /// Ohms, ohms and microsiemens a kilometre, and kiloamperes.
 struct Cable {
@@ -124,7 +125,7 @@ fn peak_flows(layout: &Layout) -> Vec<Complex> {
 }
 
 pub fn case(spec: &AreaSpec, layout: &Layout) -> Case {
-    let flows = peak_flows(layout);
+    let (flows, traits) = (peak_flows(layout), &layout.traits);
     let headroom = 1.35 - 0.25 * spec.congestion;
     let sized = layout
         .nodes
@@ -135,10 +136,19 @@ pub fn case(spec: &AreaSpec, layout: &Layout) -> Case {
             let mva = flows[index].norm() * headroom;
             let mut branch;
             if node.level == layout.nodes[node.parent].level {
-                branch = kilometre(node.level, mva);
+                let least = match node.level {
+                    Level::Low => traits.least_street_mva,
+                    _ => traits.least_medium_mva,
+                };
+                branch = kilometre(node.level, mva.max(least));
                 stretch(&mut branch, node.length);
+            } else if node.level == Level::Low {
+                branch = transformer(node.level, mva.max(traits.least_transformer_mva));
             } else {
-                branch = transformer(node.level, mva);
+                branch = transformer(
+                    node.level,
+                    (mva * traits.substation).max(traits.least_medium_mva),
+                );
             }
             Branch {
                 from: node.parent,
@@ -159,14 +169,25 @@ pub fn case(spec: &AreaSpec, layout: &Layout) -> Case {
     for (&section, tie) in layout.sections.iter().zip(&spec.ties) {
         branches[section - 1].in_service = tie.closed;
     }
+    for feeder in &layout.feeders[..traits.line_regulators] {
+        branches[feeder[feeder.len() / 2] - 1].ratio = BOOST;
+    }
+    let random = &mut stream(spec.seed, 4);
     for branch in &mut branches {
+        if layout.nodes[branch.from].level == Level::Low
+            && random.random_bool(traits.unrated_streets)
+        {
+            branch.rate_mva = 0.0;
+        }
+        branch.impedance *= traits.base_mva / BASE_MVA;
+        branch.charging /= traits.base_mva / BASE_MVA;
         branch.impedance = Complex::new(rounded(branch.impedance.re), rounded(branch.impedance.im));
         (branch.charging, branch.rate_mva) = (rounded(branch.charging), rounded(branch.rate_mva));
     }
     Case {
-        base_mva: BASE_MVA,
+        base_mva: traits.base_mva,
         buses: buses(layout),
-        generators: vec![supply()],
+        generators: vec![supply(traits.band)],
         branches,
     }
 }
@@ -189,9 +210,9 @@ fn set_lengths(spec: &AreaSpec, layout: &Layout, flows: &[Complex], branches: &m
             worst = worst.max(drops[index]);
         }
         let (permitted, longest_km) = if layout.nodes[feeder[0]].level == Level::Low {
-            (0.05, 0.09)
+            (layout.traits.street_drop, layout.traits.longest_street_km)
         } else {
-            (0.04, 4.0)
+            (layout.traits.medium_drop, layout.traits.longest_medium_km)
         };
         let permitted = permitted * (0.85 + 0.15 * spec.congestion) * random.random_range(0.7..1.0);
         for &index in feeder {
@@ -205,10 +226,10 @@ fn set_lengths(spec: &AreaSpec, layout: &Layout, flows: &[Complex], branches: &m
 
 fn buses(layout: &Layout) -> Vec<Bus> {
     let bus = |(node, id): (&super::layout::Node, u64)| {
-        let (v_min, v_max) = if node.level == Level::Medium {
-            (0.95, 1.055)
+        let [v_min, v_max] = if node.level == Level::Medium {
+            layout.traits.medium_limits
         } else {
-            (0.9, 1.1)
+            [0.9, 1.1]
         };
         let kind = if node.level == Level::High {
             BusKind::Reference
@@ -228,14 +249,14 @@ fn buses(layout: &Layout) -> Vec<Bus> {
     layout.nodes.iter().zip(1..).map(bus).collect()
 }
 
-fn supply() -> Generator {
+fn supply([low, high]: [f64; 2]) -> Generator {
     let most = 9999.0;
     Generator {
         q_max: most,
         q_min: -most,
         p_max: most,
         p_min: -most,
-        vg: SETPOINT,
+        vg: rounded(low.midpoint(high)),
         in_service: true,
         ..Generator::default()
     }

@@ -6,10 +6,13 @@ use rand_chacha::ChaCha8Rng;
 
 use super::AreaSpec;
 use super::customers::{Customers, Device};
+use super::kinds::{PLAIN, Shape, Traits};
 use crate::stream;
 
 /// The buses of a tie's section.
 const SECTION_BUSES: usize = 3;
+/// The most buses in one street mesh.
+const MESH_BUSES: usize = 800;
 /// The substation's medium-voltage busbar. Node 0 is the interface.
 const BUSBAR: usize = 1;
 
@@ -27,11 +30,10 @@ pub struct Node {
     pub level: Level,
     /// The feeder or street that it is on. A transformer's bus and a tie's section are on none.
     pub feeder: Option<usize>,
-    /// Its cable's length, against the others of its feeder.
+    /// Its cable's length: against the others of its feeder, or in kilometres if it is on none.
     pub length: f64,
 }
 
-#[derive(Default)]
 pub struct Layout {
     /// Parents come before their children.
     pub nodes: Vec<Node>,
@@ -42,6 +44,7 @@ pub struct Layout {
     pub devices: Vec<Device>,
     /// The first node of each tie's section. Sections come after every other node.
     pub sections: Vec<usize>,
+    pub(super) traits: Traits,
     uptake: f64,
 }
 
@@ -49,43 +52,94 @@ impl Layout {
     pub fn new(spec: &AreaSpec) -> Self {
         let random = &mut stream(spec.seed, 1);
         let mut layout = Self {
+            nodes: Vec::new(),
+            feeders: Vec::new(),
+            loops: Vec::new(),
+            devices: Vec::new(),
+            sections: Vec::new(),
+            traits: spec.kind.traits(),
             uptake: 0.9 + 0.6 * spec.congestion,
-            ..Self::default()
         };
         layout.add(0, Level::High, None, 1.0);
         layout.add(0, Level::Medium, None, 1.0);
         let own = spec.buses - SECTION_BUSES * spec.ties.len();
-        let medium = (own / 2).min(random.random_range(35..70) + own / 40);
-        let feeders = layout.feeders(random, BUSBAR, Level::Medium, medium, (medium / 14).max(2));
-        layout.link_ends(random, &feeders, 0.8);
+        let shape = layout.traits.shape;
+        let (medium, per_feeder) = match shape {
+            Shape::Towns => ((own / 2).min(random.random_range(35..70) + own / 40), 14),
+            Shape::Villages => (4 + own / 45, 14),
+            Shape::Farms => (own * 2 / 3, 140),
+            Shape::City => (4 + own / 110, 7),
+        };
+        let count = (medium / per_feeder).max(2);
+        let feeders = layout.feeders(random, BUSBAR, Level::Medium, medium, count);
+        if shape == Shape::City {
+            layout.loops.push([0, BUSBAR]);
+        } else {
+            layout.link_ends(random, &feeders, 0.8);
+        }
 
-        let mut sites: Vec<usize> = (BUSBAR + 1..layout.nodes.len()).collect();
-        sites.shuffle(random);
-        let hosts = sites.clone();
-        for _ in 0..medium.div_ceil(25) {
+        let mut hosts: Vec<usize> = (BUSBAR + 1..layout.nodes.len()).collect();
+        hosts.shuffle(random);
+        for _ in 0..medium.div_ceil(if shape == Shape::Farms { 45 } else { 25 }) {
             let site = *hosts.choose(random).expect("an area has feeders");
-            layout.customers(random, "", 0).plant(site);
+            match shape {
+                Shape::Towns => layout.customers(random, "", 0).plant(site),
+                Shape::Farms => layout.customers(random, "", 0).park(site),
+                Shape::Villages | Shape::City => layout.customers(random, "", 0).district(site),
+            }
         }
-        while layout.nodes.len() < own {
-            let left = own - layout.nodes.len();
-            // The streets get longer when there would be more grids than places for them.
-            let size = random
-                .random_range(20..130)
-                .max(2 * left / sites.len().max(1));
-            let host = sites.pop().unwrap_or(BUSBAR);
-            layout.low_voltage_grid(random, host, if left < size + 5 { left } else { size });
-        }
-        for site in sites {
-            layout.customers(random, "", 0).district(site);
+        match shape {
+            Shape::Towns | Shape::Villages => layout.settlements(random, hosts.clone(), own),
+            Shape::Farms => layout.farms(random, &hosts, own),
+            Shape::City => layout.meshes(random, &hosts, own),
         }
         for tie in &spec.ties {
             let host = *hosts.choose(random).expect("an area has feeders");
+            // On a city's feeder, its load would be driven through the street meshes.
+            let host = if shape == Shape::City { BUSBAR } else { host };
             layout.section(host, &tie.id, tie.seed);
         }
         layout
     }
 
-    fn add(&mut self, parent: usize, level: Level, feeder: Option<usize>, length: f64) -> usize {
+    /// Adds low-voltage grids until there are `buses`. In towns, each site left gets a district.
+    fn settlements(&mut self, random: &mut ChaCha8Rng, mut sites: Vec<usize>, buses: usize) {
+        while self.nodes.len() < buses {
+            let left = buses - self.nodes.len();
+            // The streets get longer when there would be more grids than places for them.
+            let size = random
+                .random_range(20..130)
+                .max(2 * left / sites.len().max(1));
+            let host = sites.pop().unwrap_or(BUSBAR);
+            self.low_voltage_grid(random, host, if left < size + 5 { left } else { size });
+        }
+        if self.traits.shape == Shape::Towns {
+            for site in sites {
+                self.customers(random, "", 0).district(site);
+            }
+        }
+    }
+
+    fn farms(&mut self, random: &mut ChaCha8Rng, sites: &[usize], buses: usize) {
+        for &site in &sites[..buses - self.nodes.len()] {
+            let node = self.add(site, Level::Low, None, 1.0);
+            self.customers(random, "", 0).farm(node);
+        }
+    }
+
+    fn meshes(&mut self, random: &mut ChaCha8Rng, hosts: &[usize], buses: usize) {
+        for meshes_left in (1..=buses.div_ceil(MESH_BUSES)).rev() {
+            self.street_mesh(random, hosts, (buses - self.nodes.len()) / meshes_left);
+        }
+    }
+
+    pub(super) fn add(
+        &mut self,
+        parent: usize,
+        level: Level,
+        feeder: Option<usize>,
+        length: f64,
+    ) -> usize {
         self.nodes.push(Node {
             parent,
             level,
@@ -95,7 +149,7 @@ impl Layout {
         self.nodes.len() - 1
     }
 
-    fn customers<'a>(
+    pub(super) fn customers<'a>(
         &'a mut self,
         random: &'a mut ChaCha8Rng,
         prefix: &'a str,
@@ -107,6 +161,7 @@ impl Layout {
             prefix,
             first,
             uptake: self.uptake,
+            traits: self.traits,
         }
     }
 
@@ -164,8 +219,9 @@ impl Layout {
         let busbar = self.add(host, Level::Low, None, 1.0);
         let count = (buses / random.random_range(14..30)).max(1);
         let streets = self.feeders(random, busbar, Level::Low, buses - 1, count);
-        if random.random_bool(0.15) {
-            self.link_ends(random, &streets, 0.0);
+        let [first_ring, further_rings] = self.traits.street_rings;
+        if random.random_bool(first_ring) {
+            self.link_ends(random, &streets, further_rings);
         }
         for node in busbar + 1..self.nodes.len() {
             if random.random_bool(0.88) {
@@ -184,6 +240,7 @@ impl Layout {
             parent = self.add(parent, Level::Medium, None, random.random_range(0.3..0.9));
             Customers {
                 uptake: 1.3,
+                traits: PLAIN,
                 ..self.customers(random, &prefix, first)
             }
             .district(parent);

@@ -1,11 +1,13 @@
 //! One synthetic area, which has a feasible day under every forecast and every state of its ties.
 //!
-//! The day in question turns solar and wind off, and leaves stores on their plans or idle. Every
-//! forecast lies between two extremes, and an AC power flow checks both before the area is used.
+//! The day in question turns solar and wind off, and leaves chargers on their plans and batteries
+//! idle. Every forecast lies between two extremes, and an AC power flow checks both.
 
 mod customers;
 mod equipment;
+mod kinds;
 mod layout;
+mod mesh;
 
 use std::ops::RangeInclusive;
 
@@ -13,11 +15,12 @@ use grid::{Area, AreaFiles, Conditions, Limit};
 use rand::Rng;
 
 use crate::{stream, weather};
+use kinds::Stores;
+pub use kinds::{AreaKind, Mix};
 use layout::Layout;
 
 /// The sizes of area that can be made.
 pub const BUSES: RangeInclusive<usize> = 30..=30_000;
-const HALF_BAND: f64 = 0.005;
 /// What the extremes must leave: per unit of voltage, and as a share of a current limit.
 const VOLTAGE_MARGIN: f64 = 0.004;
 const CURRENT_MARGIN: f64 = 0.04;
@@ -30,6 +33,8 @@ pub struct AreaSpec {
     pub seed: u64,
     /// With those of its ties' sections. It must lie in [`BUSES`].
     pub buses: usize,
+    pub kind: AreaKind,
+    /// Whether its loops are closed.
     pub meshed: bool,
     /// From 0 to 1. More means tighter equipment, and more solar, batteries and chargers.
     pub congestion: f64,
@@ -51,13 +56,13 @@ pub(crate) struct Built {
     pub peak_mva: f64,
 }
 
-/// An area with no ties and a forecast of 112 periods. `buses` must lie in [`BUSES`].
+/// A plain area with no ties and a forecast of 112 periods. `buses` must lie in [`BUSES`].
 pub fn area(seed: u64, buses: usize) -> AreaFiles {
     AreaSpec::new(seed, buses).files(112)
 }
 
 impl AreaSpec {
-    /// Draws the rest from the seed. A quarter are meshed, and one in seven is far more congested.
+    /// A plain area, with the rest drawn from the seed. A quarter are meshed, and one in seven is far more congested.
     pub fn new(seed: u64, buses: usize) -> Self {
         let random = &mut stream(seed, 0);
         let congestion = if random.random_bool(0.15) {
@@ -70,9 +75,25 @@ impl AreaSpec {
             operator: "op01".to_owned(),
             seed,
             buses,
+            kind: AreaKind::Plain,
             congestion: random.random_range(congestion),
             meshed: random.random_bool(0.25),
             ties: Vec::new(),
+        }
+    }
+
+    /// An area of one kind, with the rest drawn from the seed.
+    pub fn of_kind(kind: AreaKind, seed: u64, buses: usize) -> Self {
+        let congestion = match kind {
+            AreaKind::Plain => return Self::new(seed, buses),
+            AreaKind::Congested => 0.85..1.0,
+            _ => 0.0..0.5,
+        };
+        Self {
+            kind,
+            congestion: stream(seed, 0).random_range(congestion),
+            meshed: matches!(kind, AreaKind::Rings | AreaKind::CityMesh),
+            ..Self::new(seed, buses)
         }
     }
 
@@ -83,7 +104,8 @@ impl AreaSpec {
 
     /// A `profiles.csv`. Update 0 is the one in the area's folder.
     pub fn forecast(&self, update: u64, periods: usize) -> Vec<u8> {
-        weather::forecast(self.seed, update, periods)
+        let bold = self.kind.traits().stores == Stores::Unlike;
+        weather::forecast(self.seed, update, periods, bold)
     }
 
     pub(crate) fn build(&self, periods: usize) -> Built {
@@ -121,19 +143,25 @@ impl AreaSpec {
         Built {
             files,
             tie_branches: layout.sections,
-            peak_mva: case.branches[0].rate_mva,
+            peak_mva: (case
+                .branches
+                .iter()
+                .filter(|it| it.from == 0)
+                .map(|it| it.rate_mva))
+            .sum(),
         }
     }
 
     fn settings(&self) -> String {
         let Self { id, operator, .. } = self;
-        let (low, high) = (
-            equipment::SETPOINT - HALF_BAND,
-            equipment::SETPOINT + HALF_BAND,
-        );
+        let [low, high] = self.kind.traits().band;
+        let comment = match self.kind {
+            AreaKind::Plain => String::new(),
+            kind => format!("# kind: {} ({})\n", kind.name(), kind.description()),
+        };
         let price = stream(self.seed, 3).random_range(5..60);
         format!(
-            "id = \"{id}\"\noperator = \"{operator}\"\nnetwork = \"network.m\"\n\
+            "{comment}id = \"{id}\"\noperator = \"{operator}\"\nnetwork = \"network.m\"\n\
              interface_voltage_pu = [{low:.3}, {high:.3}]\nsupply_voltage_pu = [0.92, 1.08]\n\
              price_per_mwh = {price}.0\n"
         )
