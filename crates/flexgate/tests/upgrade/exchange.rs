@@ -1,0 +1,283 @@
+//! The stored exchange starts again under this build, with its old config files and new keys.
+
+use std::fmt::Write;
+use std::fs::{self, File};
+use std::process::Child;
+use std::time::{Duration, Instant};
+
+use ledger::{Overview, Verdict};
+use protocol::pki::Authority;
+use protocol::{Client, Connection, Span};
+use summary::{Basis, Digest, Quality};
+use tokio::net::TcpSocket;
+
+use crate::stored::{HISTORY, Stored};
+
+const AREAS: [&str; 2] = ["east", "west"];
+/// It was open when the files were saved, with a full summary of each area.
+const OPEN_CYCLE: u64 = 17;
+/// Only so that a stuck test ends with its logs.
+const STUCK: Duration = Duration::from_secs(120);
+
+struct Exchange {
+    stored: Stored,
+    admin: Client,
+    running: Vec<(String, Child)>,
+    /// Keeps other tests off the replicas' ports.
+    _ports: [TcpSocket; 3],
+}
+
+impl Exchange {
+    /// Starts the replicas and the scheduler.
+    fn start(stored: Stored) -> Self {
+        let ports = [(); 3].map(|()| {
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.set_reuseaddr(true).unwrap();
+            socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+            socket
+        });
+        let authority = Authority::create(&stored.path("ca")).unwrap();
+        let replicas =
+            (1..=3).map(|n| (format!("replica:{n}"), format!("registry-{n}/config.toml")));
+        let areas = AREAS.map(|area| (format!("area:{area}"), format!("{area}/config.toml")));
+        let others = [
+            ("scheduler:scheduler".into(), "scheduler/config.toml".into()),
+            ("admin:admin".into(), "flexgate.toml".into()),
+        ];
+        for (identity, config) in replicas.chain(areas).chain(others) {
+            let (mut text, path) = (stored.read(&config), stored.path(&config));
+            for (n, port) in (1..).zip(&ports) {
+                let address = port.local_addr().unwrap();
+                text = text.replace(&format!("\"127.0.0.1:748{n}\""), &format!("\"{address}\""));
+            }
+            fs::write(&path, text).unwrap();
+            let keys = path.with_file_name("keys");
+            authority.issue(&identity.parse().unwrap(), &keys).unwrap();
+        }
+        let admin = Connection::read(&stored.path("flexgate.toml")).unwrap();
+        let mut exchange = Self {
+            admin: Client::connect(&admin).unwrap().giving_up_after(STUCK),
+            stored,
+            running: Vec::new(),
+            _ports: ports,
+        };
+        exchange.run_replicas();
+        exchange.run("scheduler", "scheduler");
+        exchange
+    }
+
+    fn run_replicas(&mut self) {
+        (1..=3).for_each(|n| self.run("registry", &format!("registry-{n}")));
+    }
+
+    fn stop(&mut self) {
+        for (name, mut child) in self.running.drain(..) {
+            child.kill().ok();
+            child.wait().ok();
+            // A test's output is shown only if it fails.
+            println!("--- {name}\n{}", self.stored.read(&format!("{name}.log")));
+        }
+    }
+
+    fn run(&mut self, role: &str, name: &str) {
+        let log = File::create(self.stored.path(&format!("{name}.log"))).unwrap();
+        let arguments = format!("{role} --config {name}/config.toml");
+        let child = self.stored.command(&arguments).stderr(log).spawn();
+        self.running.push((name.into(), child.unwrap()));
+    }
+
+    /// Every record of the stored cycles, in words that don't depend on this build's types.
+    async fn history(&self) -> String {
+        let (admin, span) = (&self.admin, Span::cycles(0, OPEN_CYCLE - 1));
+        let mut text = String::new();
+        let mut line = |line: String| writeln!(text, "{}", line.trim_end()).unwrap();
+        for ended in admin.cycles(span).await.unwrap() {
+            let (cycle, id) = (ended.cycle.number, ended.schedule.map(|it| it.id));
+            let id = id.map_or("skipped".into(), |id| id.to_string());
+            line(format!(
+                "cycle {cycle} {} {} {id}",
+                ended.cycle.start, ended.at
+            ));
+            let schedule = admin.schedule(cycle).await;
+            for part in schedule.iter().flat_map(|it| it.parts()) {
+                let basis = match &part.basis {
+                    Basis::Summary {
+                        version, digest, ..
+                    } => format!("{version} {digest}"),
+                    Basis::Fallback(_) => "fallback".into(),
+                };
+                let (area, first) = (&part.area, &part.setpoints[0][..2]);
+                line(format!(
+                    "part {cycle} {area} {basis} {:?} {first:?}",
+                    part.ties
+                ));
+            }
+        }
+        for area in AREAS {
+            for it in admin.versions(area, span).await.unwrap() {
+                let digest = Digest::of(&admin.fetch(&[it.digest]).await.unwrap()[0]);
+                line(format!(
+                    "version {area} {} {} {digest}",
+                    it.number, it.cycle
+                ));
+            }
+        }
+        for it in admin.reports(None, span).await.unwrap() {
+            let verdict = it.verification.verdict;
+            line(format!("result {} {} {verdict}", it.cycle, it.area));
+        }
+        let mut events = admin.timeline(None, span).await.unwrap();
+        for area in AREAS {
+            let own = admin.timeline(Some(area), span).await.unwrap().into_iter();
+            events.extend(own.filter(|event| event.area.is_some()));
+        }
+        for it in events {
+            let (area, kind) = (it.area.unwrap_or("-".into()), serde_json::json!(it.kind));
+            line(format!(
+                "event {} {} {area} {kind} {}",
+                it.revision, it.at, it.detail
+            ));
+        }
+        text
+    }
+
+    async fn assert_whole(&self) {
+        let history = self.history().await;
+        for (found, stored) in history.lines().zip(HISTORY.lines()) {
+            assert_eq!(found, stored);
+        }
+        assert_eq!(history.lines().count(), HISTORY.lines().count());
+        for (_, id) in self.stored.schedules() {
+            let said = self.stored.succeed(&format!("audit {id} --timeout 120"));
+            assert!(said.contains("meet every facet and link"), "{said}");
+        }
+    }
+
+    async fn until(&self, holds: impl Fn(&Overview) -> bool) -> Overview {
+        let started = Instant::now();
+        loop {
+            let overview = self.admin.overview().await.unwrap();
+            if holds(&overview) {
+                return overview;
+            }
+            assert!(started.elapsed() < STUCK, "{overview:#?}");
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+
+    async fn publish(&self, cycle: u64) {
+        self.admin.close(cycle).await.unwrap();
+        self.until(|it| it.cycle.number > cycle).await;
+    }
+
+    /// Every area passed the cycle's schedule under a summary, and wrote its outputs.
+    async fn assert_passed(&self, cycle: u64) {
+        let overview = self.until(|it| it.areas.iter().all(|area| area.results_owed == 0));
+        for area in overview.await.areas {
+            let report = area.last_report.unwrap();
+            assert_eq!(
+                (report.cycle, report.verification.verdict),
+                (cycle, Verdict::Passed),
+                "{report:?}"
+            );
+            let outputs = format!("{}/state/outputs/schedule.json", area.area);
+            let id = report.schedule_id.to_string();
+            self.until(|_| self.stored.read(&outputs).contains(&id))
+                .await;
+        }
+        let schedule = self.admin.schedule(cycle).await.unwrap();
+        assert!(
+            schedule
+                .parts()
+                .iter()
+                .all(|part| part.basis.reason().is_none())
+        );
+        self.stored
+            .succeed(&format!("audit {} --timeout 120", schedule.id()));
+    }
+
+    /// Delivers meter readings for the open cycle, and waits for full summaries of it. The charges
+    /// are projected from the stored readings, along the stored record of what was followed.
+    async fn prepare(&self) -> Overview {
+        let now = self.admin.overview().await.unwrap().cycle.start;
+        for area in AREAS {
+            let draft = self.stored.path("draft");
+            fs::write(&draft, format!("time,p_mw,q_mvar\n{now},1.1,0.45\n")).unwrap();
+            fs::rename(draft, self.stored.path(&format!("{area}/input/meter.csv"))).unwrap();
+        }
+        let is_ready = |area: &ledger::AreaStatus| {
+            area.metered_at == now
+                && matches!(
+                    area.basis,
+                    Basis::Summary {
+                        quality: Quality::Full,
+                        ..
+                    }
+                )
+        };
+        self.until(|it| it.areas.iter().all(is_ready)).await
+    }
+}
+
+impl Drop for Exchange {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+/// The open gate closes on the old summaries. The areas then start, and must verify that schedule
+/// from the proofs in their old state. The gate after it is on summaries of this build.
+async fn carry_on(stored: Stored) -> Exchange {
+    let mut exchange = Exchange::start(stored);
+    exchange.assert_whole().await;
+    let before = exchange.admin.overview().await.unwrap();
+    exchange.publish(OPEN_CYCLE).await;
+    AREAS.iter().for_each(|area| exchange.run("area", area));
+    exchange.assert_passed(OPEN_CYCLE).await;
+
+    let after = exchange.prepare().await;
+    for (before, after) in before.areas.into_iter().zip(after.areas) {
+        let [old, new] = [before, after].map(|area| area.last_version.unwrap());
+        assert!(new.number > old.number, "{old:?} and then {new:?}");
+        assert_eq!(new.ties["t1"], "west");
+    }
+    exchange.publish(OPEN_CYCLE + 1).await;
+    exchange.assert_passed(OPEN_CYCLE + 1).await;
+    for cycle in [1, OPEN_CYCLE, OPEN_CYCLE + 1] {
+        let proof = format!("reprove east/archive/cycle-{cycle}.proof");
+        exchange.stored.succeed(&proof);
+    }
+    exchange
+}
+
+#[tokio::test]
+async fn an_old_exchange_carries_on_and_its_history_outlives_a_restart_and_a_wipe() {
+    let mut exchange = carry_on(Stored::unpack()).await;
+    exchange.stop();
+    fs::remove_dir_all(exchange.stored.path("registry-3/state")).unwrap();
+    exchange.run_replicas();
+    exchange.assert_whole().await;
+
+    // The wiped replica has copied pages of both builds, and a backup of it walks them all.
+    let started = Instant::now();
+    let mut back_up = exchange
+        .stored
+        .command("admin back-up registry-3/state copy");
+    while !back_up.output().unwrap().status.success() {
+        assert!(started.elapsed() < STUCK, "{:?}", back_up.output());
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+}
+
+#[tokio::test]
+async fn an_old_backup_restores_and_takes_a_later_one() {
+    let stored = Stored::unpack();
+    for n in 1..=3 {
+        fs::remove_dir_all(stored.path(&format!("registry-{n}/state"))).unwrap();
+        stored.succeed(&format!("admin restore backup registry-{n}/state"));
+    }
+    let exchange = carry_on(stored).await;
+    exchange
+        .stored
+        .succeed("admin back-up registry-1/state backup");
+}

@@ -1,0 +1,79 @@
+//! Files that are read with no cluster.
+
+use grid::table::Table;
+use grid::{Area, Complex, Conditions};
+
+use crate::stored::{HISTORY, Stored};
+
+#[test]
+fn an_old_summary_folder_is_proved_again() {
+    let said = Stored::unpack().succeed("check east/input --summary summarized");
+    assert!(said.contains("full summary of east: 8 periods"), "{said}");
+}
+
+#[test]
+fn an_old_summary_folder_is_drawn() {
+    let stored = Stored::unpack();
+    stored.succeed("plot summarized/summary.json --out plot.svg");
+    assert!(stored.read("plot.svg").contains("<svg"));
+}
+
+#[test]
+fn an_old_summary_folder_gives_outputs_that_make_the_exchange() {
+    let stored = Stored::unpack();
+    stored.succeed(
+        "dispatch east/input --summary summarized --setpoints setpoints.csv --out new.csv",
+    );
+    let powers = |name: &str| {
+        let table = Table::parse(name, stored.read(name).as_bytes(), &["p_mw", "q_mvar"]).unwrap();
+        let power = |row: grid::table::Row| {
+            Complex::new(row.number("p_mw").unwrap(), row.number("q_mvar").unwrap())
+        };
+        table.rows().map(power).collect::<Vec<_>>()
+    };
+    let area = Area::read(&stored.path("east/input")).unwrap();
+    let day = area.day(&Conditions::new(area.forecast.start, 8)).unwrap();
+    let (outputs, base) = (powers("new.csv"), day.network.base_mva);
+    assert_eq!(outputs.len(), powers("dispatched.csv").len());
+    let periods = outputs.chunks(day.devices.len());
+    for (period, (outputs, wanted)) in periods.zip(powers("setpoints.csv")).enumerate() {
+        let outputs: Vec<_> = outputs.iter().map(|output| output / base).collect();
+        let solved = day.solve(&day.period(period), &outputs, day.middle_voltage());
+        let (exchange, voltages) = solved.unwrap();
+        assert!((exchange * base - wanted).norm() < 1e-3, "period {period}");
+        assert!(day.network.worst_limit(&voltages).amount <= 1e-9);
+    }
+}
+
+#[test]
+fn old_evidence_audits_with_the_old_proof() {
+    let stored = Stored::unpack();
+    for (cycle, id) in stored.schedules() {
+        let Some(areas) = [(3, 1), (16, 2)].iter().find(|it| it.0 == cycle) else {
+            continue;
+        };
+        let proof = format!("east/archive/cycle-{cycle}.proof");
+        let said = stored.succeed(&format!(
+            "audit {id} --evidence evidence/{cycle} --proof {proof}"
+        ));
+        for line in [
+            "ok  every area has the version or the fallback that the gate froze",
+            &format!("ok  the setpoints of {} areas meet", areas.1),
+            "ok  the summary of east is proved again",
+        ] {
+            assert!(said.contains(line), "{said}");
+        }
+    }
+}
+
+#[test]
+fn an_old_archive_proves_every_summary_that_a_schedule_named() {
+    let stored = Stored::unpack();
+    for (cycle, _) in stored.schedules() {
+        let named = format!("part {cycle} east ");
+        let line = HISTORY.lines().find(|line| line.starts_with(&named));
+        let digest = line.unwrap().split(' ').nth(4).unwrap();
+        let said = stored.succeed(&format!("reprove east/archive/cycle-{cycle}.proof"));
+        assert!(said.contains(&format!("digest {digest}")), "{said}");
+    }
+}
