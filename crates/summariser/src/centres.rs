@@ -10,6 +10,8 @@ use crate::across::{Across, Traced};
 pub const AMPLE_SLACK: f64 = 0.008;
 /// A centre with less slack than this can't carry a proof.
 pub const LEAST_SLACK: f64 = 5e-4;
+/// A low centre with less slack than this is worse than a plain one.
+const LOW_SLACK: f64 = 0.02;
 
 /// The centres of some periods, with the stores held on `outputs`.
 pub fn held(
@@ -59,6 +61,23 @@ pub fn roomiest<'t>(
         }
     }
     Ok(found)
+}
+
+/// For each period, the centre that suits the proof best, if it has one with enough slack.
+pub fn low(across: &mut Across, outputs: &[Vec<f64>]) -> Result<Vec<Option<Traced>>, Error> {
+    let held = |outputs: &Vec<f64>| outputs.iter().map(|&power| [power; 2]).collect();
+    let held: Vec<Vec<_>> = outputs.iter().map(held).collect();
+    let found = across.trace(&Vec::from_iter(0..outputs.len()), |period| Task {
+        store_power: &held[period],
+        one_dispatch: true,
+        ..Task::new(period, Goal::LowCentre)
+    })?;
+    let is_roomy =
+        |low: &Traced| low.witness.status != Status::Infeasible && low.slack() > LOW_SLACK;
+    Ok(found
+        .into_iter()
+        .map(|low| Some(low).filter(is_roomy))
+        .collect())
 }
 
 /// The margin that leaves about this much slack.

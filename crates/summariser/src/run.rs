@@ -6,7 +6,7 @@ use grid::Day;
 use crate::across::{Across, Traced};
 use crate::point::{self, Point, Scribe};
 use crate::progress::Meter;
-use crate::{Error, Progress, allowances, anchor};
+use crate::{Error, Progress, allowances, anchor, centres};
 
 /// A centre with less slack could lose it all when its positions are rounded.
 const ROUNDED_SLACK: f64 = 0.1;
@@ -17,8 +17,11 @@ pub struct Run<'a> {
     pub(crate) checker: Checker<'a>,
     pub(crate) model: tracer::Model,
     pub(crate) meter: Meter<'a>,
-    /// For each period, a dispatch with slack, and what the stores may do around it.
+    /// For each period, the dispatch with most slack.
     pub(crate) centres: Vec<Traced>,
+    /// The centres that the proof uses, where there is room for them.
+    pub(crate) low: Vec<Option<Traced>>,
+    /// What the stores may do in each period.
     pub(crate) frames: Vec<Frame>,
     /// Each device's step between positions.
     pub(crate) steps: Vec<f32>,
@@ -35,8 +38,11 @@ impl<'a> Run<'a> {
             }
         }
         let meter = Meter::new(progress, day.periods);
-        let anchor = anchor::find(day, &mut Across::new(&model, &meter))?;
+        let mut across = Across::new(&model, &meter);
+        let anchor = anchor::find(day, &mut across)?;
+        let low = centres::low(&mut across, &anchor.outputs)?;
         Ok(Self {
+            low,
             day,
             checker,
             model,
@@ -53,7 +59,8 @@ impl<'a> Run<'a> {
 
     /// A period's dispatch with slack at every limit.
     pub(crate) fn centre(&self, scribe: &mut Scribe) -> Point {
-        let centre = &self.centres[scribe.stage.period()];
+        let period = scribe.stage.period();
+        let centre = self.low[period].as_ref().unwrap_or(&self.centres[period]);
         match centre.slack() < ROUNDED_SLACK {
             true => scribe.exact_point(Role::Share(0.0), &centre.witness),
             false => scribe.point(Role::Share(0.0), &centre.witness),

@@ -14,6 +14,9 @@ use crate::{Goal, LANES};
 
 /// An exchange counts as reached within this share of the region's size.
 pub const REACHED: f32 = 1e-5;
+/// What a low centre earns for importing P, and for absorbing Q. Both lower the voltages, but
+/// a centre with large flows of its own is far from the witnesses that export.
+const LOW_CENTRE_LEAN: [f64; 2] = [0.2, 0.05];
 
 #[derive(Clone, Copy, Default)]
 pub struct Goals {
@@ -35,6 +38,7 @@ impl Goal {
                 stiffness,
             } => (direction, point, stiffness),
             Goal::Centre => ([0.0; 2], [0.0; 2], 0.0),
+            Goal::LowCentre => (LOW_CENTRE_LEAN, [0.0; 2], 0.0),
             Goal::Nearest(point) => ([0.0; 2], point, 1.0),
         }
     }

@@ -31,6 +31,8 @@ const TETHERED_PULL: f32 = 8.0;
 const WORTH_SWAPPING: f32 = 8e-3;
 /// How much of the other order's shortfall is remembered from one trace to the next.
 const MEMORY: f32 = 0.9;
+/// The share of its room above the floors that a low centre moves to below the ceilings.
+const SUNK_SHARE: f32 = 0.72;
 
 #[derive(Clone, Copy)]
 pub struct Plan {
@@ -42,6 +44,8 @@ pub struct Plan {
     pub interface: f32,
     /// How much higher that may be with the same dispatch.
     pub lift: f32,
+    /// How much lower than they are to take the limits on squared voltages.
+    pub sink: f32,
     /// How far inside the limits to aim, in units of `g`.
     pub voltage_aim: f32,
     pub current_aim: f32,
@@ -76,6 +80,7 @@ impl Plan {
             size,
             interface: 1.0,
             lift: 0.0,
+            sink: 0.0,
             voltage_aim: task.margin.voltage_slack() * VOLTAGE_SLACK * VOLTAGE_SCALE + aim,
             current_aim: task.margin.current as f32 + aim,
             softness: 0.0,
@@ -93,7 +98,13 @@ impl Plan {
     /// devices can do no more, and a large barrier keeps the others near the middle of their ranges.
     pub fn centred(self, slack: f32) -> Self {
         let softness = slack * slack / 5.0;
+        let sunk = if self.goal == Goal::LowCentre {
+            SUNK_SHARE
+        } else {
+            0.0
+        };
         Self {
+            sink: sunk * slack * VOLTAGE_SLACK,
             voltage_aim: slack * VOLTAGE_SLACK * VOLTAGE_SCALE,
             current_aim: slack / 2.0,
             softness,

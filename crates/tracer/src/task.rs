@@ -69,6 +69,10 @@ pub enum Goal {
     },
     /// A dispatch well inside every limit. Where there is none, the one that breaks them least.
     Centre,
+    /// A centre that trades most of its room above the voltage floors for more below the ceilings,
+    /// and leans towards import. A blend loses less than its witnesses, so it is the ceilings
+    /// that it breaks.
+    LowCentre,
     /// The feasible exchange closest to this one.
     Nearest([f64; 2]),
 }

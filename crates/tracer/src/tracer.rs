@@ -12,6 +12,9 @@ use crate::{End, Goal, LANES, Model, Ring, Status, Task, Witness};
 /// The slack that a centre first aims for, and the least that it aims for.
 const MOST_CENTRE_SLACK: f32 = 0.5;
 const LEAST_CENTRE_SLACK: f32 = 0.06;
+/// The same for a low centre, which aims lower while its floors keep less than this share of that.
+const LOW_CENTRE_SLACK: f32 = 0.6;
+const LEAST_FLOORS_SHARE: f32 = 0.15;
 /// A trace solves its tasks again at most this often.
 const MOST_ROUNDS: usize = 8;
 /// A follower that falls short by this share of the region's size leads at once, not next time.
@@ -108,13 +111,14 @@ impl<'a> Tracer<'a> {
         } else {
             model.band[1] - model.band[0]
         };
+        let centre_slack = match task.goal {
+            Goal::Centre => Some(MOST_CENTRE_SLACK),
+            Goal::LowCentre => Some(LOW_CENTRE_SLACK),
+            _ => None,
+        };
         Lane {
-            plan: if task.goal == Goal::Centre {
-                plan.centred(MOST_CENTRE_SLACK)
-            } else {
-                plan
-            },
-            centre_slack: MOST_CENTRE_SLACK,
+            plan: centre_slack.map_or(plan, |slack| plan.centred(slack)),
+            centre_slack: centre_slack.unwrap_or(0.0),
             leading_end: if two_dispatches {
                 ring.orders[lane].leading_end
             } else {
@@ -195,6 +199,16 @@ impl<'a> Tracer<'a> {
                 let slack = led.slack.min(followed.slack);
                 let aim = (2.0 * slack).max(LEAST_CENTRE_SLACK);
                 let again = aim < 0.6 * lane.centre_slack;
+                if again {
+                    (lane.centre_slack, lane.plan) = (aim, lane.plan.centred(aim));
+                }
+                again
+            }
+            Goal::LowCentre => {
+                // Where the ceilings can't have their room, the floors pay for it.
+                let aim = 0.7 * lane.centre_slack;
+                let floors_share = led.slack.min(followed.slack) / lane.centre_slack;
+                let again = floors_share < LEAST_FLOORS_SHARE && aim > LEAST_CENTRE_SLACK;
                 if again {
                     (lane.centre_slack, lane.plan) = (aim, lane.plan.centred(aim));
                 }

@@ -81,6 +81,7 @@ impl Limits {
             voltage: each(|plan| plan.voltage_aim),
             current: each(|plan| plan.current_aim),
             lift: each(|plan| plan.lift),
+            sink: each(|plan| plan.sink),
             softness: each(|plan| plan.softness),
             barrier: each(|plan| plan.limit_barrier),
         };
@@ -101,7 +102,8 @@ impl Limits {
     pub fn screen<S: Simd>(&self, simd: S) -> Screen<S> {
         let loading = splat(simd, 1.0 - REACH) - self.aim.current.load(simd);
         Screen {
-            voltage: (self.aim.voltage.load(simd) + REACH) / VOLTAGE_SCALE,
+            voltage: (self.aim.voltage.load(simd) + REACH) / VOLTAGE_SCALE
+                + self.aim.sink.load(simd),
             squared_loading: loading * loading,
         }
     }
@@ -177,7 +179,7 @@ impl Limits {
     /// Judges and linearises every watched limit, and adds the voltages' to their sections' responses.
     #[inline(always)]
     pub fn judge<S: Simd>(&mut self, simd: S, model: &Model, cells: &mut [Cell]) -> Verdict {
-        let screen = self.screen(simd);
+        let (screen, sink) = (self.screen(simd), self.aim.sink.load(simd));
         let slack = (screen.voltage / VOLTAGE_SLACK)
             .min(-screen.squared_loading + 1.0)
             .into();
@@ -193,6 +195,8 @@ impl Limits {
                 watched.bounds[0].load(simd) - voltage,
                 voltage - watched.bounds[1].load(simd),
             );
+            let slack = high.max(low) * (-section.ratio / VOLTAGE_SLACK);
+            let (low, high) = (low - sink, high + sink);
             let side = high
                 .simd_gt(low)
                 .select(splat(simd, 1.0), splat(simd, -1.0));
@@ -200,7 +204,6 @@ impl Limits {
             watched.side.store(side);
             watched.price.multiplier.store((priced * side).max(0.0));
             let excess = high.max(low).mul_add(scale, self.aim.voltage.load(simd));
-            let slack = high.max(low) * (-section.ratio / VOLTAGE_SLACK);
             let (target, stiffness) = watched.price.linearise(
                 &self.aim,
                 &mut verdict,

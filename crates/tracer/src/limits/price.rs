@@ -30,6 +30,8 @@ pub struct Aim {
     pub current: F32s,
     /// How much higher the squared interface voltage may be.
     pub lift: F32s,
+    /// How much lower to take the limits on squared voltages.
+    pub sink: F32s,
     /// How far the aim gives way for each unit of a multiplier.
     pub softness: F32s,
     /// The barrier's μ.
