@@ -89,6 +89,10 @@ impl Case {
                 },
             });
         }
+        for (_, row) in self.dc_lines.iter().zip(1..).filter(|it| it.0.in_service) {
+            let cause = "a DC line in service isn't modelled";
+            problems.add(Error::new(file, format!("dcline row {row}"), cause));
+        }
         problems.or(circuit)
     }
 

@@ -17,6 +17,9 @@ pub struct Case {
     pub buses: Vec<Bus>,
     pub generators: Vec<Generator>,
     pub branches: Vec<Branch>,
+    pub dc_lines: Vec<DcLine>,
+    /// The fields that hold limits or costs and are not read, each with what it holds.
+    pub unread: Vec<(&'static str, &'static str)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -57,6 +60,26 @@ pub struct Generator {
     pub p_min: f64,
     /// Its row of `gencost`, if the case has that table.
     pub cost: Option<Cost>,
+    /// Its row of the second half of `gencost`, for an output in Mvar.
+    pub reactive_cost: Option<Cost>,
+    /// Two points of its capability curve, each a P with the least and the most Q there.
+    pub capability: Option<[[f64; 3]; 2]>,
+}
+
+/// It draws a power at its from end, and gives that less its losses at the other.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct DcLine {
+    /// Indices into [`Case::buses`]: the from end and the to end.
+    pub buses: [usize; 2],
+    pub in_service: bool,
+    /// The least and the most that it draws.
+    pub p_range: [f64; 2],
+    /// The least and the most Q that each end gives.
+    pub q_ranges: [[f64; 2]; 2],
+    /// In MW, and as a share of what it draws.
+    pub losses: [f64; 2],
+    /// Its row of `dclinecost`, if the case has that table.
+    pub cost: Option<Cost>,
 }
 
 /// The cost of an hour at an output in MW.
@@ -81,6 +104,8 @@ pub struct Branch {
     pub ratio: f64,
     pub shift_degrees: f64,
     pub in_service: bool,
+    /// The least and the most that the from end's angle may lead the other's by.
+    pub angle_limits_degrees: [Option<f64>; 2],
 }
 
 impl Branch {

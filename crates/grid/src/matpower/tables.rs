@@ -4,10 +4,20 @@ use std::collections::HashMap;
 
 use super::matrix::Value;
 use super::program::Fields;
-use super::{Branch, Bus, BusKind, Case, Cost, Generator};
+use super::{Branch, Bus, BusKind, Case, Cost, DcLine, Generator};
 use crate::error::Problems;
 use crate::table::whole;
 use crate::{Complex, Error, Result, limits};
+
+/// MATPOWER's optional fields that hold limits or costs.
+const UNREAD: [(&str, &str); 6] = [
+    ("if.lims", "interface limits"),
+    ("reserves.req", "reserve requirements"),
+    ("A", "a user's linear constraints"),
+    ("N", "a user's costs"),
+    ("user_constraints", "a user's nonlinear constraints"),
+    ("softlims", "soft limits"),
+];
 
 /// One row of a table. Columns count from 1, as in MATPOWER's manual.
 struct Row<'a> {
@@ -48,6 +58,18 @@ impl Row<'_> {
     /// A limit, which may be infinite.
     fn bound(&self, column: usize) -> Result<f64> {
         self.checked(column, "a number", |cell| (!cell.is_nan()).then_some(cell))
+    }
+
+    fn range(&self, column: usize) -> Result<[f64; 2]> {
+        Ok([self.bound(column)?, self.bound(column + 1)?])
+    }
+
+    /// A limit in a column that may be left out, and is then zero.
+    fn optional(&self, column: usize) -> Result<f64> {
+        if column > self.cells.len() {
+            return Ok(0.0);
+        }
+        self.bound(column)
     }
 
     fn complex(&self, column: usize) -> Result<Complex> {
@@ -99,6 +121,18 @@ impl Tables<'_> {
         }
         Vec::new()
     }
+
+    fn optional<T>(
+        &mut self,
+        table: &str,
+        most: usize,
+        read: impl FnMut(&Row) -> Result<T>,
+    ) -> Vec<T> {
+        match self.fields.get(table) {
+            Some(_) => self.read(table, most, read),
+            None => Vec::new(),
+        }
+    }
 }
 
 pub(super) fn read(file: &str, fields: &Fields) -> Result<Case> {
@@ -127,27 +161,35 @@ pub(super) fn read(file: &str, fields: &Fields) -> Result<Case> {
     }
     let mut generators = tables.read("gen", limits::DEVICES, |row| generator(row, &positions));
     let branches = tables.read("branch", limits::BRANCHES, |row| branch(row, &positions));
-    if fields.contains_key("gencost") {
-        for (generator, cost) in
-            generators
-                .iter_mut()
-                .zip(tables.read("gencost", 2 * limits::DEVICES, cost))
-        {
-            generator.cost = Some(cost);
-        }
+    let mut costs = tables
+        .optional("gencost", 2 * limits::DEVICES, cost)
+        .into_iter();
+    for generator in &mut generators {
+        generator.cost = costs.next();
     }
-    if fields.contains_key("dcline") {
-        tables.read("dcline", limits::BRANCHES, |row| {
-            row.checked(3, "0: a DC line in service isn't modelled", |status| {
-                (status == 0.0).then_some(())
-            })
-        });
+    let mut unread = unread(fields);
+    if costs.len() == generators.len() {
+        for generator in &mut generators {
+            generator.reactive_cost = costs.next();
+        }
+    } else if costs.len() > 0 {
+        unread.push((
+            "gencost",
+            "more rows than generators, but not a reactive cost for each",
+        ));
+    }
+    let mut dc_lines = tables.optional("dcline", limits::BRANCHES, |row| dc_line(row, &positions));
+    let costs = tables.optional("dclinecost", limits::BRANCHES, cost);
+    for (line, cost) in dc_lines.iter_mut().zip(costs) {
+        line.cost = Some(cost);
     }
     tables.problems.or(Case {
         base_mva,
         buses,
         generators,
         branches,
+        dc_lines,
+        unread,
     })
 }
 
@@ -201,7 +243,49 @@ fn generator(row: &Row, positions: &HashMap<u64, usize>) -> Result<Generator> {
         p_max: row.bound(9)?,
         p_min: row.bound(10)?,
         cost: None,
+        reactive_cost: None,
+        capability: capability(row)?,
     })
+}
+
+fn capability(row: &Row) -> Result<Option<[[f64; 3]; 2]>> {
+    let point = |p, q| Result::<_>::Ok([row.optional(p)?, row.optional(q)?, row.optional(q + 1)?]);
+    let points = [point(11, 13)?, point(12, 15)?];
+    Ok((points[0][0] != 0.0 || points[1][0] != 0.0).then_some(points))
+}
+
+fn dc_line(row: &Row, positions: &HashMap<u64, usize>) -> Result<DcLine> {
+    if row.finite(3)? <= 0.0 {
+        return Ok(DcLine::default());
+    }
+    if row.cells.len() < 17 {
+        return Err(row.error("a DC line in service needs 17 columns".to_owned()));
+    }
+    Ok(DcLine {
+        buses: [row.bus(1, positions)?, row.bus(2, positions)?],
+        in_service: true,
+        p_range: row.range(10)?,
+        q_ranges: [row.range(12)?, row.range(14)?],
+        losses: [row.finite(16)?, row.finite(17)?],
+        cost: None,
+    })
+}
+
+/// Two zeros mean no limits, and so does a whole turn.
+fn angle_limits(row: &Row) -> Result<[Option<f64>; 2]> {
+    let limits = [row.optional(12)?, row.optional(13)?];
+    Ok(limits.map(|limit| (limits != [0.0; 2] && limit.abs() < 360.0).then_some(limit)))
+}
+
+fn unread(fields: &Fields) -> Vec<(&'static str, &'static str)> {
+    let is_stated = |wanted: &str| {
+        fields.iter().any(|(name, value)| {
+            let rest = name.strip_prefix(wanted);
+            rest.is_some_and(|rest| rest.is_empty() || rest.starts_with('.'))
+                && !matches!(value, Value::Matrix(matrix) if matrix.cells.is_empty())
+        })
+    };
+    UNREAD.into_iter().filter(|it| is_stated(it.0)).collect()
 }
 
 fn branch(row: &Row, positions: &HashMap<u64, usize>) -> Result<Branch> {
@@ -219,6 +303,7 @@ fn branch(row: &Row, positions: &HashMap<u64, usize>) -> Result<Branch> {
         ratio: row.checked(9, "0 or a tap ratio from 0.001 to 1000", fits)?,
         shift_degrees: row.finite(10)?,
         in_service: row.checked(11, "a status of 0 or 1", status)?,
+        angle_limits_degrees: angle_limits(row)?,
     })
 }
 

@@ -97,6 +97,7 @@ fn case(random: &mut ChaCha8Rng, size: usize) -> Case {
             },
             shift_degrees: phases[from] - phases[to],
             in_service: true,
+            ..Branch::default()
         }
     };
     let branches = (1..size + loops).map(branch).collect();
@@ -110,6 +111,7 @@ fn case(random: &mut ChaCha8Rng, size: usize) -> Case {
         buses,
         generators,
         branches,
+        ..Case::default()
     }
 }
 

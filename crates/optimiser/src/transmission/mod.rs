@@ -81,6 +81,11 @@ impl Transmission {
                 );
             }
         }
+        for (line, row) in case.dc_lines.iter().zip(1..) {
+            if line.in_service {
+                refuse("dcline", row, "a DC line in service isn't modelled");
+            }
+        }
         let mut branches = Vec::new();
         for (row, branch) in in_service() {
             match Branch::new(

@@ -42,6 +42,7 @@ fn pair(rate_mva: f64, loads: &[f64]) -> Fleet {
             buses: vec![bus(7, 0.0), bus(3, 60.0)],
             generators: vec![plant(0, 500.0, 20.0)],
             branches: vec![line],
+            ..Case::default()
         },
         outlooks: loads.iter().copied().map(Outlook::intact).collect(),
         members: vec![Member {

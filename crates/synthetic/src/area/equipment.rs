@@ -189,6 +189,7 @@ pub fn case(spec: &AreaSpec, layout: &Layout) -> Case {
         buses: buses(layout),
         generators: vec![supply(traits.band)],
         branches,
+        ..Case::default()
     }
 }
 

@@ -49,6 +49,7 @@ fn day(band: [f64; 2], branches: &[Branch], devices: &[&str]) -> Day {
             ..Generator::default()
         }],
         branches: branches.to_vec(),
+        ..Case::default()
     };
     let header = "id,bus,kind,p_mw,q_mvar,s_mva,e_mwh,soc,efficiency,profile,limit_profile";
     let files = AreaFiles {
