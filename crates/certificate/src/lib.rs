@@ -71,6 +71,8 @@ pub enum Rejected {
     Energy(String),
     #[error("the periods need more stored energy between them than there is")]
     Overdrawn,
+    #[error("the {0} was made for another checker")]
+    Foreign(&'static str),
     #[error("the summary is not the one that its evidence proves: {0}")]
     Differs(&'static str),
 }

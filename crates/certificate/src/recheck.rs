@@ -1,18 +1,24 @@
 //! Proves a saved summary again from its evidence.
+//!
+//! Another release or processor may have made it, so its claims need only follow from a fresh proof.
 
 use std::panic::resume_unwind;
 use std::thread::{available_parallelism, scope};
 
 use grid::Day;
-use summary::Summary;
+use summary::{Digest, Summary};
 
 use crate::evidence::Page;
 use crate::physics::Prover;
+use crate::polygon::length;
 use crate::spool::Blob;
-use crate::{Certified, Checker, Draft, Evidence, Facet, ProvenPeriod, Rejected};
+use crate::{Certified, Checker, Corner, Draft, Evidence, Facet, ProvenPeriod, Rejected, Sheet};
 
 /// Each thread needs a prover's working space. With more, reading the files takes most of the time.
 const MOST_THREADS: usize = 8;
+/// Processors round the plan and the outer bound differently, by less than this. Neither bears on safety.
+const SLACK_MVA: f64 = 1e-4;
+const CHANGED: &str = "its witnesses no longer have the power flows on record, so the area's files or the evidence have changed";
 
 /// Proves a summary again, trusting nothing in it or in its evidence.
 pub fn check(day: &Day, summary: Summary, evidence: Evidence) -> Result<Certified, Rejected> {
@@ -42,25 +48,37 @@ pub fn check(day: &Day, summary: Summary, evidence: Evidence) -> Result<Certifie
             .collect()
     });
     let periods: Vec<ProvenPeriod> = runs?.into_iter().flatten().collect();
-    let certified = checker.certify(summary.quality, &periods)?;
-    let proven = &certified.summary;
-    if proven.links != summary.links {
-        Err(Rejected::Differs(
-            "its links are not those that the stores need",
-        ))
-    } else if *proven != summary {
-        Err(Rejected::Differs(
-            "its area, band, times, plan, column limits or error bounds differ",
-        ))
-    } else if (certified.evidence.summary, &certified.evidence.devices)
-        != (evidence.summary, &evidence.devices)
+    let proven = checker.certify(summary.quality, &periods)?;
+    compare(&summary, proven.summary)?;
+    if (evidence.summary, &evidence.devices)
+        != (Digest::of(&summary.encode()), &proven.evidence.devices)
     {
-        Err(Rejected::Differs(
+        return Err(Rejected::Differs(
             "the evidence names another summary or other devices",
-        ))
-    } else {
-        Ok(certified)
+        ));
     }
+    Ok(Certified { summary, evidence })
+}
+
+/// Whether a summary claims no more than the one that was proved from its facets and outer bounds.
+fn compare(claimed: &Summary, mut proven: Summary) -> Result<(), Rejected> {
+    if proven.links != claimed.links {
+        return Err(Rejected::Differs(
+            "its links are not those that the stores need",
+        ));
+    }
+    for (proven, claimed) in proven.periods.iter_mut().zip(&claimed.periods) {
+        let is_near = |(one, other): (&f64, &f64)| (one - other).abs() <= SLACK_MVA;
+        if proven.plan.iter().zip(&claimed.plan).all(is_near) {
+            proven.plan = claimed.plan;
+        }
+        if proven.error_mva <= claimed.error_mva + SLACK_MVA {
+            proven.error_mva = claimed.error_mva;
+        }
+    }
+    (proven == *claimed).then_some(()).ok_or(Rejected::Differs(
+        "its area, band, times, plan, column limits or error bounds differ",
+    ))
 }
 
 fn prove(
@@ -82,11 +100,38 @@ fn prove(
         poles: page.sheet.poles.clone(),
         hints: page.hints,
     };
-    let proven = checker.stage(index, &page.frame).prove(prover, draft)?;
-    if *proven.sheet() != page.sheet {
-        let cause = "its witnesses no longer have the power flows on record, so the area's files or the evidence have changed";
-        return Err(Rejected::period(index, cause));
+    let mut stage = checker.stage(index, &page.frame);
+    if page.firm_powers != stage.firm_powers() {
+        return Err(Rejected::period(index, CHANGED));
+    }
+    // The release that made a sheet finds the same one. Another must prove its pulls afresh.
+    let proven = match stage.prove(prover, draft.clone()) {
+        Ok(proven) if *proven.sheet() == page.sheet => proven,
+        _ => {
+            let pulls: Vec<f64> = page.sheet.corners.iter().map(|it| it.pull).collect();
+            stage.prove_with(prover, draft, Some(&pulls))?
+        }
+    };
+    if !agree(&page.sheet, proven.sheet()) {
+        return Err(Rejected::period(index, CHANGED));
     }
     let facets = claimed.facets.iter().filter_map(Facet::from_row).collect();
-    checker.bound(proven, facets)
+    (checker
+        .bound(proven, facets)?
+        .with_outer(&claimed.outer, SLACK_MVA))
+    .ok_or(Rejected::Differs("its outer bound leaves too much out"))
+}
+
+/// Whether two sheets can both be true of the same pulled witnesses.
+fn agree(stored: &Sheet, fresh: &Sheet) -> bool {
+    let corners_agree = |(one, other): (&Corner, &Corner)| {
+        let gap = |end: usize| length(one.exchange[end] - other.exchange[end]);
+        (one.pull, one.share) == (other.pull, other.share)
+            && [0, 1]
+                .map(gap)
+                .iter()
+                .all(|&gap| gap <= one.error + other.error)
+    };
+    (stored.corners.len(), stored.cells().count()) == (fresh.corners.len(), fresh.triangles.len())
+        && stored.corners.iter().zip(&fresh.corners).all(corners_agree)
 }

@@ -8,13 +8,14 @@ mod draft;
 mod stage;
 
 use grid::{Complex, Day};
-use summary::Digest;
+use summary::{Digest, Facets};
 
 use crate::evidence::Page;
 use crate::flows::{Flows, LANES};
 use crate::outer::Bounder;
 use crate::packed::Packed;
 use crate::physics::Model;
+use crate::polygon::{Polygon, dot, length};
 use crate::spool::Blob;
 use crate::{Facet, Frame, Rejected, Spool};
 pub use certify::least_use;
@@ -62,6 +63,17 @@ pub struct Checker<'a> {
 impl ProvenPeriod {
     pub fn frame(&self) -> &Frame {
         &self.frame
+    }
+
+    /// Swaps its outer bound for a `claimed` one, if that holds all of it to within `slack_mva`.
+    pub(crate) fn with_outer(self, claimed: &Facets, slack_mva: f64) -> Option<Self> {
+        let side = |&[p, q, bound]: &[f64; 3]| (Complex::new(p, q), bound);
+        let corners = Polygon::within(self.outer.iter().map(side)).0;
+        let outer = claimed.values().as_chunks().0.to_vec();
+        let holds = |(normal, bound): (Complex, f64)| {
+            (corners.iter()).all(|&it| dot(normal, it) <= bound + slack_mva * length(normal))
+        };
+        (outer.iter().map(side).all(holds)).then_some(Self { outer, ..self })
     }
 }
 
@@ -141,6 +153,9 @@ impl<'a> Checker<'a> {
             gains,
             hinted,
         } = proven;
+        if self.inputs.get(period) != Some(&inputs) {
+            return Err(Rejected::Foreign("sheet"));
+        }
         sheet
             .supports(&facets)
             .map_err(|cause| Rejected::period(period, cause))?;
@@ -155,10 +170,8 @@ impl<'a> Checker<'a> {
         let hinted = hints.map(|((_, hint), outputs)| (hint, &outputs[..]));
         let outer = (self.bounder).facets(&figures, &hinted.collect::<Vec<_>>(), nudge_mva);
         let witnesses = Packed::new(&draft.witnesses);
-        let is_firm = self.day.forecast_error.solar > 0.0;
-        let firm_powers = if is_firm { &figures.p_max[..] } else { &[] };
         let page = Page {
-            firm_powers: firm_powers.iter().map(|&power| power as f32).collect(),
+            firm_powers: firm_powers(self.day, &figures),
             frame,
             witnesses,
             sheet,
@@ -175,6 +188,12 @@ impl<'a> Checker<'a> {
             nudge_mva,
         })
     }
+}
+
+fn firm_powers(day: &Day, figures: &grid::Period) -> Vec<f32> {
+    let is_firm = day.forecast_error.solar > 0.0;
+    let powers = if is_firm { &figures.p_max[..] } else { &[] };
+    powers.iter().map(|&power| power as f32).collect()
 }
 
 fn fingerprint(lasting: Digest, period: &grid::Period) -> Digest {

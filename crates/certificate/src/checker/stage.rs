@@ -6,7 +6,7 @@ use grid::Period;
 use num_complex::Complex32;
 use summary::Digest;
 
-use super::{Checker, Draft};
+use super::{Checker, Draft, firm_powers};
 use crate::physics::{Proof, Prover};
 use crate::{Corner, Decoder, Edge, Frame, Leeway, Ranges, Rejected, Role, Sheet, Witness};
 
@@ -63,6 +63,11 @@ impl<'a> Stage<'a> {
         &self.figures
     }
 
+    /// Each device's most power, if the proof leaves room for solar forecast error.
+    pub(crate) fn firm_powers(&self) -> Vec<f32> {
+        firm_powers(self.checker.day, &self.figures)
+    }
+
     pub fn leeway(&self) -> &Leeway<'a> {
         self.decoder.leeway()
     }
@@ -73,7 +78,20 @@ impl<'a> Stage<'a> {
 
     /// Proves the network's limits over every cell of a draft.
     pub fn prove(&mut self, prover: &mut Prover, draft: Draft) -> Result<ProvenSheet, Rejected> {
+        self.prove_with(prover, draft, None)
+    }
+
+    /// The same, with the witnesses pulled by exactly the given `pulls`, if there are any.
+    pub(crate) fn prove_with(
+        &mut self,
+        prover: &mut Prover,
+        draft: Draft,
+        pulls: Option<&[f64]>,
+    ) -> Result<ProvenSheet, Rejected> {
         let (day, period) = (self.checker.day, self.period);
+        if !prover.is_for(&self.checker.model) {
+            return Err(Rejected::Foreign("prover"));
+        }
         if !(draft.is_well_formed(day) && self.leeway().is_lawful()) {
             let cause = "its witnesses don't fit the area's devices";
             return Err(Rejected::period(period, cause));
@@ -86,7 +104,10 @@ impl<'a> Stage<'a> {
         let faces = draft.triangles.iter().map(|face| face.map(usize::from));
         let faces: Vec<[usize; 3]> = faces.collect();
         let poles: Vec<usize> = draft.poles.iter().map(|&pole| pole.into()).collect();
-        let proof = prover.prove(&self.figures, &mut outputs, &faces, &poles);
+        let proof = match pulls {
+            None => prover.prove(&self.figures, &mut outputs, &faces, &poles),
+            Some(pulls) => prover.confirm(&self.figures, &mut outputs, (&faces, &poles), pulls),
+        };
         let mut hinted = vec![vec![Complex32::ZERO; day.devices.len()]; draft.hints.len()];
         for ((slot, hint), hinted) in draft.hints.iter().zip(&mut hinted) {
             outputs(usize::from(*slot), hint.end, hinted);

@@ -18,6 +18,7 @@ const MOST_ROUNDS: usize = 60;
 /// The last round moves no case's least or greatest squared voltage by more than this. The next
 /// would move them by about a twentieth of it.
 const SETTLED: f32 = 1.5e-2;
+const AT_REST: f32 = 1e-6;
 
 /// A sweep's result in one row, at one end of the band.
 #[derive(Clone, Copy)]
@@ -83,9 +84,11 @@ impl Solver {
     pub fn solve(
         &mut self,
         (model, injected): (&Model, Injected),
+        is_thorough: bool,
         squares: &mut [Ends<F32s>],
         rises: &mut [Ends<C32s>],
     ) {
+        let settled = if is_thorough { AT_REST } else { SETTLED };
         let band = (model.day.band).map(|voltage| F32s::splat((voltage * voltage) as f32));
         squares.fill(band);
         rises.fill([C32s::ZERO; 2]);
@@ -110,7 +113,7 @@ impl Solver {
             let lanes =
                 |extremes: [Ends<F32s>; 2]| extremes.into_iter().flatten().flat_map(|it| it.0);
             let mut changes = lanes(before).zip(lanes(extremes));
-            if !changes.any(|(before, now)| (now - before).abs() > SETTLED) {
+            if !changes.any(|(before, now)| (now - before).abs() > settled) {
                 break;
             }
         }

@@ -53,7 +53,7 @@ mod tube;
 mod witness;
 
 use grid::lanes::{F32s, dispatch};
-use grid::{Limit, Period};
+use grid::{Limit, Period, narrow, widen};
 use num_complex::Complex32;
 
 use ascent::Ascent;
@@ -91,6 +91,8 @@ pub enum Unproven {
     NearCollapse,
     #[error("the central dispatch leaves no room at {name}")]
     Centre { limit: Limit, name: String },
+    #[error("witness {0} is not pulled far enough towards the centre")]
+    Unpulled(usize),
 }
 
 /// Proves one period at a time. Keep one for each thread, since it holds the working space.
@@ -114,6 +116,30 @@ impl<'a> Prover<'a> {
             paths: Default::default(),
             quadratics: Quadratics::default(),
         }
+    }
+
+    pub(crate) fn is_for(&self, model: &Model) -> bool {
+        std::ptr::eq(self.model, model)
+    }
+
+    /// Like [`Self::prove`], but for the given pull of each slot. It spares no effort, so that it
+    /// confirms what any sound proof has found.
+    pub fn confirm(
+        &mut self,
+        period: &Period,
+        outputs: Outputs,
+        (faces, poles): (&[impl AsRef<[usize]>], &[usize]),
+        pulls: &[f64],
+    ) -> Result<Proof, Unproven> {
+        let pull = |slot: usize| pulls.get(slot).map_or(0.0, |&it| it.max(0.0).min(1.0));
+        let mut central = Vec::new();
+        let mut pulled = |slot: usize, end: usize, own: &mut [Complex32]| {
+            pull_outputs(outputs, (slot, end), pull(slot), own, &mut central);
+        };
+        self.witnesses.is_thorough = true;
+        let proof = self.prove(period, &mut pulled, faces, poles);
+        self.witnesses.is_thorough = false;
+        proof?.with_pulls(pull)
     }
 
     /// Proves the cells that join each face with the centre and all of the poles.
@@ -163,14 +189,8 @@ impl<'a> Prover<'a> {
         let mut central = Vec::new();
         for pull in LEAST_PULLS {
             let mut pulled = |place: usize, end: usize, own: &mut [Complex32]| {
-                outputs(skeleton.vertices[place], end, own);
-                if pull > 0.0 {
-                    central.resize(own.len(), Complex32::ZERO);
-                    outputs(CENTRE, end, &mut central);
-                    for (own, central) in own.iter_mut().zip(&central) {
-                        *own = *own * (1.0 - pull) + central * pull;
-                    }
-                }
+                let witness = (skeleton.vertices[place], end);
+                pull_outputs(outputs, witness, pull.into(), own, &mut central);
             };
             let dispatches = (skeleton.vertices.len(), &mut pulled as Outputs);
             self.witnesses
@@ -206,6 +226,24 @@ impl<'a> Prover<'a> {
             };
         }
         None
+    }
+}
+
+/// Writes a pulled witness's outputs to `own`. `central` is working space.
+fn pull_outputs(
+    outputs: Outputs,
+    (slot, end): (usize, usize),
+    pull: f64,
+    own: &mut [Complex32],
+    central: &mut Vec<Complex32>,
+) {
+    outputs(slot, end, own);
+    if pull > 0.0 {
+        central.resize(own.len(), Complex32::ZERO);
+        outputs(CENTRE, end, central);
+        for (own, &central) in own.iter_mut().zip(&*central) {
+            *own = narrow(widen(*own) * (1.0 - pull) + widen(central) * pull);
+        }
     }
 }
 

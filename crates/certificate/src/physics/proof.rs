@@ -2,12 +2,12 @@
 
 use grid::{Complex, widen};
 
-use super::CENTRE;
 use super::disc::abs;
 use super::reach::Reach;
 use super::scene::Scene;
 use super::skeleton::{Edge, Skeleton};
 use super::tile::{Ends, LANES, at};
+use super::{CENTRE, Unproven};
 
 /// The cells of the *pulled* witnesses are safe.
 ///
@@ -54,6 +54,19 @@ impl Proof {
     pub fn edge(&self, one: usize, other: usize) -> EdgeProof {
         let pair = self.place(one) * self.vertices.len() + self.place(other);
         self.edges[self.pairs[pair] as usize]
+    }
+
+    /// Records that its witnesses were pulled beforehand. Fails if any needed more.
+    pub(super) fn with_pulls(mut self, pull: impl Fn(usize) -> f64) -> Result<Self, Unproven> {
+        for (slot, place) in self.places.iter().enumerate() {
+            if let Some(vertex) = place.map(|place| &mut self.vertices[place]) {
+                if vertex.pull != 0.0 {
+                    return Err(Unproven::Unpulled(slot));
+                }
+                vertex.pull = pull(slot);
+            }
+        }
+        Ok(self)
     }
 
     fn place(&self, slot: usize) -> usize {

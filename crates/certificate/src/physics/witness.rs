@@ -24,6 +24,8 @@ pub struct Batch {
 #[derive(Clone, Debug, Default)]
 pub struct Witnesses {
     pub count: usize,
+    /// Whether the power flows go on until only rounding is left.
+    pub is_thorough: bool,
     pub injections: Injections,
     /// Each has its own allocation, so that one more doesn't leave a hole in the heap.
     pub batches: Vec<Batch>,
@@ -53,8 +55,8 @@ impl Witnesses {
             let Batch { voltages, rises } = &mut self.batches[batch];
             fit(voltages, model.rows.len() + 1);
             fit(rises, model.mesh.buses.len());
-            self.solver
-                .solve((model, self.injections.of(batch)), voltages, rises);
+            let batch_at_hand = (model, self.injections.of(batch));
+            (self.solver).solve(batch_at_hand, self.is_thorough, voltages, rises);
             let checked = dispatch!(simd => self.check(simd, model, batch));
             checked.map_err(|lane| batch * LANES + lane)?;
         }

@@ -177,3 +177,22 @@ fn periods_that_together_need_more_energy_than_there_is_are_refused() {
         Rejected::Overdrawn
     );
 }
+
+#[test]
+fn another_checkers_prover_or_sheet_is_refused() {
+    let mut files = feeder::files(&[BATTERY]);
+    let strong = feeder::day_of(&files);
+    files.network = String::from_utf8(files.network)
+        .unwrap()
+        .replace("0.04 0 3 0", "0.04 0 2.5 0")
+        .into();
+    let weak = feeder::day_of(&files);
+    let [of_strong, of_weak] = [&strong, &weak].map(|day| Checker::new(day).unwrap());
+    let (frame, mut prover) = (frame(), Prover::new(of_strong.model()));
+    let refusal = of_weak.stage(0, &frame).prove(&mut prover, diamond());
+    assert_eq!(refusal.unwrap_err(), Rejected::Foreign("prover"));
+
+    let proven = of_strong.stage(0, &frame).prove(&mut prover, diamond());
+    let refusal = of_weak.bound(proven.unwrap(), square(&strong, 0, 0.51));
+    assert_eq!(refusal.unwrap_err(), Rejected::Foreign("sheet"));
+}
