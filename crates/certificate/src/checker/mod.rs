@@ -15,7 +15,7 @@ use crate::flows::{Flows, LANES};
 use crate::outer::Bounder;
 use crate::packed::Packed;
 use crate::physics::Model;
-use crate::polygon::{Polygon, dot, length};
+use crate::polygon::{dot, length};
 use crate::spool::Blob;
 use crate::{Facet, Frame, Rejected, Spool};
 pub use certify::least_use;
@@ -35,6 +35,8 @@ pub struct ProvenPeriod {
     page: Blob,
     facets: Vec<Facet>,
     outer: Vec<[f64; 3]>,
+    /// The corners of the proven polygon that `outer` holds.
+    hull: Vec<Complex>,
     /// The least and most share of the pattern gained at each pole.
     gains: Vec<[f64; 2]>,
     least_use: f64,
@@ -67,13 +69,12 @@ impl ProvenPeriod {
 
     /// Swaps its outer bound for a `claimed` one, if that holds all of it to within `slack_mva`.
     pub(crate) fn with_outer(self, claimed: &Facets, slack_mva: f64) -> Option<Self> {
-        let side = |&[p, q, bound]: &[f64; 3]| (Complex::new(p, q), bound);
-        let corners = Polygon::within(self.outer.iter().map(side)).0;
         let outer = claimed.values().as_chunks().0.to_vec();
-        let holds = |(normal, bound): (Complex, f64)| {
-            (corners.iter()).all(|&it| dot(normal, it) <= bound + slack_mva * length(normal))
+        let holds = |&[p, q, bound]: &[f64; 3]| {
+            let normal = Complex::new(p, q);
+            (self.hull.iter()).all(|&it| dot(normal, it) <= bound + slack_mva * length(normal))
         };
-        (outer.iter().map(side).all(holds)).then_some(Self { outer, ..self })
+        outer.iter().all(holds).then_some(Self { outer, ..self })
     }
 }
 
@@ -168,7 +169,8 @@ impl<'a> Checker<'a> {
         let nudge_mva = nudges.fold(0.0, f64::max);
         let hints = draft.hints.iter().zip(&hinted);
         let hinted = hints.map(|((_, hint), outputs)| (hint, &outputs[..]));
-        let outer = (self.bounder).facets(&figures, &hinted.collect::<Vec<_>>(), nudge_mva);
+        let (outer, hull) =
+            (self.bounder).enclose(&figures, &hinted.collect::<Vec<_>>(), nudge_mva);
         let witnesses = Packed::new(&draft.witnesses);
         let page = Page {
             firm_powers: firm_powers(self.day, &figures),
@@ -183,6 +185,7 @@ impl<'a> Checker<'a> {
             frame: page.frame,
             facets,
             outer,
+            hull,
             gains,
             least_use,
             nudge_mva,

@@ -88,6 +88,16 @@ impl<'a> Bounder<'a> {
     /// # Panics
     /// If a hint comes with fewer outputs than there are devices.
     pub fn facets(&self, period: &Period, hints: &[Hinted], tolerance_mva: f64) -> Vec<[f64; 3]> {
+        self.enclose(period, hints, tolerance_mva).0
+    }
+
+    /// The facets, and in MVA the corners of the tighter polygon that they are rounded out from.
+    pub(crate) fn enclose(
+        &self,
+        period: &Period,
+        hints: &[Hinted],
+        tolerance_mva: f64,
+    ) -> (Vec<[f64; 3]>, Vec<Complex>) {
         let ranges = Range::of_all(self.day, period);
         let problem = Problem {
             lines: &self.lines,
@@ -102,8 +112,13 @@ impl<'a> Bounder<'a> {
             .flat_map(|hints| self.curves(&problem, hints));
         let widen = |&(normal, reach): &Side| (normal, reach + problem.tolerance);
         let loose: Vec<Side> = problem.flows.exchange.iter().map(widen).collect();
-        let sides = polygon::sides(&loose, &curves.collect::<Vec<_>>());
-        polygon::facets(&sides, self.day.network.base_mva)
+        let hull = polygon::hull(&loose, &curves.collect::<Vec<_>>());
+        let base = self.day.network.base_mva;
+        let facets = polygon::facets(&polygon::sides(&loose, &hull), base);
+        (
+            facets,
+            hull.into_iter().map(|corner| corner * base).collect(),
+        )
     }
 
     fn curves(&self, problem: &Problem, hints: &[Hinted]) -> impl Iterator<Item = Curve> + use<> {

@@ -65,13 +65,9 @@ impl Curve {
     }
 }
 
-/// Sides, anticlockwise, that hold every point which is within `loose` and keeps all the curves.
-pub fn sides(loose: &[Side], curves: &[Curve]) -> Vec<Side> {
+/// The corners of a polygon that holds every point which is within `loose` and keeps all the curves.
+pub fn hull(loose: &[Side], curves: &[Curve]) -> Vec<Complex> {
     let mut corners = Polygon::within(loose.iter().copied()).0;
-    if corners.is_empty() {
-        return loose.to_vec();
-    }
-    let size = loose.iter().map(|side| side.1.abs()).fold(1.0, f64::max);
     for curve in curves.iter().cycle().take(PASSES * curves.len()) {
         if corners.iter().any(|&corner| curve.excess(corner) > 0.0) {
             // With no feasible exchange at all, any polygon will do.
@@ -80,6 +76,15 @@ pub fn sides(loose: &[Side], curves: &[Curve]) -> Vec<Side> {
                 .unwrap_or(corners);
         }
     }
+    corners
+}
+
+/// A few sides, anticlockwise, that hold such a hull.
+pub fn sides(loose: &[Side], corners: &[Complex]) -> Vec<Side> {
+    if corners.is_empty() {
+        return loose.to_vec();
+    }
+    let size = loose.iter().map(|side| side.1.abs()).fold(1.0, f64::max);
     let reach = |normal: Complex| {
         corners
             .iter()

@@ -131,7 +131,13 @@ impl<'a> Prover<'a> {
         (faces, poles): (&[impl AsRef<[usize]>], &[usize]),
         pulls: &[f64],
     ) -> Result<Proof, Unproven> {
-        let pull = |slot: usize| pulls.get(slot).map_or(0.0, |&it| it.max(0.0).min(1.0));
+        let pull = |slot: usize| {
+            pulls
+                .get(slot)
+                .copied()
+                .filter(|it| (0.0..=1.0).contains(it))
+                .unwrap_or(0.0)
+        };
         let mut central = Vec::new();
         let mut pulled = |slot: usize, end: usize, own: &mut [Complex32]| {
             pull_outputs(outputs, (slot, end), pull(slot), own, &mut central);
