@@ -20,6 +20,10 @@ pub struct Status {
     /// The [`grid::AreaFiles::digest`] of the files that `saved` and `uncertified` answer.
     /// In a drill, see [`crate::with_sections`].
     pub files: Option<Digest>,
+    /// The digest of the `charge.csv` that they answer.
+    pub readings: Option<Digest>,
+    /// The last cycle whose outputs are all written.
+    pub followed: Option<u64>,
     /// The version that the registry has acknowledged for the present input.
     pub saved: Option<Saved>,
     /// Why the present input has no summary.

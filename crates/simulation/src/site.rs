@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use area::agent::{Input, Progress, Proof, Rejection, Setting, Site, Study};
+use area::agent::{Files, Input, Progress, Proof, Rejection, Setting, Site, Study};
 use jiff::Timestamp;
 use ledger::{Fallback, Terms, Verdict};
 use summary::{Basis, Delivery, Digest, Facets, PERIOD, Period, Quality, Summary};
@@ -102,7 +102,10 @@ impl Site for BoxSite {
             day,
         };
         Input {
-            files: digest,
+            files: Files {
+                model: digest,
+                readings: None,
+            },
             study: (!plant.broken)
                 .then_some(study)
                 .ok_or("a limit can't be met".into()),
@@ -128,7 +131,7 @@ impl Site for BoxSite {
         Ok(prove(Quality::Full))
     }
 
-    fn progress(&self, _: Digest, _: Progress) {}
+    fn progress(&self, _: Files, _: Progress) {}
 
     async fn verify(
         &self,

@@ -16,7 +16,7 @@ use ledger::{AreaView, Rule};
 use protocol::{Client, Error, Session};
 use tokio::sync::{Mutex, watch};
 
-pub use site::{Input, Progress, Proof, Rejection, Setting, Site, Study};
+pub use site::{Files, Input, Progress, Proof, Rejection, Setting, Site, Study};
 use store::Store;
 
 /// The pause after a call or a write fails for a reason that time may cure.

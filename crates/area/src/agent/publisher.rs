@@ -13,7 +13,7 @@ use summary::{Basis, Digest, FallbackReason, Quality};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use super::{Agent, Input, Progress, Proof, RETRY, Setting, Site, Study, persist, survive};
+use super::{Agent, Files, Input, Progress, Proof, RETRY, Setting, Site, Study, persist, survive};
 use crate::Saved;
 
 /// A coarse summary is saved only if the full one takes longer than this.
@@ -93,7 +93,7 @@ struct Work<'a, S> {
     task: Task,
     setting: Setting,
     /// The newest files that gave this task, and how far it has got.
-    told: Mutex<(Digest, Progress)>,
+    told: Mutex<(Files, Progress)>,
 }
 
 impl<S: Site> Work<'_, S> {
@@ -101,7 +101,7 @@ impl<S: Site> Work<'_, S> {
         self.update(|told| told.1 = progress);
     }
 
-    fn update(&self, change: impl FnOnce(&mut (Digest, Progress))) {
+    fn update(&self, change: impl FnOnce(&mut (Files, Progress))) {
         let mut told = self.told.lock().expect("no holder panics");
         change(&mut told);
         self.agent.site.progress(told.0, told.1.clone());

@@ -36,11 +36,17 @@ impl Setting {
     }
 }
 
+/// Names the files that were read, whether or not they changed anything.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Files {
+    pub model: Digest,
+    pub readings: Option<Digest>,
+}
+
 /// The site's input at one instant.
 #[derive(Clone)]
 pub struct Input<Day> {
-    /// Names the files that were read, whether or not they changed anything.
-    pub files: Digest,
+    pub files: Files,
     /// The error says why nothing can be certified.
     pub study: Result<Study<Day>, String>,
 }
@@ -112,7 +118,7 @@ pub trait Site: Send + Sync {
         coarse: Option<oneshot::Sender<Proof>>,
     ) -> impl Future<Output = Result<Proof, String>> + Send;
 
-    fn progress(&self, files: Digest, progress: Progress);
+    fn progress(&self, files: Files, progress: Progress);
 
     /// Checks a schedule against the input as it is now. `private` is `None` on fallback.
     fn verify(

@@ -21,10 +21,10 @@ use disk::RealDisk;
 use inbox::Inbox;
 use jiff::Timestamp;
 use ledger::Fallback;
-use summary::{Delivery, Digest, Quality};
+use summary::{Delivery, Quality};
 use tokio::sync::{oneshot, watch};
 
-use crate::agent::{Input, Progress, Proof, Rejection, Setting, Site};
+use crate::agent::{Files, Input, Progress, Proof, Rejection, Setting, Site};
 use crate::turns::{Claim, Urgency};
 use crate::{Alarm, Config, Status};
 use followed::Followed;
@@ -43,7 +43,7 @@ pub struct Station {
     area: String,
     config: Config,
     state: RealDisk,
-    outputs: Option<RealDisk>,
+    outputs: Option<std::path::PathBuf>,
     plant: Option<(Plant, Arc<Inbox<Plant>>)>,
     solver: Arc<Solver>,
     changes: watch::Sender<()>,
@@ -78,7 +78,7 @@ impl Station {
             pid: std::process::id(),
             ..Status::default()
         };
-        let outputs = outputs.map(RealDisk::open).transpose()?;
+        outputs.as_ref().map(RealDisk::open).transpose()?;
         let solver = Solver::new(config);
         Ok(Arc::new(Self {
             area: area.clone(),
@@ -149,7 +149,7 @@ impl Site for Arc<Station> {
         self.solver.summarise(case.clone(), coarse).await
     }
 
-    fn progress(&self, files: Digest, progress: Progress) {
+    fn progress(&self, files: Files, progress: Progress) {
         if matches!(&progress, Progress::Saved(saved) if saved.quality == Quality::Full) {
             let following = lock(&self.following).clone();
             self.solver
@@ -161,7 +161,9 @@ impl Site for Arc<Station> {
             Progress::Uncertified(cause) => (None, Some(cause)),
         };
         self.status.send_modify(|status| {
-            (status.files, status.saved, status.uncertified) = (Some(files), saved, uncertified);
+            (status.files, status.saved, status.uncertified) =
+                (Some(files.model), saved, uncertified);
+            status.readings = files.readings;
         });
     }
 

@@ -1,18 +1,31 @@
 //! What an area tells its control systems to do.
+//!
+//! A large area's day is 100,000 rows, written twice. So ids and times are rendered once, and each
+//! output once for both files.
 
-use std::io::{self, BufWriter, Write};
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
 
-use disk::Disk;
 use grid::table::{Cell, Writer};
 use grid::{Complex, Day};
 use jiff::Timestamp;
 use serde::Serialize;
 use summary::ScheduleId;
 
-const JSON_FILE: &str = "schedule.json";
+const NOW: &str = "now.csv";
+const SETPOINTS: &str = "setpoints.csv";
+const DEVICES: &str = "devices.csv";
+const JSON: &str = "schedule.json";
+const HEADER: &[u8] = b"time,id,p_mw,q_mvar\n";
+/// Outputs are written to the milliwatt, so the rounding of every device in every period stays far
+/// below what an exchange or a store may miss by.
+const STEPS_PER_MW: u64 = 1_000_000_000;
+/// Small enough to stay in a core's cache.
+const BUFFER_BYTES: usize = 1 << 18;
 
 /// One cycle's instruction.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Output {
     pub format: u32,
     pub cycle: u64,
@@ -23,8 +36,9 @@ pub struct Output {
     pub setpoints: Vec<[f64; 2]>,
     /// The ids of the flexible devices that are on.
     pub devices: Vec<String>,
-    /// For each period, what each device gives, at the middle of the voltage band.
-    pub outputs: Vec<Vec<[f64; 2]>>,
+    /// For each period, what each device gives in MVA, at the middle of the voltage band.
+    #[serde(skip)]
+    pub outputs: Vec<Vec<Complex>>,
 }
 
 impl Output {
@@ -40,95 +54,190 @@ impl Output {
         }
     }
 
-    /// `outputs` are per unit.
+    /// `outputs` are per unit. The `idle` devices are not in the day, and are told to give nothing.
     pub fn follow(
-        cycle: u64,
-        id: ScheduleId,
-        day: &Day,
+        (cycle, id): (u64, ScheduleId),
+        (day, idle): (&Day, &[String]),
         setpoints: &[Vec<f64>],
-        outputs: &[Vec<Complex>],
+        mut outputs: Vec<Vec<Complex>>,
     ) -> Self {
-        let in_mw = |output: &Complex| [output.re, output.im].map(|x| x * day.network.base_mva);
+        let ids = day.devices.iter().map(|device| &device.id).chain(idle);
+        let devices: Vec<_> = ids.cloned().collect();
+        for row in &mut outputs {
+            row.iter_mut().for_each(|it| *it *= day.network.base_mva);
+            row.resize(devices.len(), Complex::ZERO);
+        }
         let verified = setpoints.iter().take(outputs.len());
         Self {
             schedule_id: Some(id),
             setpoints: verified.map(|point| [point[0], point[1]]).collect(),
-            devices: day.devices.iter().map(|device| device.id.clone()).collect(),
-            outputs: outputs
-                .iter()
-                .map(|row| row.iter().map(in_mw).collect())
-                .collect(),
+            devices,
+            outputs,
             ..Self::hold(cycle, day.start)
         }
     }
 
-    /// Replaces each file atomically. The JSON goes last, so whoever sees it finds the rest.
-    pub fn write(&self, folder: &dyn Disk) -> io::Result<()> {
-        let time = |period: usize| Cell::Time(self.start + grid::PERIOD * period as i32);
-        replace(folder, "setpoints.csv", |file| {
-            let mut table = Writer::new(file, &["time", "p_mw", "q_mvar"])?;
-            for (period, &[p, q]) in self.setpoints.iter().enumerate() {
-                table.row([time(period), Cell::Number(p), Cell::Number(q)])?;
-            }
-            table.finish().map(drop)
-        })?;
-        replace(folder, "devices.csv", |file| {
-            let mut table = Writer::new(file, &["time", "id", "p_mw", "q_mvar"])?;
-            for (period, outputs) in self.outputs.iter().enumerate() {
-                for (id, &[p, q]) in self.devices.iter().zip(outputs) {
-                    table.row([
-                        time(period),
-                        Cell::Text(id),
-                        Cell::Number(p),
-                        Cell::Number(q),
-                    ])?;
-                }
-            }
-            table.finish().map(drop)
-        })?;
-        replace(folder, JSON_FILE, |file| {
-            Ok(serde_json::to_writer(file, self)?)
+    /// The first period alone, which is all that a control system needs at once.
+    pub fn write_now(&self, folder: &Path) -> io::Result<()> {
+        let mut table = Draft::new(folder, NOW, HEADER)?;
+        if let Some(first) = self.outputs.first() {
+            let ids = self.id_cells()?;
+            render(self.start, &ids, first, &mut table.buffer, &mut Vec::new());
+        }
+        table.finish()
+    }
+
+    /// Replaces each other file atomically. The JSON goes last, so whoever sees it finds the rest.
+    pub fn write_day(&self, folder: &Path) -> io::Result<()> {
+        let time = |period: usize| self.start + grid::PERIOD * period as i32;
+        let mut setpoints = Writer::new(Vec::new(), &["time", "p_mw", "q_mvar"])?;
+        for (period, &[p, q]) in self.setpoints.iter().enumerate() {
+            setpoints.row([Cell::Time(time(period)), Cell::Number(p), Cell::Number(q)])?;
+        }
+        let mut head = serde_json::to_vec(self)?;
+        head.splice(head.len() - 1.., *b",\"outputs\":[");
+        let mut json = Draft::new(folder, JSON, &head)?;
+        let (mut table, ids) = (Draft::new(folder, DEVICES, HEADER)?, self.id_cells()?);
+        for (period, row) in self.outputs.iter().enumerate() {
+            json.buffer.extend((period > 0).then_some(b','));
+            render(time(period), &ids, row, &mut table.buffer, &mut json.buffer);
+            table.spill()?;
+            json.spill()?;
+        }
+        json.buffer.extend(b"]}");
+        Draft::new(folder, SETPOINTS, &setpoints.finish()?)?.finish()?;
+        table.finish()?;
+        json.finish()
+    }
+
+    /// Each device's id as CSV, between commas.
+    fn id_cells(&self) -> io::Result<Vec<Vec<u8>>> {
+        let cell = |id: &String| {
+            let row = Writer::new(Vec::new(), &[id])?.finish()?;
+            Ok([b",", &row[..row.len() - 1], b","].concat())
+        };
+        self.devices.iter().map(cell).collect()
+    }
+}
+
+/// Adds one period's rows to `table`, and its list to `json`.
+fn render(
+    time: Timestamp,
+    ids: &[Vec<u8>],
+    outputs: &[Complex],
+    table: &mut Vec<u8>,
+    json: &mut Vec<u8>,
+) {
+    let time = time.to_string();
+    json.push(b'[');
+    for (id, output) in ids.iter().zip(outputs) {
+        table.extend_from_slice(time.as_bytes());
+        table.extend_from_slice(id);
+        let pair = table.len();
+        push_number(output.re, table);
+        table.push(b',');
+        push_number(output.im, table);
+        json.push(b'[');
+        json.extend_from_slice(&table[pair..]);
+        json.extend_from_slice(b"],");
+        table.push(b'\n');
+    }
+    json.pop_if(|last| *last == b',');
+    json.push(b']');
+}
+
+fn push_number(mw: f64, text: &mut Vec<u8>) {
+    let steps = (mw.abs() * STEPS_PER_MW as f64 + 0.5) as u64;
+    if steps == 0 {
+        return text.push(b'0');
+    }
+    if mw < 0.0 {
+        text.push(b'-');
+    }
+    let mut digits = itoa::Buffer::new();
+    text.extend_from_slice(digits.format(steps / STEPS_PER_MW).as_bytes());
+    // The leading 1 keeps the fraction's own leading zeros.
+    let fraction = digits.format(STEPS_PER_MW + steps % STEPS_PER_MW);
+    let fraction = &fraction.trim_end_matches('0').as_bytes()[1..];
+    if !fraction.is_empty() {
+        text.push(b'.');
+        text.extend_from_slice(fraction);
+    }
+}
+
+/// A file that takes its name once it is whole. It is not synced: an area that starts writes its
+/// outputs afresh.
+struct Draft<'a> {
+    folder: &'a Path,
+    name: &'a str,
+    file: File,
+    buffer: Vec<u8>,
+}
+
+impl<'a> Draft<'a> {
+    fn new(folder: &'a Path, name: &'a str, head: &[u8]) -> io::Result<Self> {
+        Ok(Self {
+            folder,
+            name,
+            file: File::create(folder.join(format!("{name}.draft")))?,
+            buffer: head.to_vec(),
         })
     }
-}
 
-/// Like [`disk::replace`], for files too large to build in memory.
-fn replace(
-    folder: &dyn Disk,
-    name: &str,
-    fill: impl FnOnce(&mut BufWriter<Draft>) -> io::Result<()>,
-) -> io::Result<()> {
-    disk::replace_with(folder, name, |path| {
-        let draft = Draft {
-            folder,
-            path,
-            length: 0,
-        };
-        let mut file = BufWriter::with_capacity(1 << 18, draft);
-        fill(&mut file)?;
-        file.flush()
-    })
-}
-
-struct Draft<'a> {
-    folder: &'a dyn Disk,
-    path: &'a str,
-    length: u64,
-}
-
-impl Write for Draft<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.folder.write(self.path, self.length, bytes)?;
-        self.length += bytes.len() as u64;
-        Ok(bytes.len())
+    fn spill(&mut self) -> io::Result<()> {
+        if self.buffer.len() >= BUFFER_BYTES {
+            self.file.write_all(&self.buffer)?;
+            self.buffer.clear();
+        }
+        Ok(())
     }
 
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+    fn finish(mut self) -> io::Result<()> {
+        self.file.write_all(&self.buffer)?;
+        let draft = self.folder.join(format!("{}.draft", self.name));
+        fs::rename(draft, self.folder.join(self.name))
     }
 }
 
 /// The JSON that was last written, by this process or an earlier one.
-pub fn read(folder: &dyn Disk) -> Option<String> {
-    String::from_utf8(folder.read(JSON_FILE).ok()??).ok()
+pub fn read(folder: &Path) -> Option<String> {
+    fs::read_to_string(folder.join(JSON)).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn all_files_give_the_same_outputs_and_ids_stay_text() {
+        let output = Output {
+            setpoints: vec![[1.5, 0.0]; 2],
+            devices: vec!["=a".into(), "b,\"c".into()],
+            outputs: vec![
+                vec![
+                    Complex::new(-12.0, -4e-10),
+                    Complex::new(0.9999999996, 1e-9),
+                ],
+                vec![Complex::new(-0.05, 100.25), Complex::ZERO],
+            ],
+            ..Output::hold(1, "2027-06-01T12:00:00Z".parse().unwrap())
+        };
+        let folder = tempfile::tempdir().unwrap();
+        output.write_now(folder.path()).unwrap();
+        output.write_day(folder.path()).unwrap();
+        let text = |name| fs::read_to_string(folder.path().join(name)).unwrap();
+        let now = "time,id,p_mw,q_mvar\n2027-06-01T12:00:00Z,'=a,-12,0\n\
+            2027-06-01T12:00:00Z,\"b,\"\"c\",1,0.000000001\n";
+        let later = "2027-06-01T12:15:00Z,'=a,-0.05,100.25\n2027-06-01T12:15:00Z,\"b,\"\"c\",0,0\n";
+        assert_eq!(
+            (text(NOW), text(DEVICES)),
+            (now.into(), [now, later].concat())
+        );
+        let schedule: serde_json::Value = serde_json::from_str(&text(JSON)).unwrap();
+        let outputs = json!([[[-12, 0], [1, 1e-9]], [[-0.05, 100.25], [0, 0]]]);
+        assert_eq!(schedule["outputs"], outputs);
+        assert_eq!(schedule["devices"], json!(output.devices));
+    }
 }

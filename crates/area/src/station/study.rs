@@ -6,9 +6,9 @@ use grid::{Conditions, Day};
 use inbox::Snapshot;
 use summary::Digest;
 
-use super::inputs::Inputs;
+use super::inputs::{CHARGE, Inputs};
 use super::{Station, freshness, with_sections};
-use crate::agent::{Input, Setting, Study};
+use crate::agent::{Files, Input, Setting, Study};
 
 /// A day, with what it was made from.
 #[derive(Clone)]
@@ -42,7 +42,10 @@ impl Station {
             })
         };
         Input {
-            files: files.unwrap_or(Digest::of(&[])),
+            files: Files {
+                model: files.unwrap_or(Digest::of(&[])),
+                readings: snapshot.files.get(CHARGE).map(|it| Digest::of(&it.bytes)),
+            },
             study: study(),
         }
     }

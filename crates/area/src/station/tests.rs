@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use grid::{AreaFiles, PERIOD};
 use ledger::Verdict;
 use protocol::{Connection, Credentials};
-use summary::{Basis, Costs, FallbackReason, Header, Part, Schedule};
+use summary::{Basis, Costs, Digest, FallbackReason, Header, Part, Schedule};
 use tempfile::TempDir;
 
 use super::*;
@@ -196,7 +196,7 @@ async fn a_pass_is_followed_archived_and_verified_again() {
         quality: Quality::Full,
         at: start(),
     };
-    restarted.progress(digest, Progress::Saved(saved));
+    restarted.progress(restarted.study(&now).files, Progress::Saved(saved));
     while stray.exists() {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }

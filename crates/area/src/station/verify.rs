@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use anyhow::Error;
 use certificate::{Evidence, Failure};
-use disk::RealDisk;
 use grid::{Complex, Day, PERIOD};
 use ledger::Verdict;
 use summary::Delivery;
@@ -119,7 +118,7 @@ impl Station {
     /// Writes the outputs, and records what they will do to the stores.
     fn instruct(
         &self,
-        folder: &RealDisk,
+        folder: &std::path::Path,
         cycle: u64,
         setting: &Setting,
         passed: Option<Passed>,
@@ -128,11 +127,19 @@ impl Station {
         let output = match &passed {
             Some(it) => {
                 let setpoints = &it.delivery.part.setpoints;
-                Output::follow(cycle, it.delivery.id(), &it.day, setpoints, &it.outputs)
+                Output::follow(
+                    (cycle, it.delivery.id()),
+                    (&it.day, &[]),
+                    setpoints,
+                    it.outputs.clone(),
+                )
             }
             None => Output::hold(cycle, setting.start),
         };
-        output.write(folder)?;
+        output.write_now(folder)?;
+        output.write_day(folder)?;
+        self.status
+            .send_modify(|status| status.followed = Some(cycle));
         self.instructed.send_replace(());
         let gains = passed.as_ref().map(|it| gains(&it.day, after));
         let following = passed.and_then(|it| {
