@@ -9,6 +9,16 @@ use crate::{Cell, Sheet};
 pub type Weights = [f64; 3];
 
 const CORNERS: [Weights; 3] = [[1.0, 0.0, 0.0], [0.0, 1.0, 0.0], [0.0, 0.0, 1.0]];
+/// The corners, then the middle of the edge that faces each.
+const NODES: [Weights; 6] = [
+    CORNERS[0],
+    CORNERS[1],
+    CORNERS[2],
+    [0.0, 0.5, 0.5],
+    [0.5, 0.0, 0.5],
+    [0.5, 0.5, 0.0],
+];
+const MOST_STEPS: usize = 12;
 /// A miss, in MVA, that is not worth another step.
 const EXACT: f64 = 1e-7;
 /// One that is not worth another triangle.
@@ -33,23 +43,55 @@ impl Patch {
         blend(self.corners, [a, b, c]) + bc * (b * c) + ca * (c * a) + ab * (a * b)
     }
 
-    /// Newton's method, kept within the triangle. Returns the weights and their miss.
+    /// At most the distance from `aim` to any of its points. The bends' weights sum to a third at most.
+    fn gap(&self, aim: Complex) -> f64 {
+        let most = self.bends.iter().map(Complex::norm_sqr).fold(0.0, f64::max);
+        (nearest_in_flat(self.corners, aim).1 - most.sqrt() / 3.0).max(0.0)
+    }
+
+    /// Returns the weights that come nearest to `aim` from the flat triangle's, and their miss.
     fn nearest(&self, aim: Complex) -> (Weights, f64) {
-        let mut weights = nearest_in_flat(self.corners, aim).0;
-        let mut best = (weights, f64::INFINITY);
-        for _ in 0..8 {
-            let miss = (self.at(weights) - aim).norm_sqr().sqrt();
-            if miss >= best.1 - EXACT {
-                break;
-            }
-            best = (weights, miss);
-            let ([a, b, c], [bc, ca, ab]) = (weights, self.bends);
+        self.descend(nearest_in_flat(self.corners, aim).0, aim)
+    }
+
+    /// The same from several starts. A triangle that is thinner than its bends folds over, so one
+    /// start may end on an edge or a crease.
+    fn nearest_of_all(&self, aim: Complex) -> (Weights, f64) {
+        let ends = NODES.iter().map(|&start| self.descend(start, aim));
+        first_found(self.nearest(aim), ends)
+    }
+
+    /// Newton's method, kept within the triangle. A step that overshoots is shortened.
+    fn descend(&self, start: Weights, aim: Complex) -> (Weights, f64) {
+        let judge = |weights| (weights, (self.at(weights) - aim).norm_sqr().sqrt());
+        let mut best = judge(start);
+        for _ in 0..MOST_STEPS {
+            let ([a, b, c], [bc, ca, ab]) = (best.0, self.bends);
             let bent = bc * (b * c) + ca * (c * a) + ab * (a * b);
             let slopes = [ab * b + ca * c, ab * a + bc * c, ca * a + bc * b];
-            weights = nearest_in_flat([0, 1, 2].map(|k| self.corners[k] + slopes[k] - bent), aim).0;
+            let goal =
+                nearest_in_flat([0, 1, 2].map(|k| self.corners[k] + slopes[k] - bent), aim).0;
+            let step = |share: f64| [0, 1, 2].map(|k| best.0[k] + share * (goal[k] - best.0[k]));
+            let mut steps = [1.0, 0.5, 0.2, 0.05].into_iter().map(step).map(judge);
+            match steps.find(|next| next.1 < best.1 - EXACT) {
+                Some(next) => best = next,
+                None => break,
+            }
         }
         best
     }
+}
+
+/// The first that misses by no more than [`FOUND`], or else the best.
+fn first_found<T>(mut best: (T, f64), mut others: impl Iterator<Item = (T, f64)>) -> (T, f64) {
+    while best.1 > FOUND
+        && let Some(next) = others.next()
+    {
+        if next.1 < best.1 {
+            best = next;
+        }
+    }
+    best
 }
 
 /// The model of a whole sheet, at one voltage and one pair of pole weights.
@@ -105,22 +147,21 @@ impl Surface {
             (Spot { triangle, weights }, miss)
         };
         // Bends are small, so the flat triangle that holds the aim nearly always has the answer.
-        // Failing that, one of the nearest does.
         let holding = (0..self.triangles()).filter(|&it| holds(self.0[it].corners, aim));
-        let by_distance = std::iter::once_with(|| {
-            let mut triangles: Vec<usize> = (0..self.triangles()).collect();
-            triangles
-                .sort_by_cached_key(|&it| nearest_in_flat(self.0[it].corners, aim).1.to_bits());
-            triangles
-        });
-        let mut best = (last, f64::INFINITY);
-        let triangles = [last.triangle].into_iter().chain(holding);
-        for next in triangles.chain(by_distance.flatten()).map(nearest) {
-            if next.1 < best.1 {
-                best = next;
-            }
-            if best.1 <= FOUND {
+        let mut best = first_found(nearest(last.triangle), holding.map(nearest));
+        if best.1 <= FOUND {
+            return best.0;
+        }
+        let gaps = self.0.iter().map(|patch| patch.gap(aim)).enumerate();
+        let mut gaps: Vec<_> = gaps.filter(|(_, gap)| *gap < best.1).collect();
+        gaps.sort_by(|a, b| a.1.total_cmp(&b.1));
+        for (triangle, gap) in gaps {
+            if best.1 <= gap.max(FOUND) {
                 break;
+            }
+            let (weights, miss) = self.0[triangle].nearest_of_all(aim);
+            if miss < best.1 {
+                best = (Spot { triangle, weights }, miss);
             }
         }
         best.0
@@ -239,4 +280,30 @@ fn nearest_in_flat(corners: [Complex; 3], aim: Complex) -> (Weights, f64) {
         .into_iter()
         .reduce(|best, next| if next.1 < best.1 { next } else { best })
         .expect("there are three")
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        /// A weak feeder's losses bend a triangle by more than its width.
+        #[test]
+        fn any_point_of_a_thin_bent_triangle_is_found(
+            apex in 0.0..1.0,
+            bends in prop::array::uniform3(-0.02..0.0),
+            shares in prop::array::uniform3(0.01..1.0),
+        ) {
+            let surface = Surface(vec![Patch {
+                corners: [0.0.into(), 1.0.into(), Complex::new(apex, 0.002)],
+                bends: bends.map(|bend| Complex::new(bend, bend)),
+            }]);
+            let weights = shares.map(|share| share / shares.iter().sum::<f64>());
+            let aim = surface.at(Spot { triangle: 0, weights });
+            let found = surface.at(surface.locate(aim, Spot::default()));
+            prop_assert!((found - aim).norm() < 8e-5, "{found}, not {aim}");
+        }
+    }
 }
