@@ -88,6 +88,11 @@ impl<'a> Attempts<'a> {
         Self { drafts, thin }
     }
 
+    /// The standing use that its periods may still draw on, beyond their own shares.
+    pub fn spare_use(&mut self) -> &mut f64 {
+        &mut self.drafts.spare_use
+    }
+
     /// Settles on an attempt, and has the checker bound it.
     pub fn accept(&mut self, attempt: Attempt) -> Result<ProvenPeriod, Error> {
         self.drafts.spare_use -= attempt.spare_use;

@@ -3,7 +3,7 @@
 use certificate::{Certified, Frame, ProvenPeriod};
 use summary::Quality;
 
-use crate::walk::{Job, Walked};
+use crate::walk::{Job, Walked, gather, join};
 use crate::{Error, Run, Settings, WarmStart, allowances};
 
 /// A thread's first period starts cold, which a shorter walk wouldn't repay.
@@ -73,28 +73,14 @@ impl Pending<'_> {
 fn share_out(job: &Job, mut periods: Vec<usize>, threads: usize) -> Result<Vec<Walked>, Error> {
     let length = periods.len().div_ceil(threads.max(1)).max(SHORTEST_WALK);
     let walk = |run| job.walk(run).inspect_err(|_| job.run.meter.stop());
-    let walks = std::thread::scope(|scope| {
+    std::thread::scope(|scope| {
         let mut others = Vec::new();
         while periods.len() > length {
             let run = periods.split_off(periods.len() - length);
             others.push(scope.spawn(|| walk(run)));
         }
         let own = walk(periods);
-        let others = others.into_iter().rev().map(|other| {
-            other
-                .join()
-                .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-        });
-        [own].into_iter().chain(others).collect::<Vec<_>>()
-    });
-    let mut failures = walks.iter().filter_map(|walk| walk.as_ref().err());
-    match failures.find(|failure| **failure != Error::Cancelled) {
-        Some(failure) => Err(failure.clone()),
-        None => Ok(walks
-            .into_iter()
-            .collect::<Result<Vec<_>, _>>()?
-            .into_iter()
-            .flatten()
-            .collect()),
-    }
+        let others = others.into_iter().rev().map(join);
+        gather([own].into_iter().chain(others).collect())
+    })
 }

@@ -8,6 +8,11 @@ use crate::Error;
 /// Hears from every worker thread, several times a period. It may sleep, or end the work.
 pub trait Progress: Sync {
     fn step(&self, periods_done: usize, periods: usize) -> ControlFlow<()>;
+
+    /// Asked between periods. If so, a thread with much left to do starts another.
+    fn has_spare_core(&self) -> bool {
+        false
+    }
 }
 
 impl<F: Fn(usize, usize) -> ControlFlow<()> + Sync> Progress for F {
@@ -52,6 +57,10 @@ impl<'a> Meter<'a> {
             return Err(Error::Cancelled);
         }
         Ok(())
+    }
+
+    pub fn has_spare_core(&self) -> bool {
+        self.progress.has_spare_core()
     }
 
     pub fn finish(&self, periods: usize) -> Result<(), Error> {

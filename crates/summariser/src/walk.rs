@@ -1,5 +1,8 @@
 //! One thread's walk along its periods: trace, draft, prove, and carry the lanes forward.
 
+use std::collections::VecDeque;
+use std::thread::ScopedJoinHandle;
+
 use certificate::polygon::{dot, length};
 use certificate::{Frame, ProvenPeriod, Role, Sheet};
 use grid::Complex;
@@ -15,6 +18,8 @@ use crate::{Error, Run, outer};
 
 /// A layout is of no use this many periods later.
 pub const LONGEST_STEP: usize = 6;
+/// A walk's first period costs about as much as this many others.
+const COLD_START: usize = 8;
 /// The share of the day's energy that thin periods may need between them, even on plan.
 const STANDING_USE: f64 = 0.25;
 /// How often a new layout is traced and adapted before its first period counts.
@@ -91,40 +96,92 @@ struct Walker<'a> {
 impl Job<'_> {
     /// Proves some periods.
     pub fn walk(&self, periods: Vec<usize>) -> Result<Vec<Walked>, Error> {
-        let Run {
-            day, model, meter, ..
-        } = self.run;
-        let mut walker = Walker {
+        let mut walker = self.walker(periods.len());
+        let has_poles = self.frames[0].pattern.iter().any(|energy| *energy > 0.0);
+        let poled = if has_poles { &periods[..] } else { &[] };
+        let poles = poles::trace(self.run.day, self.frames, poled, &mut walker.across)?;
+        let mut poles = poles.into_iter();
+        walker.walk(periods.into_iter().map(|it| (it, poles.next())).collect())
+    }
+
+    fn walker(&self, periods: usize) -> Walker<'_> {
+        Walker {
             job: self,
-            across: Across::new(model, meter),
-            attempts: Attempts::new(self.run, self.frames, STANDING_USE, periods.len()),
+            across: Across::new(&self.run.model, &self.run.meter),
+            attempts: Attempts::new(self.run, self.frames, STANDING_USE, periods),
             usually_kept: 1.0,
             is_first: true,
             layout: Layout::new(self.levels.len(), self.tolerance),
-        };
-        let has_poles = self.frames[0].pattern.iter().any(|energy| *energy > 0.0);
-        let poled = if has_poles { &periods[..] } else { &[] };
-        let mut poles = poles::trace(day, self.frames, poled, &mut walker.across)?.into_iter();
-        let mut walked: Vec<Walked> = Vec::new();
-        for period in periods {
-            walker.is_first =
-                (walked.last()).is_none_or(|last| period > last.period + LONGEST_STEP);
-            let proven = walker.prove(period, poles.next())?;
-            if walked.len().is_multiple_of(STRIDE) {
-                walker.layout.adapt(WALKING);
-            }
-            walked.push(Walked {
-                period,
-                proven,
-                outline: walker.layout.outline(),
-            });
-            meter.finish(1)?;
         }
-        Ok(walked)
     }
 }
 
+/// Joins what several threads have walked. A failure counts before the stops that it caused.
+pub fn gather(walks: Vec<Result<Vec<Walked>, Error>>) -> Result<Vec<Walked>, Error> {
+    let mut failures = walks.iter().filter_map(|walk| walk.as_ref().err());
+    if let Some(failure) = failures.find(|failure| **failure != Error::Cancelled) {
+        return Err(failure.clone());
+    }
+    let walks: Vec<_> = walks.into_iter().collect::<Result<_, _>>()?;
+    Ok(walks.into_iter().flatten().collect())
+}
+
+pub fn join<T>(thread: ScopedJoinHandle<T>) -> T {
+    thread
+        .join()
+        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
 impl Walker<'_> {
+    /// Whenever a core is spare, a new thread takes as much of the rest as lets both end together.
+    fn walk(
+        mut self,
+        mut steps: VecDeque<(usize, Option<[Pole; 2]>)>,
+    ) -> Result<Vec<Walked>, Error> {
+        let (job, meter) = (self.job, &self.job.run.meter);
+        std::thread::scope(|scope| {
+            let mut others = Vec::new();
+            let mut own = || {
+                let mut walked: Vec<Walked> = Vec::new();
+                while let Some((period, poles)) = steps.pop_front() {
+                    if steps.len() >= 3 * COLD_START && meter.has_spare_core() {
+                        let left = steps.len();
+                        let given = steps.split_off((left + COLD_START) / 2);
+                        let spare_use =
+                            *self.attempts.spare_use() * given.len() as f64 / left as f64;
+                        *self.attempts.spare_use() -= spare_use;
+                        others.push(scope.spawn(move || {
+                            let mut other = job.walker(0);
+                            *other.attempts.spare_use() = spare_use;
+                            other.walk(given)
+                        }));
+                    }
+                    self.is_first =
+                        (walked.last()).is_none_or(|last| period > last.period + LONGEST_STEP);
+                    let proven = self.prove(period, poles)?;
+                    if walked.len().is_multiple_of(STRIDE) {
+                        self.layout.adapt(WALKING);
+                    }
+                    let outline = self.layout.outline();
+                    walked.push(Walked {
+                        period,
+                        proven,
+                        outline,
+                    });
+                    meter.finish(1)?;
+                }
+                Ok(walked)
+            };
+            let own = own().inspect_err(|_| meter.stop());
+            gather(
+                [own]
+                    .into_iter()
+                    .chain(others.into_iter().map(join))
+                    .collect(),
+            )
+        })
+    }
+
     /// A period that keeps too little of its outline has a probe astray, so it gets more goes with
     /// the layout adapted to it. Each leaves more margin where the last proof pulled the rim in.
     /// Where losses can be made large, cold lanes also need several such goes to agree on which

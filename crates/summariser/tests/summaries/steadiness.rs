@@ -1,6 +1,11 @@
 //! An area whose probes go astray in a few periods, depending on where its walks start.
 
-use flexgate_summariser::{Settings, WarmStart, summarise};
+use std::collections::HashSet;
+use std::ops::ControlFlow;
+use std::sync::Mutex;
+use std::thread::ThreadId;
+
+use flexgate_summariser::{Progress, Settings, WarmStart, summarise};
 use grid::{Area, Conditions};
 use synthetic::{AreaSpec, Fleet, Options};
 
@@ -50,5 +55,41 @@ fn one_walk_keeps_as_much_of_every_period_as_eight() {
     for (period, (one, eight)) in one.into_iter().zip(eight).enumerate() {
         let share = one.min(eight) / one.max(eight);
         assert!(share > 0.985, "period {period}: {one} and {eight} MVA²");
+    }
+}
+
+/// Always has a core to spare, and notes the threads that it hears from.
+#[derive(Default)]
+struct Idle(Mutex<HashSet<ThreadId>>);
+
+impl Progress for Idle {
+    fn step(&self, _: usize, _: usize) -> ControlFlow<()> {
+        self.0.lock().unwrap().insert(std::thread::current().id());
+        ControlFlow::Continue(())
+    }
+
+    fn has_spare_core(&self) -> bool {
+        true
+    }
+}
+
+#[test]
+fn a_walk_that_spreads_to_spare_cores_keeps_as_much() {
+    let area = Area::parse(&synthetic::area(5, 200)).unwrap();
+    let conditions = Conditions::new(area.forecast.start, PERIODS);
+    let (day, idle) = (area.day(&conditions).unwrap(), Idle::default());
+    let [alone, spread] = [&() as &dyn Progress, &idle].map(|progress| {
+        let warm = &mut WarmStart::default();
+        summarise(&day, &Settings::default(), warm, progress).unwrap()
+    });
+    assert!((4..=8).contains(&idle.0.lock().unwrap().len()));
+    for pair in alone
+        .summary()
+        .periods
+        .iter()
+        .zip(&spread.summary().periods)
+    {
+        let [alone, spread] = [pair.0, pair.1].map(|period| slice(period, &[1.0]).area());
+        assert!(spread > 0.985 * alone, "{spread} and {alone} MVA²");
     }
 }
