@@ -9,6 +9,7 @@ mod checker;
 mod dispatch;
 mod energy;
 mod evidence;
+mod fit;
 mod flows;
 mod frame;
 pub mod outer;
@@ -24,9 +25,10 @@ use summary::Summary;
 pub use checker::{
     Checker, Draft, FREE_NUDGE_MVA, Planned, ProvenPeriod, ProvenSheet, Stage, least_use,
 };
-pub use dispatch::{ALLOWED_MISS, Failure, Refusal, complete, dispatch, verify};
+pub use dispatch::{ALLOWED_MISS, Failure, Refusal, complete, dispatch, verify, verify_while};
 pub use energy::{Weights, headroom};
 pub use evidence::Evidence;
+pub use fit::fit_stores;
 pub use frame::{Frame, Leeway};
 pub use recheck::check;
 pub use sheet::{Cell, Corner, Edge, Facet, Planes, Sheet};

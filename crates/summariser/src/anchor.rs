@@ -4,8 +4,8 @@
 //! troubled period moves its stores as little as the network needs, and each store then changes its
 //! day as little as its energy needs, by preference in the untroubled periods.
 
-use certificate::power_range;
-use grid::{Day, Limit, Store};
+use certificate::{Checker, fit_stores};
+use grid::{Day, Limit};
 use tracer::{Goal, Pull, Status, Task};
 
 use crate::Error;
@@ -34,18 +34,23 @@ fn plan(day: &Day) -> Vec<Vec<f64>> {
 
 /// A centre's limits are soft, and it can stall beyond them. Firm margins are a second opinion
 /// before a day is refused, but no more, since their dispatches make poorer centres.
-pub fn find(day: &Day, across: &mut Across) -> Result<Anchor, Error> {
-    match search(day, across, &[]) {
-        Err(Error::Infeasible { .. }) => search(day, across, &AIMS),
+pub fn find(checker: &Checker, across: &mut Across) -> Result<Anchor, Error> {
+    match search(checker, across, &[]) {
+        Err(Error::Infeasible { .. }) => search(checker, across, &AIMS),
         outcome => outcome,
     }
 }
 
-fn search(day: &Day, across: &mut Across, firm_aims: &'static [f64]) -> Result<Anchor, Error> {
+fn search(
+    checker: &Checker,
+    across: &mut Across,
+    firm_aims: &'static [f64],
+) -> Result<Anchor, Error> {
+    let day = checker.day();
     let outputs = plan(day);
     let periods: Vec<usize> = (0..day.periods).collect();
     let mut anchor = Anchor {
-        centres: centres::held(day, across, &periods, &outputs, firm_aims)?,
+        centres: centres::held(checker, across, &periods, &outputs, firm_aims)?,
         outputs,
         firm_aims,
     };
@@ -53,7 +58,7 @@ fn search(day: &Day, across: &mut Across, firm_aims: &'static [f64]) -> Result<A
         return Ok(anchor);
     }
     let hopeless = anchor.below(LEAST_SLACK);
-    let free = centres::roomiest(day, across, &hopeless, firm_aims, |period| {
+    let free = centres::roomiest(checker, across, &hopeless, firm_aims, |period| {
         Task::new(period, Goal::Centre)
     })?;
     refuse_if_broken(day, hopeless.into_iter().zip(&free))?;
@@ -66,7 +71,7 @@ fn search(day: &Day, across: &mut Across, firm_aims: &'static [f64]) -> Result<A
             if before == 0.0 {
                 return Ok(anchor);
             }
-            anchor.relieve(day, across, [enough, aim], &mut troubled)?;
+            anchor.relieve(checker, across, [enough, aim], &mut troubled)?;
             if anchor.shortfall(enough) > 0.98 * before {
                 break;
             }
@@ -96,12 +101,12 @@ impl Anchor {
     /// One round of both projections.
     fn relieve(
         &mut self,
-        day: &Day,
+        checker: &Checker,
         across: &mut Across,
         [enough, aim]: [f64; 2],
         troubled: &mut [bool],
     ) -> Result<(), Error> {
-        let periods = self.below(enough);
+        let (day, periods) = (checker.day(), self.below(enough));
         let moved = across.trace(&periods, |period| Task {
             store_pull: Some(Pull {
                 outputs: &self.outputs[period],
@@ -128,14 +133,16 @@ impl Anchor {
                 }
             }
         }
-        fit_stores(day, &mut wanted, troubled);
+        let give = |period: usize| if troubled[period] { 1.0 } else { GIVE };
+        fit_stores(day, &mut wanted, give);
         let changed: Vec<usize> = (0..day.periods)
             .filter(|&period| wanted[period] != self.outputs[period])
             .collect();
         self.outputs = wanted;
-        for (centre, period) in centres::held(day, across, &changed, &self.outputs, self.firm_aims)?
-            .into_iter()
-            .zip(changed)
+        for (centre, period) in
+            centres::held(checker, across, &changed, &self.outputs, self.firm_aims)?
+                .into_iter()
+                .zip(changed)
         {
             self.centres[period] = centre;
         }
@@ -163,88 +170,4 @@ fn refuse_if_broken<'a>(
         &periods,
         worst.tightest.unwrap_or(Limit::LowVoltage(0)),
     ))
-}
-
-/// Changes each store's outputs as little as its power and energy limits need.
-fn fit_stores(day: &Day, outputs: &mut [Vec<f64>], troubled: &[bool]) {
-    let powers = |period| {
-        let figures = day.period(period);
-        day.stores
-            .iter()
-            .map(|store| power_range(day, &figures, store.device))
-            .collect()
-    };
-    let powers: Vec<Vec<[f64; 2]>> = (0..day.periods).map(powers).collect();
-    for (index, store) in day.stores.iter().enumerate() {
-        let step = |period: usize| Step {
-            wanted: store.drain(outputs[period][index]),
-            range: powers[period][index].map(|power| store.drain(power)),
-            give: if troubled[period] { 1.0 } else { GIVE },
-        };
-        let steps: Vec<Step> = (0..day.periods).map(step).collect();
-        let mut drains = Vec::new();
-        tighten(store, &steps, store.energy, None, &mut drains);
-        for (period, drain) in drains.into_iter().enumerate() {
-            let [low, high] = powers[period][index];
-            if drain != steps[period].wanted {
-                outputs[period][index] = store.output_for(drain).clamp(low, high);
-            }
-        }
-    }
-}
-
-/// One period of one store, in energy drained.
-struct Step {
-    wanted: f64,
-    range: [f64; 2],
-    give: f64,
-}
-
-impl Step {
-    fn at(&self, tension: f64) -> f64 {
-        (self.wanted + tension * self.give).clamp(self.range[0], self.range[1])
-    }
-}
-
-/// Appends the drains of the next `steps`, going from energy `start` to `end`, or to anywhere.
-///
-/// Between two periods at which an energy limit binds, the least-squares change has one tension
-/// throughout. The limit that such a change breaks most does bind, which splits the problem in two.
-fn tighten(store: &Store, steps: &[Step], start: f64, end: Option<f64>, drains: &mut Vec<f64>) {
-    let tension = end.map_or(0.0, |end| {
-        let widest = steps
-            .iter()
-            .map(|step| step.range[1] - step.range[0])
-            .fold(0.0, f64::max);
-        let (mut low, mut high) = (-widest, widest);
-        for _ in 0..60 {
-            let middle = low.midpoint(high);
-            let drained: f64 = steps.iter().map(|step| step.at(middle)).sum();
-            *(if drained < start - end {
-                &mut low
-            } else {
-                &mut high
-            }) = middle;
-        }
-        low
-    });
-    let (mut energy, mut worst) = (start, (1e-12, None));
-    let open = steps.len() - usize::from(end.is_some());
-    for (offset, step) in steps[..open].iter().enumerate() {
-        let period = drains.len() + offset;
-        energy -= step.at(tension);
-        let lawful = energy
-            .max(store.energy_min[period])
-            .min(store.energy_max[period]);
-        if (lawful - energy).abs() > worst.0 {
-            worst = ((lawful - energy).abs(), Some((offset + 1, lawful)));
-        }
-    }
-    match worst.1 {
-        Some((split, energy)) => {
-            tighten(store, &steps[..split], start, Some(energy), drains);
-            tighten(store, &steps[split..], energy, end, drains);
-        }
-        None => drains.extend(steps.iter().map(|step| step.at(tension))),
-    }
 }

@@ -1,5 +1,6 @@
 //! Finds each period's centre: a dispatch with slack at every limit, at both ends of the band.
 
+use certificate::Checker;
 use grid::{Complex, Day, Excess, Limit, Period};
 use tracer::{Goal, Margin, Status, Task, Witness};
 
@@ -15,7 +16,7 @@ const LOW_SLACK: f64 = 0.02;
 
 /// The centres of some periods, with the stores held on `outputs`.
 pub fn held(
-    day: &Day,
+    checker: &Checker,
     across: &mut Across,
     periods: &[usize],
     outputs: &[Vec<f64>],
@@ -25,7 +26,7 @@ pub fn held(
     for &period in periods {
         held[period] = outputs[period].iter().map(|&power| [power; 2]).collect();
     }
-    roomiest(day, across, periods, firm_aims, |period| Task {
+    roomiest(checker, across, periods, firm_aims, |period| Task {
         store_power: &held[period],
         one_dispatch: true,
         ..Task::new(period, Goal::Centre)
@@ -34,7 +35,7 @@ pub fn held(
 
 /// Traces centres. One with too little slack gives way to a dispatch that holds an aim as a firm margin.
 pub fn roomiest<'t>(
-    day: &Day,
+    checker: &Checker,
     across: &mut Across,
     periods: &[usize],
     firm_aims: &[f64],
@@ -42,7 +43,7 @@ pub fn roomiest<'t>(
 ) -> Result<Vec<Traced>, Error> {
     let mut found = across.trace(periods, &task)?;
     for (&period, centre) in periods.iter().zip(&mut found) {
-        confirm(day, period, centre);
+        confirm(checker, period, centre);
     }
     for &aim in firm_aims {
         let is_short = |place: &usize| found[*place].slack() < AMPLE_SLACK.min(aim / 2.0);
@@ -54,7 +55,7 @@ pub fn roomiest<'t>(
             ..task(periods[place])
         })?;
         for (place, mut firm) in short.into_iter().zip(firm) {
-            confirm(day, periods[place], &mut firm);
+            confirm(checker, periods[place], &mut firm);
             if firm.slack() > found[place].slack().max(LEAST_SLACK) {
                 found[place] = firm;
             }
@@ -88,10 +89,11 @@ pub fn margin_for(slack: f64) -> Margin {
     }
 }
 
-/// Lowers a doubtful slack to what power flows find. The tracer's is only an estimate where a lane
-/// gave up. And it judges one dispatch's currents at the band's low end, though a cable's charging
-/// current is largest at the high end.
-fn confirm(day: &Day, period: usize, centre: &mut Traced) {
+/// Lowers a doubtful slack to what power flows find, less the room that forecast error takes. The
+/// tracer's is only an estimate where a lane gave up. And it judges one dispatch's currents at the
+/// band's low end, though a cable's charging current is largest at the high end.
+fn confirm(checker: &Checker, period: usize, centre: &mut Traced) {
+    let day = checker.day();
     let [low, high] = day.band;
     let doubt = AMPLE_SLACK + 2.0 * (high * high - low * low);
     if centre.witness.status != Status::Infeasible && centre.slack() > doubt {
@@ -101,9 +103,10 @@ fn confirm(day: &Day, period: usize, centre: &mut Traced) {
         centre.witness.slack = centre.witness.slack.min(-1.0);
         return;
     };
-    let per_slack = margin_for(1.0);
+    let (per_slack, reserves) = (margin_for(1.0), checker.model().reserves(period));
     for (_, voltages) in flows {
         for Excess { limit, amount } in day.network.excesses(&voltages) {
+            let amount = amount + reserves.as_ref().map_or(0.0, |it| it.at(limit));
             let slack = match limit {
                 Limit::Current(_) => -amount / per_slack.current,
                 _ => -amount / per_slack.voltage,

@@ -24,6 +24,7 @@ mod outer;
 mod point;
 mod poles;
 mod progress;
+mod reserves;
 mod retreat;
 mod reuse;
 mod run;

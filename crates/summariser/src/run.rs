@@ -6,7 +6,7 @@ use grid::Day;
 use crate::across::{Across, Traced};
 use crate::point::{self, Point, Scribe};
 use crate::progress::Meter;
-use crate::{Error, Progress, allowances, anchor, centres};
+use crate::{Error, Progress, allowances, centres, reserves};
 
 /// A centre with less slack could lose it all when its positions are rounded.
 const ROUNDED_SLACK: f64 = 0.1;
@@ -32,15 +32,10 @@ impl<'a> Run<'a> {
     pub fn new(day: &'a Day, spool: Spool, progress: &'a dyn Progress) -> Result<Self, Error> {
         let checker = Checker::new(day)?.spooling_to(spool);
         let mut model = tracer::Model::new(day);
-        for period in 0..day.periods {
-            if let Some(reserves) = checker.model().reserves(period) {
-                model.reserve(period, |limit| reserves.at(limit));
-            }
-        }
         let meter = Meter::new(progress, day.periods);
-        let mut across = Across::new(&model, &meter);
-        let anchor = anchor::find(day, &mut across)?;
-        let low = centres::low(&mut across, &anchor.outputs)?;
+        let anchor = reserves::anchor(&checker, &mut model, &meter)?;
+        let mut low = centres::low(&mut Across::new(&model, &meter), &anchor.outputs)?;
+        reserves::sift(&checker, &mut low);
         Ok(Self {
             low,
             day,

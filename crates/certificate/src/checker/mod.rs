@@ -119,6 +119,10 @@ impl<'a> Checker<'a> {
         Self { spool, ..self }
     }
 
+    pub fn day(&self) -> &'a Day {
+        self.day
+    }
+
     pub fn model(&self) -> &Model<'a> {
         &self.model
     }

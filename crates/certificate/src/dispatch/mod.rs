@@ -2,6 +2,7 @@
 
 mod blender;
 mod columns;
+mod follow;
 mod lane;
 mod search;
 
@@ -10,15 +11,11 @@ pub use columns::complete;
 use grid::{Complex, Day};
 use summary::{Digest, Summary};
 
-use self::blender::Opened;
-use self::lane::Lane;
+use self::follow::Course;
 use crate::Evidence;
-use crate::flows::{Flows, LANES};
 
 /// How far the exchange may miss, beyond any declared tolerance. In MVA.
 pub const ALLOWED_MISS: f64 = 1e-3;
-/// How far rounding may take a voltage, a loading or a store's energy past its limit, per unit.
-const ROUNDING: f64 = 1e-7;
 
 /// Each period's output of each of the day's flexible devices, per unit.
 type Outputs = Vec<Vec<Complex>>;
@@ -83,148 +80,53 @@ pub fn dispatch(
     if mva > ALLOWED_MISS / 2.0 {
         return Err(Refusal::Outside { period, mva });
     }
-    Ok(follow(
+    let course = Course {
         day,
         evidence,
-        &setpoints,
-        exchanges,
-        interface_voltage,
-    )?)
+        setpoints: &setpoints,
+        voltage: interface_voltage,
+    };
+    match course.follow(exchanges) {
+        (outputs, None) => Ok(outputs),
+        (_, Some(failure)) => Err(failure.into()),
+    }
 }
 
 /// Works out the outputs for a schedule's setpoints, which have a value for every column, and checks
 /// them at the middle of the band. `day` is the area as it is now, which may differ from the proof's.
 pub fn verify(day: &Day, evidence: &Evidence, setpoints: &[Vec<f64>]) -> Result<Outputs, Failure> {
+    let (outputs, failure) = verify_while(day, evidence, setpoints);
+    failure.map_or(Ok(outputs), Err)
+}
+
+/// The same, with the outputs of every period before the first that fails.
+pub fn verify_while(
+    day: &Day,
+    evidence: &Evidence,
+    setpoints: &[Vec<f64>],
+) -> (Outputs, Option<Failure>) {
     let is_whole = |setpoint: &&Vec<f64>| {
         setpoint.len() >= 2 && setpoint.iter().all(|value| value.is_finite())
     };
     let whole = setpoints.iter().take_while(is_whole).count();
     if [whole, setpoints.len(), evidence.pages.len()] != [day.periods; 3] {
         let period = whole.min(evidence.pages.len()).min(day.periods);
-        return Err(Failure {
+        let failure = Failure {
             period,
             limit: "a setpoint that doesn't fit the summary".into(),
             shortfall_mw: 0.0,
-        });
+        };
+        return (Vec::new(), Some(failure));
     }
     let exchanges: Vec<_> = setpoints
         .iter()
         .map(|setpoint| [setpoint[0], setpoint[1]])
         .collect();
-    follow(day, evidence, setpoints, &exchanges, day.middle_voltage())
-}
-
-/// Aims at `setpoints`, and judges the result by `exchanges`.
-fn follow(
-    day: &Day,
-    evidence: &Evidence,
-    setpoints: &[Vec<f64>],
-    exchanges: &[[f64; 2]],
-    voltage: f64,
-) -> Result<Outputs, Failure> {
-    let mut flows = Flows::new(day, voltage);
-    let mut energies: Vec<f64> = day.stores.iter().map(|store| store.energy).collect();
-    let places = blender::places(day, evidence);
-    let mut outputs = Vec::new();
-    for first in (0..day.periods).step_by(LANES) {
-        let periods = first..day.periods.min(first + LANES);
-        let open = |period| {
-            Opened::new(day, evidence, places.as_deref(), period).ok_or_else(|| damaged(period))
-        };
-        let opened = periods.map(open).collect::<Result<Vec<_>, _>>()?;
-        let lanes = opened.iter().zip(&setpoints[first..]);
-        let mut lanes: Vec<Lane> = lanes
-            .map(|(opened, setpoint)| Lane::new(day, opened, setpoint, voltage))
-            .collect();
-        lane::aim(&mut lanes, &mut flows);
-        let mut spent = Vec::new();
-        for (period, lane) in (first..).zip(&mut lanes) {
-            if lane.is_damaged() {
-                return Err(damaged(period));
-            }
-            spent.push(keep_limits(day, period, lane, &mut energies)?);
-        }
-        let made = flows.solve(&lanes.iter().map(Lane::case).collect::<Vec<_>>());
-        let results = made.into_iter().zip(flows.worst_limits()).zip(spent);
-        for ((period, mut lane), ((made, worst), spent)) in (first..).zip(lanes).zip(results) {
-            let [p, q] = exchanges[period];
-            let miss = made.map(|made| (made - Complex::new(p, q)).norm());
-            let (limit, shortfall_mw) = match miss {
-                None => ("voltage collapse".into(), lane.retreat()),
-                Some(_) if worst.amount > ROUNDING => {
-                    (day.network.describe(worst.limit), lane.retreat())
-                }
-                Some(miss) if miss > ALLOWED_MISS + lane.tolerance_mva() => (
-                    spent.unwrap_or_else(|| "the reach of its devices".into()),
-                    miss,
-                ),
-                Some(_) => {
-                    outputs.push(lane.outputs);
-                    continue;
-                }
-            };
-            return Err(Failure {
-                period,
-                limit,
-                shortfall_mw,
-            });
-        }
-    }
-    Ok(outputs)
-}
-
-fn damaged(period: usize) -> Failure {
-    Failure {
-        period,
-        limit: "damaged evidence".into(),
-        shortfall_mw: 0.0,
-    }
-}
-
-/// Holds every device to its exact limits, which takes out the rounding, and moves the stores'
-/// energies on. Returns the energy limit that changed an output most, if any did.
-fn keep_limits(
-    day: &Day,
-    period: usize,
-    lane: &mut Lane,
-    energies: &mut [f64],
-) -> Result<Option<String>, Failure> {
-    let (figures, outputs) = (lane.figures, &mut lane.outputs);
-    let limit_of = |index: usize| format!("the energy limit of {}", day.devices[index].id);
-    let mut most_changed = (None, ROUNDING);
-    for (index, (device, output)) in day.devices.iter().zip(outputs).enumerate() {
-        let within_power = |power: f64| power.max(figures.p_min[index]).min(figures.p_max[index]);
-        *output = Complex::new(
-            within_power(output.re),
-            output.im.max(device.q_min).min(device.q_max),
-        );
-        let Some(store) = device.store else { continue };
-        let (store, energy) = (&day.stores[store], &mut energies[store]);
-        let after = *energy - store.drain(output.re);
-        let has_energy = (store.energy_min[period]..=store.energy_max[period]).contains(&after);
-        if has_energy & (output.norm_sqr() <= device.s_max * device.s_max) {
-            *energy = after;
-            continue;
-        }
-        let [least, most] = [&store.energy_max, &store.energy_min]
-            .map(|limit| store.output_for(*energy - limit[period]));
-        let lawful = output.re.max(least).min(most);
-        let change = (lawful - output.re).abs();
-        if change > most_changed.1 {
-            most_changed = (Some(index), change);
-        }
-        output.re = within_power(lawful);
-        let shortfall = (output.re - lawful).abs();
-        if shortfall > ROUNDING {
-            return Err(Failure {
-                period,
-                limit: limit_of(index),
-                shortfall_mw: shortfall * day.network.base_mva,
-            });
-        }
-        let room_for_q = (device.s_max.powi(2) - output.re.powi(2)).max(0.0).sqrt();
-        output.im = output.im.clamp(-room_for_q, room_for_q);
-        *energy -= store.drain(output.re);
-    }
-    Ok(most_changed.0.map(limit_of))
+    let course = Course {
+        day,
+        evidence,
+        setpoints,
+        voltage: day.middle_voltage(),
+    };
+    course.follow(&exchanges)
 }

@@ -3,6 +3,7 @@
 mod checking;
 mod coarse;
 mod cycles;
+mod end_charge;
 mod facets;
 mod feeder;
 mod forecast_error;

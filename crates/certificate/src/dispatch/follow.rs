@@ -1,0 +1,195 @@
+//! Follows a series of setpoints through the day, and judges each period by a power flow.
+
+use grid::{Complex, Day};
+
+use super::blender::{self, Opened};
+use super::lane::{self, Lane};
+use super::{ALLOWED_MISS, Failure, Outputs};
+use crate::flows::{Flows, LANES};
+use crate::{Evidence, fit_stores};
+
+/// How far rounding may take a voltage, a loading or a store's energy past its limit, per unit.
+const ROUNDING: f64 = 1e-7;
+
+/// A series to follow at one interface voltage.
+pub struct Course<'a> {
+    pub day: &'a Day,
+    pub evidence: &'a Evidence,
+    pub setpoints: &'a [Vec<f64>],
+    pub voltage: f64,
+}
+
+/// How far one try at a series got.
+#[derive(Default)]
+struct Try {
+    outputs: Outputs,
+    /// Whether an energy limit changed any output.
+    was_held: bool,
+}
+
+impl Course<'_> {
+    /// Aims at the setpoints, and judges the result by `exchanges`. Returns the outputs up to the
+    /// first period that fails.
+    ///
+    /// A setpoint may pass its facets by a solver's tolerance, and a blend may miss it by a little.
+    /// A store sums those errors over the day, which can be too much for the period in which it
+    /// meets a limit. A second try then spreads them over the periods before.
+    pub fn follow(&self, exchanges: &[[f64; 2]]) -> (Outputs, Option<Failure>) {
+        let (mut first, mut second) = (Try::default(), Try::default());
+        let failure = self.judge(exchanges, &[], &mut first).err();
+        if failure.is_some()
+            && first.was_held
+            && let Ok(fitted) = self.fitted_stores()
+            && self.judge(exchanges, &fitted, &mut second).is_ok()
+        {
+            return (second.outputs, None);
+        }
+        (first.outputs, failure)
+    }
+
+    /// Hands `visit` each batch of periods in turn, from its first, once their lanes are aimed.
+    fn aim(
+        &self,
+        mut visit: impl FnMut(usize, Vec<Lane>, &mut Flows) -> Result<(), Failure>,
+    ) -> Result<(), Failure> {
+        let Self { day, evidence, .. } = *self;
+        let mut flows = Flows::new(day, self.voltage);
+        let places = blender::places(day, evidence);
+        for first in (0..day.periods).step_by(LANES) {
+            let periods = first..day.periods.min(first + LANES);
+            let open = |period| {
+                Opened::new(day, evidence, places.as_deref(), period).ok_or_else(|| damaged(period))
+            };
+            let opened = periods.map(open).collect::<Result<Vec<_>, _>>()?;
+            let lanes = opened.iter().zip(&self.setpoints[first..]);
+            let mut lanes: Vec<Lane> = lanes
+                .map(|(opened, setpoint)| Lane::new(day, opened, setpoint, self.voltage))
+                .collect();
+            lane::aim(&mut lanes, &mut flows);
+            if let Some(lane) = lanes.iter().position(Lane::is_damaged) {
+                return Err(damaged(first + lane));
+            }
+            visit(first, lanes, &mut flows)?;
+        }
+        Ok(())
+    }
+
+    /// For each period, the stores' outputs that are nearest to the blends' over the whole day.
+    fn fitted_stores(&self) -> Result<Vec<Vec<f64>>, Failure> {
+        let (stores, mut outputs) = (&self.day.stores, Vec::new());
+        self.aim(|_, lanes, _| {
+            let own = |lane: &Lane| stores.iter().map(|it| lane.outputs[it.device].re).collect();
+            outputs.extend(lanes.iter().map(own));
+            Ok(())
+        })?;
+        fit_stores(self.day, &mut outputs, |_| 1.0);
+        Ok(outputs)
+    }
+
+    /// The stores give what is `fitted`, unless that is empty.
+    fn judge(
+        &self,
+        exchanges: &[[f64; 2]],
+        fitted: &[Vec<f64>],
+        done: &mut Try,
+    ) -> Result<(), Failure> {
+        let day = self.day;
+        let mut energies: Vec<f64> = day.stores.iter().map(|store| store.energy).collect();
+        self.aim(|first, mut lanes, flows| {
+            let mut spent = Vec::new();
+            for (period, lane) in (first..).zip(&mut lanes) {
+                for (store, &power) in day
+                    .stores
+                    .iter()
+                    .zip(fitted.get(period).into_iter().flatten())
+                {
+                    lane.outputs[store.device].re = power;
+                }
+                spent.push(keep_limits(day, period, lane, &mut energies));
+            }
+            let made = flows.solve(&lanes.iter().map(Lane::case).collect::<Vec<_>>());
+            let results = made.into_iter().zip(flows.worst_limits()).zip(spent);
+            for ((period, mut lane), ((made, worst), spent)) in (first..).zip(lanes).zip(results) {
+                done.was_held |= spent != Ok(None);
+                let (spent, [p, q]) = (spent?, exchanges[period]);
+                let miss = made.map(|made| (made - Complex::new(p, q)).norm());
+                let (limit, shortfall_mw) = match miss {
+                    None => ("voltage collapse".into(), lane.retreat()),
+                    Some(_) if worst.amount > ROUNDING => {
+                        (day.network.describe(worst.limit), lane.retreat())
+                    }
+                    Some(miss) if miss > ALLOWED_MISS + lane.tolerance_mva() => (
+                        spent.unwrap_or_else(|| "the reach of its devices".into()),
+                        miss,
+                    ),
+                    Some(_) => {
+                        done.outputs.push(lane.outputs);
+                        continue;
+                    }
+                };
+                return Err(Failure {
+                    period,
+                    limit,
+                    shortfall_mw,
+                });
+            }
+            Ok(())
+        })
+    }
+}
+
+fn damaged(period: usize) -> Failure {
+    Failure {
+        period,
+        limit: "damaged evidence".into(),
+        shortfall_mw: 0.0,
+    }
+}
+
+/// Holds every device to its exact limits, which takes out the rounding, and moves the stores'
+/// energies on. Returns the energy limit that changed an output most, if any did.
+fn keep_limits(
+    day: &Day,
+    period: usize,
+    lane: &mut Lane,
+    energies: &mut [f64],
+) -> Result<Option<String>, Failure> {
+    let (figures, outputs) = (lane.figures, &mut lane.outputs);
+    let limit_of = |index: usize| format!("the energy limit of {}", day.devices[index].id);
+    let mut most_changed = (None, ROUNDING);
+    for (index, (device, output)) in day.devices.iter().zip(outputs).enumerate() {
+        let within_power = |power: f64| power.max(figures.p_min[index]).min(figures.p_max[index]);
+        *output = Complex::new(
+            within_power(output.re),
+            output.im.max(device.q_min).min(device.q_max),
+        );
+        let Some(store) = device.store else { continue };
+        let (store, energy) = (&day.stores[store], &mut energies[store]);
+        let after = *energy - store.drain(output.re);
+        let has_energy = (store.energy_min[period]..=store.energy_max[period]).contains(&after);
+        if has_energy & (output.norm_sqr() <= device.s_max * device.s_max) {
+            *energy = after;
+            continue;
+        }
+        let [least, most] = [&store.energy_max, &store.energy_min]
+            .map(|limit| store.output_for(*energy - limit[period]));
+        let lawful = output.re.max(least).min(most);
+        let change = (lawful - output.re).abs();
+        if change > most_changed.1 {
+            most_changed = (Some(index), change);
+        }
+        output.re = within_power(lawful);
+        let shortfall = (output.re - lawful).abs();
+        if shortfall > ROUNDING {
+            return Err(Failure {
+                period,
+                limit: limit_of(index),
+                shortfall_mw: shortfall * day.network.base_mva,
+            });
+        }
+        let room_for_q = (device.s_max.powi(2) - output.re.powi(2)).max(0.0).sqrt();
+        output.im = output.im.clamp(-room_for_q, room_for_q);
+        *energy -= store.drain(output.re);
+    }
+    Ok(most_changed.0.map(limit_of))
+}

@@ -1,0 +1,65 @@
+//! Leaves the centres the room that the proof sets aside for forecast error.
+//!
+//! The tracer only has an estimate of that room, so the prover judges each centre that has little more.
+
+use certificate::Checker;
+use certificate::physics::Prover;
+use num_complex::Complex32;
+
+use crate::Error;
+use crate::across::{Across, Traced};
+use crate::anchor::{self, Anchor};
+use crate::progress::Meter;
+
+/// A centre with more slack than this has room for any estimate's error.
+const SURE_SLACK: f64 = 0.1;
+/// The estimate is raised by each of these in turn, in the periods for which it was too low.
+const RAISES: [f64; 3] = [1.3, 1.7, 2.5];
+
+/// Finds an anchor whose centres can carry a proof, and leaves in `model` the reserves that it took.
+pub fn anchor(
+    checker: &Checker,
+    model: &mut tracer::Model,
+    meter: &Meter,
+) -> Result<Anchor, Error> {
+    let mut reserve = |periods: &[usize], raise: f64| {
+        for &period in periods {
+            if let Some(reserves) = checker.model().reserves(period) {
+                model.reserve(period, |limit| raise * reserves.at(limit));
+            }
+        }
+        anchor::find(checker, &mut Across::new(model, meter))
+    };
+    let periods: Vec<usize> = (0..checker.day().periods).collect();
+    let (mut anchor, mut prover) = (reserve(&periods, 1.0)?, Prover::new(checker.model()));
+    for raise in RAISES {
+        let mut short = periods.clone();
+        short.retain(|&period| !has_room(checker, &mut prover, period, &anchor.centres[period]));
+        if short.is_empty() {
+            break;
+        }
+        anchor = reserve(&short, raise)?;
+    }
+    Ok(anchor)
+}
+
+/// Drops each period's centre if it has too little room.
+pub fn sift(checker: &Checker, centres: &mut [Option<Traced>]) {
+    let mut prover = Prover::new(checker.model());
+    for (period, centre) in centres.iter_mut().enumerate() {
+        centre.take_if(|centre| !has_room(checker, &mut prover, period, centre));
+    }
+}
+
+fn has_room(checker: &Checker, prover: &mut Prover, period: usize, centre: &Traced) -> bool {
+    let (day, ends) = (checker.day(), &centre.witness.ends);
+    if centre.slack() > SURE_SLACK || day.forecast_error == Default::default() {
+        return true;
+    }
+    let mut outputs = |_, end: usize, outputs: &mut [Complex32]| {
+        for (output, &[p, q]) in outputs.iter_mut().zip(&ends[end % ends.len()].outputs) {
+            *output = Complex32::new(p, q);
+        }
+    };
+    (prover.prove(&day.period(period), &mut outputs, &[[0]], &[])).is_ok()
+}
