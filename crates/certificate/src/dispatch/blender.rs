@@ -68,7 +68,9 @@ impl<'a> Opened<'a> {
             let place = self
                 .places
                 .map_or(Some(index), |places| Some(places[index]?.0));
-            if let Some(&firm) = place.and_then(|place| firm_powers.get(place)) {
+            if let Some(&firm) = place.and_then(|place| firm_powers.get(place))
+                && firm != self.figures.p_max[index] as f32
+            {
                 let most = day.available(period, index).min(firm.into());
                 self.figures.p_max[index] = most;
                 self.figures.p_min[index] = self.figures.p_min[index].min(most);
