@@ -76,7 +76,12 @@ impl Addresses for Routes {
 
 impl Cluster {
     /// Checks the fleet, and writes every process's folder under `root`. Nothing runs yet.
-    pub async fn prepare(fleet: Fleet, root: &Path, options: &Options) -> Result<Self> {
+    pub async fn prepare(
+        fleet: Fleet,
+        root: &Path,
+        options: &Options,
+        replays: bool,
+    ) -> Result<Self> {
         os::raise_open_file_limit()?;
         let enrolment = Enrolment::read(&fleet)?;
         let claim = layout::claim(root)?;
@@ -92,7 +97,7 @@ impl Cluster {
         layout.write_configs(&routes, &options)?;
         layout.copy_inputs(layout.fleet.nodes())?;
         let host = Host::new(layout.clone(), &options.program, layout.fleet.nodes());
-        let stage = Stage::new(host, routes.replicas(None), links, options.patience)?;
+        let stage = Stage::new(host, routes.replicas(None), links, &options, replays)?;
         Ok(Self {
             stage: stage.into(),
             enrolment,
@@ -113,10 +118,12 @@ impl Cluster {
             self.start(&replicas).await?;
             work.await
         };
+        let control = &self.stage.control;
         let with_probes = async {
             tokio::select! {
                 done = start_and_work => done,
                 Err(error) = probes => Err(error),
+                failed = control.plant.run(&control.host) => failed,
             }
         };
         self.host().supervise(with_probes).await

@@ -5,38 +5,49 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
+use jiff::SignedDuration;
 use ledger::{AddTie, Begin, Rule, Settings};
 use protocol::calls::Form;
 use protocol::{Client, Member};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{sleep, timeout};
 
 use crate::POLL;
 use crate::enrolment::Enrolment;
 use crate::events::{Change, Node};
 use crate::fleet::Area;
 use crate::host::Host;
+use crate::plant::{Plant, Seen};
 use crate::progress::Progress;
 use crate::readiness::{Readiness, State};
 
 const ENROLMENTS_AT_ONCE: usize = 32;
 
+/// An area that is down says nothing, so the registry is asked this often whatever areas say.
+const LOOK_ANYWAY: Duration = Duration::from_millis(500);
+/// How long areas get to write their outputs and declare the reading that follows.
+const FOLLOWING_LIMIT: Duration = Duration::from_secs(5);
+/// Each switch is dated this long after the last, or after its cycle's first reading.
+const BETWEEN_SWITCHES: SignedDuration = SignedDuration::from_millis(1);
+
 /// Each look costs the leader an overview, and many areas can't all finish in a moment.
 fn look_again(areas_left: usize) -> Duration {
-    Duration::from_millis(10 + areas_left.min(400) as u64 / 2)
+    Duration::from_micros(2000 + 100 * areas_left.min(400) as u64)
 }
 
 pub struct Control {
     pub host: Arc<Host>,
+    pub plant: Arc<Plant>,
     pub client: Client,
-    pub readiness: Readiness,
+    readiness: Readiness,
     replicas: Vec<String>,
 }
 
 impl Control {
-    pub fn connect(host: Arc<Host>, replicas: Vec<String>) -> Result<Self> {
+    pub fn connect(host: Arc<Host>, plant: Arc<Plant>, replicas: Vec<String>) -> Result<Self> {
         Ok(Self {
             client: Client::connect(&host.layout.admin(&replicas))?,
-            readiness: Readiness::new(host.layout.fleet.areas.len()),
+            readiness: Readiness::new(host.clone(), plant.clone()),
+            plant,
             host,
             replicas,
         })
@@ -82,7 +93,7 @@ impl Control {
 
     /// Waits until every area is ready, or `limit` has passed.
     pub async fn ready(&self, limit: Duration) -> Result<()> {
-        let is_ready = |state: &State| *state == State::Ready;
+        let is_ready = |state: &State| matches!(state, State::Ready(_));
         self.await_areas(limit, is_ready).await.map(drop)
     }
 
@@ -95,22 +106,30 @@ impl Control {
 
     /// Returns how many are not done.
     async fn await_areas(&self, limit: Duration, is_done: fn(&State) -> bool) -> Result<usize> {
-        let deadline = Instant::now() + limit;
         let areas = &self.host.layout.fleet.areas;
         let mut progress = Progress::new("full summaries", areas.len());
         let mut states = vec![State::Working; areas.len()];
         let done = |states: &[State]| states.iter().filter(|state| is_done(state)).count();
-        while let Ok(overview) = timeout_at(deadline, self.client.overview()).await {
-            states = self.readiness.states(&self.host, &overview?).await;
-            if done(&states) == areas.len() {
-                break;
+        let look = async {
+            let mut cycle = self.client.overview().await?.cycle;
+            loop {
+                timeout(LOOK_ANYWAY, self.readiness.await_claims(&cycle, is_done))
+                    .await
+                    .ok();
+                let overview = self.client.overview().await?;
+                states = self.readiness.states(&overview).await;
+                if done(&states) == areas.len() {
+                    return anyhow::Ok(());
+                }
+                progress.set(done(&states));
+                cycle = overview.cycle;
+                sleep(look_again(areas.len() - done(&states))).await;
             }
-            progress.set(done(&states));
-            sleep(look_again(areas.len() - done(&states))).await;
-        }
+        };
+        timeout(limit, look).await.unwrap_or(Ok(()))?;
         for (Area { id, .. }, state) in areas.iter().zip(&states) {
             match state {
-                State::Ready => {}
+                State::Ready(_) => {}
                 State::Working => tracing::warn!("{id} has no full summary yet"),
                 State::Uncertified(cause) => tracing::warn!("{id} has no summary: {cause}"),
             }
@@ -133,7 +152,15 @@ impl Control {
         let connection = layout.acting_as(layout.folder(Node::Area(feeder)), &self.replicas);
         let (tie, feeder) = (&layout.fleet.ties[tie].id, &layout.fleet.areas[feeder].id);
         let client = Client::connect(&connection)?;
-        Ok(client.switch(feeder, tie, feeder, None).await?)
+        let view = client.view(feeder).await?;
+        let last = view.ties.get(tie).map(|tie| tie.switched_at);
+        let at = last
+            .unwrap_or_default()
+            .max(view.cycle.start)
+            .max(self.plant.switched_at())
+            + BETWEEN_SWITCHES;
+        self.plant.note_switch(at);
+        Ok(client.switch(feeder, tie, feeder, Some(at)).await?)
     }
 
     pub async fn close(&self, cycle: u64) -> Result<()> {
@@ -163,7 +190,37 @@ impl Control {
                 return Ok(());
             }
             progress.set(done);
-            sleep(look_again(areas.len() - done)).await;
+            sleep(look_again(areas.len() - done).max(POLL)).await;
         }
+    }
+
+    /// Waits a little, until the period has passed for every running area on this machine, and the
+    /// registry has its meter's reading.
+    pub async fn followed(&self) -> Result<()> {
+        let look = async {
+            loop {
+                let overview = self.client.overview().await?;
+                let mut left = 0;
+                for (area, saved) in overview.areas.iter().enumerate() {
+                    let (Some(process), Some(seen)) =
+                        (self.host.process(Node::Area(area)), self.plant.seen(area))
+                    else {
+                        continue;
+                    };
+                    let Seen {
+                        time, metered_at, ..
+                    } = *seen.borrow();
+                    // A reading from before a switch isn't declared.
+                    let is_declared = metered_at <= saved.metered_at.max(self.plant.switched_at());
+                    let is_done = time >= overview.cycle.start && is_declared;
+                    left += usize::from(!is_done && process.lock().await.is_running());
+                }
+                if left == 0 {
+                    return Ok(());
+                }
+                sleep(look_again(left).max(POLL)).await;
+            }
+        };
+        timeout(FOLLOWING_LIMIT, look).await.unwrap_or(Ok(()))
     }
 }

@@ -30,7 +30,7 @@ pub async fn drill(fleet: &Path, out: &Path, export: bool, options: &Options) ->
     if !fleet.events.iter().any(is_gate) {
         tracing::warn!("events.csv has no gate, so there will be no schedule to judge");
     }
-    let cluster = Cluster::prepare(fleet, out, options).await?;
+    let cluster = Cluster::prepare(fleet, out, options, true).await?;
     let (stage, host) = (&cluster.stage, cluster.host());
     let folder = host.layout.evidence();
     let work = async {
@@ -71,6 +71,7 @@ pub(crate) async fn take_notes(
         totals,
         outside,
         roles,
+        findings: stage.replay.lock().await.findings.clone(),
         stalled: stalled.map(|error| format!("{error:#}")),
     };
     files::write_json(&folder.0.join(Notes::FILE), &notes)
@@ -95,7 +96,7 @@ fn judge(folder: &Folder, check_setpoints: bool) -> Result<Report> {
         true => folder.check_setpoints(&record.end)?,
         false => notes.outside.clone(),
     });
-    Ok(Report::new(&record, notes, &violations))
+    Ok(Report::new(folder, &record, notes, &violations))
 }
 
 fn may_roll_back(host: &Host, node: Node) -> bool {

@@ -20,11 +20,7 @@ pub struct Enrolment {
 
 impl Enrolment {
     pub fn read(fleet: &Fleet) -> Result<Self> {
-        let first = &fleet.areas[0].folder;
-        let start = (grid::Area::read(first)
-            .with_context(files::name(first))?
-            .forecast)
-            .start;
+        let start = fleet.start()?;
         check_transmission(fleet, start).with_context(files::name(&fleet.folder))?;
         let areas = fleet.areas.par_iter().enumerate().map(|(index, area)| {
             read_area(fleet, index, start).with_context(files::name(&area.folder))

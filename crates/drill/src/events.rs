@@ -7,6 +7,7 @@ use grid::Result;
 use grid::table::Row;
 
 use crate::fleet::Fleet;
+use crate::plant::Flaw;
 
 /// No time in a drill is longer, which also keeps sums of times far from overflow.
 const LONGEST_S: f64 = 7.0 * 24.0 * 3600.0;
@@ -82,6 +83,8 @@ pub enum Blow {
         from: Target,
         lasts: Duration,
     },
+    /// The area's control system makes this mistake for so long.
+    Flaw(usize, Flaw, Duration),
     /// Flips a bit in a replica's newest payload.
     Corrupt,
     /// Sets how many seconds a process's wall clock is ahead.
@@ -203,7 +206,11 @@ fn strike(row: Row, fleet: &Fleet) -> Result<Action> {
         "cut-in" => cut(Direction::In)?,
         "corrupt" => Blow::Corrupt,
         "clock" => Blow::Clock(number(row, "value", -LONGEST_S, LONGEST_S)?),
-        _ => return Err(row.bad_cell("event", "but there is no such event")),
+        _ => {
+            let unknown = || row.bad_cell("event", "but there is no such event");
+            let flaw = Flaw::named(event).ok_or_else(unknown)?;
+            Blow::Flaw(fleet.area_in(row, "target")?, flaw, seconds(row, "value")?)
+        }
     };
     let target = named(target)?;
     if blow == Blow::Corrupt && !matches!(target, Target::Leader | Target::Node(Node::Replica(_))) {

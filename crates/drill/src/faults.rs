@@ -13,6 +13,7 @@ use crate::events::{Blow, Direction, Node, Target};
 use crate::host::Host;
 use crate::layout::CLOCK;
 use crate::links::{Flow, Links};
+use crate::plant::Plant;
 use crate::probes::Probes;
 use crate::{POLL, files};
 
@@ -21,6 +22,7 @@ const ELECTION_LIMIT: Duration = Duration::from_secs(5);
 
 pub struct Faults {
     pub host: Arc<Host>,
+    pub plant: Arc<Plant>,
     pub links: Links,
     pub probes: Probes,
 }
@@ -54,6 +56,14 @@ impl Faults {
                     hit = format!("{hit}/{}", self.name(to));
                 }
                 Some((lasts, self.cut(Flow { from: node, to }, direction)))
+            }
+            Blow::Flaw(area, flaw, lasts) => {
+                let plant = self.plant.clone();
+                plant.set_flaw(area, flaw, true)?;
+                Some((
+                    lasts,
+                    async move { plant.set_flaw(area, flaw, false) }.boxed(),
+                ))
             }
             Blow::Clock(offset_s) => {
                 for node in nodes {

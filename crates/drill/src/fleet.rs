@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use grid::table::{Row, Table};
+use jiff::Timestamp;
 use protocol::calls::MAX_LISTED;
 
 use crate::events::{Action, Blow, Event, Node, Target};
@@ -108,16 +109,31 @@ impl Fleet {
         })
     }
 
-    /// An area's ties, as its config lists them.
-    pub fn ties_of(&self, area: usize) -> Vec<area::Tie> {
-        let ties = self.ties.iter().filter_map(|tie| {
-            let end = tie.ends.iter().find(|end| end.area == area)?;
-            Some(area::Tie {
-                tie: tie.id.clone(),
-                branch: end.branch,
+    /// Each of an area's ties, by its place in the fleet, with the branch that it stands behind.
+    pub fn ends_of(&self, area: usize) -> impl Iterator<Item = (usize, usize)> {
+        self.ties
+            .iter()
+            .enumerate()
+            .filter_map(move |(index, tie)| {
+                let end = tie.ends.iter().find(|end| end.area == area)?;
+                Some((index, end.branch))
             })
+    }
+
+    /// The same, as its config lists them.
+    pub fn ties_of(&self, area: usize) -> Vec<area::Tie> {
+        let ties = self.ends_of(area).map(|(tie, branch)| area::Tie {
+            tie: self.ties[tie].id.clone(),
+            branch,
         });
         ties.collect()
+    }
+
+    /// The first row of the forecasts, where the first cycle starts.
+    pub fn start(&self) -> Result<Timestamp> {
+        let first = &self.areas[0].folder;
+        let area = grid::Area::read(first).with_context(files::name(first))?;
+        Ok(area.forecast.start)
     }
 
     fn read_ties(&self) -> Result<Vec<Tie>> {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -14,14 +15,12 @@ use tokio::sync::Mutex;
 use crate::events::{Change, Damage, Fault, Node};
 use crate::files;
 use crate::layout::{CLOCK, CONFIG, INPUT, Layout, SLOW, STATE};
-use crate::process::{Launch, Process};
+use crate::process::{CRASHES_ALLOWED, Launch, Process};
 use crate::report::Role;
 
 /// In a deployment, replicas and schedulers have machines of their own. Here hundreds of busy
 /// areas would starve their heartbeats, so areas yield to them.
 const AREA_NICE: i32 = 10;
-/// A process that exits this often by itself will never do its job.
-const CRASHES_ALLOWED: usize = 3;
 const RESTART_DELAY: Duration = Duration::from_millis(500);
 const LOG: &str = "log";
 const FIRST_STATE: &str = "first-state";
@@ -34,6 +33,7 @@ pub struct Host {
     pub layout: Arc<Layout>,
     program: PathBuf,
     processes: BTreeMap<Node, Mutex<Process>>,
+    outlasts_exits: AtomicBool,
 }
 
 fn role(node: Node) -> &'static str {
@@ -51,6 +51,7 @@ impl Host {
             layout,
             program: program.into(),
             processes: BTreeMap::new(),
+            outlasts_exits: false.into(),
         };
         let processes = nodes.map(|node| (node, Process::new(host.launch(node)).into()));
         host.processes = processes.collect();
@@ -179,13 +180,19 @@ impl Host {
         done
     }
 
+    /// From now on, the rest carry on though a process keeps exiting, as a retired area does until
+    /// it is released.
+    pub fn outlast_exits(&self) {
+        self.outlasts_exits.store(true, Relaxed);
+    }
+
     /// Restarts processes that exit. It returns only if one keeps doing so.
     async fn revive<T>(&self) -> Result<T> {
         loop {
             for (&node, process) in &self.processes {
                 let mut process = process.lock().await;
                 process.revive()?;
-                if process.crashes > CRASHES_ALLOWED {
+                if process.crashes > CRASHES_ALLOWED && !self.outlasts_exits.load(Relaxed) {
                     let file = self.layout.folder(node).join(LOG);
                     let log = fs::read_to_string(&file).with_context(files::name(&file))?;
                     let last = log.lines().last().unwrap_or_default();

@@ -22,8 +22,9 @@ pub const KEYS: &str = "keys";
 pub const STATE: &str = "state";
 pub const INPUT: &str = "input";
 pub const SLOW: &str = "slow";
-/// Shared by all the areas.
-pub const PLANT: &str = "../plant";
+pub const OUTPUTS: &str = "outputs";
+/// Copies of an area's outputs, until they have passed the replay.
+pub const TOLD: &str = "told";
 pub const CLOCK: &str = "clock";
 
 const TRANSMISSION_FILES: [&str; 4] = [
@@ -32,7 +33,8 @@ const TRANSMISSION_FILES: [&str; 4] = [
     "profiles.csv",
     "outages.csv",
 ];
-const OUTPUTS: &str = "outputs";
+/// The forecasts set a drill's time, so no input grows old.
+const NO_AGE_LIMIT_S: u64 = 10 * 365 * 24 * 3600;
 const ADMIN: &str = "admin";
 /// What a drill writes, and so what the next one in the same folder replaces.
 const WRITTEN: [&str; 7] = [
@@ -103,6 +105,11 @@ impl Layout {
         self.history_of(&self.stem(node))
     }
 
+    /// Has a line for each time that the area put `now.csv` in place, in Unix nanoseconds.
+    pub fn output_times(&self, area: usize) -> PathBuf {
+        output_times(&self.evidence(), &self.fleet.areas[area].id)
+    }
+
     /// Holds the events, and the calls that play them.
     pub fn own_history(&self) -> PathBuf {
         self.history_of("drill")
@@ -161,7 +168,7 @@ impl Layout {
                 Node::Scheduler(_) => {
                     let connection = self.connection(node, replicas);
                     let config = scheduler::Config {
-                        outputs: options.outputs.then(|| OUTPUTS.into()),
+                        outputs: Some(OUTPUTS.into()),
                         ..scheduler::Config::new(INPUT.into(), STATE.into(), connection)
                     };
                     (Role::Scheduler, toml::to_string(&config)?)
@@ -189,12 +196,13 @@ impl Layout {
         area::Config {
             threads: options.area_threads,
             coarse: options.coarse,
-            outputs: options.outputs.then(|| OUTPUTS.into()),
+            outputs: Some(OUTPUTS.into()),
             ties: self.fleet.ties_of(index),
-            simulation: Some(area::Simulation {
-                plant: PLANT.into(),
-                slow_file: SLOW.into(),
-            }),
+            max_age: area::MaxAge {
+                forecast_s: NO_AGE_LIMIT_S,
+                meter_s: NO_AGE_LIMIT_S,
+                charge_s: NO_AGE_LIMIT_S,
+            },
             ..area::Config::new(INPUT.into(), STATE.into(), connection)
         }
     }
@@ -221,6 +229,10 @@ impl Layout {
             }
         })
     }
+}
+
+pub fn output_times(folder: &promises::Folder, area: &str) -> PathBuf {
+    folder.history().join(format!("area-{area}.outputs"))
 }
 
 fn replica(index: usize, listen: SocketAddr, replicas: Vec<String>) -> registry::Config {

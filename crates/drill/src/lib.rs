@@ -15,14 +15,18 @@ mod host;
 mod layout;
 mod links;
 mod os;
+mod outputs;
 mod patience;
+mod plant;
 mod player;
 mod probes;
 mod process;
 mod progress;
 mod readback;
 mod readiness;
+mod replay;
 mod report;
+mod slow;
 mod spread;
 mod timing;
 mod up;
@@ -49,8 +53,8 @@ pub struct Options {
     pub area_threads: Option<usize>,
     /// Whether areas save a coarse summary first.
     pub coarse: bool,
-    /// Whether each area and scheduler writes its outputs, to `outputs` in its folder.
-    pub outputs: bool,
+    /// The most that a charge reading is off, as a share of the store's range.
+    pub charge_noise: f64,
 }
 
 fn unix_ns() -> u64 {

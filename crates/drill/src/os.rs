@@ -3,6 +3,7 @@
 use std::fs;
 use std::io;
 use std::process::Command;
+use std::time::Duration;
 
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 
@@ -66,4 +67,50 @@ pub fn usage(pid: Pid) -> Option<Usage> {
         peak_memory_mb: peak_kib * 1024.0 / 1e6,
         cpu_s: ticks / rustix::param::clock_ticks_per_second() as f64,
     })
+}
+
+/// Of all of a process's threads, to the nanosecond. None once it has exited.
+#[allow(unsafe_code)]
+pub fn processor_time(pid: Pid) -> Option<Duration> {
+    let mut clock = 0;
+    let mut time = libc::timespec {
+        tv_sec: 0,
+        tv_nsec: 0,
+    };
+    // SAFETY: each call only writes through its pointer, which is to a local of the right type.
+    let is_read = unsafe {
+        libc::clock_getcpuclockid(pid.as_raw_pid(), &mut clock) == 0
+            && libc::clock_gettime(clock, &mut time) == 0
+    };
+    is_read.then(|| Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+}
+
+/// What an area's threads are doing.
+pub struct Threads {
+    /// Some have a lower priority than the rest.
+    pub solving: bool,
+    /// One of the rest is running, or ready to.
+    pub others_busy: bool,
+}
+
+pub fn threads(pid: Pid) -> Threads {
+    // After the bracketed name, the state is the first field and the niceness the 17th.
+    let read = |thread: fs::DirEntry| {
+        let stat = fs::read_to_string(thread.path().join("stat")).ok()?;
+        let mut fields = stat.rsplit_once(')')?.1.split_whitespace();
+        let is_busy = fields.next()? == "R";
+        Some((fields.nth(15)?.parse::<i32>().ok()?, is_busy))
+    };
+    let folder = fs::read_dir(format!("/proc/{}/task", pid.as_raw_nonzero()));
+    let threads: Vec<_> = folder
+        .into_iter()
+        .flatten()
+        .flatten()
+        .filter_map(read)
+        .collect();
+    let least = threads.iter().map(|(nice, _)| *nice).min().unwrap_or(0);
+    Threads {
+        solving: threads.iter().any(|(nice, _)| *nice > least),
+        others_busy: threads.contains(&(least, true)),
+    }
 }

@@ -12,16 +12,19 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, join_all, ready};
 use protocol::History;
 use serde_json::json;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Mutex, mpsc, watch};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
+use crate::Options;
 use crate::control::Control;
-use crate::events::{Action, Event, Milestone};
+use crate::events::{Action, Blow, Event, Milestone};
 use crate::faults::Faults;
 use crate::host::Host;
 use crate::links::Links;
 use crate::patience::Patience;
+use crate::plant::{self, Plant};
 use crate::probes::Probes;
+use crate::replay::Replay;
 
 /// How long past its time a switch or an immediate gate holds back the rows after it. That keeps
 /// rows with equal times in order, without stopping the drill when the registry is down.
@@ -35,26 +38,38 @@ pub struct Stage {
     pub control: Control,
     pub faults: Faults,
     pub patience: Patience,
+    pub replay: Mutex<Replay>,
 }
 
 impl Stage {
-    /// `replicas` has the addresses at which the drill itself calls the registry.
+    /// `replicas` has the addresses at which the drill itself calls the registry. Only a stage
+    /// that `replays` keeps its areas' outputs.
     pub fn new(
         host: Host,
         replicas: Vec<String>,
         links: Links,
-        patience: Duration,
+        options: &Options,
+        replays: bool,
     ) -> Result<Self> {
         let host = Arc::new(host);
         let probes = Probes::new(replicas.len());
+        let (fleet, start) = (&host.layout.fleet, host.layout.fleet.start()?);
+        let settings = plant::Settings {
+            start,
+            charge_noise: options.charge_noise,
+            keeps_outputs: replays,
+        };
+        let plant = Plant::open(&host, settings)?;
         Ok(Self {
-            control: Control::connect(host.clone(), replicas)?,
+            replay: Replay::new(fleet, start).into(),
+            control: Control::connect(host.clone(), plant.clone(), replicas)?,
             faults: Faults {
                 host,
+                plant,
                 links,
                 probes,
             },
-            patience: Patience::new(patience),
+            patience: Patience::new(options.patience),
         })
     }
 }
@@ -123,8 +138,14 @@ impl Player {
                 self.stage.patience.revoke_excuses();
                 self.healed().await;
             }
-            Action::Change { area, ref change } => self.stage.control.give(area, change)?,
+            Action::Change { area, ref change } => {
+                self.stage.replay.lock().await.note_change(area, change);
+                self.stage.control.give(area, change)?;
+            }
             Action::Strike { target, blow } => {
+                if let Blow::Flaw(area, ..) = blow {
+                    self.stage.replay.lock().await.note_flaw(area);
+                }
                 let strike = self.stage.faults.strike(target, blow).await?;
                 tracing::info!("{name} {} {value}", strike.hit);
                 answer["hit"] = strike.hit.into();
@@ -156,6 +177,7 @@ impl Player {
     }
 
     async fn switch(&mut self, tie: usize, feeder: usize, due: Instant) {
+        self.stage.replay.lock().await.note_switch(tie, feeder);
         let (stage, before) = (self.stage.clone(), self.switches.remove(&tie));
         let switched = self.spawn(async move {
             join_all(before).await;
@@ -184,6 +206,7 @@ impl Player {
             if ready {
                 control.ready(patience.limit).await?;
             }
+            stage.replay.lock().await.note_gate(cycle);
             patience
                 .wait("closing the gate", control.close(cycle))
                 .await
@@ -211,16 +234,24 @@ impl Player {
             control,
             faults,
             patience,
+            replay,
         } = &*self.stage;
         self.gate.1.clone().await;
         if milestone >= Milestone::Results {
             patience.wait("the results", control.results()).await?;
+        }
+        if milestone == Milestone::Results {
+            control.followed().await?;
         }
         if milestone >= Milestone::Healed {
             self.healed().await;
             join_all(self.switches.values().cloned()).await;
             patience
                 .wait("the replicas' recovery", faults.probes.whole())
+                .await?;
+            let mut replay = replay.lock().await;
+            patience
+                .wait("the replay of outputs", replay.check(control))
                 .await?;
         }
         Ok(())

@@ -14,6 +14,11 @@ use tokio::process::{Child, Command};
 use crate::events::Fault;
 use crate::os::{self, Usage};
 
+/// A process that exits this often by itself will never do its job, unless something changes.
+pub const CRASHES_ALLOWED: usize = 3;
+/// After that, it is started this seldom.
+const REST_NS: u64 = 3_000_000_000;
+
 /// How to start a process.
 #[derive(Clone, Debug)]
 pub struct Launch {
@@ -34,6 +39,8 @@ pub struct Process {
     kills: usize,
     pauses: usize,
     full_disks: usize,
+    /// Whether it is stopped for the moment, to slow it down.
+    slowed: bool,
     /// Whether it has met a full disk since it started, which is a fair reason to exit.
     may_exit: bool,
     /// When it was last started.
@@ -51,6 +58,7 @@ impl Process {
             kills: 0,
             pauses: 0,
             full_disks: 0,
+            slowed: false,
             may_exit: false,
             started_ns: 0,
             crashes: 0,
@@ -79,6 +87,12 @@ impl Process {
     pub fn end(&mut self, fault: Fault) -> Result<()> {
         *self.count(fault) -= 1;
         self.obey()
+    }
+
+    pub fn set_slowed(&mut self, slowed: bool) -> Result<()> {
+        self.slowed = slowed;
+        let pid = self.pid().filter(|_| self.is_running());
+        Ok(pid.map_or(Ok(()), |pid| os::set_paused(pid, slowed))?)
     }
 
     pub fn is_running(&self) -> bool {
@@ -122,7 +136,7 @@ impl Process {
         self.may_exit |= self.full_disks > 0;
         if let Some(pid) = self.pid() {
             os::set_disk_full(pid, self.full_disks > 0)?;
-            os::set_paused(pid, self.pauses > 0)?;
+            os::set_paused(pid, self.pauses > 0 || self.slowed)?;
         }
         Ok(())
     }
@@ -158,12 +172,19 @@ impl Process {
 
     /// Starts the process again if it has exited by itself, as a service manager would.
     pub fn revive(&mut self) -> Result<()> {
-        let child = self.child.as_mut().filter(|_| self.kills == 0);
+        let is_resting =
+            self.crashes > CRASHES_ALLOWED && crate::unix_ns() < self.started_ns + REST_NS;
+        let child = self
+            .child
+            .as_mut()
+            .filter(|_| self.kills == 0 && !is_resting);
         let Some(status) = child.map_or(Ok(None), Child::try_wait)? else {
             return Ok(());
         };
         if !self.may_exit {
             self.crashes += 1;
+        }
+        if !self.may_exit && self.crashes <= CRASHES_ALLOWED {
             let log = self.launch.log.display();
             tracing::warn!("a process ended by itself with {status}: see {log}");
         }

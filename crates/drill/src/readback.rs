@@ -13,7 +13,7 @@ use crate::files;
 use crate::progress::Progress;
 use crate::report::Totals;
 
-const AREAS_AT_ONCE: usize = 16;
+pub const AREAS_AT_ONCE: usize = 16;
 /// Stands for the digest of bytes that the registry could not return.
 const LOST: &str = "lost";
 
@@ -61,7 +61,7 @@ pub async fn read_back(
 }
 
 /// None if no replica has the bytes, or they are not the ones asked for.
-async fn payload(client: &Client, digest: Digest) -> Result<Option<impl AsRef<[u8]> + use<>>> {
+pub async fn payload(client: &Client, digest: Digest) -> Result<Option<impl AsRef<[u8]> + use<>>> {
     match client.fetch(&[digest]).await {
         Err(Error::NotFound(_) | Error::Invalid(_)) => Ok(None),
         fetched => Ok(fetched?.pop()),

@@ -3,28 +3,33 @@
 //! The registry can't tell alone: it hears of new input, or of a restart, only once the area has
 //! withdrawn. So each area's own status file must vouch for the version that the registry holds.
 
-use std::fs;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use jiff::Timestamp;
-use ledger::{AreaStatus, Overview};
+use ledger::{AreaStatus, Cycle, Overview};
 use summary::{Basis, Digest, FallbackReason, Quality};
 
 use crate::events::Node;
 use crate::host::Host;
-use crate::layout::{INPUT, PLANT, STATE};
+use crate::layout::INPUT;
+use crate::plant::{Plant, Seen};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum State {
     Working,
-    Ready,
+    /// It has saved this version.
+    Ready(u64),
     /// It has tried its input, and this is why it has no summary.
     Uncertified(String),
 }
 
-/// What each area was last given.
-pub struct Readiness(Vec<Mutex<Given>>);
+pub struct Readiness {
+    host: Arc<Host>,
+    plant: Arc<Plant>,
+    given: Vec<Mutex<Given>>,
+}
 
+/// What an area was last given.
 #[derive(Default)]
 struct Given {
     /// None if it still has the fleet's own files.
@@ -34,36 +39,80 @@ struct Given {
 }
 
 impl Readiness {
-    pub fn new(areas: usize) -> Self {
-        Self((0..areas).map(|_| Mutex::default()).collect())
+    pub fn new(host: Arc<Host>, plant: Arc<Plant>) -> Self {
+        let given = host.layout.fleet.areas.iter().map(|_| Mutex::default());
+        Self {
+            given: given.collect(),
+            host,
+            plant,
+        }
     }
 
     /// Changes an area's files in one step with the note that they have changed.
     pub fn give<T>(&self, area: usize, change: impl FnOnce() -> T) -> T {
-        let mut given = self.0[area].lock().expect("no holder panics");
+        let mut given = self.given[area].lock().expect("no holder panics");
         (given.at, given.digest) = (Some(Timestamp::now()), None);
         change()
     }
 
-    /// In the order of the fleet's areas, which is that of the overview.
-    pub async fn states(&self, host: &Host, overview: &Overview) -> Vec<State> {
-        let mut states = Vec::new();
-        for (area, saved) in overview.areas.iter().enumerate() {
-            let pid = match host.process(Node::Area(area)) {
-                Some(process) => Some(process.lock().await.pid()),
+    /// Waits until every area on this machine says that it is done. That costs the registry nothing.
+    pub async fn await_claims(&self, cycle: &Cycle, is_done: fn(&State) -> bool) {
+        let claims =
+            |area, seen: &Seen| self.claim(area, seen, cycle).as_ref().is_some_and(is_done);
+        self.plant.await_all(claims).await;
+    }
+
+    /// In the order of the fleet's areas.
+    pub async fn states(&self, overview: &Overview) -> Vec<State> {
+        let mut states = vec![State::Working; self.given.len()];
+        for saved in &overview.areas {
+            let Some(area) = self.host.layout.fleet.area(&saved.area) else {
+                continue;
+            };
+            let pid = match self.host.process(Node::Area(area)) {
+                Some(process) => process.lock().await.pid(),
                 None => None,
             };
-            let given = &mut *self.0[area].lock().expect("no holder panics");
-            let state = match (pid, given.at) {
-                (Some(None), None) | (None, _) => by_registry(saved, given),
-                (Some(pid), _) => {
-                    let pid = pid.map(|pid| pid.as_raw_pid() as u32);
-                    vouched(host, area, pid, saved, given)
+            let pid = pid.map(|pid| pid.as_raw_pid() as u32);
+            let given_at = self.given[area].lock().expect("no holder panics").at;
+            let seen = self
+                .plant
+                .seen(area)
+                .filter(|_| pid.is_some() || given_at.is_some());
+            let state = match seen.map(|seen| seen.borrow().clone()) {
+                None => by_registry(saved, given_at),
+                Some(seen) => {
+                    let claim = self.claim(area, &seen, &overview.cycle);
+                    let is_its_own = pid.is_none() || pid == seen.status.map(|it| it.pid);
+                    claim.filter(|claim| is_its_own && bears_out(saved, claim))
                 }
             };
-            states.push(state.unwrap_or(State::Working));
+            states[area] = state.unwrap_or(State::Working);
         }
         states
+    }
+
+    /// What an area's status says of its last input, if it has got as far as that.
+    fn claim(&self, area: usize, seen: &Seen, cycle: &Cycle) -> Option<State> {
+        let status = seen.status.as_ref()?;
+        let has_readings = seen.time >= cycle.start && status.readings == seen.charges;
+        let state = match (&status.uncertified, &status.saved) {
+            (Some(cause), _) => State::Uncertified(cause.clone()),
+            (_, Some(saved))
+                if saved.quality == Quality::Full
+                    && saved.cycle == cycle.number
+                    && has_readings =>
+            {
+                State::Ready(saved.version)
+            }
+            _ => return None,
+        };
+        let mut given = self.given[area].lock().expect("no holder panics");
+        if given.digest.is_none() {
+            let folder = self.host.layout.folder(Node::Area(area)).join(INPUT);
+            given.digest = Some(Digest(grid::AreaFiles::read(&folder).ok()?.digest()));
+        }
+        (status.files == given.digest).then_some(state)
     }
 }
 
@@ -72,37 +121,15 @@ fn full_version(saved: &AreaStatus) -> Option<u64> {
     saved.basis.version().filter(|_| full)
 }
 
-/// For an area that is down with no new input, or on another machine.
-fn by_registry(saved: &AreaStatus, given: &Given) -> Option<State> {
-    let since = given.at.is_none_or(|at| at < saved.changed_at);
-    (full_version(saved).is_some() && since).then_some(State::Ready)
+fn bears_out(saved: &AreaStatus, claim: &State) -> bool {
+    match claim {
+        State::Ready(version) => full_version(saved) == Some(*version),
+        _ => saved.basis.reason() == Some(FallbackReason::Uncertified),
+    }
 }
 
-fn vouched(
-    host: &Host,
-    area: usize,
-    pid: Option<u32>,
-    saved: &AreaStatus,
-    given: &mut Given,
-) -> Option<State> {
-    let folder = host.layout.folder(Node::Area(area));
-    if given.digest.is_none() {
-        let files = grid::AreaFiles::read(&folder.join(INPUT)).ok()?;
-        given.digest = Some(Digest(files.digest()));
-    }
-    let uncertified = saved.basis.reason() == Some(FallbackReason::Uncertified);
-    if !uncertified && full_version(saved).is_none() {
-        return None;
-    }
-    let status = fs::read(area::status_path(&folder.join(STATE))).ok()?;
-    let status: area::Status = serde_json::from_slice(&status).ok()?;
-    let plant = |name: &str| fs::read(folder.join(PLANT).join(name)).ok();
-    let files = area::with_sections(given.digest?, &host.layout.fleet.ties_of(area), plant);
-    if pid.is_some_and(|pid| pid != status.pid) || status.files != Some(files) {
-        return None;
-    }
-    match uncertified {
-        true => status.uncertified.map(State::Uncertified),
-        false => (Some(status.saved?.version) == full_version(saved)).then_some(State::Ready),
-    }
+/// For an area that is down with no new input, or on another machine.
+fn by_registry(saved: &AreaStatus, given_at: Option<Timestamp>) -> Option<State> {
+    let since = given_at.is_none_or(|at| at < saved.changed_at);
+    full_version(saved).filter(|_| since).map(State::Ready)
 }

@@ -8,8 +8,9 @@ use jiff::Timestamp;
 use promises::{Entry, Folder, Record, Schedule, Verdict, Violation};
 use serde::{Deserialize, Serialize};
 
-use crate::files;
+use crate::replay::Findings;
 use crate::timing::{Timing, time_cycles};
+use crate::{files, layout};
 
 /// What the report needs beyond the history and `final.json`: `notes.json`.
 #[derive(Debug, Serialize, Deserialize)]
@@ -23,6 +24,8 @@ pub struct Notes {
     pub outside: Vec<Violation>,
     pub roles: BTreeMap<String, Role>,
     pub stalled: Option<String>,
+    #[serde(flatten)]
+    pub findings: Findings,
 }
 
 impl Notes {
@@ -48,6 +51,10 @@ pub struct Report {
     /// How many of the seven promises have evidence against them.
     pub promises_broken: usize,
     pub violations: Vec<String>,
+    #[serde(flatten)]
+    pub findings: Findings,
+    /// Each schedule that passes a limit of the transmission grid.
+    pub grid_violations: Vec<String>,
     /// Why the events could not be played to their end, if so.
     pub stalled: Option<String>,
     pub cycles: Vec<Cycle>,
@@ -93,16 +100,26 @@ pub struct Role {
 }
 
 impl Report {
-    pub fn new(record: &Record, notes: Notes, violations: &[Violation]) -> Self {
+    pub fn new(folder: &Folder, record: &Record, notes: Notes, violations: &[Violation]) -> Self {
         let broken: BTreeSet<_> = violations.iter().map(|found| found.promise).collect();
-        let timings = time_cycles(record, notes.began.as_nanosecond() as u64);
+        let written = |area: &str| {
+            let text = std::fs::read_to_string(layout::output_times(folder, area));
+            text.unwrap_or_default()
+                .lines()
+                .flat_map(str::parse)
+                .collect()
+        };
+        let timings = time_cycles(record, notes.began.as_nanosecond() as u64, written);
         let cycles = record.end.schedules.iter().zip(timings).zip(notes.totals);
+        let cycles: Vec<_> = cycles
+            .map(|((schedule, timing), totals)| Cycle::new(schedule, timing, totals))
+            .collect();
         Self {
             promises_broken: broken.len(),
             violations: violations.iter().map(Violation::to_string).collect(),
-            cycles: cycles
-                .map(|((schedule, timing), totals)| Cycle::new(schedule, timing, totals))
-                .collect(),
+            findings: notes.findings,
+            grid_violations: cycles.iter().filter_map(Cycle::grid_violation).collect(),
+            cycles,
             stalled: notes.stalled,
             roles: notes.roles,
         }
@@ -113,12 +130,21 @@ impl Report {
         files::replace(&folder.0.join("report.json"), json)
     }
 
-    /// Fails if a promise was broken, or the drill stalled.
+    /// Fails if a promise was broken, an area misled its devices or was misled for good, or the
+    /// drill stalled. A grid's violation may be unavoidable, so it is only shown.
     pub fn verdict(&self) -> Result<()> {
         if let Some(cause) = &self.stalled {
             bail!("the drill stalled: {cause}");
         }
         ensure!(self.promises_broken == 0, "a promise was broken");
+        ensure!(
+            self.findings.wrong_outputs.is_empty(),
+            "an area's outputs were wrong"
+        );
+        ensure!(
+            self.findings.stuck_readings.is_empty(),
+            "a flawed reading stuck"
+        );
         Ok(())
     }
 }
@@ -144,6 +170,17 @@ impl Cycle {
             totals,
         }
     }
+
+    fn grid_violation(&self) -> Option<String> {
+        let costs = &self.totals.costs;
+        (costs.overload_mw > 0.0 || costs.voltage_excess_pu > 0.0).then(|| {
+            format!(
+                "cycle {}: its schedule violates the grid's limits, with an overload of {:.3} MW, \
+                 {:.3} MW unserved and a voltage {:.4} pu out of range",
+                self.cycle, costs.overload_mw, costs.unserved_mw, costs.voltage_excess_pu
+            )
+        })
+    }
 }
 
 impl fmt::Display for Report {
@@ -164,12 +201,36 @@ impl fmt::Display for Report {
             }
         }
         writeln!(f)?;
-        for violation in self.violations.iter().take(VIOLATIONS_SHOWN) {
-            writeln!(f, "{violation}")?;
+        let Findings {
+            outputs_replayed,
+            wrong_outputs,
+            stuck_readings,
+        } = &self.findings;
+        for found in [
+            &self.violations,
+            wrong_outputs,
+            stuck_readings,
+            &self.grid_violations,
+        ] {
+            (found.iter().take(VIOLATIONS_SHOWN)).try_for_each(|line| writeln!(f, "{line}"))?;
+        }
+        if *outputs_replayed > 0 {
+            let wrong = wrong_outputs.len();
+            writeln!(
+                f,
+                "Device outputs: {outputs_replayed} sets replayed, and {wrong} faults found."
+            )?;
         }
         match self.promises_broken {
             0 => write!(f, "All seven promises held."),
             broken => write!(f, "Promises broken: {broken} of 7."),
+        }?;
+        match (self.grid_violations.len(), self.cycles.len()) {
+            (0, _) => Ok(()),
+            (count, all) => write!(
+                f,
+                " Schedules that violate the grid's limits: {count} of {all}."
+            ),
         }
     }
 }

@@ -20,6 +20,7 @@ use crate::fleet::{Fleet, read_table};
 use crate::host::{Host, Interrupted};
 use crate::layout::{self, Addresses, Layout};
 use crate::links::Links;
+use crate::plant::{self, Plant};
 use crate::player::{Stage, play};
 use crate::{Options, files, os};
 
@@ -127,8 +128,14 @@ impl Spread {
     pub async fn run(&self, machine: &str) -> Result<()> {
         let host = self.host(machine)?;
         self.layout.copy_inputs(host.nodes())?;
+        let settings = plant::Settings {
+            start: self.layout.fleet.start()?,
+            charge_noise: self.options.charge_noise,
+            keeps_outputs: false,
+        };
+        let (plant, host) = (Plant::open(&host, settings)?, Arc::new(host));
         host.start(|_| true).await?;
-        match host.supervise(std::future::pending()).await {
+        match host.supervise(plant.run(&host)).await {
             Err(error) if error.is::<Interrupted>() => {
                 tracing::info!("used {}", serde_json::json!(host.usage().await));
                 Ok(())
@@ -185,7 +192,7 @@ impl Spread {
             std::iter::empty(),
         );
         let replicas = self.placement.replicas(None);
-        Stage::new(host, replicas, Links::default(), self.options.patience)
+        Stage::new(host, replicas, Links::default(), &self.options, false)
     }
 }
 

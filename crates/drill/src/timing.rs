@@ -5,6 +5,9 @@ use std::collections::BTreeMap;
 use promises::{Op, Outcome, Record};
 use serde::{Deserialize, Serialize};
 
+/// How far a file's time may lag behind the clock.
+const FILE_CLOCK_TICK_NS: u64 = 4_000_000;
+
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Timing {
     /// From the cycle's first weather event, or else its start, to its last saved result.
@@ -14,6 +17,10 @@ pub struct Timing {
     pub update_to_saved_s: Spread,
     pub gate_to_published_s: f64,
     pub gate_to_verified_s: f64,
+    /// From an area's receiving its part of the schedule to its sending the result.
+    pub verification_s: Spread,
+    /// From the answer to that until its first outputs are in place.
+    pub result_to_outputs_s: Spread,
 }
 
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -50,6 +57,9 @@ struct Marks<'a> {
     saved: BTreeMap<u64, BTreeMap<&'a str, u64>>,
     /// By schedule and area: when its result was first acknowledged.
     results: BTreeMap<&'a str, BTreeMap<&'a str, u64>>,
+    /// By schedule and area: when it first had its part, and when it first sent its result.
+    received: BTreeMap<(&'a str, &'a str), u64>,
+    reported: BTreeMap<(&'a str, &'a str), u64>,
 }
 
 impl<'a> Marks<'a> {
@@ -73,14 +83,23 @@ impl<'a> Marks<'a> {
                     let last = areas.entry(area).or_default();
                     *last = done_ns.max(*last);
                 }
-                Op::Publish { schedule_id, .. }
-                | Op::Receive {
+                Op::Publish { schedule_id, .. } => {
+                    first(&mut marks.published, schedule_id, done_ns)
+                }
+                Op::Receive {
+                    area,
                     schedule_id: Some(schedule_id),
                     ..
-                } => first(&mut marks.published, schedule_id, done_ns),
+                } => {
+                    first(&mut marks.published, schedule_id, done_ns);
+                    first(&mut marks.received, (schedule_id, area), done_ns);
+                }
                 Op::Report {
                     area, schedule_id, ..
-                } => first(marks.results.entry(schedule_id).or_default(), area, done_ns),
+                } => {
+                    first(marks.results.entry(schedule_id).or_default(), area, done_ns);
+                    first(&mut marks.reported, (schedule_id, area), call.sent_ns);
+                }
                 _ => {}
             }
         }
@@ -89,8 +108,15 @@ impl<'a> Marks<'a> {
     }
 }
 
-/// One timing for each schedule. Weather belongs to the cycle whose gate closes next.
-pub fn time_cycles(record: &Record, began_ns: u64) -> Vec<Timing> {
+/// One timing for each schedule. Weather belongs to the cycle whose gate closes next. `written`
+/// gives the times at which an area put outputs in place.
+pub fn time_cycles(
+    record: &Record,
+    began_ns: u64,
+    written: impl Fn(&str) -> Vec<u64>,
+) -> Vec<Timing> {
+    let areas = record.end.versions.keys();
+    let written: BTreeMap<_, _> = areas.map(|area| (area.as_str(), written(area))).collect();
     let seconds = |from_ns: u64, to_ns: u64| to_ns.saturating_sub(from_ns) as f64 / 1e9;
     let mut marks = Marks::of(record);
     let mut weather = marks.weather.as_slice();
@@ -100,7 +126,20 @@ pub fn time_cycles(record: &Record, began_ns: u64) -> Vec<Timing> {
         let gate_ns = *marks.gates.get(&schedule.cycle).unwrap_or(&start_ns);
         let published_ns = *marks.published.get(id).unwrap_or(&gate_ns);
         let results = marks.results.remove(id).unwrap_or_default();
-        let verified_ns = results.into_values().max().unwrap_or(published_ns);
+        let verified_ns = results.values().copied().max().unwrap_or(published_ns);
+        let verifications = results.keys().filter_map(|&area| {
+            Some(seconds(
+                *marks.received.get(&(id, area))?,
+                marks.reported[&(id, area)],
+            ))
+        });
+        let writes = results.iter().filter_map(|(&area, &result_ns)| {
+            let mut times = written.get(area)?.iter();
+            Some(seconds(
+                result_ns,
+                *times.find(|&&ns| ns + FILE_CLOCK_TICK_NS >= result_ns)?,
+            ))
+        });
 
         let storm;
         (storm, weather) = weather.split_at(weather.partition_point(|&(at, _)| at <= gate_ns));
@@ -117,6 +156,8 @@ pub fn time_cycles(record: &Record, began_ns: u64) -> Vec<Timing> {
             update_to_saved_s: Spread::of(delays.collect()),
             gate_to_published_s: seconds(gate_ns, published_ns),
             gate_to_verified_s: seconds(gate_ns, verified_ns),
+            verification_s: Spread::of(verifications.collect()),
+            result_to_outputs_s: Spread::of(writes.collect()),
         };
         start_ns = published_ns;
         timing
@@ -147,6 +188,7 @@ mod tests {
             update_to_saved_s: Spread { p50, p99: max, max },
             gate_to_published_s: published,
             gate_to_verified_s: verified,
+            ..Timing::default()
         }
     }
 
@@ -176,17 +218,30 @@ mod tests {
                 23,
                 json!({"op": "receive", "area": "a", "schedule_id": "t"}),
             ),
-            call(23, 24, report("a", "t")),
+            call(25, 26, report("a", "t")),
         ];
         let schedule = |id, cycle| json!({"id": id, "cycle": cycle, "areas": {}});
-        let end = json!({"versions": {}, "schedules": [schedule("s", 1), schedule("t", 2)]});
+        let end = json!({"versions": {"a": []}, "schedules": [schedule("s", 1), schedule("t", 2)]});
         let record = Record {
             calls,
             probes: Vec::new(),
             end: serde_json::from_value(end).unwrap(),
         };
-        let storm = timing(12.0, [2.0, 5.0], 2.0, 5.0);
-        let calm = timing(12.0, [4.0, 4.0], 3.0, 4.0);
-        assert_eq!(time_cycles(&record, 0), [storm, calm]);
+        let one = |p50| Spread {
+            p50,
+            p99: p50,
+            max: p50,
+        };
+        let storm = Timing {
+            result_to_outputs_s: one(3.0),
+            ..timing(12.0, [2.0, 5.0], 2.0, 5.0)
+        };
+        let calm = Timing {
+            verification_s: one(2.0),
+            result_to_outputs_s: one(1.0),
+            ..timing(14.0, [4.0, 4.0], 3.0, 6.0)
+        };
+        let written = |_: &str| [17, 19, 27].map(|s| s * 1_000_000_000).into();
+        assert_eq!(time_cycles(&record, 0, written), [storm, calm]);
     }
 }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anstream::println;
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::value_parser;
 use drill::Report;
 use synthetic::{Fleet, events};
@@ -34,12 +34,21 @@ pub struct ClusterArgs {
     /// Areas save only full summaries
     #[arg(long)]
     no_coarse: bool,
-    /// Areas and schedulers write their outputs, as they would for control systems
-    #[arg(long)]
+    /// Outputs are always written, so this changes nothing
+    #[arg(long, hide = true)]
     outputs: bool,
+    /// The most that a charge reading is off, as a share of the store's range
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = share)]
+    charge_noise: f64,
     /// How long a `ready` gate waits, and a stalled cluster is given
     #[arg(long, value_name = "SECONDS", default_value_t = 600)]
     patience: u32,
+}
+
+fn share(text: &str) -> Result<f64> {
+    let share = text.parse()?;
+    ensure!((0.0..=1.0).contains(&share), "give a share from 0 to 1");
+    Ok(share)
 }
 
 impl ClusterArgs {
@@ -50,7 +59,7 @@ impl ClusterArgs {
             patience: Duration::from_secs(self.patience.into()),
             area_threads: self.area_threads.map(usize::from),
             coarse: !self.no_coarse,
-            outputs: self.outputs,
+            charge_noise: self.charge_noise,
         })
     }
 }

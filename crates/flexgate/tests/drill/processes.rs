@@ -1,5 +1,6 @@
 //! A cluster's processes end with the command that started them.
 
+use jiff::Timestamp;
 use rustix::process::Signal;
 
 use crate::rig::{Rig, THREE_AREAS, eventually};
@@ -28,11 +29,56 @@ fn no_process_outlives_its_drill_even_if_paused() {
 fn up_closes_gates_until_it_is_interrupted() {
     let rig = Rig::new(THREE_AREAS);
     let mut up = rig.start("up fleet --out out --every 1 --replicas 3");
-    eventually(|| {
-        let status = rig.run("status --config out/cluster/admin/config.toml --json");
-        let status: serde_json::Value = serde_json::from_slice(&status.stdout).unwrap_or_default();
-        status["exchange"]["cycle"]["number"].as_u64() > Some(2)
-    });
+    eventually(|| rig.exchange()["cycle"]["number"].as_u64() > Some(2));
     assert_eq!(up.end_with(Signal::INT), Some(0));
     assert_eq!(rig.processes(), 0);
+}
+
+const ADMIN: &str = "--config out/cluster/admin/config.toml --timeout 120 --note test";
+
+#[test]
+fn under_up_a_delayed_gate_closes_that_much_later() {
+    let rig = Rig::new("--areas 1 --seed 2 --cycles 200");
+    let _up = rig.start("up fleet --out out --every 3 --replicas 1");
+    // On a slow machine, a gate may close before the order comes.
+    let mut cycle = 0;
+    eventually(|| {
+        cycle = rig.exchange()["cycle"]["number"].as_u64().unwrap_or(0);
+        let order = format!("admin delay {cycle} --seconds 4 {ADMIN}");
+        cycle > 1 && rig.run(&order).status.success()
+    });
+    let mut ended = serde_json::Value::Null;
+    eventually(|| {
+        ended = rig.exchange()["last_ended"]["cycle"].clone();
+        ended["number"].as_u64() >= Some(cycle)
+    });
+    let time = |key: &str| ended[key].as_str().unwrap().parse::<Timestamp>().unwrap();
+    assert_eq!(ended["number"], cycle);
+    assert!(
+        time("closed_at")
+            .duration_since(time("opened_at"))
+            .as_secs_f64()
+            > 6.9,
+        "{ended}"
+    );
+}
+
+#[test]
+fn under_up_the_rest_carry_on_without_a_retired_area_until_it_is_released() {
+    let rig = Rig::new("--areas 3 --seed 2 --cycles 300");
+    let mut up = rig.start("up fleet --out out --every 1 --replicas 1");
+    eventually(|| rig.exchange()["cycle"]["number"].as_u64() > Some(1));
+    rig.succeed(&format!("admin retire a003 {ADMIN}"));
+    let exits = || {
+        rig.read("out/cluster/area-a003/log")
+            .matches("has been revoked")
+            .count()
+    };
+    eventually(|| exits() > 4);
+    let published = || rig.exchange()["last_ended"]["schedule"].clone();
+    eventually(|| published()["areas"] == 2);
+
+    rig.succeed(&format!("admin release a003 {ADMIN}"));
+    eventually(|| published()["areas"] == 3 && published()["on_fallback"] == 0);
+    assert_eq!(up.end_with(Signal::INT), Some(0));
 }

@@ -57,9 +57,13 @@ impl Left {
 
 impl Rig {
     pub fn new(options: &str) -> Self {
+        Self::with_buses(40, options)
+    }
+
+    pub fn with_buses(buses: usize, options: &str) -> Self {
         let rig = Self(tempfile::tempdir().unwrap());
         rig.succeed(&format!(
-            "generate --out fleet --mix plain --buses 40 {options}"
+            "generate --out fleet --mix plain --buses {buses} {options}"
         ));
         rig
     }
@@ -158,6 +162,13 @@ impl Rig {
         self.succeed(&format!("drill fleet --out out --export {options}"));
         let (report, end) = (self.json("out/report.json"), self.json("out/final.json"));
         Left { report, end }
+    }
+
+    /// The `exchange` that `status --json` shows of a running cluster, or null.
+    pub fn exchange(&self) -> Value {
+        let status = self.run("status --config out/cluster/admin/config.toml --json");
+        let status: Value = serde_json::from_slice(&status.stdout).unwrap_or_default();
+        status["exchange"].clone()
     }
 
     /// How many processes have a config file in this rig.

@@ -27,10 +27,8 @@ fn hosts_that_share_only_a_start_time_play_a_storm() {
     rig.succeed(&step("form"));
     let _hosts = ["north", "south"].map(|host| rig.start(&step(&format!("run {host}"))));
     eventually(|| {
-        let status = rig.run("status --config out/cluster/admin/config.toml --json");
-        let status: serde_json::Value = serde_json::from_slice(&status.stdout).unwrap_or_default();
-        (0..3)
-            .all(|area| status["exchange"]["areas"][area]["basis"]["summary"]["quality"] == "full")
+        let areas = &rig.exchange()["areas"];
+        (0..3).all(|area| areas[area]["basis"]["summary"]["quality"] == "full")
     });
     let at = Timestamp::now() + SignedDuration::from_secs(3);
     let _feeds = ["north", "south"].map(|host| rig.start(&step(&format!("feed {host} {at}"))));

@@ -1,0 +1,327 @@
+//! One area's control system.
+
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+
+use anyhow::{Context, Result};
+use grid::{Area, AreaFiles, Complex, Conditions, Forecast, Kind};
+use jiff::{SignedDuration, Timestamp};
+use serde::Deserialize;
+use summary::Digest;
+
+use super::readings::{self, CHARGE, Courier, Flaw, METER};
+use super::stores::{Bank, Store, stores_of};
+use super::{Plant, Seen, Told, lock, news};
+use crate::events::Node;
+use crate::files;
+use crate::fleet::read_table;
+use crate::layout::{INPUT, Layout, OUTPUTS, SLOW, STATE, TOLD};
+use crate::outputs::Outputs;
+
+/// Enough to make a reading newer than the last, or than a switch.
+const MOMENT: SignedDuration = SignedDuration::from_micros(1);
+/// What rounding may take a battery past its range by.
+const OVERRUN_MWH: f64 = 1e-5;
+
+pub struct Site {
+    layout: Arc<Layout>,
+    area: usize,
+    home: PathBuf,
+    /// Each of its ties' place in the fleet.
+    ties: Vec<usize>,
+    /// Those behind each tie, and then its own.
+    stores: Vec<Vec<Store>>,
+    own: Mutex<Bank>,
+    /// The last that could be read. Chargers are measured against its plan.
+    forecast: Forecast,
+    /// The first period's plan, and then the last setpoint followed.
+    exchange: [f64; 2],
+    courier: Courier,
+    meter: Option<Digest>,
+    told: Vec<Told>,
+    overruns: Vec<String>,
+    pub seen: Seen,
+}
+
+impl Site {
+    pub fn open(
+        layout: Arc<Layout>,
+        area: usize,
+        start: Timestamp,
+        sections: &[Mutex<Bank>],
+    ) -> Result<Self> {
+        let (fleet, home) = (&layout.fleet, layout.folder(Node::Area(area)));
+        let model = Area::read(&home.join(INPUT))?;
+        let mut conditions = Conditions::new(start, 1);
+        for (tie, branch) in fleet.ends_of(area) {
+            conditions
+                .branches
+                .insert(branch, fleet.ties[tie].ends[0].area == area);
+        }
+        let plan = || {
+            model
+                .day(&conditions)?
+                .plan_exchange(0)
+                .context("its plan has no power flow")
+        };
+        let last = read_table(&home.join(INPUT).join(METER), &["time"], |row| {
+            Ok((
+                row.time("time")?,
+                [row.number("p_mw")?, row.number("q_mvar")?],
+            ))
+        });
+        let (metered_at, exchange) = match last?.and_then(|mut rows| rows.pop()) {
+            Some(reading) => reading,
+            None => (start, plan()?),
+        };
+        let mut site = Self {
+            ties: fleet.ends_of(area).map(|(tie, _)| tie).collect(),
+            stores: stores_of(&model, fleet.ends_of(area).map(|(_, branch)| branch))?,
+            own: Bank::new(start).into(),
+            forecast: model.forecast.clone(),
+            exchange,
+            courier: Courier::new(home.join(INPUT)),
+            meter: None,
+            told: Vec::new(),
+            overruns: Vec::new(),
+            seen: Seen {
+                metered_at,
+                ..Seen::default()
+            },
+            home,
+            area,
+            layout,
+        };
+        site.resume(sections)?;
+        Ok(site)
+    }
+
+    /// Each group of stores, with its states.
+    fn banks<'a>(
+        &'a self,
+        sections: &'a [Mutex<Bank>],
+    ) -> impl Iterator<Item = (&'a [Store], &'a Mutex<Bank>)> {
+        let banks = self
+            .ties
+            .iter()
+            .map(|&tie| &sections[tie])
+            .chain([&self.own]);
+        self.stores.iter().map(Vec::as_slice).zip(banks)
+    }
+
+    /// Takes the stores' states from the readings of an earlier run, if there was one.
+    fn resume(&mut self, sections: &[Mutex<Bank>]) -> Result<()> {
+        let rows = read_table(&self.home.join(INPUT).join(CHARGE), &["time"], |row| {
+            Ok((
+                row.text("id").to_owned(),
+                (row.time("time")?, row.number("mwh")?),
+            ))
+        });
+        let rows = HashMap::<_, _>::from_iter(rows?.unwrap_or_default());
+        for (stores, bank) in self.banks(sections) {
+            let mut bank = lock(bank);
+            for store in stores {
+                // A neighbour's figure for a section stands only once its stores have moved.
+                let read = rows.get(&store.device.id).filter(|it| it.0 >= bank.time);
+                if let Some(&(time, mwh)) = read.filter(|it| it.1 != store.device.energy) {
+                    bank.time = time;
+                    bank.mwh.insert(store.key.clone(), mwh);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn slowness(&self) -> f64 {
+        let text = fs::read_to_string(self.home.join(SLOW)).unwrap_or_default();
+        text.parse().unwrap_or(1.0)
+    }
+
+    pub fn set_flaw(&mut self, flaw: Flaw, begins: bool) -> Result<()> {
+        self.seen.metered_at += MOMENT;
+        self.seen.charges = None;
+        self.courier.set_flaw(flaw, begins)
+    }
+
+    pub fn take_record(&mut self) -> (Vec<Told>, Vec<String>) {
+        (
+            std::mem::take(&mut self.told),
+            std::mem::take(&mut self.overruns),
+        )
+    }
+
+    pub fn look(&mut self, plant: &Plant, news: u8) -> Result<()> {
+        if news & news::FIRST_OUTPUTS != 0 {
+            self.note_outputs(plant.settings.keeps_outputs)?;
+        }
+        if news & news::STATUS != 0 {
+            let bytes = fs::read(area::status_path(&self.home.join(STATE)));
+            self.seen.status = serde_json::from_slice(&bytes.unwrap_or_default()).ok();
+        }
+        // The area refuses files that can't be read, and so says why.
+        if news & news::MODEL != 0
+            && let Ok(model) = Area::read(&self.home.join(INPUT))
+            && let branches = self
+                .layout
+                .fleet
+                .ends_of(self.area)
+                .map(|(_, branch)| branch)
+            && let Ok(stores) = stores_of(&model, branches)
+        {
+            (self.stores, self.seen.charges) = (stores, None);
+        }
+        if news & news::ALL_OUTPUTS != 0 {
+            self.follow(plant)?;
+        }
+        if news & (news::ALL_OUTPUTS | news::MODEL | news::READINGS) != 0 {
+            self.deliver(plant)?;
+        }
+        Ok(())
+    }
+
+    /// Notes when `now.csv` was put in place, and keeps a copy of it.
+    fn note_outputs(&mut self, keep: bool) -> Result<()> {
+        let Ok(mut file) = File::open(self.home.join(OUTPUTS).join("now.csv")) else {
+            return Ok(());
+        };
+        let stamp = file.metadata()?;
+        let written_ns = stamp.ctime() * 1_000_000_000 + stamp.ctime_nsec();
+        let mut times = files::append(&self.layout.output_times(self.area))?;
+        times.write_all(format!("{written_ns}\n").as_bytes())?;
+        if keep {
+            let (seen_ns, mut bytes) = (crate::unix_ns(), Vec::new());
+            let copy = self.home.join(TOLD).join(format!("{seen_ns}.csv"));
+            file.read_to_end(&mut bytes)?;
+            files::create_folder(&self.home.join(TOLD))?;
+            fs::write(&copy, bytes).with_context(files::name(&copy))?;
+            self.told.push(Told { seen_ns, copy });
+        }
+        Ok(())
+    }
+
+    /// Lets the period that the outputs are for pass.
+    fn follow(&mut self, plant: &Plant) -> Result<()> {
+        let folder = self.home.join(OUTPUTS);
+        let setpoints = read_table(&folder.join("setpoints.csv"), &["time"], |row| {
+            Ok((
+                row.time("time")?,
+                [row.number("p_mw")?, row.number("q_mvar")?],
+            ))
+        });
+        let Some(setpoints) = setpoints? else {
+            return Ok(());
+        };
+        let time = match setpoints.first() {
+            Some((time, _)) => *time,
+            None => {
+                #[derive(Deserialize)]
+                struct Hold {
+                    start: Timestamp,
+                }
+                let Ok(json) = fs::read(folder.join("schedule.json")) else {
+                    return Ok(());
+                };
+                serde_json::from_slice::<Hold>(&json)?.start
+            }
+        };
+        plant.reach(time);
+        if lock(&self.own).time > time {
+            return Ok(());
+        }
+        self.exchange = setpoints
+            .first()
+            .map_or(self.exchange, |(_, exchange)| *exchange);
+        let outputs = Outputs::read(&folder.join("now.csv"))?
+            .pop()
+            .filter(|it| it.time == time);
+        self.move_stores(plant, &outputs.map(|it| it.by_id).unwrap_or_default(), time);
+        Ok(())
+    }
+
+    fn move_stores(&mut self, plant: &Plant, outputs: &HashMap<String, Complex>, time: Timestamp) {
+        if self
+            .stores
+            .iter()
+            .flatten()
+            .any(|it| it.device.kind == Kind::Charger)
+            && let Ok(bytes) = fs::read(self.home.join(INPUT).join(AreaFiles::PROFILES))
+            && let Ok(forecast) = Forecast::parse(AreaFiles::PROFILES, &bytes)
+        {
+            self.forecast = forecast;
+        }
+        let mut overruns = Vec::new();
+        for (group, (stores, bank)) in self.banks(&plant.sections).enumerate() {
+            let tie = self
+                .ties
+                .get(group)
+                .map(|&tie| &self.layout.fleet.ties[tie]);
+            let is_used = |it: &Store| outputs.get(&it.device.id).is_some_and(|it| it.re != 0.0);
+            // A section that it doesn't use is the neighbour's to move.
+            if tie.is_some() && !stores.iter().any(is_used) {
+                continue;
+            }
+            for (store, mwh) in lock(bank).follow(stores, outputs, &self.forecast, time) {
+                if mwh > OVERRUN_MWH + plant.settings.charge_noise * store.range_mwh() {
+                    let id = &store.device.id;
+                    overruns.push(format!(
+                        "for {time} take battery {id} {mwh:.5} MWh past its range"
+                    ));
+                }
+            }
+            let ends = tie.iter().flat_map(|tie| &tie.ends);
+            let neighbours = ends.filter(|end| end.area != self.area);
+            neighbours.for_each(|end| plant.ring(end.area, news::READINGS));
+        }
+        if plant.settings.keeps_outputs {
+            self.overruns.extend(overruns);
+        }
+    }
+
+    fn deliver(&mut self, plant: &Plant) -> Result<()> {
+        let now = *lock(&plant.now);
+        let read = |(stores, bank): (&'_ [Store], &Mutex<Bank>)| {
+            let mut bank = lock(bank);
+            bank.time = bank.time.max(now);
+            let reading = |store: &Store| {
+                let off = match plant.settings.charge_noise {
+                    0.0 => 0.0,
+                    most => most * store.range_mwh() * readings::noise(&store.key, bank.time),
+                };
+                store.within_range(bank.state(store) + off)
+            };
+            (bank.time, stores.iter().map(reading).collect::<Vec<_>>())
+        };
+        let states: Vec<_> = self.banks(&plant.sections).map(read).collect();
+        let time = lock(&self.own).time;
+        // A section that is ahead is read again once this area has followed that period too.
+        if states.iter().any(|(read_at, _)| *read_at > time)
+            && self.seen.time == time
+            && self.seen.charges.is_some()
+        {
+            return Ok(());
+        }
+        if time > self.seen.time {
+            self.seen.time = time;
+            self.seen.metered_at = time
+                .max(plant.switched_at() + MOMENT)
+                .max(self.seen.metered_at);
+        }
+        let groups = self
+            .stores
+            .iter()
+            .zip(states)
+            .map(|(stores, (time, states))| {
+                let ids = stores.iter().map(|store| store.device.id.as_str());
+                (time, ids.zip(states).collect())
+            });
+        let charges = self.courier.charges(&groups.collect::<Vec<_>>())?;
+        let meter = self.courier.meter(self.seen.metered_at, self.exchange)?;
+        self.courier.deliver(METER, &meter, &mut self.meter)?;
+        self.courier
+            .deliver(CHARGE, &charges, &mut self.seen.charges)
+    }
+}

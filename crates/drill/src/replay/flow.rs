@@ -1,0 +1,138 @@
+//! Puts device outputs through a power flow, on the network and the forecast that the drill gave.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, bail, ensure};
+use grid::{Area, Complex, Conditions, Day};
+
+use crate::outputs::Outputs;
+
+/// What rounding may add to a device's output, in MVA, or to a voltage or a loading, per unit.
+const ROUNDING: f64 = 1e-6;
+/// How far any exchange may miss its setpoint, in MVA.
+const MISS: f64 = 1e-3;
+
+/// One period's setpoint, and how much more than [`MISS`] its summary lets it be missed by.
+#[derive(Clone, Copy, Debug)]
+pub struct Aim {
+    pub exchange: Complex,
+    pub tolerance_mva: f64,
+}
+
+/// Fails with the first thing that these consecutive periods' outputs break.
+pub fn carry(
+    area: &Area,
+    branches: BTreeMap<usize, bool>,
+    periods: &[Outputs],
+    aims: &[Aim],
+) -> Result<()> {
+    ensure!(
+        periods.len() <= aims.len(),
+        "cover more periods than the schedule"
+    );
+    let day = area.day(&Conditions {
+        branches,
+        ..Conditions::new(periods[0].time, periods.len())
+    })?;
+    for (period, (outputs, aim)) in periods.iter().zip(aims).enumerate() {
+        carry_period(&day, period, outputs, *aim)
+            .with_context(|| format!("at {}", outputs.time))?;
+    }
+    Ok(())
+}
+
+fn carry_period(day: &Day, index: usize, outputs: &Outputs, aim: Aim) -> Result<()> {
+    ensure!(outputs.time == day.time(index), "a period is left out");
+    let (period, base) = (day.period(index), day.network.base_mva);
+    let mut unused = outputs.by_id.clone();
+    let mut given = Vec::new();
+    for (place, device) in day.devices.iter().enumerate() {
+        let id = &device.id;
+        let output = unused
+            .remove(id)
+            .with_context(|| format!("{id} has no output"))?
+            / base;
+        let excesses = [
+            period.p_min[place] - output.re,
+            output.re - day.available(index, place),
+            device.q_min - output.im,
+            output.im - device.q_max,
+            output.norm() - device.s_max,
+        ];
+        let mva = excesses.into_iter().fold(0.0, f64::max) * base;
+        ensure!(
+            mva <= ROUNDING,
+            "{id} is asked for {mva:.6} MVA more than it can give"
+        );
+        given.push(output);
+    }
+    if let Some(id) = unused
+        .iter()
+        .filter(|(_, it)| it.norm() > ROUNDING)
+        .map(|(id, _)| id)
+        .min()
+    {
+        bail!("{id} has an output, but is not on");
+    }
+    let solved = day.solve(&period, &given, day.middle_voltage());
+    let (exchange, voltages) = solved.context("there is no power flow")?;
+    let worst = day.network.worst_limit(&voltages);
+    let (limit, share) = (day.network.describe(worst.limit), 100.0 * worst.amount);
+    ensure!(worst.amount <= ROUNDING, "{limit} is passed by {share:.4}%");
+    let miss = (exchange * base - aim.exchange).norm();
+    let allowed = MISS + aim.tolerance_mva + ROUNDING;
+    ensure!(
+        miss <= allowed,
+        "the exchange is {miss:.4} MVA from its setpoint"
+    );
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use grid::AreaFiles;
+
+    use super::*;
+
+    /// A plant of 4 MW and a mill share a line of 2 MVA. It returns what is wrong.
+    fn fault(mill_mw: f64, outputs: &[(&str, f64)], setpoint_mw: f64) -> String {
+        let network = "function mpc = t\nmpc.version = '2'; mpc.baseMVA = 10;\n\
+            mpc.bus = [1 3 0 0 0 0 1 1 0 20 1 1.1 0.9; 2 1 0 0 0 0 1 1 0 20 1 1.1 0.9];\n\
+            mpc.gen = [1 0 0 99 -99 1 10 1 99 -99];\n\
+            mpc.branch = [1 2 0.0001 0.0001 0 2 0 0 0 0 1 -360 360];";
+        let devices = format!("id,bus,kind,p_mw\nroof,2,solar,4\nmill,2,load,{mill_mw}\n");
+        let area = Area::parse(&AreaFiles {
+            settings: "id = 'a'\noperator = 'o'\nnetwork = 'n.m'".into(),
+            network: network.into(),
+            devices: Some(devices.into()),
+            profiles: "time,spare\n2027-06-01T12:00:00Z,1\n".into(),
+        });
+        let area = area.unwrap();
+        let outputs = Outputs {
+            time: area.forecast.start,
+            by_id: outputs
+                .iter()
+                .map(|&(id, mw)| (id.into(), mw.into()))
+                .collect(),
+        };
+        let aim = Aim {
+            exchange: setpoint_mw.into(),
+            tolerance_mva: 0.0,
+        };
+        let carried = carry(&area, BTreeMap::new(), &[outputs], &[aim]);
+        carried
+            .err()
+            .map(|error| error.root_cause().to_string())
+            .unwrap_or_default()
+    }
+
+    #[test]
+    fn each_kind_of_wrong_output_is_named() {
+        assert_eq!(fault(3.0, &[("roof", 4.0), ("gone", 0.0)], -1.0), "");
+        assert!(fault(1.0, &[("roof", 4.0)], -3.0).contains("is passed by 49.9"));
+        assert!(fault(2.9, &[("roof", 4.0)], -1.0).contains("0.1000 MVA from its setpoint"));
+        assert!(fault(3.0, &[("roof", 4.1)], -1.1).contains("more than it can give"));
+        assert_eq!(fault(1.0, &[], 1.0), "roof has no output");
+        assert!(fault(3.0, &[("roof", 4.0), ("gone", 1.0)], -1.0).contains("is not on"));
+    }
+}
