@@ -1,24 +1,46 @@
 //! What an area declares to the registry besides its summary: its terms and its fallback.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::Context;
 use grid::{Area, Conditions};
 use jiff::Timestamp;
-use ledger::{Fallback, ForecastError, Terms};
+use ledger::{Fallback, ForecastError, Limits, Terms};
 
 use crate::Tie;
 
 pub fn terms(area: &Area) -> Terms {
     Terms {
         price_per_mwh: area.settings.price_per_mwh,
+        price_per_mvarh: area.settings.price_per_mvarh,
         supply_voltage_pu: area.settings.supply_voltage,
         interface_voltage_pu: area.settings.band,
         forecast_error: area.settings.forecast_error.map(|error| ForecastError {
             load: error.load,
             solar: error.solar,
         }),
+        limits: None,
     }
+}
+
+/// Limits for an operator that states none: several times what all its devices and shunts could
+/// draw at once, which leaves room for other seasons and stops a meter in kW.
+pub fn limits(area: &Area) -> anyhow::Result<Limits> {
+    const ROOM: f64 = 4.0;
+    let network = area.day(&Conditions::new(area.forecast.start, 1))?.network;
+    let of_branches = network.branches.iter().flat_map(|branch| branch.shunts);
+    let shunts = network.buses.iter().map(|bus| bus.shunt).chain(of_branches);
+    let mut mva = network.base_mva * shunts.map(|shunt| shunt.norm()).sum::<f64>();
+    let mut peaks = HashMap::new();
+    for device in area.devices.iter() {
+        let profile = &device.profile;
+        let peak = *(peaks.entry(profile)).or_insert_with(|| area.forecast.peak(profile));
+        let ends = [device.p_min, device.p_max, device.q_min, device.q_max];
+        let ratings = ends.into_iter().map(|end| end.abs().min(device.s_max));
+        let ratings = ratings.filter(|rating| rating.is_finite());
+        mva += ratings.fold(device.power.norm() * peak.max(1.0), f64::max);
+    }
+    Ok(Limits::either_way((ROOM * mva).ceil().max(1.0)))
 }
 
 /// The fallback to enrol with: the plan in the period that begins at `start`. `fed` names the ties

@@ -23,7 +23,7 @@ use protocol::{Client, Role};
 
 pub use archive::reprove;
 pub use config::{Config, MaxAge, Simulation, Tie};
-pub use enrolment::{first_fallback, terms};
+pub use enrolment::{first_fallback, limits, terms};
 use station::Station;
 pub use station::with_sections;
 pub use status::{Alarm, Saved, Status, status_path};

@@ -103,7 +103,7 @@ pub fn of_areas(console: &Arc<Console>, overview: &Overview) -> Vec<Alarm> {
 
 /// The newest first.
 pub fn of_events(events: Vec<Event>) -> impl Iterator<Item = Alarm> {
-    use EventKind::*;
+    use EventKind::{Delayed, Refrozen, Revoked, Skipped, Upkeep};
     let events = events.into_iter().rev();
     let notable =
         events.filter(|it| matches!(it.kind, Delayed | Refrozen | Skipped | Revoked | Upkeep));

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use grid::AreaFiles;
 use jiff::Timestamp;
-use ledger::Enrol;
+use ledger::{Enrol, Terms};
 use rayon::prelude::*;
 
 use crate::events::{Action, Change};
@@ -62,6 +62,13 @@ fn read_area(fleet: &Fleet, index: usize, start: Timestamp) -> Result<(Enrol, us
         "area.toml has the id {:?}, which must be its folder's name",
         area.settings.id
     );
+    let mut limits = area::limits(&area)?;
+    let mut allow = |changed: &grid::Area| {
+        let wider = area::limits(changed)
+            .ok()
+            .filter(|it| it.p_mw[1] > limits.p_mw[1]);
+        limits = wider.unwrap_or(limits);
+    };
     for event in &fleet.events {
         match &event.action {
             Action::Change { area, .. } if *area != index => {}
@@ -70,7 +77,7 @@ fn read_area(fleet: &Fleet, index: usize, start: Timestamp) -> Result<(Enrol, us
                 ..
             } => {
                 let forecast = area.with_profiles(&grid::read_file(file)?);
-                forecast.with_context(files::name(file))?;
+                allow(&forecast.with_context(files::name(file))?);
             }
             Action::Change {
                 change: Change::Network(file),
@@ -81,7 +88,7 @@ fn read_area(fleet: &Fleet, index: usize, start: Timestamp) -> Result<(Enrol, us
                     network,
                     ..area_files.clone()
                 });
-                changed.with_context(files::name(file))?;
+                allow(&changed.with_context(files::name(file))?);
             }
             _ => {}
         }
@@ -91,7 +98,10 @@ fn read_area(fleet: &Fleet, index: usize, start: Timestamp) -> Result<(Enrol, us
     let enrol = Enrol {
         area: area.settings.id.clone(),
         operator: area.settings.operator.clone(),
-        terms: area::terms(&area),
+        terms: Terms {
+            limits: Some(limits),
+            ..area::terms(&area)
+        },
         fallback: area::first_fallback(&area, start, &fleet.ties_of(index), &fed)?,
     };
     Ok((enrol, (area.forecast.periods + 1).saturating_sub(periods())))

@@ -81,6 +81,12 @@ impl Forecast {
         Ok(self.column(name)?.map(|column| &column.values[rows]))
     }
 
+    /// The largest magnitude of a profile, or 1 if it has no column.
+    pub fn peak(&self, profile: &Profile) -> f64 {
+        let peak = |column: &Column| column.values.iter().fold(0.0, |most, x| x.abs().max(most));
+        self.profile(profile).ok().flatten().map_or(1.0, peak)
+    }
+
     /// The rows of `periods` periods from `start`.
     pub fn rows(&self, start: Timestamp, periods: usize) -> Result<Range<usize>> {
         let refuse = |cause: String| Err(Error::new(&self.file, "", cause));

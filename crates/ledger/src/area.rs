@@ -1,46 +1,60 @@
-//! The rules for what an area writes: start, declare, withdraw, submit and report.
+//! An area's state, and the rules for its small writes: start, declare, withdraw, alarm and report.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::Timestamp;
 use planted::Bug;
 use serde::{Deserialize, Serialize};
-use summary::{Basis, FallbackReason};
+use summary::{Basis, FallbackReason, Quality};
 
-use crate::enrolment::{check_exchange, check_text};
+use crate::checks::check_exchange;
 use crate::outcome::require;
 use crate::owed::Owed;
 use crate::record::Step;
 use crate::{
     Declare, Enrol, EventKind, Fallback, Ledger, Outcome, Record, Refusal, Reply, Report, Rule,
-    Stamp, Standing, Start, Submit, Terms, Version, Withdraw,
+    SetAlarms, Stamp, Standing, Start, Terms, Version, Withdraw,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Area {
     pub operator: String,
     pub standing: Standing,
+    /// Those of its last summary or enrolment, with the limits that it is held to.
     pub terms: Terms,
+    /// What its terms may not go beyond. `None` if the log is too old to say.
+    pub enrolled: Option<Terms>,
+    /// False only until an area from before summaries named their proofs first names one.
+    pub needs_proof: bool,
     pub fallback: Fallback,
     /// The ties that join it, so that no rule has to search them all.
     pub ties: BTreeSet<String>,
     /// Counts the times that one of them was added or switched.
     pub ties_revision: u64,
     pub incarnation: u64,
-    start_token: u64,
+    pub start_token: u64,
     /// The highest counters applied. Declarations are ordered apart from withdrawals and submits,
     /// so that a meter reading can't cancel a slow upload that it overtakes.
-    summary_counter: u64,
-    fallback_counter: u64,
+    pub summary_counter: u64,
+    pub fallback_counter: u64,
+    pub alarm_counter: u64,
     pub last_version: Option<Version>,
     /// Why `last_version` can't be used. `None` while it is current.
     pub stale: Option<FallbackReason>,
+    /// The size of its summaries in the present cycle.
+    pub bytes_in: u64,
+    pub alarms: BTreeMap<String, String>,
+    /// Why its latest summary, or its latest fallback, was beyond its enrolment.
+    pub refused_summary: Option<String>,
+    pub refused_fallback: Option<String>,
     pub owed: Owed,
     /// The result for the latest cycle that has one.
     pub last_report: Option<Report>,
     /// The revision and time of its last event.
     pub revision: u64,
     pub changed_at: Timestamp,
+    /// Since when it has had no current full summary. No rule reads it.
+    pub waiting_since: Option<Timestamp>,
 }
 
 impl Area {
@@ -49,6 +63,8 @@ impl Area {
             operator: enrol.operator,
             standing: Standing::Active,
             terms: enrol.terms,
+            enrolled: None,
+            needs_proof: false,
             fallback: enrol.fallback,
             ties: BTreeSet::new(),
             ties_revision: 0,
@@ -56,12 +72,18 @@ impl Area {
             start_token: 0,
             summary_counter: 0,
             fallback_counter: 0,
+            alarm_counter: 0,
             last_version: None,
             stale: Some(FallbackReason::Missing),
+            bytes_in: 0,
+            alarms: BTreeMap::new(),
+            refused_summary: None,
+            refused_fallback: None,
             owed: Owed::default(),
             last_report: None,
             revision: 0,
             changed_at: Timestamp::UNIX_EPOCH,
+            waiting_since: None,
         }
     }
 
@@ -85,6 +107,34 @@ impl Area {
     pub fn tell(&mut self, id: &str, step: &mut Step, kind: EventKind, detail: String) {
         self.revision = step.tell(id, kind, detail);
         self.changed_at = step.at;
+        self.note_wait(step.at);
+    }
+
+    pub fn note_wait(&mut self, now: Timestamp) {
+        let is_full = |last: &Version| last.quality == Quality::Full && self.stale.is_none();
+        let waits = !self.last_version.as_ref().is_some_and(is_full);
+        self.waiting_since = waits.then(|| self.waiting_since.unwrap_or(now));
+    }
+
+    pub fn enrolled(&self) -> &Terms {
+        self.enrolled.as_ref().unwrap_or(&self.terms)
+    }
+
+    pub fn take_terms(&mut self, terms: Terms) {
+        let limits = Some(self.enrolled().limits());
+        self.enrolled = Some(self.enrolled().clone());
+        self.terms = Terms { limits, ..terms };
+    }
+
+    pub fn take_fallback(&mut self, declare: Declare, step: &mut Step) -> Outcome {
+        let [p, q] = declare.fallback.base;
+        let detail = format!(
+            "declared a base of {p:.3} MW and {q:.3} Mvar, metered at {}",
+            declare.fallback.metered_at
+        );
+        self.fallback = declare.fallback;
+        self.tell(&declare.stamp.area, step, EventKind::Declared, detail);
+        Ok(Reply::Done)
     }
 
     fn check_incarnation(&self, incarnation: u64) -> Result<(), Refusal> {
@@ -98,7 +148,7 @@ impl Area {
     }
 
     /// A view can be held up for any time, so only log order can say that its ties still stand.
-    fn check_ties(&self, revision: u64) -> Result<(), Refusal> {
+    pub fn check_ties(&self, revision: u64) -> Result<(), Refusal> {
         require!(
             revision == self.ties_revision,
             Ties,
@@ -110,7 +160,7 @@ impl Area {
 }
 
 /// Raises `highest` to the stamp's counter. Returns false for a repeat.
-fn advance(highest: &mut u64, stamp: &Stamp) -> Result<bool, Refusal> {
+pub(crate) fn advance(highest: &mut u64, stamp: &Stamp) -> Result<bool, Refusal> {
     require!(
         stamp.counter >= *highest && stamp.counter > 0,
         Overtaken,
@@ -120,13 +170,20 @@ fn advance(highest: &mut u64, stamp: &Stamp) -> Result<bool, Refusal> {
     Ok(std::mem::replace(highest, stamp.counter) < stamp.counter)
 }
 
+fn not_enrolled(id: &str) -> Refusal {
+    Rule::NotEnrolled.refuse(format_args!("area {id} is not enrolled"))
+}
+
 impl Ledger {
-    pub(crate) fn area_mut(&mut self, id: &str) -> Result<&mut Area, Refusal> {
-        let unknown = || Rule::NotEnrolled.refuse(format_args!("area {id} is not enrolled"));
-        self.areas.get_mut(id).ok_or_else(unknown)
+    pub(crate) fn area(&self, id: &str) -> Result<&Area, Refusal> {
+        self.areas.get(id).ok_or_else(|| not_enrolled(id))
     }
 
-    fn caller(&mut self, id: &str) -> Result<&mut Area, Refusal> {
+    pub(crate) fn area_mut(&mut self, id: &str) -> Result<&mut Area, Refusal> {
+        self.areas.get_mut(id).ok_or_else(|| not_enrolled(id))
+    }
+
+    pub(crate) fn caller(&mut self, id: &str) -> Result<&mut Area, Refusal> {
         let area = self.area_mut(id)?;
         require!(
             area.standing.may_call(),
@@ -136,7 +193,7 @@ impl Ledger {
         Ok(area)
     }
 
-    fn writer(&mut self, stamp: &Stamp) -> Result<&mut Area, Refusal> {
+    pub(crate) fn writer(&mut self, stamp: &Stamp) -> Result<&mut Area, Refusal> {
         let area = self.caller(&stamp.area)?;
         area.check_incarnation(stamp.incarnation)?;
         Ok(area)
@@ -156,7 +213,11 @@ impl Ledger {
             start.previous
         );
         (area.incarnation, area.start_token) = (next, start.token);
-        (area.summary_counter, area.fallback_counter) = (0, 0);
+        (
+            area.summary_counter,
+            area.fallback_counter,
+            area.alarm_counter,
+        ) = (0, 0, 0);
         if Bug::ResultForgotten.is_planted() {
             area.owed = Owed::default();
         }
@@ -169,26 +230,28 @@ impl Ledger {
         Ok(Reply::Done)
     }
 
+    /// The last in the log wins, whatever its date, so no wrong date can stick.
     pub(crate) fn declare(&mut self, declare: Declare, step: &mut Step) -> Outcome {
-        let (stamp, fallback) = (declare.stamp, declare.fallback);
-        fallback.check()?;
-        let area = self.writer(&stamp)?;
+        let (id, fallback) = (&declare.stamp.area, &declare.fallback);
+        let reached = self.check_reached("the meter reading is dated", fallback.metered_at, step);
+        let area = self.writer(&declare.stamp)?;
+        let admitted = reached.and(fallback.check_within(&area.terms.limits()));
         area.check_ties(declare.ties_revision)?;
-        if !advance(&mut area.fallback_counter, &stamp)? {
-            return Ok(Reply::Repeat);
+        if !advance(&mut area.fallback_counter, &declare.stamp)? {
+            return admitted.map(|()| Reply::Repeat);
         }
-        let [p, q] = fallback.base;
-        let detail = format!(
-            "declared a base of {p:.3} MW and {q:.3} Mvar, metered at {}",
-            fallback.metered_at
-        );
-        area.fallback = fallback;
-        area.tell(&stamp.area, step, EventKind::Declared, detail);
-        Ok(Reply::Done)
+        if let Err(refusal) = admitted {
+            let detail = format!("its fallback was refused: {refusal}");
+            if area.refused_fallback.replace(detail.clone()).as_ref() != Some(&detail) {
+                area.tell(id, step, EventKind::Refused, detail);
+            }
+            return Err(refusal);
+        }
+        area.refused_fallback = None;
+        area.take_fallback(declare, step)
     }
 
     pub(crate) fn withdraw(&mut self, withdraw: Withdraw, step: &mut Step) -> Outcome {
-        check_text(&withdraw.cause)?;
         let area = self.writer(&withdraw.stamp)?;
         if !advance(&mut area.summary_counter, &withdraw.stamp)? {
             return Ok(Reply::Repeat);
@@ -205,75 +268,24 @@ impl Ledger {
         Ok(Reply::Done)
     }
 
-    pub(crate) fn submit(&mut self, submit: Submit, step: &mut Step) -> Outcome {
-        let Submit { stamp, version } = submit;
-        let id = &stamp.area;
-        if self.caller(id)?.last_version.as_ref() == Some(&version) {
+    pub(crate) fn set_alarms(&mut self, set: SetAlarms, step: &mut Step) -> Outcome {
+        let area = self.writer(&set.stamp)?;
+        if !advance(&mut area.alarm_counter, &set.stamp)? {
             return Ok(Reply::Repeat);
         }
-        let admitted = self.admit(id, &version);
-        let area = self.writer(&stamp)?;
-        // A refused submit uses up its counter too, so a delayed copy can't succeed later.
-        let fresh = advance(&mut area.summary_counter, &stamp)?;
-        if let (true, Err(refusal)) = (fresh, &admitted) {
-            // Waking the area here would let one that retries on every change spin.
-            let detail = format!("version {} was refused: {refusal}", version.number);
-            step.tell(id, EventKind::Refused, detail);
+        let old = std::mem::replace(&mut area.alarms, set.alarms.clone());
+        let cleared = old.keys().filter(|&topic| !set.alarms.contains_key(topic));
+        let cleared = cleared.map(|topic| format!("cleared its alarm on {topic}"));
+        let raised = (set.alarms.iter()).filter(|&(topic, text)| old.get(topic) != Some(text));
+        for detail in cleared.chain(raised.map(|(_, text)| format!("raised an alarm: {text}"))) {
+            area.tell(&set.stamp.area, step, EventKind::Alarm, detail);
         }
-        admitted?;
-        require!(fresh, Overtaken, "write {} was refused", stamp.counter);
-
-        let detail = format!("saved version {} ({})", version.number, version.quality);
-        area.tell(id, step, EventKind::Submitted, detail);
-        area.stale = None;
-        area.terms = version.terms.clone();
-        area.last_version = Some(version.clone());
-        self.cycle_mut(version.cycle)?.bytes_in += version.bytes;
-        let area = stamp.area;
-        step.records.push(Record::Version { area, version });
         Ok(Reply::Done)
-    }
-
-    fn admit(&self, id: &str, version: &Version) -> Result<(), Refusal> {
-        version.terms.check(self.settings.live)?;
-        let last = self.areas[id].last_version.as_ref();
-        let last = last.map_or(0, |last| last.number);
-        require!(
-            version.number > last && version.number < u64::MAX,
-            Version,
-            "version {} does not follow version {last}",
-            version.number
-        );
-        let cycle = self.present(version.cycle)?;
-        require!(
-            cycle.closed_at.is_none(),
-            GateClosed,
-            "the gate of cycle {} has closed",
-            cycle.number
-        );
-        require!(
-            (version.start, version.periods) == (cycle.start, cycle.periods),
-            Cycle,
-            "cycle {} has {} periods from {}, and the summary has {} from {}",
-            cycle.number,
-            cycle.periods,
-            cycle.start,
-            version.periods,
-            version.start
-        );
-        let feeders = self.feeders(id);
-        require!(
-            version.ties == feeders || Bug::TiesUnchecked.is_planted(),
-            Ties,
-            "the summary assumes other ties than the registry's, which are {feeders:?}"
-        );
-        Ok(())
     }
 
     /// The first result stands. Reports carry no counter, since their order doesn't matter.
     pub(crate) fn report(&mut self, report: Report, step: &mut Step) -> Outcome {
         let verification = &report.verification;
-        check_text(&verification.detail)?;
         verification.nearest_safe.map_or(Ok(()), check_exchange)?;
         let area = self.caller(&report.area)?;
         area.check_incarnation(report.incarnation)?;

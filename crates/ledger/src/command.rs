@@ -6,6 +6,8 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use summary::{Digest, Quality, ScheduleId};
 
+use crate::Terms;
+
 /// A command, and when the registry took it. Times explain history; no promise rests on them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
@@ -29,6 +31,7 @@ impl Entry {
     pub fn payload(&self) -> Option<Digest> {
         match &self.command {
             Command::Submit(submit) => Some(submit.version.digest),
+            Command::OldSubmit(_, version) => Some(version.digest),
             Command::Publish(publish) => Some(publish.payload),
             _ => None,
         }
@@ -36,25 +39,36 @@ impl Entry {
 }
 
 /// Every command may be repeated safely. Add new ones at the end: the log stores the position.
+///
+/// An entry must always come to what it first did. So a rule that changes gets a new command, and
+/// the `Old` one is only ever read from a log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
     Begin(Begin),
-    Enrol(Enrol),
+    OldEnrol(Enrol),
     AddTie(AddTie),
     SetStanding(SetStanding),
     Revoke(Revoke),
     /// Puts an administrator's upkeep on the timeline.
     Note(String),
     Start(Start),
-    Declare(Declare),
+    OldDeclare(Declare),
     Withdraw(Withdraw),
-    Submit(Submit),
-    Switch(Switch),
+    OldSubmit(Stamp, Version),
+    OldSwitch(Switch),
     Report(Report),
     Delay(Delay),
     Close(Close),
     Publish(Publish),
     Skip(Skip),
+    Enrol(Enrol),
+    Declare(Declare),
+    Submit(Submit),
+    /// Takes the place of a submit that failed [`crate::Ledger::vet`], and says why.
+    Reject(Stamp, String),
+    /// With the neighbour that reports it, or `None` for an administrator.
+    Switch(Option<String>, Switch),
+    SetAlarms(SetAlarms),
 }
 
 /// Opens cycle 1.
@@ -85,30 +99,14 @@ impl Default for Settings {
     }
 }
 
-/// Adds an area. Enrolling it again changes only its operator and terms.
+/// Adds an area. Enrolling it again changes its operator and terms, and its fallback too unless
+/// it is active and that is within the new limits.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Enrol {
     pub area: String,
     pub operator: String,
     pub terms: Terms,
     pub fallback: Fallback,
-}
-
-/// What an area tells the scheduler besides its set.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Terms {
-    pub price_per_mwh: f64,
-    pub supply_voltage_pu: Option<[f64; 2]>,
-    /// `None` if the area's files don't state a band.
-    pub interface_voltage_pu: Option<[f64; 2]>,
-    pub forecast_error: Option<ForecastError>,
-}
-
-/// How far load and solar may be off their forecasts, as fractions.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ForecastError {
-    pub load: f64,
-    pub solar: f64,
 }
 
 /// An area's metered exchange, split so that a section that moves is counted once.
@@ -214,6 +212,16 @@ pub struct Withdraw {
 pub struct Submit {
     pub stamp: Stamp,
     pub version: Version,
+    /// Whether the summary names its proof.
+    pub names_proof: bool,
+}
+
+/// Replaces an area's alarms.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SetAlarms {
+    pub stamp: Stamp,
+    /// What is wrong, by topic.
+    pub alarms: BTreeMap<String, String>,
 }
 
 /// One summary of an area.
@@ -238,8 +246,7 @@ pub struct Version {
 pub struct Switch {
     pub tie: String,
     pub feeder: String,
-    /// When it switched, by the meters' clock. Only a drill may leave it out, since its readings
-    /// name their own ties.
+    /// When it switched, by the meters' clock. A live exchange needs it from an area.
     pub at: Option<Timestamp>,
     /// The tie's revision as the caller last saw it.
     pub revision: u64,

@@ -1,42 +1,53 @@
-//! The rules for who takes part, and the limits on what anyone may write.
+//! The rules for who takes part.
 
 use summary::FallbackReason;
 
 use crate::area::Area;
+use crate::checks::{check_name, check_text};
 use crate::outcome::require;
 use crate::record::Step;
-use crate::{
-    Enrol, EventKind, Fallback, Ledger, Outcome, Refusal, Reply, Revoke, SetStanding, Standing,
-    Terms,
-};
-
-const MAX_NAME_BYTES: usize = 255;
-pub const MAX_TEXT_BYTES: usize = 1000;
-pub(crate) const MAX_TIES_PER_AREA: usize = 256;
-/// Far past any real exchange or price, and small enough that no sum overflows.
-const MAX_MAGNITUDE: f64 = 1e9;
+use crate::submit::MAX_VERSION;
+use crate::{Enrol, EventKind, Ledger, Outcome, Refusal, Reply, Revoke, SetStanding, Standing};
 
 impl Ledger {
     pub(crate) fn enrol(&mut self, enrol: Enrol, step: &mut Step) -> Outcome {
+        self.check_enrolment(&enrol)?;
+        enrol.terms.check_plausible()?;
+        let limits = enrol.terms.limits();
+        enrol.fallback.check_within(&limits)?;
+        let id = enrol.area.clone();
+        let new = || Area::new(enrol.clone());
+        let area = self.areas.entry(id.clone()).or_insert_with(new);
+        let before = area.clone();
+        // A running area's fallback is newer than any application's.
+        if area.standing != Standing::Active || area.fallback.check_within(&limits).is_err() {
+            area.fallback = enrol.fallback;
+        }
+        // No rule lets a version get there now, and none could follow it.
+        area.last_version.take_if(|last| last.number > MAX_VERSION);
+        if area.last_version.is_none() && before.last_version.is_some() {
+            area.stale = Some(FallbackReason::Missing);
+        }
+        if area.enrolled.as_ref() != Some(&enrol.terms) {
+            area.enrolled = Some(enrol.terms.clone());
+            area.take_terms(enrol.terms);
+        }
+        (area.operator, area.needs_proof) = (enrol.operator, true);
+        if *area == before {
+            return Ok(Reply::Repeat);
+        }
+        (area.refused_summary, area.refused_fallback) = (None, None);
+        let detail = format!("enrolled under operator {}, for {limits}", area.operator);
+        area.tell(&id, step, EventKind::Enrolled, detail);
+        Ok(Reply::Done)
+    }
+
+    pub(crate) fn check_enrolment(&self, enrol: &Enrol) -> Result<(), Refusal> {
         require!(self.cycle.is_some(), Cycle, "the exchange has not begun");
         check_name(&enrol.area)?;
         check_name(&enrol.operator)?;
         enrol.terms.check(self.settings.live)?;
-        enrol.fallback.check()?;
-        let id = enrol.area.clone();
-        let detail = format!("enrolled under operator {}", enrol.operator);
-        let area = match self.areas.get_mut(&id) {
-            Some(area) if (&area.operator, &area.terms) == (&enrol.operator, &enrol.terms) => {
-                return Ok(Reply::Repeat);
-            }
-            Some(area) => {
-                (area.operator, area.terms) = (enrol.operator, enrol.terms);
-                area
-            }
-            None => self.areas.entry(id.clone()).or_insert(Area::new(enrol)),
-        };
-        area.tell(&id, step, EventKind::Enrolled, detail);
-        Ok(Reply::Done)
+        enrol.fallback.check()
     }
 
     pub(crate) fn set_standing(&mut self, change: SetStanding, step: &mut Step) -> Outcome {
@@ -77,85 +88,5 @@ impl Ledger {
         self.revoked.insert(revoke.serial.clone(), revoke);
         step.announce(EventKind::Revoked, detail);
         Ok(Reply::Done)
-    }
-}
-
-/// The rule for the names of areas, operators, ties and identities.
-pub fn check_name(name: &str) -> Result<(), Refusal> {
-    require!(
-        (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.contains(char::is_control),
-        Malformed,
-        "a name needs 1 to {MAX_NAME_BYTES} bytes and no control characters, unlike {:?}",
-        &name[..name.floor_char_boundary(MAX_NAME_BYTES)]
-    );
-    Ok(())
-}
-
-pub(crate) fn check_text(text: &str) -> Result<(), Refusal> {
-    require!(
-        text.len() <= MAX_TEXT_BYTES,
-        Malformed,
-        "a text has {} bytes, and the limit is {MAX_TEXT_BYTES}",
-        text.len()
-    );
-    Ok(())
-}
-
-pub(crate) fn check_exchange(exchange: [f64; 2]) -> Result<(), Refusal> {
-    require!(
-        exchange.iter().all(|x| x.abs() <= MAX_MAGNITUDE),
-        Malformed,
-        "{exchange:?} is not an exchange in MW and Mvar"
-    );
-    Ok(())
-}
-
-impl Fallback {
-    pub(crate) fn check(&self) -> Result<(), Refusal> {
-        require!(
-            self.sections.len() <= MAX_TIES_PER_AREA,
-            Malformed,
-            "a fallback may have {MAX_TIES_PER_AREA} tie sections at most"
-        );
-        for (tie, load) in &self.sections {
-            check_name(tie)?;
-            check_exchange(*load)?;
-        }
-        check_exchange(self.base)
-    }
-}
-
-impl Terms {
-    pub(crate) fn check(&self, live: bool) -> Result<(), Refusal> {
-        require!(
-            (0.0..=MAX_MAGNITUDE).contains(&self.price_per_mwh),
-            Malformed,
-            "price_per_mwh must be from 0 to {MAX_MAGNITUDE}"
-        );
-        let ranges = [self.supply_voltage_pu, self.interface_voltage_pu];
-        for [low, high] in ranges.into_iter().flatten() {
-            require!(
-                0.0 < low && low <= high && high <= MAX_MAGNITUDE,
-                Malformed,
-                "[{low}, {high}] is not a voltage range"
-            );
-        }
-        let mut errors = self.forecast_error.iter().flat_map(|e| [e.load, e.solar]);
-        require!(
-            errors.all(|error| (0.0..=MAX_MAGNITUDE).contains(&error)),
-            Malformed,
-            "a forecast error must be a fraction of 0 or more"
-        );
-        require!(
-            !live || self.interface_voltage_pu.is_some(),
-            Malformed,
-            "a live exchange needs the area to state interface_voltage_pu"
-        );
-        require!(
-            !live || self.forecast_error.is_some(),
-            Malformed,
-            "a live exchange needs the area to state its forecast error"
-        );
-        Ok(())
     }
 }

@@ -85,6 +85,13 @@ impl Frozen {
 }
 
 impl FrozenArea {
+    /// Whether its connection allows these setpoints, whatever its summary says. Those that are no
+    /// numbers are left to [`check_setpoints`].
+    pub fn admits(&self, setpoints: &[Vec<f64>]) -> bool {
+        let limits = self.terms.limits;
+        limits.is_none_or(|limits| setpoints.iter().all(|setpoint| limits.admit(setpoint)))
+    }
+
     fn check(&self, part: &Part, periods: u32) -> Result<(), &'static str> {
         // A scheduler may drop a version that it can't use, but must then say so.
         let dropped = self.basis.version().is_some()
@@ -96,6 +103,8 @@ impl FrozenArea {
             Err("its version, or its reason for fallback, is not the frozen one")
         } else if part.basis.version().is_none() && !holds() {
             Err("its setpoints are not its frozen fallback")
+        } else if !self.admits(&part.setpoints) {
+            Err("its setpoints are beyond its connection's limits")
         } else {
             Ok(())
         }

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use summary::{Basis, Digest, FallbackReason, MAX_PERIODS, PERIOD, ScheduleId};
 
-use crate::enrolment::check_text;
+use crate::checks::check_text;
 use crate::outcome::require;
 use crate::record::Step;
 use crate::{
@@ -32,6 +32,20 @@ pub struct Cycle {
     pub delay_s: u32,
     /// The size of every summary acknowledged for it.
     pub bytes_in: u64,
+}
+
+impl Cycle {
+    /// The latest time that a reading or a switch may carry. Trials run ahead of the clock, and an
+    /// exchange that has been down is behind it, so neither the cycle nor the clock will do alone.
+    pub fn latest_time(&self, now: Timestamp) -> Timestamp {
+        let after = |time: Timestamp, span| time.checked_add(span).unwrap_or(time);
+        after(self.start, PERIOD).max(after(now, SignedDuration::from_mins(5)))
+    }
+
+    /// Whether it is about the present, so that the plant's times can be compared with `now`.
+    pub(crate) fn keeps_time(&self, now: Timestamp) -> bool {
+        (-PERIOD..=PERIOD * 2).contains(&self.start.duration_since(now))
+    }
 }
 
 /// A cycle that is over.
@@ -66,6 +80,21 @@ impl Ledger {
             cycle.number
         );
         Ok(cycle)
+    }
+
+    pub(crate) fn check_reached(
+        &self,
+        what: &str,
+        time: Timestamp,
+        step: &Step,
+    ) -> Result<(), Refusal> {
+        let latest = self.present(step.cycle)?.latest_time(step.at);
+        require!(
+            time <= latest,
+            Limits,
+            "{what} {time}, which is in the future"
+        );
+        Ok(())
     }
 
     pub(crate) fn cycle_mut(&mut self, number: u64) -> Result<&mut Cycle, Refusal> {
@@ -247,6 +276,8 @@ impl Ledger {
         for area in self.areas.values_mut() {
             // An area that gave a reason of its own keeps it, until it saves a summary.
             area.stale.get_or_insert(FallbackReason::OtherCycle);
+            area.bytes_in = 0;
+            area.note_wait(step.at);
         }
         let number = cycle.number + 1;
         let ended = Ended {

@@ -5,13 +5,19 @@
 //! handed out as [`Record`]s for the registry to archive, so a snapshot doesn't grow with history.
 
 mod area;
+mod bounds;
+mod checks;
 mod command;
 mod enrolment;
 mod frozen;
 mod gate;
+mod old_rules;
 mod outcome;
 mod owed;
 mod record;
+mod snapshot;
+mod submit;
+mod terms;
 mod ties;
 mod view;
 
@@ -19,13 +25,16 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+pub use bounds::check_summary;
+pub use checks::{MAX_ALARMS, MAX_TEXT_BYTES, check_name};
 pub use command::*;
-pub use enrolment::{MAX_TEXT_BYTES, check_name};
 pub use frozen::{Frozen, FrozenArea, check_setpoints};
 pub use gate::{Cycle, Ended, MAX_REFREEZES, Published};
 pub use outcome::{Outcome, Refusal, Reply, Rule};
 pub use record::{Event, EventKind, Record, Shelf};
-pub use ties::Tie;
+pub use submit::MAX_BYTES_PER_CYCLE;
+pub use terms::{ForecastError, Limits, MAX_PRICE, Terms};
+pub use ties::{Sighting, Tie};
 pub use view::{AreaStatus, AreaView, Overview};
 
 use area::Area;
@@ -73,6 +82,7 @@ impl Ledger {
     }
 
     fn dispatch(&mut self, command: Command, step: &mut Step) -> Outcome {
+        command.check_size()?;
         match command {
             Command::Begin(begin) => self.begin(begin, step),
             Command::Enrol(enrol) => self.enrol(enrol, step),
@@ -87,12 +97,18 @@ impl Ledger {
             Command::Declare(declare) => self.declare(declare, step),
             Command::Withdraw(withdraw) => self.withdraw(withdraw, step),
             Command::Submit(submit) => self.submit(submit, step),
-            Command::Switch(switch) => self.switch(switch, step),
+            Command::Reject(stamp, cause) => self.reject(stamp, cause, step),
+            Command::Switch(by, switch) => self.switch(by, switch, step),
+            Command::SetAlarms(set) => self.set_alarms(set, step),
             Command::Report(report) => self.report(report, step),
             Command::Delay(delay) => self.delay(delay, step),
             Command::Close(close) => self.close(close, step),
             Command::Publish(publish) => self.publish(publish, step),
             Command::Skip(skip) => self.skip(skip, step),
+            Command::OldEnrol(enrol) => self.old_enrol(enrol, step),
+            Command::OldDeclare(declare) => self.old_declare(declare, step),
+            Command::OldSubmit(stamp, version) => self.old_submit(stamp, version, step),
+            Command::OldSwitch(switch) => self.old_switch(switch, step),
         }
     }
 }

@@ -46,6 +46,8 @@ pub enum Rule {
     Refrozen,
     /// The schedule doesn't fit the frozen state.
     Schedule,
+    /// It is beyond what the area's enrolment allows, or dated in the future.
+    Limits,
 }
 
 impl Rule {

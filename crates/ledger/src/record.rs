@@ -85,7 +85,7 @@ pub enum EventKind {
     Declared,
     Withdrew,
     Submitted,
-    /// A summary came too late, or for the wrong ties.
+    /// A summary or a fallback was refused.
     Refused,
     Switched,
     /// The gate put the area on fallback.
@@ -99,6 +99,8 @@ pub enum EventKind {
     Skipped,
     Revoked,
     Upkeep,
+    /// The area raised an alarm, or cleared one.
+    Alarm,
 }
 
 /// Collects what one entry leaves behind.

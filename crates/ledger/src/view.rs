@@ -6,7 +6,9 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use summary::Basis;
 
-use crate::{Cycle, Ended, Ledger, Report, Revoke, Settings, Standing, Terms, Tie, Version};
+use crate::{
+    Cycle, Ended, Ledger, Limits, Report, Revoke, Settings, Standing, Terms, Tie, Version,
+};
 
 /// How many owed cycles one view lists. The rest appear as those are reported.
 const OWED_LISTED: usize = 100;
@@ -44,6 +46,20 @@ pub struct AreaStatus {
     /// Its result for the latest cycle that has one.
     pub last_report: Option<Report>,
     pub changed_at: Timestamp,
+    /// Since when it has had no current full summary.
+    pub waiting_since: Option<Timestamp>,
+    /// What the area itself says is wrong, by topic.
+    pub alarms: BTreeMap<String, String>,
+    /// What the registry finds wrong with it.
+    pub findings: Vec<String>,
+}
+
+impl AreaStatus {
+    /// Its own alarms, and then the registry's findings.
+    pub fn troubles(&self) -> impl Iterator<Item = &String> {
+        let all = self.alarms.values().chain(&self.findings);
+        all.filter(|_| self.standing != Standing::Retired)
+    }
 }
 
 /// The whole exchange at one instant.
@@ -140,6 +156,13 @@ impl Ledger {
 
     fn status(&self, id: &str) -> AreaStatus {
         let area = &self.areas[id];
+        let refusals = area.refused_summary.iter().chain(&area.refused_fallback);
+        let disputes = self.ties_of(id).filter(|(_, tie)| tie.disputed);
+        let disputes = disputes.map(|(name, tie)| tie.dispute(name));
+        let unstated = (self.settings.live && area.enrolled().limits.is_none()).then(|| {
+            let limits = Limits::UNSTATED;
+            format!("its enrolment states no limits, so it is held to {limits}: enrol it again")
+        });
         AreaStatus {
             area: id.to_owned(),
             operator: area.operator.clone(),
@@ -153,6 +176,9 @@ impl Ledger {
             results_owed: area.owed.count(),
             last_report: area.last_report.clone(),
             changed_at: area.changed_at,
+            waiting_since: area.waiting_since,
+            alarms: area.alarms.clone(),
+            findings: refusals.cloned().chain(disputes).chain(unstated).collect(),
         }
     }
 }

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use jiff::Timestamp;
 use ledger::{
     AddTie, AreaView, Begin, Close, Declare, Delay, Ended, Enrol, Event, Frozen, Overview, Report,
-    Revoke, SetStanding, Skip, Stamp, Start, Switch, Terms, Verification, Version, Withdraw,
+    Revoke, SetAlarms, SetStanding, Skip, Stamp, Start, Switch, Terms, Verification, Version,
+    Withdraw,
 };
 use serde::Serialize;
 use summary::{Basis, Digest, ScheduleId};
@@ -60,6 +61,7 @@ calls! {
     Withdraw(Withdraw) -> Done;
     Submit(Upload) -> Done;
     Switch(Switch) -> Done;
+    SetAlarms(SetAlarms) -> Done;
     Report(Report) -> Verification;
     Delay(Delay) -> Done;
     Close(Close) -> Frozen;

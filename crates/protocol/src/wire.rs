@@ -122,11 +122,11 @@ enums! {
     }
     EventKind {
         Enrolled, Standing, Started, Declared, Withdrew, Submitted, Refused, Switched, FellBack,
-        Reported, Opened, Delayed, Closed, Refrozen, Published, Skipped, Revoked, Upkeep
+        Reported, Opened, Delayed, Closed, Refrozen, Published, Skipped, Revoked, Upkeep, Alarm
     }
     Rule {
         Malformed, NotEnrolled, Revoked, Incarnation, Overtaken, Version, Cycle, GateClosed,
-        GateOpen, Ties, Refrozen, Schedule
+        GateOpen, Ties, Refrozen, Schedule, Limits
     }
 }
 
@@ -162,10 +162,15 @@ macro_rules! structs {
 }
 structs! {
     Settings = Settings { periods, live, max_delay_s }
-    Terms = Terms { price_per_mwh, supply_voltage_pu, interface_voltage_pu, forecast_error }
+    Terms = Terms {
+        price_per_mwh, price_per_mvarh, supply_voltage_pu, interface_voltage_pu, forecast_error,
+        limits
+    }
+    Limits = Limits { p_mw, q_mvar }
     ForecastError = ForecastError { load, solar }
     Fallback = Fallback { base, sections, metered_at }
-    Tie = Tie { feeder, neighbour, revision, token, switched_at }
+    Tie = Tie { feeder, neighbour, revision, token, switched_at, disputed, reports }
+    Sighting = Sighting { feeder, at }
     Version = Version {
         number, cycle, ties, terms, digest, bytes, quality, start, periods, error_mva
     }
@@ -179,7 +184,7 @@ structs! {
     AreaView = AreaView { revision, cycle, last_ended, status, ties, ties_revision, owed }
     AreaStatus = AreaStatus {
         area, operator, standing, incarnation, terms, basis, last_version, fallback, metered_at,
-        results_owed, last_report, changed_at
+        results_owed, last_report, changed_at, waiting_since, alarms, findings
     }
     Overview = Overview { revision, settings, cycle, last_ended, areas }
     Event = Event { revision, at, cycle, area, kind, detail }
@@ -189,6 +194,7 @@ structs! {
     Start = StartRequest { area, previous, token }
     Declare = DeclareRequest { stamp, ties_revision, fallback }
     Withdraw = WithdrawRequest { stamp, uncertified, cause }
+    SetAlarms = SetAlarmsRequest { stamp, alarms }
     Upload = SubmitRequest { stamp, submission }
     Submission = Submission { version, cycle, ties, terms, payload }
     Switch = SwitchRequest { tie, feeder, at, revision, token }

@@ -23,7 +23,7 @@ impl Forgetful {
     }
 
     fn switch(&self, switch: Switch) -> Result<Bytes, Error> {
-        self.apply(Command::Switch(switch.clone()))?;
+        self.apply(Command::Switch(Some("a".into()), switch.clone()))?;
         if self.tie().revision > 1 {
             return Ok(Done {}.encode());
         }
@@ -32,7 +32,7 @@ impl Forgetful {
             revision: 1,
             ..switch
         };
-        self.apply(Command::Switch(back))?;
+        self.apply(Command::Switch(Some("b".into()), back))?;
         Err(Error::Unknown("the answer was lost".into()))
     }
 }

@@ -203,6 +203,9 @@ mod tests {
             results_owed: 0,
             last_report: None,
             changed_at: at("09:40:00"),
+            waiting_since: None,
+            alarms: Default::default(),
+            findings: Vec::new(),
         };
         Overview {
             revision: 1,

@@ -128,7 +128,10 @@ async fn set_up(admin: Client, members: Vec<Member>) -> Result<(), Error> {
         let enrol = Enrol {
             area: area.into(),
             operator: "operator".into(),
-            terms: Default::default(),
+            terms: ledger::Terms {
+                limits: Some(ledger::Limits::either_way(1e6)),
+                ..Default::default()
+            },
             fallback: Default::default(),
         };
         admin.call(enrol).await?;

@@ -191,7 +191,11 @@ fn write_areas(f: &mut Formatter, areas: &[AreaStatus]) -> fmt::Result {
     let fallbacks = areas
         .iter()
         .filter_map(|area| Some((&area.area, area.basis.reason()?.to_string())));
-    let mut concerns = failures.chain(fallbacks);
+    let troubles = areas.iter().flat_map(|area| {
+        let line = |text: &String| format!("ALARM: {}", text.replace(char::is_control, " "));
+        area.troubles().map(move |text| (&area.area, line(text)))
+    });
+    let mut concerns = troubles.chain(failures).chain(fallbacks);
     for (area, concern) in concerns.by_ref().take(AREAS_LISTED) {
         writeln!(f, "  {area}  {concern}")?;
     }

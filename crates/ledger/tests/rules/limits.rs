@@ -25,7 +25,7 @@ fn the_state_does_not_grow_with_history() {
         let version = version(cycle, cycle, [].into());
         let name = format!("{cycle:05}");
         let commands = [
-            Command::Submit(Submit { stamp, version }),
+            submit(stamp, version),
             Command::Close(Close { cycle }),
             publish(&name, cycle, 0, [("busy", Some(cycle)), ("dead", None)]),
             report("busy", 1, cycle, 0, Verdict::Passed),
@@ -33,7 +33,7 @@ fn the_state_does_not_grow_with_history() {
         for command in commands {
             assert_eq!(apply(&mut ledger, command), Ok(Reply::Done));
         }
-        sizes.push(postcard::to_stdvec(&ledger).unwrap().len());
+        sizes.push(ledger.encode().len());
     }
     // Only the counters get longer.
     assert!(
@@ -43,8 +43,8 @@ fn the_state_does_not_grow_with_history() {
         sizes[9_999]
     );
     assert_eq!(ledger.view("dead").unwrap().status.results_owed, 10_000);
-    let snapshot = postcard::to_stdvec(&ledger).unwrap();
-    assert_eq!(postcard::from_bytes(&snapshot), Ok(ledger));
+    let snapshot = ledger.encode();
+    assert_eq!(Ledger::decode(&snapshot), Ok((ledger, &[][..])));
 }
 
 #[test]
@@ -80,7 +80,13 @@ fn a_live_exchange_needs_the_band_and_the_forecast_error() {
     assert_eq!(enrol(terms.clone()), Ok(Reply::Done));
 
     apply(&mut ledger, Command::Close(Close { cycle: 1 })).unwrap();
-    assert_eq!(ledger.frozen(1).unwrap().areas["a"].terms, terms);
+    assert_eq!(
+        ledger.frozen(1).unwrap().areas["a"].terms,
+        Terms {
+            limits: Some(Limits::UNSTATED),
+            ..terms
+        }
+    );
 }
 
 #[test]

@@ -72,7 +72,7 @@ impl Witness {
                 self.last_write[index(&start.area)] = (start.previous + 1, 0);
             }
             Command::Withdraw(withdraw) => self.current[self.write(&withdraw.stamp)] = false,
-            Command::Submit(Submit { stamp, version }) => {
+            Command::Submit(Submit { stamp, version, .. }) => {
                 let area = self.write(stamp);
                 self.expect(
                     version.number > self.highest[area].0,
@@ -81,7 +81,7 @@ impl Witness {
                 self.highest[area] = (version.number, index(&version.ties["t"]));
                 self.current[area] = version.cycle == self.ended + 1;
             }
-            Command::Switch(switch) => {
+            Command::Switch(_, switch) => {
                 (self.feeder, self.current) = (index(&switch.feeder), [false; 2]);
             }
             Command::Close(_) => (self.closed, self.current_at_gate) = (true, self.current),
@@ -149,16 +149,19 @@ impl Pool {
         };
         let submit = |stamp, number, cycle, feeder: &str| {
             let version = version(number, cycle, [("t".into(), feeder.into())].into());
-            Command::Submit(Submit { stamp, version })
+            submit(stamp, version)
         };
         let switch = |revision, feeder: &str| {
-            Command::Switch(Switch {
-                tie: "t".into(),
-                feeder: feeder.into(),
-                at: None,
-                revision,
-                token: revision,
-            })
+            Command::Switch(
+                Some(feeder.into()),
+                Switch {
+                    tie: "t".into(),
+                    feeder: feeder.into(),
+                    at: None,
+                    revision,
+                    token: revision,
+                },
+            )
         };
         let mut pool = vec![
             submit(stamp("a", 1, 1), 1, 1, "a"),

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::str::FromStr;
 
-use crate::commands::{START, begun, enrol, fallback, publish, report, version};
+use crate::commands::{START, begun, fallback, publish, report, version};
 use flexgate_ledger::*;
 use jiff::{SignedDuration, Timestamp};
 use summary::{Basis, Digest};
@@ -30,7 +30,9 @@ transcripts! {
     news_of_a_switch,
     late_writes_and_twins,
     refreezing,
-    administration
+    administration,
+    no_clock_can_stick,
+    one_area_harms_only_itself
 }
 
 fn play(transcript: &str) {
@@ -81,6 +83,16 @@ impl<'a> Words<'a> {
         }
     }
 
+    fn terms(&self) -> Terms {
+        let given = |key| self.options.get(key).map(|_| self.get(key, 0.0));
+        Terms {
+            price_per_mwh: self.get("price", 0.0),
+            supply_voltage_pu: given("low").map(|low| [low, self.get("high", 1.1)]),
+            limits: given("mva").map(Limits::either_way),
+            ..Terms::default()
+        }
+    }
+
     /// The option `minute`, counted from the first cycle's start.
     fn time(&self) -> Option<Timestamp> {
         let after = |_| START + SignedDuration::from_mins(self.get("minute", 0));
@@ -102,6 +114,11 @@ impl Player {
         match words.plain[..] {
             ["cycle"] => format!("{} from {}", cycle.number, cycle.start),
             ["show", area] => describe(view(area).status.basis, view(area).status.fallback),
+            ["troubles", area] => join(view(area).status.troubles().cloned()),
+            ["feeder", tie] => match self.ledger.tie(tie).unwrap() {
+                Tie { disputed: true, .. } => "disputed".into(),
+                Tie { feeder, .. } => feeder.clone(),
+            },
             ["owed", area] => format!("{:?}", view(area).owed),
             ["frozen"] => {
                 let areas = self.ledger.frozen(cycle.number).unwrap().areas.iter();
@@ -110,7 +127,8 @@ impl Player {
             ["archived", shelf] => join(self.records.iter().filter_map(|it| archived(shelf, it))),
             _ => {
                 let entry = Entry {
-                    at: START,
+                    // Unless it is told the time, the registry's clock is far from the cycle's.
+                    at: START + SignedDuration::from_mins(words.get("now", -1440)),
                     certificate: words.options.get("certificate").map(|it| it.to_string()),
                     command: self.command(words, words.get("cycle", cycle.number)),
                 };
@@ -137,7 +155,12 @@ impl Player {
             )
         };
         match words.plain[..] {
-            ["enrol", area] => enrol(area, words.fallback()),
+            ["enrol", area] => Command::Enrol(Enrol {
+                area: area.into(),
+                operator: "op".into(),
+                terms: words.terms(),
+                fallback: words.fallback(),
+            }),
             ["tie", tie, feeder, neighbour] => Command::AddTie(AddTie {
                 tie: tie.into(),
                 feeder: feeder.into(),
@@ -162,16 +185,28 @@ impl Player {
                 let mut version = version(number.parse().unwrap(), cycle, words.ties());
                 version.digest = Digest::of(words.get("bytes", number.to_owned()).as_bytes());
                 version.periods = words.get("periods", version.periods);
-                let stamp = stamp(area);
-                Command::Submit(Submit { stamp, version })
+                version.bytes = words.get("size", version.bytes);
+                version.terms = words.terms();
+                Command::Submit(Submit {
+                    stamp: stamp(area),
+                    version,
+                    names_proof: words.get("proof", true),
+                })
             }
-            ["switch", tie, feeder] => Command::Switch(Switch {
-                tie: tie.into(),
-                feeder: feeder.into(),
-                at: words.time(),
-                revision: words.get("revision", self.ledger.tie(tie).unwrap().revision),
-                token: words.get("token", self.writes),
+            ["alarms", area, ref topics @ ..] => Command::SetAlarms(SetAlarms {
+                stamp: stamp(area),
+                alarms: (topics.iter().map(|&it| (it.into(), it.into()))).collect(),
             }),
+            [verb @ ("switch" | "set-feeder"), tie, feeder] => Command::Switch(
+                (verb == "switch").then(|| words.get("from", feeder.into())),
+                Switch {
+                    tie: tie.into(),
+                    feeder: feeder.into(),
+                    at: words.time(),
+                    revision: words.get("revision", self.ledger.tie(tie).unwrap().revision),
+                    token: words.get("token", self.writes),
+                },
+            ),
             ["report", area, verdict] => {
                 let verdicts = [Verdict::Passed, Verdict::Failed, Verdict::Unverifiable];
                 let verdict = verdicts.into_iter().find(|it| it.to_string() == verdict);
@@ -254,5 +289,6 @@ fn archived(shelf: &str, record: &Record) -> Option<String> {
 }
 
 fn join(items: impl Iterator<Item = String>) -> String {
-    items.collect::<Vec<_>>().join("; ")
+    let joined = items.reduce(|all, next| format!("{all}; {next}"));
+    joined.unwrap_or("none".into())
 }

@@ -147,8 +147,9 @@ impl Client {
 
     /// Records that `feeder` has fed a tie since `at`. The caller is `area`, one of its neighbours.
     ///
-    /// It fails with [`Rule::Ties`] if the tie switched the other way meanwhile. Don't try again:
-    /// an attempt whose answer was lost may have worked, and the neighbour then switched back.
+    /// With a time it is safe to repeat, at any time: the registry knows each area's last report.
+    /// Without one it fails with [`Rule::Ties`] if the tie switched the other way meanwhile. Don't
+    /// try again then: a lost attempt may have worked, and the neighbour then switched back.
     pub async fn switch(
         &self,
         area: &str,
@@ -160,20 +161,26 @@ impl Client {
             let found = self.view(area).await?.ties.remove(tie);
             found.ok_or_else(|| Error::NotFound(format!("area {area} has no tie {tie}")))
         };
-        let switch = Switch {
-            tie: tie.to_owned(),
-            feeder: feeder.to_owned(),
-            at,
-            revision: read().await?.revision,
-            token: self.replicas.random(),
-        };
-        let line = json!({"op": "switch", "tie": tie, "feeder": feeder});
-        match self.write(line, switch).await {
-            Err(error) if error.rule() == Some(Rule::Ties) && read().await?.feeder == feeder => {
-                Ok(())
+        let mut known = read().await?;
+        while !known.has_report(area, feeder, at) {
+            let switch = Switch {
+                tie: tie.to_owned(),
+                feeder: feeder.to_owned(),
+                at,
+                revision: known.revision,
+                token: self.replicas.random(),
+            };
+            let line = json!({"op": "switch", "tie": tie, "feeder": feeder});
+            let overtaken = match self.write(line, switch).await {
+                Err(error) if error.rule() == Some(Rule::Ties) => error,
+                outcome => return outcome.map(drop),
+            };
+            known = read().await?;
+            if at.is_none() {
+                return (known.feeder == feeder).then_some(()).ok_or(overtaken);
             }
-            outcome => outcome.map(drop),
         }
+        Ok(())
     }
 
     async fn write<C: Call>(&self, line: Value, call: C) -> Result<C::Reply, Error> {

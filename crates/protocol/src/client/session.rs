@@ -1,10 +1,12 @@
 //! One incarnation of an area, and its writes.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use ledger::{
-    Declare, Fallback, MAX_TEXT_BYTES, Report, Rule, Stamp, Start, Verification, Withdraw,
+    Declare, Fallback, MAX_ALARMS, MAX_TEXT_BYTES, Report, Rule, SetAlarms, Stamp, Start,
+    Verification, Withdraw,
 };
 use serde_json::json;
 use summary::{Digest, ScheduleId};
@@ -74,6 +76,21 @@ impl Session {
         };
         let line = json!({"op": "withdraw", "area": self.area});
         self.client.write(line, withdraw).await.map(drop)
+    }
+
+    /// Replaces the area's alarms, each a topic and what is wrong. They outlast a restart.
+    pub async fn set_alarms(&self, alarms: BTreeMap<String, String>) -> Result<(), Error> {
+        let set = SetAlarms {
+            stamp: self.stamp(),
+            alarms: Self::as_saved(alarms),
+        };
+        self.client.call(set).await.map(drop)
+    }
+
+    /// As much of these alarms as the registry takes, to compare with those in a view.
+    pub fn as_saved(alarms: BTreeMap<String, String>) -> BTreeMap<String, String> {
+        let kept = alarms.into_iter().take(MAX_ALARMS);
+        kept.map(|(topic, text)| (topic, clip(&text))).collect()
     }
 
     /// Returns once a majority holds the summary. After a failure, take a higher version.

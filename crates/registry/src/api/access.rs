@@ -12,7 +12,8 @@ fn roles(method: Method) -> &'static [Role] {
     use Role::*;
     match method {
         Ping | ListRevocations => &Role::ALL,
-        Start | Declare | Withdraw | Submit | Switch | Report => &[Area],
+        Start | Declare | Withdraw | Submit | SetAlarms | Report => &[Area],
+        Switch => &[Area, Admin],
         Publish => &[Scheduler],
         Delay | Close | Skip => &[Scheduler, Admin],
         // It holds every area's price.

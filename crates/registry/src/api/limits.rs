@@ -17,6 +17,16 @@ const CALLS_AT_ONCE: usize = 16;
 const TOKENS_A_SECOND: f64 = 100.0;
 const BURST_TOKENS: f64 = 2000.0;
 
+// What one identity may put on the disks through one replica. Every cycle fills it up again.
+const WRITES_A_SECOND: f64 = 1.0;
+const BURST_WRITES: f64 = 2000.0;
+
+/// Bytes that every replica would have to store.
+pub enum Write {
+    Entry(usize),
+    Upload(usize),
+}
+
 /// Work whose size is known only as it is done, and so counts against the next calls.
 pub enum Use {
     RequestBytes(usize),
@@ -29,6 +39,9 @@ pub struct Limits(Mutex<BTreeMap<Identity, Allowance>>);
 
 struct Allowance {
     tokens: f64,
+    writes: f64,
+    /// The cycle for which `writes` was last filled up.
+    cycle: u64,
     filled: Instant,
     calls: Arc<Semaphore>,
 }
@@ -64,6 +77,27 @@ impl Limits {
         self.with_allowance(identity, |allowance| allowance.tokens -= tokens);
     }
 
+    /// It counts what the ledger goes on to refuse too, and runs up no debt, so a withdrawal never
+    /// has to wait for more than a few seconds.
+    pub fn spend(&self, identity: &Identity, cycle: u64, write: Write) -> Result<(), Error> {
+        let cost = match write {
+            Write::Entry(bytes) => 1.0 + bytes as f64 / 500.0,
+            Write::Upload(bytes) => bytes as f64 / 20_000.0,
+        };
+        let spent = self.with_allowance(identity, |allowance| {
+            if allowance.cycle != cycle {
+                (allowance.cycle, allowance.writes) = (cycle, BURST_WRITES);
+            }
+            if allowance.writes < cost {
+                let over = format!("{identity} is over its limit of writes");
+                return Err(Error::Unavailable(over));
+            }
+            allowance.writes -= cost;
+            Ok(())
+        });
+        spent.unwrap_or(Ok(()))
+    }
+
     /// `None` for the roles that run the exchange, which must never be held back.
     fn with_allowance<T>(
         &self,
@@ -77,11 +111,14 @@ impl Limits {
         let mut all = self.0.lock().expect("no holder panics");
         let allowance = all.entry(identity.clone()).or_insert_with(|| Allowance {
             tokens: BURST_TOKENS,
+            writes: BURST_WRITES,
+            cycle: 0,
             filled: now,
             calls: Arc::new(Semaphore::new(CALLS_AT_ONCE)),
         });
-        let earned = (now - allowance.filled).as_secs_f64() * TOKENS_A_SECOND;
-        allowance.tokens = (allowance.tokens + earned).min(BURST_TOKENS);
+        let seconds = (now - allowance.filled).as_secs_f64();
+        allowance.tokens = (allowance.tokens + seconds * TOKENS_A_SECOND).min(BURST_TOKENS);
+        allowance.writes = (allowance.writes + seconds * WRITES_A_SECOND).min(BURST_WRITES);
         allowance.filled = now;
         Some(spend(allowance))
     }

@@ -96,6 +96,7 @@ impl<'a> Visit<'a> {
             Method::Withdraw => run(body, move |call| self.withdraw(call)),
             Method::Submit => run(body, move |call| self.submit(call)),
             Method::Switch => run(body, move |call| self.switch(call)),
+            Method::SetAlarms => run(body, move |call| self.set_alarms(call)),
             Method::Report => run(body, move |call| self.report(call)),
             Method::Delay => run(body, move |call| self.commit(call, Command::Delay)),
             Method::Close => run(body, move |call| self.close(call)),

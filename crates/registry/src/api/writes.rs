@@ -1,26 +1,35 @@
 //! The calls that end in a log entry, apart from publishing.
 
 use ledger::{
-    Close, Command, Cycle, Declare, Frozen, Ledger, Reply, Report, Rule, Start, Submit, Switch,
-    Verification, Version, Withdraw,
+    Close, Command, Cycle, Declare, Frozen, Ledger, Limits, Refusal, Reply, Report, Rule,
+    SetAlarms, Start, Submit, Switch, Verification, Version, Withdraw,
 };
 use protocol::calls::{Done, ListReports, Upload};
-use protocol::{Error, Span};
+use protocol::{Error, Role, Span};
 use summary::{Digest, Summary};
 
 use super::Visit;
 use super::access::allow;
+use super::limits::Write;
 use crate::payloads::{Purpose, Stored};
 
 impl Visit<'_> {
     pub async fn propose(self, command: Command, stored: Option<Stored>) -> Result<Reply, Error> {
         self.screen().await?;
+        command.check_size()?;
+        let bytes = postcard::experimental::serialized_size(&command).map_err(Error::invalid)?;
+        self.spend(Write::Entry(bytes))?;
         let certificate = self.caller.serial.clone();
         let outcome = self.replica.propose(command, certificate, stored).await?;
         outcome.map_err(|refusal| match refusal.rule {
             Rule::Revoked => Error::Denied(refusal.detail),
             _ => refusal.into(),
         })
+    }
+
+    fn spend(self, write: Write) -> Result<(), Error> {
+        let cycle = self.replica.peek(|it| it.cycle().map(|cycle| cycle.number));
+        (self.service.limits).spend(&self.caller.identity, cycle.unwrap_or(0), write)
     }
 
     /// For a call that is a command as it stands.
@@ -43,46 +52,63 @@ impl Visit<'_> {
         self.commit(withdraw, Command::Withdraw).await
     }
 
+    pub async fn set_alarms(self, set: SetAlarms) -> Result<Done, Error> {
+        self.check_is(&set.stamp.area)?;
+        self.commit(set, Command::SetAlarms).await
+    }
+
     pub async fn submit(self, Upload { stamp, submission }: Upload) -> Result<Done, Error> {
         self.check_is(&stamp.area)?;
         self.screen().await?;
         let payload = submission.payload;
-        let Summary {
-            area,
-            quality,
-            periods,
-            ..
-        } = Summary::decode(&payload).map_err(Error::invalid)?;
-        self.check_is(&area)?;
-        let (start, count) = (periods[0].start, periods.len() as u32);
-        let errors = periods.into_iter().map(|period| period.error_mva);
-        let bytes = payload.len() as u64;
-        let cycle = self.cycle_from(submission.cycle).await?;
-        let may_accept =
-            (cycle.number, cycle.start, cycle.closed_at) == (submission.cycle, start, None);
-        let (digest, stored) = if may_accept {
-            // A majority holds the bytes before the log hears of them.
-            let storing = (self.replica).store_payload(payload, Purpose::Summary, &cycle);
-            let stored = storing.await?;
-            (stored.digest, Some(stored))
-        } else {
-            // No gate opens again, so the log will refuse it, or find it a repeat.
-            (Digest::of(&payload), None)
-        };
+        let summary = Summary::decode(&payload).map_err(Error::invalid)?;
+        self.check_is(&summary.area)?;
+        let periods = &summary.periods;
         let version = Version {
             number: submission.version,
             cycle: submission.cycle,
             ties: submission.ties,
             terms: submission.terms,
-            bytes,
-            quality,
-            start,
-            periods: count,
-            error_mva: errors.fold(0.0, f64::max),
-            digest,
+            bytes: payload.len() as u64,
+            quality: summary.quality,
+            start: periods[0].start,
+            periods: periods.len() as u32,
+            error_mva: periods.iter().map(|it| it.error_mva).fold(0.0, f64::max),
+            digest: Digest::of(&payload),
         };
-        let submit = Command::Submit(Submit { stamp, version });
-        self.propose(submit, stored).await.map(|_| Done {})
+        let cycle = self.cycle_from(version.cycle).await?;
+        let may_accept =
+            (cycle.number, cycle.start, cycle.closed_at) == (version.cycle, version.start, None);
+        let submit = Submit {
+            stamp,
+            version,
+            names_proof: true,
+        };
+        let command = Command::Submit(submit.clone());
+        command.check_size()?;
+        if !may_accept {
+            // No gate opens again, so the log will refuse it, or find it a repeat.
+            return self.propose(command, None).await.map(|_| Done {});
+        }
+        if let Err(refusal) = self.vet(&submit, summary).await? {
+            let reject = Command::Reject(submit.stamp, refusal.detail);
+            return self.propose(reject, None).await.map(|_| Done {});
+        }
+        self.spend(Write::Upload(payload.len()))?;
+        // A majority holds the bytes before the log hears of them.
+        let stored = (self.replica).store_payload(payload, Purpose::Summary, &cycle);
+        let stored = Some(stored.await?);
+        self.propose(command, stored).await.map(|_| Done {})
+    }
+
+    /// This replica's own copy may pass a summary, but only a linearizable read may refuse one.
+    async fn vet(self, submit: &Submit, summary: Summary) -> Result<Result<(), Refusal>, Error> {
+        let look = |ledger: &Ledger| Ok(ledger.vet(submit));
+        let check = |limits: Result<Limits, Refusal>| ledger::check_summary(&summary, &limits?);
+        match check(self.peek(look)?) {
+            Ok(()) => Ok(Ok(())),
+            Err(_) => self.read(look).await.map(check),
+        }
     }
 
     /// The present cycle, provided that it is this one or a later one.
@@ -100,6 +126,9 @@ impl Visit<'_> {
 
     pub async fn switch(self, switch: Switch) -> Result<Done, Error> {
         let identity = &self.caller.identity;
+        if identity.role == Role::Admin {
+            return self.commit(switch, |it| Command::Switch(None, it)).await;
+        }
         self.read(|ledger| {
             let tie = ledger.tie(&switch.tie);
             allow(tie.is_some_and(|tie| tie.joins(&identity.name)), || {
@@ -107,7 +136,8 @@ impl Visit<'_> {
             })
         })
         .await?;
-        self.commit(switch, Command::Switch).await
+        let switch = Command::Switch(Some(identity.name.clone()), switch);
+        self.propose(switch, None).await.map(|_| Done {})
     }
 
     pub async fn report(self, report: Report) -> Result<Verification, Error> {

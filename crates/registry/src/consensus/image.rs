@@ -17,7 +17,12 @@ use crate::recovery::rule::{Ballot, Position, ReplicaId};
 /// The version covers the layout of the ledger, its entries and its records too.
 pub const FORMAT: Format = Format {
     name: "registry log",
+    version: 4,
+};
+/// Its entries are among the present ones, and the ledger knows its snapshots by their first byte.
+const OLD_FORMAT: Format = Format {
     version: 3,
+    ..FORMAT
 };
 
 /// The encoded state machine, and where in the log it stands.
@@ -97,7 +102,11 @@ impl Image {
 
     /// Reads the log file up to any damage. What follows is lost, as if the disk were an old one.
     pub fn load(disk: &dyn Disk) -> io::Result<Self> {
-        let changes = match Log::read(disk, LOG_FILE, FORMAT) {
+        let changes = Log::read(disk, LOG_FILE, FORMAT).or_else(|error| match error.kind() {
+            ErrorKind::Unsupported => Log::read(disk, LOG_FILE, OLD_FORMAT).or(Err(error)),
+            _ => Err(error),
+        });
+        let changes = match changes {
             Err(error) if error.kind() == ErrorKind::InvalidData => {
                 tracing::warn!(%error, "starting as if the disk were empty");
                 Vec::new()

@@ -11,7 +11,6 @@ use openraft::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder};
 use protocol::Revoked;
-use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::waiters::Waiters;
@@ -20,7 +19,7 @@ use crate::archive::Archive;
 use crate::payloads::Payloads;
 
 /// What a snapshot holds. Its size depends on the fleet, and hardly on the length of the history.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub struct State {
     pub ledger: Ledger,
     pub archive: Archive,
@@ -28,7 +27,13 @@ pub struct State {
 
 impl State {
     pub fn decode(bytes: &[u8]) -> io::Result<Self> {
-        postcard::from_bytes(bytes).map_err(io::Error::other)
+        let (ledger, rest) = Ledger::decode(bytes).map_err(io::Error::other)?;
+        let archive = postcard::from_bytes(rest).map_err(io::Error::other)?;
+        Ok(Self { ledger, archive })
+    }
+
+    fn encode(&self) -> io::Result<Vec<u8>> {
+        postcard::to_extend(&self.archive, self.ledger.encode()).map_err(io::Error::other)
     }
 
     pub fn tell_revocations(&self, revoked: &Revoked) {
@@ -58,10 +63,9 @@ pub struct Applied {
 
 impl Applied {
     fn snapshot(&self) -> io::Result<Snapshot> {
-        let state = postcard::to_stdvec(&self.state).map_err(io::Error::other)?;
         Ok(Snapshot {
             meta: self.meta.clone(),
-            state: state.into(),
+            state: self.state.encode()?.into(),
         })
     }
 }

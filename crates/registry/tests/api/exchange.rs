@@ -140,7 +140,7 @@ pub fn submission(area: &str, version: u64) -> Submission {
         start: START + PERIOD * index as i32,
         plan: [1.0, 1.0],
         columns: vec!["p_mw".into(), "q_mvar".into()],
-        facets: Facets::from_values(2, vec![1.0, 0.0, 10.0, 0.0, 1.0, 10.0]),
+        facets: Facets::from_values(2, vec![1.0, 0.0, 10.0, 0.0, 1.0, 10.0, -1.0, -1.0, 10.0]),
         outer: Facets::new(2),
         error_mva: f64::from(index),
         tolerance_mva: None,

@@ -5,7 +5,8 @@ use std::path::PathBuf;
 
 use anstream::println;
 use anyhow::{Context, Result, ensure};
-use ledger::{AddTie, Enrol, Fallback, SetStanding, Standing};
+use jiff::Timestamp;
+use ledger::{AddTie, Enrol, Fallback, Limits, SetStanding, Standing, Switch, Terms};
 use serde::{Deserialize, Serialize};
 
 use super::Order;
@@ -24,6 +25,12 @@ pub enum Command {
         /// A tie section's load, once for each tie
         #[arg(long, value_name = "TIE=MW,MVAR", value_parser = section)]
         section: Vec<(String, [f64; 2])>,
+        /// The least and most MW that the connection allows [default: four times all its devices]
+        #[arg(long, value_name = "LOW,HIGH", value_parser = exchange, allow_hyphen_values = true)]
+        p_mw: Option<[f64; 2]>,
+        /// The same for Mvar
+        #[arg(long, value_name = "LOW,HIGH", value_parser = exchange, allow_hyphen_values = true)]
+        q_mvar: Option<[f64; 2]>,
         /// Where to write the application
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
@@ -49,6 +56,18 @@ pub enum Command {
         /// The area that could feed it instead
         #[arg(long, value_name = "AREA")]
         neighbour: String,
+        #[command(flatten)]
+        cluster: Cluster,
+    },
+    /// Say which area feeds a tie, which settles a dispute between its neighbours' reports
+    SetFeeder {
+        /// The tie's ID
+        tie: String,
+        /// The area that feeds it
+        feeder: String,
+        /// When it switched, so that earlier meter readings are passed over
+        #[arg(long, value_name = "TIME")]
+        at: Option<Timestamp>,
         #[command(flatten)]
         cluster: Cluster,
     },
@@ -85,6 +104,8 @@ impl Command {
                 area,
                 base,
                 section,
+                p_mw,
+                q_mvar,
                 out,
             } => {
                 let area = grid::Area::read(&area)?;
@@ -96,8 +117,16 @@ impl Command {
                     );
                     sections.insert(tie, load);
                 }
+                let roomy = area::limits(&area)?;
+                let limits = Limits {
+                    p_mw: p_mw.unwrap_or(roomy.p_mw),
+                    q_mvar: q_mvar.unwrap_or(roomy.q_mvar),
+                };
                 let enrol = Enrol {
-                    terms: area::terms(&area),
+                    terms: Terms {
+                        limits: Some(limits),
+                        ..area::terms(&area)
+                    },
                     area: area.settings.id,
                     operator: area.settings.operator,
                     fallback: Fallback {
@@ -108,7 +137,8 @@ impl Command {
                 };
                 let format = FORMAT;
                 save(&out, &toml::to_string(&Application { format, enrol })?)?;
-                println!("send {} to the exchange's administrator", out.display());
+                let out = out.display();
+                println!("send {out} to the exchange's administrator: it asks for {limits}");
                 Ok(())
             }
             Self::Enrol {
@@ -129,6 +159,26 @@ impl Command {
                     neighbour,
                 };
                 client.call(add).await?;
+                println!("{done}");
+                Ok(())
+            }),
+            Self::SetFeeder {
+                tie,
+                feeder,
+                at,
+                cluster,
+            } => cluster.run(async |client| {
+                let known = client.view(&feeder).await?.ties.remove(&tie);
+                let known = known.with_context(|| format!("{feeder} has no tie {tie}"))?;
+                let done = format!("tie {tie} is now fed by {feeder}");
+                let switch = Switch {
+                    tie,
+                    feeder,
+                    at,
+                    revision: known.revision,
+                    token: rand::random(),
+                };
+                client.call(switch).await?;
                 println!("{done}");
                 Ok(())
             }),
@@ -165,8 +215,9 @@ fn enrol(files: &[PathBuf], operator: &str, cluster: &Cluster) -> Result<()> {
                     owner.operator
                 );
             }
+            let limits = enrol.terms.limits();
             client.call(enrol).await.with_context(|| file.to_string())?;
-            println!("enrolled {area}");
+            println!("enrolled {area}, for {limits}");
         }
         Ok(())
     })
@@ -189,7 +240,9 @@ impl Ruling {
 }
 
 fn exchange(text: &str) -> Result<[f64; 2]> {
-    let (p, q) = text.split_once(',').context("give MW,MVAR")?;
+    let (p, q) = text
+        .split_once(',')
+        .context("give two numbers, such as 2,0.5")?;
     let exchange: [f64; 2] = [p.trim().parse()?, q.trim().parse()?];
     ensure!(
         exchange.iter().all(|part| part.is_finite()),

@@ -1,0 +1,117 @@
+//! The ledger's stored form, and reading the one that log version 3 held.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use jiff::Timestamp;
+use serde::Deserialize;
+use summary::FallbackReason;
+
+use crate::area::Area;
+use crate::owed::Owed;
+use crate::{
+    Cycle, Ended, Enrol, Fallback, Frozen, Ledger, Report, Revoke, Settings, Standing, Terms, Tie,
+    Version,
+};
+
+/// An old ledger starts with its number of periods, which is never 0. Then comes the log's version.
+const HEADER: [u8; 2] = [0, 4];
+
+impl Ledger {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_extend(self, HEADER.to_vec()).expect("a vector accepts any bytes")
+    }
+
+    /// Also gives the bytes that follow it.
+    pub fn decode(bytes: &[u8]) -> postcard::Result<(Self, &[u8])> {
+        match bytes.strip_prefix(&HEADER) {
+            Some(bytes) => postcard::take_from_bytes(bytes),
+            None => postcard::take_from_bytes::<Old>(bytes).map(|(old, rest)| (old.into(), rest)),
+        }
+    }
+}
+
+#[derive(Deserialize)]
+struct Old {
+    settings: Settings,
+    cycle: Option<Cycle>,
+    frozen: Option<Frozen>,
+    last_ended: Option<Ended>,
+    areas: BTreeMap<String, OldArea>,
+    ties: BTreeMap<String, (String, String, u64, u64, Timestamp)>,
+    revoked: BTreeMap<String, Revoke>,
+    revision: u64,
+    cycle_revision: u64,
+}
+
+#[derive(Deserialize)]
+struct OldArea {
+    operator: String,
+    standing: Standing,
+    terms: Terms,
+    fallback: Fallback,
+    ties: BTreeSet<String>,
+    ties_revision: u64,
+    incarnation: u64,
+    start_token: u64,
+    summary_counter: u64,
+    fallback_counter: u64,
+    last_version: Option<Version>,
+    stale: Option<FallbackReason>,
+    owed: Owed,
+    last_report: Option<Report>,
+    revision: u64,
+    changed_at: Timestamp,
+}
+
+impl From<Old> for Ledger {
+    fn from(old: Old) -> Self {
+        let tie = |(feeder, neighbour, revision, token, switched_at)| Tie {
+            feeder,
+            neighbour,
+            revision,
+            token,
+            switched_at,
+            disputed: false,
+            reports: BTreeMap::new(),
+        };
+        Self {
+            settings: old.settings,
+            cycle: old.cycle,
+            frozen: old.frozen,
+            last_ended: old.last_ended,
+            areas: (old.areas.into_iter().map(|(id, it)| (id, it.into()))).collect(),
+            ties: old.ties.into_iter().map(|(id, it)| (id, tie(it))).collect(),
+            revoked: old.revoked,
+            revision: old.revision,
+            cycle_revision: old.cycle_revision,
+        }
+    }
+}
+
+impl From<OldArea> for Area {
+    fn from(old: OldArea) -> Self {
+        let enrol = Enrol {
+            area: String::new(),
+            operator: old.operator,
+            terms: old.terms,
+            fallback: old.fallback,
+        };
+        Self {
+            standing: old.standing,
+            ties: old.ties,
+            ties_revision: old.ties_revision,
+            incarnation: old.incarnation,
+            start_token: old.start_token,
+            summary_counter: old.summary_counter,
+            fallback_counter: old.fallback_counter,
+            last_version: old.last_version,
+            stale: old.stale,
+            owed: old.owed,
+            last_report: old.last_report,
+            revision: old.revision,
+            changed_at: old.changed_at,
+            waiting_since: old.stale.map(|_| old.changed_at),
+            ..Self::new(enrol)
+        }
+    }
+}
