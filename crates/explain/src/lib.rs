@@ -1,11 +1,15 @@
 //! Says what limits each side of an area's set.
 //!
-//! It pushes the exchange as far as it goes in four directions, and reads off what stops it: the
-//! network limits that have a price, the stores that run out, and the devices at their ratings.
+//! The extremes are the certified set's own. For their causes, it pushes the area itself as far as
+//! it goes in the same four directions, and reads off what stops it: the limits that have a price,
+//! the stores that run out, and the devices at their ratings.
+
+mod reach;
 
 use std::fmt;
 
 use grid::{Day, Kind, Period};
+use summary::Summary;
 use tracer::{Goal, Model, Ring, Status, Task, Tracer, Witness};
 
 const SIDES: [(&str, [f64; 2]); 4] = [
@@ -19,10 +23,24 @@ const NAMED: usize = 3;
 /// A device within this share of its range from a bound is at that bound.
 const NEAR: f64 = 0.02;
 
+/// A set that comes within this share of the area's width of its extreme isn't said to fall short.
+const CLOSE: f64 = 0.02;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shortfall {
+    /// Mostly, the period's own facets would go further, but the links between periods don't.
+    Links,
+    Facets,
+}
+
 pub struct Side {
     pub name: &'static str,
-    /// In MW and Mvar. `None` if no dispatch keeps every limit.
+    /// The set's extreme, in MW and Mvar. `None` if there is no set.
     pub exchange: Option<[f64; 2]>,
+    /// The area's own. `None` if no dispatch keeps every limit.
+    pub possible: Option<[f64; 2]>,
+    /// Why the set stops clearly short of that, if it does.
+    pub shortfall: Option<Shortfall>,
     /// The network's limits that bind, the costliest first.
     pub limits: Vec<String>,
     /// Stores that have too little energy or room for their full power, the largest first.
@@ -31,8 +49,8 @@ pub struct Side {
     pub devices: Vec<String>,
 }
 
-/// Explains one period, with the stores on their plan until then.
-pub fn sides(day: &Day, index: usize) -> Vec<Side> {
+/// Explains one period, whatever the stores do in the others. `summary` must be of this day.
+pub fn sides(day: &Day, summary: Option<&Summary>, index: usize) -> Vec<Side> {
     let period = day.period(index);
     let store_power = store_power(day, index, &period);
     let tasks = SIDES.map(|(_, direction)| Task {
@@ -47,10 +65,29 @@ pub fn sides(day: &Day, index: usize) -> Vec<Side> {
         let priced = tracer.prices(lane).limits.into_iter();
         let limits = priced.map(|multiplier| day.network.describe(multiplier.limit));
         let (stores, devices) = saturated(day, &period, &store_power, witness, direction);
-        let exchange = witness.exchange.map(|x| x * day.network.base_mva);
+        let in_mw = |witness: &Witness| witness.exchange.map(|x| x * day.network.base_mva);
+        let possible = (witness.status != Status::Infeasible).then(|| in_mw(witness));
+        let exchange =
+            summary.and_then(|it| reach::furthest(&it.periods, &it.links, index, direction));
+        let along = |[p, q]: [f64; 2]| p * direction[0] + q * direction[1];
+        let shortfall = || {
+            let (reached, most) = (along(exchange?), along(possible?));
+            // Sides come in opposite pairs.
+            let width = most - along(in_mw(&witnesses[lane ^ 1]));
+            let alone = reach::furthest(&summary?.periods[index..=index], &[], 0, direction);
+            let is_linked = alone.is_none_or(|alone| along(alone) > reached.midpoint(most));
+            let cause = if is_linked {
+                Shortfall::Links
+            } else {
+                Shortfall::Facets
+            };
+            (most - reached > CLOSE * width).then_some(cause)
+        };
         Side {
             name,
-            exchange: (witness.status != Status::Infeasible).then_some(exchange),
+            exchange,
+            possible,
+            shortfall: shortfall(),
             limits: limits.collect(),
             stores,
             devices,
@@ -59,16 +96,24 @@ pub fn sides(day: &Day, index: usize) -> Vec<Side> {
     witnesses.iter().enumerate().map(side).collect()
 }
 
-/// The power that each store's rating and energy allow in this period.
+/// The power that each store's rating and energy allow in this period, if it has emptied or filled
+/// itself beforehand as far as it can.
 fn store_power(day: &Day, index: usize, period: &Period) -> Vec<[f64; 2]> {
+    let earlier: Vec<_> = (0..index).map(|before| day.period(before)).collect();
     let range = |store: &grid::Store| {
-        let spent: f64 = store.plan[..index].iter().map(|&p| store.drain(p)).sum();
+        let (mut emptiest, mut fullest) = (store.energy, store.energy);
+        for (before, period) in earlier.iter().enumerate() {
+            emptiest =
+                (emptiest - store.drain(period.p_max[store.device])).max(store.energy_min[before]);
+            fullest =
+                (fullest - store.drain(period.p_min[store.device])).min(store.energy_max[before]);
+        }
         let (low, high) = (period.p_min[store.device], period.p_max[store.device]);
-        [store.energy_max[index], store.energy_min[index]].map(|bound| {
-            store
-                .output_for(store.energy - spent - bound)
-                .clamp(low, high)
-        })
+        [
+            emptiest - store.energy_max[index],
+            fullest - store.energy_min[index],
+        ]
+        .map(|energy| store.output_for(energy).clamp(low, high))
     };
     day.stores.iter().map(range).collect()
 }
@@ -101,10 +146,10 @@ fn saturated(
         let short = (bound - rating).abs() > NEAR * span;
         let state = match (short, device.kind, end) {
             (false, ..) => "",
-            (true, Kind::Charger, 0) => " is too far ahead of its plan",
-            (true, Kind::Charger, _) => " is too far behind its plan",
-            (true, _, 0) => " is nearly full",
-            (true, ..) => " is nearly empty",
+            (true, Kind::Charger, 0) => " can get no further ahead of its plan",
+            (true, Kind::Charger, _) => " can fall no further behind its plan",
+            (true, _, 0) => " has too little room",
+            (true, ..) => " holds too little",
         };
         let list = if short { &mut stores } else { &mut devices };
         list.push((span, format!("{} {}{state}", device.kind, device.id)));
@@ -119,9 +164,26 @@ fn saturated(
 
 impl fmt::Display for Side {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.exchange {
-            Some([p, q]) => writeln!(f, "{}: {p:.3} MW, {q:.3} Mvar", self.name)?,
-            None => writeln!(f, "{}: no dispatch keeps every limit", self.name)?,
+        let name = self.name;
+        match (self.exchange, self.possible) {
+            (Some([p, q]), _) => writeln!(f, "{name}: {p:.3} MW, {q:.3} Mvar")?,
+            (_, Some([p, q])) => writeln!(
+                f,
+                "{name}: none is certified. The area could reach {p:.3} MW, {q:.3} Mvar"
+            )?,
+            _ => writeln!(f, "{name}: no dispatch keeps every limit")?,
+        }
+        if let Some((shortfall, [p, q])) = self.shortfall.zip(self.possible) {
+            let cause = match shortfall {
+                Shortfall::Links => {
+                    "the set's links between periods offer less of the stores' energy"
+                }
+                Shortfall::Facets => "less than that was proved for this period",
+            };
+            writeln!(
+                f,
+                "  The area could reach {p:.3} MW, {q:.3} Mvar, but {cause}. There:"
+            )?;
         }
         let causes = [
             ("Network", &self.limits),

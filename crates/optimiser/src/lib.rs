@@ -18,7 +18,6 @@ mod network;
 mod problem;
 mod search;
 mod sparse;
-mod strictness;
 mod transmission;
 
 pub use area::{AreaSet, Unusable};

@@ -1,14 +1,18 @@
 //! `flexgate explain`.
 
-use std::path::Path;
+use std::ops::ControlFlow;
+use std::path::{Path, PathBuf};
 
 use anstream::println;
 use anyhow::{Result, ensure};
 use grid::{Area, Conditions, Day};
-use ledger::{AreaView, EventKind};
+use ledger::{AreaView, EventKind, Verdict};
 use protocol::{Client, Span};
+use summariser::{Settings, WarmStart};
+use summary::{Basis, Summary};
 
 use super::cluster::Cluster;
+use crate::saved;
 
 /// How many events lead up to a fallback.
 const EVENTS_SHOWN: u32 = 30;
@@ -17,12 +21,15 @@ const EVENTS_SHOWN: u32 = 30;
 pub struct Args {
     /// An area's ID, to ask the registry, or its folder, to study it with no cluster
     area: String,
-    /// The cycle whose fallback to explain [default: the last that had one]
+    /// The cycle whose fallback or failure to explain [default: the last of each]
     #[arg(long)]
     cycle: Option<u64>,
     /// The period whose limits to name, from 0
     #[arg(long, default_value_t = 0)]
     period: usize,
+    /// With a folder: explain the set that summarize wrote here [default: summarize it afresh]
+    #[arg(long, value_name = "DIR")]
+    summary: Option<PathBuf>,
     #[command(flatten)]
     cluster: Cluster,
 }
@@ -31,12 +38,18 @@ pub fn run(args: Args) -> Result<()> {
     let folder = Path::new(&args.area);
     if folder.is_dir() {
         let area = Area::read(folder)?;
-        let periods = area
-            .forecast
-            .periods
-            .min(96.max(args.period.saturating_add(1)));
-        let day = area.day(&Conditions::new(area.forecast.start, periods))?;
-        return limits(&day, args.period);
+        let summary = args
+            .summary
+            .map(|it| saved::read_summary(&it.join(saved::SUMMARY)));
+        let summary = summary.transpose()?;
+        let conditions = match &summary {
+            Some(summary) => Conditions::new(summary.periods[0].start, summary.periods.len()),
+            None => {
+                let wanted = 96.max(args.period.saturating_add(1));
+                Conditions::new(area.forecast.start, area.forecast.periods.min(wanted))
+            }
+        };
+        return limits(&area.day(&conditions)?, summary, args.period);
     }
     ensure!(
         args.cluster.config().exists(),
@@ -44,10 +57,25 @@ pub fn run(args: Args) -> Result<()> {
         args.area,
         args.cluster.config().display()
     );
-    let view =
-        (args.cluster).run(async |client| fallback(&client, &args.area, args.cycle).await)?;
+    let (view, summary) = args.cluster.run(async |client| {
+        let view = client.view(&args.area).await?;
+        let span = Span {
+            first_cycle: args.cycle.unwrap_or(view.cycle.number.saturating_sub(96)),
+            last_cycle: args.cycle,
+            ..Span::ALL
+        };
+        fallback(&client, &view, span).await?;
+        failure(&client, &args.area, span).await?;
+        let summary = match view.status.basis {
+            Basis::Summary { digest, .. } => {
+                Some(Summary::decode(&client.fetch(&[digest]).await?[0])?)
+            }
+            Basis::Fallback(_) => None,
+        };
+        Ok((view, summary))
+    })?;
     match crate::config::enter::<area::Config>(args.cluster.config()) {
-        Ok(config) => limits(&*area::present_day(&config, &view)?, args.period),
+        Ok(config) => limits(&*area::present_day(&config, &view)?, summary, args.period),
         Err(_) => {
             println!("To see what limits its set, run this with the area's own config file.");
             Ok(())
@@ -55,8 +83,8 @@ pub fn run(args: Args) -> Result<()> {
     }
 }
 
-async fn fallback(client: &Client, area: &str, cycle: Option<u64>) -> Result<AreaView> {
-    let view = client.view(area).await?;
+async fn fallback(client: &Client, view: &AreaView, span: Span) -> Result<()> {
+    let area = view.status.area.as_str();
     match view.status.basis.reason() {
         Some(reason) => println!("A gate now would put {area} on fallback: {reason}."),
         None => println!(
@@ -64,11 +92,6 @@ async fn fallback(client: &Client, area: &str, cycle: Option<u64>) -> Result<Are
             view.cycle.number
         ),
     }
-    let span = Span {
-        first_cycle: cycle.unwrap_or(view.cycle.number.saturating_sub(96)),
-        last_cycle: cycle,
-        ..Span::ALL
-    };
     let events = client.timeline(Some(area), span).await?;
     let Some(fell) = events
         .iter()
@@ -78,7 +101,7 @@ async fn fallback(client: &Client, area: &str, cycle: Option<u64>) -> Result<Are
             "No gate put it on fallback from cycle {} on.\n",
             span.first_cycle.max(1)
         );
-        return Ok(view);
+        return Ok(());
     };
     println!(
         "\nWhy it was on fallback in cycle {}: {}",
@@ -97,21 +120,59 @@ async fn fallback(client: &Client, area: &str, cycle: Option<u64>) -> Result<Are
         );
     }
     println!();
-    Ok(view)
+    Ok(())
 }
 
-fn limits(day: &Day, period: usize) -> Result<()> {
+async fn failure(client: &Client, area: &str, span: Span) -> Result<()> {
+    let reports = client.reports(Some(area), span).await?;
+    let others = reports
+        .iter()
+        .filter(|it| it.verification.verdict != Verdict::Passed);
+    let Some(report) = others.max_by_key(|report| report.cycle) else {
+        println!("It has reported nothing but passes for those cycles.\n");
+        return Ok(());
+    };
+    let (verdict, detail) = (
+        report.verification.verdict,
+        report.verification.detail.escape_debug(),
+    );
+    println!(
+        "Its result for cycle {} was {verdict}, so it held its exchange: {detail}\n",
+        report.cycle
+    );
+    Ok(())
+}
+
+/// With no `summary`, it makes one as `summarize` would.
+fn limits(day: &Day, summary: Option<Summary>, period: usize) -> Result<()> {
     ensure!(
         period < day.periods,
         "the periods are 0 to {}",
         day.periods - 1
     );
+    let summary = summary.or_else(|| {
+        let settings = Settings {
+            threads: super::summarize::default_threads(),
+            ..Settings::default()
+        };
+        let progress = |_: usize, _: usize| ControlFlow::Continue(());
+        let made = summariser::summarise(day, &settings, &mut WarmStart::default(), &progress);
+        let made = made.inspect_err(|error| println!("It has no summary: {error}\n"));
+        Some(made.ok()?.summary().clone())
+    });
+    if let Some(summary) = &summary {
+        ensure!(
+            summary.area == day.area,
+            "the summary is of area {:?}",
+            summary.area
+        );
+    }
     println!(
         "What limits the set of {} at {}:\n",
         day.area,
         day.time(period)
     );
-    for side in explain::sides(day, period) {
+    for side in explain::sides(day, summary.as_ref(), period) {
         println!("{side}");
     }
     Ok(())

@@ -44,18 +44,21 @@ fn tolerance(text: &str) -> Result<f64, &'static str> {
     share.ok_or("it must be a number from 0.001 to 0.5")
 }
 
+pub fn default_threads() -> usize {
+    std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8))
+}
+
 pub fn run(args: Args) -> anyhow::Result<()> {
     let area = Area::read(&args.area)?;
     let start = args.start.unwrap_or(area.forecast.start);
     let day = area.day(&Conditions::new(start, args.periods))?;
-    let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
     let settings = Settings {
         quality: if args.coarse {
             Quality::Coarse
         } else {
             Quality::Full
         },
-        threads: args.threads.map_or(cores, NonZeroUsize::get),
+        threads: args.threads.map_or_else(default_threads, NonZeroUsize::get),
         tolerance: args.tolerance,
     };
     let bar = indicatif::ProgressBar::new(args.periods as u64);

@@ -82,3 +82,35 @@ fn under_up_the_rest_carry_on_without_a_retired_area_until_it_is_released() {
     eventually(|| published()["areas"] == 3 && published()["on_fallback"] == 0);
     assert_eq!(up.end_with(Signal::INT), Some(0));
 }
+
+#[test]
+fn explain_names_a_failed_verification_and_gives_the_saved_sets_extremes() {
+    let rig = Rig::new("--areas 1 --seed 2 --cycles 300");
+    let _up = rig.start("up fleet --out out --every 600 --replicas 1");
+    let area = || rig.exchange()["areas"][0].clone();
+    let is_full = |cycle: u64| {
+        let area = area();
+        area["last_version"]["cycle"] == cycle && area["basis"]["summary"]["quality"] == "full"
+    };
+    eventually(|| is_full(2));
+    let explain = "explain a001 --config out/cluster/area-a001/config.toml --timeout 120";
+    let said = rig.succeed(explain);
+    assert!(
+        said.contains("nothing but passes") && said.contains("Most export: "),
+        "{said}"
+    );
+    assert!(!said.contains("none is certified"), "{said}");
+
+    rig.write("weak.m", &rig.weak_network("a001"));
+    std::fs::rename(
+        rig.path("weak.m"),
+        rig.path("out/cluster/area-a001/input/network.m"),
+    )
+    .unwrap();
+    eventually(|| !is_full(2));
+    rig.succeed("admin close 2 --config out/cluster/admin/config.toml --timeout 120");
+    eventually(|| area()["last_report"]["cycle"] == 2);
+    let said = rig.succeed(explain);
+    assert!(said.contains("Its result for cycle 2 was failed"), "{said}");
+    assert!(said.contains("It has no summary"), "{said}");
+}

@@ -2,7 +2,6 @@
 
 mod ac;
 mod by_hand;
-mod equipment;
 mod fleet;
 mod monolithic;
 mod sets;
