@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Measures how much of each area's true flexibility its summary keeps, and whether it is safe.
 
-It needs the outside referee, whose Ipopt model gives the true regions, and in each area's folder
-the reference.json that `referee reference` writes. Every figure is for the worst period.
+It uses tools/referee, whose Ipopt model gives the true regions. Each area's folder needs the
+reference.json that `referee reference` writes. Every figure is for the worst period.
 """
 
 import argparse
@@ -19,9 +19,10 @@ from typing import Any
 
 import numpy as np
 import shapely
-from drills import Flexgate
+from drills import ROOT, Flexgate
 from scipy import optimize, sparse
 
+REFEREE = ROOT / "tools/referee"
 PERIOD_HOURS = 0.25
 # The share of its room that energy_use may fill in a battery or charger.
 FILL_SHARE = 0.9
@@ -32,14 +33,20 @@ PRICES = np.interp(np.arange(96) / 4, [0, 4, 8, 13, 19, 24], [50, 30, 100, 20, 1
 MOVE_PRICE = 10.0
 
 
-def referee_module(referee: Path, name: str) -> Any:  # noqa: ANN401
-    sys.path.insert(0, str(referee))
+def referee_module(name: str) -> Any:  # noqa: ANN401
+    sys.path.insert(0, str(REFEREE))
     return importlib.import_module(f"flexreferee.{name}")
 
 
 def verdict(args: argparse.Namespace, area: Path, *command: str) -> dict[str, str]:
     """The name=value pairs on the last line of a referee's command."""
-    words = [sys.executable, args.referee / "referee", *command, area, "--flexgate", args.flexgate]
+    words = [
+        sys.executable,
+        f"{REFEREE}/referee",
+        *command,
+        str(area),
+        f"--flexgate={args.flexgate}",
+    ]
     done = subprocess.run(words, capture_output=True, text=True, check=False)
     if done.returncode > 1:
         raise RuntimeError(f"{area}: {done.stdout}{done.stderr}")
@@ -68,9 +75,9 @@ def with_store_limits(area: Any, share: float) -> Any:  # noqa: ANN401
     return dataclasses.replace(area, devices=narrowed)
 
 
-def slice_kept(referee: Path, area: Any, summary: Any, period: int, share: float) -> float:  # noqa: ANN401
+def slice_kept(area: Any, summary: Any, period: int, share: float) -> float:  # noqa: ANN401
     """The slice's area over the hull of the AC optima that have the same store limits."""
-    region, polytope = referee_module(referee, "region"), referee_module(referee, "polytope")
+    region, polytope = referee_module("region"), referee_module("polytope")
     optima = region.Region(with_store_limits(area, share), period, area.band)
     true = shapely.MultiPoint(optima.sweep(region.compass(SLICE_DIRECTIONS))).convex_hull
     # The first link weighs each period's energy_use by the share of the stock that it takes.
@@ -82,9 +89,9 @@ def slice_kept(referee: Path, area: Any, summary: Any, period: int, share: float
     return float(kept.intersection(true).area / true.area)
 
 
-def central_cost(referee: Path, area: Any, plan: Any) -> float:  # noqa: ANN401
+def central_cost(area: Any, plan: Any) -> float:  # noqa: ANN401
     """The least cost of a day by one AC optimisation that sees the network and every device."""
-    model, storage = referee_module(referee, "model"), referee_module(referee, "storage")
+    model, storage = referee_module("model"), referee_module("storage")
     casadi, program, day = importlib.import_module("casadi"), model.Program(), range(len(plan))
     base = area.network.base_mva
     exchanges = [program.variable(np.zeros(2), -np.inf, np.inf) for _ in day]
@@ -116,9 +123,9 @@ def with_real_stores(args: argparse.Namespace, folder: Path) -> dict[str, str]:
     with tempfile.TemporaryDirectory() as out:
         command = [args.flexgate, "summarize", folder, "--out", out]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
-        summary = referee_module(args.referee, "summary").read_summary(Path(out, "summary.json"))
+        summary = referee_module("summary").read_summary(Path(out, "summary.json"))
         periods = json.loads(Path(out, "summary.json").read_text())["periods"]
-    whole = referee_module(args.referee, "polytope").Polytope("it", summary.rows, summary.limits)
+    whole = referee_module("polytope").Polytope("it", summary.rows, summary.limits)
     regions = json.loads((folder / "reference.json").read_text())["periods"]
     reach = min(
         whole.shadow(summary.offsets[region["period"]])
@@ -128,14 +135,14 @@ def with_real_stores(args: argparse.Namespace, folder: Path) -> dict[str, str]:
         for region in regions
     )
     figures = {"reach": f"{reach:.4f}"}
-    area = referee_module(args.referee, "area").read_area(folder)
+    area = referee_module("area").read_area(folder)
     if args.savings:
         plan = np.array([period["plan"][0] for period in periods])
-        kept = summary_cost(summary, plan) / central_cost(args.referee, area, plan)
+        kept = summary_cost(summary, plan) / central_cost(area, plan)
         figures["savings"] = f"{kept:.4f}"
     if args.slices:
         for share in SLICES:
-            kept = min(slice_kept(args.referee, area, summary, at, share) for at in args.slices)
+            kept = min(slice_kept(area, summary, at, share) for at in args.slices)
             figures[f"slice_{share:.3f}"] = f"{kept:.4f}"
     return figures
 
@@ -160,7 +167,6 @@ def measure(args: argparse.Namespace, area: Path) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("areas", type=Path, nargs="+", help="folders, each with a reference.json")
-    parser.add_argument("--referee", type=Path, required=True, help="the referee's folder")
     parser.add_argument("--flexgate", type=Path, help="the program; if none, it is built")
     parser.add_argument("--slices", type=int, nargs="*", default=[], help="periods to slice")
     parser.add_argument("--savings", action="store_true", help="trade a day against fixed prices")
