@@ -1,0 +1,45 @@
+# The journal
+
+Each entry records one design decision: the problem, the options with their figures, what failed, and why
+the choice was made. Figures are those of the time. The [docs](../README.md) describe the present.
+
+| part | entry | decides |
+| --- | --- | --- |
+| The whole | [baseline](baseline.md) | What stood in the way of the first fast cycle |
+| | [many-machines](many-machines.md) | What changed on real networks |
+| Inputs | [readers](readers.md) | How files are read, and what is refused |
+| | [generator](generator.md) | What synthetic areas look like |
+| | [power-flow](power-flow.md) | Which power flow, and its speed |
+| Proofs | [certificate](certificate.md) | How a cell is proved |
+| | [proof-review](proof-review.md) | What a review of the proof found |
+| | [energy](energy.md) | How periods are linked |
+| | [outer-bound](outer-bound.md) | How the error is bounded |
+| | [evidence](evidence.md) | How proofs are stored and read back |
+| Summaries | [tracer](tracer.md) | How witnesses are found |
+| | [summaries](summaries.md) | From witnesses to facets |
+| | [coarse](coarse.md) | The quick first summary |
+| | [thin-sets](thin-sets.md) | Sets with no inside |
+| Areas | [area](area.md) | The area process |
+| | [turns](turns.md) | Many areas on one machine |
+| | [ties](ties.md) | Ties that switch while an area isn't listening |
+| Registry | [ledger](ledger.md) | The rules of the exchange |
+| | [registry](registry.md) | Payloads beside the log, and bursts |
+| | [recovery](recovery.md) | Old and empty disks |
+| | [elections](elections.md) | Failover |
+| | [client](client.md) | Calls, retries and limits |
+| | [console](console.md) | The console |
+| Scheduler | [scheduler](scheduler.md) | The optimiser |
+| Testing | [drill](drill.md) | How a drill causes faults and plays the control system |
+| | [fault-tests](fault-tests.md) | What the drills found |
+| | [simulation](simulation.md) | The seeded simulation |
+| | [audit](audit.md) | An independent audit of the promises |
+
+## Alternatives
+
+[`alternatives/`](alternatives) holds designs that were built, measured and not chosen. Each patch's first
+line names the commit that it applies to, and its entry has the figures.
+
+```sh
+git worktree add ../trial COMMIT
+git -C ../trial apply "$PWD/journal/alternatives/NAME.patch"
+```
