@@ -193,14 +193,17 @@ impl<'a> Search<'a> {
                 .store(C32::splat(simd, section.shunt).dot(cell.price.load(simd)));
         }
         limits.press(simd, model, cells);
+        let reader = devices.powers.reader(&path.positions);
         let walker = Walker {
             model,
-            reader: devices.powers.reader(&path.positions),
+            reader,
             set_aside: &mut self.set_aside,
         };
         tree::gather(simd, walker, cells, limits);
         let (exchange, moved) = match &model.mesh {
-            Some(mesh) => self.core_flow.evaluate(simd, model, mesh, cells, limits),
+            Some(mesh) => self
+                .core_flow
+                .evaluate(simd, model, mesh, reader, cells, limits),
             None => (cells[0].flow.load(simd), splat(simd, 0.0)),
         };
         self.exchange.store(exchange);

@@ -80,7 +80,7 @@ impl Cell {
 #[inline(always)]
 pub fn gather<S: Simd>(simd: S, mut walker: Walker, cells: &mut [Cell], limits: &mut Limits) {
     let (model, screen) = (walker.model, limits.screen(simd));
-    for (index, section) in model.sections.iter().enumerate().rev() {
+    for (index, section) in model.sections.iter().enumerate().skip(model.core).rev() {
         let cell = &mut cells[index];
         let voltage = cell.voltage.load(simd);
         let inverse = voltage.recip();
@@ -88,9 +88,6 @@ pub fn gather<S: Simd>(simd: S, mut walker: Walker, cells: &mut [Cell], limits: 
         walked.high.value += limits.aim.lift.load(simd) * section.lift;
         cell.flow.store(walked.arriving);
         limits.note_voltage(screen, index, walked.high, walked.low, voltage);
-        if index < model.core {
-            continue;
-        }
         limits.note_current(screen, index, walked.heaviest, voltage);
         cell.fall.store(walked.fall);
         let pressure = cell.pressure.load(simd);
@@ -103,6 +100,13 @@ pub fn gather<S: Simd>(simd: S, mut walker: Walker, cells: &mut [Cell], limits: 
         cells[index].pressure.store(pressure);
         cells[section.parent].pressure.accumulate(pressure);
         cells[section.parent].flow.accumulate(walked.sent);
+    }
+    for (index, (section, cell)) in model.sections[..model.core].iter().zip(cells).enumerate() {
+        let pool = walker.reader.positions[index].load(simd);
+        let shunted = cell.voltage.load(simd) - model.usual_voltage;
+        let drawn = C32::splat(simd, section.shunt) * shunted;
+        cell.flow
+            .accumulate(drawn - walker.reader.given(section.members.end - 1, pool));
     }
 }
 

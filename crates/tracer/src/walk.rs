@@ -20,9 +20,36 @@ pub struct Worst<S: Simd> {
     pub site: F32<S>,
 }
 
+/// A [`Worst`] in memory.
+#[derive(Clone, Copy, Default)]
+pub struct Worsts([F32s; 2]);
+
+impl Worsts {
+    #[inline(always)]
+    pub fn load<S: Simd>(&self, simd: S) -> Worst<S> {
+        Worst {
+            value: self.0[0].load(simd),
+            site: self.0[1].load(simd),
+        }
+    }
+
+    #[inline(always)]
+    pub fn include<S: Simd>(&mut self, value: F32<S>, site: f32) {
+        let site = splat(value.simd, site);
+        *self = self.load(value.simd).or(Worst { value, site }).into();
+    }
+}
+
+impl<S: Simd> From<Worst<S>> for Worsts {
+    #[inline(always)]
+    fn from(worst: Worst<S>) -> Self {
+        Self([worst.value.into(), worst.site.into()])
+    }
+}
+
 impl<S: Simd> Worst<S> {
     #[inline(always)]
-    fn new(simd: S, value: f32, site: f32) -> Self {
+    pub fn new(simd: S, value: f32, site: f32) -> Self {
         Self {
             value: splat(simd, value),
             site: splat(simd, site),
@@ -102,8 +129,8 @@ struct Below<S: Simd> {
 #[derive(Clone, Copy, Default)]
 pub struct SetAside {
     flow: C32s,
-    high: [F32s; 2],
-    low: [F32s; 2],
+    high: Worsts,
+    low: Worsts,
 }
 
 impl<S: Simd> Below<S> {
@@ -121,8 +148,8 @@ impl<S: Simd> Below<S> {
     fn set_aside(self) -> SetAside {
         SetAside {
             flow: self.flow.into(),
-            high: [self.high.value.into(), self.high.site.into()],
-            low: [self.low.value.into(), self.low.site.into()],
+            high: self.high.into(),
+            low: self.low.into(),
         }
     }
 
@@ -130,12 +157,8 @@ impl<S: Simd> Below<S> {
     fn join(&mut self, other: &SetAside) {
         let simd = self.flow.re.simd;
         self.flow += other.flow.load(simd);
-        for (own, [value, site]) in [(&mut self.high, &other.high), (&mut self.low, &other.low)] {
-            *own = own.or(Worst {
-                value: value.load(simd),
-                site: site.load(simd),
-            });
-        }
+        self.high = self.high.or(other.high.load(simd));
+        self.low = self.low.or(other.low.load(simd));
     }
 }
 

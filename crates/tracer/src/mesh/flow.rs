@@ -13,11 +13,12 @@
 use grid::lanes::{C32, C32s, C64, C64s, F32, F32s, F64, Simd, prelude::*};
 
 use super::Mesh;
+use super::inside::Inside;
 use crate::algebra::splat;
+use crate::devices::Reader;
 use crate::limits::Limits;
 use crate::model::Model;
 use crate::tree::{COLLAPSE, Cell};
-use crate::walk::Heaviest;
 
 const MOST_ROUNDS: usize = 5;
 /// A round that moves no voltage by more than this is the last.
@@ -30,6 +31,7 @@ pub struct Flow {
     /// The current limits' terms in the equation of the prices.
     tolls: [Vec<C64s>; 2],
     work: Vec<C64s>,
+    inside: Inside,
     /// The power that each line's series impedance delivers to its to node.
     pub flows: Vec<C32s>,
 }
@@ -103,9 +105,11 @@ impl Flow {
         simd: S,
         model: &Model,
         mesh: &Mesh,
+        reader: Reader,
         cells: &mut [Cell],
         limits: &mut Limits,
     ) -> (C32<S>, F32<S>) {
+        self.inside.share_out(simd, model, mesh, reader, cells);
         let mut supplied = C32s::ZERO;
         for half in 0..2 {
             store(
@@ -191,19 +195,21 @@ impl Flow {
             }
             self.flows.push(flow);
             let voltage = cells[link.to].voltage.load(simd);
-            let (line, mut heaviest) = (&model.lines[link.line], Heaviest::none(simd));
-            heaviest.weigh(line, flow.load(simd), voltage, voltage.recip());
+            let heaviest = self.inside.walk(model, link, flow.load(simd), cells);
             limits.note_current(screen, place, heaviest, voltage);
             let Some(current) = limits.currents.get_mut(place) else {
                 continue;
             };
-            let toll = current.price_of_power(line.rating, voltage);
+            let toll = current.price_of_power(link.rating, voltage);
             for (half, tolls) in self.tolls.iter_mut().enumerate() {
                 let toll = widen(toll, half).mul_conj(self.voltages[half][link.to].load(simd));
                 tolls[link.from].accumulate(toll * -link.from_gain);
                 tolls[link.to].accumulate(toll * link.admittance);
             }
         }
+        let lift = limits.aim.lift.load(simd);
+        self.inside
+            .note_voltages(screen, lift, model, cells, limits);
     }
 
     #[inline(always)]

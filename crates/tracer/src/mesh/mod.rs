@@ -5,11 +5,13 @@
 
 mod block;
 pub mod flow;
+mod inside;
 pub mod step;
 
-use grid::{Branch, Bus, Complex, Factor, Network, PowerFlow};
+use grid::{Branch, Bus, Complex, Factor, Network, PowerFlow, narrow};
+use num_complex::Complex32;
 
-use crate::model::{Line, Nodes};
+use crate::model::{CoreLine, Line, Nodes};
 
 /// The core's topology. Its nodes are in elimination order, from the last to the first.
 pub struct Mesh {
@@ -23,8 +25,12 @@ pub struct Mesh {
 
 /// A line of the core.
 pub struct Link {
-    /// Among the model's lines.
-    pub line: usize,
+    /// Its branches, from the `to` end back, and the buses between them.
+    pub lines: Vec<Line>,
+    stops: Vec<Stop>,
+    /// Their joint impedance, and their least rating.
+    impedance: Complex32,
+    pub rating: f32,
     from: usize,
     pub to: usize,
     /// The series current is `from_gain * v_from - admittance * v_to`.
@@ -34,25 +40,33 @@ pub struct Link {
     entry: usize,
 }
 
+/// A bus inside a line.
+struct Stop {
+    member: usize,
+    /// The node whose price it shares.
+    section: usize,
+    /// Of what it draws, the part that the line's `to` end stands in for.
+    share: Complex32,
+}
+
 impl Mesh {
-    /// The core's lines are numbered from `first_line`.
-    pub fn new(network: &Network, nodes: &Nodes, first_line: usize) -> Self {
+    /// `member_nodes` has the node of each member.
+    pub fn new(network: &Network, nodes: &Nodes, member_nodes: &[usize]) -> Self {
         let Nodes {
-            core_lines,
-            node_of,
-            core,
-            ..
+            core_lines, core, ..
         } = nodes;
-        let series = |line: &Line| {
-            let branch = &network.branches[line.branch];
-            Branch {
-                from: node_of[branch.from],
-                to: node_of[branch.to],
-                // A trace of resistance keeps a capacitor from cancelling a reactance exactly.
-                impedance: branch.impedance + 1e-9 * branch.impedance.norm(),
-                shunts: [Complex::ZERO; 2],
-                ..branch.clone()
-            }
+        let mut members = vec![0; nodes.nodes.len()];
+        for (member, &node) in member_nodes.iter().enumerate() {
+            members[node] = member;
+        }
+        let series = |line: &CoreLine| Branch {
+            from: line.from,
+            to: line.to,
+            // A trace of resistance keeps a capacitor from cancelling a reactance exactly.
+            impedance: line.impedance + 1e-9 * line.impedance.norm(),
+            tap: line.tap,
+            shunts: [Complex::ZERO; 2],
+            ..network.branches[line.lines[0].branch].clone()
         };
         let bus = Bus {
             shunt: Complex::ZERO,
@@ -73,8 +87,8 @@ impl Mesh {
         let links = part
             .branches
             .iter()
-            .zip(first_line..)
-            .map(|(branch, line)| Link::new(line, branch, &factor))
+            .zip(core_lines)
+            .map(|(branch, line)| Link::new(line, stops(line, nodes, &members), branch, &factor))
             .collect();
         for branch in &mut part.branches {
             branch.tap = branch.tap.conj();
@@ -93,10 +107,13 @@ impl Mesh {
 }
 
 impl Link {
-    fn new(line: usize, branch: &Branch, factor: &Factor) -> Self {
+    fn new(line: &CoreLine, stops: Vec<Stop>, branch: &Branch, factor: &Factor) -> Self {
         let admittance = branch.impedance.inv();
         Self {
-            line,
+            lines: line.lines.clone(),
+            stops,
+            impedance: narrow(line.impedance),
+            rating: line.rating,
             from: branch.from,
             to: branch.to,
             from_gain: admittance / branch.tap,
@@ -108,6 +125,20 @@ impl Link {
             ),
         }
     }
+}
+
+/// The shares leave the voltages at the line's ends as they were.
+fn stops(line: &CoreLine, nodes: &Nodes, members: &[usize]) -> Vec<Stop> {
+    let mut share = Complex32::ONE;
+    let stop = |(&node, passed): (&usize, &Line)| {
+        share -= (passed.impedance / narrow(line.impedance)).conj();
+        Stop {
+            member: members[node],
+            section: nodes.nodes[node].parent,
+            share,
+        }
+    };
+    line.inside.iter().zip(&line.lines).map(stop).collect()
 }
 
 /// The index of the entry that joins two neighbours.

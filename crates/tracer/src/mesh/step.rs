@@ -36,18 +36,9 @@ pub struct Step {
 
 /// The cost on the change in a line's flow.
 #[inline(always)]
-fn toll<S: Simd>(
-    simd: S,
-    model: &Model,
-    link: &Link,
-    place: usize,
-    cells: &[Cell],
-    limits: &Limits,
-) -> Toll<S> {
+fn toll<S: Simd>(simd: S, link: &Link, place: usize, cells: &[Cell], limits: &Limits) -> Toll<S> {
     let price = cells[link.from].price.load(simd) + cells[link.to].price.load(simd);
-    let losses = price
-        .dot(C32::splat(simd, model.lines[link.line].impedance))
-        .abs();
+    let losses = price.dot(C32::splat(simd, link.impedance)).abs();
     match limits.currents.get(place) {
         Some(current) => current.toll(losses),
         None => Toll {
@@ -148,10 +139,7 @@ impl Step {
             source[1].store(-response.drift);
         }
         for ((link, flow), place) in mesh.links.iter().zip(flows).zip(model.sections.len()..) {
-            let (toll, flow) = (
-                toll(simd, model, link, place, cells, limits),
-                flow.load(simd),
-            );
+            let (toll, flow) = (toll(simd, link, place, cells, limits), flow.load(simd));
             // The sending end's conductance differs from the receiving end's by the line's losses.
             let excess = flow.conj() * narrow(link.admittance.conj() / link.admittance) - flow;
             let forward = Matrix::times(conductance(link, flow, cells));
@@ -211,7 +199,7 @@ impl Step {
                 let difference =
                     self.values[link.from][0].load(simd) - self.values[link.to][0].load(simd);
                 current.step(
-                    model.lines[link.line].rating,
+                    link.rating,
                     difference * conductance(link, flow.load(simd), cells),
                     share,
                 );

@@ -35,7 +35,7 @@ impl Folded {
     pub fn new(nodes: &mut Nodes, bounds: &Bounds) -> Self {
         let mut children = vec![Vec::new(); nodes.nodes.len()];
         let mut folds = Vec::new();
-        for index in (nodes.core..nodes.nodes.len()).rev() {
+        for index in (nodes.trees..nodes.nodes.len()).rev() {
             let node = nodes.nodes[index];
             let Some(fold) = Fold::of(index, &children[index], nodes, bounds) else {
                 children[node.parent].push(index);

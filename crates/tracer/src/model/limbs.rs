@@ -2,7 +2,7 @@
 //!
 //! Each node of the core hangs from its shortest path to the interface. The lines left over are **ties**.
 
-use grid::Network;
+use grid::narrow;
 use num_complex::Complex32;
 
 use super::nodes::Nodes;
@@ -27,13 +27,12 @@ pub struct Limb {
 }
 
 /// The limbs, each after all that hang from it, and the places of the ties' current limits.
-pub fn limbs(network: &Network, nodes: &Nodes, sections: &[Section]) -> (Vec<Limb>, Vec<usize>) {
+pub fn limbs(nodes: &Nodes, sections: &[Section]) -> (Vec<Limb>, Vec<usize>) {
     let mut children = vec![Vec::new(); sections.len()];
     let mut ties = Vec::new();
     for (index, line) in nodes.core_lines.iter().enumerate() {
-        let (from, to) = nodes.ends(&network.branches[line.branch]);
         let place = sections.len() + index;
-        let mut ways = [(from, to, 1.0), (to, from, -1.0)].into_iter();
+        let mut ways = [(line.from, line.to, 1.0), (line.to, line.from, -1.0)].into_iter();
         let Some((parent, section, sign)) =
             ways.find(|way| nodes.nodes[way.1].way_in == Some(index))
         else {
@@ -42,7 +41,7 @@ pub fn limbs(network: &Network, nodes: &Nodes, sections: &[Section]) -> (Vec<Lim
         };
         children[parent].push(Limb {
             section,
-            impedance: line.impedance * CORE_SHARE,
+            impedance: narrow(line.impedance) * CORE_SHARE,
             place,
             loading: sign * CORE_SHARE / line.rating,
             ..Limb::default()

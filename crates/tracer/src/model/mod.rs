@@ -4,6 +4,7 @@
 //! Newton step, are worked out on **sections** of several buses each, which is far cheaper.
 
 mod bounds;
+mod chains;
 mod devices;
 mod fold;
 mod limbs;
@@ -21,7 +22,7 @@ pub(crate) use devices::Device;
 use fold::Folded;
 pub(crate) use limbs::Limb;
 use nodes::Node;
-pub(crate) use nodes::{Line, Nodes};
+pub(crate) use nodes::{CoreLine, Line, Nodes};
 pub(crate) use pairs::Pairs;
 use sections::Sections;
 pub(crate) use sections::{Member, Section};
@@ -34,7 +35,7 @@ pub struct Model {
     pub(crate) members: Vec<Member>,
     /// The bus of each member.
     pub(crate) buses: Vec<usize>,
-    /// The trees' lines that could reach their ratings, then the core's lines.
+    /// The trees' lines that could reach their ratings.
     pub(crate) lines: Vec<Line>,
     pub(crate) mesh: Option<Mesh>,
     pub(crate) limbs: Vec<Limb>,
@@ -80,7 +81,7 @@ impl Model {
             sections,
             members,
             nodes: member_nodes,
-            loaded: mut lines,
+            loaded: lines,
         } = Sections::new(day, &nodes, &folded.children, &bounds);
         let buses: Vec<usize> = member_nodes
             .iter()
@@ -102,9 +103,8 @@ impl Model {
             }
         };
         let periods = figures.into_iter().map(arrange).collect();
-        let mesh = (nodes.core > 1).then(|| Mesh::new(&day.network, &nodes, lines.len()));
-        lines.extend(&nodes.core_lines);
-        let (limbs, ties) = limbs::limbs(&day.network, &nodes, &sections);
+        let mesh = (nodes.core > 1).then(|| Mesh::new(&day.network, &nodes, &member_nodes));
+        let (limbs, ties) = limbs::limbs(&nodes, &sections);
 
         Self {
             devices,
@@ -126,7 +126,7 @@ impl Model {
     /// Makes the witnesses of a period leave room at each limit, beyond their margins. `room` gives
     /// it in per unit for a voltage, and as a share of the rating for a current.
     pub fn reserve(&mut self, period: usize, room: impl Fn(Limit) -> f64) {
-        let of_line = |line: usize| room(Limit::Current(self.lines[line].branch)) as f32;
+        let of_line = |line: &Line| room(Limit::Current(line.branch)) as f32;
         let of_section = |section: &Section| {
             let voltage = |member: usize| {
                 let at_ceiling = 2.0 * (-self.members[member].below_ceiling / section.ratio).sqrt();
@@ -137,14 +137,16 @@ impl Model {
                 .filter_map(|member| member.loaded);
             [
                 section.members.clone().map(voltage).fold(0.0, f32::max),
-                lines.map(|line| of_line(line as usize)).fold(0.0, f32::max),
+                lines
+                    .map(|line| of_line(&self.lines[line as usize]))
+                    .fold(0.0, f32::max),
             ]
         };
         let links = self
             .mesh
             .iter()
             .flat_map(|mesh| &mesh.links)
-            .map(|link| [0.0, of_line(link.line)]);
+            .map(|link| [0.0, link.lines.iter().map(of_line).fold(0.0, f32::max)]);
         self.periods[period].reserves = self.sections.iter().map(of_section).chain(links).collect();
     }
 
@@ -166,10 +168,7 @@ impl Model {
     #[inline(always)]
     pub(crate) fn current_limit(&self, place: usize) -> (usize, f32) {
         match (place.checked_sub(self.sections.len()), &self.mesh) {
-            (Some(link), Some(mesh)) => (
-                mesh.links[link].to,
-                self.lines[mesh.links[link].line].rating,
-            ),
+            (Some(link), Some(mesh)) => (mesh.links[link].to, mesh.links[link].rating),
             _ => (place, self.sections[place].rating),
         }
     }

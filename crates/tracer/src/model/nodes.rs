@@ -6,17 +6,21 @@
 use grid::{Branch, Complex, Day, Network, narrow};
 use num_complex::Complex32;
 
+use super::chains::{Chains, Span};
+
 /// The share of a line's limit that may be given up to save judging its ends one by one.
 const NEGLIGIBLE: f64 = 3e-4;
 
 /// The usual limits of voltage are a tenth either way.
 const USUAL_RANGE: f64 = 0.2;
 
-/// Nodes `0..core` are the interface and the loops. Every later one hangs from an earlier one.
+/// Nodes `0..core` are the interface and the loops. Then come the buses inside the core's lines, up
+/// to `trees`. Every later one hangs from an earlier one.
 pub struct Nodes {
     pub nodes: Vec<Node>,
     pub core: usize,
-    pub core_lines: Vec<Line>,
+    pub trees: usize,
+    pub core_lines: Vec<CoreLine>,
     /// Each bus's node.
     pub node_of: Vec<usize>,
 }
@@ -24,6 +28,7 @@ pub struct Nodes {
 #[derive(Clone, Copy, Default)]
 pub struct Node {
     pub bus: usize,
+    /// For a bus inside a line of the core, the node whose price it shares.
     pub parent: usize,
     /// From the parent. A node of the core has one with no impedance and no limit.
     pub line: Line,
@@ -40,6 +45,19 @@ pub struct Node {
     pub distance: f32,
     /// In the core, the last of that path's lines.
     pub way_in: Option<usize>,
+}
+
+/// What joins two nodes of the core: a branch, or several in a row.
+pub struct CoreLine {
+    pub from: usize,
+    pub to: usize,
+    pub tap: Complex,
+    pub impedance: Complex,
+    /// The least rating of its branches.
+    pub rating: f32,
+    /// Its branches, from the `to` end back, and the nodes between them.
+    pub lines: Vec<Line>,
+    pub inside: Vec<usize>,
 }
 
 /// A series impedance with a current limit at each end.
@@ -106,10 +124,42 @@ impl Line {
     }
 }
 
+impl CoreLine {
+    fn new(network: &Network, span: &Span, node_of: &[usize]) -> Self {
+        let branches = || span.branches.iter().map(|&index| &network.branches[index]);
+        let line = |(&index, &bus): (&usize, &usize)| {
+            let branch = &network.branches[index];
+            Line::new(index, branch, 1.0, branch.from == bus)
+        };
+        let lines: Vec<Line> = span
+            .branches
+            .iter()
+            .zip(&span.buses)
+            .map(line)
+            .rev()
+            .collect();
+        let inside = span.buses[1..lines.len()].iter().rev();
+        Self {
+            from: node_of[span.buses[0]],
+            to: node_of[span.buses[lines.len()]],
+            tap: branches().map(|branch| branch.tap).product(),
+            impedance: branches().map(|branch| branch.impedance).sum(),
+            rating: (lines.iter().map(|line| line.rating)).fold(f32::INFINITY, f32::min),
+            inside: inside.map(|&bus| node_of[bus]).collect(),
+            lines,
+        }
+    }
+}
+
 impl Nodes {
     pub fn new(day: &Day) -> Self {
         let network = &day.network;
-        let (order, core) = order(network);
+        let in_core = in_core(network);
+        let Chains { spans, owners } = Chains::new(day, &in_core);
+        let rank = |bus: usize| usize::from(owners[bus] != bus) + 2 * usize::from(!in_core[bus]);
+        let mut order = Vec::from_iter(0..in_core.len());
+        order.sort_by_key(|&bus| rank(bus));
+        let [core, trees] = [1, 2].map(|next| order.partition_point(|&bus| rank(bus) < next));
         let mut node_of = vec![0; order.len()];
         for (node, &bus) in order.iter().enumerate() {
             node_of[bus] = node;
@@ -118,6 +168,7 @@ impl Nodes {
             .iter()
             .map(|&bus| Node {
                 bus,
+                parent: node_of[owners[bus]],
                 voltage_range: (network.buses[bus].v_max - network.buses[bus].v_min)
                     .min(USUAL_RANGE) as f32,
                 ..Node::default()
@@ -126,20 +177,19 @@ impl Nodes {
         let mut nodes = Self {
             nodes,
             core,
-            core_lines: Vec::new(),
+            trees,
+            core_lines: (spans
+                .iter()
+                .map(|span| CoreLine::new(network, span, &node_of)))
+            .collect(),
             node_of,
         };
         for device in &day.devices {
             nodes.nodes[nodes.node_of[device.bus]].has_device = true;
         }
         nodes.refer(network);
-        nodes.measure_distances(network);
+        nodes.measure_distances();
         nodes
-    }
-
-    /// A branch's from and to nodes.
-    pub fn ends(&self, branch: &Branch) -> (usize, usize) {
-        (self.node_of[branch.from], self.node_of[branch.to])
     }
 
     fn refer(&mut self, network: &Network) {
@@ -150,12 +200,12 @@ impl Nodes {
             .map(|node| network.buses[node.bus].shunt)
             .collect();
         for (index, branch) in network.branches.iter().enumerate() {
-            let ((from, to), turns) = (self.ends(branch), branch.tap.norm_sqr());
+            let (from, to) = (self.node_of[branch.from], self.node_of[branch.to]);
+            let turns = branch.tap.norm_sqr();
             shunts[from] += branch.shunts[0] / turns;
             shunts[to] += branch.shunts[1];
             let child = from.max(to);
-            if child < self.core {
-                self.core_lines.push(Line::new(index, branch, 1.0, true));
+            if child < self.trees {
                 continue;
             }
             ratios[child] = if child == to {
@@ -174,16 +224,15 @@ impl Nodes {
         self.nodes[0].limits = [-1e3, 1e3];
     }
 
-    fn measure_distances(&mut self, network: &Network) {
+    fn measure_distances(&mut self) {
         for node in &mut self.nodes[1..] {
             node.distance = f32::INFINITY;
         }
         let mut shortened = true;
         while std::mem::take(&mut shortened) {
             for (index, line) in self.core_lines.iter().enumerate() {
-                let (from, to) = self.ends(&network.branches[line.branch]);
-                for (near, far) in [(from, to), (to, from)] {
-                    let through = self.nodes[near].distance + line.impedance.norm();
+                for (near, far) in [(line.from, line.to), (line.to, line.from)] {
+                    let through = self.nodes[near].distance + line.impedance.norm() as f32;
                     if through < self.nodes[far].distance {
                         (self.nodes[far].distance, shortened) = (through, true);
                         self.nodes[far].way_in = Some(index);
@@ -198,8 +247,8 @@ impl Nodes {
     }
 }
 
-/// The bus of each node, and how many nodes the core has. Parallel branches count as a loop.
-fn order(network: &Network) -> (Vec<usize>, usize) {
+/// Whether each bus is in a loop, or on the way to one. Parallel branches count as a loop.
+fn in_core(network: &Network) -> Vec<bool> {
     let buses = network.buses.len();
     let mut in_core: Vec<bool> = (0..buses).map(|bus| bus < network.core).collect();
     let mut seen = vec![false; buses];
@@ -208,8 +257,5 @@ fn order(network: &Network) -> (Vec<usize>, usize) {
         in_core[high] |= std::mem::replace(&mut seen[high], true);
         in_core[low] |= in_core[high];
     }
-    let (mut order, trees): (Vec<usize>, Vec<usize>) = (0..buses).partition(|&bus| in_core[bus]);
-    let core = order.len();
-    order.extend(trees);
-    (order, core)
+    in_core
 }

@@ -65,7 +65,7 @@ pub fn partition(nodes: &Nodes, children: &[Vec<usize>], bounds: &Bounds) -> Vec
         }
     };
     let mut places: Vec<Place> = nodes.nodes.iter().enumerate().map(alone).collect();
-    for index in (nodes.core..places.len()).rev() {
+    for index in (nodes.trees..places.len()).rev() {
         let swing = |child: usize| {
             let line = &nodes.nodes[child].line;
             places[child].swing + line.impedance.norm() * bounds.power[child].min(line.rating)

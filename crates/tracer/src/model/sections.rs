@@ -32,7 +32,7 @@ pub struct Section {
 }
 
 /// A bus and the line to it. A section's members come in the order of a walk up from its bottom,
-/// each after everything below it.
+/// each after everything below it. In the core, the node comes last.
 #[derive(Clone, Copy)]
 pub struct Member {
     pub impedance: Complex32,
@@ -71,11 +71,18 @@ struct Source<'a> {
     nodes: &'a Nodes,
     children: &'a [Vec<usize>],
     places: Vec<Place>,
+    /// For each node of the core, the buses inside lines that share its price.
+    sharing: Vec<Vec<usize>>,
 }
 
 impl Sections {
     pub fn new(day: &Day, nodes: &Nodes, children: &[Vec<usize>], bounds: &Bounds) -> Self {
+        let mut sharing = vec![Vec::new(); nodes.core];
+        for node in nodes.core..nodes.trees {
+            sharing[nodes.nodes[node].parent].push(node);
+        }
         let source = Source {
+            sharing,
             nodes,
             places: partition(nodes, children, bounds),
             children,
@@ -137,6 +144,8 @@ impl Sections {
             pending.extend(stubs.map(|&stub| (stub, false)));
             walk.push((node, on_spine, joins));
         }
+        let sharing = source.sharing.get(top).into_iter().flatten();
+        walk.extend(sharing.map(|&node| (node, true, 0)));
         for &(index, on_spine, joins) in walk.iter().rev() {
             let (node, place) = (&source.nodes.nodes[index], &source.places[index]);
             let [floor, ceiling] = node.limits;
