@@ -19,7 +19,7 @@ mod wire;
 pub use calls::{Health, Member, Span, Submission};
 pub use client::{Client, Connection, History, Session, Survey};
 pub use error::Error;
-pub use grpc::{Grpc, serve};
+pub use grpc::{Grpc, Resolver, Trunk, serve};
 pub use identity::{Caller, Credentials, Identity, Role};
 pub use revoked::Revoked;
 pub use transport::{Admission, Handler, Transport};

@@ -13,19 +13,22 @@ use bytes::Bytes;
 use futures::future::select_all;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng, rngs::StdRng};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::calls::{Call, Message, Ping, Watch};
+use crate::calls::{Call, Message, Ping, Receive, Watch};
 use crate::{Error, Health, Transport};
 
 /// How long a call waits before its replica is pinged, and the time between pings.
-const PING_AFTER: Duration = Duration::from_millis(400);
+const PING_AFTER: Duration = Duration::from_millis(150);
 /// The same for an area's poll. The whole fleet is always in one, and no schedule waits for it.
 const PING_POLL_AFTER: Duration = Duration::from_secs(2);
+/// The same for an area that waits for a schedule, as the whole fleet does during a solve.
+const PING_RECEIVE_AFTER: Duration = Duration::from_millis(600);
 /// How long a ping waits before other replicas are asked. It doubles with each move of a call.
-const PATIENCE: Duration = Duration::from_millis(400);
+const PATIENCE: Duration = Duration::from_millis(170);
 /// Sooner than the others are, so that after an election a client usually stays where it is.
-const ASK_HOME_AGAIN: Duration = Duration::from_millis(150);
+const ASK_HOME_AGAIN: Duration = Duration::from_millis(50);
 /// Pings can be lost too. This doubles for each one that goes unanswered, twice at most.
 const PING_LIMIT: Duration = Duration::from_secs(2);
 /// Other replicas are asked this far apart, so that usually only one is dialled.
@@ -43,6 +46,8 @@ pub struct Replicas {
     order: Vec<usize>,
     /// The position in `order` that calls go to.
     home: AtomicUsize,
+    /// The position that a call last left for its silence. Other calls there needn't find that out.
+    left: watch::Sender<usize>,
     random: Mutex<StdRng>,
 }
 
@@ -64,6 +69,7 @@ impl Replicas {
             addresses,
             order,
             home: AtomicUsize::new(0),
+            left: watch::Sender::default(),
             random: Mutex::new(random),
         }
     }
@@ -130,12 +136,21 @@ impl Replicas {
         let stretch = 1 << moves.min(4);
         let ping_after = match method {
             Watch::METHOD => PING_POLL_AFTER,
+            Receive::METHOD => PING_RECEIVE_AFTER,
             _ => PING_AFTER,
         };
+        let mut left = self.left.subscribe();
+        let has_been_left =
+            async { while left.changed().await.is_ok() && *left.borrow() != home {} };
         tokio::select! {
             biased;
             reply = self.transport.call(self.address(home), method, body) => Ok(reply),
-            next = self.find_better(home, ping_after, PATIENCE * stretch) => Err(next),
+            next = self.find_better(home, ping_after, PATIENCE * stretch) => {
+                self.move_home(home, next);
+                self.left.send_replace(home);
+                Err(next)
+            }
+            () = has_been_left => Err(self.home.load(Relaxed)),
             () = sleep(ATTEMPT_LIMIT * stretch) => Err(home + 1),
         }
     }

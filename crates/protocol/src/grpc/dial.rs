@@ -1,25 +1,23 @@
 //! The calling end: one connection to each address, made when first needed.
 
 use std::collections::HashMap;
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use futures::future::{BoxFuture, Shared, select_all};
-use futures::{FutureExt, TryFutureExt};
-use http::Uri;
-use http::uri::PathAndQuery;
-use hyper::client::conn::http2::{Builder, SendRequest};
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use rustls::ClientConfig;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
-use tonic::body::Body;
 
-use super::tls::{Keys, Reloading, holder};
-use super::{CONNECTION_WINDOW, FRAME_BYTES, Raw, STREAM_WINDOW, from_status};
-use crate::calls::MAX_MESSAGE_BYTES;
+use super::names::{Names, Resolver};
+use super::tls::{Reloading, holder};
+use super::{Socket, prepare};
 use crate::pki::SERVER_NAME;
 use crate::{Credentials, Error, Revoked, Transport};
 
@@ -27,34 +25,56 @@ use crate::{Credentials, Error, Revoked, Transport};
 /// another starts at this interval, and the earlier ones carry on.
 const REDIAL: Duration = Duration::from_secs(1);
 const DIALS: u32 = 5;
+/// How long one of a name's addresses has before the next is tried as well.
+const NEXT_ADDRESS: Duration = Duration::from_millis(200);
 
-pub struct Grpc {
+pub type Stream = tokio_rustls::client::TlsStream<Socket>;
+
+/// A way to make calls over one open connection.
+pub trait Carrier: Clone + Send + Sync + 'static {
+    /// Its name in the TLS handshake.
+    const PROTOCOL: &[u8];
+
+    fn open(stream: Stream, silence: Duration) -> impl Future<Output = Result<Self>> + Send;
+
+    fn is_closed(&self) -> bool;
+
+    fn call(
+        self,
+        method: &'static str,
+        request: Bytes,
+    ) -> impl Future<Output = Result<Bytes, Error>> + Send;
+}
+
+pub struct Dialler<C> {
     tls: Reloading<ClientConfig>,
+    names: Arc<Names>,
     silence: Duration,
     revoked: Revoked,
-    links: Mutex<HashMap<String, Link>>,
+    links: Mutex<HashMap<String, Link<C>>>,
 }
 
-struct Link {
+struct Link<C> {
     tls: Arc<ClientConfig>,
-    sender: Dialling,
+    line: Dialling<C>,
 }
 
-type Dialling = Shared<BoxFuture<'static, Result<Line, String>>>;
+type Dialling<C> = Shared<BoxFuture<'static, Result<Line<C>, String>>>;
 
 /// An open connection, and the serial number of the certificate at its far end.
 #[derive(Clone)]
-struct Line {
-    sender: SendRequest<Body>,
+struct Line<C> {
+    carrier: C,
     serial: Arc<str>,
 }
 
-impl Grpc {
-    /// A connection that leaves a keep-alive ping unanswered for `silence` is dropped, with the
-    /// calls on it. The next call dials again.
-    pub fn new(credentials: &Credentials, silence: Duration) -> anyhow::Result<Self> {
+impl<C: Carrier> Dialler<C> {
+    /// A connection whose far end shows no life for `silence` is dropped, with the calls on it.
+    /// The next call dials again.
+    pub fn new(credentials: &Credentials, silence: Duration) -> Result<Self> {
         Ok(Self {
-            tls: Reloading::new(credentials, Keys::client)?,
+            tls: Reloading::new(credentials, |keys| keys.client(C::PROTOCOL))?,
+            names: Arc::default(),
             silence,
             revoked: Revoked::default(),
             links: Mutex::default(),
@@ -66,34 +86,41 @@ impl Grpc {
         Self { revoked, ..self }
     }
 
-    fn sender(&self, address: &str, tls: Arc<ClientConfig>) -> Dialling {
+    /// Looks names up with this in place of the system's resolver.
+    pub fn resolving(self, resolver: Resolver) -> Self {
+        let names = Arc::new(Names::new(resolver));
+        Self { names, ..self }
+    }
+
+    fn line(&self, address: &str, tls: Arc<ClientConfig>) -> Dialling<C> {
         let mut links = self.links.lock().expect("no holder panics");
         // After a rotation, calls under way finish on the old connection.
-        let usable = |link: &&Link| {
-            let open = |line: &Result<Line, _>| {
+        let usable = |link: &&Link<C>| {
+            let open = |line: &Result<Line<C>, _>| {
                 line.as_ref().is_ok_and(|line| {
-                    !line.sender.is_closed() && !self.revoked.contains(&line.serial)
+                    !line.carrier.is_closed() && !self.revoked.contains(&line.serial)
                 })
             };
-            Arc::ptr_eq(&link.tls, &tls) && link.sender.peek().is_none_or(open)
+            Arc::ptr_eq(&link.tls, &tls) && link.line.peek().is_none_or(open)
         };
         if let Some(link) = links.get(address).filter(usable) {
-            return link.sender.clone();
+            return link.line.clone();
         }
         // It runs as a task, so that a caller who gives up doesn't waste the handshake.
-        let sender = dial(address.to_owned(), tls.clone(), self.silence);
-        let sender = sender.boxed().shared();
-        tokio::spawn(sender.clone());
+        let names = self.names.clone();
+        let line = dial(address.to_owned(), names, tls.clone(), self.silence);
+        let line = line.boxed().shared();
+        tokio::spawn(line.clone());
         let link = Link {
             tls,
-            sender: sender.clone(),
+            line: line.clone(),
         };
         links.insert(address.to_owned(), link);
-        sender
+        line
     }
 }
 
-impl Transport for Grpc {
+impl<C: Carrier> Transport for Dialler<C> {
     fn call<'a>(
         &'a self,
         address: &'a str,
@@ -102,65 +129,69 @@ impl Transport for Grpc {
     ) -> BoxFuture<'a, Result<Bytes, Error>> {
         Box::pin(async move {
             let tls = self.tls.current();
-            let sender = self.sender(address, tls.clone());
-            let Line { mut sender, serial } = sender.await.map_err(Error::Unavailable)?;
+            let line = self.line(address, tls.clone());
+            let Line { carrier, serial } = line.await.map_err(Error::Unavailable)?;
             let trusted = || match self.revoked.contains(&serial) {
                 true => Err(format!("{address} has the revoked certificate {serial}")),
                 false => Ok(()),
             };
             trusted().map_err(Error::Unavailable)?;
-            let service = tower::service_fn(|request| sender.send_request(request));
-            let origin = Uri::from_static("https://registry.flexgate");
-            let path = PathAndQuery::from_static(method);
-            let reply = tonic::client::Grpc::with_origin(service, origin)
-                .max_decoding_message_size(MAX_MESSAGE_BYTES)
-                .unary(tonic::Request::new(request), path, Raw)
-                .await;
+            let reply = carrier.call(method, request).await;
             trusted().map_err(Error::Unknown)?;
-            reply
-                .map(tonic::Response::into_inner)
-                .map_err(|status| match from_status(status) {
-                    // A poll can outlast its certificate, which is revoked after a rotation.
-                    Error::Denied(cause) if !Arc::ptr_eq(&tls, &self.tls.current()) => {
-                        Error::Unavailable(cause)
-                    }
-                    error => error,
-                })
+            reply.map_err(|error| match error {
+                // A poll can outlast its certificate, which is revoked after a rotation.
+                Error::Denied(cause) if !Arc::ptr_eq(&tls, &self.tls.current()) => {
+                    Error::Unavailable(cause)
+                }
+                error => error,
+            })
         })
     }
 }
 
-async fn dial(address: String, tls: Arc<ClientConfig>, silence: Duration) -> Result<Line, String> {
+async fn dial<C: Carrier>(
+    name: String,
+    names: Arc<Names>,
+    tls: Arc<ClientConfig>,
+    silence: Duration,
+) -> Result<Line<C>, String> {
     let attempts = (0..DIALS).map(|turn| {
-        let (address, tls) = (&address, tls.clone());
+        let (name, names, tls) = (&name, &names, &tls);
         Box::pin(async move {
-            sleep(REDIAL * turn).await;
-            connect(address, tls, silence).await
+            if turn > 0 {
+                sleep(REDIAL * turn).await;
+            }
+            let stream = connect_any(names.addresses(name).await?, tls).await?;
+            let serial = holder(stream.get_ref().1)?.serial.into();
+            let carrier = C::open(stream, silence).await?;
+            Ok(Line { carrier, serial })
         })
     });
     let first = select_all(attempts).map(|(outcome, ..)| outcome);
     timeout(REDIAL * DIALS, first)
-        .unwrap_or_else(|_| Err(anyhow::anyhow!("timed out")))
+        .unwrap_or_else(|_| Err(anyhow!("timed out")))
         .await
-        .map_err(|error| format!("can't connect to {address}: {error:#}"))
+        .map_err(|error| format!("can't connect to {name}: {error:#}"))
 }
 
-async fn connect(address: &str, tls: Arc<ClientConfig>, silence: Duration) -> anyhow::Result<Line> {
-    let socket = TcpStream::connect(address).await?;
-    socket.set_nodelay(true)?;
+/// Fails only once every address has. All are tried within the time between two dials.
+async fn connect_any(addresses: Vec<SocketAddr>, tls: &Arc<ClientConfig>) -> Result<Stream> {
+    let patience = NEXT_ADDRESS.min(REDIAL / addresses.len() as u32);
+    let (mut untried, mut attempts) = (addresses.into_iter(), FuturesUnordered::new());
+    let mut failure = anyhow!("it has no address");
+    loop {
+        attempts.extend(untried.next().map(|it| connect(it, tls.clone())));
+        match timeout(patience, attempts.next()).await {
+            Ok(Some(Ok(stream))) => return Ok(stream),
+            Ok(Some(Err(error))) => failure = error,
+            Ok(None) => return Err(failure),
+            Err(_) => {}
+        }
+    }
+}
+
+async fn connect(address: SocketAddr, tls: Arc<ClientConfig>) -> Result<Stream> {
+    let socket = prepare(TcpStream::connect(address).await?)?;
     let stream = TlsConnector::from(tls).connect(SERVER_NAME.try_into()?, socket);
-    let stream = stream.await?;
-    let serial = holder(stream.get_ref().1)?.serial.into();
-    let (sender, connection) = Builder::new(TokioExecutor::new())
-        .timer(TokioTimer::new())
-        .keep_alive_interval(silence / 2)
-        .keep_alive_timeout(silence)
-        .keep_alive_while_idle(true)
-        .initial_stream_window_size(STREAM_WINDOW)
-        .initial_connection_window_size(CONNECTION_WINDOW)
-        .max_frame_size(FRAME_BYTES)
-        .handshake(TokioIo::new(stream))
-        .await?;
-    tokio::spawn(connection);
-    Ok(Line { sender, serial })
+    Ok(stream.await?)
 }

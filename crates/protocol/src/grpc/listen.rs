@@ -5,28 +5,30 @@ use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use bytes::Bytes;
 use futures::future::OptionFuture;
 use hyper::body::Incoming;
 use hyper::server::conn::http2::Builder;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use jiff::Timestamp;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tonic::body::Body;
 
-use super::tls::{Keys, Reloading, holder};
-use super::{CONNECTION_WINDOW, FRAME_BYTES, Raw, STREAM_WINDOW, to_status};
+use super::dial::Carrier;
+use super::http2::Http2;
+use super::tls::{Reloading, holder};
+use super::trunk::{Frames, answer_calls};
+use super::{
+    CALL_LIMIT, CONNECTION_WINDOW, FRAME_BYTES, Raw, STREAM_WINDOW, admit, prepare, to_status,
+};
 use crate::{Caller, Credentials, Error, Handler, Identity, Role};
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 /// Frees the connections of callers that vanished.
 const KEEP_ALIVE: Duration = Duration::from_secs(20);
-/// Frees what a stalled upload holds.
-const CALL_LIMIT: Duration = Duration::from_mins(10);
 const MAX_STREAMS: u32 = 1024;
 /// A call that isn't admitted waits this long with its body unread. A flood then fills its own
 /// connection's window, and HTTP/2 holds it back at the sender.
@@ -47,7 +49,9 @@ pub async fn serve(
     credentials: &Credentials,
     handler: Arc<dyn Handler>,
 ) -> anyhow::Result<Infallible> {
-    let tls = Reloading::new(credentials, Keys::server)?;
+    let tls = Reloading::new(credentials, |keys| {
+        keys.server(&[Http2::PROTOCOL, Frames::PROTOCOL])
+    })?;
     let quotas = Quotas::default();
     let mut connections = tokio::task::JoinSet::new();
     loop {
@@ -80,14 +84,18 @@ async fn converse(
     handler: Arc<dyn Handler>,
     quotas: Quotas,
 ) -> anyhow::Result<()> {
-    socket.set_nodelay(true)?;
-    let stream = timeout(HANDSHAKE_LIMIT, tls.accept(socket)).await??;
+    let stream = timeout(HANDSHAKE_LIMIT, tls.accept(prepare(socket)?)).await??;
     let caller = Arc::new(holder(stream.get_ref().1)?);
     let quota = (quotas.lock().expect("no holder panics"))
         .entry(caller.identity.clone())
         .or_insert_with(|| Arc::new(Semaphore::new(CONNECTIONS_AN_IDENTITY)))
         .clone();
     let _place = quota.try_acquire().context("too many connections")?;
+    if stream.get_ref().1.alpn_protocol() == Some(Frames::PROTOCOL) {
+        // Nothing on a trunk holds a flood back.
+        ensure!(caller.identity.role == Role::Replica, "it is no replica");
+        return Ok(answer_calls(stream, caller, handler).await?);
+    }
     let window = match caller.identity.role {
         Role::Area => AREA_WINDOW,
         _ => STREAM_WINDOW,
@@ -118,11 +126,7 @@ async fn answer(
     request: http::Request<Incoming>,
 ) -> Result<http::Response<Body>, Error> {
     let method = request.uri().path().to_owned();
-    // TLS checked the date only when the connection began.
-    let admission = match caller.expires < Timestamp::now() {
-        true => Err(Error::Denied("the certificate has expired".into())),
-        false => handler.admit(caller, &method),
-    };
+    let admission = admit(handler, caller, &method);
     if admission.is_err() {
         sleep(TURN_AWAY_AFTER).await;
     }

@@ -1,25 +1,57 @@
-//! Carries calls over gRPC with mutual TLS.
+//! Carries calls over mutual TLS: those of clients as gRPC, and those of replicas on a trunk.
 //!
 //! Messages are already encoded when they get here, so one codec of plain bytes serves every call.
 
 mod dial;
+mod http2;
 mod listen;
+mod names;
 mod tls;
+mod trunk;
+
+use std::io;
+use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
+use jiff::Timestamp;
+use tokio::io::BufReader;
+use tokio::net::TcpStream;
 use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
 use tonic::{Code, Status};
 
-pub use dial::Grpc;
 pub use listen::serve;
+pub use names::Resolver;
 
-use crate::Error;
 use crate::calls::Message;
+use crate::{Admission, Caller, Error, Handler};
+
+/// How a client calls replicas.
+pub type Grpc = dial::Dialler<http2::Http2>;
+/// How a replica calls the others.
+pub type Trunk = dial::Dialler<trunk::Frames>;
 
 /// Wide enough that a whole summary or schedule crosses a distant link without waiting for credit.
 const STREAM_WINDOW: u32 = 4 << 20;
 const CONNECTION_WINDOW: u32 = 16 << 20;
 const FRAME_BYTES: u32 = 64 << 10;
+/// Frees what a stalled call holds.
+const CALL_LIMIT: Duration = Duration::from_mins(10);
+
+type Socket = BufReader<TcpStream>;
+
+/// rustls by itself reads 4 kB at a time.
+fn prepare(socket: TcpStream) -> io::Result<Socket> {
+    socket.set_nodelay(true)?;
+    Ok(BufReader::with_capacity(64 << 10, socket))
+}
+
+fn admit(handler: &dyn Handler, caller: &Caller, method: &str) -> Result<Admission, Error> {
+    // TLS checked the date only when the connection began.
+    match caller.expires < Timestamp::now() {
+        true => Err(Error::Denied("the certificate has expired".into())),
+        false => handler.admit(caller, method),
+    }
+}
 
 struct Raw;
 

@@ -81,22 +81,22 @@ impl Keys {
         })
     }
 
-    pub fn client(self) -> Result<ClientConfig> {
+    pub fn client(self, protocol: &[u8]) -> Result<ClientConfig> {
         let mut config = ClientConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&TLS13])?
             .with_root_certificates(self.roots)
             .with_client_auth_cert(self.chain, self.key)?;
-        config.alpn_protocols = vec![b"h2".to_vec()];
+        config.alpn_protocols = vec![protocol.to_vec()];
         Ok(config)
     }
 
-    pub fn server(self) -> Result<ServerConfig> {
+    pub fn server(self, protocols: &[&[u8]]) -> Result<ServerConfig> {
         let verifier = WebPkiClientVerifier::builder_with_provider(self.roots, provider());
         let mut config = ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(verifier.build()?)
             .with_single_cert(self.chain, self.key)?;
-        config.alpn_protocols = vec![b"h2".to_vec()];
+        config.alpn_protocols = protocols.iter().map(|it| it.to_vec()).collect();
         Ok(config)
     }
 }

@@ -1,0 +1,162 @@
+//! The calling end of a trunk.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::io::AsyncRead;
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::time::{sleep, timeout};
+
+use super::{Frame, Head, Kind, QUEUE, write_frames};
+use crate::Error;
+use crate::calls::Message;
+use crate::grpc::dial::{Carrier, Stream};
+
+/// A pulse is sent this often while a call waits in silence. It also shows TCP that an earlier
+/// packet is missing, which it would otherwise take 200 ms or more to send again.
+const PULSE: Duration = Duration::from_millis(30);
+/// The same with no call waiting, so that the far end keeps the connection.
+const IDLE_PULSE: Duration = Duration::from_secs(10);
+
+#[derive(Clone)]
+pub struct Frames {
+    frames: mpsc::Sender<Frame>,
+    calls: Arc<Calls>,
+}
+
+struct Calls {
+    state: Mutex<State>,
+    begun: Notify,
+}
+
+struct State {
+    last_call: u64,
+    /// `None` once the connection has ended.
+    waiting: Option<HashMap<u64, oneshot::Sender<Result<Bytes, Error>>>>,
+    /// Rises whenever anything arrives.
+    arrivals: u64,
+}
+
+impl Carrier for Frames {
+    const PROTOCOL: &[u8] = b"flexgate-trunk-1";
+
+    async fn open(stream: Stream, silence: Duration) -> anyhow::Result<Self> {
+        let (frames, queue) = mpsc::channel(QUEUE);
+        let calls = Arc::new(Calls {
+            state: Mutex::new(State {
+                last_call: 0,
+                waiting: Some(HashMap::new()),
+                arrivals: 0,
+            }),
+            begun: Notify::new(),
+        });
+        let (own, pulses) = (calls.clone(), frames.downgrade());
+        tokio::spawn(async move {
+            let (from, to) = tokio::io::split(stream);
+            // Whatever has arrived is read before the silence is judged.
+            tokio::select! {
+                biased;
+                _ = write_frames(to, queue) => {}
+                _ = own.read_replies(from) => {}
+                () = own.until_silent(silence, pulses) => {}
+            }
+            own.state().waiting = None;
+        });
+        Ok(Self { frames, calls })
+    }
+
+    fn is_closed(&self) -> bool {
+        self.calls.state().waiting.is_none()
+    }
+
+    async fn call(self, method: &'static str, body: Bytes) -> Result<Bytes, Error> {
+        let unsent = || Error::Unavailable("the connection has ended".into());
+        let (call, reply) = self.calls.begin().ok_or_else(unsent)?;
+        let _waiting = Waiting(&self, call);
+        let request = Frame {
+            method,
+            ..Frame::new(Kind::Request, call, body)
+        };
+        self.frames.send(request).await.map_err(|_| unsent())?;
+        let broken = |_| Error::Unknown("the connection broke or went silent".into());
+        reply.await.map_err(broken)?
+    }
+}
+
+/// Cancels a call that is dropped before its answer.
+struct Waiting<'a>(&'a Frames, u64);
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        let Self(Frames { frames, calls }, call) = self;
+        if calls.end(*call).is_some() {
+            // If there is no room, the far end finishes the call, or times it out.
+            _ = frames.try_send(Frame::new(Kind::Cancel, *call, Bytes::new()));
+        }
+    }
+}
+
+impl Calls {
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder panics")
+    }
+
+    fn begin(&self) -> Option<(u64, oneshot::Receiver<Result<Bytes, Error>>)> {
+        let state = &mut *self.state();
+        let waiting = state.waiting.as_mut()?;
+        if waiting.is_empty() {
+            self.begun.notify_one();
+        }
+        let (sender, reply) = oneshot::channel();
+        state.last_call += 1;
+        waiting.insert(state.last_call, sender);
+        Some((state.last_call, reply))
+    }
+
+    fn end(&self, call: u64) -> Option<oneshot::Sender<Result<Bytes, Error>>> {
+        self.state().waiting.as_mut()?.remove(&call)
+    }
+
+    async fn read_replies(&self, mut from: impl AsyncRead + Unpin) -> io::Result<()> {
+        let heard = || self.state().arrivals += 1;
+        loop {
+            let head = Head::read(&mut from).await?;
+            heard();
+            let body = head.body(&mut from, heard).await?;
+            let reply = match head.kind {
+                Kind::Reply => Ok(body),
+                Kind::Failure => Err(Error::decode(body).map_err(io::Error::other)?),
+                _ => continue,
+            };
+            self.end(head.call).map(|caller| caller.send(reply));
+        }
+    }
+
+    /// Sends pulses, and returns once enough of them in a row have gone unanswered. They are
+    /// counted and not timed, so that this process's own pause doesn't count as the far end's.
+    async fn until_silent(&self, silence: Duration, pulses: mpsc::WeakSender<Frame>) {
+        let pulse = || pulses.upgrade().map(|it| it.try_send(Frame::pulse()));
+        let is_idle = || self.state().waiting.as_ref().is_none_or(HashMap::is_empty);
+        let (mut quiet_for, mut heard) = (Duration::ZERO, 0);
+        loop {
+            while is_idle() {
+                if timeout(IDLE_PULSE, self.begun.notified()).await.is_err() {
+                    pulse();
+                }
+            }
+            sleep(PULSE).await;
+            let arrivals = self.state().arrivals;
+            if std::mem::replace(&mut heard, arrivals) != arrivals {
+                quiet_for = Duration::ZERO;
+            } else if quiet_for >= silence {
+                return;
+            } else {
+                quiet_for += PULSE;
+                pulse();
+            }
+        }
+    }
+}
