@@ -2,6 +2,7 @@
 
 import json
 import math
+import struct
 from collections.abc import Iterator
 from datetime import datetime
 from pathlib import Path
@@ -11,12 +12,28 @@ from inputs import area_ids, read_csv
 from record import Json, Record
 
 LATE_COPY_NS = 2e8
+RECORD = struct.Struct("<4sIIq32s")
 
 
-def payloads(record: Record) -> dict[str, dict[str, Path]]:
-    """Each replica's payload files, by digest."""
+def packed(pack: Path) -> Iterator[tuple[str, int]]:
+    """The digest of each record in a pack, and when it was written."""
+    data = pack.read_bytes()
+    at = data.find(b"FGPL")
+    while 0 <= at <= len(data) - RECORD.size:
+        _, offset, length, written_ns, digest = RECORD.unpack_from(data, at)
+        if offset == at and at + RECORD.size + length <= len(data):
+            yield digest.hex(), written_ns
+        at = data.find(b"FGPL", at + 1)
+
+
+def payloads(record: Record) -> dict[str, dict[str, int]]:
+    """When each replica last wrote each payload, by digest."""
     return {
-        folder.name: {path.name: path for path in folder.glob("state/payloads/*/*")}
+        folder.name: dict(
+            entry
+            for pack in sorted(folder.glob("state/payloads/*.pack"))
+            for entry in packed(pack)
+        )
         for folder in (record.run / "cluster").glob("registry-*")
     }
 
@@ -45,15 +62,14 @@ def payloads_come_before_answers(record: Record) -> Iterator[str]:
     """In its last life, a replica had every earlier summary by the time that it first served."""
     saved: dict[str, float] = {}
     for call in record.calls("submit"):
-        # An upload writes its file again, so only the last one of the same bytes counts.
+        # An upload may write its payload again, so only the last one of the same bytes counts.
         saved[call["digest"]] = call.done
     for call in record.index.get(("submit", None), []):
         if not call.ok:
             saved.pop(call["digest"], None)
-    for replica, files in payloads(record).items():
+    for replica, written in payloads(record).items():
         lives = (p for p in record.probes if p["replica"] == replica and p["serving"])
         first = max(lives, key=lambda probe: (probe["started_ns"], -probe["answered_ns"]))
-        written = {digest: path.stat().st_mtime_ns for digest, path in files.items()}
         late = [
             digest
             for digest, done in saved.items()

@@ -10,6 +10,7 @@ mod real;
 mod simulated;
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
@@ -27,6 +28,14 @@ pub trait Disk: Send + Sync + 'static {
     /// The whole file, or `None` if there is no such file.
     fn read(&self, path: &str) -> io::Result<Option<Vec<u8>>>;
 
+    /// Parts of a file, each cut short where the file ends. A missing file is an error.
+    fn read_spans(&self, path: &str, spans: &[Range<u64>]) -> io::Result<Vec<Vec<u8>>>;
+
+    /// [`Disk::read_spans`], for one part.
+    fn read_span(&self, path: &str, span: Range<u64>) -> io::Result<Vec<u8>> {
+        Ok(self.read_spans(path, &[span])?.pop().unwrap_or_default())
+    }
+
     /// Whether there is such a file.
     fn exists(&self, path: &str) -> io::Result<bool>;
 
@@ -35,6 +44,9 @@ pub trait Disk: Send + Sync + 'static {
 
     /// Writes at the end of a file, creating it and its folders if need be. Calls may overlap.
     fn append(&self, path: &str, bytes: &[u8]) -> io::Result<()>;
+
+    /// Turns part of a file to zeros, and gives its space back. The file keeps its length.
+    fn erase(&self, path: &str, span: Range<u64>) -> io::Result<()>;
 
     /// Makes everything written to the file so far durable.
     fn sync(&self, path: &str) -> io::Result<()>;

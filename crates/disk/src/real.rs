@@ -2,11 +2,13 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind, Write};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use rustix::fs::FallocateFlags;
 
 use crate::Disk;
 
@@ -43,6 +45,13 @@ impl Disk for RealDisk {
         self.at(path, |path| if_found(fs::read(path)))
     }
 
+    fn read_spans(&self, path: &str, spans: &[Range<u64>]) -> io::Result<Vec<Vec<u8>>> {
+        self.at(path, |path| {
+            let file = File::open(path)?;
+            spans.iter().map(|span| read_span(&file, span)).collect()
+        })
+    }
+
     fn exists(&self, path: &str) -> io::Result<bool> {
         self.at(path, Path::try_exists)
     }
@@ -56,6 +65,15 @@ impl Disk for RealDisk {
     fn append(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
         self.at(path, |path| {
             create(path, File::options().append(true))?.write_all(bytes)
+        })
+    }
+
+    fn erase(&self, path: &str, span: Range<u64>) -> io::Result<()> {
+        self.at(path, |path| {
+            let file = File::options().write(true).open(path)?;
+            let (hole, length) = (FallocateFlags::PUNCH_HOLE, span.end - span.start);
+            rustix::fs::fallocate(file, hole | FallocateFlags::KEEP_SIZE, span.start, length)?;
+            Ok(())
         })
     }
 
@@ -101,8 +119,22 @@ impl Disk for RealDisk {
 
 /// Opens a file, creating it and its folders if need be.
 fn create(path: &Path, options: &mut OpenOptions) -> io::Result<File> {
+    if let Some(file) = if_found(options.create(true).open(path))? {
+        return Ok(file);
+    }
     create_folder(folder_of(path))?;
-    options.create(true).open(path)
+    options.open(path)
+}
+
+fn read_span(file: &File, span: &Range<u64>) -> io::Result<Vec<u8>> {
+    let (mut bytes, mut filled) = (vec![0; (span.end - span.start) as usize], 0);
+    while filled < bytes.len() {
+        match file.read_at(&mut bytes[filled..], span.start + filled as u64)? {
+            0 => bytes.truncate(filled),
+            count => filled += count,
+        }
+    }
+    Ok(bytes)
 }
 
 /// Creates a folder and its parents so that they survive a power cut.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -153,6 +154,16 @@ impl Disk for SimulatedDisk {
         Ok(self.state().files.get(path).map(File::contents))
     }
 
+    fn read_spans(&self, path: &str, spans: &[Range<u64>]) -> io::Result<Vec<Vec<u8>>> {
+        let state = self.state();
+        let file = state.files.get(path).ok_or(ErrorKind::NotFound)?;
+        let overlaid = (!file.unsynced.is_empty()).then(|| file.contents());
+        let contents = overlaid.as_ref().unwrap_or(&file.synced);
+        let within = |offset: u64| contents.len().min(offset as usize);
+        let read = |span: &Range<u64>| contents[within(span.start)..within(span.end)].to_vec();
+        Ok(spans.iter().map(read).collect())
+    }
+
     fn exists(&self, path: &str) -> io::Result<bool> {
         Ok(self.state().files.contains_key(path))
     }
@@ -171,6 +182,12 @@ impl Disk for SimulatedDisk {
     fn append(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
         let end = self.state().files.get(path).map_or(0, File::len);
         self.write(path, end as u64, bytes)
+    }
+
+    /// The space stays taken.
+    fn erase(&self, path: &str, span: Range<u64>) -> io::Result<()> {
+        let zeros = vec![0; self.read_span(path, span.clone())?.len()];
+        self.write(path, span.start, &zeros)
     }
 
     fn sync(&self, path: &str) -> io::Result<()> {

@@ -174,9 +174,11 @@ async fn a_wiped_replica_neither_votes_nor_answers_until_its_payloads_are_back()
     cluster.start(0, 1);
     cluster.wait_for(0, |it| it.serving).await;
     cluster.running[0] = None;
+    let disk = disk::RealDisk::open(cluster.state(0)).unwrap();
+    let packs = registry::Packs::read(&disk).unwrap();
     for digest in digests {
-        let file = cluster.state(0).join(registry::payload_path(digest));
-        assert_eq!(Digest::of(&fs::read(file).unwrap()), digest);
+        let holding = packs.holding(&disk, digest);
+        assert!(matches!(holding, registry::Holding::Intact(it) if Digest::of(&it) == digest));
     }
 }
 

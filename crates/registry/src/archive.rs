@@ -14,8 +14,6 @@ use ledger::Record;
 use serde::{Deserialize, Serialize};
 use summary::Digest;
 
-use crate::payloads::Payloads;
-
 const FORMAT: Format = Format {
     name: "archive page",
     version: 2,
@@ -149,8 +147,8 @@ impl Shelf {
 /// The newest `limit` records beneath `top` that `keep` picks, oldest first.
 ///
 /// Pages with nothing from `cycles` are not read.
-pub async fn search(
-    payloads: &Payloads,
+pub async fn search<F: Future<Output = io::Result<Page>>>(
+    read: impl Fn(Digest) -> F,
     top: Page,
     cycles: &RangeInclusive<u64>,
     limit: usize,
@@ -165,7 +163,7 @@ pub async fn search(
         unread.extend(page.links.into_iter().filter(overlaps));
         match unread.pop() {
             Some(Link { digest, .. }) if found.len() < limit => {
-                page = Page::decode(digest, &payloads.get(digest).await?)?;
+                page = read(digest).await?;
             }
             _ => break,
         }

@@ -5,15 +5,18 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use disk::{Disk, RealDisk};
+use jiff::Timestamp;
 use summary::Digest;
 
+use crate::Tuning;
 use crate::archive::Page;
 use crate::consensus::{Image, LOG_FILE};
-use crate::payloads::{self, payload_path};
+use crate::store::{Holding, Packs, Payload};
 
 /// How long a running replica gets to fetch a payload that its log already names.
 const ARRIVAL_LIMIT: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(100);
+const BATCH_BYTES: usize = 16 << 20;
 
 /// What a backup did.
 #[derive(Debug, PartialEq, Eq)]
@@ -37,21 +40,16 @@ pub fn back_up(from: &Path, to: &Path) -> Result<Backup> {
 
 /// [`back_up`], between any two disks.
 pub fn copy_state(source: &dyn Disk, target: &dyn Disk) -> Result<Backup> {
-    let mut copier = Copier {
-        source,
-        target,
-        copied: 0,
-    };
     let image = Image::load(source)?;
     let last_log_index = image.last().context("its log is empty or damaged")?.index;
-
+    let mut copier = Copier {
+        source: (source, Packs::read(source)?),
+        target: (target, Packs::open(target, Tuning::default().pack_bytes)?),
+        copied: 0,
+    };
     let replayed = image.replay()?;
-    replayed
-        .state
-        .archive
-        .pages()
-        .try_for_each(|page| copier.copy(page, true))?;
-    (replayed.recent_payloads()).try_for_each(|payload| copier.copy(payload, false))?;
+    copier.copy_pages(replayed.state.archive.pages().collect())?;
+    copier.copy_payloads(replayed.recent_payloads().collect())?;
     image.save(target)?;
     Ok(Backup {
         last_log_index,
@@ -60,34 +58,61 @@ pub fn copy_state(source: &dyn Disk, target: &dyn Disk) -> Result<Backup> {
 }
 
 struct Copier<'a> {
-    source: &'a dyn Disk,
-    target: &'a dyn Disk,
+    source: (&'a dyn Disk, Packs),
+    target: (&'a dyn Disk, Packs),
     copied: u64,
 }
 
 impl Copier<'_> {
     /// A page is copied after all that is beneath it, so one that is there ends the search.
-    fn copy(&mut self, digest: Digest, is_page: bool) -> Result<()> {
-        let path = payload_path(digest);
-        if self.target.exists(&path)? {
-            return Ok(());
+    fn copy_pages(&mut self, pages: Vec<Digest>) -> Result<()> {
+        for digest in self.target.1.absent(self.target.0, pages) {
+            let page = self.read(digest)?;
+            let (pages, payloads) = Page::decode(digest, page.bytes())?.contents();
+            self.copy_pages(pages)?;
+            self.copy_payloads(payloads)?;
+            self.write(&[page])?;
         }
-        let deadline = Instant::now() + ARRIVAL_LIMIT;
-        while !self.source.exists(&path)? && Instant::now() < deadline {
-            std::thread::sleep(POLL);
+        Ok(())
+    }
+
+    fn copy_payloads(&mut self, mut digests: Vec<Digest>) -> Result<()> {
+        let mut seen = std::collections::BTreeSet::new();
+        digests.retain(|&digest| seen.insert(digest));
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        for digest in self.target.1.absent(self.target.0, digests) {
+            let payload = self.read(digest)?;
+            bytes += payload.bytes().len();
+            batch.push(payload);
+            self.copied += 1;
+            if bytes >= BATCH_BYTES {
+                self.write(&std::mem::take(&mut batch))?;
+                bytes = 0;
+            }
         }
-        let lacking = || format!("{path} is missing or damaged: back up another replica");
-        let bytes = payloads::read(self.source, digest)?.with_context(lacking)?;
-        if is_page {
-            let (pages, payloads) = Page::decode(digest, &bytes)?.contents();
-            pages
-                .into_iter()
-                .try_for_each(|page| self.copy(page, true))?;
-            payloads
-                .into_iter()
-                .try_for_each(|payload| self.copy(payload, false))?;
+        self.write(&batch)
+    }
+
+    /// A running replica stores and indexes as this goes, so a miss calls for a fresh look.
+    fn read(&mut self, digest: Digest) -> Result<Payload> {
+        let (disk, packs) = &mut self.source;
+        let (deadline, mut pause) = (Instant::now() + ARRIVAL_LIMIT, Duration::ZERO);
+        loop {
+            if let Holding::Intact(bytes) = packs.holding(*disk, digest) {
+                return Ok(Payload::new(bytes));
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "payload {digest} is missing or damaged: back up another replica"
+            );
+            std::thread::sleep(std::mem::replace(&mut pause, POLL));
+            *packs = Packs::read(*disk)?;
         }
-        self.copied += u64::from(!is_page);
-        Ok(disk::replace(self.target, &path, &bytes)?)
+    }
+
+    fn write(&self, payloads: &[Payload]) -> Result<()> {
+        let (disk, packs) = &self.target;
+        packs.add(*disk, payloads, true, Timestamp::now())?;
+        Ok(packs.index(*disk)?)
     }
 }

@@ -9,15 +9,19 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use crate::Replica;
-use crate::leader::{PATIENCE, Task, Unavailable};
+use crate::Unavailable;
+use crate::rule::ReplicaId;
 
+/// Long enough to see an election through. After it, the client had better try another replica.
+pub const PATIENCE: Duration = Duration::from_secs(2);
 /// How long a read that is still waiting for something else is left to be vouched for by a write.
 const LINGER: Duration = Duration::from_millis(500);
 
 /// Reads are numbered as they begin.
-#[derive(Default)]
 pub struct Barriers {
+    me: ReplicaId,
+    /// How many entries this replica has applied.
+    applied: watch::Receiver<u64>,
     begun: watch::Sender<u64>,
     /// The last read that has nothing else to wait for.
     hurried: watch::Sender<u64>,
@@ -32,6 +36,42 @@ struct Vouched {
 }
 
 impl Barriers {
+    pub fn new(me: ReplicaId, applied: watch::Receiver<u64>) -> Self {
+        Self {
+            me,
+            applied,
+            begun: Default::default(),
+            hurried: Default::default(),
+            vouched: Default::default(),
+        }
+    }
+
+    pub fn begin(&self) -> Barrier<'_> {
+        let mut read = 0;
+        self.begun.send_modify(|begun| {
+            *begun += 1;
+            read = *begun;
+        });
+        Barrier {
+            barriers: self,
+            read,
+        }
+    }
+
+    /// Waits for a read that no write has vouched for, and that is in a hurry or has lingered.
+    pub async fn until_one_must_ask(&self) {
+        let (mut begun, mut hurried) = (self.begun.subscribe(), self.hurried.subscribe());
+        let is_unvouched = |read: &u64| self.is_unvouched(*read);
+        while let Ok(oldest) = begun.wait_for(is_unvouched).await.map(|it| *it) {
+            let is_hurried = timeout(LINGER, hurried.wait_for(is_unvouched))
+                .await
+                .is_ok();
+            if is_hurried || is_unvouched(&oldest) {
+                return;
+            }
+        }
+    }
+
     /// Call this before asking the leader, and the result with the length of log that it has then
     /// committed or confirmed.
     pub fn voucher(&self) -> impl FnOnce(u64) {
@@ -54,15 +94,14 @@ impl Barriers {
 
 /// Stands for the moment at which a read began.
 pub struct Barrier<'a> {
-    replica: &'a Replica,
+    barriers: &'a Barriers,
     read: u64,
 }
 
 impl Barrier<'_> {
-    /// Waits until [`Replica::peek`] shows everything that was acknowledged before that moment.
+    /// Waits until this replica has applied everything that was acknowledged before that moment.
     pub async fn pass(self) -> Result<(), Unavailable> {
-        let Self { replica, read } = self;
-        let barriers = &replica.barriers;
+        let Self { barriers, read } = self;
         if barriers.is_unvouched(read) {
             (barriers.hurried).send_modify(|last| *last = read.max(*last));
         }
@@ -71,49 +110,13 @@ impl Barrier<'_> {
             Ok(Ok(vouched)) => vouched.entries,
             _ => return Err(Unavailable::no_leader()),
         };
-        let mut progress = replica.machine.progress();
+        let mut progress = barriers.applied.clone();
         match timeout(PATIENCE, progress.wait_for(|&applied| applied >= entries)).await {
             Ok(Ok(_)) => Ok(()),
             _ => Err(Unavailable::because(format!(
                 "replica {} is behind",
-                replica.id
+                barriers.me
             ))),
-        }
-    }
-}
-
-impl Replica {
-    /// For a read that has something else to wait for first.
-    pub(crate) fn barrier(&self) -> Result<Barrier<'_>, Unavailable> {
-        self.running()?;
-        let mut read = 0;
-        self.barriers.begun.send_modify(|begun| {
-            *begun += 1;
-            read = *begun;
-        });
-        Ok(Barrier {
-            replica: self,
-            read,
-        })
-    }
-
-    /// Waits until [`Replica::peek`] shows everything that was acknowledged before this call.
-    pub async fn catch_up(&self) -> Result<(), Unavailable> {
-        self.barrier()?.pass().await
-    }
-
-    /// Asks the leader to vouch for the reads that no write has, for ever.
-    pub(crate) async fn serve_barriers(&self) {
-        let barriers = &self.barriers;
-        let (mut begun, mut hurried) = (barriers.begun.subscribe(), barriers.hurried.subscribe());
-        let is_unvouched = |read: &u64| barriers.is_unvouched(*read);
-        while let Ok(oldest) = begun.wait_for(is_unvouched).await.map(|it| *it) {
-            let is_hurried = timeout(LINGER, hurried.wait_for(is_unvouched))
-                .await
-                .is_ok();
-            if is_hurried || is_unvouched(&oldest) {
-                _ = self.ask_leader(Task::Read).await;
-            }
         }
     }
 }

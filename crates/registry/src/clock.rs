@@ -1,15 +1,16 @@
 //! The time with which a replica stamps entries. Schedulers count from those stamps, so no single
 //! wrong clock may decide it, not even this replica's own.
 
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use crate::peers::{Peers, Request, Response};
+use crate::peers::{Peers, call};
 
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
 /// An answer that takes longer says too little about when the other clock was read.
@@ -17,6 +18,11 @@ const SLOWEST_ANSWER: Duration = Duration::from_millis(500);
 
 /// A machine's time of day, which may be wrong and may jump.
 pub type WallClock = Box<dyn Fn() -> Timestamp + Send + Sync>;
+
+/// Asks for a replica's own time of day.
+#[derive(Serialize, Deserialize)]
+pub struct Time;
+call!(Time -> Timestamp, Control, 1);
 
 /// A time of day that runs on by the monotonic clock, which can't be set.
 #[derive(Clone, Copy)]
@@ -33,13 +39,14 @@ impl Reading {
 }
 
 pub struct Clock {
-    pub own: WallClock,
+    pub own: Arc<WallClock>,
     agreed: Mutex<Reading>,
 }
 
 impl Clock {
     pub fn new(own: WallClock) -> Self {
         let agreed = Mutex::new(Reading::of(own()));
+        let own = Arc::new(own);
         Self { own, agreed }
     }
 
@@ -58,8 +65,8 @@ impl Clock {
     /// stands in for one that is silent.
     pub async fn compare(&self, peers: &Peers) {
         let asked = Instant::now();
-        let ask = async |id| match peers.call(id, Request::Time).await {
-            Ok(Response::Time(time)) if asked.elapsed() < SLOWEST_ANSWER => Some(Reading::of(time)),
+        let ask = async |id| match peers.call(id, Time).await {
+            Ok(time) if asked.elapsed() < SLOWEST_ANSWER => Some(Reading::of(time)),
             _ => None,
         };
         let calls: FuturesUnordered<_> = peers.others().into_iter().map(ask).collect();

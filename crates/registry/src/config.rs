@@ -72,6 +72,8 @@ pub struct Tuning {
     pub log_room_bytes: usize,
     /// The size at which an archive page is full. All replicas must agree on it.
     pub page_bytes: usize,
+    /// The size at which a pack of payloads is full. A start reads the last one.
+    pub pack_bytes: u32,
     /// How much a replica passes on at once. Summaries beyond it are a burst, and wait their turn.
     pub spreading_bytes: usize,
     /// Summaries are refused once the disk has less than this free.
@@ -84,6 +86,7 @@ impl Default for Tuning {
             snapshot_every: 5000,
             log_room_bytes: 2 << 20,
             page_bytes: 128 << 10,
+            pack_bytes: 64 << 20,
             spreading_bytes: 8 << 20,
             reserve_bytes: 512 << 20,
         }

@@ -3,6 +3,7 @@
 //! This stands between the gate and the schedule, and decodes the whole fleet's summaries. Every
 //! replica has them and is idle just then, so each takes a share.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{pending, try_join_all};
@@ -10,12 +11,14 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use ledger::{Refusal, check_setpoints};
 use planted::Bug;
 use protocol::Error;
+use serde::{Deserialize, Serialize};
 use summary::{Basis, Part};
 use tokio::time::sleep;
 
-use crate::Replica;
-use crate::peers::{Request, Response};
-use crate::recovery::rule::ReplicaId;
+use crate::consensus::Node;
+use crate::payloads::Fetcher;
+use crate::peers::{Peers, call};
+use crate::rule::ReplicaId;
 
 /// Enough that the threads never wait for a read to come back.
 const CHECKS_AT_ONCE: usize = 32;
@@ -25,15 +28,34 @@ const PATIENCE: Duration = Duration::from_millis(50);
 /// Whether some parts lie in their sets.
 pub type Finding = Result<(), Refusal>;
 
-impl Replica {
-    pub(crate) async fn check_every_set(&self, parts: &[Part]) -> Result<(), Error> {
+/// Asks a replica to check its share.
+#[derive(Serialize, Deserialize)]
+pub struct Check(pub Vec<Part>);
+call!(Check -> Finding, Bulk, 10);
+
+pub struct Containment {
+    node: Arc<Node>,
+    peers: Arc<Peers>,
+    fetcher: Arc<Fetcher>,
+}
+
+impl Containment {
+    pub fn new(node: Arc<Node>, peers: Arc<Peers>, fetcher: Arc<Fetcher>) -> Self {
+        Self {
+            node,
+            peers,
+            fetcher,
+        }
+    }
+
+    pub async fn check_every_set(&self, parts: &[Part]) -> Result<(), Error> {
         if Bug::SetsUnchecked.is_planted() {
             return Ok(());
         }
-        let mut helpers: Vec<_> = self.membership()?.voter_ids().collect();
-        helpers.retain(|&id| id != self.id && self.peers.is_in_touch(id));
+        let mut helpers: Vec<_> = self.node.membership()?.voter_ids().collect();
+        helpers.retain(|&id| id != self.node.id && self.peers.is_in_touch(id));
         let mut shares = parts.chunks(parts.len().div_ceil(helpers.len() + 1).max(1));
-        let here = async |share: &[Part]| Ok::<_, Error>(self.check_sets(share.to_vec()).await??);
+        let here = async |share: &[Part]| Ok::<_, Error>(self.check_share(share.to_vec()).await??);
         let own = here(shares.next().unwrap_or_default()).shared();
         let others = shares.zip(helpers).map(|(share, helper)| {
             let own = own.clone();
@@ -50,14 +72,14 @@ impl Replica {
     }
 
     /// Fails only if a summary can't be had.
-    pub(crate) async fn check_sets(&self, parts: Vec<Part>) -> Result<Finding, Error> {
+    pub async fn check_share(&self, parts: Vec<Part>) -> Result<Finding, Error> {
         let checks = stream::iter(parts).map(|part| {
-            let replica = self.clone();
+            let fetcher = self.fetcher.clone();
             tokio::spawn(async move {
                 let Basis::Summary { digest, .. } = part.basis else {
                     return Ok(());
                 };
-                Ok(check_setpoints(&part, &replica.payload(digest).await?)?)
+                Ok(check_setpoints(&part, &fetcher.look_up(digest).await?)?)
             })
         });
         let checked = checks
@@ -71,8 +93,8 @@ impl Replica {
 
     /// Never returns if the other replica fails.
     async fn delegate(&self, to: ReplicaId, share: &[Part]) -> Finding {
-        match self.peers.call(to, Request::Check(share.to_vec())).await {
-            Ok(Response::Checked(finding)) => finding,
+        match self.peers.call(to, Check(share.to_vec())).await {
+            Ok(finding) => finding,
             _ => pending().await,
         }
     }

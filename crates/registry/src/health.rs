@@ -1,16 +1,19 @@
 //! What a replica says of itself, from its own state alone: to a ping, and to Prometheus.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use openraft::async_runtime::WatchReceiver;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use protocol::{Health, Member};
 
-use crate::Replica;
-use crate::consensus::{addresses_of, is_led};
+use crate::consensus::{Node, addresses_of};
+use crate::payloads::Repair;
+use crate::peers::Peers;
+use crate::store::Store;
 
-type Reading = fn(&Replica, &Health) -> u64;
+type Reading = fn(&Vitals, &Health) -> u64;
 
 const GAUGES: [(&str, &str, Reading); 9] = [
     (
@@ -47,17 +50,41 @@ const GAUGES: [(&str, &str, Reading); 9] = [
         },
     ),
     ("disk_free_bytes", "Free space on its disk", |replica, _| {
-        replica.payloads.local.disk.free_bytes().unwrap_or(0)
+        replica.store.disk.free_bytes().unwrap_or(0)
     }),
 ];
 
-impl Replica {
+#[derive(Clone)]
+pub struct Vitals {
+    node: Arc<Node>,
+    peers: Arc<Peers>,
+    store: Arc<Store>,
+    repair: Arc<Repair>,
+}
+
+impl Vitals {
+    pub fn new(
+        node: &Arc<Node>,
+        peers: &Arc<Peers>,
+        store: &Arc<Store>,
+        repair: &Arc<Repair>,
+    ) -> Self {
+        Self {
+            node: node.clone(),
+            peers: peers.clone(),
+            store: store.clone(),
+            repair: repair.clone(),
+        }
+    }
+
     /// This replica's own account of itself. It knows nothing of schedulers or the time.
     pub fn health(&self) -> Health {
-        let members = self.membership().map(|it| addresses_of(&it));
-        let members = members.unwrap_or_else(|_| self.log.addresses()).into_iter();
+        let members = self.node.membership().map(|it| addresses_of(&it));
+        let members = members
+            .unwrap_or_else(|_| self.node.log.addresses())
+            .into_iter();
         let mut health = Health {
-            id: self.id,
+            id: self.node.id,
             // Until it has looked, a replica counts as lacking something.
             payloads_missing: self.repair.missing().unwrap_or(1),
             members: members
@@ -65,20 +92,20 @@ impl Replica {
                 .collect(),
             ..Health::default()
         };
-        if let Some(raft) = self.raft.get() {
-            health.serving = is_led(raft);
+        if let Ok(raft) = self.node.raft() {
+            health.serving = self.node.is_serving();
             let metrics = raft.metrics();
             let metrics = metrics.borrow_watched();
             health.leader = metrics.current_leader;
             health.term = metrics.current_term;
             health.committed_index = metrics.local_committed.map_or(0, |id| id.index);
         }
-        health.last_log_index = self.log.last_index().unwrap_or(0);
+        health.last_log_index = self.node.log.last_index().unwrap_or(0);
         health
     }
 
     /// Serves `/metrics`, and a `/health` that passes only if the cluster can count on this replica.
-    pub(crate) async fn serve_metrics(&self, address: SocketAddr) -> anyhow::Result<SocketAddr> {
+    pub async fn serve_metrics(&self, address: SocketAddr) -> anyhow::Result<SocketAddr> {
         let mut registry = Registry::with_prefix("flexgate_registry");
         let gauges = GAUGES.map(|(name, help, reading)| {
             let gauge = Gauge::<i64>::default();
@@ -99,7 +126,7 @@ impl Replica {
     }
 
     fn complaint(&self, health: &Health) -> Option<&'static str> {
-        if !self.has_joined() {
+        if !self.node.has_joined() {
             Some(
                 "recovering: waiting for other replicas or their payloads, or for the cluster to be formed",
             )
@@ -107,7 +134,7 @@ impl Replica {
             Some("no leader is in touch")
         } else if health.payloads_missing > 0 {
             Some("fetching payloads that it lacks")
-        } else if self.payloads.local.is_down_to_reserve() {
+        } else if self.store.is_down_to_reserve() {
             Some("the disk is nearly full, so summaries are refused")
         } else {
             None

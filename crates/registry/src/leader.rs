@@ -1,61 +1,28 @@
 //! Work that only the leader can do, and getting it there from any replica.
 
+use std::io::ErrorKind;
+use std::sync::Arc;
 use std::time::Duration;
 
-use openraft::ReadPolicy;
+use ledger::Command;
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ClientWriteError, RaftError};
+use openraft::{BasicNode, ChangeMembers, ReadPolicy};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::Replica;
-use crate::consensus::{Proposal, Raft, Types};
-use crate::membership::Change;
-use crate::peers::{Request, Response};
-use crate::recovery::rule::{Fingerprint, ReplicaId};
+use crate::Unavailable;
+use crate::barrier::{Barrier, Barriers, PATIENCE};
+use crate::consensus::{Node, Proposal, Types, replaced};
+use crate::pacer::Pacer;
+use crate::peers::{Peers, call};
+use crate::rule::{Fingerprint, ReplicaId};
 
-/// Long enough to see an election through. After it, the client had better try another replica.
-pub const PATIENCE: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(20);
-
-/// The cluster couldn't be reached through this replica just now.
-#[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
-#[error("{reason}")]
-pub struct Unavailable {
-    /// Whether the request may have taken effect, or may yet.
-    pub in_doubt: bool,
-    pub reason: String,
-}
-
-impl Unavailable {
-    /// Nothing was done.
-    pub(crate) fn because(reason: impl ToString) -> Self {
-        Self {
-            in_doubt: false,
-            reason: reason.to_string(),
-        }
-    }
-
-    pub(crate) fn no_leader() -> Self {
-        Self::because("no leader is within reach")
-    }
-
-    pub(crate) fn in_doubt(reason: impl ToString) -> Self {
-        Self {
-            in_doubt: true,
-            reason: reason.to_string(),
-        }
-    }
-}
-
-impl From<RaftError<Types, ClientWriteError<Types>>> for Unavailable {
-    fn from(error: RaftError<Types, ClientWriteError<Types>>) -> Self {
-        match error {
-            RaftError::APIError(ClientWriteError::ForwardToLeader(_)) => Self::no_leader(),
-            other => Self::in_doubt(other),
-        }
-    }
-}
+/// The least time between appends of areas' writes. Each costs five syncs and sixteen messages.
+const WRITE_GAP: Duration = Duration::from_millis(15);
+/// The least time between the rounds of heartbeats that confirm reads.
+const READ_GAP: Duration = Duration::from_millis(3);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Task {
@@ -64,6 +31,15 @@ pub enum Task {
     /// Confirm the leadership, and say how many entries a read must see.
     Read,
     ChangeMembers(Change),
+}
+call!(Task -> Result<Done, Unavailable>, Control, 5);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Change {
+    AddLearner(ReplicaId, String),
+    Promote(ReplicaId),
+    Demote(ReplicaId),
+    Forget(ReplicaId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -76,27 +52,79 @@ pub enum Done {
     Changed,
 }
 
-pub type TaskResult = Result<Done, Unavailable>;
+/// Stands for whichever replica leads.
+pub struct Leader {
+    node: Arc<Node>,
+    peers: Arc<Peers>,
+    barriers: Barriers,
+    writes: Pacer,
+    reads: Pacer,
+}
 
-impl Replica {
-    pub(crate) fn running(&self) -> Result<&Raft, Unavailable> {
-        let recovering = || Unavailable::because(format!("replica {} is recovering", self.id));
-        self.raft.get().ok_or_else(recovering)
+impl Leader {
+    pub fn new(node: Arc<Node>, peers: Arc<Peers>) -> Self {
+        Self {
+            barriers: Barriers::new(node.id, node.machine.progress()),
+            writes: Pacer::new(WRITE_GAP),
+            reads: Pacer::new(READ_GAP),
+            node,
+            peers,
+        }
     }
 
-    /// Has the leader do a task. It is sent again only if that can't make it happen twice.
-    pub(crate) async fn ask_leader(&self, task: Task) -> TaskResult {
-        let raft = self.running()?;
-        let deadline = Instant::now() + PATIENCE;
+    /// Commits an entry, and returns what the ledger made of it.
+    pub async fn write(
+        &self,
+        entry: ledger::Entry,
+        stored_under: Option<Fingerprint>,
+    ) -> Result<ledger::Outcome, Unavailable> {
+        match self.ask(Task::Write(Box::new(entry), stored_under)).await? {
+            Done::Written(outcome, _) => Ok(*outcome),
+            Done::StoreAgain => Err(Unavailable::because(
+                "a replica started while the payload was being stored",
+            )),
+            _ => Err(Unavailable::in_doubt("the leader did some other task")),
+        }
+    }
+
+    pub async fn change_members(&self, change: Change) -> Result<(), Unavailable> {
+        self.ask(Task::ChangeMembers(change)).await.map(drop)
+    }
+
+    /// For a read that has something else to wait for first.
+    pub fn barrier(&self) -> Result<Barrier<'_>, Unavailable> {
+        self.node.raft().map(|_| self.barriers.begin())
+    }
+
+    /// Waits until this replica has applied everything that was acknowledged before this call.
+    pub async fn catch_up(&self) -> Result<(), Unavailable> {
+        self.barrier()?.pass().await
+    }
+
+    /// Asks the leader to vouch for the reads that no write has, for ever.
+    pub async fn serve_barriers(&self) {
+        loop {
+            self.barriers.until_one_must_ask().await;
+            _ = self.ask(Task::Read).await;
+        }
+    }
+
+    /// Has the leader do a task, and if that one is lost meanwhile, the next.
+    ///
+    /// Every command may be repeated. But a refusal speaks only for the last attempt, so after one
+    /// that may have taken effect the caller is told just that.
+    async fn ask(&self, task: Task) -> Result<Done, Unavailable> {
+        let raft = self.node.raft()?;
+        let (deadline, mut in_doubt) = (Instant::now() + PATIENCE, false);
         loop {
             let leader = raft.server_metrics().borrow_watched().current_leader;
             let vouch = self.barriers.voucher();
-            let mut result = match leader {
+            let result = match leader {
                 None => Err(Unavailable::no_leader()),
                 Some(leader) => tokio::select! {
                     biased;
                     result = self.hand_to(leader, task.clone()) => result,
-                    _ = timeout_at(deadline, replaced(raft, leader)) => {
+                    _ = timeout_at(deadline, replaced(raft, Some(leader))) => {
                         Err(Unavailable::in_doubt(format!("replica {leader} stopped leading")))
                     }
                 },
@@ -104,48 +132,58 @@ impl Replica {
             if let Ok(Done::Written(_, entries) | Done::MustSee(entries)) = result {
                 vouch(entries);
             }
-            let Err(failure) = &mut result else {
-                return result;
+            let failure = match result {
+                Ok(done) if in_doubt && done.is_refusal() => {
+                    return Err(Unavailable::in_doubt("the leader changed"));
+                }
+                Ok(done) => return Ok(done),
+                Err(failure) => failure,
             };
-            failure.in_doubt &= !matches!(task, Task::Read);
-            if failure.in_doubt || Instant::now() + RETRY >= deadline {
-                return result;
+            in_doubt |= failure.in_doubt && !matches!(task, Task::Read);
+            let is_final = in_doubt && matches!(task, Task::ChangeMembers(_));
+            if is_final || Instant::now() + RETRY >= deadline {
+                return Err(Unavailable {
+                    in_doubt,
+                    ..failure
+                });
             }
-            sleep(RETRY).await;
+            _ = timeout(RETRY, replaced(raft, leader)).await;
         }
     }
 
-    async fn hand_to(&self, leader: ReplicaId, task: Task) -> TaskResult {
-        if leader == self.id {
+    async fn hand_to(&self, leader: ReplicaId, task: Task) -> Result<Done, Unavailable> {
+        if leader == self.node.id {
             return self.lead(task).await;
         }
-        match self.peers.call(leader, Request::Lead(task)).await {
-            Ok(Response::Led(result)) => result,
-            Ok(other) => Err(Unavailable::because(other.unexpected())),
-            Err(error) if error.kind() == std::io::ErrorKind::NotConnected => {
-                Err(Unavailable::no_leader())
-            }
+        match self.peers.call(leader, task).await {
+            Ok(result) => result,
+            Err(error) if error.kind() == ErrorKind::NotConnected => Err(Unavailable::no_leader()),
             Err(error) => Err(Unavailable::in_doubt(error)),
         }
     }
 
     /// Does a task, if this replica is the leader.
-    pub(crate) async fn lead(&self, task: Task) -> TaskResult {
-        let raft = self.running()?;
+    pub async fn lead(&self, task: Task) -> Result<Done, Unavailable> {
+        let raft = self.node.raft()?;
         match task {
-            // A starting replica fetches what the log names, which must then include this entry.
-            Task::Write(_, Some(boots)) if boots != self.peers.fingerprint() => {
-                Ok(Done::StoreAgain)
-            }
-            Task::Write(entry, _) => {
+            Task::Write(entry, boots) => {
+                if comes_in_storms(&entry.command) {
+                    self.writes.wait().await;
+                }
+                // A starting replica fetches what the log names, which must then include this entry.
+                if boots.is_some_and(|boots| boots != self.peers.fingerprint()) {
+                    return Ok(Done::StoreAgain);
+                }
                 let written = raft.client_write(Proposal(*entry)).await?;
                 let outcome = (written.data).ok_or_else(|| Unavailable::in_doubt("no outcome"))?;
                 Ok(Done::Written(Box::new(outcome), written.log_id.index + 1))
             }
-            Task::Read => match raft.get_read_linearizer(ReadPolicy::ReadIndex).await {
-                Ok(read) => Ok(Done::MustSee(read.read_log_id().index() + 1)),
-                Err(_) => Err(Unavailable::no_leader()),
-            },
+            Task::Read => {
+                self.reads.wait().await;
+                let read = raft.get_read_linearizer(ReadPolicy::ReadIndex).await;
+                let read = read.map_err(|_| Unavailable::no_leader())?;
+                Ok(Done::MustSee(read.read_log_id().index() + 1))
+            }
             Task::ChangeMembers(change) => {
                 raft.change_membership(change.into_raft(), false).await?;
                 Ok(Done::Changed)
@@ -154,16 +192,37 @@ impl Replica {
     }
 }
 
-/// Waits for another replica to lead. A leader that only renews its ballot keeps its work.
-pub async fn replaced(raft: &Raft, leader: ReplicaId) {
-    let mut metrics = raft.server_metrics();
-    while metrics
-        .borrow_watched()
-        .current_leader
-        .is_none_or(|now| now == leader)
-    {
-        if metrics.changed().await.is_err() {
-            return;
+/// The whole fleet sends these together. A gate or a schedule waits for no group.
+fn comes_in_storms(command: &Command) -> bool {
+    use Command::*;
+    matches!(command, Declare(_) | Withdraw(_) | Submit(_) | Report(_))
+}
+
+impl Done {
+    fn is_refusal(&self) -> bool {
+        match self {
+            Self::Written(outcome, _) => outcome.is_err(),
+            other => matches!(other, Self::StoreAgain),
+        }
+    }
+}
+
+impl Change {
+    fn into_raft(self) -> ChangeMembers<ReplicaId, BasicNode> {
+        match self {
+            Self::AddLearner(id, at) => ChangeMembers::AddNodes([(id, BasicNode::new(at))].into()),
+            Self::Promote(id) => ChangeMembers::AddVoterIds([id].into()),
+            Self::Demote(id) => ChangeMembers::RemoveVoters([id].into()),
+            Self::Forget(id) => ChangeMembers::RemoveNodes([id].into()),
+        }
+    }
+}
+
+impl From<RaftError<Types, ClientWriteError<Types>>> for Unavailable {
+    fn from(error: RaftError<Types, ClientWriteError<Types>>) -> Self {
+        match error {
+            RaftError::APIError(ClientWriteError::ForwardToLeader(_)) => Self::no_leader(),
+            other => Self::in_doubt(other),
         }
     }
 }

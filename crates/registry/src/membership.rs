@@ -1,46 +1,50 @@
 //! What an administrator does to the cluster itself: form it, change its members, override a wait.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::Ordering;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use openraft::async_runtime::WatchReceiver;
-use openraft::{BasicNode, ChangeMembers};
 use protocol::Member;
-use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use crate::Replica;
-use crate::consensus::{Image, LEASE, Membership};
-use crate::leader::{Task, Unavailable, replaced};
-use crate::peers::{Request, Response};
-use crate::recovery::rule::{ReplicaId, is_majority};
+use crate::Unavailable;
+use crate::consensus::{Membership, Node};
+use crate::leader::{Change, Leader};
+use crate::payloads::{IsWhole, Repair};
+use crate::peers::Peers;
+use crate::recovery::Recovery;
+use crate::rule::{ReplicaId, is_majority};
 
 /// How long a call waits for its effect. Each of them can be repeated, and then carries on.
 const WAIT: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(20);
 
-#[derive(Clone, Serialize, Deserialize)]
-pub enum Change {
-    AddLearner(ReplicaId, String),
-    Promote(ReplicaId),
-    Demote(ReplicaId),
-    Forget(ReplicaId),
+pub struct Members {
+    node: Arc<Node>,
+    peers: Arc<Peers>,
+    leader: Arc<Leader>,
+    repair: Arc<Repair>,
+    recovery: Arc<Recovery>,
 }
 
-impl Change {
-    pub fn into_raft(self) -> ChangeMembers<ReplicaId, BasicNode> {
-        match self {
-            Self::AddLearner(id, at) => ChangeMembers::AddNodes([(id, BasicNode::new(at))].into()),
-            Self::Promote(id) => ChangeMembers::AddVoterIds([id].into()),
-            Self::Demote(id) => ChangeMembers::RemoveVoters([id].into()),
-            Self::Forget(id) => ChangeMembers::RemoveNodes([id].into()),
+impl Members {
+    pub fn new(
+        node: &Arc<Node>,
+        peers: &Arc<Peers>,
+        leader: &Arc<Leader>,
+        repair: &Arc<Repair>,
+        recovery: &Arc<Recovery>,
+    ) -> Self {
+        Self {
+            node: node.clone(),
+            peers: peers.clone(),
+            leader: leader.clone(),
+            repair: repair.clone(),
+            recovery: recovery.clone(),
         }
     }
-}
 
-impl Replica {
     /// Forms a cluster of these replicas, and waits until it serves.
     ///
     /// All of them must answer. If any has a log already, nothing is formed anew.
@@ -49,32 +53,10 @@ impl Replica {
         let members: BTreeMap<_, _> = members.into_iter().map(|it| (it.id, it.address)).collect();
         ensure!(members.len() == count, "a replica is listed twice");
         ensure!(!members.contains_key(&0), "replicas are numbered from 1");
-        ensure!(
-            members.contains_key(&self.id),
-            "replica {} is not listed",
-            self.id
-        );
-        let turn = self.starting.lock().await;
-        if !self.has_joined() {
-            // A replica with an empty disk has only its config to find the others by.
-            let known = self.peers.others();
-            for id in members.keys().filter(|&&id| id != self.id) {
-                ensure!(
-                    known.contains(id),
-                    "`replicas` in replica {}'s config lacks {id}",
-                    self.id
-                );
-            }
-            let round = self.ask_around().await;
-            if round.best_so_far().is_none() {
-                let silent = self.silent_in(&round);
-                ensure!(silent.is_empty(), "replicas {silent:?} don't answer");
-                self.log.adopt(Image::founding(members)?).await?;
-                tracing::info!("formed a new cluster");
-            }
-        }
-        drop(turn);
-        let serving = until(|| async { self.catch_up().await.is_ok() }).await;
+        let me = self.node.id;
+        ensure!(members.contains_key(&me), "replica {me} is not listed");
+        self.recovery.found(members).await?;
+        let serving = until(|| async { self.leader.catch_up().await.is_ok() }).await;
         serving.context("the cluster is formed, but has no leader yet")
     }
 
@@ -114,53 +96,25 @@ impl Replica {
     ///
     /// Whatever was acknowledged and is held only by the silent replicas is lost.
     pub async fn force_join(&self) -> anyhow::Result<()> {
-        self.forced.store(true, Ordering::Relaxed);
-        let joined = until(|| async { self.has_joined() }).await;
+        self.recovery.force();
+        let joined = until(|| async { self.node.has_joined() }).await;
         joined.context("the order stands, but the replica is still copying what it lacks")
     }
 
-    /// If this replica leads, passes the lead on, so that stopping it costs no election timeout.
-    pub async fn hand_over(&self) {
-        let Some(raft) = self.raft.get() else { return };
-        let metrics = raft.metrics().borrow_watched().clone();
-        let voters: BTreeSet<_> = metrics.membership_config.voter_ids().collect();
-        let heir = (metrics.replication.into_iter().flatten())
-            .filter(|(id, _)| *id != self.id && voters.contains(id))
-            .max_by_key(|&(id, matched)| (self.peers.is_in_touch(id), matched));
-        if let Some((heir, _)) = heir
-            && raft.trigger().transfer_leader(heir).await.is_ok()
-        {
-            _ = timeout(LEASE, replaced(raft, self.id)).await;
-        }
-    }
-
-    /// The membership as this replica's log has it.
-    pub(crate) fn membership(&self) -> Result<Membership, Unavailable> {
-        let metrics = self.running()?.server_metrics();
-        Ok(metrics
-            .borrow_watched()
-            .membership_config
-            .membership()
-            .clone())
-    }
-
     async fn members(&self) -> Result<Membership, Unavailable> {
-        self.catch_up().await?;
-        self.membership()
+        self.leader.catch_up().await?;
+        self.node.membership()
     }
 
     async fn change(&self, change: Change) -> Result<(), Unavailable> {
-        self.ask_leader(Task::ChangeMembers(change)).await.map(drop)
+        self.leader.change_members(change).await
     }
 
     async fn is_whole(&self, id: ReplicaId) -> bool {
-        if id == self.id {
+        if id == self.node.id {
             return self.repair.missing() == Some(0);
         }
-        matches!(
-            self.peers.call(id, Request::IsWhole).await,
-            Ok(Response::IsWhole(true))
-        )
+        self.peers.call(id, IsWhole).await.unwrap_or(false)
     }
 }
 

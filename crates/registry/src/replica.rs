@@ -1,28 +1,31 @@
-//! One replica: how it starts, and the handle through which the client API uses the cluster.
+//! One replica: puts its parts together, runs them, and is the client API's handle on the cluster.
+//!
+//! No part knows of this type. Each holds only the parts that are made before it here.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::io;
 use std::ops::{Deref, RangeInclusive};
-use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use disk::Disk;
 use ledger::{Command, Cycle, Ledger, Record, Shelf};
-use protocol::Revoked;
+use protocol::{Health, Revoked};
 use summary::Digest;
-use tokio::sync::Mutex;
 
-use crate::barrier::Barriers;
 use crate::clock::{Clock, WallClock};
-use crate::consensus::{self, LogStore, Machine, Raft};
-use crate::leader::{Done, Task, Unavailable};
-use crate::payloads::{
-    Destination, LocalPayloads, Missing, Payloads, Purpose, Repair, Stored, Upload,
-};
+use crate::consensus::{self, LogStore, Machine, Node};
+use crate::containment::Containment;
+use crate::health::Vitals;
+use crate::leader::Leader;
+use crate::membership::Members;
+use crate::payloads::{self, Fetcher, Missing, Purpose, Repair, Spreader, Stored};
 use crate::peers::{Lanes, Peers};
-use crate::recovery::rule::ReplicaId;
-use crate::{Tuning, archive};
+use crate::recovery::Recovery;
+use crate::rule::ReplicaId;
+use crate::store::Store;
+use crate::{Tuning, Unavailable};
 
 /// Everything that a replica takes from the world, so that a simulation can stand in for it.
 pub struct Surroundings {
@@ -41,31 +44,29 @@ pub struct Surroundings {
 
 /// A handle on a replica. Every call works on any replica, leader or not.
 #[derive(Clone)]
-pub struct Replica(Arc<Shared>);
+pub struct Replica(Arc<Parts>);
 
-pub struct Shared {
+pub struct Parts {
     pub id: ReplicaId,
-    pub(crate) peers: Arc<Peers>,
-    pub(crate) log: LogStore,
-    pub(crate) machine: Machine,
-    pub(crate) payloads: Arc<Payloads>,
-    pub(crate) repair: Repair,
-    /// Set once recovery is over.
-    pub(crate) raft: OnceLock<Raft>,
-    /// Held while recovery or the forming of a cluster may replace the log.
-    pub(crate) starting: Mutex<()>,
-    /// Whether an administrator has told recovery to stop waiting.
-    pub(crate) forced: AtomicBool,
-    pub(crate) barriers: Barriers,
-    pub(crate) clock: Clock,
     /// Unlike the ledger, it is filled before Raft starts.
     pub(crate) revoked: Revoked,
+    pub(crate) peers: Arc<Peers>,
+    pub(crate) clock: Clock,
+    pub(crate) node: Arc<Node>,
+    pub(crate) leader: Arc<Leader>,
+    pub(crate) fetcher: Arc<Fetcher>,
+    pub(crate) payloads: Arc<Spreader>,
+    pub(crate) repair: Arc<Repair>,
+    pub(crate) containment: Containment,
+    pub(crate) recovery: Arc<Recovery>,
+    pub(crate) members: Members,
+    pub(crate) vitals: Vitals,
 }
 
 impl Deref for Replica {
-    type Target = Shared;
+    type Target = Parts;
 
-    fn deref(&self) -> &Shared {
+    fn deref(&self) -> &Parts {
         &self.0
     }
 }
@@ -84,39 +85,46 @@ impl Replica {
         let (log, log_writer) = LogStore::open(id, disk.clone(), tuning.log_room_bytes).await?;
         let peers = Arc::new(Peers::new(id, boot, world.addresses, world.lanes));
         peers.learn_addresses(log.addresses());
-        let local = LocalPayloads::new(disk, tuning.reserve_bytes);
+        let clock = Clock::new(world.clock);
+        let store = Store::open(disk, clock.own.clone(), &tuning).await?;
         let replayed = log.image().replay()?;
         replayed.state.tell_revocations(&revoked);
-        // Another replica's snapshot may link to these, and hold the only file of one, damaged.
+        // Another replica's snapshot may link to these, and hold the only copy of one, damaged.
         for page in replayed.into_new_pages(tuning.page_bytes)? {
-            local.keep_page(page);
+            store.keep_page(page);
         }
-        let payloads = Arc::new(Payloads::new(
-            id,
-            local,
-            peers.clone(),
-            log.clone(),
-            tuning.spreading_bytes,
-        ));
         let machine = Machine::new(
             log.clone(),
-            payloads.clone(),
+            store.clone(),
             revoked.clone(),
             tuning.page_bytes,
         );
-        let replica = Self(Arc::new(Shared {
+        let node = Arc::new(Node::new(id, log.clone(), machine.clone(), peers.clone()));
+        let leader = Arc::new(Leader::new(node.clone(), peers.clone()));
+        let fetcher = Arc::new(Fetcher::new(id, store.clone(), peers.clone(), log));
+        let spreader = Spreader::new(id, store.clone(), peers.clone(), tuning.spreading_bytes);
+        let repair = Arc::new(Repair::new(fetcher.clone(), spreader.clone(), machine));
+        let recovery = Arc::new(Recovery::new(
+            &node,
+            &peers,
+            &fetcher,
+            &spreader,
+            revoked.clone(),
+        ));
+        let replica = Self(Arc::new(Parts {
+            containment: Containment::new(node.clone(), peers.clone(), fetcher.clone()),
+            members: Members::new(&node, &peers, &leader, &repair, &recovery),
+            vitals: Vitals::new(&node, &peers, &store, &repair),
             id,
-            repair: Repair::new(payloads.clone(), machine.clone()),
-            peers,
-            log,
-            machine,
-            payloads,
-            raft: OnceLock::new(),
-            starting: Mutex::new(()),
-            forced: AtomicBool::new(false),
-            barriers: Barriers::default(),
-            clock: Clock::new(world.clock),
             revoked,
+            peers,
+            clock,
+            node,
+            leader,
+            fetcher,
+            payloads: spreader,
+            repair,
+            recovery,
         }));
         let own = replica.clone();
         let run = async move {
@@ -125,26 +133,18 @@ impl Replica {
             tokio::select! {
                 biased;
                 stopped = log_writer => stopped.unwrap_or_else(io::Error::other),
-                error = own.run(boot as u64, &tuning) => error,
+                Err(error) = own.run(boot as u64, &tuning) => error,
             }
         };
         Ok((replica, run))
     }
 
-    async fn run(&self, seed: u64, tuning: &Tuning) -> io::Error {
-        let start = async {
-            self.recover().await?;
-            self.clock.compare(&self.peers).await;
-            let (peers, log, machine) =
-                (self.peers.clone(), self.log.clone(), self.machine.clone());
-            consensus::start(self.id, seed, tuning, peers, log, machine).await
-        };
-        let raft = match start.await {
-            Ok(raft) => self.raft.get_or_init(|| raft),
-            Err(error) => return error,
-        };
+    async fn run(&self, seed: u64, tuning: &Tuning) -> io::Result<Infallible> {
+        self.recovery.recover().await?;
+        self.clock.compare(&self.peers).await;
+        let raft = self.node.join(seed, tuning).await?;
         let own = self.clone();
-        tokio::spawn(async move { own.serve_barriers().await });
+        tokio::spawn(async move { own.leader.serve_barriers().await });
         let own = self.clone();
         tokio::spawn(async move { own.clock.keep_comparing(&own.peers).await });
         let own = self.clone();
@@ -153,17 +153,27 @@ impl Replica {
             tokio::join!(
                 own.repair.keep_whole(),
                 own.repair.scrub(),
-                own.remove_unused_uploads()
+                payloads::remove_unused_uploads(&own.fetcher, &own.node.machine)
             )
         });
-        let (own, machine, id) = (raft.clone(), self.machine.clone(), self.id);
+        let (own, machine, id) = (raft.clone(), self.node.machine.clone(), self.id);
         tokio::spawn(async move { consensus::compact_by_cycles(&own, &machine, id).await });
-        consensus::supervise(raft, &self.peers, &self.log, seed).await
+        Err(consensus::supervise(&self.node, raft, seed).await)
     }
 
     /// Whether recovery is over, so that it may vote.
     pub fn has_joined(&self) -> bool {
-        self.raft.get().is_some()
+        self.node.has_joined()
+    }
+
+    /// This replica's own account of itself. It knows nothing of schedulers or the time.
+    pub fn health(&self) -> Health {
+        self.vitals.health()
+    }
+
+    /// If this replica leads, passes the lead on, so that stopping it costs no election timeout.
+    pub async fn hand_over(&self) {
+        self.node.hand_over().await;
     }
 
     /// Commits a command, and returns what the ledger made of it.
@@ -180,19 +190,17 @@ impl Replica {
             certificate: Some(certificate),
             command,
         };
-        let write = Task::Write(Box::new(entry), stored.map(|it| it.boots));
-        match self.ask_leader(write).await? {
-            Done::Written(outcome, _) => Ok(*outcome),
-            Done::StoreAgain => Err(Unavailable::because(
-                "a replica started while the payload was being stored",
-            )),
-            _ => Err(Unavailable::in_doubt("the leader did some other task")),
-        }
+        self.leader.write(entry, stored.map(|it| it.boots)).await
+    }
+
+    /// Waits until [`Replica::peek`] shows everything that was acknowledged before this call.
+    pub async fn catch_up(&self) -> Result<(), Unavailable> {
+        self.leader.catch_up().await
     }
 
     /// A read of this replica's own copy, which may be behind. It holds up writes while it runs.
     pub fn peek<T>(&self, look: impl FnOnce(&Ledger) -> T) -> T {
-        look(&self.machine.applied().state.ledger)
+        look(&self.node.machine.applied().state.ledger)
     }
 
     /// Returns once a majority of the replicas has synced the bytes, which only `cycle` can accept.
@@ -202,19 +210,14 @@ impl Replica {
         purpose: Purpose,
         cycle: &Cycle,
     ) -> Result<Stored, Unavailable> {
-        let membership = self.membership()?;
-        let upload = Upload {
-            purpose,
-            destination: Destination::of(cycle),
-            bytes,
-        };
-        let stored = self.payloads.spread(membership.get_joint_config(), upload);
+        let membership = self.node.membership()?;
+        let stored = (self.payloads).spread(membership.get_joint_config(), bytes, purpose, cycle);
         stored.await.map_err(Unavailable::because)
     }
 
     /// The bytes with this digest, from this replica's disk or else from another's.
     pub async fn payload(&self, digest: Digest) -> Result<Bytes, Missing> {
-        self.payloads.look_up(digest).await
+        self.fetcher.look_up(digest).await
     }
 
     /// The newest `limit` records on a shelf that are about these cycles and that `keep` picks,
@@ -226,9 +229,7 @@ impl Replica {
         limit: usize,
         keep: impl Fn(&Record) -> bool,
     ) -> Result<Vec<Record>, Unavailable> {
-        let keep = |record: &Record| cycles.contains(&record.cycle()) && keep(record);
-        let top = self.machine.applied().state.archive.top(shelf, keep);
-        let found = archive::search(&self.payloads, top, &cycles, limit, keep);
+        let found = (self.fetcher).history(&self.node.machine, shelf, cycles, limit, keep);
         found.await.map_err(Unavailable::because)
     }
 }

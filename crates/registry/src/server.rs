@@ -4,19 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use bytes::Bytes;
 use disk::RealDisk;
-use futures::future::BoxFuture;
-use protocol::calls::MAX_MESSAGE_BYTES;
-use protocol::{Admission, Caller, Error, Grpc, Handler, Revoked, Role};
+use protocol::{Revoked, Trunk};
 use tokio::net::TcpSocket;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::peers::{self, Lanes};
-use crate::{Config, Replica, Surroundings};
+use crate::{Config, Front, Lanes, Replica, Surroundings};
 
-/// How long a connection to another replica may be silent before it is dialled again. A ping on the
-/// bulk lane may have megabytes ahead of it.
+/// How long a connection to another replica may be silent before it is dialled again.
 const CONTROL_SILENCE: Duration = Duration::from_secs(1);
 const BULK_SILENCE: Duration = Duration::from_secs(3);
 /// Every area may connect at once, as after a restart.
@@ -44,7 +39,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     let addresses = config.addresses()?;
     let revoked = Revoked::default();
     let lane =
-        |silence| Grpc::new(&config.identity, silence).map(|it| it.refusing(revoked.clone()));
+        |silence| Trunk::new(&config.identity, silence).map(|it| it.refusing(revoked.clone()));
     let lanes = Lanes {
         control: Arc::new(lane(CONTROL_SILENCE)?),
         bulk: Arc::new(lane(BULK_SILENCE)?),
@@ -65,7 +60,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     })
     .await?;
     if let Some(address) = config.metrics {
-        replica.serve_metrics(address).await?;
+        replica.vitals.serve_metrics(address).await?;
     }
     let clients = crate::api::Service::new(replica.clone());
     let front = Arc::new(Front::new(replica.clone(), clients));
@@ -91,48 +86,4 @@ fn listen(config: &Config) -> std::io::Result<tokio::net::TcpListener> {
     socket.set_reuseaddr(true)?;
     socket.bind(config.listen)?;
     socket.listen(BACKLOG)
-}
-
-/// Answers other replicas itself, and passes every other call to the client API.
-pub struct Front<Clients> {
-    replica: Replica,
-    clients: Clients,
-}
-
-impl<Clients> Front<Clients> {
-    pub fn new(replica: Replica, clients: Clients) -> Self {
-        Self { replica, clients }
-    }
-}
-
-impl<Clients: Handler> Handler for Front<Clients> {
-    fn admit(&self, caller: &Caller, method: &str) -> Result<Admission, Error> {
-        if method != peers::METHOD {
-            return self.clients.admit(caller, method);
-        }
-        if caller.identity.role != Role::Replica {
-            return Err(Error::Denied("only a replica replicates".into()));
-        }
-        if self.replica.revoked.contains(&caller.serial) {
-            return Err(Error::Denied("the certificate is revoked".into()));
-        }
-        Ok(Admission::up_to(MAX_MESSAGE_BYTES))
-    }
-
-    fn handle<'a>(
-        &'a self,
-        caller: &'a Caller,
-        method: &'a str,
-        request: Bytes,
-    ) -> BoxFuture<'a, Result<Bytes, Error>> {
-        if method != peers::METHOD {
-            return self.clients.handle(caller, method, request);
-        }
-        Box::pin(async {
-            self.replica
-                .answer_peer(request)
-                .await
-                .map_err(Error::invalid)
-        })
-    }
 }

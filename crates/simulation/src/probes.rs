@@ -1,10 +1,20 @@
 //! Looks inside the replicas for evidence about promise 7, which clients seldom see.
 
-use disk::Disk;
+use disk::SimulatedDisk;
 use promises::{Probe, Promise, Violation};
-use registry::payload_path;
+use registry::{Holding, Packs};
+use summary::Digest;
 
 use crate::World;
+
+/// Those of the payloads that a replica's disk has no copy of, good or damaged.
+pub fn absent(disk: &SimulatedDisk, mut digests: Vec<Digest>) -> Vec<Digest> {
+    if !digests.is_empty() {
+        let packs = Packs::read(disk).expect("a simulated disk can always be read");
+        digests.retain(|&digest| packs.holding(disk, digest) == Holding::Nothing);
+    }
+    digests
+}
 
 impl World {
     pub(crate) fn probe(&mut self) {
@@ -40,14 +50,14 @@ impl World {
                 continue;
             };
             if running.server.get().is_some_and(|(it, _)| it.has_joined()) {
-                let owed = std::mem::take(&mut running.owed)
-                    .into_iter()
-                    .map(payload_path);
-                let mut lacking = owed.filter(|path| !machine.disk.exists(path).is_ok_and(|it| it));
+                let owed = Vec::from_iter(std::mem::take(&mut running.owed));
+                let mut lacking = absent(&machine.disk, owed).into_iter();
                 self.early_votes
-                    .extend(lacking.next().map(|path| Violation {
+                    .extend(lacking.next().map(|digest| Violation {
                         promise: Promise::Recovery,
-                        evidence: format!("{name} joined without {path}, saved before it started"),
+                        evidence: format!(
+                            "{name} joined without {digest}, saved before it started"
+                        ),
                     }));
             }
         }

@@ -5,13 +5,12 @@ use std::fmt;
 use std::time::Duration;
 
 use bytes::Bytes;
-use disk::Disk;
 use promises::{Entry, Final, Record, Schedule, Violation};
 use protocol::{Client, Error, Span};
-use registry::payload_path;
 use summary::{Digest, Summary};
 
 use crate::World;
+use crate::probes::absent;
 use crate::world::AREAS;
 
 const LIMIT: Duration = Duration::from_secs(30);
@@ -122,20 +121,17 @@ impl World {
         }
     }
 
-    /// Whether every running replica has the same ledger, and a file for every payload.
+    /// Whether every running replica has the same ledger, and a copy of every payload.
     fn replicas_agree(&self, payloads: &Payloads) -> bool {
-        let paths: Vec<_> = payloads
-            .values()
-            .map(|it| payload_path(Digest::of(it)))
-            .collect();
+        let digests: Vec<_> = payloads.values().map(|it| Digest::of(it)).collect();
         let mut first = None;
         self.machines.keys().all(|name| {
             let Some(replica) = self.replica(name) else {
                 return true;
             };
             let ledger = replica.peek(Clone::clone);
-            let holds = |path: &String| self.disk(name).exists(path).is_ok_and(|it| it);
-            paths.iter().all(holds) && *first.get_or_insert_with(|| ledger.clone()) == ledger
+            absent(self.disk(name), digests.clone()).is_empty()
+                && *first.get_or_insert_with(|| ledger.clone()) == ledger
         })
     }
 }

@@ -117,6 +117,7 @@ impl World {
                 snapshot_every: [10, 40, 5000][random.random_range(0..3)],
                 log_room_bytes: random.random_range(0..4000),
                 page_bytes: random.random_range(200..3000),
+                pack_bytes: 1 << random.random_range(8..18),
                 spreading_bytes: random.random_range(1..1000),
                 reserve_bytes: RESERVE_BYTES,
             },

@@ -80,10 +80,10 @@ impl Visit<'_> {
         after: u64,
         wait_ms: u32,
     ) -> Result<(), Error> {
-        let barrier = self.replica.barrier()?;
+        let barrier = self.replica.leader.barrier()?;
         if self.peek(check).is_ok() {
             let limit = Duration::from_millis(wait_ms.into()).min(MAX_WAIT);
-            _ = timeout(limit, self.replica.machine.wait(topic, after)).await;
+            _ = timeout(limit, self.replica.node.machine.wait(topic, after)).await;
         }
         Ok(barrier.pass().await?)
     }

@@ -64,7 +64,7 @@ impl Visit<'_> {
                 .store_payload(payload, Purpose::Schedule, &frozen.cycle)
                 .await?)
         };
-        let checked = self.replica.check_every_set(schedule.parts());
+        let checked = self.replica.containment.check_every_set(schedule.parts());
         let (stored, ()) = futures::try_join!(stored, checked)?;
 
         let parts = schedule.parts().iter();

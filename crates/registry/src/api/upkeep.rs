@@ -10,7 +10,7 @@ use crate::Unavailable;
 impl Visit<'_> {
     pub async fn form(self, Form { members }: Form) -> Result<Done, Error> {
         self.check_certificate()?;
-        let formed = self.replica.form_cluster(members).await;
+        let formed = self.replica.members.form_cluster(members).await;
         // It fails while a replica has yet to start, so it is worth repeating.
         formed.map_err(|error| Error::Unknown(format!("{error:#}")))?;
         Ok(Done {})
@@ -21,6 +21,7 @@ impl Visit<'_> {
         self.check_in().await?;
         let note = format!("added replica {id} at {address}");
         self.replica
+            .members
             .add_replica(id, address)
             .await
             .map_err(explain)?;
@@ -29,7 +30,11 @@ impl Visit<'_> {
 
     pub async fn remove_replica(self, RemoveReplica { id }: RemoveReplica) -> Result<Done, Error> {
         self.check_in().await?;
-        self.replica.remove_replica(id).await.map_err(explain)?;
+        self.replica
+            .members
+            .remove_replica(id)
+            .await
+            .map_err(explain)?;
         self.note(format!("removed replica {id}")).await
     }
 
@@ -37,12 +42,16 @@ impl Visit<'_> {
     pub async fn force_join(self, ForceJoin { note }: ForceJoin) -> Result<Done, Error> {
         self.check_certificate()?;
         // This replica's own log may be too old to hold the caller's revocation.
-        self.replica.learn_revocations().await.map_err(explain)?;
+        self.replica
+            .recovery
+            .learn_revocations()
+            .await
+            .map_err(explain)?;
         self.check_certificate()?;
         let note = &note[..note.floor_char_boundary(MAX_TEXT_BYTES)];
         let (id, by) = (self.replica.id, &self.caller.identity);
         tracing::warn!(%by, note, "told to join without waiting for the other replicas");
-        self.replica.force_join().await.map_err(explain)?;
+        self.replica.members.force_join().await.map_err(explain)?;
         self.note(format!("forced replica {id} to join: {note}"))
             .await
     }

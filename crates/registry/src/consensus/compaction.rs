@@ -3,7 +3,7 @@
 use openraft::async_runtime::WatchReceiver;
 
 use super::{Machine, Raft};
-use crate::recovery::rule::ReplicaId;
+use crate::rule::ReplicaId;
 
 const CYCLES_BETWEEN_SNAPSHOTS: u64 = 8;
 

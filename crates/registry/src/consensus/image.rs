@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use summary::Digest;
 
 use super::{Entry, LOG_FILE, LogId, Membership, State, Types};
-use crate::recovery::rule::{Ballot, Position, ReplicaId};
+use crate::rule::{Ballot, Position, ReplicaId};
 
 /// The version covers the layout of the ledger, its entries and its records too.
 pub const FORMAT: Format = Format {

@@ -14,17 +14,20 @@ use disk::{Disk, Log, offload};
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 use planted::Bug;
+use postcard::experimental::serialized_size;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 
 use super::image::{Change, FORMAT};
 use super::{Entry, Image, LogId, Snapshot, Types, Vote, addresses_of, ballot_of};
-use crate::recovery::rule::{Answer, Ballot, ReplicaId};
+use crate::rule::{Answer, Ballot, ReplicaId};
 
 /// The log's file, within a replica's state folder.
 pub const LOG_FILE: &str = "raft.log";
 
 const MAX_BATCH: usize = 1024;
+/// An append to a follower takes no further entries once it has this many bytes.
+const APPEND_BYTES: usize = 256 << 10;
 /// An election is given this long, and as long again as this many syncs of the ballot would take.
 /// With a fixed time, slow disks would let each election be overtaken by the next, for ever.
 const ELECTION: Duration = Duration::from_millis(300);
@@ -146,6 +149,11 @@ impl LogStore {
         }
     }
 
+    /// The most that a copy of [`Self::image`] takes.
+    pub fn bytes(&self) -> io::Result<usize> {
+        serialized_size(&self.memory().image).map_err(io::Error::other)
+    }
+
     pub fn voters(&self) -> Vec<BTreeSet<ReplicaId>> {
         self.memory().image.voters()
     }
@@ -251,6 +259,19 @@ impl RaftLogReader<Types> for LogStore {
         let end = entries.partition_point(|entry| before.contains(&entry.log_id.index));
         let start = entries[..end].partition_point(|entry| !from.contains(&entry.log_id.index));
         Ok(entries[start..end].to_vec())
+    }
+
+    /// Heartbeats travel behind an append, so each is kept short.
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        let entries = &self.memory().image.entries;
+        let from = entries.partition_point(|entry| entry.log_id.index < start);
+        let mut bytes = 0;
+        let fits = |entry: &&Entry| {
+            let has_room = bytes < APPEND_BYTES;
+            bytes += serialized_size(entry).unwrap_or(0);
+            has_room && entry.log_id.index < end
+        };
+        Ok(entries[from..].iter().take_while(fits).cloned().collect())
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {

@@ -16,7 +16,7 @@ use tokio::sync::watch;
 use super::waiters::Waiters;
 use super::{Entry, LogId, LogStore, Snapshot, Types};
 use crate::archive::Archive;
-use crate::payloads::Payloads;
+use crate::store::Store;
 
 /// What a snapshot holds. Its size depends on the fleet, and hardly on the length of the history.
 #[derive(Clone, Default)]
@@ -51,7 +51,7 @@ pub struct Machine {
     pub waiters: Arc<Waiters>,
     revoked: Revoked,
     log: LogStore,
-    payloads: Arc<Payloads>,
+    store: Arc<Store>,
     page_bytes: usize,
 }
 
@@ -72,19 +72,14 @@ impl Applied {
 
 impl Machine {
     /// An empty machine. Raft installs the log's snapshot in it when it starts.
-    pub fn new(
-        log: LogStore,
-        payloads: Arc<Payloads>,
-        revoked: Revoked,
-        page_bytes: usize,
-    ) -> Self {
+    pub fn new(log: LogStore, store: Arc<Store>, revoked: Revoked, page_bytes: usize) -> Self {
         Self {
             applied: Arc::default(),
             progress: watch::Sender::new(0),
             waiters: Arc::default(),
             revoked,
             log,
-            payloads,
+            store,
             page_bytes,
         }
     }
@@ -128,7 +123,7 @@ impl Machine {
                         changed.insert(event.area.clone());
                     }
                     for page in state.archive.push(record, self.page_bytes)? {
-                        self.payloads.local.keep_page(page);
+                        self.store.keep_page(page);
                     }
                 }
                 Ok(Some(outcome))
@@ -202,7 +197,7 @@ impl RaftSnapshotBuilder<Types> for Machine {
     async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Bytes>> {
         let snapshot = self.applied().snapshot()?;
         // Until now the log could have produced these pages again.
-        self.payloads.local.save_pages().await?;
+        self.store.save_pages().await?;
         self.log.save_snapshot(snapshot.clone()).await?;
         Ok(snapshot.into())
     }

@@ -1,10 +1,12 @@
 //! Raft, from openraft: its types and timing, and our log, state machine and network beneath it.
 
 mod compaction;
+mod contact;
 mod image;
 mod log_store;
 mod machine;
 mod network;
+mod node;
 mod supervisor;
 mod waiters;
 
@@ -21,18 +23,19 @@ pub use compaction::compact_by_cycles;
 pub use image::{Image, Snapshot};
 pub use log_store::{LOG_FILE, LogStore};
 pub use machine::{Machine, State};
-pub use network::{Append, Appended};
-pub use supervisor::{is_led, supervise};
+pub use network::{Append, Ask, HandOver, Install, Sound};
+pub use node::{Node, replaced};
+pub use supervisor::supervise;
 pub use waiters::Topic;
 
 use crate::Tuning;
-use crate::peers::Peers;
-use crate::recovery::rule::{Ballot, ReplicaId};
+use crate::rule::{Ballot, ReplicaId};
 
-/// A follower stands by its leader for this long after it last heard from it. A dead leader costs
-/// that, and the moment until the first follower next looks.
-pub const LEASE: Duration = Duration::from_millis(700);
-const HEARTBEAT: Duration = Duration::from_millis(70);
+/// The longest that a follower stands by a silent leader, or a leader goes on without a majority.
+const LEASE: Duration = Duration::from_millis(700);
+const HEARTBEAT: Duration = Duration::from_millis(50);
+/// No heartbeat is sent this soon after an append.
+const HEARTBEAT_SPARED: Duration = Duration::from_millis(25);
 
 openraft::declare_raft_types!(
     pub Types:
@@ -57,13 +60,11 @@ impl fmt::Display for Proposal {
     }
 }
 
-/// Starts Raft on a log that has been through recovery.
-pub async fn start(
+async fn start(
     id: ReplicaId,
     seed: u64,
     tuning: &Tuning,
-    peers: Arc<Peers>,
-    log: LogStore,
+    network: network::Network,
     machine: Machine,
 ) -> io::Result<Raft> {
     let lease = LEASE.as_millis() as u64;
@@ -71,6 +72,7 @@ pub async fn start(
     let snapshot_every = tuning.snapshot_every + seed % (tuning.snapshot_every / 2 + 1);
     let config = openraft::Config {
         heartbeat_interval: HEARTBEAT.as_millis() as u64,
+        heartbeat_min_interval: Some(HEARTBEAT_SPARED.as_millis() as u64),
         election_timeout_min: lease / 2,
         election_timeout_max: lease,
         enable_elect: false,
@@ -88,10 +90,7 @@ pub async fn start(
         ..Default::default()
     };
     let config = Arc::new(config.validate().map_err(io::Error::other)?);
-    let network = network::Network {
-        peers,
-        log: log.clone(),
-    };
+    let log = network.log.clone();
     let raft = Raft::new(id, config, network, log, machine);
     DeterministicRng::<TokioRuntime>::scope(seed, raft)
         .await

@@ -1,30 +1,43 @@
 //! Carries Raft's messages to other replicas, each under the boots that its ballot is tied to.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
-use futures::stream::{self, BoxStream, Stream, StreamExt};
 use openraft::alias::SnapshotOf;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
-use openraft::network::{RPCOption, stream_append_sequential};
+use openraft::network::RPCOption;
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
     TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{AnyError, BasicNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep_until};
 
 use super::{LogId, LogStore, Snapshot, Types, Vote, ballot_of};
-use crate::peers::{Peers, Request, Response};
-use crate::recovery::rule::ReplicaId;
+use crate::peers::{Call, Peers, call};
+use crate::rule::ReplicaId;
 
-/// The least time between appends to one follower. Each costs it a sync, and both sides a call.
-const APPEND_GAP: Duration = Duration::from_millis(5);
+#[derive(Serialize, Deserialize)]
+pub struct Append(pub AppendEntriesRequest<Types>);
+call!(Append -> Appended, Control, 2);
 
-pub type Append = AppendEntriesRequest<Types>;
+/// Asks for a pre-vote.
+#[derive(Serialize, Deserialize)]
+pub struct Sound(pub VoteRequest<Types>);
+call!(Sound -> VoteResponse<Types>, Control, 1);
+
+/// Asks for a vote. One that a slow disk makes late still saves a second election.
+#[derive(Serialize, Deserialize)]
+pub struct Ask(pub VoteRequest<Types>);
+call!(Ask -> VoteResponse<Types>, Control, 10);
+
+#[derive(Serialize, Deserialize)]
+pub struct Install(pub Vote, pub Snapshot);
+call!(Install -> SnapshotResponse<Types>, Bulk, 10);
+
+#[derive(Serialize, Deserialize)]
+pub struct HandOver(pub TransferLeaderRequest<Types>);
+call!(HandOver -> TransferLeaderResponse<Types>, Control, 2);
 
 /// openraft's answer to an append, in a form that can be sent.
 #[derive(Debug, Serialize, Deserialize)]
@@ -84,32 +97,16 @@ pub struct Link {
 }
 
 impl Link {
-    /// `None` if the ballot is void or the call failed. Raft treats both as a lost message.
-    async fn send(&self, vote: Vote, request: Request) -> Option<Response> {
-        let boots = self.peers.tag(ballot_of(&vote))?;
-        self.peers
-            .call_under(boots, self.target, request)
-            .await
-            .ok()
+    /// It fails if the ballot is void. Raft treats that as a lost message too.
+    async fn send<C: Call>(&self, vote: Vote, call: C) -> Result<C::Reply, Unreachable<Types>> {
+        let boots = self.peers.tag(ballot_of(&vote)).ok_or_else(lost)?;
+        let reply = self.peers.call_under(boots, self.target, call).await;
+        reply.map_err(|_| lost())
     }
 }
 
-type Answers<'a> = BoxStream<'a, Result<AppendResult<Types>, RPCError<Types>>>;
-
-/// Each request holds all that is new when it is taken, so a pause lets entries share one.
-fn paced(requests: impl Stream<Item = Append> + Unpin) -> impl Stream<Item = Append> {
-    stream::unfold((requests, None), async |(mut requests, last)| {
-        // A heartbeat is a stream of one, and a read waits for its end.
-        if let Some(last) = last.filter(|_| requests.size_hint().1 != Some(0)) {
-            sleep_until(last + APPEND_GAP).await;
-        }
-        let request = requests.next().await?;
-        Some((request, (requests, Some(Instant::now()))))
-    })
-}
-
-fn lost<E: From<Unreachable<Types>>>() -> E {
-    Unreachable::new(&AnyError::error("no answer")).into()
+fn lost() -> Unreachable<Types> {
+    Unreachable::new(&AnyError::error("no answer"))
 }
 
 impl RaftNetworkV2<Types> for Link {
@@ -117,24 +114,13 @@ impl RaftNetworkV2<Types> for Link {
 
     async fn append_entries(
         &mut self,
-        request: Append,
+        request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        match self.send(request.vote, Request::Append(request)).await {
-            Some(Response::Appended(appended)) => Ok(appended.into_result()),
-            _ => Err(lost()),
-        }
-    }
-
-    fn stream_append<'s, S>(
-        &'s mut self,
-        requests: S,
-        option: RPCOption,
-    ) -> BoxFuture<'s, Result<Answers<'s>, RPCError<Types>>>
-    where
-        S: Stream<Item = Append> + Send + Unpin + 'static,
-    {
-        stream_append_sequential(self, Box::pin(paced(requests)), option)
+        Ok(self
+            .send(request.vote, Append(request))
+            .await?
+            .into_result())
     }
 
     async fn vote(
@@ -143,13 +129,10 @@ impl RaftNetworkV2<Types> for Link {
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         let vote = request.vote;
-        let response = self.send(vote, Request::Vote(request)).await;
+        let response = self.send(vote, Ask(request)).await;
         // No one may lead on the strength of an own vote that a power cut could take back.
         self.log.until_saved(ballot_of(&vote)).await;
-        match response {
-            Some(Response::Vote(response)) => Ok(response),
-            _ => Err(lost()),
-        }
+        Ok(response?)
     }
 
     /// A pre-vote promises nothing, so it ties no ballot to the boots.
@@ -158,11 +141,9 @@ impl RaftNetworkV2<Types> for Link {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        let (boots, request) = (self.peers.fingerprint(), Request::PreVote(request));
-        match self.peers.call_under(boots, self.target, request).await {
-            Ok(Response::Vote(response)) => Ok(response),
-            _ => Err(lost()),
-        }
+        let boots = self.peers.fingerprint();
+        let response = self.peers.call_under(boots, self.target, Sound(request));
+        Ok(response.await.map_err(|_| lost())?)
     }
 
     async fn full_snapshot(
@@ -172,16 +153,13 @@ impl RaftNetworkV2<Types> for Link {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let snapshot = Box::new(Snapshot {
+        let snapshot = Snapshot {
             meta: snapshot.meta,
             state: snapshot.snapshot,
-        });
+        };
         tokio::select! {
             closed = cancel => Err(closed.into()),
-            response = self.send(vote, Request::Install(vote, snapshot)) => match response {
-                Some(Response::Installed(response)) => Ok(response),
-                _ => Err(lost()),
-            },
+            response = self.send(vote, Install(vote, snapshot)) => Ok(response?),
         }
     }
 
@@ -190,12 +168,6 @@ impl RaftNetworkV2<Types> for Link {
         request: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
-        match self
-            .send(*request.from_leader(), Request::HandOver(request))
-            .await
-        {
-            Some(Response::HandedOver(response)) => Ok(response),
-            _ => Err(lost()),
-        }
+        Ok(self.send(*request.from_leader(), HandOver(request)).await?)
     }
 }

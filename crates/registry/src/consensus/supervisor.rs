@@ -1,82 +1,92 @@
 //! Watches a running Raft: stands for election when no leader is heard or a new boot has made its
 //! ballot void, and notices a failure.
 
+use std::convert::Infallible;
 use std::io;
 use std::ops::Range;
 use std::time::Duration;
 
-use openraft::Instant;
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::Fatal;
 use openraft::raft::VoteRequest;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep_until};
 
-use super::{LEASE, LogId, LogStore, Raft, Types, Vote, addresses_of, ballot_of};
+use super::{LEASE, LogId, Node, Raft, Types, Vote, addresses_of, ballot_of};
 use crate::peers::Peers;
-use crate::recovery::rule::Ballot;
+use crate::rule::{Ballot, ReplicaId};
 
-/// Random, so that followers who lose their leader together seldom stand together.
-const LOOK_EVERY: Range<Duration> = Duration::from_millis(100)..Duration::from_millis(400);
+/// Followers who lose their leader together stand this far apart.
+const STAGGER: Duration = Duration::from_millis(25);
+/// The time between attempts to stand. It doubles twice, for a cluster whose round trips are long.
+const TRY_EVERY: Range<Duration> = Duration::from_millis(40)..Duration::from_millis(100);
+/// A timer that fires this late shows that the process has stood still.
+const STALL: Duration = Duration::from_millis(50);
 
 /// Runs until Raft stops, and returns why it did.
-pub async fn supervise(raft: &Raft, peers: &Peers, log: &LogStore, seed: u64) -> io::Error {
+pub async fn supervise(node: &Node, raft: &Raft, seed: u64) -> io::Error {
     let renewing = async {
         loop {
-            if let Err(error) = renew(raft, peers.void_ballot().await).await {
+            if let Err(error) = renew(node, raft, node.peers.void_ballot().await).await {
                 return error;
             }
         }
     };
     let error = tokio::select! {
         biased;
-        error = failure(raft, peers) => error,
+        error = failure(raft, &node.peers) => error,
         error = renewing => error,
-        error = stand_when_unled(raft, log, seed) => error,
+        Err(error) = stand_when_unled(node, raft, seed) => error,
     };
     io::Error::other(format!("Raft has stopped: {error}"))
 }
 
-/// Whether this replica heard from a leader just now, or as leader from a majority.
-pub fn is_led(raft: &Raft) -> bool {
-    let metrics = raft.metrics();
-    let metrics = metrics.borrow_watched();
-    let is_alone = || metrics.membership_config.voter_ids().eq([metrics.id]);
-    let contact = match metrics.state.is_leader() {
-        true if is_alone() => return true,
-        true => metrics.last_quorum_acked,
-        false => metrics.last_leader_contact,
-    };
-    contact.is_some_and(|at| at.elapsed() < LEASE)
-}
-
 /// Takes the place of openraft's election timer, which makes no allowance for slow disks, and
 /// leaves the cluster idle for a whole timeout once the lease has run out.
-async fn stand_when_unled(raft: &Raft, log: &LogStore, seed: u64) -> Fatal<Types> {
+async fn stand_when_unled(node: &Node, raft: &Raft, seed: u64) -> Result<Infallible, Fatal<Types>> {
     let mut random = StdRng::seed_from_u64(seed);
+    let (mut look_at, mut attempts) = (Instant::now() + node.contact.patience(), 0_u32);
     loop {
-        sleep(random.random_range(LOOK_EVERY)).await;
+        sleep_until(look_at).await;
         let leads = raft.server_metrics().borrow_watched().state.is_leader();
         // A leader needs the library's timer, to end a hand-over that has failed.
         raft.runtime_config().elect(leads);
-        if !(leads || is_led(raft) || log.is_voting())
-            && let Err(error) = raft.trigger().elect(true).await
-        {
-            return error;
+        if look_at.elapsed() > STALL && attempts == 0 {
+            node.contact.excuse();
         }
+        let (leader, deadline) = node.contact.deadline();
+        look_at = deadline + STAGGER * rank(node, leader);
+        if look_at > Instant::now() {
+            attempts = 0;
+            continue;
+        }
+        if !(leads || node.log.is_voting()) {
+            node.give_up_if_silent(raft).await?;
+            raft.trigger().elect(true).await?;
+        }
+        let pause = random.random_range(TRY_EVERY) * (1 << (attempts / 2).min(2));
+        (look_at, attempts) = (Instant::now() + pause, attempts.saturating_add(1));
     }
+}
+
+/// How many stand before this replica. If two collide the higher number wins, so that goes first.
+fn rank(node: &Node, leader: Option<Vote>) -> u32 {
+    let leader = leader.map(|vote| ballot_of(&vote).candidate);
+    let members = node.membership().unwrap_or_default();
+    let before = |&id: &ReplicaId| id > node.id && Some(id) != leader;
+    members.voter_ids().filter(before).count() as u32
 }
 
 /// Gives up a void ballot and stands again, which forgets every vote and acknowledgement counted
 /// under it. Followers let their own leader through at once, so this takes one round trip.
-async fn renew(raft: &Raft, void: Ballot) -> Result<(), Fatal<Types>> {
+async fn renew(node: &Node, raft: &Raft, void: Ballot) -> Result<(), Fatal<Types>> {
     let vote = raft.with_raft_state(|state| *state.vote_ref()).await?;
     if ballot_of(&vote) != void {
         return Ok(());
     }
     // A leader that has been cut off would only disturb its successor.
-    let stands_again = !vote.committed || is_led(raft);
+    let stands_again = !vote.committed || node.is_led_within(LEASE);
     if vote.committed {
         // openraft has no call to step down, but a leader yields to a ballot that it authorised.
         // This one names replica 0, which doesn't exist, and is below any real one of its term.

@@ -9,15 +9,18 @@ use std::io;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use ledger::Cycle;
+use serde::{Deserialize, Serialize};
 use summary::Digest;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
-use super::{Payloads, Purpose, Upload};
-use crate::peers::{Request, Response};
-use crate::recovery::rule::{Fingerprint, ReplicaId, is_majority};
+use crate::peers::{Peers, call};
+use crate::rule::{Fingerprint, ReplicaId, is_majority};
+use crate::store::{Destination, Payload, Purpose, Store};
 
 /// How many bytes may still be on their way to slow replicas after a majority has them.
 const BACKLOG_BYTES: usize = 16 << 20;
@@ -25,6 +28,15 @@ const BACKLOG_BYTES: usize = 16 << 20;
 const ARRIVING: usize = 4;
 /// How long the chosen replicas have before the others are sent a copy after all.
 const PATIENCE: Duration = Duration::from_millis(200);
+
+/// A payload that no entry names yet. The answer is the digest of what was synced.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Upload {
+    purpose: Purpose,
+    destination: Destination,
+    bytes: Bytes,
+}
+call!(Upload -> Digest, Bulk, 10);
 
 /// A payload that a majority has synced.
 #[derive(Clone, Copy)]
@@ -34,8 +46,10 @@ pub struct Stored {
     pub boots: Fingerprint,
 }
 
-/// What one replica has under way.
-pub struct Traffic {
+pub struct Spreader {
+    me: ReplicaId,
+    store: Arc<Store>,
+    peers: Arc<Peers>,
     spreading_bytes: usize,
     arriving: Arc<Semaphore>,
     spreading: Semaphore,
@@ -44,15 +58,23 @@ pub struct Traffic {
     tokens: Mutex<BTreeMap<ReplicaId, Arc<()>>>,
 }
 
-impl Traffic {
-    pub fn new(spreading_bytes: usize) -> Self {
-        Self {
+impl Spreader {
+    pub fn new(
+        me: ReplicaId,
+        store: Arc<Store>,
+        peers: Arc<Peers>,
+        spreading_bytes: usize,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            me,
+            store,
+            peers,
             spreading_bytes,
             arriving: Arc::new(Semaphore::new(ARRIVING)),
             spreading: Semaphore::new(spreading_bytes),
             backlog: Arc::new(Semaphore::new(BACKLOG_BYTES)),
             tokens: Mutex::default(),
-        }
+        })
     }
 
     /// Waits for the uploads that are queueing now to have their turn.
@@ -71,14 +93,12 @@ impl Traffic {
             tokio::spawn(copies.map(|_| drop(room)));
         }
     }
-}
 
-impl Payloads {
     /// Takes summaries in only as fast as they are passed on. The rest of a burst waits with its
     /// senders, where it takes none of the memory or the threads that small writes need.
     pub async fn turn_to_upload(self: Arc<Self>) -> Option<OwnedSemaphorePermit> {
-        let turn = self.traffic.arriving.clone().acquire_owned().await.ok();
-        self.traffic.let_uploads_pass().await;
+        let turn = self.arriving.clone().acquire_owned().await.ok();
+        self.let_uploads_pass().await;
         turn
     }
 
@@ -86,16 +106,23 @@ impl Payloads {
     pub async fn spread(
         self: &Arc<Self>,
         voters: &[BTreeSet<ReplicaId>],
-        upload: Upload,
+        bytes: Bytes,
+        purpose: Purpose,
+        cycle: &Cycle,
     ) -> io::Result<Stored> {
-        let traffic = &self.traffic;
-        let size = upload.bytes.len().min(traffic.spreading_bytes) as u32;
+        let destination = Destination::of(cycle);
+        let upload = Upload {
+            purpose,
+            destination,
+            bytes,
+        };
+        let size = upload.bytes.len().min(self.spreading_bytes) as u32;
         let is_summary = upload.purpose == Purpose::Summary;
-        let (_turn, mut sparing) = match traffic.spreading.try_acquire_many(size) {
-            Err(_) if is_summary => (traffic.spreading.acquire_many(size).await.ok(), true),
+        let (_turn, mut sparing) = match self.spreading.try_acquire_many(size) {
+            Err(_) if is_summary => (self.spreading.acquire_many(size).await.ok(), true),
             turn => (
                 turn.ok(),
-                is_summary && traffic.arriving.available_permits() == 0,
+                is_summary && self.arriving.available_permits() == 0,
             ),
         };
         let boots = self.peers.fingerprint();
@@ -107,7 +134,7 @@ impl Payloads {
                 && let Some(id) = unsent.pop()
             {
                 hoped_for.insert(id);
-                let token = traffic.token(id);
+                let token = self.token(id);
                 let copy = self.clone().put_on(id, upload.clone());
                 copies.push(copy.map(move |copied| (id, copied, token)));
             }
@@ -115,7 +142,7 @@ impl Payloads {
                 Ok(Some((id, Ok(digest), _))) => {
                     holders.insert(id);
                     if is_majority(voters, |id| holders.contains(&id)) {
-                        traffic.finish_later(copies.count(), size);
+                        self.finish_later(copies.count(), size);
                         return Ok(Stored { digest, boots });
                     }
                 }
@@ -138,7 +165,7 @@ impl Payloads {
         let everyone: BTreeSet<_> = voters.iter().flatten().copied().collect();
         let mut everyone = Vec::from_iter(everyone);
         everyone.sort_by_cached_key(|&id| {
-            let busy = Arc::strong_count(&self.traffic.token(id));
+            let busy = Arc::strong_count(&self.token(id));
             // Ties go to the replicas that follow this one, so that no one is everyone's choice.
             let distance = id.wrapping_sub(self.me);
             Reverse((id != self.me, !self.peers.is_in_touch(id), busy, distance))
@@ -147,12 +174,17 @@ impl Payloads {
     }
 
     async fn put_on(self: Arc<Self>, id: ReplicaId, upload: Upload) -> io::Result<Digest> {
-        if id == self.me {
-            return self.local.put_upload(upload).await;
+        match id == self.me {
+            true => self.keep(upload).await,
+            false => self.peers.call(id, upload).await,
         }
-        match self.peers.call(id, Request::Store(upload)).await? {
-            Response::Stored(digest) => Ok(digest),
-            other => Err(other.unexpected()),
-        }
+    }
+
+    /// Syncs this replica's own copy.
+    pub async fn keep(&self, upload: Upload) -> io::Result<Digest> {
+        let payload = Payload::new(upload.bytes);
+        let digest = payload.digest();
+        let saving = (self.store).put_upload(payload, upload.purpose, upload.destination);
+        saving.await.map(|()| digest)
     }
 }

@@ -1,22 +1,29 @@
 //! Calls to other replicas, and what this one knows of their addresses and boots.
 
-mod message;
-mod service;
+mod call;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
+use anyhow::ensure;
+use bytes::Bytes;
 use protocol::{Error, Transport};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-pub use message::{METHOD, Request, Response};
+pub(crate) use call::call;
+pub use call::{Call, Lane, PREFIX};
 
-use crate::recovery::rule::{Ballot, Boots, Campaign, Fingerprint, ReplicaId};
-use message::Envelope;
+use crate::rule::{Ballot, Boots, Campaign, Fingerprint, ReplicaId};
+use call::{Envelope, Response};
 
-/// Separate connections, so that a vote or a small write never queues behind a payload.
+/// A call's timeout allows for a link as slow as this. A connection notices by itself when its far
+/// end is dead, so only a replica that answers some calls and sits on others costs the whole time.
+const BYTES_A_SECOND: f64 = 250e3;
+
+/// A transport for each [`Lane`].
 pub struct Lanes {
     pub control: Arc<dyn Transport>,
     pub bulk: Arc<dyn Transport>,
@@ -37,6 +44,8 @@ struct Known {
     addresses: BTreeMap<ReplicaId, String>,
     /// The replicas whose latest call failed.
     out_of_touch: BTreeSet<ReplicaId>,
+    /// The bytes of the calls under way on each connection, which a new call may wait behind.
+    under_way: BTreeMap<(ReplicaId, Lane), usize>,
 }
 
 impl Peers {
@@ -55,6 +64,7 @@ impl Peers {
                 campaign: Campaign::default(),
                 addresses,
                 out_of_touch: BTreeSet::new(),
+                under_way: BTreeMap::new(),
             }),
             new_boot: Notify::new(),
         }
@@ -107,37 +117,41 @@ impl Peers {
     }
 
     /// A call that is no part of any quorum of Raft's or of recovery's.
-    pub async fn call(&self, to: ReplicaId, request: Request) -> io::Result<Response> {
-        let envelope = Envelope {
-            to,
-            under: None,
-            boots: None,
-            request,
-        };
-        self.send(&envelope).await
+    pub async fn call<C: Call>(&self, to: ReplicaId, call: C) -> io::Result<C::Reply> {
+        self.exchange(None, to, call).await
     }
 
     /// A call that counts only if both sides know exactly these boots.
-    pub async fn call_under(
+    pub async fn call_under<C: Call>(
         &self,
         boots: Fingerprint,
         to: ReplicaId,
-        request: Request,
-    ) -> io::Result<Response> {
+        call: C,
+    ) -> io::Result<C::Reply> {
+        self.exchange(Some(boots), to, call).await
+    }
+
+    async fn exchange<C: Call>(
+        &self,
+        under: Option<Fingerprint>,
+        to: ReplicaId,
+        call: C,
+    ) -> io::Result<C::Reply> {
         let mut envelope = Envelope {
             to,
-            under: Some(boots),
+            under,
             boots: None,
-            request,
+            call,
         };
         loop {
-            let response = self.send(&envelope).await?;
-            let Response::OtherBoots(theirs) = response else {
-                return Ok(response);
-            };
-            self.learn_boots(&theirs);
+            let answer = self.send(&envelope).await?;
+            match postcard::from_bytes(&answer).map_err(io::Error::other)? {
+                Response::Reply(reply) => return Ok(reply),
+                Response::Failed(reason) => return Err(io::Error::other(reason)),
+                Response::OtherBoots(theirs) => self.learn_boots(&theirs),
+            }
             let ours = self.known().boots.clone();
-            if ours.fingerprint() != boots || envelope.boots.is_some() {
+            if Some(ours.fingerprint()) != under || envelope.boots.is_some() {
                 return Err(io::Error::other("a replica has started again"));
             }
             envelope.boots = Some(ours);
@@ -145,29 +159,66 @@ impl Peers {
     }
 
     /// The error is [`io::ErrorKind::NotConnected`] only if the request can't have arrived.
-    async fn send(&self, envelope: &Envelope) -> io::Result<Response> {
-        let Envelope { to, request, .. } = envelope;
-        let address = self.known().addresses.get(to).cloned();
+    async fn send<C: Call>(&self, envelope: &Envelope<C>) -> io::Result<Bytes> {
+        let to = envelope.to;
+        let address = self.known().addresses.get(&to).cloned();
         let address = address.ok_or(io::ErrorKind::NotConnected)?;
-        let lane = if request.is_bulk() {
-            &self.lanes.bulk
-        } else {
-            &self.lanes.control
+        let lane = match C::LANE {
+            Lane::Control => &self.lanes.control,
+            Lane::Bulk => &self.lanes.bulk,
         };
-        let body = postcard::to_stdvec(envelope).map_err(io::Error::other)?;
-        let answer =
-            match timeout(request.timeout(), lane.call(&address, METHOD, body.into())).await {
-                Ok(answer) => answer.map_err(|error| match error {
-                    Error::Unavailable(cause) => io::Error::new(io::ErrorKind::NotConnected, cause),
-                    other => io::Error::other(other),
-                }),
-                Err(elapsed) => Err(elapsed.into()),
-            };
+        let body = encode(envelope).map_err(io::Error::other)?;
+        let load = Load::add(
+            self,
+            (to, C::LANE),
+            body.len() + envelope.call.reply_bytes(),
+        );
+        let limit = C::TIMEOUT + Duration::from_secs_f64(load.total as f64 / BYTES_A_SECOND);
+        let answer = match timeout(limit, lane.call(&address, C::METHOD, body)).await {
+            Ok(answer) => answer.map_err(|error| match error {
+                Error::Unavailable(cause) => io::Error::new(io::ErrorKind::NotConnected, cause),
+                other => io::Error::other(other),
+            }),
+            Err(elapsed) => Err(elapsed.into()),
+        };
         match answer {
-            Ok(_) => self.known().out_of_touch.remove(to),
-            Err(_) => self.known().out_of_touch.insert(*to),
+            Ok(_) => self.known().out_of_touch.remove(&to),
+            Err(_) => self.known().out_of_touch.insert(to),
         };
-        postcard::from_bytes(&answer?).map_err(io::Error::other)
+        answer
+    }
+
+    /// Serves one call from another replica, whose identity the caller has checked.
+    pub async fn answer<C: Call, F: Future<Output = anyhow::Result<C::Reply>>>(
+        &self,
+        body: Bytes,
+        respond: impl FnOnce(C) -> F,
+    ) -> Result<Bytes, Error> {
+        let envelope: Envelope<C> = postcard::from_bytes(&body).map_err(Error::invalid)?;
+        drop(body);
+        if let Some(boots) = &envelope.boots {
+            self.learn_boots(boots);
+        }
+        let (me, to, under) = (self.me, envelope.to, envelope.under);
+        let refusal = || {
+            let boots = &self.known().boots;
+            let differ = under.is_some_and(|under| under != boots.fingerprint());
+            differ.then(|| Response::OtherBoots(boots.clone()))
+        };
+        if let Some(refusal) = refusal() {
+            return encode(&refusal).map_err(Error::invalid);
+        }
+        let reply = async {
+            ensure!(to == me, "this is replica {me}, not replica {to}");
+            respond(envelope.call).await
+        };
+        let response = match reply.await {
+            Ok(reply) => Response::Reply(reply),
+            Err(error) => Response::Failed(format!("{error:#}")),
+        };
+        // If a replica started meanwhile, the answer that it got may have come too soon to hold
+        // this vote or these entries. They must then not be counted.
+        encode(&refusal().unwrap_or(response)).map_err(Error::invalid)
     }
 
     fn learn_boots(&self, boots: &Boots) {
@@ -179,4 +230,41 @@ impl Peers {
     fn known(&self) -> MutexGuard<'_, Known> {
         self.known.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+/// One call's share of what is under way on its connection.
+struct Load<'a> {
+    peers: &'a Peers,
+    connection: (ReplicaId, Lane),
+    bytes: usize,
+    /// With those of the calls before it.
+    total: usize,
+}
+
+impl<'a> Load<'a> {
+    fn add(peers: &'a Peers, connection: (ReplicaId, Lane), bytes: usize) -> Self {
+        let mut known = peers.known();
+        let total = known.under_way.entry(connection).or_default();
+        *total += bytes;
+        Self {
+            peers,
+            connection,
+            bytes,
+            total: *total,
+        }
+    }
+}
+
+impl Drop for Load<'_> {
+    fn drop(&mut self) {
+        let mut known = self.peers.known();
+        *known.under_way.entry(self.connection).or_default() -= self.bytes;
+    }
+}
+
+/// Measured first, since a buffer that grew would copy megabytes of payloads several times.
+fn encode(message: &impl serde::Serialize) -> postcard::Result<Bytes> {
+    let mut bytes = vec![0; postcard::experimental::serialized_size(message)?];
+    postcard::to_slice(message, &mut bytes)?;
+    Ok(bytes.into())
 }

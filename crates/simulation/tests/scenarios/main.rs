@@ -12,7 +12,7 @@ use flexgate_simulation::{Loss, World};
 use ledger::Revoke;
 use protocol::calls::{ForceJoin, Form, RemoveReplica};
 use protocol::{Error, Member, Role, Span};
-use registry::{LOG_FILE, PAYLOAD_FOLDER, copy_state, payload_path};
+use registry::{Holding, LOG_FILE, copy_state};
 use summary::Digest;
 
 const REPLICAS: [&str; 5] = [
@@ -287,15 +287,13 @@ fn full_disks_refuse_summaries_but_still_take_the_schedule() {
 #[test]
 fn a_damaged_payload_is_repaired_when_it_is_read() {
     let mut world = world(10, 3);
-    let path = world.disk(REPLICAS[0]).corrupt(PAYLOAD_FOLDER).unwrap();
-    let digest: Digest = path.rsplit('/').next().unwrap().parse().unwrap();
+    let digest = payloads::latest_summary(&mut world);
+    payloads::damage(&world, REPLICAS[0], digest);
     let replica = world.replica(REPLICAS[0]).unwrap().clone();
     let read = world.call(LONG, async move { replica.payload(digest).await });
     assert_eq!(Digest::of(&read.unwrap().unwrap()), digest);
-    assert_eq!(
-        Digest::of(&world.disk(REPLICAS[0]).read(&path).unwrap().unwrap()),
-        digest
-    );
+    let holding = payloads::holding(&world, REPLICAS[0], digest);
+    assert!(matches!(holding, Holding::Intact(bytes) if Digest::of(&bytes) == digest));
 }
 
 #[test]
@@ -332,13 +330,11 @@ fn a_backup_made_in_steps_restores_a_cluster_that_lost_every_disk() {
 #[test]
 fn a_backup_that_meets_a_damaged_payload_fails() {
     let (mut world, backup) = (world(13, 3), SimulatedDisk::new(0));
-    // Not any file will do, since a backup leaves out the losing scheduler's upload.
-    let path = payload_path(payloads::latest_summary(&mut world));
-    let mut bytes = world.disk(REPLICAS[0]).read(&path).unwrap().unwrap();
-    *bytes.last_mut().unwrap() ^= 1;
-    disk::replace(world.disk(REPLICAS[0]), &path, &bytes).unwrap();
+    // Not any payload will do, since a backup leaves out the losing scheduler's upload.
+    let digest = payloads::latest_summary(&mut world);
+    payloads::damage(&world, REPLICAS[0], digest);
     let error = copy_state(world.disk(REPLICAS[0]), &backup).unwrap_err();
-    assert!(error.to_string().contains(&path));
+    assert!(error.to_string().contains(&digest.to_string()));
     assert!(!backup.exists(LOG_FILE).unwrap());
 }
 

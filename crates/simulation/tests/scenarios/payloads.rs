@@ -1,5 +1,7 @@
 //! Payloads that a replica lacks, that none has, or that no entry names.
 
+use std::io;
+use std::ops::Range;
 use std::time::Duration;
 
 use disk::Disk;
@@ -7,7 +9,7 @@ use flexgate_simulation::{Loss, World};
 use ledger::{Close, Frozen, Stamp};
 use protocol::calls::Upload;
 use protocol::{Client, Error, Role, Submission};
-use registry::{PAYLOAD_FOLDER, payload_path};
+use registry::{Holding, PAYLOAD_FOLDER, Packs};
 use summary::{Basis, Digest, Header, Part, Schedule, Summary};
 
 use crate::{LONG, REPLICAS, assert_clean, restart, serves_within, world};
@@ -20,8 +22,60 @@ pub fn latest_summary(world: &mut World) -> Digest {
     view.unwrap().unwrap().status.last_version.unwrap().digest
 }
 
+pub fn holding(world: &World, name: &str, digest: Digest) -> Holding {
+    let disk = world.disk(name);
+    Packs::read(disk).unwrap().holding(disk, digest)
+}
+
 fn holds(world: &World, name: &str, digest: Digest) -> bool {
-    world.disk(name).exists(&payload_path(digest)).unwrap()
+    holding(world, name, digest) != Holding::Nothing
+}
+
+/// Edits each record of a payload on a replica's disk, durably.
+fn edit(
+    world: &World,
+    name: &str,
+    digest: Digest,
+    how: fn(&dyn Disk, &str, Range<u64>) -> io::Result<()>,
+) {
+    let disk = world.disk(name);
+    let records = Packs::read(disk).unwrap().records(disk, digest);
+    assert!(!records.is_empty());
+    for (path, span) in records {
+        how(disk, &path, span).and(disk.sync(&path)).unwrap();
+    }
+}
+
+pub fn damage(world: &World, name: &str, digest: Digest) {
+    edit(world, name, digest, |disk, path, span| {
+        disk.write(path, span.end - 3, b"rot")
+    });
+}
+
+fn remove(world: &World, name: &str, digest: Digest) {
+    edit(world, name, digest, |disk, path, span| {
+        disk.erase(path, span)
+    });
+}
+
+/// Each record starts with this mark, and has its digest 20 bytes on.
+fn stored(world: &World, name: &str) -> Vec<Digest> {
+    let disk = world.disk(name);
+    let read = |pack| {
+        disk.read(&format!("{PAYLOAD_FOLDER}/{pack}"))
+            .unwrap()
+            .unwrap()
+    };
+    let bytes: Vec<_> = disk
+        .list(PAYLOAD_FOLDER)
+        .unwrap()
+        .into_iter()
+        .flat_map(read)
+        .collect();
+    let heads = bytes.windows(52).filter(|it| it.starts_with(b"FGPL"));
+    heads
+        .map(|it| Digest(it[20..].try_into().unwrap()))
+        .collect()
 }
 
 fn holders(world: &World, digest: Digest) -> usize {
@@ -40,8 +94,7 @@ fn a_wiped_replica_waits_for_the_only_good_copy_of_a_payload() {
     let mut world = world(20, 5);
     let digest = latest_summary(&mut world);
     for name in &REPLICAS[1..4] {
-        let damaged = world.disk(name).write(&payload_path(digest), 0, b"rot");
-        damaged.unwrap();
+        damage(&world, name, digest);
     }
     world.set_cut(REPLICAS[4], true);
     restart(&mut world, &REPLICAS[..1], Loss::Wipe);
@@ -136,7 +189,7 @@ fn a_payload_that_is_lost_everywhere_keeps_no_replica_out() {
     let mut world = world(22, 5);
     let digest = latest_summary(&mut world);
     for name in REPLICAS {
-        world.disk(name).remove(&payload_path(digest)).unwrap();
+        remove(&world, name, digest);
     }
     for restarting in [&REPLICAS[..], &REPLICAS[..1]] {
         restart(&mut world, restarting, Loss::Unsynced);
@@ -153,11 +206,10 @@ fn a_digest_is_not_found_only_if_no_silent_replica_can_have_it() {
     let digest = latest_summary(&mut world);
     world.kill(REPLICAS[4], Loss::Unsynced);
     for name in &REPLICAS[..2] {
-        world.disk(name).remove(&payload_path(digest)).unwrap();
+        remove(&world, name, digest);
     }
     for name in &REPLICAS[2..4] {
-        let damaged = world.disk(name).write(&payload_path(digest), 0, b"rot");
-        damaged.unwrap();
+        damage(&world, name, digest);
     }
     let mut fetch = |digest| {
         let admin = world.admin().giving_up_after(LONG / 2);
@@ -285,9 +337,7 @@ fn a_page_whose_only_file_is_damaged_is_made_again_from_the_other_logs() {
     let only_copies = loop {
         world.run_cycle().unwrap();
         world.run_for(Duration::from_secs(2));
-        let folders = (0..=u8::MAX).map(|byte| format!("{PAYLOAD_FOLDER}/{byte:02x}"));
-        let names = folders.flat_map(|folder| world.disk(&leader).list(&folder).unwrap());
-        let digests = names.filter_map(|name| name.parse().ok());
+        let digests = stored(&world, &leader).into_iter();
         let is_copied = |&it: &Digest| followers.iter().any(|name| holds(&world, name, it));
         let only: Vec<_> = digests.filter(|it| !is_copied(it)).collect();
         if !only.is_empty() {
@@ -302,10 +352,7 @@ fn a_page_whose_only_file_is_damaged_is_made_again_from_the_other_logs() {
     let close = async move { admin.call_at(&address, Close { cycle: 0 }).await };
     world.call(Duration::from_millis(500), close);
     for digest in only_copies {
-        let damaged = world.disk(&leader).write(&payload_path(digest), 0, b"rot");
-        damaged
-            .and(world.disk(&leader).sync(&payload_path(digest)))
-            .unwrap();
+        damage(&world, &leader, digest);
     }
     restart(&mut world, &REPLICAS[..3], Loss::Unsynced);
     assert_clean(world);

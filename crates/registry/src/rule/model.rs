@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use super::rule::{
+use super::{
     Answer, Ballot, Boots, Campaign, Fingerprint, Position, ReplicaId, Round, is_majority,
 };
 

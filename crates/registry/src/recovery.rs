@@ -1,26 +1,27 @@
 //! Brings a starting replica up to date before it takes any part in Raft.
 
-#[cfg(test)]
-mod model;
-pub mod rule;
-
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::atomic::Ordering;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use planted::Bug;
+use protocol::Revoked;
+use serde::{Deserialize, Serialize};
 use summary::Digest;
+use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::consensus::{Image, State};
-use crate::payloads::{Purpose, Stocktake};
-use crate::peers::{Request, Response};
-use crate::{Replica, Unavailable};
-use rule::{Choice, ReplicaId, Round};
+use crate::Unavailable;
+use crate::consensus::{Image, LogStore, Node, State};
+use crate::payloads::{Fetcher, Spreader, Stocktake};
+use crate::peers::{Peers, call};
+use crate::rule::{Answer, Choice, ReplicaId, Round};
+use crate::store::Purpose;
 
 const RETRY: Duration = Duration::from_millis(100);
 const REPORT_EVERY: Duration = Duration::from_secs(10);
@@ -29,9 +30,104 @@ const REPORT_EVERY: Duration = Duration::from_secs(10);
 /// others never saw can't have the better log.
 const OVERRIDE_TERMS: u64 = 1 << 20;
 
-impl Replica {
+/// Asks a replica what it holds.
+#[derive(Serialize, Deserialize)]
+pub struct Recover;
+call!(Recover -> Holdings, Control, 1);
+
+#[derive(Serialize, Deserialize)]
+pub struct Holdings {
+    answer: Answer,
+    /// The addresses in its log.
+    addresses: BTreeMap<ReplicaId, String>,
+    log_bytes: usize,
+}
+
+/// Asks for a log of about this many bytes.
+#[derive(Serialize, Deserialize)]
+pub struct CopyLog(usize);
+call!(CopyLog -> Image, Bulk, 5, fn reply_bytes(&self) -> usize {
+    self.0
+});
+
+pub struct Recovery {
+    id: ReplicaId,
+    log: LogStore,
+    node: Arc<Node>,
+    peers: Arc<Peers>,
+    fetcher: Arc<Fetcher>,
+    spreader: Arc<Spreader>,
+    revoked: Revoked,
+    /// Held while recovery or the forming of a cluster may replace the log.
+    starting: Mutex<()>,
+    /// Whether an administrator has told it to stop waiting.
+    forced: AtomicBool,
+    /// The size of the largest log that it has heard of.
+    log_bytes: AtomicUsize,
+}
+
+impl Recovery {
+    pub fn new(
+        node: &Arc<Node>,
+        peers: &Arc<Peers>,
+        fetcher: &Arc<Fetcher>,
+        spreader: &Arc<Spreader>,
+        revoked: Revoked,
+    ) -> Self {
+        Self {
+            id: node.id,
+            log: node.log.clone(),
+            node: node.clone(),
+            peers: peers.clone(),
+            fetcher: fetcher.clone(),
+            spreader: spreader.clone(),
+            revoked,
+            starting: Mutex::new(()),
+            forced: AtomicBool::new(false),
+            log_bytes: AtomicUsize::new(0),
+        }
+    }
+
+    /// This replica's answer to one that is starting.
+    pub fn answer(&self) -> io::Result<Holdings> {
+        Ok(Holdings {
+            answer: self.log.answer(self.node.has_joined()),
+            addresses: self.log.addresses(),
+            log_bytes: self.log.bytes()?,
+        })
+    }
+
+    /// Makes it join with the answers that it can get, though they are too few.
+    pub fn force(&self) {
+        self.forced.store(true, Ordering::Relaxed);
+    }
+
+    /// Gives this replica the log of a new cluster, unless any of them has a log. All must answer.
+    pub async fn found(&self, members: BTreeMap<ReplicaId, String>) -> anyhow::Result<()> {
+        let _turn = self.starting.lock().await;
+        if self.node.has_joined() {
+            return Ok(());
+        }
+        // A replica with an empty disk has only its config to find the others by.
+        let (me, known) = (self.id, self.peers.others());
+        for id in members.keys().filter(|&&id| id != me) {
+            ensure!(
+                known.contains(id),
+                "`replicas` in replica {me}'s config lacks {id}"
+            );
+        }
+        let round = self.ask_around().await;
+        if round.best_so_far().is_none() {
+            let silent = self.silent_in(&round);
+            ensure!(silent.is_empty(), "replicas {silent:?} don't answer");
+            self.log.adopt(Image::founding(members)?).await?;
+            tracing::info!("formed a new cluster");
+        }
+        Ok(())
+    }
+
     /// Returns once this replica holds all that it may have forgotten.
-    pub(crate) async fn recover(&self) -> io::Result<()> {
+    pub async fn recover(&self) -> io::Result<()> {
         self.recover_log().await?;
         let replayed = self.log.image().replay()?;
         replayed.state.tell_revocations(&self.revoked);
@@ -40,7 +136,7 @@ impl Replica {
             self.recover_payloads(pages, replayed.recent_payloads().collect())
                 .await;
         }
-        self.payloads.recovered.store(true, Ordering::Relaxed);
+        self.fetcher.mark_recovered();
         Ok(())
     }
 
@@ -49,7 +145,7 @@ impl Replica {
     /// those that start together never wait for each other here.
     async fn recover_payloads(&self, pages: Vec<Digest>, recent: Vec<Digest>) {
         // All disks fill together, so it may take the reserve to get a majority running.
-        let mut stocktake = Stocktake::load(&self.payloads, Purpose::Schedule).await;
+        let stocktake = Stocktake::load(&self.fetcher, &self.spreader, Purpose::Schedule).await;
         let mut next_report = Instant::now();
         loop {
             let lack = stocktake.sweep(pages.clone(), recent.clone()).await;
@@ -101,7 +197,7 @@ impl Replica {
     }
 
     /// Asks the other replicas until the answers are enough, or all have answered or failed.
-    pub(crate) async fn ask_around(&self) -> Round {
+    async fn ask_around(&self) -> Round {
         loop {
             let boots = self.peers.fingerprint();
             let mut round = Round::new(self.id, boots, self.log.answer(false));
@@ -114,14 +210,15 @@ impl Replica {
                     .into_iter()
                     .filter(|&id| asked.insert(id))
                 {
-                    calls.push(async move {
-                        (id, self.peers.call_under(boots, id, Request::Recover).await)
-                    });
+                    calls
+                        .push(async move { (id, self.peers.call_under(boots, id, Recover).await) });
                 }
                 match calls.next().await {
-                    Some((id, Ok(Response::Answer(answer, addresses)))) => {
-                        self.peers.learn_addresses(addresses);
-                        round.record(id, boots, answer);
+                    Some((id, Ok(theirs))) => {
+                        self.peers.learn_addresses(theirs.addresses);
+                        self.log_bytes
+                            .fetch_max(theirs.log_bytes, Ordering::Relaxed);
+                        round.record(id, boots, theirs.answer);
                     }
                     Some(_) => {}
                     None => break,
@@ -144,7 +241,7 @@ impl Replica {
         image.ballot = image.ballot.max(choice.ballot);
         if let Some(snapshot) = &image.snapshot {
             let archive = State::decode(&snapshot.state)?.archive;
-            if let Err(error) = self.payloads.fetch_archive(&archive).await {
+            if let Err(error) = self.fetcher.fetch_archive(&archive).await {
                 tracing::warn!(%error, "part of the archive is out of reach");
                 return Ok(forced.then_some(image));
             }
@@ -156,16 +253,14 @@ impl Replica {
         if choice.source == self.id {
             return Some(self.log.image());
         }
-        let call = (self.peers).call_under(round.boots(), choice.source, Request::CopyLog);
-        match call.await {
-            // A follower's log shrinks for a moment when a new leader overwrites its end.
-            Ok(Response::Image(image)) if image.last() >= Some(choice.last) => Some(*image),
-            _ => None,
-        }
+        let copy = CopyLog(self.log_bytes.load(Ordering::Relaxed));
+        let image = self.peers.call_under(round.boots(), choice.source, copy);
+        // A follower's log shrinks for a moment when a new leader overwrites its end.
+        (image.await.ok()).filter(|image| image.last() >= Some(choice.last))
     }
 
     /// Takes in the revocations of the log that an override would start from.
-    pub(crate) async fn learn_revocations(&self) -> anyhow::Result<()> {
+    pub async fn learn_revocations(&self) -> anyhow::Result<()> {
         let round = self.ask_around().await;
         let choice = round.best_so_far();
         let choice = choice.context("no replica that answers has a log to start from")?;
@@ -175,7 +270,7 @@ impl Replica {
         Ok(())
     }
 
-    pub(crate) fn silent_in(&self, round: &Round) -> Vec<ReplicaId> {
+    fn silent_in(&self, round: &Round) -> Vec<ReplicaId> {
         let others = self.peers.others().into_iter();
         others.filter(|&id| !round.has_heard(id)).collect()
     }

@@ -13,6 +13,9 @@
 //! member with the replicas that answered. The member played its part before it learnt of the new
 //! boot, since afterwards it would have refused. So its answer holds whatever the quorum decided.
 
+#[cfg(test)]
+mod model;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};

@@ -1,0 +1,161 @@
+//! This replica's part in Raft: the handle on it once it runs, and its answers to the others.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use openraft::Instant as _;
+use openraft::async_runtime::WatchReceiver;
+use openraft::errors::Fatal;
+use openraft::raft::{
+    SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse, VoteResponse,
+};
+use tokio::time::{Instant, timeout};
+
+use super::contact::Contact;
+use super::network::{Append, Appended, Ask, HandOver, Install, Network, Sound};
+use super::{LEASE, LogStore, Machine, Membership, Raft, Types};
+use crate::peers::Peers;
+use crate::rule::ReplicaId;
+use crate::{Tuning, Unavailable};
+
+/// Beyond its patience, the time that an election takes. A replica serves through that.
+const ELECTION: Duration = Duration::from_millis(150);
+
+pub struct Node {
+    pub id: ReplicaId,
+    pub log: LogStore,
+    pub machine: Machine,
+    pub(super) peers: Arc<Peers>,
+    pub(super) contact: Contact,
+    /// Set once recovery is over.
+    raft: OnceLock<Raft>,
+}
+
+impl Node {
+    pub fn new(id: ReplicaId, log: LogStore, machine: Machine, peers: Arc<Peers>) -> Self {
+        Self {
+            id,
+            log,
+            machine,
+            peers,
+            contact: Contact::new(),
+            raft: OnceLock::new(),
+        }
+    }
+
+    /// Starts Raft on a log that has been through recovery.
+    pub async fn join(&self, seed: u64, tuning: &Tuning) -> io::Result<&Raft> {
+        let (peers, log) = (self.peers.clone(), self.log.clone());
+        let network = Network { peers, log };
+        let raft = super::start(self.id, seed, tuning, network, self.machine.clone()).await?;
+        Ok(self.raft.get_or_init(|| raft))
+    }
+
+    pub fn raft(&self) -> Result<&Raft, Unavailable> {
+        let recovering = || Unavailable::because(format!("replica {} is recovering", self.id));
+        self.raft.get().ok_or_else(recovering)
+    }
+
+    pub fn has_joined(&self) -> bool {
+        self.raft.get().is_some()
+    }
+
+    /// The membership as this replica's log has it.
+    pub fn membership(&self) -> Result<Membership, Unavailable> {
+        let metrics = self.raft()?.server_metrics();
+        let metrics = metrics.borrow_watched();
+        Ok(metrics.membership_config.membership().clone())
+    }
+
+    /// Whether a client does well to stay here.
+    pub fn is_serving(&self) -> bool {
+        self.is_led_within((self.contact.patience() + ELECTION).min(LEASE))
+    }
+
+    /// Whether this replica has heard from a leader, or as leader from a majority.
+    pub(super) fn is_led_within(&self, time: Duration) -> bool {
+        let Ok(raft) = self.raft() else { return false };
+        let metrics = raft.metrics();
+        let metrics = metrics.borrow_watched();
+        let is_alone = || metrics.membership_config.voter_ids().eq([metrics.id]);
+        let contact = match metrics.state.is_leader() {
+            true if is_alone() => return true,
+            true => metrics.last_quorum_acked,
+            false => metrics.last_leader_contact,
+        };
+        contact.is_some_and(|at| at.elapsed() < time)
+    }
+
+    /// If this replica leads, passes the lead on, so that stopping it costs no election timeout.
+    pub async fn hand_over(&self) {
+        let Ok(raft) = self.raft() else { return };
+        let metrics = raft.metrics().borrow_watched().clone();
+        let voters: BTreeSet<_> = metrics.membership_config.voter_ids().collect();
+        let heir = (metrics.replication.into_iter().flatten())
+            .filter(|(id, _)| *id != self.id && voters.contains(id))
+            .max_by_key(|&(id, matched)| (self.peers.is_in_touch(id), matched));
+        if let Some((heir, _)) = heir
+            && raft.trigger().transfer_leader(heir).await.is_ok()
+        {
+            _ = timeout(LEASE, replaced(raft, Some(self.id))).await;
+        }
+    }
+
+    /// Stops standing by a leader that has been silent for too long. Its next message undoes that.
+    ///
+    /// openraft's lease has a fixed length, but it ends when the leader hands over. This hands
+    /// over, on this replica alone, to replica 0, which doesn't exist. No read rests on the lease.
+    pub(super) async fn give_up_if_silent(&self, raft: &Raft) -> Result<(), Fatal<Types>> {
+        if let (Some(leader), deadline) = self.contact.deadline()
+            && deadline <= Instant::now()
+        {
+            let to_no_one = TransferLeaderRequest::new(leader, 0, None);
+            _ = raft.handle_transfer_leader(to_no_one).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn append(&self, Append(request): Append) -> Result<Appended> {
+        let raft = self.raft()?;
+        self.contact.hear(request.vote);
+        Ok(raft.append_entries(request).await?.into())
+    }
+
+    pub async fn sound(&self, Sound(request): Sound) -> Result<VoteResponse<Types>> {
+        ensure!(!self.log.is_voting(), "an election is under way");
+        self.give_up_if_silent(self.raft()?).await?;
+        Ok(self.raft()?.pre_vote(request).await?)
+    }
+
+    pub async fn vote(&self, Ask(request): Ask) -> Result<VoteResponse<Types>> {
+        self.give_up_if_silent(self.raft()?).await?;
+        Ok(self.raft()?.vote(request).await?)
+    }
+
+    pub async fn take_over(&self, call: HandOver) -> Result<TransferLeaderResponse<Types>> {
+        Ok(self.raft()?.handle_transfer_leader(call.0).await?)
+    }
+
+    /// The archive's pages must be here first.
+    pub async fn install(
+        &self,
+        Install(vote, snapshot): Install,
+    ) -> Result<SnapshotResponse<Types>> {
+        let raft = self.raft()?;
+        Ok(raft.install_full_snapshot(vote, snapshot.into()).await?)
+    }
+}
+
+/// Waits for some other replica to lead. A leader that only renews its ballot keeps its work.
+pub async fn replaced(raft: &Raft, leader: Option<ReplicaId>) {
+    let mut metrics = raft.server_metrics();
+    let is_new = |now: Option<ReplicaId>| now.is_some() && now != leader;
+    while !is_new(metrics.borrow_watched().current_leader) {
+        if metrics.changed().await.is_err() {
+            return std::future::pending().await;
+        }
+    }
+}

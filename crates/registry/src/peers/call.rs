@@ -1,0 +1,64 @@
+//! The form of a call between replicas. Each part of a replica defines the calls that it makes.
+
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::rule::{Boots, Fingerprint, ReplicaId};
+
+/// Starts the name of every call. The version of the messages follows it.
+pub const PREFIX: &str = "/flexgate.peer.";
+
+/// Separate connections, so that a vote or a small write never queues behind a payload.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    Control,
+    Bulk,
+}
+
+pub trait Call: Serialize + DeserializeOwned + Send + Sync {
+    type Reply: Serialize + DeserializeOwned + Send;
+    const METHOD: &'static str;
+    const LANE: Lane;
+    /// How long the answer may take, beside the time for the bytes to cross.
+    const TIMEOUT: Duration;
+
+    /// About how large the answer can be, if that is more than a few packets.
+    fn reply_bytes(&self) -> usize {
+        0
+    }
+}
+
+/// Makes a type a call: its name, its reply, its lane, its timeout in seconds, and any methods.
+macro_rules! call {
+    ($name:ident -> $reply:ty, $lane:ident, $seconds:literal $(, $method:item)?) => {
+        impl $crate::peers::Call for $name {
+            type Reply = $reply;
+            const METHOD: &'static str = concat!("/flexgate.peer.v4/", stringify!($name));
+            const LANE: $crate::peers::Lane = $crate::peers::Lane::$lane;
+            const TIMEOUT: std::time::Duration = std::time::Duration::from_secs($seconds);
+            $($method)?
+        }
+    };
+}
+pub(crate) use call;
+
+#[derive(Serialize, Deserialize)]
+pub struct Envelope<C> {
+    /// Guards against a wrong address, through which one replica could be counted as two.
+    pub to: ReplicaId,
+    /// If given, the request is served only under exactly these boots.
+    pub under: Option<Fingerprint>,
+    /// The sender's boots in full, for a receiver that lacks some.
+    pub boots: Option<Boots>,
+    pub call: C,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Response<R> {
+    Reply(R),
+    /// The receiver knows these boots, which are not those of the request.
+    OtherBoots(Boots),
+    Failed(String),
+}

@@ -1,0 +1,88 @@
+//! Hands each call from another replica to the part that answers it.
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use protocol::{Admission, Caller, Error, Handler, Role};
+
+use crate::Replica;
+use crate::clock::Time;
+use crate::consensus::{Append, Ask, HandOver, Install, Sound, State};
+use crate::containment::Check;
+use crate::leader::Task;
+use crate::payloads::{Fetch, IsWhole, Upload};
+use crate::peers::{Call, PREFIX};
+use crate::recovery::{CopyLog, Recover};
+
+/// Answers other replicas itself, and passes every other call to the client API.
+pub struct Front<Clients> {
+    replica: Replica,
+    clients: Clients,
+}
+
+impl<Clients> Front<Clients> {
+    pub fn new(replica: Replica, clients: Clients) -> Self {
+        Self { replica, clients }
+    }
+}
+
+impl<Clients: Handler> Handler for Front<Clients> {
+    fn admit(&self, caller: &Caller, method: &str) -> Result<Admission, Error> {
+        if !method.starts_with(PREFIX) {
+            return self.clients.admit(caller, method);
+        }
+        if caller.identity.role != Role::Replica {
+            return Err(Error::Denied("only a replica replicates".into()));
+        }
+        if self.replica.revoked.contains(&caller.serial) {
+            return Err(Error::Denied("the certificate is revoked".into()));
+        }
+        // Any limit would be one on the size of a log that can be recovered.
+        Ok(Admission::up_to(usize::MAX))
+    }
+
+    fn handle<'a>(
+        &'a self,
+        caller: &'a Caller,
+        method: &'a str,
+        request: Bytes,
+    ) -> BoxFuture<'a, Result<Bytes, Error>> {
+        match method.starts_with(PREFIX) {
+            true => route(&self.replica, method, request),
+            false => self.clients.handle(caller, method, request),
+        }
+    }
+}
+
+fn route<'a>(own: &'a Replica, method: &str, body: Bytes) -> BoxFuture<'a, Result<Bytes, Error>> {
+    macro_rules! routes {
+        ($($call:ident: $kind:ty => $reply:expr,)*) => {
+            match method {
+                $(<$kind>::METHOD => {
+                    own.peers.answer(body, move |$call: $kind| async move { Ok($reply) }).boxed()
+                })*
+                _ => async { Err(Error::invalid("there is no such call")) }.boxed(),
+            }
+        };
+    }
+    routes! {
+        call: Append => own.node.append(call).await?,
+        call: Sound => own.node.sound(call).await?,
+        call: Ask => own.node.vote(call).await?,
+        call: HandOver => own.node.take_over(call).await?,
+        call: Install => {
+            own.node.raft()?;
+            let archive = State::decode(&call.1.state)?.archive;
+            own.fetcher.fetch_archive(&archive).await?;
+            own.node.install(call).await?
+        },
+        _call: Recover => own.recovery.answer()?,
+        _call: CopyLog => own.node.log.image(),
+        task: Task => own.leader.lead(task).await,
+        upload: Upload => own.payloads.keep(upload).await?,
+        call: Fetch => own.fetcher.answer(call).await?,
+        call: Check => own.containment.check_share(call.0).await?,
+        _call: IsWhole => own.repair.missing() == Some(0),
+        _call: Time => (own.clock.own)(),
+    }
+}

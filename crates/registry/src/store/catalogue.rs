@@ -1,0 +1,180 @@
+//! Knows where every payload is: the newest from memory, and the rest from a few index files.
+//!
+//! Each full pack gets an index, and neighbours of like size are merged, so their number grows
+//! only with the logarithm of the history. A start reads just the packs that have none.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::{Mutex, MutexGuard, PoisonError, RwLock};
+
+use disk::Disk;
+use summary::Digest;
+
+use super::index::{Damaged, INDEX_FOLDER, Index};
+use super::pack::{self, Entry, Place};
+
+pub struct Catalogue {
+    /// In the order of their packs. A look-up holds the lock, so that no file goes while it reads.
+    indexes: RwLock<Vec<Index>>,
+    /// The entries of each pack that has no index yet.
+    recent: Mutex<BTreeMap<u32, BTreeSet<Entry>>>,
+    /// An index that is to be made again.
+    damaged: Mutex<Option<Index>>,
+}
+
+/// Where one payload may be.
+#[derive(Clone, Default)]
+pub struct Found {
+    pub places: Vec<Place>,
+    /// A damaged index may hide another place.
+    pub is_in_doubt: bool,
+}
+
+impl Catalogue {
+    /// With the number of the first pack that it has not seen. It changes nothing on the disk.
+    pub fn read(disk: &dyn Disk) -> io::Result<(Self, u32)> {
+        let (mut indexes, mut recent, mut next) = (Vec::new(), BTreeMap::new(), 1);
+        let mut scan = |pack| {
+            let entries = pack::scan(disk, pack)?;
+            recent.insert(pack, BTreeSet::from_iter(entries));
+            io::Result::Ok(())
+        };
+        for index in Index::list(disk)? {
+            // A crash may have left a merge's inputs beside its result.
+            if index.first >= next {
+                (next..index.first).try_for_each(&mut scan)?;
+                next = index.last + 1;
+                indexes.push(index);
+            }
+        }
+        while disk.exists(&pack::path(next))? {
+            scan(next)?;
+            next += 1;
+        }
+        let catalogue = Self {
+            indexes: RwLock::new(indexes),
+            recent: Mutex::new(recent),
+            damaged: Mutex::default(),
+        };
+        Ok((catalogue, next))
+    }
+
+    /// Syncs what a killed process may have left in the page cache, and removes its leftovers.
+    pub fn settle(&self, disk: &dyn Disk) -> io::Result<()> {
+        for (&pack, _) in lock(&self.recent).iter().filter(|it| !it.1.is_empty()) {
+            disk.sync(&pack::path(pack))?;
+        }
+        let used: Vec<_> = self.indexes().into_iter().map(Index::path).collect();
+        let names = disk.list(INDEX_FOLDER)?.into_iter();
+        let paths = names.map(|name| format!("{INDEX_FOLDER}/{name}"));
+        (paths.filter(|it| !used.contains(it))).try_for_each(|it| disk.remove(&it))
+    }
+
+    /// Notes a pack, and any records that have been synced in it.
+    pub fn add(&self, pack: u32, entries: Vec<Entry>) {
+        lock(&self.recent).entry(pack).or_default().extend(entries);
+    }
+
+    pub fn find(&self, disk: &dyn Disk, digests: &[Digest]) -> Vec<Found> {
+        // Entries move from memory to an index, so in this order none is missed.
+        let mut all = self.find_recent(digests);
+        let indexes = self.indexes.read().unwrap_or_else(PoisonError::into_inner);
+        for &index in indexes.iter().rev() {
+            let Ok(each) = index.find(disk, digests) else {
+                all.iter_mut().for_each(|found| found.is_in_doubt = true);
+                continue;
+            };
+            for (found, places) in all.iter_mut().zip(each) {
+                match places {
+                    Some(places) => found.places.extend(places),
+                    None => (found.is_in_doubt, *lock(&self.damaged)) = (true, Some(index)),
+                }
+            }
+        }
+        all
+    }
+
+    /// [`Self::find`], in the packs that have no index yet.
+    pub fn find_recent(&self, digests: &[Digest]) -> Vec<Found> {
+        let recent = lock(&self.recent);
+        let find = |&digest: &Digest| {
+            let entries = recent.values().rev().flat_map(|entries| {
+                let from = entries.range((digest, Place::default())..);
+                from.take_while(move |entry| entry.0 == digest)
+            });
+            Found {
+                places: entries.map(|entry| entry.1).collect(),
+                is_in_doubt: false,
+            }
+        };
+        digests.iter().map(find).collect()
+    }
+
+    /// Indexes the packs before `open`, merges, and mends. Calls must not overlap.
+    pub fn tidy(&self, disk: &dyn Disk, open: u32) -> io::Result<()> {
+        loop {
+            let oldest = lock(&self.recent)
+                .range(..open)
+                .next()
+                .map(|(&pack, entries)| (pack, Vec::from_iter(entries.iter().copied())));
+            let Some((pack, entries)) = oldest else { break };
+            self.put_in(disk, Index::create(disk, pack, entries)?)?;
+            lock(&self.recent).remove(&pack);
+        }
+        loop {
+            let damaged = lock(&self.damaged).take();
+            if let Some(index) = damaged.filter(|it| self.indexes().contains(it)) {
+                tracing::warn!(path = index.path(), "making a damaged index again");
+                self.put_in(disk, rebuild(disk, index.first, index.last)?)?;
+                *lock(&self.damaged) = None;
+            }
+            let indexes = self.indexes();
+            let is_due = |pair: &&[Index]| {
+                pair[0].last + 1 == pair[1].first && pair[0].buckets < 2 * pair[1].buckets
+            };
+            let due = indexes.windows(2).filter(is_due);
+            let Some(pair) = due.min_by_key(|pair| pair[0].buckets + pair[1].buckets) else {
+                return Ok(());
+            };
+            match pair[0].merge(disk, pair[1]).map_err(io::Error::downcast) {
+                Ok(merged) => self.put_in(disk, merged)?,
+                Err(Ok(Damaged(index))) => *lock(&self.damaged) = Some(index),
+                Err(Err(error)) => return Err(error),
+            }
+        }
+    }
+
+    /// Uses a new index in place of those that it covers.
+    fn put_in(&self, disk: &dyn Disk, new: Index) -> io::Result<()> {
+        let mut indexes = self.indexes.write().unwrap_or_else(PoisonError::into_inner);
+        let start = indexes.partition_point(|it| it.first < new.first);
+        let end = indexes.partition_point(|it| it.first <= new.last);
+        let old: Vec<_> = indexes.splice(start..end, [new]).collect();
+        drop(indexes);
+        (old.iter().filter(|&&it| it != new)).try_for_each(|it| disk.remove(&it.path()))
+    }
+
+    fn indexes(&self) -> Vec<Index> {
+        let indexes = self.indexes.read().unwrap_or_else(PoisonError::into_inner);
+        indexes.clone()
+    }
+}
+
+/// Indexes these packs from their own records, with only one pack's entries in memory at a time.
+fn rebuild(disk: &dyn Disk, first: u32, last: u32) -> io::Result<Index> {
+    if first == last {
+        return Index::create(disk, first, pack::scan(disk, first)?);
+    }
+    let middle = first.midpoint(last);
+    let (older, newer) = (
+        rebuild(disk, first, middle)?,
+        rebuild(disk, middle + 1, last)?,
+    );
+    let merged = older.merge(disk, newer)?;
+    disk.remove(&older.path())?;
+    disk.remove(&newer.path()).map(|()| merged)
+}
+
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,227 @@
+//! The payloads on this replica's own disk, by the hash that checks each.
+//!
+//! They are appended to large files, the packs, and all that wait share one sync.
+
+mod catalogue;
+mod index;
+mod loose;
+mod pack;
+mod packs;
+#[cfg(test)]
+mod tests;
+mod uploads;
+mod writer;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use disk::{Disk, offload};
+use serde::{Deserialize, Serialize};
+use summary::Digest;
+use tokio::time::sleep;
+
+pub use index::INDEX_FOLDER;
+pub use packs::Packs;
+pub use uploads::Destination;
+
+use crate::{Tuning, WallClock};
+use catalogue::lock;
+use writer::Writer;
+
+/// The folder of payloads, within a replica's state folder.
+pub const PAYLOAD_FOLDER: &str = "payloads";
+/// How many loose files are moved at a time, and the rest after each lot.
+const MOVE_AT_ONCE: usize = 32;
+const MOVE_PAUSE: Duration = Duration::from_millis(20);
+const RETRY: Duration = Duration::from_secs(10);
+
+/// Bytes, with their hash.
+#[derive(Clone)]
+pub struct Payload {
+    digest: Digest,
+    bytes: Bytes,
+}
+
+impl Payload {
+    pub fn new(bytes: Bytes) -> Self {
+        let digest = Digest::of(&bytes);
+        Self { digest, bytes }
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+}
+
+/// What one replica has of a payload.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub enum Holding {
+    Intact(Bytes),
+    Damaged,
+    /// It has no record, but it is still recovering, so it may have had one.
+    NotYet,
+    Nothing,
+}
+
+/// What a payload is for, which decides how full a disk may be and still take it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// Refused once free space is down to the reserve.
+    Summary,
+    /// May use the reserve, apart from a last quarter that is kept for the log.
+    Schedule,
+}
+
+pub struct Store {
+    pub disk: Arc<dyn Disk>,
+    packs: Arc<Packs>,
+    writer: Arc<Writer>,
+    /// Archive pages that wait for the next snapshot, each before the page that links to it.
+    pages: Mutex<Vec<Payload>>,
+}
+
+impl Store {
+    /// Reads the packs that have no index, and starts the tasks that write.
+    pub async fn open(
+        disk: Arc<dyn Disk>,
+        clock: Arc<WallClock>,
+        tuning: &Tuning,
+    ) -> io::Result<Arc<Self>> {
+        let pack_bytes = tuning.pack_bytes;
+        let packs = Arc::new(offload(&disk, move |disk| Packs::open(disk, pack_bytes)).await?);
+        let store = Arc::new(Self {
+            writer: Writer::start(disk.clone(), packs.clone(), clock, tuning.reserve_bytes),
+            disk,
+            packs,
+            pages: Mutex::default(),
+        });
+        let own = store.clone();
+        tokio::spawn(async move {
+            while let Err(error) = own.pack_loose_files().await {
+                tracing::warn!(%error, "payloads could not be moved into packs");
+                sleep(RETRY).await;
+            }
+        });
+        Ok(store)
+    }
+
+    pub fn is_down_to_reserve(&self) -> bool {
+        let free = self.disk.free_bytes();
+        free.is_ok_and(|free| free < self.writer.reserve_bytes)
+    }
+
+    /// Saves payloads that the log names and that this disk was found to lack, durably.
+    pub async fn put(&self, payloads: Vec<Payload>, purpose: Purpose) -> io::Result<()> {
+        self.writer.write(payloads, purpose, None).await
+    }
+
+    /// Saves a payload durably. It is removed again unless its cycle accepts it.
+    pub async fn put_upload(
+        &self,
+        payload: Payload,
+        purpose: Purpose,
+        destination: Destination,
+    ) -> io::Result<()> {
+        (self.writer.write(vec![payload], purpose, Some(destination))).await
+    }
+
+    /// See [`Packs::holdings`].
+    pub async fn holdings(&self, digests: Vec<Digest>, budget: usize) -> io::Result<Vec<Holding>> {
+        let kept = |digest: &Digest| {
+            let pages = lock(&self.pages);
+            let page = pages.iter().find(|page| page.digest == *digest);
+            page.map(|page| Holding::Intact(page.bytes.clone()))
+        };
+        let kept: Vec<_> = digests.iter().map(kept).collect();
+        if kept.iter().all(Option::is_some) {
+            return Ok(kept.into_iter().flatten().collect());
+        }
+        let stored = self.on_disk(move |packs, disk| Ok(packs.holdings(disk, &digests, budget)));
+        let both = kept.into_iter().zip(stored.await?);
+        Ok(both.map(|(kept, stored)| kept.unwrap_or(stored)).collect())
+    }
+
+    /// See [`Packs::absent`].
+    pub async fn absent(&self, digests: Vec<Digest>) -> io::Result<Vec<Digest>> {
+        if digests.is_empty() {
+            return Ok(digests);
+        }
+        (self.on_disk(|packs, disk| Ok(packs.absent(disk, digests)))).await
+    }
+
+    /// Makes a newly filled archive page readable, without waiting for the disk.
+    pub fn keep_page(&self, page: Bytes) {
+        lock(&self.pages).push(Payload::new(page));
+    }
+
+    /// Saves the pages kept so far, in order.
+    pub async fn save_pages(&self) -> io::Result<()> {
+        let pages = lock(&self.pages).clone();
+        for page in pages {
+            let digest = page.digest;
+            self.put(vec![page], Purpose::Schedule).await?;
+            lock(&self.pages).retain(|page| page.digest != digest);
+        }
+        Ok(())
+    }
+
+    /// The cycles whose uploads have yet to be sorted out.
+    pub async fn destinations(&self) -> io::Result<Vec<Destination>> {
+        offload(&self.disk, Destination::all).await
+    }
+
+    /// Forgets a cycle's uploads. If it is known which of them it `accepted`, the others go.
+    pub async fn sort_out(
+        &self,
+        destination: Destination,
+        accepted: Option<BTreeSet<Digest>>,
+    ) -> io::Result<()> {
+        self.on_disk(move |packs, disk| {
+            if let Some(accepted) = accepted {
+                let mut unused = destination.uploads(disk)?;
+                unused.retain(|digest| !accepted.contains(digest));
+                packs.remove(disk, &unused)?;
+            }
+            disk.remove(&destination.path())
+        })
+        .await
+    }
+
+    async fn pack_loose_files(&self) -> io::Result<()> {
+        if !self.packs.has_loose() {
+            return Ok(());
+        }
+        tracing::info!("moving payloads into packs");
+        for first in 0..=u8::MAX {
+            let digests = offload(&self.disk, move |disk| loose::list(disk, first)).await?;
+            for lot in digests.chunks(MOVE_AT_ONCE).map(<[_]>::to_vec) {
+                let writer = self.writer.clone();
+                self.on_disk(move |packs, disk| {
+                    writer.check_room(disk.free_bytes()?, Purpose::Schedule, 0)?;
+                    packs.pack_loose(disk, &lot, writer.now())
+                })
+                .await?;
+                self.writer.written.notify_one();
+                sleep(MOVE_PAUSE).await;
+            }
+        }
+        self.on_disk(Packs::look_for_loose).await?;
+        tracing::info!("moved payloads into packs");
+        Ok(())
+    }
+
+    async fn on_disk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Packs, &dyn Disk) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let packs = self.packs.clone();
+        offload(&self.disk, move |disk| work(&packs, disk)).await
+    }
+}

@@ -1,0 +1,124 @@
+//! One pack: a file of payloads that only grows. Each record can be found and checked by itself.
+//!
+//! ```text
+//! "FGPL" | its own offset, u32 | length, u32 | when it was written, i64 ns | digest | the bytes
+//! ```
+//!
+//! Numbers are little-endian. A record that was removed is all zeros.
+
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+
+use bytes::{BufMut, Bytes};
+use disk::{Disk, Format};
+use jiff::Timestamp;
+use summary::Digest;
+
+use super::{Holding, PAYLOAD_FOLDER, Payload};
+
+const FORMAT: Format = Format {
+    name: "payload pack",
+    version: 1,
+};
+const MARK: &[u8; 4] = b"FGPL";
+const HEAD_BYTES: usize = 52;
+
+/// Where a record is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place {
+    pub pack: u32,
+    pub offset: u32,
+    /// Of the payload. It is 0 for one that was found damaged, which therefore never passes.
+    pub length: u32,
+}
+
+pub type Entry = (Digest, Place);
+
+pub fn path(pack: u32) -> String {
+    format!("{PAYLOAD_FOLDER}/{pack:08}.pack")
+}
+
+/// Starts an empty pack, and returns its length.
+pub fn create(disk: &dyn Disk, pack: u32) -> io::Result<u32> {
+    let title = FORMAT.encode(&())?;
+    disk::replace(disk, &path(pack), &title)?;
+    Ok(title.len() as u32)
+}
+
+/// Adds the record that belongs at `offset` to `out`.
+pub fn push(out: &mut Vec<u8>, offset: u32, payload: &Payload, now: Timestamp) {
+    out.put_slice(MARK);
+    out.put_u32_le(offset);
+    out.put_u32_le(payload.bytes.len() as u32);
+    out.put_i64_le(now.as_nanosecond() as i64);
+    out.put_slice(&payload.digest.0);
+    out.put_slice(&payload.bytes);
+}
+
+/// The records of a whole pack. It reads past holes, tears and damage.
+pub fn scan(disk: &dyn Disk, pack: u32) -> io::Result<Vec<Entry>> {
+    let bytes = disk.read(&path(pack))?.unwrap_or_default();
+    match FORMAT.decode::<()>(&path(pack), &bytes) {
+        Err(error) if error.kind() == ErrorKind::Unsupported => return Err(error),
+        _ => {}
+    }
+    let (mut entries, mut at) = (Vec::new(), 0);
+    while at < bytes.len() {
+        let Some((digest, mut place)) = parse_head(&bytes[at..], pack, at as u32) else {
+            at += 1;
+            continue;
+        };
+        at += HEAD_BYTES;
+        match bytes.get(at..at + place.length as usize) {
+            Some(body) if Digest::of(body) == digest => at += body.len(),
+            _ => place.length = 0,
+        }
+        entries.push((digest, place));
+    }
+    Ok(entries)
+}
+
+/// The offset keeps a payload's own bytes from passing for a record.
+fn parse_head(bytes: &[u8], pack: u32, offset: u32) -> Option<Entry> {
+    let rest = bytes.strip_prefix(MARK)?;
+    let rest = rest.strip_prefix(&offset.to_le_bytes())?;
+    let length = u32::from_le_bytes(*rest.first_chunk()?);
+    let digest = Digest(*rest.get(12..)?.first_chunk()?);
+    let place = Place {
+        pack,
+        offset,
+        length,
+    };
+    Some((digest, place))
+}
+
+impl Place {
+    /// The part of the pack that the record takes.
+    pub fn span(self) -> Range<u64> {
+        let start = u64::from(self.offset);
+        start..start + HEAD_BYTES as u64 + u64::from(self.length)
+    }
+
+    pub fn read(self, disk: &dyn Disk, digest: Digest) -> Holding {
+        let Ok(record) = disk.read_span(&path(self.pack), self.span()) else {
+            return Holding::Damaged;
+        };
+        if record.starts_with(&[0; HEAD_BYTES]) {
+            Holding::Nothing
+        } else if self.heads(&record, digest) && Digest::of(&record[HEAD_BYTES..]) == digest {
+            Holding::Intact(Bytes::from(record).slice(HEAD_BYTES..))
+        } else {
+            Holding::Damaged
+        }
+    }
+
+    /// Whether the record is still there. Its bytes are not checked.
+    pub fn has(self, disk: &dyn Disk, digest: Digest) -> bool {
+        let head = Self { length: 0, ..self }.span();
+        (disk.read_span(&path(self.pack), head)).is_ok_and(|head| self.heads(&head, digest))
+    }
+
+    fn heads(self, record: &[u8], digest: Digest) -> bool {
+        parse_head(record, self.pack, self.offset) == Some((digest, self))
+    }
+}

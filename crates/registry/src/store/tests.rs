@@ -1,0 +1,187 @@
+use disk::{RealDisk, SimulatedDisk};
+use jiff::Timestamp;
+
+use super::*;
+
+const PACK_BYTES: u32 = 2000;
+
+fn payloads(numbers: std::ops::Range<u32>) -> Vec<Payload> {
+    let bytes = |number: u32| number.to_le_bytes().repeat(1 + number as usize % 50);
+    numbers.map(|it| Payload::new(bytes(it).into())).collect()
+}
+
+fn add(packs: &Packs, disk: &dyn Disk, payloads: &[Payload]) -> io::Result<()> {
+    packs.add(disk, payloads, false, Timestamp::UNIX_EPOCH)?;
+    packs.index(disk)
+}
+
+fn filled(disk: &dyn Disk, payloads: &[Payload]) -> Packs {
+    let packs = Packs::open(disk, PACK_BYTES).unwrap();
+    (payloads.chunks(7)).for_each(|lot| add(&packs, disk, lot).unwrap());
+    packs
+}
+
+fn lacking(packs: &Packs, disk: &dyn Disk, payloads: &[Payload]) -> usize {
+    let is_intact =
+        |it: &&Payload| packs.holding(disk, it.digest) == Holding::Intact(it.bytes.clone());
+    payloads.len() - payloads.iter().filter(is_intact).count()
+}
+
+fn flip(disk: &dyn Disk, path: &str, at: u64) {
+    let byte = disk.read_span(path, at..at + 1).unwrap()[0];
+    disk.write(path, at, &[!byte]).unwrap();
+}
+
+#[test]
+fn a_start_reads_no_full_pack_and_few_indexes_however_long_the_history() {
+    let (disk, all) = (SimulatedDisk::new(0), payloads(0..20_000));
+    filled(&disk, &all);
+    let (packs, indexes) = (
+        disk.list(PAYLOAD_FOLDER).unwrap(),
+        disk.list(INDEX_FOLDER).unwrap(),
+    );
+    assert!(packs.len() > 1000 && indexes.len() < 12, "{indexes:?}");
+    let reopened = Packs::open(&disk, PACK_BYTES).unwrap();
+    assert_eq!(lacking(&reopened, &disk, &all), 0);
+    let unknown: Vec<_> = payloads(20_000..21_000)
+        .iter()
+        .map(|it| it.digest)
+        .collect();
+    assert_eq!(reopened.absent(&disk, unknown.clone()), unknown);
+
+    // A start that read one of these would refuse it.
+    let (name, version) = ("payload pack", 999);
+    let title = disk::Format { name, version }.encode(&()).unwrap();
+    for (count, pack) in packs.iter().enumerate() {
+        disk.write(&format!("{PAYLOAD_FOLDER}/{pack}"), 0, &title)
+            .unwrap();
+        if count + 2 == packs.len() {
+            assert!(Packs::read(&disk).is_ok());
+        }
+    }
+    indexes
+        .iter()
+        .for_each(|it| disk.remove(&format!("{INDEX_FOLDER}/{it}")).unwrap());
+    assert!(Packs::read(&disk).is_err_and(|it| it.to_string().contains("version 999")));
+}
+
+#[test]
+fn a_power_cut_at_any_call_loses_nothing_that_was_confirmed() {
+    let all = payloads(0..150);
+    for calls in 0..400 {
+        let mut disk = SimulatedDisk::new(calls.into());
+        let mut confirmed = 0;
+        for life in 0..3 {
+            disk.fail_after(if life < 2 {
+                calls / (life + 1)
+            } else {
+                u32::MAX
+            });
+            if let Ok(packs) = Packs::open(&disk, PACK_BYTES) {
+                assert_eq!(lacking(&packs, &disk, &all[..confirmed]), 0, "{calls}");
+                let absent = packs.absent(&disk, all.iter().map(|it| it.digest).collect());
+                assert_eq!(
+                    absent.len(),
+                    lacking(&packs, &disk, &all),
+                    "a torn one counts"
+                );
+                let lots = all[confirmed..].chunks(5);
+                confirmed += 5 * lots.take_while(|it| add(&packs, &disk, it).is_ok()).count();
+            }
+            disk = disk.after_power_cut();
+        }
+        assert_eq!(lacking(&Packs::read(&disk).unwrap(), &disk, &all), 0);
+    }
+}
+
+#[test]
+fn damage_to_any_byte_of_a_pack_costs_at_most_one_payload_and_can_be_repaired() {
+    let (clean, all) = (SimulatedDisk::new(0), payloads(0..12));
+    filled(&clean, &all);
+    let path = pack::path(1);
+    for at in 0..clean.read(&path).unwrap().unwrap().len() as u64 {
+        let disk = clean.after_power_cut();
+        flip(&disk, &path, at);
+        let packs = Packs::open(&disk, PACK_BYTES).unwrap();
+        assert!(lacking(&packs, &disk, &all) <= 1, "byte {at}");
+        add(&packs, &disk, &all).unwrap();
+        assert_eq!(lacking(&Packs::read(&disk).unwrap(), &disk, &all), 0);
+    }
+}
+
+#[test]
+fn a_damaged_or_missing_index_is_made_again_and_denies_no_payload_meanwhile() {
+    let (disk, all) = (SimulatedDisk::new(0), payloads(0..500));
+    let packs = filled(&disk, &all);
+    let oldest = || format!("{INDEX_FOLDER}/{}", disk.list(INDEX_FOLDER).unwrap()[0]);
+    flip(&disk, &oldest(), 1500);
+    assert!(
+        all.iter()
+            .all(|it| packs.holding(&disk, it.digest) != Holding::Nothing)
+    );
+    assert!(lacking(&packs, &disk, &all) > 0);
+    packs.index(&disk).unwrap();
+    assert_eq!(lacking(&packs, &disk, &all), 0);
+
+    // Found by a merge this time.
+    flip(&disk, &oldest(), 1500);
+    let more = payloads(500..2000);
+    for lot in more.chunks(7) {
+        packs.add(&disk, lot, true, Timestamp::UNIX_EPOCH).unwrap();
+    }
+    packs.index(&disk).unwrap();
+    assert_eq!(lacking(&packs, &disk, &all), 0);
+
+    disk.remove(&oldest()).unwrap();
+    assert_eq!(lacking(&filled(&disk, &[]), &disk, &payloads(0..2000)), 0);
+}
+
+#[test]
+fn a_repeat_takes_no_space_and_a_removal_gives_it_back() {
+    use std::os::unix::fs::MetadataExt;
+    let folder = tempfile::tempdir().unwrap();
+    let disk = RealDisk::open(folder.path()).unwrap();
+    let all = [1, 2, 3].map(|byte| Payload::new(vec![byte; 1 << 20].into()));
+    let packs = Packs::open(&disk, 64 << 20).unwrap();
+    let megabytes = || {
+        folder
+            .path()
+            .join(pack::path(1))
+            .metadata()
+            .unwrap()
+            .blocks() as f64
+            / 2048.0
+    };
+    (0..3).for_each(|_| add(&packs, &disk, &all).unwrap());
+    assert_eq!(megabytes().round(), 3.0);
+    packs.remove(&disk, &[all[1].digest]).unwrap();
+    assert_eq!(megabytes().round(), 2.0);
+    for packs in [packs, Packs::read(&disk).unwrap()] {
+        assert_eq!(packs.holding(&disk, all[1].digest), Holding::Nothing);
+        assert_eq!(lacking(&packs, &disk, &all), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn loose_files_are_served_at_once_and_moved_into_packs_through_power_cuts() {
+    let (mut disk, all) = (Arc::new(SimulatedDisk::new(0)), payloads(0..60));
+    for payload in &all {
+        disk::replace(&*disk, &loose::path(payload.digest), &payload.bytes).unwrap();
+    }
+    let (damaged, good) = all.split_last().unwrap();
+    disk::replace(&*disk, &loose::path(damaged.digest), b"rot").unwrap();
+    for calls in (0..16).chain([u32::MAX]) {
+        disk = Arc::new(disk.after_power_cut());
+        let clock: WallClock = Box::new(|| Timestamp::UNIX_EPOCH);
+        let store = Store::open(disk.clone(), Arc::new(clock), &Tuning::default()).await;
+        let packs = store.unwrap().packs.clone();
+        disk.fail_after(calls);
+        for _ in 0..100 {
+            assert_eq!(lacking(&packs, &*disk, good), 0);
+            assert_eq!(packs.holding(&*disk, damaged.digest), Holding::Damaged);
+            sleep(MOVE_PAUSE).await;
+        }
+    }
+    let left = (0..=u8::MAX).flat_map(|first| loose::list(&*disk, first).unwrap());
+    assert_eq!(left.collect::<Vec<_>>(), [damaged.digest]);
+}

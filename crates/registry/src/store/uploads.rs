@@ -1,0 +1,61 @@
+//! Lists the uploads for each cycle, so that those which it didn't accept can be removed.
+//!
+//! A payload is stored before its entry is proposed, so the entry may be refused or never made. But
+//! a payload names its first period, and only the cycle that starts then can accept it. So each
+//! replica lists what it is sent for a cycle, and once that has ended, knows what is of no use.
+
+use std::io;
+
+use disk::Disk;
+use jiff::Timestamp;
+use ledger::Cycle;
+use serde::{Deserialize, Serialize};
+use summary::Digest;
+
+const FOLDER: &str = "uploads";
+
+/// The one cycle that can accept a payload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Destination {
+    pub cycle: u64,
+    /// Guards against a number that is used again, after the latest entries were lost.
+    start: Timestamp,
+}
+
+impl Destination {
+    pub fn of(cycle: &Cycle) -> Self {
+        Self {
+            cycle: cycle.number,
+            start: cycle.start,
+        }
+    }
+
+    /// Those that have a list.
+    pub(super) fn all(disk: &dyn Disk) -> io::Result<Vec<Self>> {
+        let names = disk.list(FOLDER)?;
+        Ok(names.iter().filter_map(|it| Self::from_name(it)).collect())
+    }
+
+    /// Lists an upload, with no sync: a line that is lost or torn only leaves its payload in place.
+    pub(super) fn note(self, disk: &dyn Disk, digest: Digest) -> io::Result<()> {
+        disk.append(&self.path(), format!("\n{digest}").as_bytes())
+    }
+
+    pub(super) fn uploads(self, disk: &dyn Disk) -> io::Result<Vec<Digest>> {
+        let list = disk.read(&self.path())?.unwrap_or_default();
+        let list = String::from_utf8_lossy(&list);
+        Ok(list.lines().filter_map(|line| line.parse().ok()).collect())
+    }
+
+    pub(super) fn path(self) -> String {
+        format!("{FOLDER}/{}@{}", self.cycle, self.start.as_second())
+    }
+
+    fn from_name(name: &str) -> Option<Self> {
+        let (cycle, second) = name.split_once('@')?;
+        Some(Self {
+            cycle: cycle.parse().ok()?,
+            start: Timestamp::from_second(second.parse().ok()?).ok()?,
+        })
+    }
+}
