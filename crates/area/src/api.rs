@@ -69,7 +69,7 @@ async fn events(State(station): State<Arc<Station>>) -> impl IntoResponse {
 
 type Measure = fn(&Status) -> f64;
 
-const GAUGES: [(&str, &str, Measure); 3] = [
+const GAUGES: [(&str, &str, Measure); 4] = [
     (
         "saved_version",
         "The version saved for the present input, or 0",
@@ -84,6 +84,11 @@ const GAUGES: [(&str, &str, Measure); 3] = [
         "refused_inputs",
         "Input files that are not in force",
         |status| status.refused.len() as f64,
+    ),
+    (
+        "warnings",
+        "Things to look into, which the status lists",
+        |status| status.warnings.len() as f64,
     ),
     (
         "shortfall_mw",

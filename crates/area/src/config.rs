@@ -17,7 +17,7 @@ pub struct Config {
     pub outputs: Option<PathBuf>,
     /// Where it keeps the inputs and proof of every summary that a schedule named.
     pub archive: Option<PathBuf>,
-    /// Default: one, since each further thread needs as much working memory again.
+    /// Default: one, and more while a summary is slow and cores are idle.
     pub threads: Option<usize>,
     /// The share of a period's region that a full summary may leave out.
     pub tolerance: Option<f64>,
@@ -32,8 +32,6 @@ pub struct Config {
     pub max_age: MaxAge,
     #[serde(default)]
     pub ties: Vec<Tie>,
-    /// Set by drills. It replaces meters and age limits.
-    pub simulation: Option<Simulation>,
     pub registry: Connection,
 }
 
@@ -60,7 +58,6 @@ impl Config {
             metrics: None,
             max_age: MaxAge::default(),
             ties: Vec::new(),
-            simulation: None,
             registry,
         }
     }
@@ -92,13 +89,4 @@ pub struct Tie {
     pub tie: String,
     /// The branch that the section stands behind, by its row in the network file, from 1.
     pub branch: usize,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Simulation {
-    /// A folder that all of a drill's areas share. It stands for their physical stores.
-    pub plant: PathBuf,
-    /// A file that may hold a factor by which solves are slowed.
-    pub slow_file: PathBuf,
 }

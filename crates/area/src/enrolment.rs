@@ -66,7 +66,10 @@ pub(crate) fn split(
     (metered_at, mut base): (Timestamp, [f64; 2]),
 ) -> anyhow::Result<Fallback> {
     let mut sections = BTreeMap::new();
-    let as_it_is = plan(area, conditions)?;
+    let as_it_is = match ties {
+        [] => [0.0; 2],
+        _ => plan(area, conditions)?,
+    };
     for tie in ties {
         let closed = conditions.branches.get(&tie.branch) == Some(&true);
         let mut other = conditions.clone();

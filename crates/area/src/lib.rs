@@ -22,11 +22,11 @@ use ledger::AreaView;
 use protocol::{Client, Role};
 
 pub use archive::reprove;
-pub use config::{Config, MaxAge, Simulation, Tie};
+pub use config::{Config, MaxAge, Tie};
 pub use enrolment::{first_fallback, limits, terms};
 use station::Station;
-pub use station::with_sections;
 pub use status::{Alarm, Saved, Status, status_path};
+pub use turns::pass_over;
 
 /// Runs one area. It returns only when the area must stop.
 pub fn run(config: Config) -> anyhow::Result<()> {

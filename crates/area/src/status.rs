@@ -1,6 +1,7 @@
 //! What an area says about itself, in `status.json` and through its API.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::path::{Path, PathBuf};
 
 use certificate::Failure;
@@ -18,7 +19,6 @@ pub struct Status {
     pub format: u32,
     pub pid: u32,
     /// The [`grid::AreaFiles::digest`] of the files that `saved` and `uncertified` answer.
-    /// In a drill, see [`crate::with_sections`].
     pub files: Option<Digest>,
     /// The digest of the `charge.csv` that they answer.
     pub readings: Option<Digest>,
@@ -30,8 +30,13 @@ pub struct Status {
     pub uncertified: Option<String>,
     /// Why each input file was refused, until a good one replaces it.
     pub refused: BTreeMap<String, String>,
-    /// Set while the schedule being followed no longer fits the input.
+    /// What an operator should look into, by topic, though the area carries on.
+    #[serde(default)]
+    pub warnings: BTreeMap<String, String>,
+    /// Set while the outputs are withdrawn, because the period being followed can't be carried.
     pub alarm: Option<Alarm>,
+    /// Why the outputs or the state can't be written.
+    pub fault: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -62,18 +67,34 @@ impl Alarm {
     }
 }
 
+impl fmt::Display for Alarm {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (period, shortfall) = (self.period, self.shortfall_mw);
+        write!(out, "the outputs for {period} are withdrawn")?;
+        if shortfall > 0.0 {
+            write!(out, ", {shortfall:.3} MW short")?;
+        }
+        write!(out, ": {}", self.limit)
+    }
+}
+
 impl Status {
+    /// Why the devices may not be following the schedule that passed.
+    pub(crate) fn danger(&self) -> Option<String> {
+        let alarm = self.alarm.as_ref().map(Alarm::to_string);
+        self.fault.clone().or(alarm)
+    }
+
     /// The most pressing thing that needs an operator, if any does.
     pub fn trouble(&self) -> Option<String> {
-        let alarm = self.alarm.as_ref().map(|alarm| {
-            let (period, limit, shortfall) = (alarm.period, &alarm.limit, alarm.shortfall_mw);
-            format!("the schedule falls {shortfall:.3} MW short at {period}: {limit}")
-        });
         let waiting = self
             .files
             .is_none()
             .then(|| "it has not reached the registry".into());
         let refused = self.refused.values().next().cloned();
-        alarm.or(self.uncertified.clone()).or(refused).or(waiting)
+        self.danger()
+            .or(self.uncertified.clone())
+            .or(refused)
+            .or(waiting)
     }
 }

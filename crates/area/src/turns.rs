@@ -12,7 +12,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 const LEASE: Duration = Duration::from_secs(1);
@@ -53,25 +53,35 @@ struct Entry {
     /// The urgency in the top byte, then the time that it counts as made. The lowest goes first.
     rank: u64,
     renewed: u64,
+    process: u32,
 }
 
 impl Entry {
-    const BYTES: usize = 16;
+    const BYTES: usize = 20;
     const FREE: Self = Self {
         rank: 0,
         renewed: 0,
+        process: 0,
     };
 
     fn decode(bytes: &[u8; Self::BYTES]) -> Self {
-        let both = u128::from_le_bytes(*bytes);
+        let [both @ .., a, b, c, d] = *bytes;
+        let both = u128::from_le_bytes(both);
         Self {
             rank: (both >> 64) as u64,
             renewed: both as u64,
+            process: u32::from_le_bytes([a, b, c, d]),
         }
     }
 
     fn encode(self) -> [u8; Self::BYTES] {
-        (u128::from(self.rank) << 64 | u128::from(self.renewed)).to_le_bytes()
+        let (both, mut bytes) = (
+            u128::from(self.rank) << 64 | u128::from(self.renewed),
+            [0; _],
+        );
+        bytes[..16].copy_from_slice(&both.to_le_bytes());
+        bytes[16..].copy_from_slice(&self.process.to_le_bytes());
+        bytes
     }
 
     /// It also lapses when the clock is set back.
@@ -85,13 +95,20 @@ fn microseconds(time: SystemTime) -> u64 {
     since.as_micros() as u64
 }
 
+/// For whoever stops an area's process: others then pass it at once, not when its claims lapse.
+/// It takes up its places again when it next runs.
+pub fn pass_over(process: u32) {
+    static BOARD: LazyLock<Board> = LazyLock::new(Board::of_this_machine);
+    BOARD.pass_over(process);
+}
+
 impl Board {
     /// The board of this user's areas that may run on the same cores as this one.
     pub fn of_this_machine() -> Self {
         let cores = rustix::thread::sched_getaffinity(None).unwrap_or_default();
         let mut name = DefaultHasher::new();
         (rustix::process::geteuid().as_raw(), cores).hash(&mut name);
-        let path = format!("/dev/shm/flexgate-turns-1-{:x}", name.finish());
+        let path = format!("/dev/shm/flexgate-turns-2-{:x}", name.finish());
         Self::open(Path::new(&path), cores.count() as usize)
     }
 
@@ -119,6 +136,14 @@ impl Board {
             slot: made as usize % SLOTS,
             posted: Entry::FREE,
             waiting_since: None,
+        }
+    }
+
+    fn pass_over(&self, process: u32) {
+        let mut slots = [Entry::FREE.encode(); SLOTS];
+        self.read(0, &mut slots);
+        for slot in (0..SLOTS).filter(|&slot| Entry::decode(&slots[slot]).process == process) {
+            self.write(slot, Entry::FREE);
         }
     }
 
@@ -154,6 +179,28 @@ pub struct Claim {
 }
 
 impl Claim {
+    /// Another claim, this many places behind.
+    pub fn behind(&self, places: usize) -> Self {
+        Self {
+            board: self.board.clone(),
+            made: self.made + places as u64,
+            slot: (self.slot + places) % SLOTS,
+            posted: Entry::FREE,
+            waiting_since: None,
+        }
+    }
+
+    /// Whether there are fewer claims than cores.
+    pub fn has_spare_core(&self) -> bool {
+        let (mut slots, now) = (
+            [Entry::FREE.encode(); SLOTS],
+            microseconds(SystemTime::now()),
+        );
+        let is_read = self.board.read(0, &mut slots).is_some();
+        let live = slots.iter().filter(|slot| Entry::decode(slot).is_live(now));
+        is_read && live.count() < self.board.cores
+    }
+
     /// Blocks until it is this claim's turn.
     pub fn await_turn(&mut self, urgency: Urgency) {
         while let Some(wait) = self.renew(urgency) {
@@ -180,7 +227,14 @@ impl Claim {
         let rank = (urgency as u64) << 56 | self.made;
         let mut nearest_first = (self.slot..SLOTS).chain(0..self.slot);
         if let Some(free) = nearest_first.find(|&slot| !Entry::decode(&slots[slot]).is_live(now)) {
-            (self.slot, self.posted) = (free, Entry { rank, renewed: now });
+            (self.slot, self.posted) = (
+                free,
+                Entry {
+                    rank,
+                    renewed: now,
+                    process: std::process::id(),
+                },
+            );
             self.board.write(free, self.posted)?;
         }
         let entries = slots.iter().map(Entry::decode);
@@ -248,6 +302,15 @@ mod tests {
         assert!(runs(&mut early, Refinement) && runs(&mut late, FirstSummary));
         assert!(!runs(&mut early, Refinement));
         assert!(!runs(&mut late, Speculation) && runs(&mut early, Refinement));
+    }
+
+    #[test]
+    fn a_stopped_process_is_passed_over_and_then_takes_its_place_again() {
+        let [mut early, mut late] = queue(1);
+        assert!(runs(&mut early, Refinement) && !runs(&mut late, Refinement));
+        early.board.pass_over(std::process::id());
+        assert!(runs(&mut late, Refinement));
+        assert!(runs(&mut early, Refinement) && !runs(&mut late, Refinement));
     }
 
     #[test]

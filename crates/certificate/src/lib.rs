@@ -9,6 +9,7 @@ mod checker;
 mod dispatch;
 mod energy;
 mod evidence;
+mod fallback;
 mod fit;
 mod flows;
 mod frame;
@@ -28,6 +29,7 @@ pub use checker::{
 pub use dispatch::{ALLOWED_MISS, Failure, Refusal, complete, dispatch, verify, verify_while};
 pub use energy::{Weights, headroom};
 pub use evidence::Evidence;
+pub use fallback::holds;
 pub use fit::fit_stores;
 pub use frame::{Frame, Leeway};
 pub use recheck::check;

@@ -1,11 +1,12 @@
 //! Watching a folder, and accepting or refusing what appears in it.
 
 use std::collections::BTreeMap;
+use std::fs::Metadata;
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, Weak};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use disk::RealDisk;
 use tokio::sync::watch;
@@ -13,6 +14,7 @@ use tokio::sync::watch;
 #[derive(Clone, Debug, PartialEq)]
 pub struct File {
     pub bytes: Arc<[u8]>,
+    /// When it was last modified, but no later than when it arrived.
     pub delivered: SystemTime,
 }
 
@@ -52,6 +54,12 @@ type Stamp = Option<(u64, u64, i64, i64)>;
 fn stamp(path: &Path) -> Stamp {
     let file = path.metadata().ok()?;
     Some((file.ino(), file.size(), file.ctime(), file.ctime_nsec()))
+}
+
+/// A sender can set any time of modification, but not the time at which the file last changed here.
+fn delivered(file: &Metadata) -> std::io::Result<SystemTime> {
+    let changed = Duration::new(file.ctime().max(0) as u64, file.ctime_nsec() as u32);
+    Ok((file.modified()?.min(UNIX_EPOCH + changed)).min(SystemTime::now()))
 }
 
 /// How often every file is looked at regardless, in case one was written in place.
@@ -153,7 +161,13 @@ impl<R: Reader> Inbox<R> {
             .iter()
             .filter(|(name, now)| stamps.get(*name) != Some(now));
         let fresh: Vec<_> = fresh.map(|(name, _)| name.clone()).collect();
-        let (found, unreadable) = self.read(new.keys(), &old.files);
+        let is_in_force = |name: &String| {
+            new.contains_key(name) && !fresh.contains(name) && !old.refused.contains_key(name)
+        };
+        let (mut found, unreadable) =
+            self.read(new.keys().filter(|it| !is_in_force(it)), &old.files);
+        let kept = old.files.iter().filter(|(name, _)| is_in_force(name));
+        found.extend(kept.map(|(name, file)| (name.clone(), file.clone())));
         let mut snapshot = self.accept(&found, &fresh, &old);
         snapshot.refused.extend(unreadable);
         for (name, cause) in &snapshot.refused {
@@ -239,7 +253,7 @@ impl<R: Reader> Inbox<R> {
 
     fn read_one(&self, name: &str) -> Result<Option<File>, String> {
         let path = self.folder.join(name);
-        let delivered = match path.metadata().and_then(|file| file.modified()) {
+        let delivered = match path.metadata().and_then(|file| delivered(&file)) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             found => found.map_err(|error| format!("{name}: {error}"))?,
         };

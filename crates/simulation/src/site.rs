@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use area::agent::{Files, Input, Progress, Proof, Rejection, Setting, Site, Study};
+use area::agent::{Files, Input, Pass, Progress, Proof, Rejection, Setting, Site, Study};
 use jiff::Timestamp;
 use ledger::{Fallback, Terms, Verdict};
 use summary::{Basis, Delivery, Digest, Facets, PERIOD, Period, Quality, Summary};
@@ -153,28 +153,20 @@ impl Site for BoxSite {
         }
     }
 
-    async fn follow(
-        &self,
-        cycle: u64,
-        setting: &Setting,
-        checked: Option<()>,
-    ) -> Result<(), String> {
+    async fn follow(&self, cycle: u64, setting: &Setting, pass: Option<Pass<()>>) {
         let mut plant = self.plant();
         plant.settled.insert(setting.start);
-        plant.followed.extend(checked.map(|()| cycle));
-        Ok(())
+        plant.followed.extend(pass.map(|_| cycle));
     }
-
-    fn raise(&self, _: area::Alarm) {}
 
     fn has_followed(&self, start: Timestamp) -> bool {
         self.plant().settled.contains(&start)
     }
 
-    async fn fallback(&self, _: &Setting, since: Timestamp) -> Option<Fallback> {
+    async fn fallback(&self, _: &Setting) -> Option<Fallback> {
         let weather = self.plant().weather;
         let metered_at = Timestamp::from_second(weather as i64).ok()?;
-        (metered_at > since).then(|| Fallback {
+        (weather > 0).then(|| Fallback {
             base: [weather as f64, 0.0],
             metered_at,
             ..Fallback::default()

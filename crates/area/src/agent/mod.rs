@@ -11,12 +11,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use disk::Disk;
-use jiff::Timestamp;
-use ledger::{AreaView, Rule};
+use ledger::{AreaView, Fallback, Rule};
 use protocol::{Client, Error, Session};
 use tokio::sync::{Mutex, watch};
 
-pub use site::{Files, Input, Progress, Proof, Rejection, Setting, Site, Study};
+pub use site::{Files, Input, Pass, Progress, Proof, Rejection, Setting, Site, Study};
 use store::Store;
 
 /// The pause after a call or a write fails for a reason that time may cure.
@@ -33,8 +32,8 @@ struct Agent<'a, S> {
     /// The latest cycle whose predecessor has been verified and followed. Only then is it known
     /// what the stores will hold when it starts.
     settled: watch::Sender<u64>,
-    /// When the last reading that it declared was taken. Locked while it declares another.
-    declared: Mutex<Timestamp>,
+    /// The last fallback that the registry answered. Locked while it declares another.
+    declared: Mutex<Option<Fallback>>,
 }
 
 /// Runs an area until it must stop, because a twin has taken over or it may not call.
@@ -54,7 +53,7 @@ pub async fn run<S: Site>(
         store: Store(disk),
         site,
         coarse,
-        declared: Mutex::new(view.status.metered_at),
+        declared: Mutex::default(),
         views: watch::Sender::new(view),
         settled: watch::Sender::new(0),
     };
@@ -64,6 +63,7 @@ pub async fn run<S: Site>(
         stop = agent.report_results() => stop,
         stop = agent.publish_summaries() => stop,
         stop = agent.declare_fallbacks() => stop,
+        stop = agent.pass_on_alarms() => stop,
     }
 }
 
@@ -93,12 +93,30 @@ impl<S: Site> Agent<'_, S> {
         }
     }
 
+    /// An alarm outlasts a restart, until the outputs have been looked at again.
+    async fn pass_on_alarms(&self) -> Result<Infallible, Error> {
+        let (mut changes, mut settled) = (self.site.changes(), self.settled.subscribe());
+        settled.wait_for(|cycle| *cycle > 0).await.ok();
+        let mut saved = self.view().status.alarms;
+        loop {
+            changes.mark_unchanged();
+            let alarm = self.site.alarm().map(|text| ("outputs".into(), text));
+            let alarms = Session::as_saved(alarm.into_iter().collect());
+            if alarms != saved {
+                survive(persist(|| self.session.set_alarms(alarms.clone())).await)?;
+                saved = alarms;
+            }
+            changes.changed().await.ok();
+        }
+    }
+
     /// Returns once the registry has the newest usable meter reading.
     async fn declare_newest(&self) -> Result<(), Error> {
         let mut declared = self.declared.lock().await;
         loop {
             let setting = Setting::of(&self.view());
-            let Some(fallback) = self.site.fallback(&setting, *declared).await else {
+            let fallback = self.site.fallback(&setting).await;
+            let Some(fallback) = fallback.filter(|it| Some(it) != declared.as_ref()) else {
                 return Ok(());
             };
             let ties = setting.ties_revision;
@@ -108,7 +126,9 @@ impl<S: Site> Agent<'_, S> {
                     views.wait_for(|view| view.ties_revision != ties).await.ok();
                 }
                 outcome => {
-                    *declared = fallback.metered_at;
+                    *declared = Some(fallback);
+                    self.site
+                        .fallback_refused(outcome.as_ref().err().map(Error::to_string));
                     return survive(outcome).map(drop);
                 }
             }

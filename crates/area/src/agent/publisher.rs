@@ -7,17 +7,18 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::future::maybe_done;
 use ledger::{AreaView, Rule};
 use protocol::{Error, Submission};
 use summary::{Basis, Digest, FallbackReason, Quality};
 use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{Agent, Files, Input, Progress, Proof, RETRY, Setting, Site, Study, persist, survive};
 use crate::Saved;
 
-/// A coarse summary is saved only if the full one takes longer than this.
-const COARSE_AFTER: Duration = Duration::from_millis(100);
+/// How long a summary that was refused for what it is waits before it is offered again.
+const REFUSED_FOR: Duration = Duration::from_mins(1);
 
 /// One question put to the area. Any difference calls for a new summary.
 #[derive(Clone, PartialEq)]
@@ -144,10 +145,19 @@ impl<S: Site> Work<'_, S> {
 
     /// Returns only if there is no summary, with the cause.
     async fn summarise(&self, study: &Study<S::Day>) -> Result<String, Error> {
+        let (sender, coarse) = oneshot::channel();
+        let sender = self.agent.coarse.then_some(sender);
+        let mut full = pin!(maybe_done(self.agent.site.summarise(&study.day, sender)));
+        // The work starts while the withdrawal is on its way.
+        _ = futures::poll!(&mut full);
         if self.may_be_current() {
             self.withdraw(false, "its input changed").await?;
         }
-        match self.work_towards_full(study).await? {
+        let full = async {
+            full.as_mut().await;
+            full.take_output().expect("it is done")
+        };
+        match self.work_towards_full(study, full, coarse).await? {
             (Ok(proof), _) => self.save(study, Quality::Full, proof).await?,
             // The coarse summary is just as proven, and better than a fallback.
             (Err(cause), true) => tracing::warn!(cause, "only a coarse summary stands"),
@@ -160,12 +170,11 @@ impl<S: Site> Work<'_, S> {
     async fn work_towards_full(
         &self,
         study: &Study<S::Day>,
+        full: impl Future<Output = Result<Proof, String>>,
+        coarse: oneshot::Receiver<Proof>,
     ) -> Result<(Result<Proof, String>, bool), Error> {
-        let (sender, coarse) = oneshot::channel();
-        let sender = self.agent.coarse.then_some(sender);
-        let mut full = pin!(self.agent.site.summarise(&study.day, sender));
+        let mut full = pin!(full);
         let mut save_coarse = pin!(async {
-            sleep(COARSE_AFTER).await;
             match coarse.await {
                 Ok(proof) => self
                     .save(study, Quality::Coarse, proof)
@@ -235,6 +244,7 @@ impl<S: Site> Work<'_, S> {
             match self.agent.session.submit(submission.clone()).await {
                 Err(error) if is_late(&error) => return pending().await,
                 Ok(()) => break,
+                Err(error) if will_stand(&error) => self.await_leave(error.to_string()).await?,
                 outcome => drop(survive(outcome)?),
             }
             sleep(RETRY).await;
@@ -250,6 +260,17 @@ impl<S: Site> Work<'_, S> {
         store.keep_only_proof(cycle, summary).await;
         Ok(())
     }
+
+    /// Says why the summary was refused, and waits until the registry might think otherwise.
+    async fn await_leave(&self, cause: String) -> Result<(), Error> {
+        tracing::warn!(cause, "there is no summary");
+        let (mut views, terms) = (self.agent.views.subscribe(), self.agent.view().status.terms);
+        self.withdraw(true, &cause).await?;
+        self.tell(Progress::Uncertified(cause));
+        let enrolled_anew = views.wait_for(|view| view.status.terms != terms);
+        _ = timeout(REFUSED_FOR, enrolled_anew).await;
+        Ok(())
+    }
 }
 
 /// The registry has moved on, and the next view will say so.
@@ -258,4 +279,10 @@ fn is_late(error: &Error) -> bool {
         error.rule(),
         Some(Rule::GateClosed | Rule::Cycle | Rule::Ties)
     )
+}
+
+/// The same summary would be refused again.
+fn will_stand(error: &Error) -> bool {
+    matches!(error, Error::Invalid(_))
+        || matches!(error.rule(), Some(Rule::Limits | Rule::Malformed))
 }

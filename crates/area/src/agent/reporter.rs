@@ -10,8 +10,7 @@ use protocol::Error;
 use summary::{Basis, Delivery};
 use tokio::time::timeout;
 
-use super::{Agent, RETRY, Rejection, Setting, Site, persist, survive};
-use crate::Alarm;
+use super::{Agent, Pass, RETRY, Rejection, Setting, Site, persist, survive};
 
 const PASSED: Verification = Verification {
     verdict: Verdict::Passed,
@@ -43,7 +42,10 @@ impl<S: Site> Agent<'_, S> {
                 continue;
             };
             match survive(outcome)? {
-                Some(cycle) => reported.extend(cycle),
+                Some(cycle) => {
+                    reported.extend(cycle);
+                    self.store.remove_old_results().await;
+                }
                 None => drop(timeout(RETRY, views.changed()).await),
             }
         }
@@ -63,7 +65,7 @@ impl<S: Site> Agent<'_, S> {
         let to_follow = !self.site.has_followed(setting.start);
         if !(owed.contains(&cycle) || to_follow && last_report == Some(cycle)) {
             if to_follow {
-                self.follow(cycle, &setting, None).await?;
+                self.site.follow(cycle, &setting, None).await;
             }
             return Ok(None);
         }
@@ -76,18 +78,9 @@ impl<S: Site> Agent<'_, S> {
         };
         let passed = self.report(&delivery, view.ties_revision, own).await? == Verdict::Passed;
         let expired = self.view().cycle.number > cycle + 1;
-        match outcome {
-            Ok(checked) => {
-                let checked = (passed && !expired).then_some(checked);
-                self.follow(cycle, &setting, checked).await?;
-            }
-            Err(rejection) => {
-                self.follow(cycle, &setting, None).await?;
-                if passed {
-                    self.raise_alarm(&delivery, rejection);
-                }
-            }
-        }
+        let pass = outcome.map_or_else(|_| Pass::Earlier(delivery.into()), Pass::Checked);
+        let pass = (passed && !expired).then_some(pass);
+        self.site.follow(cycle, &setting, pass).await;
         Ok(Some(cycle))
     }
 
@@ -104,33 +97,6 @@ impl<S: Site> Agent<'_, S> {
             }
         };
         self.site.verify(setting, delivery, private).await
-    }
-
-    fn raise_alarm(&self, delivery: &Delivery, rejection: Rejection) {
-        let (cycle, why) = (delivery.header.cycle, rejection.verification.detail);
-        tracing::error!(
-            cycle,
-            why,
-            "it holds: the schedule that passed no longer does"
-        );
-        let unplaced = Alarm {
-            cycle,
-            period: delivery.header.start,
-            limit: why,
-            shortfall_mw: 0.0,
-        };
-        self.site
-            .raise(rejection.alarm.map_or(unplaced, |alarm| *alarm));
-    }
-
-    async fn follow(
-        &self,
-        cycle: u64,
-        setting: &Setting,
-        checked: Option<S::Checked>,
-    ) -> Result<(), Error> {
-        let followed = self.site.follow(cycle, setting, checked).await;
-        followed.map_err(Error::Unavailable)
     }
 
     async fn report_expired(&self, cycle: u64) -> Result<(), Error> {

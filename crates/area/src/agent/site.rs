@@ -7,7 +7,7 @@ use ledger::{AreaView, Fallback, Terms, Verdict, Verification};
 use summary::{Delivery, Digest};
 use tokio::sync::{oneshot, watch};
 
-use crate::{Alarm, Saved};
+use crate::Saved;
 
 /// What the registry decides about the network to be studied.
 #[derive(Clone, Debug, PartialEq)]
@@ -20,18 +20,22 @@ pub struct Setting {
     pub ties_revision: u64,
     /// When the last of them switched.
     pub switched_at: Option<Timestamp>,
+    /// Why nobody knows who feeds one of them.
+    pub dispute: Option<String>,
 }
 
 impl Setting {
     /// For the present cycle.
     pub fn of(view: &AreaView) -> Self {
         let ties = view.ties.iter();
+        let disputed = ties.clone().find(|(_, tie)| tie.disputed);
         Self {
             start: view.cycle.start,
             periods: view.cycle.periods as usize,
             feeders: ties.map(|(id, t)| (id.clone(), t.feeder.clone())).collect(),
             ties_revision: view.ties_revision,
             switched_at: view.ties.values().map(|tie| tie.switched_at).max(),
+            dispute: disputed.map(|(id, tie)| tie.dispute(id)),
         }
     }
 }
@@ -70,8 +74,6 @@ pub struct Proof {
 #[derive(Debug)]
 pub struct Rejection {
     pub verification: Verification,
-    /// Where it falls short, if that is known.
-    pub alarm: Option<Box<Alarm>>,
 }
 
 impl Rejection {
@@ -81,15 +83,19 @@ impl Rejection {
             detail: detail.to_string(),
             nearest_safe: None,
         };
-        Self {
-            verification,
-            alarm: None,
-        }
+        Self { verification }
     }
 
     pub fn unverifiable(why: impl ToString) -> Self {
         Self::new(Verdict::Unverifiable, why)
     }
+}
+
+/// A schedule that the registry has a pass for.
+pub enum Pass<Checked> {
+    Checked(Checked),
+    /// It passed before a restart, and doesn't now.
+    Earlier(Box<Delivery>),
 }
 
 /// How far the agent has got with an input.
@@ -128,25 +134,25 @@ pub trait Site: Send + Sync {
         private: Option<Vec<u8>>,
     ) -> impl Future<Output = Result<Self::Checked, Rejection>> + Send;
 
-    /// Follows what was checked or, given `None`, holds the exchange. After an error it is called
-    /// again.
+    /// Follows as much of a pass as the input allows or, given `None`, holds the exchange.
     fn follow(
         &self,
         cycle: u64,
         setting: &Setting,
-        checked: Option<Self::Checked>,
-    ) -> impl Future<Output = Result<(), String>> + Send;
-
-    /// Says that it holds although the registry has a pass.
-    fn raise(&self, alarm: Alarm);
+        pass: Option<Pass<Self::Checked>>,
+    ) -> impl Future<Output = ()> + Send;
 
     /// Whether [`Site::follow`] has already dealt with the cycle that starts then.
     fn has_followed(&self, start: Timestamp) -> bool;
 
-    /// The metered exchange, if it was read after `since` and under known ties.
-    fn fallback(
-        &self,
-        setting: &Setting,
-        since: Timestamp,
-    ) -> impl Future<Output = Option<Fallback>> + Send;
+    /// Why it isn't following a schedule that passed.
+    fn alarm(&self) -> Option<String> {
+        None
+    }
+
+    /// The exchange as last metered, if that was under known ties.
+    fn fallback(&self, setting: &Setting) -> impl Future<Output = Option<Fallback>> + Send;
+
+    /// Says why the registry refused the last fallback, or that it didn't.
+    fn fallback_refused(&self, _cause: Option<String>) {}
 }

@@ -1,4 +1,5 @@
-//! What an area keeps on its own disk. It can lose all of it and still answer truthfully.
+//! What an area keeps on its own disk. It can lose all of it and still answer truthfully, so
+//! nothing is synced: a kill loses nothing, and a checksum shows what a power cut has torn.
 
 use std::io;
 use std::sync::Arc;
@@ -11,6 +12,9 @@ use serde_bytes::ByteBuf;
 use summary::{Digest, ScheduleId};
 
 const PROOFS: &str = "proofs";
+const RESULTS: &str = "results";
+/// A day's. The registry has them all.
+const RESULTS_KEPT: usize = 96;
 const PROOF: Format = Format {
     name: "area proof",
     version: 1,
@@ -41,14 +45,35 @@ impl Store {
     /// Once a summary is acknowledged, no schedule yet to be verified can name an earlier one.
     pub async fn keep_only_proof(&self, cycle: u64, summary: Digest) {
         let kept = proof_name(cycle, summary);
-        // Listed first, so that a removal that outlives this call can't hit a later proof.
-        let names = offload(&self.0, |disk| disk.list(PROOFS)).await;
-        let removed = offload(&self.0, move |disk| {
-            let mut others = names?.into_iter().filter(|name| *name != kept);
-            others.try_for_each(|name| disk.remove(&format!("{PROOFS}/{name}")))
-        });
+        self.remove(PROOFS, |names| names.retain(|name| *name != kept))
+            .await;
+    }
+
+    pub async fn remove_old_results(&self) {
+        let cycle = |name: &String| name.split('-').next()?.parse::<u64>().ok();
+        self.remove(RESULTS, |names| {
+            names.sort_by_key(cycle);
+            names.truncate(names.len().saturating_sub(RESULTS_KEPT));
+        })
+        .await;
+    }
+
+    /// Removes the files of a folder that `choose` leaves in the list.
+    async fn remove(&self, folder: &'static str, choose: impl FnOnce(&mut Vec<String>)) {
+        let removed = async {
+            // Listed first, so that a removal that outlives this call can't hit a later file.
+            let mut names = offload(&self.0, move |disk| disk.list(folder)).await?;
+            choose(&mut names);
+            let mut paths = names
+                .into_iter()
+                .map(move |name| format!("{folder}/{name}"));
+            offload(&self.0, move |disk| {
+                paths.try_for_each(|it| disk.remove(&it))
+            })
+            .await
+        };
         if let Err(error) = removed.await {
-            tracing::warn!(%error, "old proofs could not be removed");
+            tracing::warn!(%error, "old {folder} could not be removed");
         }
     }
 
@@ -70,7 +95,10 @@ impl Store {
     where
         T: Serialize + Send + 'static,
     {
-        offload(&self.0, move |disk| format.save(disk, &path, &value)).await
+        offload(&self.0, move |disk| {
+            disk.write(&path, 0, &format.encode(&value)?)
+        })
+        .await
     }
 
     /// A damaged file counts as lost.
@@ -87,5 +115,26 @@ impl Store {
 }
 
 fn result_path(cycle: u64, id: ScheduleId) -> String {
-    format!("results/{cycle}-{id}")
+    format!("{RESULTS}/{cycle}-{id}")
+}
+
+#[cfg(test)]
+mod tests {
+    use disk::SimulatedDisk;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_the_newest_results_are_kept() {
+        let store = Store(Arc::new(SimulatedDisk::new(1)));
+        for cycle in 1..=200 {
+            store
+                .0
+                .write(&format!("{RESULTS}/{cycle}-id"), 0, b"")
+                .unwrap();
+        }
+        store.remove_old_results().await;
+        let names = store.0.list(RESULTS).unwrap();
+        assert_eq!((names.len(), &*names[0]), (RESULTS_KEPT, "105-id"));
+    }
 }

@@ -7,8 +7,7 @@ use grid::PERIOD;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::freshness::LONGEST_PROJECTION;
-use super::inputs::Charges;
+use super::charge::LONGEST_PROJECTION;
 
 const FILE: &str = "followed";
 const FORMAT: Format = Format {
@@ -16,11 +15,14 @@ const FORMAT: Format = Format {
     version: 1,
 };
 
+const LONG_AGO: Timestamp = Timestamp::UNIX_EPOCH;
+
 /// By device id, in MWh.
 pub type Energies = BTreeMap<String, f64>;
 
 /// For the start of each period, how much each store gains in it. In a period with no entry,
-/// batteries are taken to be idle and chargers on their plan.
+/// batteries are taken to be idle and chargers on their plan. Periods that no reading can be
+/// from are added up under [`LONG_AGO`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Followed(BTreeMap<Timestamp, Energies>);
 
@@ -30,37 +32,56 @@ impl Followed {
             tracing::warn!(%error, "the record of followed periods is unusable");
             None
         });
-        loaded.unwrap_or_default()
+        let mut followed: Self = loaded.unwrap_or_default();
+        // A record with no such sum was kept while chargers with no reading counted as on plan.
+        // Its summaries rest on that, so their count starts now.
+        if !followed.0.contains_key(&LONG_AGO) {
+            let mut before = Energies::new();
+            followed
+                .0
+                .values()
+                .for_each(|gains| add(&mut before, gains, -1.0));
+            followed.0.insert(LONG_AGO, before);
+        }
+        followed
     }
 
     pub fn save(&self, disk: &dyn Disk) -> std::io::Result<()> {
         FORMAT.save(disk, FILE, self)
     }
 
-    pub fn has(&self, start: Timestamp) -> bool {
-        self.0.contains_key(&start)
+    /// Sets a period's gains. `change` gives the share of it that passed under earlier gains, and those.
+    pub fn set(&mut self, start: Timestamp, gains: &Energies, change: Option<(f64, &Energies)>) {
+        let period = self.0.entry(start).or_default();
+        match change {
+            None => period.clone_from(gains),
+            Some((elapsed, before)) => {
+                add(period, before, elapsed - 1.0);
+                add(period, gains, 1.0 - elapsed);
+            }
+        }
+        let is_old =
+            |period: &Timestamp| start.duration_since(*period) > LONGEST_PROJECTION + PERIOD;
+        let old: Vec<_> = self.0.extract_if(.., |period, _| is_old(period)).collect();
+        for (_, gains) in old {
+            add(self.0.entry(LONG_AGO).or_default(), &gains, 1.0);
+        }
     }
 
-    pub fn add(&mut self, start: Timestamp, gains: Energies) {
-        self.0.insert(start, gains);
-        self.0
-            .retain(|period, _| start.duration_since(*period) <= LONGEST_PROJECTION);
+    /// What a store gains between two times. It is wound back if `from` is the later.
+    pub fn gain(&self, id: &str, from: Timestamp, to: Timestamp) -> f64 {
+        let gains = self.0.iter().filter_map(|(&start, gains)| {
+            let elapsed = |at: Timestamp| at.duration_since(start).div_duration_f64(PERIOD);
+            let share = elapsed(to).clamp(0.0, 1.0) - elapsed(from).clamp(0.0, 1.0);
+            (share != 0.0).then(|| Some(share * gains.get(id)?))?
+        });
+        gains.sum()
     }
+}
 
-    /// Each store's state at `time`. A reading from after that is wound back.
-    pub fn project(&self, charges: &Charges, time: Timestamp) -> Energies {
-        let project = |id: &String, read_at: Timestamp| {
-            let gains = self.0.iter().filter_map(|(&start, gains)| {
-                let elapsed = |at: Timestamp| at.duration_since(start).div_duration_f64(PERIOD);
-                let share = elapsed(time).clamp(0.0, 1.0) - elapsed(read_at).clamp(0.0, 1.0);
-                Some(share * gains.get(id)?)
-            });
-            gains.sum::<f64>()
-        };
-        let states = charges.iter();
-        states
-            .map(|(id, &(read_at, mwh))| (id.clone(), mwh + project(id, read_at)))
-            .collect()
+fn add(sums: &mut Energies, gains: &Energies, share: f64) {
+    for (id, gain) in gains {
+        *sums.entry(id.clone()).or_default() += share * gain;
     }
 }
 
@@ -72,18 +93,32 @@ mod tests {
         format!("2027-06-01T{time}:00Z").parse().unwrap()
     }
 
+    fn gain(mwh: f64) -> Energies {
+        [("b".into(), mwh)].into()
+    }
+
     #[test]
     fn a_reading_moves_by_the_share_of_each_period_between() {
         let mut followed = Followed::default();
-        followed.add(at("10:00"), [("b".into(), 0.75)].into());
-        followed.add(at("10:15"), [("b".into(), -0.125)].into());
-        let project = |read_at, time| {
-            let charges = [("b".into(), (at(read_at), 1.0))].into();
-            followed.project(&charges, at(time))["b"]
-        };
+        followed.set(at("10:00"), &gain(0.75), None);
+        followed.set(at("10:15"), &gain(-0.125), None);
+        let project = |read_at, time| 1.0 + followed.gain("b", at(read_at), at(time));
         assert_eq!(project("10:10", "10:30"), 1.125);
         assert_eq!(project("09:00", "11:00"), 1.625);
         assert_eq!(project("10:30", "10:30"), 1.0);
         assert_eq!(project("10:15", "10:00"), 0.25);
+    }
+
+    #[test]
+    fn nothing_that_was_followed_is_forgotten() {
+        let mut followed = Followed::default();
+        for period in 0..40 {
+            followed.set(at("00:00") + PERIOD * period, &gain(0.25), None);
+        }
+        assert!(followed.0.len() < 12);
+        assert_eq!(followed.gain("b", Timestamp::MIN, at("10:00")), 10.0);
+        // Withdrawn with a quarter of the last period left.
+        followed.set(at("09:45"), &Energies::new(), Some((0.75, &gain(0.25))));
+        assert_eq!(followed.gain("b", at("09:45"), at("10:00")), 0.1875);
     }
 }

@@ -5,11 +5,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use grid::table::{Row, Table};
-use grid::{Area, AreaFiles, Conditions, Device, Error, Kind, Result};
+use grid::{Area, AreaFiles, Conditions, Error, Result};
 use inbox::Files;
 use jiff::Timestamp;
 use summary::Digest;
 
+use super::charge::Charges;
 use crate::Tie;
 
 pub const FORECAST: &str = AreaFiles::PROFILES;
@@ -18,20 +19,29 @@ pub const CHARGE: &str = "charge.csv";
 pub const SWITCHING: &str = "switching.csv";
 pub const OUTAGES: &str = "outages.csv";
 pub const TIE_SWITCHES: &str = "ties.csv";
-
-/// By device id: when it was read, and its state in the sense of [`Conditions::stores`].
-pub type Charges = BTreeMap<String, (Timestamp, f64)>;
+/// What `ties.csv` is renamed to once the registry has its switches.
+pub const SAVED_SWITCHES: &str = "ties.saved.csv";
+const LIVE: [&str; 6] = [
+    METER,
+    CHARGE,
+    SWITCHING,
+    OUTAGES,
+    TIE_SWITCHES,
+    SAVED_SWITCHES,
+];
 
 pub struct Inputs {
     pub area: Arc<Area>,
     /// The [`AreaFiles::digest`] of the files that `area` was read from.
     pub files: Digest,
-    pub meter: Option<(Timestamp, [f64; 2])>,
+    pub meter: BTreeMap<Timestamp, [f64; 2]>,
     pub charges: Charges,
     pub branches: BTreeMap<usize, bool>,
     pub outages: BTreeSet<String>,
     /// Ties to switch in the registry, each with when it switched and its new feeder.
     pub switches: BTreeMap<String, (Timestamp, String)>,
+    /// Whether `ties.csv` has any.
+    pub has_new_switches: bool,
 }
 
 pub struct Reader {
@@ -47,8 +57,7 @@ impl inbox::Reader for Reader {
         let settings = grid::read_file(&folder.join(AreaFiles::SETTINGS));
         let network = settings.and_then(|settings| AreaFiles::network_file(&settings));
         let model = [AreaFiles::SETTINGS, AreaFiles::DEVICES, FORECAST];
-        let live = [METER, CHARGE, SWITCHING, OUTAGES, TIE_SWITCHES];
-        let names = model.into_iter().chain(live).map(String::from);
+        let names = model.into_iter().chain(LIVE).map(String::from);
         names.chain(network).collect()
     }
 
@@ -64,11 +73,7 @@ impl inbox::Reader for Reader {
 
 impl Reader {
     fn read(&self, files: &Files, previous: Option<(&Files, &Inputs)>) -> Result<Inputs> {
-        let model = area_files(files)?;
-        let area = match previous {
-            Some((before, inputs)) => reread(&model, &area_files(before)?, &inputs.area)?,
-            None => Arc::new(Area::parse(&model)?),
-        };
+        let (area, digest) = model(files, previous)?;
         if area.settings.id != self.area {
             let cause = format!(
                 "its id is {}, but the certificate is for {}",
@@ -90,19 +95,25 @@ impl Reader {
         let outages = keyed(files, OUTAGES, &["id"], |row| {
             Ok((device(row)?.id.clone(), ()))
         })?;
+        let switches = |name| {
+            keyed(files, name, &["time", "tie", "feeder"], |row| {
+                self.switch(row)
+            })
+        };
+        let (saved, new) = (switches(SAVED_SWITCHES)?, switches(TIE_SWITCHES)?);
+        let charges = files
+            .get(CHARGE)
+            .map(|it| Charges::parse(&it.bytes, &devices));
         let inputs = Inputs {
-            files: Digest(model.digest()),
-            meter: meter.into_iter().next_back(),
-            charges: keyed(files, CHARGE, &["time", "id", "mwh"], |row| {
-                charge(row, device(row)?)
-            })?,
+            files: digest,
+            meter,
+            charges: charges.transpose()?.unwrap_or_default(),
             branches: keyed(files, SWITCHING, &["branch", "closed"], |row| {
                 self.branch(row)
             })?,
             outages: outages.into_keys().collect(),
-            switches: keyed(files, TIE_SWITCHES, &["time", "tie", "feeder"], |row| {
-                self.switch(row)
-            })?,
+            has_new_switches: !new.is_empty(),
+            switches: saved.into_iter().chain(new).collect(),
             area,
         };
         if !inputs.branches.is_empty() {
@@ -150,29 +161,31 @@ pub fn area_files(files: &Files) -> Result<AreaFiles> {
     })
 }
 
-/// Parses only what has changed.
-fn reread(now: &AreaFiles, before: &AreaFiles, area: &Arc<Area>) -> Result<Arc<Area>> {
-    let same_model = (&now.settings, &now.network, &now.devices)
-        == (&before.settings, &before.network, &before.devices);
-    match (same_model, now.profiles == before.profiles) {
-        (true, true) => Ok(area.clone()),
-        (true, false) => area.with_profiles(&now.profiles).map(Arc::new),
-        (false, _) => Area::parse(now).map(Arc::new),
+/// The area and its files' digest. It parses only what has changed.
+fn model(files: &Files, previous: Option<(&Files, &Inputs)>) -> Result<(Arc<Area>, Digest)> {
+    let kept = previous.filter(|(before, _)| {
+        let mut names = files.keys().chain(before.keys());
+        names
+            .all(|name| name == FORECAST || LIVE.contains(&&**name) || is_same(files, before, name))
+    });
+    if let Some((_, inputs)) = kept.filter(|(before, _)| is_same(files, before, FORECAST)) {
+        return Ok((inputs.area.clone(), inputs.files));
     }
+    let model = area_files(files)?;
+    let area = match kept {
+        Some((_, inputs)) => inputs.area.with_profiles(&model.profiles)?,
+        None => Area::parse(&model)?,
+    };
+    Ok((area.into(), Digest(model.digest())))
 }
 
-fn charge(row: Row, device: &Device) -> Result<(String, (Timestamp, f64))> {
-    let (mwh, least, most) = (row.number("mwh")?, device.energy_min, device.energy_max);
-    if !matches!(device.kind, Kind::Battery | Kind::Charger) {
-        return Err(row.bad_cell("id", "which is not a battery or a charger"));
+fn is_same(files: &Files, before: &Files, name: &str) -> bool {
+    match (files.get(name), before.get(name)) {
+        (Some(now), Some(before)) => {
+            Arc::ptr_eq(&now.bytes, &before.bytes) || now.bytes == before.bytes
+        }
+        (now, before) => now == before,
     }
-    if !(least..=most).contains(&mwh) {
-        return Err(row.bad_cell(
-            "mwh",
-            format!("which is outside its range of {least} to {most}"),
-        ));
-    }
-    Ok((device.id.clone(), (row.time("time")?, mwh)))
 }
 
 /// Reads an optional table in which no two rows may be about the same thing.

@@ -1,47 +1,70 @@
 //! Turns the newest meter reading into a fallback.
 //!
+//! The file that was delivered last counts, whatever earlier ones said, so no wrong time can stick.
 //! A reading includes the tie sections that the area fed when it was taken. Split by any other
 //! state of the ties, it would count a section twice or not at all.
 
+use grid::PERIOD;
 use jiff::Timestamp;
 use ledger::Fallback;
 
-use super::Station;
-use super::inputs::Inputs;
-use super::plant::{Metered, Plant};
+use super::charge::LONGEST_PROJECTION;
+use super::inputs::{Inputs, METER};
+use super::{Station, lock};
 use crate::agent::Setting;
 
-impl Station {
-    /// Gives nothing if there is no usable reading after `since`. It blocks.
-    pub(super) fn metered(
-        &self,
-        setting: &Setting,
-        since: Timestamp,
-    ) -> Result<Option<Fallback>, String> {
-        let inputs = self.inbox.snapshot().value.clone()?;
-        let reading = match &self.plant {
-            Some((_, readings)) => Plant::meter(&*readings.snapshot().value.clone()?),
-            None => live_reading(&inputs, setting),
-        };
-        let Some((time, metered)) = reading.filter(|(time, _)| *time > since) else {
-            return Ok(None);
-        };
-        let setting = Setting {
-            periods: 1,
-            feeders: metered.feeders,
-            ..*setting
-        };
-        let conditions = self.conditions(&inputs, &setting)?;
-        let meter = (time, metered.exchange);
-        let split = crate::enrolment::split(&inputs.area, &conditions, &self.config.ties, meter);
-        split.map(Some).map_err(|error| format!("{error:#}"))
-    }
-}
+/// When it was taken, and the exchange.
+pub type Reading = (Timestamp, [f64; 2]);
 
-/// A reading from before the last switch is passed over. The last declaration stays right, since
-/// the registry moves its sections. If there has been a later switch, the registry refuses this one.
-fn live_reading(inputs: &Inputs, setting: &Setting) -> Option<(Timestamp, Metered)> {
-    let (time, exchange) = inputs.meter?;
-    let feeders = setting.feeders.clone();
-    (Some(time) > setting.switched_at).then_some((time, Metered { exchange, feeders }))
+/// The last reading that was used, with the ties' revision and what came of them.
+pub type Declared = ((Reading, u64), Fallback);
+
+impl Station {
+    /// Gives the same answer until the reading or a tie changes. It blocks.
+    pub(super) fn metered(&self, setting: &Setting) -> Option<Fallback> {
+        let inputs = self.inbox.snapshot().value.clone().ok()?;
+        // The clock matters only while cycles are held up.
+        let latest = (setting.start + PERIOD).max(protocol::clock::now());
+        let future = inputs.meter.keys().next_back().filter(|it| **it > latest);
+        let future =
+            future.map(|time| format!("{METER}: a reading is dated {time}, in the future"));
+        let reading = inputs.meter.range(..=latest).next_back();
+        // One from before the last switch is passed over. The last declaration stays right, since
+        // the registry moves its sections. After a later switch, the registry refuses this one.
+        let reading = reading
+            .filter(|(time, _)| Some(**time) > setting.switched_at && setting.dispute.is_none());
+        let fallback = reading.map(|(&time, &it)| self.split(&inputs, setting, (time, it)));
+        let fallback = fallback.transpose();
+        self.refuse(METER, fallback.clone().err().or(future));
+        fallback.ok()?
+    }
+
+    fn split(
+        &self,
+        inputs: &Inputs,
+        setting: &Setting,
+        reading: Reading,
+    ) -> Result<Fallback, String> {
+        let (mut declared, key) = (lock(&self.declared), (reading, setting.ties_revision));
+        if let Some((_, fallback)) = declared.as_ref().filter(|it| it.0 == key) {
+            return Ok(fallback.clone());
+        }
+        let (time, [p, q]) = reading;
+        if setting.start.duration_since(time) > LONGEST_PROJECTION {
+            return Err(format!(
+                "{METER}: the last reading is from {time}, over 2 hours before the first period"
+            ));
+        }
+        let mut conditions = self.network(inputs, setting)?;
+        conditions.periods = 1;
+        let limits = crate::limits(&inputs.area).map_err(|error| format!("{error:#}"))?;
+        if p.abs().max(q.abs()) > limits.p_mw[1] {
+            return Err(format!(
+                "{METER}: {p} MW and {q} Mvar is far beyond this area's devices: is it in kW?"
+            ));
+        }
+        let split = crate::enrolment::split(&inputs.area, &conditions, &self.config.ties, reading);
+        let fallback = split.map_err(|error| format!("{error:#}"))?;
+        Ok(declared.insert((key, fallback)).1.clone())
+    }
 }

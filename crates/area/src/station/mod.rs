@@ -1,20 +1,23 @@
 //! A real area: its input folder, its solver and its outputs.
 
+mod charge;
 mod followed;
-mod freshness;
 mod inputs;
 mod meter;
+mod orders;
 mod outputs;
 mod pace;
-mod plant;
-mod recheck;
 mod solver;
+mod steering;
 mod study;
+mod switches;
 #[cfg(test)]
 mod tests;
 mod upkeep;
 mod verify;
 
+use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use disk::RealDisk;
@@ -22,15 +25,13 @@ use inbox::Inbox;
 use jiff::Timestamp;
 use ledger::Fallback;
 use summary::{Delivery, Quality};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{Notify, oneshot, watch};
 
-use crate::agent::{Files, Input, Progress, Proof, Rejection, Setting, Site};
+use crate::agent::{Files, Input, Pass, Progress, Proof, Rejection, Setting, Site};
 use crate::turns::{Claim, Urgency};
-use crate::{Alarm, Config, Status};
+use crate::{Config, Status};
 use followed::Followed;
-use plant::Plant;
-pub use plant::with_sections;
-use recheck::Following;
+use orders::Orders;
 use solver::Solver;
 use study::Case;
 use verify::Passed;
@@ -43,17 +44,21 @@ pub struct Station {
     area: String,
     config: Config,
     state: RealDisk,
-    outputs: Option<std::path::PathBuf>,
-    plant: Option<(Plant, Arc<Inbox<Plant>>)>,
+    outputs: PathBuf,
     solver: Arc<Solver>,
     changes: watch::Sender<()>,
-    /// The setting that the agent last asked about.
-    setting: watch::Sender<Option<Setting>>,
+    /// Tells the guard of the outputs to look again.
+    stir: Notify,
+    /// The setting that the agent gave last, for its ties.
+    ties: Mutex<Option<Setting>>,
+    switches: Mutex<switches::Switches>,
+    declared: Mutex<Option<meter::Declared>>,
+    /// Why each file that the inbox accepted is still not acted on.
+    unused: Mutex<BTreeMap<&'static str, Option<String>>>,
     last_case: Mutex<Option<Case>>,
+    orders: Mutex<Option<Arc<Orders>>>,
+    steering: Mutex<steering::Steering>,
     followed: Mutex<Followed>,
-    following: Mutex<Option<Arc<Following>>>,
-    /// The [`grid::Day::digest`] that the schedule being followed was last verified again for.
-    rechecked: Mutex<Option<[u8; 32]>>,
 }
 
 /// Every value behind these locks is replaced whole, so a panic can't leave one half changed.
@@ -64,21 +69,15 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 impl Station {
     pub fn open(area: &str, config: &Config) -> anyhow::Result<Arc<Self>> {
         let (area, ties) = (area.to_owned(), config.ties.clone());
-        let plant = config.simulation.as_ref().map(|simulation| Plant {
-            folder: simulation.plant.clone(),
-            area: area.clone(),
-            ties: ties.clone(),
-        });
-        // A drill has no control systems to read outputs, unless it names a folder for them.
-        let default = plant.is_none().then(|| config.state.join("outputs"));
-        let outputs = config.outputs.clone().or(default);
+        let outputs = config.outputs.clone();
+        let outputs = outputs.unwrap_or_else(|| config.state.join("outputs"));
         let state = RealDisk::open(&config.state)?;
         let status = Status {
             format: 1,
             pid: std::process::id(),
             ..Status::default()
         };
-        outputs.as_ref().map(RealDisk::open).transpose()?;
+        RealDisk::open(&outputs)?;
         let solver = Solver::new(config);
         Ok(Arc::new(Self {
             area: area.clone(),
@@ -87,21 +86,24 @@ impl Station {
             instructed: watch::Sender::new(()),
             config: config.clone(),
             outputs,
-            plant: plant.map(|plant| (plant.clone(), Inbox::open(plant.folder.clone(), plant))),
-            following: Mutex::new(Following::load(&state, &solver.pages).map(Arc::new)),
+            orders: Mutex::new(Orders::load(&state, &solver.pages).map(Arc::new)),
             solver: solver.into(),
             changes: watch::Sender::new(()),
-            setting: watch::Sender::new(None),
+            stir: Notify::new(),
+            ties: Mutex::default(),
+            switches: Mutex::default(),
+            declared: Mutex::default(),
+            unused: Mutex::default(),
             last_case: Mutex::default(),
+            steering: Mutex::default(),
             followed: Mutex::new(Followed::load(&state)),
-            rechecked: Mutex::default(),
             state,
         }))
     }
 
     /// The newest instruction, as JSON. It may be megabytes, so it is read only when asked for.
     pub async fn latest(self: &Arc<Self>) -> Option<String> {
-        self.blocking(|station| outputs::read(station.outputs.as_ref()?))
+        self.blocking(|station| outputs::read(&station.outputs))
             .await
     }
 
@@ -113,6 +115,13 @@ impl Station {
         let station = self.clone();
         let done = tokio::task::spawn_blocking(move || work(&station)).await;
         done.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+    }
+
+    fn note_ties(&self, setting: &Setting) {
+        let before = lock(&self.ties).replace(setting.clone());
+        if before.is_none_or(|before| before.ties_revision != setting.ties_revision) {
+            self.stir.notify_one();
+        }
     }
 
     /// It blocks. The turn lasts until the claim is dropped, or lapses.
@@ -134,10 +143,8 @@ impl Site for Arc<Station> {
     }
 
     async fn input(&self, setting: &Setting) -> Input<Case> {
+        self.note_ties(setting);
         let setting = setting.clone();
-        let asked = Some(setting.clone());
-        self.setting
-            .send_if_modified(|last| std::mem::replace(last, asked) != *last);
         self.blocking(move |station| station.study(&setting)).await
     }
 
@@ -151,9 +158,9 @@ impl Site for Arc<Station> {
 
     fn progress(&self, files: Files, progress: Progress) {
         if matches!(&progress, Progress::Saved(saved) if saved.quality == Quality::Full) {
-            let following = lock(&self.following).clone();
+            let orders = lock(&self.orders).clone();
             self.solver
-                .remove_other_pages(following.as_ref().map(|it| &it.evidence));
+                .remove_other_pages(orders.as_ref().and_then(|it| it.evidence()));
         }
         let (saved, uncertified) = match progress {
             Progress::Working => (None, None),
@@ -181,41 +188,49 @@ impl Site for Arc<Station> {
         .await
     }
 
-    async fn follow(
-        &self,
-        cycle: u64,
-        setting: &Setting,
-        passed: Option<Passed>,
-    ) -> Result<(), String> {
-        let setting = setting.clone();
-        let acted = self.blocking(move |station| {
-            // The next cycle's work starts from here, and must not slow the others' verification.
-            drop(station.await_turn(Urgency::FirstSummary));
-            station.act(cycle, &setting, passed)
-        });
-        acted.await.map_err(|error| format!("{error:#}"))
-    }
-
-    fn raise(&self, alarm: Alarm) {
-        self.status.send_modify(|status| status.alarm = Some(alarm));
+    async fn follow(&self, cycle: u64, setting: &Setting, pass: Option<Pass<Passed>>) {
+        let (orders, aim) = match pass {
+            Some(Pass::Checked((orders, aim))) => (orders, Some(aim)),
+            Some(Pass::Earlier(delivery)) => (Orders::follow(*delivery, None), None),
+            None => {
+                let (start, schedule) = (setting.start, None);
+                (
+                    Orders {
+                        cycle,
+                        start,
+                        schedule,
+                    },
+                    None,
+                )
+            }
+        };
+        self.note_ties(setting);
+        self.blocking(move |station| {
+            station.take_orders(orders, aim);
+            // The guard meets any error again, and reports it.
+            station.steer().ok();
+        })
+        .await;
+        self.stir.notify_one();
     }
 
     fn has_followed(&self, start: Timestamp) -> bool {
-        match &self.plant {
-            Some((_, readings)) => {
-                let readings = readings.snapshot();
-                readings.value.as_deref().ok().and_then(Plant::time) > Some(start)
-            }
-            None => lock(&self.followed).has(start),
-        }
+        lock(&self.orders)
+            .as_ref()
+            .is_some_and(|it| it.start == start)
     }
 
-    async fn fallback(&self, setting: &Setting, since: Timestamp) -> Option<Fallback> {
+    fn alarm(&self) -> Option<String> {
+        self.status.borrow().danger()
+    }
+
+    async fn fallback(&self, setting: &Setting) -> Option<Fallback> {
         let setting = setting.clone();
-        let metered = self.blocking(move |station| station.metered(&setting, since));
-        metered.await.unwrap_or_else(|cause| {
-            tracing::warn!(cause, "the fallback could not be declared");
-            None
-        })
+        self.blocking(move |station| station.metered(&setting))
+            .await
+    }
+
+    fn fallback_refused(&self, cause: Option<String>) {
+        self.refuse("fallback", cause);
     }
 }

@@ -77,8 +77,27 @@ impl Output {
         }
     }
 
-    /// The first period alone, which is all that a control system needs at once.
+    /// Whether [`Self::write_now`] would write the same for both.
+    pub fn starts_like(&self, other: &Self) -> bool {
+        (&self.setpoints, &self.devices) == (&other.setpoints, &other.devices)
+            && self.outputs.first() == other.outputs.first()
+    }
+
+    fn time(&self, period: usize) -> Timestamp {
+        self.start + grid::PERIOD * period as i32
+    }
+
+    /// The setpoints, then the first period's outputs: all that a control system needs at once.
     pub fn write_now(&self, folder: &Path) -> io::Result<()> {
+        let mut setpoints = Writer::new(Vec::new(), &["time", "p_mw", "q_mvar"])?;
+        for (period, &[p, q]) in self.setpoints.iter().enumerate() {
+            setpoints.row([
+                Cell::Time(self.time(period)),
+                Cell::Number(p),
+                Cell::Number(q),
+            ])?;
+        }
+        Draft::new(folder, SETPOINTS, &setpoints.finish()?)?.finish()?;
         let mut table = Draft::new(folder, NOW, HEADER)?;
         if let Some(first) = self.outputs.first() {
             let ids = self.id_cells()?;
@@ -87,25 +106,25 @@ impl Output {
         table.finish()
     }
 
-    /// Replaces each other file atomically. The JSON goes last, so whoever sees it finds the rest.
+    /// The other files. The JSON goes last, so whoever sees it finds the rest.
     pub fn write_day(&self, folder: &Path) -> io::Result<()> {
-        let time = |period: usize| self.start + grid::PERIOD * period as i32;
-        let mut setpoints = Writer::new(Vec::new(), &["time", "p_mw", "q_mvar"])?;
-        for (period, &[p, q]) in self.setpoints.iter().enumerate() {
-            setpoints.row([Cell::Time(time(period)), Cell::Number(p), Cell::Number(q)])?;
-        }
         let mut head = serde_json::to_vec(self)?;
         head.splice(head.len() - 1.., *b",\"outputs\":[");
         let mut json = Draft::new(folder, JSON, &head)?;
         let (mut table, ids) = (Draft::new(folder, DEVICES, HEADER)?, self.id_cells()?);
         for (period, row) in self.outputs.iter().enumerate() {
             json.buffer.extend((period > 0).then_some(b','));
-            render(time(period), &ids, row, &mut table.buffer, &mut json.buffer);
+            render(
+                self.time(period),
+                &ids,
+                row,
+                &mut table.buffer,
+                &mut json.buffer,
+            );
             table.spill()?;
             json.spill()?;
         }
         json.buffer.extend(b"]}");
-        Draft::new(folder, SETPOINTS, &setpoints.finish()?)?.finish()?;
         table.finish()?;
         json.finish()
     }
@@ -113,6 +132,9 @@ impl Output {
     /// Each device's id as CSV, between commas.
     fn id_cells(&self) -> io::Result<Vec<Vec<u8>>> {
         let cell = |id: &String| {
+            if id.starts_with(char::is_alphanumeric) && !id.contains([',', '"', '\n', '\r']) {
+                return Ok([b",", id.as_bytes(), b","].concat());
+            }
             let row = Writer::new(Vec::new(), &[id])?.finish()?;
             Ok([b",", &row[..row.len() - 1], b","].concat())
         };

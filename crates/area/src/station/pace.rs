@@ -1,9 +1,9 @@
-//! When a summary's threads may work: in their turn, at a drill's pace, and until it is abandoned.
+//! When a summary's threads may work: each in its turn, and until the summary is abandoned.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::ops::ControlFlow;
-use std::path::PathBuf;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use summariser::Error;
@@ -11,172 +11,204 @@ use summariser::Error;
 use super::lock;
 use crate::turns::{Claim, Urgency};
 
-/// How long a summary works between looks at the board.
+/// How long a thread works between looks at the board.
 const STRETCH: Duration = Duration::from_millis(10);
-/// How soon a slowed summary notices a new factor, or that it is abandoned.
-const NAP: Duration = Duration::from_millis(50);
+/// A summary keeps to one thread this long, since each further one needs as much memory again. By
+/// then the other areas of a storm are on the board too.
+const SPREAD_AFTER: Duration = Duration::from_millis(60);
 
 thread_local! {
-    /// When this thread last went back to work, and its processor time by then.
-    static RESUMED: Cell<Option<(Instant, Duration)>> = const { Cell::new(None) };
+    /// A summary's threads end with it, and that gives up their places.
+    static TURN: RefCell<Option<Turn>> = const { RefCell::new(None) };
 }
 
-/// Unlike the wall clock, it leaves out pauses and waits for other threads.
-fn processor_time() -> Duration {
-    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
-    time.try_into().unwrap_or_default()
+struct Turn {
+    claim: Claim,
+    /// When it last went back to work.
+    resumed: Option<Instant>,
+    /// Whether this thread makes the coarse summary.
+    is_coarse: bool,
 }
 
 pub struct Pace<'a> {
+    /// Each thread's place is just behind this one.
+    place: Claim,
+    threads: AtomicUsize,
     /// Until then the input is likely to change again.
     restless_until: Instant,
     is_abandoned: &'a (dyn Fn() -> bool + Sync),
-    state: Mutex<State>,
-}
-
-struct State {
-    claim: Claim,
-    urgency: Urgency,
-    slowness: Slowness,
+    /// Whether it takes idle cores, and when it may next ask for one.
+    may_spread: bool,
+    next_spread: Mutex<Option<Instant>>,
+    is_refining: AtomicBool,
+    is_over: AtomicBool,
+    periods_left: AtomicUsize,
 }
 
 impl<'a> Pace<'a> {
     pub fn new(
-        claim: Claim,
+        place: Claim,
         restless_until: Instant,
-        slow_file: Option<PathBuf>,
         is_abandoned: &'a (dyn Fn() -> bool + Sync),
     ) -> Self {
-        let state = State {
-            claim,
-            urgency: Urgency::FirstSummary,
-            slowness: Slowness::new(slow_file),
-        };
         Self {
+            place,
+            threads: 0.into(),
             restless_until,
             is_abandoned,
-            state: Mutex::new(state),
+            may_spread: false,
+            next_spread: Mutex::default(),
+            is_refining: false.into(),
+            is_over: false.into(),
+            periods_left: usize::MAX.into(),
         }
     }
 
-    /// Lets every area that has no summary yet go first.
-    pub fn refine(&self) -> Result<(), Error> {
-        lock(&self.state).urgency = Urgency::Refinement;
-        self.await_turn()
+    pub fn spreading(self, may_spread: bool) -> Self {
+        Self { may_spread, ..self }
+    }
+
+    pub fn periods_left(&self) -> usize {
+        self.periods_left.load(Relaxed)
+    }
+
+    /// Makes the coarse summary on this thread. From now on, the full one lets every area that has
+    /// no summary go first.
+    pub fn coarsely<T>(&self, work: impl FnOnce() -> T) -> T {
+        self.is_refining.store(true, Relaxed);
+        self.with_turn(|turn| turn.is_coarse = true);
+        let done = work();
+        self.with_turn(|turn| (turn.is_coarse, turn.resumed) = (false, None));
+        done
+    }
+
+    /// Ends whatever work is left.
+    pub fn end(&self) {
+        self.is_over.store(true, Relaxed);
     }
 
     /// Blocks until this thread may work again.
     pub fn await_turn(&self) -> Result<(), Error> {
-        let before = RESUMED.get().map_or(Duration::ZERO, |(_, time)| time);
-        let (stopped, worked) = (Instant::now(), processor_time() - before);
-        loop {
-            if (self.is_abandoned)() {
-                return Err(Error::Cancelled);
+        self.with_turn(|turn| {
+            while !self.is_over.load(Relaxed) {
+                if turn.resumed.is_some_and(|at| at.elapsed() < STRETCH) {
+                    return Ok(());
+                }
+                if (self.is_abandoned)() {
+                    break;
+                }
+                match turn.claim.renew(self.urgency(turn.is_coarse)) {
+                    Some(wait) => std::thread::sleep(wait),
+                    None => turn.resumed = Some(Instant::now()),
+                }
             }
-            let Some(wait) = self.next_wait(worked, stopped) else {
-                RESUMED.set(Some((Instant::now(), processor_time())));
-                return Ok(());
-            };
-            std::thread::sleep(wait);
+            Err(Error::Cancelled)
+        })
+    }
+
+    fn urgency(&self, is_coarse: bool) -> Urgency {
+        match self.is_refining.load(Relaxed) && !is_coarse {
+            _ if Instant::now() < self.restless_until => Urgency::Speculation,
+            true => Urgency::Refinement,
+            false => Urgency::FirstSummary,
         }
     }
 
-    fn next_wait(&self, worked: Duration, stopped: Instant) -> Option<Duration> {
-        let mut state = lock(&self.state);
-        let owed = worked.mul_f64(state.slowness.factor() - 1.0);
-        if owed > stopped.elapsed() {
-            state.claim.stand_aside();
-            return Some(owed.saturating_sub(stopped.elapsed()).min(NAP));
-        }
-        let urgency = match Instant::now() < self.restless_until {
-            true => Urgency::Speculation,
-            false => state.urgency,
+    fn with_turn<T>(&self, work: impl FnOnce(&mut Turn) -> T) -> T {
+        let new = || Turn {
+            claim: self.place.behind(self.threads.fetch_add(1, Relaxed)),
+            resumed: None,
+            is_coarse: false,
         };
-        state.claim.renew(urgency)
+        TURN.with_borrow_mut(|turn| work(turn.get_or_insert_with(new)))
     }
 }
 
 impl summariser::Progress for Pace<'_> {
-    fn step(&self, _: usize, _: usize) -> ControlFlow<()> {
-        let may_go_on = RESUMED.get().is_some_and(|(at, _)| at.elapsed() < STRETCH);
-        match may_go_on || self.await_turn().is_ok() {
-            true => ControlFlow::Continue(()),
-            false => ControlFlow::Break(()),
-        }
-    }
-}
-
-/// How many times longer a drill's `slow` event makes the work take.
-struct Slowness {
-    file: Option<PathBuf>,
-    last_read: Option<(Instant, f64)>,
-}
-
-impl Slowness {
-    fn new(file: Option<PathBuf>) -> Self {
-        Self {
-            file,
-            last_read: None,
+    fn step(&self, periods_done: usize, periods: usize) -> ControlFlow<()> {
+        let left = periods.saturating_sub(periods_done);
+        self.periods_left.store(left, Relaxed);
+        match self.await_turn() {
+            Ok(()) => ControlFlow::Continue(()),
+            Err(_) => ControlFlow::Break(()),
         }
     }
 
-    fn factor(&mut self) -> f64 {
-        let Some(file) = &self.file else { return 1.0 };
-        self.last_read.take_if(|(at, _)| at.elapsed() > 5 * NAP);
-        let read = || {
-            let text = std::fs::read_to_string(file).unwrap_or_default();
-            let factor = text.trim().parse().ok();
-            let factor = factor.filter(|factor| (1.0..1e6).contains(factor));
-            (Instant::now(), factor.unwrap_or(1.0))
+    fn has_spare_core(&self) -> bool {
+        let mut asked = lock(&self.next_spread);
+        let (Some(first), now) = (*asked, Instant::now()) else {
+            *asked = Some(Instant::now() + SPREAD_AFTER);
+            return false;
         };
-        self.last_read.get_or_insert_with(read).1
+        if now < first.max(self.restless_until) || !self.may_spread {
+            return false;
+        }
+        // By then a thread that starts now is on the board.
+        *asked = Some(now + STRETCH);
+        self.place.has_spare_core()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-
     use super::*;
     use crate::turns::Board;
 
     const LARGE: usize = 1_000_000;
     const HOUR: Duration = Duration::from_hours(1);
 
-    /// Whether a small area could refine now.
-    fn has_room(board: &Board) -> bool {
-        board.claim(0).renew(Urgency::Refinement).is_none()
-    }
-
-    #[test]
-    fn a_slowed_summary_sleeps_off_its_work_and_leaves_its_core_to_others() {
-        let folder = tempfile::tempdir().unwrap();
-        let (board, file) = (Board::in_folder(&folder, 1), folder.path().join("slow"));
-        std::fs::write(&file, "10").unwrap();
-        let pace = Pace::new(board.claim(LARGE), Instant::now(), Some(file), &|| false);
-        pace.await_turn().unwrap();
-        assert_eq!(pace.next_wait(HOUR, Instant::now()), Some(NAP));
-        assert!(has_room(&board));
+    /// Whether a small area could work now.
+    fn has_room(board: &Board, urgency: Urgency) -> bool {
+        board.claim(0).renew(urgency).is_none()
     }
 
     #[test]
     fn restless_input_gives_way_even_to_refinement() {
         let folder = tempfile::tempdir().unwrap();
         let board = Board::in_folder(&folder, 1);
-        let pace = Pace::new(board.claim(LARGE), Instant::now() + HOUR, None, &|| false);
+        let pace = Pace::new(board.claim(LARGE), Instant::now() + HOUR, &|| false);
         pace.await_turn().unwrap();
-        assert!(has_room(&board));
+        assert!(has_room(&board, Urgency::Refinement));
     }
 
     #[test]
-    fn a_summary_can_be_abandoned_while_it_sleeps() {
+    fn an_area_with_a_coarse_summary_gives_way_to_one_with_none() {
         let folder = tempfile::tempdir().unwrap();
-        let (board, file) = (Board::in_folder(&folder, 1), folder.path().join("slow"));
-        std::fs::write(&file, "999999").unwrap();
+        let board = Board::in_folder(&folder, 1);
+        let pace = Pace::new(board.claim(LARGE), Instant::now(), &|| false);
+        pace.coarsely(|| assert_eq!(pace.urgency(true), Urgency::FirstSummary));
+        pace.await_turn().unwrap();
+        assert!(has_room(&board, Urgency::FirstSummary));
+    }
+
+    #[test]
+    fn a_summary_spreads_only_to_a_core_that_nobody_wants() {
+        use summariser::Progress;
+        let folder = tempfile::tempdir().unwrap();
+        let board = Board::in_folder(&folder, 2);
+        let pace = Pace::new(board.claim(0), Instant::now(), &|| false).spreading(true);
+        assert!(!pace.has_spare_core());
+        std::thread::sleep(SPREAD_AFTER);
+        pace.await_turn().unwrap();
+        assert!(pace.has_spare_core());
+        std::thread::sleep(STRETCH);
+        pace.await_turn().unwrap();
+        let mut other = board.claim(0);
+        other.await_turn(Urgency::Speculation);
+        assert!(!pace.has_spare_core());
+    }
+
+    #[test]
+    fn a_summary_can_be_abandoned_while_it_waits() {
+        let folder = tempfile::tempdir().unwrap();
+        let board = Board::in_folder(&folder, 1);
+        let ahead = std::sync::Mutex::new(board.claim(LARGE));
         let asked = AtomicUsize::new(0);
-        let is_abandoned = || asked.fetch_add(1, Relaxed) == 2;
-        let pace = Pace::new(board.claim(0), Instant::now(), Some(file), &is_abandoned);
-        while processor_time() < STRETCH {}
+        let is_abandoned = || {
+            ahead.lock().unwrap().renew(Urgency::Verification);
+            asked.fetch_add(1, Relaxed) == 2
+        };
+        let pace = Pace::new(board.claim(0), Instant::now(), &is_abandoned);
         assert_eq!(pace.await_turn(), Err(Error::Cancelled));
     }
 }

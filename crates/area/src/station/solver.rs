@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -24,6 +25,13 @@ const SETTLING: Duration = Duration::from_secs(1);
 /// A full summary with no more periods than this left to prove is too quick to need a coarse one.
 const SHORT_RUN: usize = 16;
 
+/// A coarse summary is made once the full one looks like taking this much longer,
+const LONG_RUN: Duration = Duration::from_secs(1);
+/// which is judged this often,
+const LOOK: Duration = Duration::from_millis(200);
+/// or first of all, after this long a wait for a core.
+const LONG_WAIT: Duration = Duration::from_secs(2);
+
 pub struct Solver {
     /// The folder that evidence is spooled to.
     pub pages: PathBuf,
@@ -31,12 +39,12 @@ pub struct Solver {
     /// The files that the last full summary needs, until the others have been removed.
     needed: Mutex<Option<BTreeSet<PathBuf>>>,
     settings: Settings,
+    may_spread: bool,
     archives: bool,
     /// Its lock also makes a new run wait until an abandoned one has let go of its memory.
     warm: Mutex<WarmStart>,
     /// When the last two runs began.
     began: Mutex<[Option<Instant>; 2]>,
-    slow_file: Option<PathBuf>,
 }
 
 /// The names of the files that hold its pages.
@@ -55,10 +63,10 @@ impl Solver {
             board: Board::of_this_machine(),
             needed: Mutex::default(),
             settings,
+            may_spread: config.threads.is_none(),
             archives: config.archive.is_some(),
             warm: Mutex::default(),
             began: Mutex::default(),
-            slow_file: config.simulation.as_ref().map(|it| it.slow_file.clone()),
         }
     }
 
@@ -88,12 +96,10 @@ impl Solver {
             crate::os::work_in_background();
             let claim = solver.board.claim(case.day.network.buses.len());
             let is_abandoned = || sender.is_closed();
-            let slow_file = solver.slow_file.clone();
-            let pace = Pace::new(claim, restless_until, slow_file, &is_abandoned);
+            let pace = Pace::new(claim, restless_until, &is_abandoned).spreading(solver.may_spread);
             let outcome = solver
                 .solve(&case, &pace, coarse)
                 .and_then(|full| Ok((page_files(full.evidence()), solver.pack(&full, &case)?)));
-            drop(pace);
             sender.send(outcome).ok();
         });
         let crashed = |_| Err(anyhow::anyhow!("the summariser stopped unexpectedly"));
@@ -120,28 +126,67 @@ impl Solver {
         &self,
         case: &Case,
         pace: &Pace,
-        coarse: Option<oneshot::Sender<Proof>>,
+        mut coarse: Option<oneshot::Sender<Proof>>,
     ) -> anyhow::Result<Certified> {
+        let asked = Instant::now();
         let mut warm = lock(&self.warm);
         pace.await_turn()?;
+        let began = Instant::now();
         let spool = Spool::in_folder(&self.pages).unwrap_or_default();
-        let run = Run::new(&case.day, spool, pace)?;
+        let run = Run::new(&case.day, spool.clone(), pace)?;
         let full = run.begin_full(&self.settings, &mut warm);
-        if let Some(sender) = coarse.filter(|_| full.open_periods() > SHORT_RUN) {
-            match run.coarse() {
-                Ok(coarse) => {
-                    let proof = self.pack(&coarse, case)?;
-                    pace.await_turn()?;
-                    sender.send(proof).ok();
-                    pace.refine()?;
-                }
-                Err(Error::Cancelled) => return Err(Error::Cancelled.into()),
-                Err(error) => tracing::warn!(%error, "there is no coarse summary"),
-            }
+        let open = full.open_periods();
+        coarse.take_if(|_| open <= SHORT_RUN);
+        if began - asked > LONG_WAIT {
+            self.send_coarse(&run, case, pace, &mut coarse);
         }
-        let full = full.finish()?;
-        pace.await_turn()?;
-        Ok(full)
+        let full = std::thread::scope(|scope| {
+            let (running, ended) = mpsc::channel::<()>();
+            let (run, coarse) = (&run, &mut coarse);
+            if coarse.is_some() {
+                scope.spawn(move || {
+                    let next_look = |looks| (LOOK * looks).saturating_sub(began.elapsed());
+                    let mut looks = (1..).map(|looks| ended.recv_timeout(next_look(looks)));
+                    while looks.next() == Some(Err(RecvTimeoutError::Timeout)) {
+                        if is_long(began.elapsed(), pace.periods_left().min(open), open) {
+                            return self.send_coarse(run, case, pace, coarse);
+                        }
+                    }
+                });
+            }
+            let full = full.finish().inspect(|_| pace.end());
+            drop(running);
+            full
+        });
+        // A failure stops its run, but a coarse summary may still be found.
+        if coarse.is_some() && full.as_ref().is_err_and(|it| *it != Error::Cancelled) {
+            drop(run);
+            self.send_coarse(&Run::new(&case.day, spool, pace)?, case, pace, &mut coarse);
+        }
+        Ok(full?)
+    }
+
+    /// Does nothing without a sender, and keeps it if the run is stopped.
+    fn send_coarse(
+        &self,
+        run: &Run,
+        case: &Case,
+        pace: &Pace,
+        sender: &mut Option<oneshot::Sender<Proof>>,
+    ) {
+        let Some(taken) = sender.take() else { return };
+        let coarse = pace.coarsely(|| run.coarse());
+        if matches!(coarse, Err(Error::Cancelled)) {
+            *sender = Some(taken);
+            return;
+        }
+        match coarse
+            .map_err(Into::into)
+            .and_then(|it| self.pack(&it, case))
+        {
+            Ok(proof) => drop(taken.send(proof)),
+            Err(error) => tracing::warn!(%error, "there is no coarse summary"),
+        }
     }
 
     fn pack(&self, certified: &Certified, case: &Case) -> anyhow::Result<Proof> {
@@ -160,4 +205,30 @@ impl Solver {
         let private = private.encode()?;
         Ok(Proof { summary, private })
     }
+}
+
+/// Whether the periods that are `left` will take long, at the pace of the others that were `open`.
+fn is_long(elapsed: Duration, left: usize, open: usize) -> bool {
+    elapsed * left as u32 > LONG_RUN * (open - left) as u32
+}
+
+#[cfg(test)]
+impl Solver {
+    /// Makes a run that is started now wait long.
+    pub fn hold_up(self: &Arc<Self>) -> impl Future<Output = ()> + use<> {
+        let (solver, (locked, is_locked)) = (self.clone(), mpsc::channel());
+        let holder = tokio::task::spawn_blocking(move || {
+            let _warm = lock(&solver.warm);
+            locked.send(()).unwrap();
+            std::thread::sleep(2 * LONG_WAIT);
+        });
+        is_locked.recv().unwrap();
+        async { holder.await.unwrap() }
+    }
+}
+
+#[test]
+fn a_run_is_long_by_what_is_left_of_it() {
+    assert!(!is_long(LOOK, 60, 96) && !is_long(20 * LOOK, 2, 96));
+    assert!(is_long(LOOK, 96, 96) && is_long(LOOK, 90, 96));
 }

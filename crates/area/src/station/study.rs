@@ -1,39 +1,65 @@
 //! From the inputs in force to the day that is certified or verified.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use grid::{Conditions, Day};
+use grid::{Area, Conditions, Day, Kind};
 use inbox::Snapshot;
 use summary::Digest;
 
-use super::inputs::{CHARGE, Inputs};
-use super::{Station, freshness, with_sections};
+use super::charge::{Charges, Stores};
+use super::inputs::{CHARGE, FORECAST, Inputs, METER};
+use super::{Station, lock};
 use crate::agent::{Files, Input, Setting, Study};
+
+/// A store within a watt-hour of where it was expected has not changed.
+pub const SAME_MWH: f64 = 1e-6;
+/// How many stores a warning names.
+const MOST_NAMED: usize = 5;
 
 /// A day, with what it was made from.
 #[derive(Clone)]
 pub struct Case {
     pub snapshot: Arc<Snapshot<Inputs>>,
-    pub inputs: Arc<Inputs>,
+    pub area: Arc<Area>,
     pub conditions: Arc<Conditions>,
     pub day: Arc<Day>,
-    digest: Digest,
+    /// The batteries that are on, but left out of the day because their charge is unknown.
+    pub idle: Vec<String>,
+    pub digest: Digest,
+}
+
+impl Case {
+    /// Whether it has this model and these conditions, with each store within `mwh`.
+    fn is_like(&self, area: &Arc<Area>, other: &Conditions, mwh: f64) -> bool {
+        let own = &*self.conditions;
+        let mut stores = own.stores.values().zip(other.stores.values());
+        Arc::ptr_eq(&self.area, area)
+            && (own.start, own.periods) == (other.start, other.periods)
+            && (&own.branches, &own.out_of_service) == (&other.branches, &other.out_of_service)
+            && own.stores.keys().eq(other.stores.keys())
+            && stores.all(|(own, other)| (own - other).abs() <= mwh)
+    }
 }
 
 impl Station {
     /// The input to certify from. It blocks.
     pub(super) fn study(&self, setting: &Setting) -> Input<Case> {
         let snapshot = self.inbox.snapshot();
-        // Taken first, so that it never names newer readings than the study has.
-        let files = snapshot.value.as_ref().map(|inputs| self.files(inputs));
         let study = || {
-            freshness::check_refusals(&snapshot)?;
-            let case = self.case(&snapshot, setting)?;
-            if self.plant.is_none() {
-                self.check_ages()?;
-                freshness::check_readings(&case.inputs, &case.day)?;
+            let inputs = self.trusted(&snapshot, setting)?;
+            for name in [METER, CHARGE] {
+                self.check_age(&snapshot, name)?;
             }
-            let terms = crate::terms(&case.inputs.area);
+            if inputs.meter.is_empty() {
+                return Err(format!("{METER} has no reading"));
+            }
+            let case = self.case(&snapshot, setting)?;
+            if let (Some(id), None) = (case.idle.first(), snapshot.files.get(CHARGE)) {
+                return Err(format!("{CHARGE} has no reading for battery {id}"));
+            }
+            self.warn(CHARGE, self.remarks(&snapshot, &inputs, &case));
+            let terms = crate::terms(&case.area);
             let digest = Digest::of(format!("{} {terms:?}", case.digest).as_bytes());
             Ok(Study {
                 digest,
@@ -41,54 +67,126 @@ impl Station {
                 day: case,
             })
         };
+        let files = Files {
+            model: (snapshot.value.as_ref()).map_or(Digest::of(&[]), |inputs| inputs.files),
+            readings: snapshot.files.get(CHARGE).map(|it| Digest::of(&it.bytes)),
+        };
         Input {
-            files: Files {
-                model: files.unwrap_or(Digest::of(&[])),
-                readings: snapshot.files.get(CHARGE).map(|it| Digest::of(&it.bytes)),
-            },
+            files,
             study: study(),
         }
     }
 
-    fn files(&self, inputs: &Inputs) -> Digest {
-        let Some((plant, readings)) = &self.plant else {
-            return inputs.files;
-        };
-        let readings = readings.snapshot();
-        let read = |name: &str| Some(readings.files.get(name)?.bytes.to_vec());
-        with_sections(inputs.files, &plant.ties, read)
+    /// The inputs, if their picture of the network and its forecast can be relied on.
+    pub(super) fn trusted(
+        &self,
+        snapshot: &Snapshot<Inputs>,
+        setting: &Setting,
+    ) -> Result<Arc<Inputs>, String> {
+        // After a bad forecast or reading, the last good one is still roughly true until it ages.
+        // After a bad description of the network, nothing says that the old one still is.
+        let mut refused = snapshot.refused.iter();
+        let lasts = |name: &str| [FORECAST, METER, CHARGE].contains(&name);
+        if let Some((_, cause)) = refused.find(|(name, _)| !lasts(name)) {
+            return Err(cause.clone());
+        }
+        let inputs = snapshot.value.clone()?;
+        lock(&self.switches).check(&inputs, setting)?;
+        self.check_age(snapshot, FORECAST)?;
+        Ok(inputs)
     }
 
-    /// It blocks, unless nothing has changed since the last call.
+    /// The day of the open cycle. It blocks, unless nothing has changed since the last call.
     pub fn case(
         &self,
         snapshot: &Arc<Snapshot<Inputs>>,
         setting: &Setting,
     ) -> Result<Case, String> {
-        let inputs = snapshot.value.clone()?;
-        let conditions = self.conditions(&inputs, setting)?;
-        let mut last = super::lock(&self.last_case);
-        let same =
-            |case: &Case| Arc::ptr_eq(&case.inputs, &inputs) && *case.conditions == conditions;
-        if let Some(case) = last.take().filter(same) {
-            return Ok(last.insert(case).clone());
-        }
-        let day = inputs.area.day(&conditions).map_err(|e| e.to_string())?;
-        let case = Case {
-            snapshot: snapshot.clone(),
-            inputs,
-            conditions: Arc::new(conditions),
-            digest: Digest(day.digest()),
-            day: Arc::new(day),
-        };
+        let area = snapshot.value.clone()?.area.clone();
+        let mut last = lock(&self.last_case);
+        let case = self.case_of(area, snapshot, setting, last.as_ref())?;
         Ok(last.insert(case).clone())
     }
 
-    pub(super) fn conditions(
+    /// Gives `like` again if nothing has changed.
+    pub(super) fn case_of(
         &self,
-        inputs: &Inputs,
+        area: Arc<Area>,
+        snapshot: &Arc<Snapshot<Inputs>>,
         setting: &Setting,
-    ) -> Result<Conditions, String> {
+        like: Option<&Case>,
+    ) -> Result<Case, String> {
+        let inputs = snapshot.value.clone()?;
+        let stores = self.stores(snapshot, &inputs, setting.start);
+        let mut conditions = self.network(&inputs, setting)?;
+        conditions.stores = stores.states;
+        conditions
+            .out_of_service
+            .extend(stores.unknown.keys().cloned());
+        let same_outages = |case: &Case| {
+            (case.snapshot.value.as_ref()).is_ok_and(|it| it.outages == inputs.outages)
+        };
+        if let Some(case) =
+            like.filter(|it| it.is_like(&area, &conditions, SAME_MWH) && same_outages(it))
+        {
+            return Ok(case.clone());
+        }
+        let day = |conditions: &Conditions| area.day(conditions).map_err(|it| it.to_string());
+        let mut idle = Vec::new();
+        if !stores.unknown.is_empty() {
+            let first = Conditions {
+                periods: 1,
+                ..self.network(&inputs, setting)?
+            };
+            let batteries = day(&first)?.devices.into_iter();
+            let ids = batteries
+                .filter(|it| it.kind == Kind::Battery)
+                .map(|it| it.id);
+            idle.extend(ids.filter(|id| stores.unknown.contains_key(id)));
+        }
+        let day = day(&conditions)?;
+        Ok(Case {
+            snapshot: snapshot.clone(),
+            area,
+            conditions: conditions.into(),
+            idle,
+            digest: Digest(day.digest()),
+            day: day.into(),
+        })
+    }
+
+    fn stores(
+        &self,
+        snapshot: &Snapshot<Inputs>,
+        inputs: &Inputs,
+        start: jiff::Timestamp,
+    ) -> Stores {
+        let charges = match self.check_age(snapshot, CHARGE) {
+            Ok(()) => &inputs.charges,
+            Err(_) => &Charges::default(),
+        };
+        charges.at(&inputs.area, &lock(&self.followed), start)
+    }
+
+    /// What is amiss with the stores' readings.
+    fn remarks(&self, snapshot: &Snapshot<Inputs>, inputs: &Inputs, case: &Case) -> Option<String> {
+        let mut remarks = Vec::new();
+        if !case.idle.is_empty() {
+            let unknown = self.stores(snapshot, inputs, case.day.start).unknown;
+            let idle = BTreeSet::from_iter(&case.idle);
+            let causes = unknown.iter().filter(|(id, _)| idle.contains(id));
+            remarks.extend(causes.map(|(id, cause)| format!("battery {id} stays idle: {cause}")));
+        }
+        remarks.extend_from_slice(&inputs.charges.remarks);
+        if remarks.len() > MOST_NAMED {
+            let more = remarks.drain(MOST_NAMED..).len();
+            remarks.push(format!("and {more} more"));
+        }
+        (!remarks.is_empty()).then(|| remarks.join("; "))
+    }
+
+    /// The switching and the outages, with every store as its file says.
+    pub(super) fn network(&self, inputs: &Inputs, setting: &Setting) -> Result<Conditions, String> {
         let ties = &self.config.ties;
         let configured = |id: &&String| ties.iter().any(|tie| tie.tie == **id);
         if let Some(id) = setting.feeders.keys().find(|id| !configured(id)) {
@@ -100,19 +198,27 @@ impl Station {
             let feeder = feeder.ok_or_else(|| format!("tie {} is not enrolled", tie.tie))?;
             branches.insert(tie.branch, *feeder == inputs.area.settings.id);
         }
-        let simulated = self.plant.as_ref().map(|(plant, readings)| {
-            readings.scan();
-            let charges = plant.charges(&inputs.area, &*readings.snapshot().value.clone()?);
-            charges.map_err(|error| error.to_string())
-        });
-        let simulated = simulated.transpose()?;
-        let charges = simulated.as_ref().unwrap_or(&inputs.charges);
         Ok(Conditions {
-            start: setting.start,
-            periods: setting.periods,
             branches,
             out_of_service: inputs.outages.clone(),
-            stores: super::lock(&self.followed).project(charges, setting.start),
+            ..Conditions::new(setting.start, setting.periods)
         })
+    }
+
+    /// A file that isn't there has no age. One from the future was stamped by a clock that has
+    /// since been set back, so its age is unknown.
+    pub(super) fn check_age(&self, snapshot: &Snapshot<Inputs>, name: &str) -> Result<(), String> {
+        let limit_s = match name {
+            FORECAST => self.config.max_age.forecast_s,
+            METER => self.config.max_age.meter_s,
+            _ => self.config.max_age.charge_s,
+        };
+        let age = |file: &inbox::File| file.delivered.elapsed().unwrap_or_else(|it| it.duration());
+        match snapshot.files.get(name).map(age) {
+            Some(age) if age.as_secs_f64() > limit_s as f64 => {
+                Err(format!("{name} is older than its limit of {limit_s} s"))
+            }
+            _ => Ok(()),
+        }
     }
 }

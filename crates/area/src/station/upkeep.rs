@@ -1,152 +1,147 @@
-//! What a station does of its own accord: noticing changes, passing on tie switches, verifying
-//! again, and keeping its status file.
+//! What a station does of its own accord: noticing changes, guarding its outputs, and keeping its
+//! status.
 
 use std::convert::Infallible;
-use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jiff::Timestamp;
-use ledger::Rule;
-use protocol::{Client, Error};
+use jiff::SignedDuration;
+use protocol::Client;
+use tokio::time::{sleep, timeout};
 
-use super::inputs::TIE_SWITCHES;
-use super::{Station, freshness};
+use super::inputs::{CHARGE, FORECAST, METER};
+use super::{Station, lock};
 
 /// How often ages are checked, and a failed write or call is tried again.
-const TICK: Duration = Duration::from_secs(1);
+pub const TICK: Duration = Duration::from_secs(1);
+/// Time enough to ask an administrator for a new certificate.
+const CERTIFICATE_NOTICE: SignedDuration = SignedDuration::from_hours(30 * 24);
 
 impl Station {
     pub async fn keep_up(self: &Arc<Self>, client: &Client) -> Infallible {
         tokio::select! {
             never = self.notice_changes() => never,
             never = self.switch_ties(client) => never,
-            never = self.verify_again() => never,
+            never = self.guard_outputs() => never,
+            never = self.watch_certificate() => never,
             never = self.write_status() => never,
         }
     }
 
-    pub(super) fn check_ages(&self) -> Result<(), String> {
-        let now = protocol::clock::now();
-        freshness::check_ages(&self.inbox.snapshot(), self.config.max_age, now)
+    pub(super) fn input_changed(&self) {
+        self.changes.send_replace(());
+        self.stir.notify_one();
+    }
+
+    /// Sets or clears something that an operator should look into, though the area carries on.
+    pub(super) fn warn(&self, topic: &str, text: Option<String>) {
+        self.status.send_if_modified(|status| {
+            let before = status.warnings.remove(topic);
+            if let Some(text) = text.as_ref().filter(|_| text != before) {
+                tracing::warn!("{text}");
+            }
+            status
+                .warnings
+                .extend(text.clone().map(|it| (topic.into(), it)));
+            text != before
+        });
+    }
+
+    /// Sets or clears why a file that could be read is still not acted on.
+    pub(super) fn refuse(&self, file: &'static str, cause: Option<String>) {
+        let mut unused = lock(&self.unused);
+        if unused.insert(file, cause.clone()).flatten() != cause {
+            if let Some(cause) = cause {
+                tracing::warn!(file, cause, "an input was refused");
+            }
+            drop(unused);
+            self.list_refusals();
+        }
+    }
+
+    fn list_refusals(&self) {
+        self.status.send_modify(|status| {
+            status.refused.clear();
+            for (file, cause) in &*lock(&self.unused) {
+                status
+                    .refused
+                    .extend(cause.clone().map(|it| ((*file).into(), it)));
+            }
+            status.refused.extend(self.inbox.snapshot().refused.clone());
+        });
     }
 
     async fn notice_changes(&self) -> Infallible {
         let mut inputs = self.inbox.subscribe();
-        let mut plant = self.plant.as_ref().map(|(_, it)| it.subscribe());
-        loop {
-            let refused = inputs.borrow_and_update().refused.clone();
-            self.status.send_modify(|status| status.refused = refused);
-            let ages = self.check_ages();
-            self.changes.send_replace(());
-            let readings = async {
-                match &mut plant {
-                    Some(plant) => drop(plant.changed().await),
-                    None => {
-                        while self.check_ages() == ages {
-                            tokio::time::sleep(TICK).await;
-                        }
-                    }
-                }
-            };
-            tokio::select! {
-                _ = inputs.changed() => {}
-                () = readings => {}
-            }
-        }
-    }
-
-    /// The file is removed once the registry has saved it. Left in place, it would undo the
-    /// neighbour's next switch at every restart.
-    async fn switch_ties(&self, client: &Client) -> Infallible {
-        let mut inputs = self.inbox.subscribe();
         loop {
             let snapshot = inputs.borrow_and_update().clone();
-            if let (Some(file), Ok(value)) = (snapshot.files.get(TIE_SWITCHES), &snapshot.value) {
-                let switched = async {
-                    for (tie, (at, feeder)) in &value.switches {
-                        self.switch_tie(client, tie, feeder, *at).await?;
-                    }
-                    let path = self.config.folder.join(TIE_SWITCHES);
-                    if std::fs::read(&path).is_ok_and(|bytes| bytes == *file.bytes) {
-                        std::fs::remove_file(path)?;
-                    }
-                    anyhow::Ok(())
-                };
-                if let Err(error) = switched.await {
-                    tracing::warn!(%error, "a tie could not be switched");
-                    let cause = format!("{TIE_SWITCHES}: {error}");
-                    self.status.send_modify(|status| {
-                        drop(status.refused.insert(TIE_SWITCHES.into(), cause))
-                    });
-                    tokio::time::sleep(TICK).await;
-                    continue;
+            let ages = || [FORECAST, METER, CHARGE].map(|it| self.check_age(&snapshot, it).is_ok());
+            let before = ages();
+            self.list_refusals();
+            self.input_changed();
+            while timeout(TICK, inputs.changed()).await.is_err() && ages() == before {}
+        }
+    }
+
+    async fn guard_outputs(self: &Arc<Self>) -> Infallible {
+        let mut written = None;
+        loop {
+            self.stir.notified().await;
+            let last = written.clone();
+            match self.blocking(move |station| station.instruct(last)).await {
+                Ok(aim) => {
+                    written = aim;
+                    self.set_fault(None);
+                }
+                Err(error) => {
+                    written = None;
+                    let cause = format!("the outputs or the state can't be written: {error:#}");
+                    self.set_fault(Some(cause));
+                    sleep(TICK).await;
+                    self.stir.notify_one();
                 }
             }
-            inputs.changed().await.ok();
         }
     }
 
-    async fn switch_tie(
-        &self,
-        client: &Client,
-        tie: &str,
-        feeder: &str,
-        at: Timestamp,
-    ) -> Result<(), Error> {
-        let ties = client.view(&self.area).await?.ties;
-        if ties
-            .get(tie)
-            .is_some_and(|tie| tie.feeder == feeder && tie.switched_at >= at)
-        {
-            return Ok(());
-        }
-        match client.switch(&self.area, tie, feeder, Some(at)).await {
-            Err(error) if error.rule() == Some(Rule::Ties) => {
-                tracing::warn!(tie, "the neighbour's later switch stands");
-                Ok(())
-            }
-            outcome => outcome,
+    fn set_fault(&self, fault: Option<String>) {
+        if self.status.borrow().fault != fault {
+            fault.iter().for_each(|fault| tracing::error!("{fault}"));
+            self.status.send_modify(|status| status.fault = fault);
+            self.changes.send_replace(());
         }
     }
 
-    async fn verify_again(self: &Arc<Self>) -> Infallible {
-        if self.outputs.is_none() {
-            return pending().await;
-        }
-        let (mut changes, mut settings) = (self.changes.subscribe(), self.setting.subscribe());
+    pub(super) async fn watch_certificate(&self) -> Infallible {
         loop {
-            tokio::select! {
-                _ = changes.changed() => {}
-                _ = settings.changed() => {}
+            if let Ok(holder) = self.config.registry.identity.holder() {
+                let end = holder.expires;
+                let is_near = end.duration_since(protocol::clock::now()) < CERTIFICATE_NOTICE;
+                let text =
+                    format!("its certificate ends at {end}, and then it can't reach the registry");
+                self.warn("certificate", is_near.then_some(text));
             }
-            let Some(setting) = settings.borrow_and_update().clone() else {
-                continue;
-            };
-            let rechecked = self.blocking(move |station| station.recheck(&setting));
-            if let Err(error) = rechecked.await {
-                tracing::warn!(%error, "the schedule could not be verified again");
-            }
+            sleep(Duration::from_mins(1)).await;
         }
     }
 
     /// Not synced: it describes a running process, so it means nothing after a crash.
-    async fn write_status(&self) -> Infallible {
-        let path = crate::status_path(&self.config.state);
-        let draft = path.with_extension("draft");
+    async fn write_status(self: &Arc<Self>) -> Infallible {
         let mut statuses = self.status.subscribe();
         let mut written = None;
         loop {
             let status = statuses.borrow_and_update().clone();
             if written.as_ref() != Some(&status) {
                 let json = serde_json::to_vec_pretty(&status).expect("a status is plain data");
-                let write = async {
-                    tokio::fs::write(&draft, json).await?;
-                    tokio::fs::rename(&draft, &path).await
-                };
+                let write = self.blocking(move |station| {
+                    let path = crate::status_path(&station.config.state);
+                    let draft = path.with_extension("draft");
+                    std::fs::write(&draft, json)?;
+                    std::fs::rename(draft, path)
+                });
                 if let Err(error) = write.await {
                     tracing::warn!(%error, "the status could not be written");
-                    tokio::time::sleep(TICK).await;
+                    sleep(TICK).await;
                     continue;
                 }
                 written = Some(status);

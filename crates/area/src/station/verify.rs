@@ -1,40 +1,18 @@
-//! Checking a schedule against the input as it is now, and acting on the result.
+//! Checking a schedule against the input as it is now.
 
-use std::sync::Arc;
-
-use anyhow::Error;
 use certificate::{Evidence, Failure};
-use grid::{Complex, Day, PERIOD};
+use grid::{Area, Complex, Day, PERIOD};
 use ledger::Verdict;
 use summary::Delivery;
 
-use super::followed::Energies;
-use super::outputs::Output;
-use super::plant::Metered;
-use super::recheck::Following;
+use super::orders::Orders;
+use super::steering::Aim;
 use super::{Station, lock};
-use crate::Alarm;
 use crate::agent::{Rejection, Setting};
 use crate::archive::{self, Private};
 
-/// A schedule that passed.
-pub struct Passed {
-    delivery: Delivery,
-    day: Arc<Day>,
-    /// Per unit, for each period that was verified.
-    outputs: Vec<Vec<Complex>>,
-    /// `None` on fallback.
-    evidence: Option<Evidence>,
-}
-
-fn failed(cycle: u64, day: &Day, failure: &Failure) -> Rejection {
-    let (time, shortfall) = (day.time(failure.period), failure.shortfall_mw);
-    let detail = format!("{failure} (from {time}, {shortfall:.3} MW short)");
-    Rejection {
-        alarm: Some(Alarm::of(cycle, day, failure).into()),
-        ..Rejection::new(Verdict::Failed, detail)
-    }
-}
+/// A schedule that passed, with the outputs that it passed on.
+pub type Passed = (Orders, Aim);
 
 impl Station {
     /// It blocks.
@@ -50,28 +28,42 @@ impl Station {
         // A file dropped a moment ago is part of the input as it is now.
         self.inbox.scan();
         let snapshot = self.inbox.snapshot();
-        super::freshness::check_refusals(&snapshot).map_err(Rejection::unverifiable)?;
-        let setting = Setting {
-            periods: evidence.as_ref().map_or(1, |_| setting.periods),
-            ..setting.clone()
+        let case = self.trusted(&snapshot, setting).and_then(|inputs| {
+            let setting = match evidence {
+                Some(_) => setting.clone(),
+                None => within_forecast(setting, &inputs.area),
+            };
+            let like = lock(&self.last_case).clone();
+            self.case_of(inputs.area.clone(), &snapshot, &setting, like.as_ref())
+        });
+        let case = case.map_err(Rejection::unverifiable)?;
+        let (day, setpoints) = (&case.day, &delivery.part.setpoints);
+        let failed = |failure: Failure| {
+            let (time, shortfall) = (day.time(failure.period), failure.shortfall_mw);
+            let mut detail = format!("{failure} (from {time}, {shortfall:.3} MW short)");
+            if !case.idle.is_empty() {
+                detail += ", with a battery idle since its charge is unknown";
+            }
+            Rejection::new(Verdict::Failed, detail)
         };
-        let case = self.case(&snapshot, &setting);
-        let day = case.map_err(Rejection::unverifiable)?.day;
-        let setpoints = &delivery.part.setpoints;
         let outputs = match &evidence {
-            Some(evidence) => match certificate::verify(&day, evidence, setpoints) {
+            Some(evidence) => match certificate::verify(day, evidence, setpoints) {
                 Ok(outputs) => outputs,
-                Err(failure) if evidence.is_intact() => return Err(failed(cycle, &day, &failure)),
+                Err(failure) if evidence.is_intact() => return Err(failed(failure)),
                 Err(_) => return Err(Rejection::unverifiable("its private files are damaged")),
             },
-            None => vec![hold(&day, [setpoints[0][0], setpoints[0][1]])?],
+            None => match hold(day, [setpoints[0][0], setpoints[0][1]]) {
+                Ok(outputs) => vec![outputs],
+                Err((failure, nearest_safe)) => {
+                    let mut rejection = failed(failure);
+                    rejection.verification.nearest_safe = nearest_safe;
+                    return Err(rejection);
+                }
+            },
         };
-        Ok(Passed {
-            delivery,
-            day,
-            outputs,
-            evidence,
-        })
+        let orders = Orders::follow(delivery, evidence);
+        let aim = Aim::new(&orders, case, outputs, None);
+        Ok((orders, aim))
     }
 
     /// Archives a named summary's private part, and takes the evidence out of it.
@@ -85,100 +77,37 @@ impl Station {
         }
         Ok(evidence)
     }
+}
 
-    /// Follows a schedule that passed or, given `None`, holds. It blocks.
-    pub(super) fn act(
-        &self,
-        cycle: u64,
-        setting: &Setting,
-        passed: Option<Passed>,
-    ) -> anyhow::Result<()> {
-        let first = passed.as_ref().map(|it| (&*it.day, &it.outputs[0][..]));
-        let after = first.map(|(day, outputs)| day.stores_after(outputs));
-        let after = after.unwrap_or_default();
-        let point = passed.as_ref().map(|it| &it.delivery.part.setpoints[0]);
-        let metered = point.map(|point| Metered {
-            exchange: [point[0], point[1]],
-            feeders: setting.feeders.clone(),
-        });
-        match &self.outputs {
-            Some(folder) => self.instruct(folder, cycle, setting, passed, after.clone())?,
-            None => self.status.send_modify(|status| status.alarm = None),
-        }
-        if let Some((plant, readings)) = &self.plant {
-            let inputs = self.inbox.snapshot().value.clone().map_err(Error::msg)?;
-            let before = readings.snapshot().value.clone().map_err(Error::msg)?;
-            let end = setting.start + PERIOD;
-            plant.advance(&inputs.area, &before, end, &after, metered)?;
-            readings.scan();
-        }
-        Ok(())
-    }
-
-    /// Writes the outputs, and records what they will do to the stores.
-    fn instruct(
-        &self,
-        folder: &std::path::Path,
-        cycle: u64,
-        setting: &Setting,
-        passed: Option<Passed>,
-        after: Energies,
-    ) -> anyhow::Result<()> {
-        let output = match &passed {
-            Some(it) => {
-                let setpoints = &it.delivery.part.setpoints;
-                Output::follow(
-                    (cycle, it.delivery.id()),
-                    (&it.day, &[]),
-                    setpoints,
-                    it.outputs.clone(),
-                )
-            }
-            None => Output::hold(cycle, setting.start),
-        };
-        output.write_now(folder)?;
-        output.write_day(folder)?;
-        self.status
-            .send_modify(|status| status.followed = Some(cycle));
-        self.instructed.send_replace(());
-        let gains = passed.as_ref().map(|it| gains(&it.day, after));
-        let following = passed.and_then(|it| {
-            Some(Following {
-                delivery: it.delivery,
-                evidence: it.evidence?,
-            })
-        });
-        self.keep_following(following)?;
-        // Last, since it marks the cycle as dealt with.
-        let mut followed = lock(&self.followed).clone();
-        followed.add(setting.start, gains.unwrap_or_default());
-        followed.save(&self.state)?;
-        *lock(&self.followed) = followed;
-        Ok(())
+/// Holding an exchange needs only the first period. It is still judged in as much of the day as
+/// the forecast has, since a day of one period would call for the batteries' end charge at once.
+pub fn within_forecast(setting: &Setting, area: &Area) -> Setting {
+    let gone = setting.start.duration_since(area.forecast.start);
+    let left = (area.forecast.periods).saturating_sub(gone.div_duration_f64(PERIOD) as usize);
+    Setting {
+        periods: setting.periods.min(left).max(1),
+        ..setting.clone()
     }
 }
 
-/// The outputs that hold a fallback through the first period.
-fn hold(day: &Day, exchange: [f64; 2]) -> Result<Vec<Complex>, Rejection> {
-    let held = summariser::hold(day, exchange).map_err(|e| Rejection::new(Verdict::Failed, e))?;
-    if held.exact {
-        return Ok(held.outputs);
-    }
-    let [p, q] = held.exchange;
-    let detail = format!(
-        "period 0 can't hold the fallback: the nearest safe exchange is {p:.3} MW and {q:.3} Mvar"
-    );
-    let mut rejection = Rejection::new(Verdict::Failed, detail);
-    rejection.verification.nearest_safe = Some(held.exchange);
-    Err(rejection)
-}
-
-/// How far each store moves, given its state `after` the first period.
-fn gains(day: &Day, mut after: Energies) -> Energies {
-    for store in &day.stores {
-        if let Some(state) = after.get_mut(&day.devices[store.device].id) {
-            *state -= store.energy * day.network.base_mva;
+/// The outputs that hold an exchange through the first period. The summariser only proposes them.
+/// A failure comes with the nearest safe exchange, if there is one.
+pub fn hold(day: &Day, exchange: [f64; 2]) -> Result<Vec<Complex>, (Failure, Option<[f64; 2]>)> {
+    let failure = |limit: String, shortfall_mw| Failure {
+        period: 0,
+        limit,
+        shortfall_mw,
+    };
+    let held =
+        summariser::hold(day, exchange).map_err(|it| (failure(it.to_string(), 0.0), None))?;
+    match certificate::holds(day, &held.outputs, exchange) {
+        Ok(()) => Ok(held.outputs),
+        Err(refused) if certificate::holds(day, &held.outputs, held.exchange).is_ok() => {
+            let [p, q] = held.exchange;
+            let limit =
+                format!("its limits: the nearest safe exchange is {p:.3} MW and {q:.3} Mvar");
+            Err((failure(limit, refused.shortfall_mw), Some(held.exchange)))
         }
+        Err(refused) => Err((refused, None)),
     }
-    after
 }

@@ -2,9 +2,14 @@
 
 mod rig;
 
+use std::fs::File;
+use std::io::{Seek, Write};
+use std::time::Duration;
+
 use ledger::{AreaView, Declare, Report, Verdict};
 use protocol::calls::Call;
 use rig::{Rig, before_noon};
+use tokio::time::sleep;
 
 impl Rig {
     /// From now on the area hears nothing from its watch, though its other calls go through.
@@ -119,7 +124,7 @@ async fn a_switch_in_the_future_is_refused_with_its_cause() {
 async fn a_summary_is_saved_only_after_the_reading_that_came_before_it() {
     let rig = Rig::start().await;
     let first = rig.view_once(|_| true).await.status.last_version;
-    let lag = std::time::Duration::from_secs(1);
+    let lag = Duration::from_secs(1);
     rig.traffic.send_modify(|it| it.declaration_lag = lag);
     rig.meter(before_noon(7), 2.9);
     rig.put(
@@ -130,4 +135,100 @@ async fn a_summary_is_saved_only_after_the_reading_that_came_before_it() {
         &rig.view_once(|it| it.status.last_version != first).await,
         2.9,
     );
+}
+
+#[tokio::test]
+async fn a_file_of_switches_that_is_written_in_place_loses_none() {
+    let rig = Rig::start().await;
+    let mut file = File::create(rig.path("ties.csv")).unwrap();
+    writeln!(file, "time,tie,feeder").unwrap();
+    sleep(Duration::from_secs(3)).await;
+    write!(file, "{},t,b", before_noon(8)).unwrap();
+    rig.view_once(|it| it.ties["t"].feeder == "b").await;
+
+    // The writer still has it open when it is put aside.
+    while rig.path("ties.csv").exists() {
+        sleep(Duration::from_millis(20)).await;
+    }
+    file.rewind().unwrap();
+    write!(file, "time,tie,feeder\n{},t,a", before_noon(7)).unwrap();
+    rig.view_once(|it| it.ties["t"].feeder == "a").await;
+}
+
+/// As it must in a folder that the area can't write, which a test run by root can't arrange.
+#[tokio::test]
+async fn a_file_of_switches_that_stays_holds_nothing_up() {
+    let rig = Rig::start().await;
+    let stays = async {
+        loop {
+            let text = format!("time,tie,feeder\n{},t,b", before_noon(8));
+            rig.put("ties.csv", text);
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let is_fed_by = |view: &AreaView, feeder| {
+        let version = view.status.last_version.as_ref();
+        version.is_some_and(|version| version.ties["t"] == feeder)
+    };
+    let switches = async {
+        rig.view_once(|view| is_fed_by(view, "b")).await;
+        rig.switch("a", before_noon(7)).await;
+        rig.view_once(|view| is_fed_by(view, "a")).await
+    };
+    tokio::select! {
+        view = switches => assert_eq!(view.ties["t"].revision, 2),
+        () = stays => {}
+    }
+}
+
+#[tokio::test]
+async fn an_area_with_a_bad_area_toml_reports_once_and_names_it() {
+    let rig = Rig::start().await;
+    rig.put("area.toml", "id = ".into());
+    rig.status_once(|it| it.uncertified.is_some()).await;
+    rig.publish_fallbacks().await;
+    rig.status_once(|it| it.followed == Some(1)).await;
+    let result = rig.view_once(|_| true).await.status.last_report.unwrap();
+    assert!(result.verification.detail.starts_with("area.toml"));
+    let answered = rig.traffic.borrow().answered.clone();
+    let reports = answered.iter().filter(|it| **it == Report::METHOD);
+    assert_eq!(reports.count(), 1);
+}
+
+#[tokio::test]
+async fn reports_that_disagree_withdraw_the_outputs_with_an_alarm_in_the_registry() {
+    let rig = Rig::start().await;
+    rig.publish_fallbacks().await;
+    rig.status_once(|it| it.followed == Some(1)).await;
+    let is_told = || {
+        std::fs::read_to_string(rig.path("state/outputs/now.csv"))
+            .unwrap()
+            .contains("shed")
+    };
+    assert!(is_told());
+
+    // The neighbour's clock is fast, so the switch back seems to have come first.
+    rig.switch("b", before_noon(2)).await;
+    rig.put(
+        "ties.csv",
+        format!("time,tie,feeder\n{},t,a", before_noon(4)),
+    );
+    let is_disputed = |it: &AreaView| it.status.alarms.values().any(|it| it.contains("disagree"));
+    rig.view_once(is_disputed).await;
+    rig.status_once(|it| {
+        it.uncertified
+            .as_ref()
+            .is_some_and(|it| it.contains("disagree"))
+    })
+    .await;
+    assert!(!is_told());
+
+    rig.put(
+        "ties.csv",
+        format!("time,tie,feeder\n{},t,a", before_noon(1)),
+    );
+    rig.view_once(|it| it.status.alarms.is_empty()).await;
+    rig.status_once(|it| it.saved.is_some() && it.alarm.is_none())
+        .await;
+    assert!(is_told());
 }

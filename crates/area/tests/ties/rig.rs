@@ -216,6 +216,10 @@ impl Rig {
         tokio::spawn(async move { flexgate_area::serve("a", &client, &config).await.unwrap() });
     }
 
+    pub fn path(&self, name: &str) -> std::path::PathBuf {
+        self.folder.path().join(name)
+    }
+
     pub fn put(&self, name: &str, text: String) {
         let draft = self.folder.path().join("draft");
         fs::write(&draft, text).unwrap();

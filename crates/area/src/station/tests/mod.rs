@@ -1,15 +1,19 @@
 //! A live station on a two-bus feeder, driven as its agent drives it.
 
+mod following;
+mod readings;
+
 use std::fs;
 use std::time::{Duration, SystemTime};
 
 use grid::{AreaFiles, PERIOD};
-use ledger::Verdict;
+use ledger::{Verdict, Verification};
 use protocol::{Connection, Credentials};
 use summary::{Basis, Costs, Digest, FallbackReason, Header, Part, Schedule};
 use tempfile::TempDir;
 
 use super::*;
+use crate::Alarm;
 
 const NETWORK: &str = "mpc.version = '2'; mpc.baseMVA = 10;
 mpc.bus = [1 3 0 0 0 0 1 1 0 20 1 1.1 0.9; 2 1 0.5 0 0 0 1 1 0 20 1 1.1 0.9];
@@ -25,7 +29,7 @@ fn start() -> Timestamp {
     "2027-06-01T12:00:00Z".parse().unwrap()
 }
 
-fn forecast(sun: [f64; 4]) -> String {
+fn forecast<const N: usize>(sun: [f64; N]) -> String {
     let rows = (0..)
         .zip(sun)
         .map(|(t, sun)| format!("{},{sun}\n", start() + PERIOD * t));
@@ -40,6 +44,7 @@ fn setting(later: i32) -> Setting {
         feeders: Default::default(),
         ties_revision: 0,
         switched_at: None,
+        dispute: None,
     }
 }
 
@@ -55,7 +60,7 @@ impl Rig {
             settings: "id = 'a'\noperator = 'o'\nnetwork = 'network.m'".into(),
             network: NETWORK.into(),
             devices: Some(DEVICES.into()),
-            profiles: forecast([1.0; 4]).into(),
+            profiles: forecast([1.0; 20]).into(),
         };
         files.write(folder.path()).unwrap();
         let registry = Connection {
@@ -90,12 +95,68 @@ impl Rig {
     fn read(&self, name: &str) -> String {
         fs::read_to_string(self.folder.path().join(name)).unwrap()
     }
+
+    fn status(&self) -> Status {
+        self.station.status.borrow().clone()
+    }
+
+    fn restart(&mut self) {
+        self.station = Station::open("a", &self.station.config).unwrap();
+    }
+
+    /// What the guard of the outputs does after each change.
+    fn guard(&self) -> Option<Alarm> {
+        self.station.instruct(None).unwrap();
+        self.status().alarm
+    }
+
+    /// Each device's active power in each period that `file` of the outputs has.
+    fn told(&self, file: &str, id: &str) -> Vec<f64> {
+        let text = self.read(&format!("state/outputs/{file}"));
+        let rows = text.lines().map(|row| Vec::from_iter(row.split(',')));
+        let rows = rows.filter(|cells| cells[1] == id);
+        rows.map(|cells| cells[2].parse().unwrap()).collect()
+    }
+
+    /// Certifies the first cycle, and follows a schedule that asks for `p_mw` throughout.
+    async fn pass(&self, p_mw: f64) -> Proof {
+        let (station, now) = (&self.station, setting(0));
+        let case = station.input(&now).await.study.unwrap().day;
+        let proof = station.summarise(&case, None).await.unwrap();
+        let summary = summary::Summary::decode(&proof.summary).unwrap();
+        let setpoints = certificate::complete(&summary, &[[p_mw, 0.0]; 2]).unwrap();
+        let basis = Basis::Summary {
+            version: 1,
+            digest: Digest::of(&proof.summary),
+            quality: Quality::Full,
+        };
+        let delivery = delivery(0, basis, setpoints);
+        let passed = station.verify(&now, &delivery, Some(proof.private.clone()));
+        let pass = Pass::Checked(passed.await.unwrap());
+        station.follow(1, &now, Some(pass)).await;
+        assert_eq!(self.guard(), None);
+        proof
+    }
+
+    /// Verifies a fallback of `p_mw` this many periods after noon, and follows it if it passes.
+    async fn fall_back(&self, later: i32, p_mw: f64) -> Result<(), Verification> {
+        let basis = Basis::Fallback(FallbackReason::Missing);
+        let delivery = delivery(later, basis, vec![vec![p_mw, 0.0]; 2]);
+        let (pass, result) = match self.station.verify(&setting(later), &delivery, None).await {
+            Ok(passed) => (Some(Pass::Checked(passed)), Ok(())),
+            Err(rejection) => (None, Err(rejection.verification)),
+        };
+        let cycle = delivery.header.cycle;
+        self.station.follow(cycle, &setting(later), pass).await;
+        self.guard();
+        result
+    }
 }
 
-fn delivery(basis: Basis, setpoints: Vec<Vec<f64>>) -> Delivery {
+fn delivery(later: i32, basis: Basis, setpoints: Vec<Vec<f64>>) -> Delivery {
     let header = Header {
-        cycle: 1,
-        start: start(),
+        cycle: 1 + later as u64,
+        start: start() + PERIOD * later,
         costs: Costs::default(),
         congested: Vec::new(),
     };
@@ -123,9 +184,9 @@ fn only_input_that_changes_the_periods_changes_the_study() {
 
     rig.put("profiles.csv", &forecast([1.0, 1.0, 0.2, 0.2]));
     rig.put("meter.csv", &METER.replace("-1.5", "-1.4"));
-    rig.put("charge.csv", &CHARGE.replace("1.2", "7"));
+    rig.put("charge.csv", "time,id\n");
     assert_eq!(rig.digest(), Ok(first));
-    assert!(rig.station.inbox.snapshot().refused["charge.csv"].contains("outside its range"));
+    assert!(rig.station.inbox.snapshot().refused["charge.csv"].contains("mwh"));
 
     rig.put("outages.csv", "id\nfarm");
     assert_ne!(rig.digest().unwrap(), first);
@@ -144,110 +205,21 @@ fn an_old_input_leaves_nothing_to_certify() {
     assert!(rig.digest().unwrap_err().contains("meter.csv is older"));
     rig.put("meter.csv", METER);
     assert!(rig.digest().is_ok());
-    rig.put("charge.csv", &CHARGE.replace("11:55", "09:00"));
-    assert!(rig.digest().unwrap_err().contains("over 2 hours"));
+}
+
+#[test]
+fn a_bad_area_toml_is_named() {
+    let mut rig = Rig::with_readings();
+    rig.put("area.toml", "id = 'a'\noperator = \nnetwork = 'network.m'");
+    assert!(rig.digest().unwrap_err().starts_with("area.toml"));
+    rig.restart();
+    assert!(rig.digest().unwrap_err().starts_with("area.toml"));
 }
 
 #[tokio::test]
-async fn a_pass_is_followed_archived_and_verified_again() {
+async fn a_coarse_summary_comes_first_only_if_the_full_one_is_late() {
     let rig = Rig::with_readings();
-    let (station, now) = (&rig.station, setting(0));
-    let case = station.input(&now).await.study.unwrap().day;
-    let proof = station.summarise(&case, None).await.unwrap();
-    let digest = Digest::of(&proof.summary);
-    let summary = summary::Summary::decode(&proof.summary).unwrap();
-    // Half a megawatt more export than the sun gives, so the battery must give the rest.
-    let setpoints = certificate::complete(&summary, &[[-2.0, 0.0]; 2]).unwrap();
-    let basis = Basis::Summary {
-        version: 1,
-        digest,
-        quality: Quality::Full,
-    };
-    let delivery = delivery(basis, setpoints);
-
-    let passed = station.verify(&now, &delivery, Some(proof.private.clone()));
-    station
-        .follow(1, &now, Some(passed.await.unwrap()))
-        .await
-        .unwrap();
-    assert!(
-        rig.read("state/outputs/setpoints.csv")
-            .contains("12:15:00Z,-2")
-    );
-    assert_eq!(rig.read("state/outputs/devices.csv").lines().count(), 5);
-    // The archive needs nothing from the area's state, and may be moved.
-    let moved = tempfile::tempdir().unwrap();
-    fs::rename(rig.folder.path().join("archive"), moved.path().join("old")).unwrap();
-    let archived = crate::reprove(&moved.path().join("old/cycle-1.proof")).unwrap();
-    assert_eq!(*archived.summary(), summary);
-
-    let restarted = Station::open("a", &station.config).unwrap();
-    assert!(restarted.has_followed(start()));
-    let next = restarted.input(&setting(1)).await.study.unwrap().day;
-    assert!((0.95..=1.075).contains(&next.conditions.stores["shed"]));
-
-    // Saving the next summary must not take the followed one's pages with it.
-    restarted.summarise(&next, None).await.unwrap();
-    let stray = restarted.solver.pages.join("stray");
-    fs::write(&stray, "").unwrap();
-    let saved = crate::Saved {
-        version: 2,
-        cycle: 2,
-        quality: Quality::Full,
-        at: start(),
-    };
-    restarted.progress(restarted.study(&now).files, Progress::Saved(saved));
-    while stray.exists() {
-        tokio::time::sleep(Duration::from_millis(10)).await;
-    }
-    let restarted = Station::open("a", &station.config).unwrap();
-
-    let alarm = |sun| {
-        rig.put("profiles.csv", &forecast([1.0, sun, 1.0, 1.0]));
-        restarted.inbox.scan();
-        restarted.recheck(&setting(1)).unwrap();
-        restarted.status.borrow().alarm.clone()
-    };
-    let cloud = alarm(0.25).unwrap();
-    assert_eq!(cloud.period, start() + PERIOD);
-    assert!((0.99..=1.51).contains(&cloud.shortfall_mw), "{cloud:?}");
-    assert_eq!(alarm(1.0), None);
-
-    // Had it stopped between the pass and following it, verifying afresh would give the same alarm.
-    rig.put("profiles.csv", &forecast([1.0, 0.25, 1.0, 1.0]));
-    let outcome = station.verify(&now, &delivery, Some(proof.private)).await;
-    assert_eq!(outcome.err().unwrap().alarm, Some(cloud.into()));
-}
-
-#[tokio::test]
-async fn a_fallback_that_cannot_be_held_gives_the_nearest_safe_exchange() {
-    let rig = Rig::with_readings();
-    let fallback = delivery(
-        Basis::Fallback(FallbackReason::Missing),
-        vec![vec![-5.0, 0.0]; 2],
-    );
-    let outcome = rig.station.verify(&setting(0), &fallback, None).await;
-    let result = outcome.err().unwrap().verification;
-    assert_eq!(result.verdict, Verdict::Failed);
-    assert!(
-        (result.nearest_safe.unwrap()[0] + 2.5).abs() < 0.05,
-        "{result:?}"
-    );
-    rig.station.follow(1, &setting(0), None).await.unwrap();
-    assert!(
-        rig.read("state/outputs/schedule.json")
-            .contains(r#""schedule_id":null"#)
-    );
-}
-
-#[tokio::test]
-async fn a_coarse_summary_comes_first_unless_little_is_left_to_prove() {
-    let rig = Rig::with_readings();
-    let day = (0..96).map(|period| format!("{},1\n", start() + PERIOD * period));
-    rig.put(
-        "profiles.csv",
-        &format!("time,sun\n{}", String::from_iter(day)),
-    );
+    rig.put("profiles.csv", &forecast([1.0; 96]));
     let setting = Setting {
         periods: 96,
         ..setting(0)
@@ -255,11 +227,14 @@ async fn a_coarse_summary_comes_first_unless_little_is_left_to_prove() {
     let case = rig.station.input(&setting).await.study.unwrap().day;
     let qualities = async || {
         let (sender, coarse) = oneshot::channel();
-        let full = rig.station.summarise(&case, Some(sender)).await.unwrap();
-        let proofs = coarse.await.into_iter().chain([full]);
+        let held_up = rig.station.solver.hold_up();
+        let full = rig.station.summarise(&case, Some(sender));
+        let (full, _) = tokio::join!(full, held_up);
+        let proofs = coarse.await.into_iter().chain([full.unwrap()]);
         let quality = |proof: Proof| summary::Summary::decode(&proof.summary).unwrap().quality;
         proofs.map(quality).collect::<Vec<_>>()
     };
     assert_eq!(qualities().await, [Quality::Coarse, Quality::Full]);
+    // Nothing is left to prove.
     assert_eq!(qualities().await, [Quality::Full]);
 }

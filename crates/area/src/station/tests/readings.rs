@@ -1,0 +1,172 @@
+//! Meters and gauges as they really come.
+
+use protocol::pki;
+
+use super::*;
+
+const TWO: &str = "\nbarn,2,battery,1,0.5,,2,0.5,,,\nvans,2,charger,0.4,,,0.25,,,half,";
+
+/// With a second battery, and a charger that plans to draw 0.2 MW.
+fn larger(charges: &str) -> Rig {
+    let rig = Rig::with_readings();
+    let rows = forecast([1.0; 20]).replace('\n', ",0.5\n");
+    rig.put("profiles.csv", &rows.replacen("0.5", "half", 1));
+    rig.put("devices.csv", &format!("{DEVICES}{TWO}"));
+    rig.put("charge.csv", &format!("{CHARGE}\n{charges}"));
+    rig
+}
+
+#[tokio::test]
+async fn nothing_passes_on_an_unknown_charge() {
+    let rig = Rig::new();
+    rig.put("meter.csv", METER);
+    let result = rig.fall_back(0, -2.0).await.unwrap_err();
+    assert!(result.detail.contains("charge is unknown"), "{result:?}");
+    rig.fall_back(0, -1.5).await.unwrap();
+    assert_eq!(rig.told("now.csv", "shed"), [0.0]);
+}
+
+#[tokio::test]
+async fn nothing_passes_on_a_charge_that_is_used_up() {
+    let rig = Rig::with_readings();
+    rig.put("profiles.csv", &forecast([0.0; 20]));
+    let mut passes = Vec::new();
+    for later in 0..16 {
+        passes.push(rig.fall_back(later, -0.45).await.is_ok());
+    }
+    // 1.2 MWh lasts five periods at 0.95 MW.
+    assert_eq!(passes, [[true; 5].as_slice(), &[false; 11]].concat());
+}
+
+#[tokio::test]
+async fn a_charger_with_no_reading_does_not_get_its_leeway_back() {
+    let rig = larger("");
+    rig.put("outages.csv", "id\nshed\nbarn");
+    let mut passes = 0;
+    for later in 0..18 {
+        passes += usize::from(rig.fall_back(later, -1.49).await.is_ok());
+    }
+    // It may fall 0.25 MWh behind, and must draw 0.19 MW less than it plans.
+    assert_eq!(passes, 5);
+}
+
+#[tokio::test]
+async fn one_battery_with_a_bad_reading_stays_idle_and_the_rest_are_certified() {
+    let rows = [
+        "",
+        "2027-06-01T11:55:00Z,barn,",
+        "2027-06-01T11:55:00Z,barn,7",
+        "2072-06-01T11:55:00Z,barn,1",
+        "2027-06-01T09:00:00Z,barn,1",
+        "noon,barn,1",
+    ];
+    for row in rows {
+        let rig = larger(row);
+        rig.pass(-2.0).await;
+        assert!(rig.status().warnings["charge.csv"].contains("battery barn stays idle"));
+        assert_eq!(rig.told("devices.csv", "barn"), [0.0; 2], "{row}");
+        assert!(rig.told("now.csv", "shed")[0] > 0.4);
+        rig.put(
+            "charge.csv",
+            &format!("{CHARGE}\n2027-06-01T11:55:00Z,barn,1"),
+        );
+        let case = rig.station.study(&setting(0)).study.unwrap().day;
+        assert!(case.idle.is_empty() && rig.status().warnings.is_empty());
+    }
+}
+
+#[test]
+fn a_gauge_just_past_full_is_full_and_a_file_in_kwh_is_refused() {
+    let rig = larger("2027-06-01T11:55:00Z,barn,2.01");
+    let case = rig.station.study(&setting(0)).study.unwrap().day;
+    assert_eq!(case.conditions.stores["barn"], 2.0);
+    assert!(rig.status().warnings["charge.csv"].contains("barn is taken to hold 2"));
+    rig.put(
+        "charge.csv",
+        &format!("{CHARGE}e3\n2027-06-01T11:55:00Z,barn,900"),
+    );
+    assert!(rig.station.inbox.snapshot().refused["charge.csv"].contains("outside its range"));
+}
+
+#[tokio::test]
+async fn the_reading_that_was_expected_changes_nothing() {
+    let rig = Rig::with_readings();
+    rig.pass(-2.0).await;
+    let digest = || rig.station.study(&setting(1)).study.unwrap().digest;
+    let (before, told) = (digest(), rig.read("state/outputs/devices.csv"));
+    let mwh = 1.2 - rig.told("now.csv", "shed")[0] / 4.0;
+    rig.put(
+        "charge.csv",
+        &format!("time,id,mwh\n2027-06-01T12:15:00Z,shed,{mwh}"),
+    );
+    rig.guard();
+    assert_eq!(
+        (digest(), rig.read("state/outputs/devices.csv")),
+        (before, told)
+    );
+}
+
+#[test]
+fn a_wrong_meter_row_is_refused_and_the_next_right_one_wins() {
+    let rig = Rig::with_readings();
+    let metered = |rows: &str| {
+        rig.put("meter.csv", &format!("time,p_mw,q_mvar\n{rows}"));
+        let fallback = rig.station.metered(&setting(0)).map(|it| it.base[0]);
+        (
+            fallback,
+            rig.status().refused.remove("meter.csv").unwrap_or_default(),
+        )
+    };
+    let wrong = [
+        ("2072-06-01T11:55:00Z,1,0", "in the future"),
+        ("2007-06-01T11:55:00Z,1,0", "over 2 hours"),
+        ("2027-06-01T11:56:00Z,-1500,0", "is it in kW?"),
+    ];
+    for (row, cause) in wrong {
+        let (fallback, refused) = metered(row);
+        assert!(fallback.is_none() && refused.contains(cause), "{refused}");
+        assert_eq!(
+            metered("2027-06-01T11:56:00Z,-1.4,0"),
+            (Some(-1.4), "".into())
+        );
+    }
+    let both = metered("2072-06-01T11:55:00Z,1,0\n2027-06-01T11:50:00Z,-1.3,0");
+    assert_eq!(both.0, Some(-1.3));
+}
+
+#[tokio::test]
+async fn a_certificate_that_is_near_its_end_is_warned_of() {
+    let rig = Rig::new();
+    let mut config = rig.station.config.clone();
+    config.registry.identity = Credentials(rig.folder.path().join("keys"));
+    let (keys, identity) = (&config.registry.identity, "area:a".parse().unwrap());
+    let authority = pki::Authority::create(&rig.folder.path().join("authority")).unwrap();
+    for (days, is_near) in [(90, false), (20, true)] {
+        let request = pki::request(keys, &identity).unwrap();
+        pki::accept(keys, &authority.sign(&request, &identity, days).unwrap()).unwrap();
+        let station = Station::open("a", &config).unwrap();
+        _ = futures::poll!(std::pin::pin!(station.watch_certificate()));
+        assert_eq!(
+            station.status.borrow().warnings.contains_key("certificate"),
+            is_near
+        );
+    }
+}
+
+#[test]
+fn a_file_stamped_in_the_future_ages_from_its_arrival() {
+    let rig = Rig::with_readings();
+    let meter = fs::File::open(rig.folder.path().join("meter.csv")).unwrap();
+    let ahead = SystemTime::now() + Duration::from_mins(20);
+    meter.set_modified(ahead).unwrap();
+    let mut config = rig.station.config.clone();
+    config.max_age.meter_s = 1;
+    std::thread::sleep(Duration::from_millis(1100));
+    let study = Station::open("a", &config)
+        .unwrap()
+        .study(&setting(0))
+        .study;
+    assert!(study.err().unwrap().contains("meter.csv is older"));
+    rig.put("charge.csv", CHARGE);
+    assert!(rig.station.inbox.snapshot().files["meter.csv"].delivered <= SystemTime::now());
+}
