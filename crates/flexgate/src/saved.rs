@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use certificate::{Certified, Evidence};
-use grid::{Area, Conditions, Day};
+use grid::{Area, AreaFiles, Conditions, Day, Edition};
 use summary::Summary;
 
 pub const SUMMARY: &str = "summary.json";
@@ -23,12 +23,31 @@ pub struct Folders {
 impl Folders {
     /// The summary, with its area over the same periods. Nothing in it has been proved yet.
     pub fn read(&self) -> anyhow::Result<(Day, Summary, Evidence)> {
+        let (summary, evidence, conditions) = self.saved()?;
+        let day = Area::read(&self.area)?.day(&conditions)?;
+        self.check_area(&day, &summary)?;
+        Ok((day, summary, evidence))
+    }
+
+    /// Proves the summary again, for the files as the release that made it read them.
+    pub fn prove(&self) -> anyhow::Result<(Certified, Edition)> {
+        let (summary, evidence, conditions) = self.saved()?;
+        AreaFiles::read(&self.area)?.prove_stored(&conditions, |day| {
+            self.check_area(day, &summary)?;
+            Ok(certificate::check(day, summary.clone(), evidence.clone())?)
+        })
+    }
+
+    fn saved(&self) -> anyhow::Result<(Summary, Evidence, Conditions)> {
         let summary = read_summary(&self.summary.join(SUMMARY))?;
         let evidence = read_with(&self.summary.join(EVIDENCE), |bytes| {
             Ok(Evidence::from_bytes(bytes, None)?)
         })?;
         let conditions = Conditions::new(summary.periods[0].start, summary.periods.len());
-        let day = Area::read(&self.area)?.day(&conditions)?;
+        Ok((summary, evidence, conditions))
+    }
+
+    fn check_area(&self, day: &Day, summary: &Summary) -> anyhow::Result<()> {
         ensure!(
             day.area == summary.area,
             "the summary is of area {:?}, but {} holds {:?}",
@@ -36,7 +55,14 @@ impl Folders {
             self.area.display(),
             day.area
         );
-        Ok((day, summary, evidence))
+        Ok(())
+    }
+}
+
+/// Warns of a proof that holds only as an earlier release read the files.
+pub fn warn_of(edition: Edition) {
+    if let Some(caveat) = edition.caveat() {
+        anstream::eprintln!("warning: {caveat}");
     }
 }
 

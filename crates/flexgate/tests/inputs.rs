@@ -99,3 +99,46 @@ fn a_folder_is_explained_with_no_cluster_and_no_reader() {
         .status();
     assert!(status.unwrap().success());
 }
+
+/// `first-reading/saved` is what release fc1ba1d's `summarize` wrote.
+#[test]
+fn a_summary_of_files_that_now_read_differently_still_checks_but_is_not_dispatched() {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/first-reading");
+    let (is_proved, said) = flexgate(&folder, "check area --summary saved");
+    assert!(
+        is_proved && said.contains("as the first release read them"),
+        "{said}"
+    );
+    let (succeeded, said) = flexgate(
+        &folder,
+        "dispatch area --summary saved --setpoints x --out y",
+    );
+    assert!(!succeeded && said.contains("mpc.branch_currents"), "{said}");
+}
+
+#[test]
+fn a_pandapower_file_becomes_an_area_and_then_a_fleet() {
+    let folder = tempfile::tempdir().unwrap();
+    let network =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("../grid/tests/data/pandapower/0.json");
+    std::fs::copy(network, folder.path().join("grid.json")).unwrap();
+    let run = |arguments: &str| flexgate(folder.path(), arguments);
+    let import = "import grid.json --out east --start 2027-06-01T00:00:00Z --band 1.01 1.02";
+    let (succeeded, said) = run(import);
+    assert!(succeeded && said.contains("at 1.01 to 1.02 pu"), "{said}");
+    assert!(run("validate east").1.contains("east, run by op01"));
+    assert!(run(import).1.contains("isn't empty"));
+
+    assert!(
+        run("generate --out twice --around east east")
+            .1
+            .contains("same id")
+    );
+    assert!(run("generate --out fleet --around east").0);
+    let read = |path: &str| std::fs::read_to_string(folder.path().join(path)).unwrap();
+    assert_eq!(
+        read("fleet/areas/east/devices.csv"),
+        read("east/devices.csv")
+    );
+    assert!(read("fleet/interfaces.csv").contains("\neast,"));
+}

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use jiff::Timestamp;
 use serde::Serialize;
 
-use crate::{Complex, ForecastError, Kind, Network, PERIOD, PERIOD_HOURS, PowerFlow, Store};
+use crate::{
+    Complex, ExchangeLimits, ForecastError, Kind, Network, PERIOD, PERIOD_HOURS, PowerFlow, Store,
+};
 
 /// Loads and limits are kept as ratings and profiles, which are small, and [`Day::period`]
 /// multiplies them out.
@@ -16,6 +18,8 @@ pub struct Day {
     pub periods: usize,
     /// The lowest and highest interface voltage. They are equal where the area states no band.
     pub band: [f64; 2],
+    /// Unlike the rest, in MW and Mvar.
+    pub exchange: ExchangeLimits,
     pub network: Network,
     #[serde(skip)]
     pub flow: PowerFlow,
@@ -56,7 +60,16 @@ pub struct Flexible {
 pub(crate) struct Load {
     pub bus: usize,
     pub power: Complex,
-    pub profile: usize,
+    /// The columns that scale its P and its Q.
+    pub profiles: [usize; 2],
+}
+
+impl Load {
+    #[inline]
+    fn injection(&self, profiles: &[f64]) -> Complex {
+        let [active, reactive] = self.profiles.map(|column| profiles[column]);
+        Complex::new(self.power.re * active, self.power.im * reactive)
+    }
 }
 
 /// One period's figures.
@@ -95,6 +108,11 @@ impl Flexible {
                 let most = self.p_max.min(self.power.re * profiles[self.profile]);
                 (self.p_min.min(most), most)
             }
+            Kind::Chp if profiles[self.profile] <= 0.0 => (0.0, 0.0),
+            Kind::Chp => (
+                self.p_min,
+                self.p_min.max(self.p_max * profiles[self.limit_profile]),
+            ),
             _ => (self.p_min * profiles[self.limit_profile], self.p_max),
         }
     }
@@ -115,7 +133,7 @@ impl Day {
         let profiles = &self.profiles[period];
         let mut fixed = vec![Complex::ZERO; self.network.buses.len()];
         for load in &self.loads {
-            fixed[load.bus] += load.power * profiles[load.profile];
+            fixed[load.bus] += load.injection(profiles);
         }
         let count = self.devices.len();
         let (mut p_min, mut p_max) = (vec![0.0; count], vec![0.0; count]);
@@ -124,7 +142,11 @@ impl Day {
         let ranges = p_min.iter_mut().zip(&mut p_max);
         let plan = (self.devices.iter().zip(ranges)).map(|(device, (least, most))| {
             (*least, *most) = self.firm_range(device, profiles);
-            let p = device.store.map_or(*most, |store| planned[store]);
+            let p = match (device.store, device.kind) {
+                (Some(store), _) => planned[store],
+                (_, Kind::Chp) => (device.power.re * profiles[device.profile]).clamp(*least, *most),
+                _ => *most,
+            };
             Complex::new(p, device.planned_reactive(p))
         });
         let plan = plan.collect();
@@ -146,7 +168,7 @@ impl Day {
     /// A plant counts only on the power that forecast error can't take away.
     fn firm_range(&self, device: &Flexible, profiles: &[f64]) -> (f64, f64) {
         let (least, most) = device.range(profiles);
-        if device.kind.is_store() {
+        if !matches!(device.kind, Kind::Solar | Kind::Wind) {
             return (least, most);
         }
         let firm = most.min(most * (1.0 - self.forecast_error.solar));
@@ -160,7 +182,7 @@ impl Day {
         }
         let mut radii = vec![0.0; self.network.buses.len()];
         for load in &self.loads {
-            radii[load.bus] += error.load * (load.power * profiles[load.profile]).norm_sqr().sqrt();
+            radii[load.bus] += error.load * load.injection(profiles).norm_sqr().sqrt();
         }
         radii
     }

@@ -14,15 +14,18 @@ pub enum Kind {
     Wind,
     Battery,
     Charger,
+    /// A generator with a minimum output, which is off whenever it plans to give nothing.
+    Chp,
 }
 
 impl Kind {
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 6] = [
         Self::Load,
         Self::Solar,
         Self::Wind,
         Self::Battery,
         Self::Charger,
+        Self::Chp,
     ];
 
     pub fn name(self) -> &'static str {
@@ -32,6 +35,7 @@ impl Kind {
             Self::Wind => "wind",
             Self::Battery => "battery",
             Self::Charger => "charger",
+            Self::Chp => "chp",
         }
     }
 
@@ -67,7 +71,9 @@ pub struct Device {
     pub power: Complex,
     /// The profile that scales the plan.
     pub profile: Profile,
-    /// The profile that scales a charger's `p_min`.
+    /// One that scales a load's reactive power instead.
+    pub q_profile: Option<Profile>,
+    /// The profile that scales a charger's `p_min`, or a CHP plant's `p_max`.
     pub limit_profile: Profile,
     /// A solar or wind plant also never gives more than its plan.
     pub p_min: f64,
@@ -91,6 +97,7 @@ impl Device {
             node,
             power,
             profile: Profile::Constant,
+            q_profile: None,
             limit_profile: Profile::Constant,
             p_min: 0.0,
             p_max: 0.0,

@@ -151,15 +151,26 @@ impl Forecast {
             .filter(move |name| !used.contains(name))
     }
 
-    pub(crate) fn check_not_negative(&self, column: &Column, user: &Device) -> Result<()> {
-        let Some(row) = column.values.iter().position(|&value| value < 0.0) else {
+    pub(crate) fn check_share(
+        &self,
+        column: &Column,
+        [least, most]: [f64; 2],
+        user: &Device,
+    ) -> Result<()> {
+        let Some(row) = column
+            .values
+            .iter()
+            .position(|it| !(least..=most).contains(it))
+        else {
             return Ok(());
         };
         let cause = format!(
-            "{} is negative, which the {} {} can't follow",
+            "{} is {}, but the {} {} needs a share of its rating, from {} to 1, not percent or MW",
             quoted(&column.name),
+            column.values[row],
             user.kind,
-            quoted(&user.id)
+            quoted(&user.id),
+            least.ceil() + 0.0
         );
         Err(Error::new(
             &self.file,

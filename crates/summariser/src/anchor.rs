@@ -11,6 +11,7 @@ use tracer::{Goal, Pull, Status, Task};
 use crate::Error;
 use crate::across::{Across, Traced};
 use crate::centres::{self, AMPLE_SLACK, LEAST_SLACK, margin_for};
+use crate::interface::Interface;
 
 /// The slack that troubled periods aim for. Each is tried until it stops helping.
 const AIMS: [f64; 3] = [0.04, 0.012, 0.003];
@@ -61,7 +62,7 @@ fn search(
     let free = centres::roomiest(checker, across, &hopeless, firm_aims, |period| {
         Task::new(period, Goal::Centre)
     })?;
-    refuse_if_broken(day, hopeless.into_iter().zip(&free))?;
+    refuse_if_broken(checker, hopeless.into_iter().zip(&free))?;
 
     let mut troubled = vec![false; day.periods];
     for aim in AIMS {
@@ -80,7 +81,7 @@ fn search(
             return Ok(anchor);
         }
     }
-    refuse_if_broken(day, anchor.centres.iter().enumerate())?;
+    refuse_if_broken(checker, anchor.centres.iter().enumerate())?;
     Ok(anchor)
 }
 
@@ -107,13 +108,17 @@ impl Anchor {
         troubled: &mut [bool],
     ) -> Result<(), Error> {
         let (day, periods) = (checker.day(), self.below(enough));
+        let interface = Interface::new(checker);
         let moved = across.trace(&periods, |period| Task {
             store_pull: Some(Pull {
                 outputs: &self.outputs[period],
                 weight: 1.0,
             }),
             margin: margin_for(aim),
-            ..Task::new(period, Goal::Support([0.0; 2]))
+            ..Task::new(
+                period,
+                interface.goal(period, &self.centres[period].witness, aim),
+            )
         })?;
         let mut wanted = self.outputs.clone();
         for (period, moved) in periods.into_iter().zip(moved) {
@@ -152,22 +157,20 @@ impl Anchor {
 
 /// Fails, naming the periods and the worst limit, if any of these centres has too little slack.
 fn refuse_if_broken<'a>(
-    day: &Day,
+    checker: &Checker,
     centres: impl Iterator<Item = (usize, &'a Traced)>,
 ) -> Result<(), Error> {
     let broken: Vec<_> = centres
         .filter(|(_, centre)| centre.slack() < LEAST_SLACK)
         .collect();
-    let Some((_, worst)) = broken
+    let Some(&(period, worst)) = broken
         .iter()
         .min_by(|a, b| a.1.slack().total_cmp(&b.1.slack()))
     else {
         return Ok(());
     };
     let periods: Vec<usize> = broken.iter().map(|(period, _)| *period).collect();
-    Err(Error::infeasible(
-        day,
-        &periods,
-        worst.tightest.unwrap_or(Limit::LowVoltage(0)),
-    ))
+    let limit = worst.tightest.unwrap_or(Limit::LowVoltage(0));
+    let refusal = Error::infeasible(checker.day(), &periods, limit);
+    Err(Interface::new(checker).blame(period, worst, refusal))
 }

@@ -6,6 +6,7 @@ use tracer::{Goal, Margin, Status, Task, Witness};
 
 use crate::Error;
 use crate::across::{Across, Traced};
+use crate::interface::Interface;
 
 /// A centre with less slack than this makes its period troubled.
 pub const AMPLE_SLACK: f64 = 0.008;
@@ -61,6 +62,7 @@ pub fn roomiest<'t>(
             }
         }
     }
+    Interface::new(checker).admit(across, periods, &mut found, task)?;
     Ok(found)
 }
 
@@ -92,7 +94,7 @@ pub fn margin_for(slack: f64) -> Margin {
 /// Lowers a doubtful slack to what power flows find, less the room that forecast error takes. The
 /// tracer's is only an estimate where a lane gave up. And it judges one dispatch's currents at the
 /// band's low end, though a cable's charging current is largest at the high end.
-fn confirm(checker: &Checker, period: usize, centre: &mut Traced) {
+pub fn confirm(checker: &Checker, period: usize, centre: &mut Traced) {
     let day = checker.day();
     let [low, high] = day.band;
     let doubt = AMPLE_SLACK + 2.0 * (high * high - low * low);

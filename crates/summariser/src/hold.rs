@@ -40,7 +40,7 @@ pub fn hold(day: &Day, exchange: [f64; 2]) -> Result<Held, Error> {
         try_out(day, &figures, figures.plan.clone()).filter(|safe| miss(safe) <= ALLOWED_MISS);
     let best = match on_plan {
         Some(safe) => safe,
-        None => search(day, &figures, target)?,
+        None => search(day, &figures, day.exchange.nearest(target, 0.0))?,
     };
     Ok(Held {
         exact: miss(&best) <= ALLOWED_MISS,
@@ -162,5 +162,7 @@ fn trim(day: &Day, figures: &Period, target: Complex, mut best: Safe, candidates
 
 fn try_out(day: &Day, figures: &Period, outputs: Vec<Complex>) -> Option<Safe> {
     let (exchange, voltages) = flow(day, figures, &outputs, day.middle_voltage())?;
-    (day.network.worst_limit(&voltages).amount <= 0.0).then_some(Safe { outputs, exchange })
+    let is_allowed = day.exchange.worst(exchange).0 <= ALLOWED_MISS;
+    (is_allowed && day.network.worst_limit(&voltages).amount <= 0.0)
+        .then_some(Safe { outputs, exchange })
 }

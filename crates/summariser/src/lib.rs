@@ -18,6 +18,7 @@ mod facets;
 mod full;
 mod hold;
 mod hub;
+mod interface;
 mod join;
 mod layout;
 mod outer;

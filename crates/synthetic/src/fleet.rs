@@ -1,11 +1,9 @@
 //! A whole fleet: its areas, their operators and ties, and the folder that holds them.
 
-use std::fs;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
-use grid::matpower::Case;
+use anyhow::{Result, ensure};
 use grid::table::Cell;
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -13,7 +11,8 @@ use rayon::prelude::*;
 
 use crate::area::{AreaSpec, BUSES, Mix, TieEnd};
 use crate::events::{Script, weather_file};
-use crate::transmission::{self, Demand};
+use crate::folder::Folder;
+use crate::transmission::Demand;
 use crate::{csv, stream, weather};
 
 const OPERATORS: usize = 40;
@@ -45,7 +44,7 @@ impl Options {
         }
     }
 
-    fn check(&self) -> Result<()> {
+    pub(crate) fn check(&self) -> Result<()> {
         ensure!(
             (1..=MOST_AREAS).contains(&self.areas),
             "a fleet has 1 to {MOST_AREAS} areas"
@@ -140,30 +139,10 @@ impl Fleet {
         folder: &Path,
         progress: &(dyn Fn() + Sync),
     ) -> Result<()> {
-        let given = self
-            .options
-            .transmission
-            .as_deref()
-            .map(read_case)
-            .transpose()?;
-        let is_free = fs::read_dir(folder).map_or(true, |mut entries| entries.next().is_none());
-        ensure!(
-            is_free,
-            "{} isn't empty: name a new folder",
-            folder.display()
-        );
-        let failed = |path: &Path| format!("can't write {}", path.display());
-        let save = |name: &str, bytes: &[u8]| {
-            fs::write(folder.join(name), bytes).with_context(|| failed(&folder.join(name)))
-        };
-        fs::create_dir_all(folder.join("weather")).with_context(|| failed(folder))?;
-
+        let folder = Folder::create(folder, &self.options)?;
         let write_area = |area: &AreaSpec| {
-            let (built, path) = (
-                area.build(self.periods()),
-                folder.join("areas").join(&area.id),
-            );
-            built.files.write(&path).with_context(|| failed(&path))?;
+            let built = area.build(self.periods());
+            folder.save_area(&area.id, &built.files)?;
             progress();
             Ok((
                 Demand {
@@ -180,22 +159,13 @@ impl Fleet {
             .collect::<Result<_>>()?;
         script.updates.par_iter().try_for_each(|&(area, update)| {
             let area = &self.areas[area];
-            save(
+            folder.save(
                 &weather_file(&area.id, update),
                 &area.forecast(update, self.periods()),
             )
         })?;
-
-        let (times, seed) = (weather::times(self.periods()), self.options.seed);
-        let grid = match given {
-            Some((text, case)) => transmission::attach(text, &case, &demands, &times, seed),
-            None => transmission::generate(&demands, &times, seed),
-        };
-        save("transmission.m", grid.case.as_bytes())?;
-        save("profiles.csv", grid.profiles.as_bytes())?;
-        save("interfaces.csv", grid.interfaces.as_bytes())?;
-        save("ties.csv", &self.ties_table(&tie_branches))?;
-        save("events.csv", &script.table())
+        folder.save("ties.csv", &self.ties_table(&tie_branches))?;
+        folder.save_grid(&demands, &weather::times(self.periods()), script)
     }
 
     fn ties_table(&self, tie_branches: &[Vec<usize>]) -> Vec<u8> {
@@ -213,12 +183,6 @@ impl Fleet {
             Ok(())
         })
     }
-}
-
-fn read_case(path: &Path) -> Result<(String, Case)> {
-    let bytes = grid::read_file(path)?;
-    let case = Case::parse(&path.display().to_string(), &bytes)?;
-    Ok((String::from_utf8_lossy(&bytes).into_owned(), case))
 }
 
 /// Each area's operator, from 1. Each has a stretch of neighbours, and the nth has about 1/n as many as the first.

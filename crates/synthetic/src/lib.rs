@@ -1,8 +1,10 @@
 //! Generates synthetic fleets and their drills. The same options always give the same files.
 
 mod area;
+pub mod around;
 pub mod events;
 mod fleet;
+mod folder;
 pub mod summaries;
 pub mod transmission;
 mod weather;

@@ -5,6 +5,7 @@
 
 mod certify;
 mod draft;
+mod interface;
 mod stage;
 
 use grid::{Complex, Day};
@@ -81,7 +82,13 @@ impl ProvenPeriod {
 impl<'a> Checker<'a> {
     pub fn new(day: &'a Day) -> Result<Self, Rejected> {
         let efficiencies: Vec<f64> = day.stores.iter().map(|store| store.efficiency).collect();
-        let lasting = postcard::to_stdvec(&(&day.network, day.band, &day.devices, efficiencies));
+        let lasting = postcard::to_stdvec(&(
+            &day.network,
+            &day.exchange,
+            day.band,
+            &day.devices,
+            efficiencies,
+        ));
         let lasting = Digest::of(&lasting.expect("a vector accepts any bytes"));
         let mut flows = Flows::new(day, day.middle_voltage());
         let (mut plans, mut inputs) = (Vec::new(), Vec::new());
@@ -147,7 +154,11 @@ impl<'a> Checker<'a> {
     }
 
     /// Checks a period's facets against its cells, and works out its outer bound from the hints.
-    pub fn bound(&self, proven: ProvenSheet, facets: Vec<Facet>) -> Result<ProvenPeriod, Rejected> {
+    pub fn bound(
+        &self,
+        proven: ProvenSheet,
+        mut facets: Vec<Facet>,
+    ) -> Result<ProvenPeriod, Rejected> {
         let ProvenSheet {
             period,
             figures,
@@ -164,13 +175,15 @@ impl<'a> Checker<'a> {
         sheet
             .supports(&facets)
             .map_err(|cause| Rejected::period(period, cause))?;
-        let least_use =
-            least_use(&sheet, &facets).ok_or(Rejected::period(period, "its set is empty"))?;
         let nudges = draft
             .witnesses
             .iter()
             .map(|witness| witness.nudge_mva().norm());
         let nudge_mva = nudges.fold(0.0, f64::max);
+        let tolerance_mva = (nudge_mva - FREE_NUDGE_MVA).max(0.0);
+        interface::cut(&mut facets, &self.day.exchange, tolerance_mva);
+        let least_use =
+            least_use(&sheet, &facets).ok_or(Rejected::period(period, "its set is empty"))?;
         let hints = draft.hints.iter().zip(&hinted);
         let hinted = hints.map(|((_, hint), outputs)| (hint, &outputs[..]));
         let (outer, hull) =

@@ -113,11 +113,13 @@ impl Course<'_> {
                 done.was_held |= spent != Ok(None);
                 let (spent, [p, q]) = (spent?, exchanges[period]);
                 let miss = made.map(|made| (made - Complex::new(p, q)).norm());
+                let (beyond, side) = day.exchange.worst(made.unwrap_or_default());
                 let (limit, shortfall_mw) = match miss {
                     None => ("voltage collapse".into(), lane.retreat()),
                     Some(_) if worst.amount > ROUNDING => {
                         (day.network.describe(worst.limit), lane.retreat())
                     }
+                    Some(_) if beyond > ALLOWED_MISS => (day.exchange.describe(side), beyond),
                     Some(miss) if miss > ALLOWED_MISS + lane.tolerance_mva() => (
                         spent.unwrap_or_else(|| "the reach of its devices".into()),
                         miss,

@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::physics::Unproven;
 use crate::physics::disc::abs;
+use crate::polygon::{Polygon, dot};
 use flows::Flows;
 use lines::Lines;
 use polygon::{Curve, Side};
@@ -111,9 +112,16 @@ impl<'a> Bounder<'a> {
             .chunks(LANES)
             .flat_map(|hints| self.curves(&problem, hints));
         let widen = |&(normal, reach): &Side| (normal, reach + problem.tolerance);
-        let loose: Vec<Side> = problem.flows.exchange.iter().map(widen).collect();
-        let hull = polygon::hull(&loose, &curves.collect::<Vec<_>>());
+        let mut loose: Vec<Side> = problem.flows.exchange.iter().map(widen).collect();
         let base = self.day.network.base_mva;
+        let corners = Polygon::within(loose.iter().copied()).0;
+        let limits = self
+            .day
+            .exchange
+            .sides()
+            .map(|(normal, mva)| widen(&(normal, mva / base)));
+        loose.extend(limits.filter(|side| corners.iter().any(|&it| dot(side.0, it) > side.1)));
+        let hull = polygon::hull(&loose, &curves.collect::<Vec<_>>());
         let facets = polygon::facets(&polygon::sides(&loose, &hull), base);
         (
             facets,

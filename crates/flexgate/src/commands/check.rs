@@ -11,8 +11,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let (day, summary, evidence) = args.folders.read()?;
-    let certified = certificate::check(&day, summary, evidence)?;
+    let (certified, edition) = args.folders.prove()?;
+    saved::warn_of(edition);
     println!("Proved {}", saved::describe(certified.summary()));
     Ok(())
 }

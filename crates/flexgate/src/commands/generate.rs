@@ -24,6 +24,9 @@ pub struct Args {
     /// long-lv, wide-band, mixed-stores or city-mesh
     #[arg(long, default_value_t = Mix::Realistic)]
     mix: Mix,
+    /// Build the fleet around these area folders, in place of generated areas
+    #[arg(long, value_name = "AREA", num_args = 1.., conflicts_with_all = ["areas", "buses", "mix", "drill"])]
+    around: Vec<PathBuf>,
     /// How many cycles the drill plays
     #[arg(long, default_value_t = 2)]
     cycles: usize,
@@ -68,19 +71,30 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         out,
         buses,
         mix,
+        around,
         cycles,
         transmission,
         drill,
         replicas,
     } = args;
-    let fleet = Fleet::new(Options {
+    let options = Options {
         areas,
         seed,
         buses,
         mix,
         cycles,
         transmission,
-    })?;
+    };
+    if !around.is_empty() {
+        synthetic::around::write(&around, &options, &out)?;
+        println!(
+            "Wrote a fleet around {} areas to {}",
+            around.len(),
+            out.display()
+        );
+        return Ok(());
+    }
+    let fleet = Fleet::new(options)?;
     let script = match drill {
         Drill::Storm => events::storm(&fleet),
         Drill::Day => events::day(&fleet),

@@ -12,6 +12,7 @@ mod dispatch;
 mod drill;
 mod explain;
 mod generate;
+mod import;
 mod plot;
 mod registry;
 mod reprove;
@@ -26,6 +27,8 @@ use clap::builder::RangedU64ValueParser;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Make an area folder of a pandapower or SimBench network and its time series
+    Import(import::Args),
     /// Report every problem in an area folder, and show what was understood
     Validate(validate::Args),
     /// Compute and prove an area's summary
@@ -69,6 +72,7 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Import(args) => import::run(args),
             Self::Validate(args) => validate::run(args),
             Self::Summarize(args) => summarize::run(args),
             Self::Check(args) => check::run(args),

@@ -6,7 +6,7 @@ use anstream::print;
 use grid::{Area, Conditions, Problem};
 use jiff::Timestamp;
 
-const DAY: usize = 96;
+pub(super) const DAY: usize = 96;
 
 #[derive(clap::Args)]
 pub struct Args {

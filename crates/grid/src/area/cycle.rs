@@ -3,13 +3,15 @@
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
+use super::shares::Role;
 use super::{Area, Conditions, DEVICES, PROFILES};
+use crate::circuit::Energised;
 use crate::day::Load;
 use crate::error::quoted;
 use crate::store::EnergyLimits;
 use crate::{
-    Complex, Day, Device, Error, Flexible, Forecast, Kind, PowerFlow, Profile, Result, Store,
-    limits,
+    Complex, Day, Device, Edition, Error, Flexible, Forecast, Kind, PowerFlow, Profile, Result,
+    Store, limits,
 };
 
 impl Area {
@@ -17,14 +19,17 @@ impl Area {
     pub fn day(&self, conditions: &Conditions) -> Result<Day> {
         self.check(conditions)?;
         let rows = self.forecast.rows(conditions.start, conditions.periods)?;
-        let band = self.settings.band.unwrap_or([self.circuit.setpoint; 2]);
-        let (network, buses) = self.circuit.energise(&conditions.branches, band)?;
+        let Energised {
+            network,
+            positions: buses,
+            infeeds,
+        } = self.energise(&conditions.branches)?;
         let flow = PowerFlow::new(&network).map_err(|bus| {
             let cause = "the admittances that meet here cancel, so there is no power flow";
             Error::new(&self.circuit.file, &network.buses[bus].name, cause)
         })?;
 
-        let mut profiles = Profiles::new(&self.forecast, rows);
+        let mut profiles = Profiles::new(&self.forecast, rows, self.circuit.edition);
         let (mut loads, mut devices, mut stores) = (Vec::new(), Vec::new(), Vec::new());
         let base = network.base_mva;
         for device in self
@@ -36,11 +41,15 @@ impl Area {
                 continue;
             };
             if device.kind == Kind::Load {
-                let profile = profiles.column(&device.profile)?;
+                let active = profiles.column(&device.profile, Role::Load)?;
+                let reactive = device
+                    .q_profile
+                    .as_ref()
+                    .map(|it| profiles.column(it, Role::Load));
                 loads.push(Load {
                     bus,
                     power: device.power / base,
-                    profile,
+                    profiles: [active, reactive.unwrap_or(Ok(active))?],
                 });
                 continue;
             }
@@ -70,7 +79,8 @@ impl Area {
             area: self.settings.id.clone(),
             start: conditions.start,
             periods: conditions.periods,
-            band,
+            band: self.band(),
+            exchange: self.exchange_limits(&infeeds)?,
             network,
             flow,
             devices,
@@ -145,7 +155,8 @@ fn per_unit<'a>(
     let active = (device.s_max.powi(2) - least_reactive.powi(2))
         .max(0.0)
         .sqrt();
-    Ok(Flexible {
+    let [plan, limit] = Role::of(device.kind);
+    let mut flexible = Flexible {
         id: device.id.clone(),
         kind: device.kind,
         bus,
@@ -154,36 +165,43 @@ fn per_unit<'a>(
         s_max: device.s_max / base,
         store: None,
         power: Complex::new(device.power.re / base, device.power.im / base),
-        profile: profiles.column(&device.profile)?,
-        limit_profile: profiles.column(&device.limit_profile)?,
+        profile: profiles.column(&device.profile, plan)?,
+        limit_profile: profiles.column(&device.limit_profile, limit)?,
         p_min: within(device.p_min, active),
         p_max: within(device.p_max, active),
-    })
+    };
+    // A range of reactive power holds all day, and a machine that stands still has none.
+    if device.kind == Kind::Chp && profiles.rows.iter().any(|row| row[flexible.profile] <= 0.0) {
+        (flexible.q_min, flexible.q_max) = (0.0, 0.0);
+    }
+    Ok(flexible)
 }
 
 /// The part of the forecast that a day uses. Leaving out the rest keeps it out of the day's digest.
 struct Profiles<'a> {
     forecast: &'a Forecast,
     window: Range<usize>,
-    columns: HashMap<&'a Profile, usize>,
+    edition: Edition,
+    columns: HashMap<(&'a Profile, Role), usize>,
     rows: Vec<Vec<f64>>,
 }
 
 impl<'a> Profiles<'a> {
-    fn new(forecast: &'a Forecast, window: Range<usize>) -> Self {
+    fn new(forecast: &'a Forecast, window: Range<usize>, edition: Edition) -> Self {
         Self {
             forecast,
             rows: vec![vec![1.0]; window.len()],
             window,
+            edition,
             columns: HashMap::new(),
         }
     }
 
-    fn column(&mut self, profile: &'a Profile) -> Result<usize> {
+    fn column(&mut self, profile: &'a Profile, role: Role) -> Result<usize> {
         if *profile == Profile::Constant {
             return Ok(0);
         }
-        if let Some(&column) = self.columns.get(profile) {
+        if let Some(&column) = self.columns.get(&(profile, role)) {
             return Ok(column);
         }
         let mut column = 0;
@@ -194,10 +212,13 @@ impl<'a> Profiles<'a> {
                 .iter_mut()
                 .zip(&series.values[self.window.clone()])
             {
-                row.push(value);
+                row.push(match self.edition {
+                    Edition::Current => role.clip(value),
+                    Edition::First => value,
+                });
             }
         }
-        self.columns.insert(profile, column);
+        self.columns.insert((profile, role), column);
         Ok(column)
     }
 }

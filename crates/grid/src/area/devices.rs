@@ -7,7 +7,7 @@ use crate::circuit::Circuit;
 use crate::error::{Problems, quoted};
 use crate::table::{Row, Table};
 use crate::text::key;
-use crate::{Complex, Device, Error, Kind, Profile, Result, limits};
+use crate::{Complex, Device, Edition, Error, Kind, Profile, Result, limits};
 
 /// The header of `devices.csv`.
 pub const COLUMNS: [&str; 11] = [
@@ -23,6 +23,9 @@ pub const COLUMNS: [&str; 11] = [
     "profile",
     "limit_profile",
 ];
+
+/// Columns that few devices need, so that a file without them is still whole.
+pub const RARE_COLUMNS: [&str; 2] = ["q_profile", "p_min_mw"];
 
 /// Adds the file's good rows to `devices`, and the rest to `problems`. Without a circuit, it can
 /// still find every problem but an unknown bus.
@@ -50,14 +53,20 @@ pub(super) fn read(
         }
         let node = problems.keep(node(row, nodes.as_ref())).unwrap_or(0);
         if let Some(kind) = problems.keep(kind(row)) {
-            devices.push(Cells { row, problems }.device(kind, node));
+            let mut cells = Cells { row, problems };
+            let mut device = cells.device(kind, node);
+            if circuit.is_none_or(|it| it.edition == Edition::Current) {
+                cells.rare(&mut device);
+            }
+            devices.push(device);
         }
     }
 }
 
 /// Spare columns are harmless and unused ones may be left out, but both at once may be a misspelling.
 fn check_header(table: &Table) -> Result<()> {
-    table.check_distinct(&COLUMNS)?;
+    let known = [&COLUMNS[..], &RARE_COLUMNS].concat();
+    table.check_distinct(&known)?;
     let missing: Vec<&str> = COLUMNS
         .into_iter()
         .filter(|name| table.column(name).is_none())
@@ -65,7 +74,7 @@ fn check_header(table: &Table) -> Result<()> {
     match table
         .names()
         .iter()
-        .find(|name| !COLUMNS.contains(&key(name).as_str()))
+        .find(|name| !known.contains(&key(name).as_str()))
     {
         Some(unknown) if !missing.is_empty() => {
             let cause = format!(
@@ -89,7 +98,12 @@ fn kind(row: Row) -> Result<Kind> {
     let known = Kind::ALL
         .into_iter()
         .find(|kind| kind.name().eq_ignore_ascii_case(row.text("kind")));
-    known.ok_or_else(|| row.bad_cell("kind", "but must be load, solar, wind, battery or charger"))
+    known.ok_or_else(|| {
+        row.bad_cell(
+            "kind",
+            "but must be load, solar, wind, battery, charger or chp",
+        )
+    })
 }
 
 /// Reads a row's cells. A bad one is noted and reads as empty, so that the rest are checked too.
@@ -164,6 +178,12 @@ impl Cells<'_> {
                 device.power.re = self.inverter(&mut device);
                 device.p_max = f64::INFINITY;
             }
+            Kind::Chp => {
+                self.forbid(kind, &["e_mwh", "soc", "efficiency"]);
+                device.p_max = self.inverter(&mut device);
+                device.power.re = device.p_max;
+                device.limit_profile = self.profile("limit_profile");
+            }
             Kind::Battery => self.battery(&mut device),
             Kind::Charger => {
                 self.require(kind, &["e_mwh"]);
@@ -176,6 +196,25 @@ impl Cells<'_> {
             }
         }
         device
+    }
+
+    fn rare(&mut self, device: &mut Device) {
+        let kind = device.kind;
+        if kind == Kind::Load {
+            device.q_profile =
+                Some(self.profile("q_profile")).filter(|it| *it != Profile::Constant);
+        } else {
+            self.forbid(kind, &["q_profile"]);
+        }
+        if kind != Kind::Chp {
+            return self.forbid(kind, &["p_min_mw"]);
+        }
+        self.require(kind, &["p_min_mw"]);
+        device.p_min = self.size("p_min_mw").unwrap_or(0.0);
+        if device.p_min > device.p_max.min(device.s_max) {
+            let cause = "but must be at most p_mw and s_mva";
+            self.problems.add(self.row.bad_cell("p_min_mw", cause));
+        }
     }
 
     /// Sets the reactive and apparent limits, and returns the rated power.

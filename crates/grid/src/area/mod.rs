@@ -2,10 +2,12 @@
 
 mod cycle;
 mod devices;
+mod interface;
 mod settings;
+mod shares;
 mod survey;
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -15,11 +17,12 @@ use serde::{Deserialize, Serialize};
 use crate::circuit::Circuit;
 use crate::error::{Problems, quoted};
 use crate::{
-    Device, Error, Forecast, Kind, Problem, Profile, Result, limits, matpower, pandapower,
-    read_file,
+    Device, Edition, Error, Forecast, Problem, Result, limits, matpower, pandapower, read_file,
 };
 pub use devices::COLUMNS as DEVICE_COLUMNS;
+pub(crate) use devices::RARE_COLUMNS as RARE_DEVICE_COLUMNS;
 pub use settings::{ForecastError, Settings};
+use shares::Uses;
 pub use survey::Survey;
 
 const SETTINGS: &str = "area.toml";
@@ -96,6 +99,7 @@ pub struct Area {
     /// What was accepted, but may not be what the operator meant.
     pub warnings: Vec<Problem>,
     circuit: Arc<Circuit>,
+    uses: Arc<Uses>,
 }
 
 /// What is true of an area in one cycle, beyond its files.
@@ -134,10 +138,14 @@ impl Area {
 
     /// Validates the files, and reports every problem at once.
     pub fn parse(files: &AreaFiles) -> Result<Self> {
+        Self::parse_as(files, Edition::Current)
+    }
+
+    pub(crate) fn parse_as(files: &AreaFiles, edition: Edition) -> Result<Self> {
         let network_file = settings::network_file(&files.settings)?;
         let mut problems = Problems::default();
         let settings = problems.keep(Settings::parse(&files.settings));
-        let mut circuit = problems.keep(read_circuit(&network_file, &files.network));
+        let mut circuit = problems.keep(read_circuit(&network_file, &files.network, edition));
         let forecast = problems.keep(Forecast::parse(PROFILES, &files.profiles));
         let mut devices = circuit
             .as_mut()
@@ -149,8 +157,9 @@ impl Area {
         if devices.len() > limits::DEVICES {
             problems.add(limits::exceeded(DEVICES, limits::DEVICES, "devices"));
         }
+        let uses = Uses::new(&devices);
         if let Some(forecast) = &forecast {
-            problems.keep(check_profiles(&devices, forecast));
+            problems.keep(uses.check(forecast, edition));
         }
         let (Some(settings), Some(circuit), Some(forecast)) = (settings, circuit, forecast) else {
             return Err(problems.into_error());
@@ -161,13 +170,14 @@ impl Area {
             forecast,
             warnings: circuit.warnings.clone(),
             circuit: Arc::new(circuit),
+            uses: Arc::new(uses),
         })
     }
 
     /// The same area with another `profiles.csv`, which saves parsing its network again.
     pub fn with_profiles(&self, profiles: &[u8]) -> Result<Self> {
         let forecast = Forecast::parse(PROFILES, profiles)?;
-        check_profiles(&self.devices, &forecast)?;
+        self.uses.check(&forecast, self.circuit.edition)?;
         Ok(Self {
             forecast,
             ..self.clone()
@@ -210,40 +220,10 @@ fn read_devices(folder: &Path) -> Result<Option<Vec<u8>>> {
     }
 }
 
-fn read_circuit(file: &str, bytes: &[u8]) -> Result<Circuit> {
+fn read_circuit(file: &str, bytes: &[u8], edition: Edition) -> Result<Circuit> {
     if file.to_lowercase().ends_with(".json") {
-        pandapower::read(file, bytes)
+        pandapower::read(file, bytes, edition)
     } else {
-        matpower::Case::parse(file, bytes)?.circuit(file)
+        matpower::Case::parse(file, bytes)?.circuit(file, edition)
     }
-}
-
-/// Every profile in use must exist and hold numbers, which only a load or a battery may have below zero.
-fn check_profiles(devices: &[Device], forecast: &Forecast) -> Result<()> {
-    let mut problems = Problems::default();
-    let mut seen = HashSet::new();
-    for device in devices {
-        let signed = matches!(device.kind, Kind::Load | Kind::Battery);
-        for profile in [&device.profile, &device.limit_profile] {
-            if *profile == Profile::Constant || !seen.insert((profile, signed)) {
-                continue;
-            }
-            match (forecast.profile(profile), profile) {
-                (Err(error), _) => problems.add(error),
-                (Ok(None), Profile::Named(name)) => {
-                    let cause = format!("{PROFILES} has no profile {}", quoted(name));
-                    problems.add(Error::new(
-                        DEVICES,
-                        format!("device {}", quoted(&device.id)),
-                        cause,
-                    ));
-                }
-                (Ok(Some(column)), _) if !signed => {
-                    problems.keep(forecast.check_not_negative(column, device));
-                }
-                _ => {}
-            }
-        }
-    }
-    problems.or(())
 }

@@ -7,7 +7,7 @@ use toml::{Table, Value};
 
 use super::SETTINGS;
 use crate::error::{Problems, quoted};
-use crate::{Error, Result, limits, text};
+use crate::{Error, ExchangeLimits, Result, limits, text};
 
 const DEFAULT_PRICE: f64 = 50.0;
 
@@ -20,6 +20,10 @@ pub struct Settings {
     pub band: Option<[f64; 2]>,
     /// The transmission voltages at which the tap changer keeps the band.
     pub supply_voltage: Option<[f64; 2]>,
+    /// Whether tap changers hold the band on the far side of the transformers that feed the area.
+    pub regulated_substation: Option<bool>,
+    /// The least and most P, and the least and most Q, in place of the network file's.
+    pub exchange: [Option<[f64; 2]>; 2],
     pub price_per_mwh: f64,
     /// Paid for each Mvarh away from the plan, if the area states it.
     pub price_per_mvarh: Option<f64>,
@@ -115,6 +119,8 @@ impl Settings {
             operator: keys.required("operator", name),
             band: keys.optional("interface_voltage_pu", voltages),
             supply_voltage: keys.optional("supply_voltage_pu", voltages),
+            regulated_substation: keys.optional("regulated_substation", flag),
+            exchange: ExchangeLimits::KEYS.map(|key| keys.optional(key, powers)),
             price_per_mwh: keys
                 .optional("price_per_mwh", price)
                 .unwrap_or(DEFAULT_PRICE),
@@ -180,14 +186,24 @@ fn share(value: &Value) -> Reading<f64> {
     number_within(value, [0.0, 1.0]).ok_or("a share from 0 to 1, such as 0.05 for 5%")
 }
 
-fn voltages(value: &Value) -> Reading<[f64; 2]> {
-    let ends = value
-        .as_array()
-        .into_iter()
-        .flatten()
-        .map(|end| number_within(end, limits::VOLTAGE));
-    match ends.collect::<Vec<_>>()[..] {
-        [Some(low), Some(high)] if low <= high => Ok([low, high]),
-        _ => Err("two voltages within 0.5 and 1.5 pu, the lower first, such as [1.02, 1.03]"),
+fn flag(value: &Value) -> Reading<bool> {
+    value.as_bool().ok_or("true or false")
+}
+
+fn range_within(value: &Value, within: [f64; 2]) -> Option<[f64; 2]> {
+    match &value.as_array()?[..] {
+        [low, high] => Some([number_within(low, within)?, number_within(high, within)?]),
+        _ => None,
     }
+    .filter(|[low, high]| low <= high)
+}
+
+fn voltages(value: &Value) -> Reading<[f64; 2]> {
+    range_within(value, limits::VOLTAGE)
+        .ok_or("two voltages within 0.5 and 1.5 pu, the lower first, such as [1.02, 1.03]")
+}
+
+fn powers(value: &Value) -> Reading<[f64; 2]> {
+    range_within(value, [f64::NEG_INFINITY, f64::INFINITY])
+        .ok_or("the least and the most, such as [-20, 35], or [-inf, inf] for no limits")
 }

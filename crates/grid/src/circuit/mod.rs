@@ -1,10 +1,17 @@
 //! A network as its file has it, whatever the format, and the part of it that is energised.
 
+mod energise;
 mod order;
+mod substation;
 
 use std::collections::{BTreeMap, HashMap};
 
-use crate::{Branch, Bus, Complex, Device, Error, Network, Problem, Result, limits};
+use crate::error::Problems;
+use crate::{
+    Branch, Bus, Complex, Device, Edition, Error, ExchangeLimits, Problem, Result, limits,
+};
+pub(crate) use energise::Energised;
+pub(crate) use substation::{Infeed, Regulation};
 
 /// A branch with less impedance than this is a coupler.
 const COUPLER_IMPEDANCE: f64 = 1e-8;
@@ -17,10 +24,12 @@ const COUPLER_BASE_MVA: f64 = 100.0;
 #[derive(Debug, Default)]
 pub(crate) struct Circuit {
     pub file: String,
+    pub edition: Edition,
     pub base_mva: f64,
     pub interface: usize,
     /// The interface's voltage in the file.
     pub setpoint: f64,
+    pub exchange: ExchangeLimits,
     pub nodes: Vec<Node>,
     /// A row number is a position here, from 1.
     pub links: Vec<Link>,
@@ -43,6 +52,29 @@ pub(crate) struct Link {
     pub branch: Branch,
     /// Whether its from end and its to end are connected.
     pub closed: [bool; 2],
+    pub equipment: Equipment,
+    /// Why it can't be modelled, which matters only once it is connected.
+    pub fault: Option<Error>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Equipment {
+    /// Of two windings.
+    Transformer,
+    /// A transformer with an on-load tap changer at its from end.
+    TapChanger,
+    Other,
+}
+
+impl Link {
+    pub fn new(branch: Branch, closed: [bool; 2]) -> Self {
+        Self {
+            branch,
+            closed,
+            equipment: Equipment::Other,
+            fault: None,
+        }
+    }
 }
 
 impl Node {
@@ -83,6 +115,7 @@ impl Circuit {
                 Error::new(&self.file, format!("branch {row}"), cause)
             })?;
             *state = [closed; 2];
+            self.check_link(&self.links[row - 1], *state)?;
         }
         Ok(states)
     }
@@ -107,115 +140,33 @@ impl Circuit {
             .collect())
     }
 
-    /// The energised network, and each node's bus in it. Nodes joined by couplers share a bus.
-    pub fn energise(
-        &self,
-        overrides: &BTreeMap<usize, bool>,
-        band: [f64; 2],
-    ) -> Result<(Network, Vec<Option<usize>>)> {
-        let states = self.states(overrides)?;
-        let links = || self.links.iter().zip(states.iter().copied());
-        let closed = || {
-            links()
-                .filter(|&(link, state)| self.joins(link, state))
-                .map(|(link, _)| &link.branch)
-        };
+    /// For each node, the first of those that couplers make one bus with it.
+    fn busbars(&self, states: &[[bool; 2]]) -> Vec<usize> {
         let mut busbars = Groups::new(self.nodes.len());
-        for branch in closed().filter(|branch| merges(branch, self.base_mva)) {
-            busbars.join(branch.from, branch.to);
-        }
-        let leaders: Vec<usize> = (0..self.nodes.len())
-            .map(|node| busbars.leader(node))
-            .collect();
-        let edges = closed().map(|branch| (leaders[branch.from], leaders[branch.to]));
-        let order =
-            order::number(self.nodes.len(), leaders[self.interface], edges).ok_or_else(|| {
-                limits::exceeded(
-                    &self.file,
-                    limits::ELIMINATION_WORK,
-                    "elimination steps: it has too many loops",
-                )
-            })?;
-        let positions: Vec<Option<usize>> = leaders
-            .iter()
-            .map(|&leader| order.positions[leader])
-            .collect();
-
-        let mut buses = self.buses(&positions, order.count, band)?;
-        let mut branches = Vec::with_capacity(buses.len());
-        for (link, state) in links() {
-            let branch = &link.branch;
-            match (
-                self.joins(link, state),
-                state,
-                [positions[branch.from], positions[branch.to]],
-            ) {
-                (true, _, [Some(from), Some(to)]) if from != to => {
-                    branches.push(placed(branch, from, to, self.base_mva))
-                }
-                (true, _, [Some(bus), _]) => {
-                    buses[bus].shunt += bridged_admittance(branch, self.base_mva)
-                }
-                (false, [true, false], [Some(bus), _]) => {
-                    buses[bus].shunt += open_admittance(branch, 0)
-                }
-                (false, [false, true], [_, Some(bus)]) => {
-                    buses[bus].shunt += open_admittance(branch, 1)
-                }
-                _ => {}
+        for (link, &state) in self.links.iter().zip(states) {
+            if merges(&link.branch, self.base_mva) && self.joins(link, state) {
+                busbars.join(link.branch.from, link.branch.to);
             }
         }
-        branches.sort_by_key(|branch| branch.from.max(branch.to));
-        Ok((
-            Network {
-                base_mva: self.base_mva,
-                buses,
-                branches,
-                core: order.core,
-            },
-            positions,
-        ))
+        (0..self.nodes.len()).map(|it| busbars.leader(it)).collect()
     }
 
-    /// Each bus has the name of its first node, and the tightest limits of them all.
-    fn buses(&self, positions: &[Option<usize>], count: usize, band: [f64; 2]) -> Result<Vec<Bus>> {
-        let [v_min, v_max] = limits::VOLTAGE;
-        let mut buses = vec![
-            Bus {
-                name: String::new(),
-                v_min,
-                v_max,
-                shunt: Complex::ZERO
-            };
-            count
-        ];
-        buses[0]
-            .name
-            .clone_from(&self.nodes[self.interface].bus.name);
-        for (index, (Node { bus: node, .. }, position)) in
-            self.nodes.iter().zip(positions).enumerate()
-        {
-            let Some(position) = *position else { continue };
-            let bus = &mut buses[position];
-            bus.shunt += node.shunt;
-            if bus.name.is_empty() {
-                bus.name.clone_from(&node.name);
-            }
-            let fits = if position == 0 {
-                index == self.interface || (node.v_min <= band[0] && band[1] <= node.v_max)
-            } else {
-                (bus.v_min, bus.v_max) = (bus.v_min.max(node.v_min), bus.v_max.min(node.v_max));
-                bus.v_min <= bus.v_max
-            };
-            if !fits {
-                let (low, high) = (node.v_min, node.v_max);
-                let cause = format!(
-                    "no voltage that it can have lies within its limits of {low} and {high} pu"
-                );
-                return Err(Error::new(&self.file, &node.name, cause));
-            }
+    /// Refuses the faulty links that the file leaves connected.
+    pub fn check_links(&self) -> Result<()> {
+        let mut problems = Problems::default();
+        for link in &self.links {
+            problems.keep(self.check_link(link, link.closed));
         }
-        Ok(buses)
+        problems.or(())
+    }
+
+    fn check_link(&self, link: &Link, state: [bool; 2]) -> Result<()> {
+        let ends = [link.branch.from, link.branch.to];
+        let is_live = |end: usize| state[end] && self.nodes[ends[end]].in_service;
+        match &link.fault {
+            Some(fault) if (0..2).any(is_live) => Err(fault.clone()),
+            _ => Ok(()),
+        }
     }
 }
 
@@ -226,37 +177,6 @@ fn is_coupler(branch: &Branch, base_mva: f64) -> bool {
 /// Whether its ends can be one bus with nothing lost.
 fn merges(branch: &Branch, base_mva: f64) -> bool {
     is_coupler(branch, base_mva) && branch.tap == Complex::ONE && !branch.is_rated()
-}
-
-fn placed(branch: &Branch, from: usize, to: usize, base_mva: f64) -> Branch {
-    let impedance = if is_coupler(branch, base_mva) {
-        COUPLER_STAND_IN * base_mva / COUPLER_BASE_MVA
-    } else {
-        branch.impedance
-    };
-    Branch {
-        from,
-        to,
-        impedance,
-        ..branch.clone()
-    }
-}
-
-/// What a branch draws when both its ends are on one bus.
-fn bridged_admittance(branch: &Branch, base_mva: f64) -> Complex {
-    let through = (branch.tap.inv() - 1.0).norm_sqr() / placed(branch, 0, 0, base_mva).impedance;
-    through + branch.shunts[0] / branch.tap.norm_sqr() + branch.shunts[1]
-}
-
-/// What a branch draws at `end` when its other end is open.
-fn open_admittance(branch: &Branch, end: usize) -> Complex {
-    let (near, far) = (branch.shunts[end], branch.shunts[1 - end]);
-    let admittance = near + far / (1.0 + branch.impedance * far);
-    if end == 0 {
-        admittance / branch.tap.norm_sqr()
-    } else {
-        admittance
-    }
 }
 
 /// Disjoint sets of nodes.

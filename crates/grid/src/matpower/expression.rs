@@ -39,12 +39,8 @@ impl Context {
     }
 }
 
-/// Some cells of a matrix, by position, and the shape that they make.
-pub(super) struct Selection {
-    pub rows: usize,
-    pub columns: usize,
-    pub positions: Vec<usize>,
-}
+/// Some rows and some columns of a matrix, by position from 0.
+pub(super) type Selection = [Vec<usize>; 2];
 
 pub(super) struct Evaluator<'a, 'b> {
     pub scanner: &'b mut Scanner<'a>,
@@ -58,12 +54,13 @@ impl Evaluator<'_, '_> {
         self.range(Context::default())
     }
 
-    /// The cells of `matrix` that the subscripts pick, from after the opening parenthesis.
+    /// The cells of `matrix` that the subscripts pick, from after the opening parenthesis. They may
+    /// lie beyond it.
     pub fn subscripts(&mut self, matrix: &Matrix) -> Step<Selection> {
         self.selection(matrix, Context::default())
     }
 
-    fn spend(&mut self, numbers: usize) -> Step<()> {
+    pub fn spend(&mut self, numbers: usize) -> Step<()> {
         *self.work = self.work.saturating_add(numbers);
         if *self.work > limits::COMPUTED_NUMBERS {
             return Err(format!(
@@ -212,17 +209,13 @@ impl Evaluator<'_, '_> {
         match (variables.get(name), called) {
             (Some(value), false) => self.spend(value.size()).map(|()| value.clone()),
             (Some(Value::Matrix(matrix)), true) => {
-                let Selection {
-                    rows,
-                    columns,
-                    positions,
-                } = self.selection(matrix, context)?;
-                let cells = positions.iter().map(|&at| matrix.cells[at]).collect();
-                Ok(Value::Matrix(Matrix {
-                    rows,
-                    columns,
-                    cells,
-                }))
+                let [rows, columns] = self.selection(matrix, context)?;
+                for (positions, size) in [(&rows, matrix.rows), (&columns, matrix.columns)] {
+                    if let Some(outside) = positions.iter().find(|&&it| it >= size) {
+                        return Err(format!("the index {} is outside 1 to {size}", outside + 1));
+                    }
+                }
+                Ok(Value::Matrix(matrix.picked(&rows, &columns)))
             }
             (Some(_), true) => Err(format!("{} isn't a table of numbers", quoted(name))),
             (None, true) => {
@@ -247,11 +240,7 @@ impl Evaluator<'_, '_> {
         if matrix.rows == 1 && !self.has_second_subscript() {
             let positions = self.subscript(matrix.columns, context)?;
             self.scanner.expect(")")?;
-            return Ok(Selection {
-                rows: 1,
-                columns: positions.len(),
-                positions,
-            });
+            return Ok([vec![0], positions]);
         }
         let rows = self.subscript(matrix.rows, context)?;
         self.scanner.skip_spaces();
@@ -263,16 +252,7 @@ impl Evaluator<'_, '_> {
         };
         self.scanner.expect(")")?;
         self.spend(rows.len().saturating_mul(columns.len()))?;
-        let positions = rows.iter().flat_map(|row| {
-            columns
-                .iter()
-                .map(move |column| row * matrix.columns + column)
-        });
-        Ok(Selection {
-            rows: rows.len(),
-            columns: columns.len(),
-            positions: positions.collect(),
-        })
+        Ok([rows, columns])
     }
 
     /// Looks for a comma before the closing parenthesis. A wrong answer ends in a syntax error.
@@ -303,7 +283,7 @@ impl Evaluator<'_, '_> {
             .into_matrix()?
             .transposed();
         let position = |&index: &f64| match whole(index) {
-            Some(whole @ 1..) if whole <= size as u64 => Ok(whole as usize - 1),
+            Some(whole @ 1..) => Ok(whole as usize - 1),
             _ => Err(format!("the index {index} is outside 1 to {size}")),
         };
         indices.cells.iter().map(position).collect()
@@ -312,7 +292,7 @@ impl Evaluator<'_, '_> {
     /// A matrix or a cell array, from after its opening bracket.
     fn brackets(&mut self, close: &str, context: Context) -> Step<Value> {
         let (mut matrix, mut row) = (Matrix::default(), Matrix::default());
-        let (mut numeric, mut separated) = (close == "]", true);
+        let (mut numeric, mut separated, mut has_numbers) = (close == "]", true, false);
         loop {
             let spaced = self.scanner.skip_spaces();
             let closed = self.scanner.eat(close);
@@ -324,7 +304,7 @@ impl Evaluator<'_, '_> {
                     return Ok(if numeric {
                         Value::Matrix(matrix)
                     } else {
-                        Value::Other
+                        Value::Cells { has_numbers }
                     });
                 }
                 row.cells.clear();
@@ -333,7 +313,8 @@ impl Evaluator<'_, '_> {
                 separated = true;
             } else if separated || spaced {
                 let element = self.element(context)?;
-                numeric &= matches!(element, Value::Number(_) | Value::Matrix(_));
+                let is_numeric = matches!(element, Value::Number(_) | Value::Matrix(_));
+                (numeric, has_numbers) = (numeric & is_numeric, has_numbers | is_numeric);
                 if numeric {
                     let simple = matches!(element, Value::Number(_)) && row.rows <= 1;
                     self.spend(if simple {

@@ -16,8 +16,10 @@ pub(super) enum Value {
     Number(f64),
     Matrix(Matrix),
     Text(String),
-    /// A cell array or a list of strings. No table that matters is one.
-    Other,
+    /// A cell array or a list of strings. No table that is read is one.
+    Cells {
+        has_numbers: bool,
+    },
 }
 
 impl Value {
@@ -25,7 +27,7 @@ impl Value {
         match self {
             Self::Number(number) => Ok(Matrix::row(vec![number])),
             Self::Matrix(matrix) => Ok(matrix),
-            Self::Text(_) | Self::Other => Err("text is used as a number".to_owned()),
+            Self::Text(_) | Self::Cells { .. } => Err("text is used as a number".to_owned()),
         }
     }
 
@@ -42,7 +44,7 @@ impl Value {
         match self {
             Self::Matrix(matrix) => matrix.cells.len(),
             Self::Text(text) => text.len(),
-            Self::Number(_) | Self::Other => 1,
+            Self::Number(_) | Self::Cells { .. } => 1,
         }
     }
 
@@ -110,6 +112,22 @@ impl Matrix {
     /// Where the cell lies that is `index` places along when counting down the columns.
     pub fn by_column(&self, index: usize) -> usize {
         index % self.rows * self.columns + index / self.rows
+    }
+
+    /// The cells in these rows and columns. Those beyond its own are zero.
+    pub fn picked(&self, rows: &[usize], columns: &[usize]) -> Self {
+        let cell = |row: usize, column: usize| match row < self.rows && column < self.columns {
+            true => self.cells[row * self.columns + column],
+            false => 0.0,
+        };
+        let cells = rows
+            .iter()
+            .flat_map(|&row| columns.iter().map(move |&it| cell(row, it)));
+        Self {
+            rows: rows.len(),
+            columns: columns.len(),
+            cells: cells.collect(),
+        }
     }
 
     /// Adds `other`'s rows below.

@@ -3,6 +3,7 @@
 mod circuit;
 mod constants;
 mod expression;
+mod extras;
 mod matrix;
 mod program;
 mod scanner;
@@ -20,6 +21,8 @@ pub struct Case {
     pub dc_lines: Vec<DcLine>,
     /// The fields that hold limits or costs and are not read, each with what it holds.
     pub unread: Vec<(&'static str, &'static str)>,
+    /// The tables of numbers that MATPOWER doesn't define, and that may hold equipment or limits.
+    pub other_tables: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

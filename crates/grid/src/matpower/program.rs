@@ -1,10 +1,10 @@
 //! Runs the statements of a case file in order. One that can't be run is refused, never skipped.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use super::constants::INDICES;
-use super::expression::{Evaluator, Variables};
-use super::matrix::Value;
+use super::expression::{Evaluator, Selection, Variables};
+use super::matrix::{Matrix, Value};
 use super::scanner::{Scanner, Step};
 use crate::error::quoted;
 use crate::{Error, Result, limits, text};
@@ -195,7 +195,7 @@ impl<'a> Program<'a> {
         Ok(())
     }
 
-    /// `table(rows, columns) = value`, from after the parenthesis.
+    /// `table(rows, columns) = value`, from after the parenthesis. The table grows to fit.
     fn assign_cells(&mut self, name: &str) -> Step<()> {
         let not_a_table = || format!("{} isn't a table of numbers", quoted(name));
         let Some(Value::Matrix(table)) = self.variables.get(name) else {
@@ -209,23 +209,50 @@ impl<'a> Program<'a> {
         let selection = evaluator.subscripts(table)?;
         evaluator.scanner.expect("=")?;
         let value = evaluator.expression()?.into_matrix()?;
-        let both_vectors =
-            value.rows.min(value.columns) == 1 && selection.rows.min(selection.columns) == 1;
-        if value.cells.len() != 1
-            && !(both_vectors && value.cells.len() == selection.positions.len())
-        {
-            value.check_shape(selection.rows, selection.columns)?;
+        let sizes = [table.rows, table.columns];
+        let needed =
+            [0, 1].map(|at| (selection[at].iter()).fold(sizes[at], |most, it| most.max(it + 1)));
+        let is_deletion = value.cells.is_empty() && selection.iter().all(|it| !it.is_empty());
+        if is_deletion || needed != sizes {
+            evaluator.spend(needed[0].max(1).saturating_mul(needed[1].max(1)))?;
         }
         let Some(Value::Matrix(table)) = self.variables.get_mut(name) else {
             return Err(not_a_table());
         };
-        for (position, &cell) in selection
-            .positions
-            .into_iter()
-            .zip(value.cells.iter().cycle())
+        if is_deletion {
+            return delete(table, &selection, needed == sizes);
+        }
+        let [rows, columns] = selection;
+        let both_vectors = value.rows.min(value.columns) == 1 && rows.len().min(columns.len()) == 1;
+        if value.cells.len() != 1
+            && !(both_vectors && value.cells.len() == rows.len() * columns.len())
         {
+            value.check_shape(rows.len(), columns.len())?;
+        }
+        if needed != sizes {
+            *table = table.picked(&Vec::from_iter(0..needed[0]), &Vec::from_iter(0..needed[1]));
+        }
+        let positions = rows
+            .iter()
+            .flat_map(|row| columns.iter().map(move |it| row * needed[1] + it));
+        for (position, &cell) in positions.zip(value.cells.iter().cycle()) {
             table.cells[position] = cell;
         }
         Ok(())
     }
+}
+
+/// `table(rows, :) = []` or `table(:, columns) = []`.
+fn delete(table: &mut Matrix, selection: &Selection, is_within: bool) -> Step<()> {
+    let left = |at: usize, size: usize| -> Vec<usize> {
+        let gone: HashSet<&usize> = selection[at].iter().collect();
+        (0..size).filter(|it| !gone.contains(it)).collect()
+    };
+    let (rows, columns) = (left(0, table.rows), left(1, table.columns));
+    *table = match (is_within, &rows[..], &columns[..]) {
+        (true, _, []) => table.picked(&rows, &Vec::from_iter(0..table.columns)),
+        (true, [], _) => table.picked(&Vec::from_iter(0..table.rows), &columns),
+        _ => return Err("only a table's whole rows or columns can be deleted".to_owned()),
+    };
+    Ok(())
 }

@@ -190,6 +190,7 @@ pub(super) fn read(file: &str, fields: &Fields) -> Result<Case> {
         branches,
         dc_lines,
         unread,
+        other_tables: super::extras::unknown(fields),
     })
 }
 

@@ -2,13 +2,21 @@
 
 use std::f64::consts::TAU;
 
-use super::Reader;
 use super::json::Row;
+use super::{Reader, Step};
 use crate::circuit::Link;
-use crate::{Branch, Complex, Result};
+use crate::{Branch, Complex, Edition, Result};
 
 /// A closed switch with an impedance has twice as much resistance as reactance.
 const SWITCH_DIRECTION: Complex = Complex::new(2.0, 1.0);
+
+/// A table of branches: the `et` of its switches, and the columns of each of its links' buses.
+pub(super) struct Shape(&'static str, &'static [[&'static str; 2]]);
+
+pub(super) const LINE: Shape = Shape("l", &[["from_bus", "to_bus"]]);
+pub(super) const TRAFO: Shape = Shape("t", &[["hv_bus", "lv_bus"]]);
+pub(super) const TRAFO3W: Shape = Shape("t3", &[["hv_bus"; 2], ["mv_bus"; 2], ["lv_bus"; 2]]);
+pub(super) const IMPEDANCE: Shape = Shape("", LINE.1);
 
 /// What multiplies an element's rated current to give its limit.
 pub(super) fn rating_factor(row: Row) -> Result<f64> {
@@ -29,6 +37,28 @@ fn plain(row: Row, [from, to]: [usize; 2], impedance: Complex) -> Branch {
 }
 
 impl Reader {
+    /// Reads a row's links. Those that can't be read keep their row numbers, and are refused only
+    /// if they turn out to be connected.
+    pub(super) fn links(&mut self, row: Row, Shape(et, links): &Shape, read: Step) -> Result<()> {
+        let before = self.circuit.links.len();
+        let Err(fault) = read(self, row) else {
+            return Ok(());
+        };
+        self.circuit.links.truncate(before);
+        let in_service = row.flag("in_service")?;
+        for columns in *links {
+            let ends = match columns.map(|column| self.node(row, column)) {
+                [Ok(from), Ok(to)] => [from, to],
+                _ if in_service || self.circuit.nodes.is_empty() => return Err(fault),
+                _ => [self.circuit.interface; 2],
+            };
+            let closed = [in_service && ends[0] != ends[1], in_service];
+            let link = self.add_link(et, row, plain(row, ends, Complex::ONE), closed)?;
+            link.fault = Some(fault.clone());
+        }
+        Ok(())
+    }
+
     /// Adds a branch, at whose ends a switch of the kind `et` may stand.
     pub(super) fn add_link(
         &mut self,
@@ -36,13 +66,13 @@ impl Reader {
         row: Row,
         branch: Branch,
         closed: [bool; 2],
-    ) -> Result<()> {
+    ) -> Result<&mut Link> {
         for (end, node) in [branch.from, branch.to].into_iter().enumerate() {
             self.ends
                 .insert((et, row.index()?, node), (self.circuit.links.len(), end));
         }
-        self.circuit.links.push(Link { branch, closed });
-        Ok(())
+        self.circuit.links.push(Link::new(branch, closed));
+        Ok(self.circuit.links.last_mut().expect("one was just added"))
     }
 
     fn both_ends(&self, row: Row) -> Result<[usize; 2]> {
@@ -83,6 +113,7 @@ impl Reader {
             branch,
             ends.map(|node| in_service && self.circuit.nodes[node].in_service),
         )
+        .map(drop)
     }
 
     pub(super) fn impedance(&mut self, row: Row) -> Result<()> {
@@ -101,14 +132,15 @@ impl Reader {
             pair("gf_pu", "bf_pu")? * size,
             pair("gt_pu", "bt_pu")? * size,
         ];
-        let branch = Branch {
+        let mut branch = Branch {
             shunts,
             ..plain(row, self.both_ends(row)?, impedance / size)
         };
-        self.circuit.links.push(Link {
-            branch,
-            closed: [in_service; 2],
-        });
+        // pandapower's optimal power flow takes sn_mva as its rating.
+        if self.circuit.edition == Edition::Current {
+            branch.limits = [size; 2];
+        }
+        self.circuit.links.push(Link::new(branch, [in_service; 2]));
         Ok(())
     }
 
@@ -125,10 +157,7 @@ impl Reader {
                 limits,
                 ..plain(row, ends, impedance)
             };
-            self.circuit.links.push(Link {
-                branch,
-                closed: [closed; 2],
-            });
+            self.circuit.links.push(Link::new(branch, [closed; 2]));
             return Ok(());
         }
         let Some(et) = ["l", "t", "t3"]

@@ -12,6 +12,12 @@ fn power(row: Row, active: &str, reactive: &str) -> Result<Complex> {
     Ok(Complex::new(row.number(active)?, row.number(reactive)?))
 }
 
+/// The element as a fixed device on its plan.
+fn planned(row: Row, node: usize, sign: f64) -> Result<Device> {
+    let power = power(row, "p_mw", "q_mvar")? * row.number("scaling")? * sign;
+    Ok(Device::fixed(row.id(), node, power))
+}
+
 /// The least and greatest power given, from the columns `min_NAME` and `max_NAME`.
 fn bounds(row: Row, name: &str, sign: f64, nulls: [f64; 2]) -> Result<[f64; 2]> {
     let (min, max) = (
@@ -34,23 +40,20 @@ fn bounds(row: Row, name: &str, sign: f64, nulls: [f64; 2]) -> Result<[f64; 2]> 
 }
 
 impl Reader {
-    /// The element's node, if the element is in service.
-    fn place(&self, row: Row) -> Result<Option<usize>> {
-        row.flag("in_service")?
-            .then(|| self.node(row, "bus"))
-            .transpose()
-    }
-
-    /// The element as a fixed device on its plan, if it is in service.
-    fn planned(&self, row: Row, sign: f64) -> Result<Option<Device>> {
-        let Some(node) = self.place(row)? else {
-            return Ok(None);
-        };
-        Ok(Some(Device::fixed(
-            row.id(),
-            node,
-            power(row, "p_mw", "q_mvar")? * row.number("scaling")? * sign,
-        )))
+    /// Reads an element at one bus. On a bus that is out of service, it is no cause for refusal.
+    pub(super) fn at_bus(
+        &mut self,
+        row: Row,
+        read: fn(&mut Self, Row, usize) -> Result<()>,
+    ) -> Result<()> {
+        if !row.flag("in_service")? {
+            return Ok(());
+        }
+        let node = self.node(row, "bus")?;
+        read(self, row, node).or_else(|error| match self.circuit.nodes[node].in_service {
+            true => Err(error),
+            false => Ok(()),
+        })
     }
 
     /// Adds the admittance that draws `power` at 1 pu.
@@ -58,10 +61,7 @@ impl Reader {
         self.circuit.nodes[node].bus.shunt += power.conj() / self.circuit.base_mva;
     }
 
-    pub(super) fn shunt(&mut self, row: Row) -> Result<()> {
-        let Some(node) = self.place(row)? else {
-            return Ok(());
-        };
+    pub(super) fn shunt(&mut self, row: Row, node: usize) -> Result<()> {
         row.forbid("step_dependency_table")?;
         let ratio = self.kilovolts[node] / row.positive_or("vn_kv", self.kilovolts[node])?;
         self.add_shunt(
@@ -71,10 +71,7 @@ impl Reader {
         Ok(())
     }
 
-    pub(super) fn ward(&mut self, row: Row) -> Result<()> {
-        let Some(node) = self.place(row)? else {
-            return Ok(());
-        };
+    pub(super) fn ward(&mut self, row: Row, node: usize) -> Result<()> {
         self.add_shunt(node, power(row, "pz_mw", "qz_mvar")?);
         self.circuit.devices.push(Device::fixed(
             row.id(),
@@ -84,10 +81,8 @@ impl Reader {
         Ok(())
     }
 
-    pub(super) fn load(&mut self, row: Row) -> Result<()> {
-        let Some(device) = self.planned(row, DRAWS)? else {
-            return Ok(());
-        };
+    pub(super) fn load(&mut self, row: Row, node: usize) -> Result<()> {
+        let device = planned(row, node, DRAWS)?;
         for column in row
             .table
             .columns()
@@ -101,10 +96,7 @@ impl Reader {
         Ok(())
     }
 
-    pub(super) fn motor(&mut self, row: Row) -> Result<()> {
-        let Some(node) = self.place(row)? else {
-            return Ok(());
-        };
+    pub(super) fn motor(&mut self, row: Row, node: usize) -> Result<()> {
         let mechanical =
             row.number("pn_mech_mw")? * row.number("loading_percent")? * row.number("scaling")?;
         let (active, cosine) = (
@@ -121,10 +113,8 @@ impl Reader {
         Ok(())
     }
 
-    pub(super) fn generator(&mut self, row: Row) -> Result<()> {
-        let Some(mut device) = self.planned(row, GIVES)? else {
-            return Ok(());
-        };
+    pub(super) fn generator(&mut self, row: Row, node: usize) -> Result<()> {
+        let mut device = planned(row, node, GIVES)?;
         if row.is_set("controllable")? {
             row.forbid("reactive_capability_curve")?;
             let kind = row.text("type").to_lowercase();
@@ -140,10 +130,8 @@ impl Reader {
         Ok(())
     }
 
-    pub(super) fn storage(&mut self, row: Row) -> Result<()> {
-        let Some(mut device) = self.planned(row, DRAWS)? else {
-            return Ok(());
-        };
+    pub(super) fn storage(&mut self, row: Row, node: usize) -> Result<()> {
+        let mut device = planned(row, node, DRAWS)?;
         if row.is_set("controllable")? {
             device.kind = Kind::Battery;
             let nulls = row

@@ -23,7 +23,8 @@ struct Saved<'a> {
 /// A saved network. Each entry is parsed only when asked for, since most are results or profiles.
 pub(super) struct Net<'a> {
     pub file: &'a str,
-    entries: BTreeMap<String, &'a RawValue>,
+    pub is_version_2: bool,
+    pub entries: BTreeMap<String, &'a RawValue>,
 }
 
 /// Python writes `NaN` and `Infinity` where JSON has no such words. Outside strings, they become `null`.
@@ -60,7 +61,11 @@ impl<'a> Net<'a> {
             ));
         }
         let entries = serde_json::from_str(saved.object.get()).map_err(|error| refuse(&error))?;
-        let net = Self { file, entries };
+        let mut net = Self {
+            file,
+            is_version_2: false,
+            entries,
+        };
         let version = net
             .setting("format_version")
             .or_else(|| net.setting("version"))
@@ -74,6 +79,7 @@ impl<'a> Net<'a> {
                 quoted(&version.to_string())
             )));
         }
+        net.is_version_2 = version.as_str().is_some_and(|text| text.starts_with("2."));
         Ok(net)
     }
 
@@ -95,38 +101,36 @@ impl<'a> Net<'a> {
 
     /// A table that the file lacks is empty.
     pub fn table(&self, name: &'a str) -> Result<Table<'a>> {
-        let mut table = Table {
-            file: self.file,
-            name,
-            split: Split::default(),
-        };
-        let Some(raw) = self.entries.get(name) else {
-            return Ok(table);
-        };
+        match self.entries.get(name) {
+            Some(saved) => Table::parse(self.file, name, saved.get()),
+            None => Ok(Table {
+                file: self.file,
+                name,
+                split: Split::default(),
+            }),
+        }
+    }
+}
+
+impl<'a> Table<'a> {
+    /// Reads a saved data frame.
+    pub fn parse(file: &'a str, name: &'a str, saved: &str) -> Result<Self> {
         let parse = || {
             let text: String =
-                serde_json::from_str(serde_json::from_str::<Saved>(raw.get())?.object.get())?;
+                serde_json::from_str(serde_json::from_str::<Saved>(saved)?.object.get())?;
             // Every cell but the last is followed by a comma, so this bounds memory before it is spent.
             let is_small = text.bytes().filter(|&byte| byte == b',').count() <= limits::CELLS;
             is_small.then(|| serde_json::from_str(&text)).transpose()
         };
+        let refuse = |cause: &dyn Display| Error::new(file, format!("table {name}"), cause);
+        let split: Option<Split> = parse().map_err(|error| refuse(&error))?;
         let split =
-            parse().map_err(|error| Error::new(self.file, format!("table {name}"), error))?;
-        table.split =
-            split.ok_or_else(|| limits::exceeded(self.file, limits::CELLS, "cells in a table"))?;
-        let Split {
-            columns,
-            index,
-            data,
-        } = &table.split;
-        if index.len() != data.len() || data.iter().any(|row| row.len() != columns.len()) {
-            return Err(Error::new(
-                self.file,
-                format!("table {name}"),
-                "its rows, index and columns differ in length",
-            ));
+            split.ok_or_else(|| limits::exceeded(file, limits::CELLS, "cells in a table"))?;
+        let width = split.columns.len();
+        if split.index.len() != split.data.len() || split.data.iter().any(|it| it.len() != width) {
+            return Err(refuse(&"its rows, index and columns differ in length"));
         }
-        Ok(table)
+        Ok(Self { file, name, split })
     }
 }
 
@@ -139,7 +143,7 @@ struct Split {
 
 pub(super) struct Table<'a> {
     file: &'a str,
-    name: &'a str,
+    pub name: &'a str,
     split: Split,
 }
 
@@ -158,6 +162,35 @@ impl Table<'_> {
             .columns
             .iter()
             .map(|name| name.as_str().unwrap_or_default())
+    }
+
+    pub fn len(&self) -> usize {
+        self.split.index.len()
+    }
+
+    /// A column's place, by its name or its number.
+    pub fn position(&self, label: &Value) -> Option<usize> {
+        self.split.columns.iter().position(|it| it == label)
+    }
+
+    pub fn label(&self, column: usize) -> String {
+        let label = &self.split.columns[column];
+        label
+            .as_str()
+            .map_or_else(|| label.to_string(), str::to_owned)
+    }
+
+    pub fn number_at(&self, row: usize, column: usize) -> Option<f64> {
+        self.split.data[row][column]
+            .as_f64()
+            .filter(|it| it.abs() <= limits::MAGNITUDE)
+    }
+
+    /// Some of its rows, as pandapower saves them.
+    pub fn text_of(&self, is_kept: impl Fn(Row) -> bool) -> String {
+        let kept = self.rows().filter(|row| is_kept(*row));
+        let (index, data): (Vec<_>, Vec<_>) = kept.map(|row| (row.index, row.cells)).unzip();
+        serde_json::json!({"columns": self.split.columns, "index": index, "data": data}).to_string()
     }
 
     pub fn has(&self, column: &str) -> bool {
@@ -199,6 +232,11 @@ impl<'a> Row<'a> {
         ))
     }
 
+    /// Its index, whatever that is.
+    pub fn label(self) -> &'a Value {
+        self.index
+    }
+
     pub fn index(self) -> Result<u64> {
         self.index
             .as_f64()
@@ -206,7 +244,7 @@ impl<'a> Row<'a> {
             .map_or_else(|| self.refuse("its index isn't a whole number"), Ok)
     }
 
-    fn cell(self, column: &str) -> &'a Value {
+    pub fn cell(self, column: &str) -> &'a Value {
         self.table
             .columns()
             .position(|name| name == column)
@@ -223,6 +261,13 @@ impl<'a> Row<'a> {
             (_, Some(number)) if number.abs() <= limits::MAGNITUDE => Ok(Some(number)),
             _ => self.bad_cell(column, "a number within 1e9 of zero"),
         }
+    }
+
+    /// A limit, which may be of any size.
+    pub fn bound(self, column: &str) -> Result<Option<f64>> {
+        self.cell(column)
+            .as_f64()
+            .map_or_else(|| self.optional(column), |it| Ok(Some(it)))
     }
 
     pub fn number(self, column: &str) -> Result<f64> {

@@ -4,19 +4,24 @@
 
 mod branches;
 mod devices;
+mod import;
 mod json;
+mod options;
+mod series;
 mod transformers;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use serde_json::{Value, json};
-
 use crate::circuit::{Circuit, Node};
 use crate::error::Problems;
-use crate::{Error, Problem, Result, limits, text};
+use crate::{Edition, Error, ExchangeLimits, Problem, Result, limits, text};
+use branches::{IMPEDANCE, LINE, TRAFO, TRAFO3W};
+pub use import::Import;
 use json::{Net, Row};
 
 const DEFAULT_VOLTAGE_LIMITS: [f64; 2] = [0.9, 1.1];
+/// What pandapower fills in for a bus that states none, once another bus does.
+const FILLED_VOLTAGE_LIMITS: [f64; 2] = [0.0, 2.0];
 
 type Step = fn(&mut Reader, Row) -> Result<()>;
 
@@ -24,17 +29,23 @@ type Step = fn(&mut Reader, Row) -> Result<()>;
 const TABLES: [(&str, Step); 14] = [
     ("bus", Reader::bus),
     ("ext_grid", Reader::external_grid),
-    ("line", Reader::line),
-    ("trafo", Reader::transformer),
-    ("trafo3w", Reader::three_windings),
-    ("impedance", Reader::impedance),
+    ("line", |it, row| it.links(row, &LINE, Reader::line)),
+    ("trafo", |it, row| {
+        it.links(row, &TRAFO, Reader::transformer)
+    }),
+    ("trafo3w", |it, row| {
+        it.links(row, &TRAFO3W, Reader::three_windings)
+    }),
+    ("impedance", |it, row| {
+        it.links(row, &IMPEDANCE, Reader::impedance)
+    }),
     ("switch", Reader::switch),
-    ("shunt", Reader::shunt),
-    ("ward", Reader::ward),
-    ("load", Reader::load),
-    ("motor", Reader::motor),
-    ("sgen", Reader::generator),
-    ("storage", Reader::storage),
+    ("shunt", |it, row| it.at_bus(row, Reader::shunt)),
+    ("ward", |it, row| it.at_bus(row, Reader::ward)),
+    ("load", |it, row| it.at_bus(row, Reader::load)),
+    ("motor", |it, row| it.at_bus(row, Reader::motor)),
+    ("sgen", |it, row| it.at_bus(row, Reader::generator)),
+    ("storage", |it, row| it.at_bus(row, Reader::storage)),
     ("controller", Reader::controller),
 ];
 
@@ -42,6 +53,7 @@ const TABLES: [(&str, Step); 14] = [
 struct Reader {
     circuit: Circuit,
     hertz: f64,
+    is_version_2: bool,
     /// Each bus's position among the nodes, by its index.
     positions: HashMap<u64, usize>,
     kilovolts: Vec<f64>,
@@ -51,9 +63,17 @@ struct Reader {
     buses_without_limits: usize,
 }
 
-pub(crate) fn read(file: &str, bytes: &[u8]) -> Result<Circuit> {
+pub(crate) fn read(file: &str, bytes: &[u8], edition: Edition) -> Result<Circuit> {
     let text = json::without_python_words(&text::decode(file, bytes, limits::FILE_BYTES)?);
     let net = Net::parse(file, &text)?;
+    if edition == Edition::Current {
+        series::refuse_any(&net)?;
+    }
+    circuit(&net, edition)
+}
+
+fn circuit(net: &Net, edition: Edition) -> Result<Circuit> {
+    let file = net.file;
     let positive = |name: &str| {
         let number = net
             .setting(name)
@@ -63,16 +83,17 @@ pub(crate) fn read(file: &str, bytes: &[u8]) -> Result<Circuit> {
     };
     let circuit = Circuit {
         file: file.to_owned(),
+        edition,
         base_mva: positive("sn_mva")?,
         ..Circuit::default()
     };
     let mut reader = Reader {
         circuit,
         hertz: positive("f_hz")?,
+        is_version_2: net.is_version_2,
         ..Reader::default()
     };
     let mut problems = Problems::default();
-    problems.keep(check_options(&net));
     for (name, step) in TABLES {
         let mut indices = HashSet::new();
         let table = net.table(name)?;
@@ -101,40 +122,17 @@ pub(crate) fn read(file: &str, bytes: &[u8]) -> Result<Circuit> {
         .table_names()
         .filter(|name| TABLES.iter().all(|(known, _)| known != name))
     {
-        problems.keep(check_unused(&net, name));
+        problems.keep(check_unused(net, name, &reader));
     }
+    problems.keep(reader.circuit.check_links());
+    problems.keep(options::check(net, &reader));
     problems.keep(reader.finish());
     problems.or(reader.circuit)
 }
 
-/// A saved option overrides `runpp`'s default, so one that changes the result is refused.
-fn check_options(net: &Net) -> Result<()> {
-    let defaults = json!({
-        "trafo_model": "t", "trafo_loading": "current", "trafo3w_losses": "hv", "switch_rx_ratio": 2,
-        "consider_line_temperature": false, "tdpf": false, "neglect_open_switch_branches": false,
-        "enforce_p_lims": false, "enforce_q_lims": false, "ac": true,
-    });
-    let options = net.setting("user_pf_options").unwrap_or_default();
-    let differs =
-        |a: &Value, b: &Value| a != b && (a.as_f64().is_none() || a.as_f64() != b.as_f64());
-    let mut saved = options.as_object().into_iter().flatten();
-    match saved.find(|(name, value)| {
-        defaults
-            .get(name)
-            .is_some_and(|default| differs(value, default))
-    }) {
-        Some((name, _)) => Err(Error::new(
-            net.file,
-            "user_pf_options",
-            format!("only the default {name} is modelled"),
-        )),
-        None => Ok(()),
-    }
-}
-
 /// An element is anything that is in service and joined to a bus, so this also catches tables that
 /// later versions add.
-fn check_unused<'a>(net: &Net<'a>, name: &'a str) -> Result<()> {
+fn check_unused<'a>(net: &Net<'a>, name: &'a str, reader: &Reader) -> Result<()> {
     if name.starts_with("res_") || name.ends_with("geodata") {
         return Ok(());
     }
@@ -146,7 +144,10 @@ fn check_unused<'a>(net: &Net<'a>, name: &'a str) -> Result<()> {
     {
         return Ok(());
     }
-    match table.rows().find(|row| row.flag("in_service") != Ok(false)) {
+    match table
+        .rows()
+        .find(|&row| !matches!(reader.place(row), Ok(None)))
+    {
         Some(row) if name == "gen" => {
             row.refuse("a generator that controls its voltage isn't modelled: make it an sgen")
         }
@@ -162,6 +163,14 @@ impl Reader {
             || row.bad_cell(column, "a bus of the bus table"),
             |&node| Ok(node),
         )
+    }
+
+    /// The element's node, if both are in service.
+    fn place(&self, row: Row) -> Result<Option<usize>> {
+        if !row.flag("in_service")? {
+            return Ok(None);
+        }
+        Ok(Some(self.node(row, "bus")?).filter(|&it| self.circuit.nodes[it].in_service))
     }
 
     fn add_node(&mut self, node: Node, kilovolts: f64) -> usize {
@@ -181,24 +190,41 @@ impl Reader {
             1.0,
         );
         self.positions.insert(row.index()?, position);
+        if !row.flag("in_service")? {
+            self.circuit.nodes[position].in_service = false;
+            self.kilovolts[position] = row.positive("vn_kv").unwrap_or(1.0);
+            return Ok(());
+        }
         self.kilovolts[position] = row.positive("vn_kv")?;
-        let stated = [row.optional("min_vm_pu")?, row.optional("max_vm_pu")?];
+        let mut stated = [row.optional("min_vm_pu")?, row.optional("max_vm_pu")?];
+        if self.circuit.edition == Edition::Current {
+            stated = [0, 1].map(|end| stated[end].filter(|&it| it != FILLED_VOLTAGE_LIMITS[end]));
+        }
         self.buses_without_limits += usize::from(stated.contains(&None));
         let limits = [0, 1].map(|end| stated[end].unwrap_or(DEFAULT_VOLTAGE_LIMITS[end]));
-        let node = Node::new(row.name(), Some(row.index()?), limits);
-        self.circuit.nodes[position] = Node {
-            in_service: row.flag("in_service")?,
-            ..node
-        };
+        self.circuit.nodes[position] = Node::new(row.name(), Some(row.index()?), limits);
         Ok(())
     }
 
     fn external_grid(&mut self, row: Row) -> Result<()> {
-        let node = self.node(row, "bus")?;
-        if !row.flag("in_service")? || !self.circuit.nodes[node].in_service {
+        let Some(node) = self.place(row)? else {
             return Ok(());
-        }
+        };
         self.external_grids += 1;
+        if self.circuit.edition == Edition::Current {
+            let range = |name: &str| {
+                let least = row
+                    .bound(&format!("min_{name}"))?
+                    .unwrap_or(f64::NEG_INFINITY);
+                Result::Ok([
+                    least,
+                    row.bound(&format!("max_{name}"))?.unwrap_or(f64::INFINITY),
+                ])
+            };
+            let source = format!("{}, {}", self.circuit.file, row.name());
+            self.circuit.exchange =
+                ExchangeLimits::new([range("p_mw")?, range("q_mvar")?], &source);
+        }
         (self.circuit.interface, self.circuit.setpoint) = (node, row.number("vm_pu")?);
         let is_sane = (limits::VOLTAGE[0]..=limits::VOLTAGE[1]).contains(&self.circuit.setpoint);
         if is_sane {

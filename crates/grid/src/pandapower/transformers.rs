@@ -7,10 +7,11 @@
 use super::Reader;
 use super::branches::rating_factor;
 use super::json::Row;
-use crate::circuit::Node;
-use crate::{Branch, Complex, Result, limits};
+use crate::circuit::{Equipment, Node};
+use crate::{Branch, Complex, Edition, Result, limits};
 
 const SIDES: [&str; 3] = ["hv", "mv", "lv"];
+const HIGH_KILOVOLTS: f64 = 60.0;
 
 /// Two windings, high side first. Impedance and admittance are per unit on their own rating.
 struct Pair {
@@ -41,18 +42,34 @@ fn leakage(row: Row, size: &str, resistive: &str) -> Result<Complex> {
     ))
 }
 
-fn magnetising(row: Row, mva: f64) -> Result<Complex> {
-    let (whole, real) = (
-        row.number("i0_percent")? / 100.0,
-        row.number("pfe_kw")? / 1000.0 / mva,
-    );
-    Ok(Complex::new(
-        real,
-        -(whole * whole - real * real).max(0.0).sqrt(),
-    ))
+/// Whether a transformer changes its high side's taps under load: by its own marks, as SimBench
+/// or pandapower sets them, or because every tapped transformer of such a voltage does.
+fn has_tap_changer(row: Row) -> bool {
+    let figure = |column| row.optional(column).ok().flatten();
+    let is_marked = ["autoTap", "oltc"]
+        .map(|it| row.is_set(it))
+        .contains(&Ok(true));
+    let is_denied = row.flag("autoTap") == Ok(false);
+    let is_high = figure("vn_hv_kv") >= Some(HIGH_KILOVOLTS) && !is_denied;
+    row.text("tap_side") == "hv" && figure("tap_min") < figure("tap_max") && (is_marked || is_high)
 }
 
 impl Reader {
+    fn magnetising(&self, row: Row, mva: f64) -> Result<Complex> {
+        let (whole, real) = (
+            row.number("i0_percent")? / 100.0,
+            row.number("pfe_kw")? / 1000.0 / mva,
+        );
+        let inductive = (whole * whole - real * real).max(0.0).sqrt();
+        // Version 2 takes a negative current as capacitive.
+        let is_capacitive =
+            whole < 0.0 && self.is_version_2 && self.circuit.edition == Edition::Current;
+        Ok(Complex::new(
+            real,
+            if is_capacitive { inductive } else { -inductive },
+        ))
+    }
+
     /// What the tap changer whose columns start with `tap` multiplies the voltage by, and on which side.
     fn tap<'a>(
         &mut self,
@@ -172,10 +189,15 @@ impl Reader {
                 share("leakage_resistance_ratio_hv")?,
                 share("leakage_reactance_ratio_hv")?,
             ],
-            magnetising: magnetising(row, mva)?,
+            magnetising: self.magnetising(row, mva)?,
             loading: [rating_factor(row)? / parallel; 2],
         });
-        self.add_link("t", row, branch, [row.flag("in_service")?; 2])
+        let link = self.add_link("t", row, branch, [row.flag("in_service")?; 2])?;
+        link.equipment = match has_tap_changer(row) {
+            true => Equipment::TapChanger,
+            false => Equipment::Transformer,
+        };
+        Ok(())
     }
 
     pub(super) fn three_windings(&mut self, row: Row) -> Result<()> {
@@ -224,7 +246,7 @@ impl Reader {
                     / 2.0,
                 high_share: [0.5; 2],
                 magnetising: if side == loss_side {
-                    magnetising(row, mva[at])?
+                    self.magnetising(row, mva[at])?
                 } else {
                     Complex::ZERO
                 },

@@ -1,10 +1,10 @@
 //! Damaged files are refused, or give a day that keeps its promises. They never cause a panic.
 
 use flexgate_grid::testing::mutations;
-use flexgate_grid::{Area, AreaFiles, Day};
+use flexgate_grid::{Area, AreaFiles, Day, Import};
 
-use crate::pandapower;
-use crate::sample::{all_periods, sample};
+use crate::sample::{all_periods, sample, whole_day};
+use crate::{import, net};
 
 fn assert_consistent(day: &Day) {
     for period in (0..day.periods).map(|period| day.period(period)) {
@@ -58,16 +58,26 @@ fn fuzz(original: AreaFiles, file: fn(&mut AreaFiles) -> &mut Vec<u8>) {
 #[test]
 fn matpower_cases() {
     let code = "define_constants;\n[a, ~, b] = idx_bus;\nv = [1 2:3]';\nk = sqrt(v(2)) ^ -2;\n%{\n%}\n\
-        mpc.bus(2:end, [PD QD]) = mpc.bus(2:end, 3:4) .* k; mpc.names = {'a', \"b\"};\nmpc.gencost = [2 0 0 2 1 0];";
+        mpc.bus(2:end, [PD QD]) = mpc.bus(2:end, 3:4) .* k; v(end + 1) = 4; v(1, :) = []; mpc.names = {'a', \"b\"};\nmpc.gencost = [2 0 0 2 1 0];";
     fuzz(sample().then(code).files(), |files| &mut files.network);
 }
 
 #[test]
 fn pandapower_networks() {
-    fuzz(
-        pandapower::area(pandapower::data("1.json")).files(),
-        |files| &mut files.network,
-    );
+    fuzz(net::area(net::data("1.json")).files(), |files| {
+        &mut files.network
+    });
+}
+
+#[test]
+fn imported_networks() {
+    let import = Import {
+        flexible_power_factor: Some(0.9),
+        ..import::plain()
+    };
+    let read = |bytes: Vec<u8>| whole_day(&import.area("grid.json", &bytes).ok()?.0).ok();
+    let days = mutations(import::simbench().0.to_string().into()).filter_map(read);
+    assert!(days.map(|day| assert_consistent(&day)).count() > 0);
 }
 
 #[test]

@@ -2,9 +2,13 @@
 
 mod cycle;
 mod fuzz;
+mod import;
+mod limits;
 mod matpower;
+mod net;
 mod pandapower;
 mod sample;
 mod settings;
+mod substation;
 mod survey;
 mod tables;

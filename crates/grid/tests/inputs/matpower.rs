@@ -90,8 +90,8 @@ fn a_statement_that_cannot_be_run_is_refused_by_name() {
         ("scale_loads;", "scale_loads"),
         ("if true, mpc.baseMVA = 1; end", "if"),
         ("mpc.bus(:, PD) = 0;", "PD"),
-        ("mpc.bus(5, 3) = 1;", "index 5"),
-        ("mpc.branch(2, :) = [];", "sizes differ"),
+        ("x = mpc.bus(5, 3);", "index 5"),
+        ("mpc.branch(2, :) = [1 2];", "sizes differ"),
         (
             "mpc.bus(:, 3) = mpc.bus(:, 3) / mpc.bus(:, 4);",
             "matrix algebra",

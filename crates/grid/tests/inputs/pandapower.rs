@@ -1,77 +1,9 @@
 //! pandapower networks, against pandapower's own answers in `tests/data/pandapower`.
 
-use std::path::Path;
-
 use serde_json::{Value, json};
 
-use crate::sample::{Sample, assert_near, assert_same_exchange, sample};
-
-pub fn data(name: &str) -> String {
-    std::fs::read_to_string(
-        Path::new(env!("CARGO_MANIFEST_DIR"))
-            .join("tests/data/pandapower")
-            .join(name),
-    )
-    .unwrap()
-}
-
-pub fn area(network: String) -> Sample {
-    let devices = "id,bus,kind,p_mw\n".to_owned();
-    Sample {
-        network,
-        devices,
-        ..sample().with("network.m", "network.json")
-    }
-}
-
-/// The first network, to be changed.
-struct Net(Value);
-
-fn net() -> Net {
-    Net(serde_json::from_str(&data("0.json")).unwrap())
-}
-
-impl Net {
-    fn edit(mut self, table: &str, change: impl FnOnce(&mut Value)) -> Self {
-        let entry = &mut self.0["_object"][table];
-        let mut split = entry["_object"]
-            .as_str()
-            .map_or(Value::Null, |text| serde_json::from_str(text).unwrap());
-        change(&mut split);
-        *entry = json!({"_class": "DataFrame", "_object": split.to_string()});
-        self
-    }
-
-    /// Gives a column one value in every row, or removes it.
-    fn column(self, table: &str, name: &str, value: Option<Value>) -> Self {
-        self.edit(table, |split| {
-            let at = split["columns"]
-                .as_array()
-                .unwrap()
-                .iter()
-                .position(|column| column == name);
-            let replace = |list: &mut Value, item: Option<Value>| {
-                let list = list.as_array_mut().unwrap();
-                at.map(|at| list.remove(at));
-                list.extend(item);
-            };
-            replace(&mut split["columns"], value.as_ref().map(|_| name.into()));
-            split["data"]
-                .as_array_mut()
-                .unwrap()
-                .iter_mut()
-                .for_each(|row| replace(row, value.clone()));
-        })
-    }
-
-    fn set(self, table: &str, name: &str, value: impl Into<Value>) -> Self {
-        self.column(table, name, Some(value.into()))
-    }
-
-    fn area(&self) -> Sample {
-        area(self.0.to_string())
-    }
-}
+use crate::net::{Net, area, data, net};
+use crate::sample::{assert_near, assert_same_exchange};
 
 #[test]
 fn every_network_matches_pandapower() {
@@ -88,10 +20,12 @@ fn every_network_matches_pandapower() {
             .zip(&voltages)
             .filter(|(bus, _)| bus.name.starts_with("bus"));
         let lowest = real.map(|(_, voltage)| voltage.norm()).fold(2.0, f64::min);
+        // pandapower gives no loading for an impedance.
         let loading = day
             .network
             .branches
             .iter()
+            .filter(|branch| !branch.name.starts_with("impedance"))
             .map(|branch| branch.loading(&voltages))
             .fold(0.0, f64::max);
         let figures = [

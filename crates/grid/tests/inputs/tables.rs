@@ -145,7 +145,7 @@ fn a_bad_forecast_is_refused_with_its_row() {
         ("10:45:00Z", "11:00:00Z", ["row 5", "gap"]),
         ("0.9,0.6", "0.9,NaN", ["row 3", "sun"]),
         ("0.9,0.6", "0.9,", ["row 3", "sun"]),
-        ("0.9,0.6", "0.9,-0.1", ["row 3", "negative"]),
+        ("0.9,0.6", "0.9,-0.1", ["row 3", "from 0 to 1"]),
         ("0.9,0.6", "0,9,0.6", ["row 3", "7 cells"]),
         ("1,0.5,0.5\n", "1,0", ["row 5", "5 cells"]),
         ("time,load,sun", "time,sun,sun", ["two columns", "sun"]),

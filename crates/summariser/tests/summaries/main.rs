@@ -8,6 +8,7 @@ mod facets;
 mod feeder;
 mod forecast_error;
 mod hard_cases;
+mod interface;
 mod judge;
 mod outer;
 mod properties;

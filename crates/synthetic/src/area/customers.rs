@@ -38,7 +38,7 @@ impl Device {
                 Kind::Load => Complex::new(1.0, REACTIVE_SHARE),
                 Kind::Battery => BATTERY_PLAN.into(),
                 Kind::Charger => CHARGER_PLAN.into(),
-                Kind::Solar | Kind::Wind => Complex::ZERO,
+                Kind::Solar | Kind::Wind | Kind::Chp => Complex::ZERO,
             }
     }
 
@@ -48,7 +48,9 @@ impl Device {
         let times = |factor: f64| Some(self.mw * factor);
         match self.kind {
             Kind::Load => [mw, times(REACTIVE_SHARE), None, None, None, None],
-            Kind::Solar | Kind::Wind => [mw, times(self.reactive), times(1.0), None, None, None],
+            Kind::Solar | Kind::Wind | Kind::Chp => {
+                [mw, times(self.reactive), times(1.0), None, None, None]
+            }
             Kind::Battery => [
                 mw,
                 times(self.reactive),

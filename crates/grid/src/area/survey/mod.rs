@@ -1,12 +1,15 @@
 //! What was understood of an area, in figures that its operator can recognise as right or wrong.
 
-use std::collections::{BTreeMap, HashSet};
+mod interface;
+mod warnings;
+
+use std::collections::BTreeMap;
 use std::fmt;
 
 use jiff::Timestamp;
 
-use super::{Area, Conditions, DEVICES, PROFILES, SETTINGS};
-use crate::{Complex, Day, Device, Kind, Problem, Profile, Result, limits};
+use super::{Area, Conditions, DEVICES, PROFILES};
+use crate::{Complex, Day, Kind, Problem, Result};
 
 /// A list in a message names this many of its items.
 const EXAMPLES: usize = 3;
@@ -44,6 +47,8 @@ impl Area {
         };
         survey.gather(&self.warnings);
         survey.describe_network(self, &day, &on);
+        survey.describe_substation(self, &self.energise(&conditions.branches)?.infeeds);
+        survey.describe_exchange(&day);
         survey.describe_devices(&day);
         survey.describe_plan(&day);
         survey.warn_of_network(self, &day);
@@ -84,7 +89,7 @@ impl Survey {
     }
 
     /// Takes the readers' warnings, with one line for all the places that share a cause.
-    fn gather(&mut self, warnings: &[Problem]) {
+    pub fn gather(&mut self, warnings: &[Problem]) {
         let mut places = BTreeMap::<_, Vec<&String>>::new();
         for warning in warnings {
             match warning.place.as_str() {
@@ -212,8 +217,11 @@ impl Survey {
                 time,
             );
             let worst = network.worst_limit(&voltages);
+            let (beyond, side) = day.exchange.worst(exchange * network.base_mva);
             if worst.amount > 0.0 {
-                broken.push((time, worst.limit));
+                broken.push((time, network.describe(worst.limit)));
+            } else if beyond > 0.0 {
+                broken.push((time, day.exchange.describe(side)));
             }
         }
         if let Some(first) = exchanges.first() {
@@ -239,104 +247,16 @@ impl Survey {
                 );
             }
         }
-        if let Some(&(time, limit)) = broken.first() {
+        if let Some((time, limit)) = broken.first() {
             self.note(
                 "plan past a limit",
-                format!(
-                    "in {} periods, first {} at {time}",
-                    broken.len(),
-                    network.describe(limit)
-                ),
+                format!("in {} periods, first {limit} at {time}", broken.len()),
             );
         }
         self.warn_of(
             PROFILES,
             "periods whose plan has no power flow solution, so check the units",
             unsolved.iter(),
-        );
-    }
-
-    fn warn_of_network(&mut self, area: &Area, day: &Day) {
-        let (file, network) = (&area.circuit.file, &day.network);
-        let unrated = network.branches.iter().filter(|branch| !branch.is_rated());
-        self.warn_of(
-            file,
-            "unrated branches, which may carry any current",
-            unrated.map(|branch| &branch.name),
-        );
-        let [lowest, highest] = limits::VOLTAGE;
-        let unlimited = area
-            .circuit
-            .nodes
-            .iter()
-            .enumerate()
-            .filter(|&(index, node)| {
-                index != area.circuit.interface
-                    && node.number.is_some()
-                    && (node.bus.v_min == lowest || node.bus.v_max == highest)
-            });
-        self.warn_of(
-            file,
-            "buses with no real voltage limit on one side",
-            unlimited.map(|(_, node)| &node.bus.name),
-        );
-        let mut warn = |cause: &str| self.warnings.push(Problem::new(SETTINGS, "", cause));
-        if area.settings.band.is_none() {
-            warn(
-                "with no interface_voltage_pu, the set holds at the network file's setpoint only, and the area can't enrol",
-            );
-        }
-        if area.settings.forecast_error.is_none() {
-            warn(
-                "with no forecast_error, the set holds only if the forecast comes true, and the area can't enrol",
-            );
-        }
-    }
-
-    fn warn_of_devices(&mut self, area: &Area, on: &[bool]) {
-        let ids = |wanted: &dyn Fn(&Device) -> bool| -> Vec<&String> {
-            area.devices
-                .iter()
-                .filter(|device| wanted(device))
-                .map(|device| &device.id)
-                .collect()
-        };
-        let lists = [
-            (
-                "devices that are off with their bus",
-                ids(&|it| !on[it.node]),
-            ),
-            (
-                "chargers with no limit_profile, which count as always plugged in",
-                ids(&|it| it.kind == Kind::Charger && it.limit_profile == Profile::Constant),
-            ),
-            (
-                "plants with no profile, which count as always available",
-                ids(&|it| {
-                    matches!(it.kind, Kind::Solar | Kind::Wind) && it.profile == Profile::Constant
-                }),
-            ),
-            (
-                "batteries with no losses",
-                ids(&|it| it.kind == Kind::Battery && it.efficiency == 1.0),
-            ),
-            (
-                "devices that can give full active and reactive power at once",
-                ids(&|it| it.q_max > it.q_min && it.s_max.is_infinite()),
-            ),
-        ];
-        for (what, list) in lists {
-            self.warn_of(DEVICES, what, list.into_iter());
-        }
-        let profiles: HashSet<&Profile> = area
-            .devices
-            .iter()
-            .flat_map(|it| [&it.profile, &it.limit_profile])
-            .collect();
-        self.warn_of(
-            PROFILES,
-            "profiles that nothing uses",
-            area.forecast.unused(profiles),
         );
     }
 }

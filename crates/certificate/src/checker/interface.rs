@@ -1,0 +1,42 @@
+//! Cuts a period's set down to the limits on the exchange itself. A further facet only takes
+//! points away, so whatever was proved of the set still holds.
+
+use grid::ExchangeLimits;
+
+use crate::Facet;
+use crate::polygon::{Polygon, dot};
+
+/// Covers the rounding of a polygon's corners, in MVA.
+const ROUNDING: f64 = 1e-6;
+
+/// Adds a facet for each limit that the set could pass, less the period's `tolerance_mva`.
+pub(super) fn cut(facets: &mut Vec<Facet>, limits: &ExchangeLimits, tolerance_mva: f64) {
+    if limits.sides().next().is_none() {
+        return;
+    }
+    // The weights of energy use and of the poles sum to at most 1.
+    let loosest = |facet: &Facet| {
+        let gains = facet.poles.iter().map(|weight| -weight);
+        let gain = gains.fold(facet.slope.max(0.0), f64::max);
+        (facet.normal, facet.bound + gain)
+    };
+    let reach = Polygon::within(facets.iter().map(loosest)).0;
+    for (normal, limit) in limits.sides() {
+        let bound = limit - tolerance_mva;
+        if reach.iter().any(|&it| dot(normal, it) > bound + ROUNDING) {
+            // A summary's figures are single precision.
+            let near = bound as f32;
+            let below = if f64::from(near) > bound {
+                near.next_down()
+            } else {
+                near
+            };
+            facets.push(Facet {
+                normal,
+                slope: 0.0,
+                bound: f64::from(below) + 0.0,
+                ..Facet::GROUND
+            });
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! What was understood of the interface.
+
+use super::Survey;
+use crate::area::SETTINGS;
+use crate::circuit::Infeed;
+use crate::{Area, Complex, Day, ExchangeLimits, Problem};
+
+/// The share of the power that an area moves which is allowed for its losses and its cables' charging.
+const LOSS_ALLOWANCE: f64 = 0.15;
+
+impl Survey {
+    pub(super) fn describe_substation(&mut self, area: &Area, infeeds: &[Infeed]) {
+        let Some(regulation) = area.regulation() else {
+            return;
+        };
+        let holds = |Infeed { stand_in, .. }: &Infeed| {
+            let busbar = &area.circuit.nodes[stand_in.to].bus.name;
+            format!("{} holds {busbar}", stand_in.name)
+        };
+        let holds: Vec<String> = infeeds.iter().map(holds).collect();
+        let text = format!(
+            "{} within that band, and the exchange is theirs",
+            holds.join(" and ")
+        );
+        self.note("substation", text);
+        if area.settings.supply_voltage.is_none() {
+            let cause = format!(
+                "with no supply_voltage_pu, the high side's ratings hold only at {} pu or more",
+                regulation.lowest_supply
+            );
+            self.warnings.push(Problem::new(SETTINGS, "", cause));
+        }
+    }
+
+    /// Names the limits that the devices can reach.
+    pub(super) fn describe_exchange(&mut self, day: &Day) {
+        for (normal, bound) in day.exchange.sides() {
+            let along = |injection: Complex| -(normal.conj() * injection).re;
+            let reaches = |period: &usize| {
+                let period = day.period(*period);
+                let devices = day
+                    .devices
+                    .iter()
+                    .zip(period.p_min.iter().zip(&period.p_max));
+                let flexible = devices.map(|(device, (&least, &most))| {
+                    let ends = [(least, device.q_min), (most, device.q_max)];
+                    let [low, high] = ends.map(|(p, q)| along(Complex::new(p, q)));
+                    low.max(high)
+                });
+                let parts = flexible.chain(period.fixed.iter().map(|&it| along(it)));
+                let reach: f64 = parts.map(|it| it + LOSS_ALLOWANCE * it.abs()).sum();
+                let planned = day.solve(&period, &period.plan, day.middle_voltage());
+                let lossless: Complex = period.fixed.iter().chain(&period.plan).sum();
+                let lost = planned.map_or(0.0, |(exchange, _)| -along(exchange + lossless));
+                (reach + lost) * day.network.base_mva > bound
+            };
+            let count = (0..day.periods).filter(reaches).count();
+            if count > 0 {
+                let key = ExchangeLimits::KEYS[usize::from(normal.im != 0.0)];
+                let limit = day.exchange.describe(normal);
+                let mut text = format!("the devices can reach {limit} in {count} periods");
+                if !limit.contains(key) {
+                    text += &format!(". If it is a placeholder, set {key} in {SETTINGS}");
+                }
+                self.note("exchange limit", text);
+            }
+        }
+    }
+}

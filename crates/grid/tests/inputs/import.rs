@@ -1,0 +1,201 @@
+//! Time series that are saved inside a pandapower file.
+
+use flexgate_grid::{Complex, Day, Import, Kind, Result};
+use serde_json::{Value, json};
+
+use crate::net::{Net, town};
+use crate::sample::{assert_near, whole_day};
+
+pub fn plain() -> Import {
+    Import {
+        id: "town \"1\"".to_owned(),
+        operator: "op".to_owned(),
+        start: None,
+        periods: 96,
+        step_minutes: 15,
+        band: None,
+        flexible_power_factor: None,
+    }
+}
+
+fn imported(import: &Import, net: &Net) -> Result<Day> {
+    whole_day(&import.area("town.json", net.0.to_string().as_bytes())?.0)
+}
+
+fn frame(columns: Value, index: Value, data: Value) -> Value {
+    let split = json!({"columns": columns, "index": index, "data": data});
+    json!({"_class": "DataFrame", "_object": split.to_string()})
+}
+
+/// On the night when German clocks go forward.
+pub fn simbench() -> Net {
+    let times = ["01:30", "01:45", "03:00"].map(|it| format!("27.03.2016 {it}"));
+    let series = |names: [&str; 2], values: [[f64; 2]; 3]| {
+        let rows = times
+            .iter()
+            .zip(values)
+            .map(|(time, [a, b])| json!([time, a, b]));
+        frame(
+            json!(["time", names[0], names[1]]),
+            json!([0, 1, 2]),
+            rows.collect(),
+        )
+    };
+    let profiles = json!({
+        "load": series(["H0_qload", "H0_pload"], [[0.1, 0.5], [-0.2, 0.6], [0.3, 0.7]]),
+        "renewables": series(["PV1", "BM1"], [[-1e-6, 0.9], [0.25, 0.8], [0.5, 0.7]]),
+        "storage": series(["S1", "S2"], [[-0.5, 0.0], [0.2, 0.0], [0.1, 0.0]]),
+    });
+    let store = json!({"p_mw": -0.4, "sn_mva": 0.4, "min_p_mw": -0.4, "max_p_mw": 0, "max_e_mwh": 1,
+        "soc_percent": 0, "efficiency_percent": 0.95, "profile": "S1"});
+    (town()
+        .set("load", "profile", "H0")
+        .set("trafo", "autoTapSetp", 1.03))
+    .with(
+        "sgen",
+        json!({"p_mw": 2, "sn_mva": 2, "type": "lv_RES", "profile": "PV1"}),
+    )
+    .with(
+        "sgen",
+        json!({"q_mvar": 0.2, "type": "Biomass_MV", "profile": "BM1"}),
+    )
+    .with("storage", store)
+    .entry("profiles", profiles)
+}
+
+fn controlled(net: Net, [element, variable]: [&str; 2], index: Value, frame: &Value) -> Net {
+    let source = json!({"_class": "DFData", "_object": json!({"df": frame}).to_string()});
+    let attributes = json!({"element": element, "variable": variable, "element_index": index,
+        "profile_name": {"_class": "Index", "_object": [7]}, "scale_factor": 2, "data_source": source});
+    let object = json!({"_class": "ConstControl", "_object": attributes.to_string()});
+    net.with("controller", json!({"object": object}))
+}
+
+/// What all devices give on plan, in MW and Mvar.
+fn given(day: &Day, period: usize) -> [f64; 2] {
+    let period = day.period(period);
+    let sum: Complex = period.fixed.iter().chain(&period.plan).sum();
+    [sum.re, sum.im]
+}
+
+#[test]
+fn an_area_whose_network_holds_a_series_is_sent_to_import() {
+    simbench()
+        .area()
+        .is_refused(&["load 0", "flexgate import", "likewise 5 more"]);
+    let steps = frame(json!([7]), json!([0]), json!([[1]]));
+    let net = controlled(town(), ["load", "p_mw"], json!(0), &steps);
+    net.area().is_refused(&["controller 0", "flexgate import"]);
+    net.set("controller", "in_service", false).area().day();
+}
+
+#[test]
+fn a_simbench_grid_follows_its_profiles_whether_or_not_it_is_made_flexible() {
+    let flexible = Import {
+        flexible_power_factor: Some(0.8),
+        ..plain()
+    };
+    for (import, count) in [(plain(), 0), (flexible.clone(), 2)] {
+        let day = imported(&import, &simbench()).unwrap();
+        assert_eq!(
+            (day.periods, day.devices.len(), day.band),
+            (3, count, [1.02, 1.04])
+        );
+        assert_eq!(
+            (&*day.area, &*day.start.to_string()),
+            ("town \"1\"", "2016-03-27T00:30:00Z")
+        );
+        assert_near(&given(&day, 0), &[-3.5 + 0.9 - 0.2, -0.45 + 0.2], 1e-5);
+        assert_near(&given(&day, 1), &[-4.2 + 0.5 + 0.8 + 0.08, 0.9 + 0.2], 1e-9);
+    }
+    let later = Import {
+        start: "2016-03-27T03:00:00+02:00".parse().ok(),
+        ..flexible
+    };
+    let day = imported(&later, &simbench()).unwrap();
+    let (period, solar) = (day.period(0), &day.devices[0]);
+    assert_eq!(
+        (day.periods, solar.kind, day.stores[0].efficiency),
+        (1, Kind::Solar, 0.95)
+    );
+    assert_near(
+        &[period.p_max[0], solar.q_max, solar.s_max, period.p_min[1]],
+        &[1.0, 1.5, 2.0, -0.4],
+        1e-9,
+    );
+}
+
+#[test]
+fn controllers_series_of_any_step_become_periods() {
+    let hours = json!([1_798_758_000_000_i64, 1_798_761_600_000_i64]);
+    let hourly = frame(json!([7]), hours, json!([[1.5], [0.5]]));
+    let chp = json!({"controllable": true, "min_p_mw": 0.5, "scaling": 0.5, "q_mvar": 0.4,
+        "min_q_mvar": -0.3, "max_q_mvar": 0.3});
+    let net = controlled(
+        town().with("sgen", chp),
+        ["sgen", "p_mw"],
+        json!([0]),
+        &hourly,
+    );
+    let net = controlled(net, ["load", "scaling"], json!([0, 1]), &hourly);
+    let day = imported(&plain(), &net).unwrap();
+    assert_eq!((day.periods, day.devices[0].kind), (8, Kind::Chp));
+    assert_near(&given(&day, 3), &[-19.0 + 1.5, -12.5 + 0.2], 1e-7);
+    assert_near(&given(&day, 4), &[-7.0 + 0.5, -4.5 + 0.2], 1e-7);
+    assert_near(
+        &[
+            day.period(0).p_min[0],
+            day.period(0).p_max[0],
+            day.devices[0].q_max,
+        ],
+        &[0.5, 1.5, 0.1],
+        1e-7,
+    );
+
+    let steps = frame(json!([7]), json!([0, 1, 2, 3]), json!([[1], [2], [6], [9]]));
+    let net = controlled(town(), ["load", "q_mvar"], json!(2), &steps);
+    assert!(
+        imported(&plain(), &net)
+            .unwrap_err()
+            .to_string()
+            .contains("--start")
+    );
+    let dated = Import {
+        start: Some(day.start),
+        step_minutes: 5,
+        ..plain()
+    };
+    let day = imported(&dated, &net).unwrap();
+    assert_near(
+        &[given(&day, 0)[0], given(&day, 0)[1], day.periods as f64],
+        &[-7.0, -10.0, 1.0],
+        1e-9,
+    );
+}
+
+#[test]
+fn a_series_that_cannot_be_followed_is_refused_by_name() {
+    let steps = |cell: Value| frame(json!([7]), json!([0]), json!([[cell]]));
+    let import = Import {
+        start: "2016-03-27T00:30:00Z".parse().ok(),
+        ..plain()
+    };
+    for (net, words) in [
+        (
+            controlled(town(), ["ext_grid", "vm_pu"], json!(0), &steps(1.into())),
+            "ext_grid.vm_pu",
+        ),
+        (
+            controlled(town(), ["load", "p_mw"], json!(0), &steps(Value::Null)),
+            "needs a number",
+        ),
+        (
+            controlled(simbench(), ["load", "p_mw"], json!(0), &steps(1.into())),
+            "two time series",
+        ),
+        (simbench().set("load", "profile", "G9"), "load 0: profile"),
+    ] {
+        let refusal = imported(&import, &net).unwrap_err().to_string();
+        assert!(refusal.contains(words), "{refusal}");
+    }
+}

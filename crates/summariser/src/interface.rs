@@ -1,0 +1,130 @@
+//! Keeps each period's centre within the limits on the exchange itself.
+//!
+//! The checker cuts every set down to those limits. What is left must hold a centre, so their room
+//! counts towards its slack, and the anchor moves the stores where nothing else can make room.
+
+use certificate::Checker;
+use grid::{Complex, Day};
+use tracer::{Goal, Task, Witness};
+
+use crate::Error;
+use crate::across::{Across, Traced};
+use crate::centres::{self, AMPLE_SLACK, margin_for};
+
+/// The slack that a centre is moved in for, each tried until one is about reached.
+const AIMS: [f64; 5] = [0.4, 0.12, 0.04, 0.012, 0.003];
+/// One period in so many shows how far the devices can move the exchange.
+const SAMPLING: usize = 12;
+/// Of an area with next to no flexibility, in MVA.
+const LEAST_UNIT: f64 = 0.01;
+
+pub struct Interface<'a> {
+    checker: &'a Checker<'a>,
+    day: &'a Day,
+    /// The room that makes a slack of 1, in MVA.
+    unit: f64,
+}
+
+impl<'a> Interface<'a> {
+    pub fn new(checker: &'a Checker) -> Self {
+        let day = checker.day();
+        let span = |period| {
+            let figures = day.period(period);
+            figures.p_max.iter().sum::<f64>() - figures.p_min.iter().sum::<f64>()
+        };
+        let span = (0..day.periods)
+            .step_by(SAMPLING)
+            .map(span)
+            .fold(0.0, f64::max);
+        let widths = day.exchange.ranges.iter().map(|[least, most]| most - least);
+        let unit = widths.fold(span * day.network.base_mva, f64::min) / 8.0;
+        Self {
+            checker,
+            day,
+            unit: unit.max(LEAST_UNIT),
+        }
+    }
+
+    fn exchange(&self, witness: &Witness) -> Complex {
+        Complex::new(witness.exchange[0], witness.exchange[1]) * self.day.network.base_mva
+    }
+
+    /// A dispatch's slack at the limit that it keeps worst, and that limit's normal.
+    fn slack(&self, period: usize, witness: &Witness) -> (f64, Complex) {
+        let limits = &self.day.exchange;
+        let mut worst = limits.worst(self.exchange(witness));
+        if worst.0 > -self.unit {
+            let flows = centres::flows(self.day, &self.day.period(period), witness);
+            let ends = flows
+                .into_iter()
+                .flatten()
+                .map(|(exchange, _)| limits.worst(exchange));
+            worst = ends.max_by(|a, b| a.0.total_cmp(&b.0)).unwrap_or(worst);
+        }
+        (-worst.0 / self.unit, worst.1)
+    }
+
+    fn admits(&self, period: usize, centre: &Traced) -> bool {
+        self.slack(period, &centre.witness).0 >= AMPLE_SLACK
+    }
+
+    /// The goal that takes a dispatch to `aim` of slack, or none if it has that already.
+    pub fn goal(&self, period: usize, from: &Witness, aim: f64) -> Goal {
+        let (slack, normal) = self.slack(period, from);
+        if slack >= aim {
+            return Goal::Support([0.0; 2]);
+        }
+        // The band's other end may be nearer to the limit than the witness's own exchange is.
+        let (limits, exchange) = (&self.day.exchange, self.exchange(from));
+        let spread = (-slack * self.unit - limits.worst(exchange).0).max(0.0);
+        let target = limits.nearest(exchange, aim * self.unit) - normal * spread;
+        Goal::Nearest([target.re, target.im].map(|it| it / self.day.network.base_mva))
+    }
+
+    /// Moves the centres that are too near a limit, and gives each the slack that it then has.
+    pub fn admit<'t>(
+        &self,
+        across: &mut Across,
+        periods: &[usize],
+        centres: &mut [Traced],
+        task: impl Fn(usize) -> Task<'t>,
+    ) -> Result<(), Error> {
+        let judge = |place: usize, centre: &mut Traced| {
+            let (slack, _) = self.slack(periods[place], &centre.witness);
+            centre.witness.slack = centre.witness.slack.min(slack);
+        };
+        let is_near = |place: &usize| !self.admits(periods[*place], &centres[*place]);
+        let mut short: Vec<usize> = (0..periods.len()).filter(is_near).collect();
+        for &place in &short {
+            judge(place, &mut centres[place]);
+        }
+        for aim in AIMS {
+            short.retain(|&place| centres[place].slack() < aim);
+            let moved = across.trace(&short, |place| Task {
+                goal: self.goal(periods[place], &centres[place].witness, aim),
+                margin: margin_for(aim),
+                one_dispatch: false,
+                ..task(periods[place])
+            })?;
+            for (&place, mut moved) in short.iter().zip(moved) {
+                centres::confirm(self.checker, periods[place], &mut moved);
+                judge(place, &mut moved);
+                if moved.slack() > centres[place].slack() {
+                    centres[place] = moved;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Names the limit on the exchange in a refusal, if that is what a centre keeps worst.
+    pub fn blame(&self, period: usize, centre: &Traced, mut refusal: Error) -> Error {
+        let (slack, normal) = self.slack(period, &centre.witness);
+        if let Error::Infeasible { limit, .. } = &mut refusal
+            && slack <= centre.slack()
+        {
+            *limit = self.day.exchange.describe(normal);
+        }
+        refusal
+    }
+}

@@ -1,0 +1,69 @@
+//! A fleet's folder, while it is written.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use grid::AreaFiles;
+use grid::matpower::Case;
+use jiff::Timestamp;
+
+use crate::Options;
+use crate::events::Script;
+use crate::transmission::{self, Demand};
+
+pub(crate) struct Folder<'a> {
+    path: &'a Path,
+    seed: u64,
+    /// The text of a given transmission grid, and its case.
+    given: Option<(String, Case)>,
+}
+
+fn failed(path: &Path) -> String {
+    format!("can't write {}", path.display())
+}
+
+impl<'a> Folder<'a> {
+    /// The folder must be new or empty.
+    pub fn create(path: &'a Path, options: &Options) -> Result<Self> {
+        let given = options.transmission.as_deref().map(read_case).transpose()?;
+        let is_free = fs::read_dir(path).map_or(true, |mut entries| entries.next().is_none());
+        ensure!(is_free, "{} isn't empty: name a new folder", path.display());
+        fs::create_dir_all(path.join("weather")).with_context(|| failed(path))?;
+        let seed = options.seed;
+        Ok(Self { path, seed, given })
+    }
+
+    pub fn save(&self, name: &str, bytes: &[u8]) -> Result<()> {
+        let path = self.path.join(name);
+        fs::write(&path, bytes).with_context(|| failed(&path))
+    }
+
+    pub fn save_area(&self, id: &str, files: &AreaFiles) -> Result<()> {
+        let path = self.path.join("areas").join(id);
+        files.write(&path).with_context(|| failed(&path))
+    }
+
+    /// Saves the transmission grid with the areas' places on it, and the drill.
+    pub fn save_grid(
+        mut self,
+        areas: &[Demand],
+        times: &[Timestamp],
+        script: &Script,
+    ) -> Result<()> {
+        let grid = match self.given.take() {
+            Some((text, case)) => transmission::attach(text, &case, areas, times, self.seed),
+            None => transmission::generate(areas, times, self.seed),
+        };
+        self.save("transmission.m", grid.case.as_bytes())?;
+        self.save("profiles.csv", grid.profiles.as_bytes())?;
+        self.save("interfaces.csv", grid.interfaces.as_bytes())?;
+        self.save("events.csv", &script.table())
+    }
+}
+
+fn read_case(path: &Path) -> Result<(String, Case)> {
+    let bytes = grid::read_file(path)?;
+    let case = Case::parse(&path.display().to_string(), &bytes)?;
+    Ok((String::from_utf8_lossy(&bytes).into_owned(), case))
+}
