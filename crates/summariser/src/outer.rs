@@ -4,10 +4,6 @@ use certificate::outer::Hint;
 use grid::Day;
 use tracer::Prices;
 
-/// A hint keeps the limits with the most weight: this many, or one for every so many buses if that
-/// is more. The rest only make the evidence larger.
-const LEAST_PRICES: usize = 96;
-const BUSES_PER_PRICE: usize = 25;
 /// Hints are proved in batches. A second one takes about 0.4% of the region's diameter off the
 /// error, which is worth its time only on a small network.
 const BATCH: usize = 16;
@@ -17,18 +13,18 @@ const SMALL_BUSES: usize = 600;
 ///
 /// An exchange must be feasible across the band, so either end bounds it. The hint is for the end
 /// that reaches less far, and goes with that end's outputs.
-pub fn hint(day: &Day, prices: Prices) -> Option<Hint> {
+pub fn hint(prices: Prices) -> Option<Hint> {
     let Prices {
         end,
         direction,
         limits,
     } = prices;
-    let kept = LEAST_PRICES.max(day.network.buses.len() / BUSES_PER_PRICE);
     let length = direction[0].hypot(direction[1]);
     (length > 0.0).then(|| Hint {
         direction: direction.map(|part| (part / length) as f32),
         end,
-        prices: (limits.into_iter().take(kept))
+        prices: limits
+            .into_iter()
             .map(|found| (found.limit, (found.price / length) as f32))
             .collect(),
     })

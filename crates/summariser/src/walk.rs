@@ -308,7 +308,7 @@ impl Walker<'_> {
             let witnesses = self.across.tracer.trace(batch, &tasks);
             for (lane, (probe, witness)) in probes.iter_mut().zip(witnesses).enumerate() {
                 let is_hinted = hinted.contains(&sketch.points.len());
-                let hint = is_hinted.then(|| outer::hint(day, self.across.tracer.prices(lane)));
+                let hint = is_hinted.then(|| outer::hint(self.across.tracer.prices(lane)));
                 let point = match witness.slack > HOPELESS_SLACK {
                     true => Point {
                         hint: hint.flatten(),

@@ -6,6 +6,10 @@ use crate::limits::{Current, VOLTAGE_SLACK, Voltage};
 use crate::model::Model;
 use crate::{Multiplier, Prices, Tracer};
 
+/// A limit has no price to speak of if a unit of its slack is worth less than this share of the
+/// region's size. The barrier gives such prices to half of the limits that are watched.
+const LEAST_WORTH: f32 = 3e-5;
+
 impl Voltage {
     fn limit(&self, model: &Model, lane: usize) -> Limit {
         let is_high = usize::from(self.side.0[lane] > 0.0);
@@ -56,9 +60,14 @@ impl Tracer<'_> {
             let price = current.price.multiplier.0[lane] * model.current_limit(place).1 / 2.0;
             (price > 0.0).then(|| (price, current.limit(lane), price))
         });
+        let least = LEAST_WORTH * self.lanes[lane].size();
         // Each with what a unit of its slack is worth to the goal.
         let mut priced = Vec::with_capacity(model.sections.len());
-        priced.extend(voltages.chain(currents));
+        priced.extend(
+            voltages
+                .chain(currents)
+                .filter(|(worth, ..)| *worth > least),
+        );
         // A positive number's bits are in its order, and integers sort fastest.
         priced.sort_unstable_by_key(|(worth, ..)| !worth.to_bits());
         let multiplier = |&(_, limit, price): &(f32, Limit, f32)| Multiplier {

@@ -47,6 +47,13 @@ pub(crate) struct Lane {
     swapped: bool,
 }
 
+impl Lane {
+    /// About the diameter of its region.
+    pub fn size(&self) -> f32 {
+        self.plan.size
+    }
+}
+
 impl<'a> Tracer<'a> {
     pub fn new(model: &'a Model) -> Self {
         Self {
