@@ -69,6 +69,7 @@ impl<'a> Team<'a> {
 }
 
 /// A schedule, and the grid that carries it. Costs are for an hour a period.
+#[derive(Clone)]
 pub struct Candidate {
     /// For each flexible area, in the teams' order.
     pub points: Vec<Point>,
@@ -78,6 +79,16 @@ pub struct Candidate {
 }
 
 impl Candidate {
+    /// The part of the cost that is for violations.
+    pub fn penalty(&self) -> f64 {
+        self.periods.iter().map(|period| period.penalty).sum()
+    }
+
+    /// Whether it balances with no violation.
+    pub fn is_lawful(&self) -> bool {
+        self.is_balanced && self.periods.iter().all(|it| it.state.violations.is_none())
+    }
+
     pub fn into_states(self) -> Vec<GridState> {
         let periods = self.periods.into_iter();
         periods.map(|period| period.state).collect()
@@ -90,6 +101,7 @@ impl<'a> Day<'a> {
         grid: &'a Transmission,
         outlooks: &'a [Outlook],
         areas: &[Area<'a>],
+        strictness: f64,
     ) -> Self {
         let mut buses: Vec<Bus> = areas.iter().map(|area| area.bus).collect();
         buses.sort_unstable();
@@ -128,7 +140,11 @@ impl<'a> Day<'a> {
                 }
             }
         }
-        let model = Model::new(grid, sites, flexible.iter().map(|area| area.price));
+        // The median, so that no one area's price sets the penalties.
+        let mut prices: Vec<_> = flexible.iter().map(|area| area.price).collect();
+        prices.sort_by(f64::total_cmp);
+        let price = prices.get(prices.len().saturating_sub(1) / 2);
+        let model = Model::new(grid, sites, price.copied().unwrap_or(0.0), strictness);
         // A team then reads and writes few parts of each period's lists.
         flexible.sort_by_key(|area| area.site);
         let teams = grouped(flexible, |area| &area.set.shape);

@@ -18,6 +18,7 @@ mod network;
 mod problem;
 mod search;
 mod sparse;
+mod strictness;
 mod transmission;
 
 pub use area::{AreaSet, Unusable};

@@ -31,10 +31,12 @@ pub enum Offer<'a> {
 pub enum Ending {
     /// The lower bound proves that 99.9% of the possible savings are kept, or on a hard day 99.4%.
     Optimal,
-    /// It ran out of time or steps, or stopped gaining. The costs show how far from the optimum it may be.
+    /// It ran out of time or steps, or stopped gaining, with no violation that it could avoid.
+    /// The costs show how far from the optimum it may be.
     Stopped,
-    /// Some period's AC equations did not converge. What is left over counts as unserved.
-    Unbalanced,
+    /// Some period's AC equations did not converge, or a violation is left that may be avoidable.
+    /// The schedule must not be published.
+    Failed,
 }
 
 #[derive(Clone, Debug)]

@@ -7,6 +7,7 @@ use crate::crew::Crew;
 use crate::day::{Candidate, Day};
 use crate::joint::{Bound, Coupling, Joint};
 use crate::lanes::LANES;
+use crate::strictness::{Excess, least_violating};
 use crate::{Area, Ending, GridState, Outcome, Outlook, Transmission, Violations};
 
 /// Threads with less to do than this would mostly wait.
@@ -30,8 +31,10 @@ const LATE_STEPS: usize = 30;
 const LATE_AREA_STEPS: usize = 10_000;
 /// From one proof to the next, less than this share of what may be left is no progress.
 const LEAST_PROGRESS: f64 = 0.05;
+/// The share of the penalties paid that may be left unproven.
+const PENALTY_LEFT: f64 = 0.1;
 /// Below this share of the whole cost, differences are rounding.
-const COST_RESOLUTION: f64 = 1e-9;
+const COST_RESOLUTION: f64 = 2e-7;
 /// The complementarity gap to aim for at first, and at least, as a multiple of what may be left.
 /// Limits that are far from binding make up most of that gap, but little of the proven one.
 const GAP_MULTIPLES: [f64; 2] = [1.3, 0.7];
@@ -51,18 +54,21 @@ pub fn optimise(
     should_stop: &dyn Fn() -> bool,
 ) -> Outcome {
     Crew::with(useful_threads(grid, areas).min(most_threads), |crew| {
-        let day = Day::new(crew, grid, outlooks, areas);
-        let (on_plan, starts) = day.on_plan(Joint::warmth(&day));
-        let mut joint = Joint::new(&day, starts);
-        let mut search = Search {
-            cost_on_plan: on_plan.cost,
-            best: on_plan,
-            bound: joint.floor(),
-            savings_left: SAVINGS_LEFT,
-            wanted_gap: 0.0,
-        };
-        search.run(&mut joint, should_stop);
-        search.outcome(&day, &joint, areas)
+        least_violating(|strictness| {
+            let day = Day::new(crew, grid, outlooks, areas, strictness);
+            let (on_plan, starts) = day.on_plan(Joint::warmth(&day));
+            let mut joint = Joint::new(&day, starts);
+            let mut search = Search {
+                cost_on_plan: on_plan.cost,
+                lawful: Some(on_plan.clone()).filter(Candidate::is_lawful),
+                best: on_plan,
+                bound: joint.floor(),
+                savings_left: SAVINGS_LEFT,
+                wanted_gap: 0.0,
+            };
+            search.run(&mut joint, should_stop);
+            search.outcome(&day, &joint, areas)
+        })
     })
 }
 
@@ -74,8 +80,12 @@ pub fn carry(
     most_threads: usize,
 ) -> Vec<GridState> {
     Crew::with(useful_threads(grid, areas).min(most_threads), |crew| {
-        let day = Day::new(crew, grid, outlooks, areas);
-        day.on_plan(0.0).0.into_states()
+        least_violating(|strictness| {
+            let day = Day::new(crew, grid, outlooks, areas, strictness);
+            let (found, _) = day.on_plan(0.0);
+            let excess = Excess::of(&found, strictness, found.is_balanced);
+            (found.into_states(), excess)
+        })
     })
 }
 
@@ -88,6 +98,8 @@ fn useful_threads(grid: &Transmission, areas: &[Area]) -> usize {
 struct Search {
     cost_on_plan: f64,
     best: Candidate,
+    /// The cheapest that has no violation.
+    lawful: Option<Candidate>,
     bound: Bound,
     savings_left: f64,
     wanted_gap: f64,
@@ -155,6 +167,10 @@ impl Search {
     }
 
     fn consider(&mut self, candidate: Candidate) {
+        let cost = self.lawful.as_ref().map_or(f64::INFINITY, |it| it.cost);
+        if candidate.is_lawful() && candidate.cost < cost {
+            self.lawful = Some(candidate.clone());
+        }
         if (!candidate.is_balanced, candidate.cost) < (!self.best.is_balanced, self.best.cost) {
             self.best = candidate;
         }
@@ -169,7 +185,13 @@ impl Search {
     }
 
     fn is_optimal(&self) -> bool {
-        self.best.cost - self.bound.cost <= self.allowance(self.best.cost)
+        self.is_solved() && self.best.cost - self.bound.cost <= self.allowance(self.best.cost)
+    }
+
+    /// Whether the grid balances, and the bound shows that any violation is nearly the least.
+    fn is_solved(&self) -> bool {
+        let (best, gap) = (&self.best, self.best.cost - self.bound.cost);
+        best.is_lawful() || best.is_balanced && gap <= PENALTY_LEFT * best.penalty()
     }
 
     /// Whether the savings are kept, and neither the cost nor the bound is getting any better.
@@ -177,22 +199,28 @@ impl Search {
     fn has_stalled_since(&self, (earlier_cost, earlier_bound): (f64, f64)) -> bool {
         let (cost, bound) = (self.best.cost, self.bound.cost);
         let progress = (earlier_cost - cost) + (bound - earlier_bound).max(0.0);
-        self.best.is_balanced
+        self.is_solved()
             && cost - bound <= SAVINGS_LEFT * (self.cost_on_plan - cost)
             && progress <= LEAST_PROGRESS * self.allowance(cost)
     }
 
-    fn outcome(self, day: &Day, joint: &Joint, areas: &[Area]) -> Outcome {
-        let ending = match (self.best.is_balanced, self.is_optimal()) {
+    fn outcome(mut self, day: &Day, joint: &Joint, areas: &[Area]) -> (Outcome, Excess) {
+        if !self.is_solved()
+            && let Some(lawful) = self.lawful.take()
+        {
+            self.best = lawful;
+        }
+        let excess = Excess::of(&self.best, day.model.strictness, self.is_solved());
+        let ending = match (self.is_solved(), self.is_optimal()) {
             (true, true) => Ending::Optimal,
             (true, false) => Ending::Stopped,
-            (false, _) => Ending::Unbalanced,
+            (false, _) => Ending::Failed,
         };
         let (cost, setpoints) = (self.best.cost, day.setpoints(areas, &self.best.points));
         let periods = self.best.into_states();
         let violations = periods.iter().map(|state| state.violations);
         let violations = violations.fold(Violations::default(), Violations::worst);
-        Outcome {
+        let outcome = Outcome {
             ending,
             setpoints,
             costs: Costs {
@@ -208,6 +236,7 @@ impl Search {
             violations,
             steps: joint.steps,
             rounds: joint.rounds,
-        }
+        };
+        (outcome, excess)
     }
 }

@@ -1,7 +1,5 @@
 //! When gates close, how long they may be delayed, and when a late cycle is skipped.
 
-use std::time::Duration;
-
 use anyhow::ensure;
 use jiff::{SignedDuration, Timestamp};
 use ledger::{Cycle, Delay, Overview, Skip};
@@ -107,18 +105,18 @@ impl Clock {
         }
     }
 
-    /// How long after its gate closed a cycle may still be published.
-    pub(crate) fn time_to_publish(&self, cycle: &Cycle, closed_at: Timestamp) -> Duration {
-        let mut left = seconds(self.publish_within_s);
-        if self.cycle_s.is_none() {
-            left = left.min(cycle.start.duration_since(closed_at));
+    /// When a cycle whose gate has closed is skipped, if it has no schedule.
+    pub(crate) fn deadline(&self, cycle: &Cycle, closed_at: Timestamp) -> Timestamp {
+        let deadline = closed_at + seconds(self.publish_within_s);
+        match self.cycle_s {
+            Some(_) => deadline,
+            None => deadline.min(cycle.start),
         }
-        left.try_into().unwrap_or_default()
     }
 
     /// Skips to the first cycle whose gate leaves the areas time to prepare.
-    pub(crate) fn skip(&self, cycle: &Cycle, closed_at: Timestamp, cause: String) -> Skip {
-        let ready = closed_at + self.time_to_publish(cycle, closed_at) + PREPARATION;
+    pub(crate) fn skip(&self, cycle: &Cycle, now: Timestamp, cause: String) -> Skip {
+        let ready = now + PREPARATION;
         let behind = match self.cycle_s {
             Some(_) => 0.0,
             None => ready
@@ -224,28 +222,24 @@ mod tests {
 
     #[test]
     fn publishing_ends_at_the_deadline_or_the_first_period() {
-        let left = |closed| {
-            Clock::default()
-                .time_to_publish(&cycle(), at(closed))
-                .as_secs()
-        };
+        let deadline = |closed| Clock::default().deadline(&cycle(), at(closed));
         assert_eq!(
-            [left("09:55:00"), left("09:59:30"), left("10:20:00")],
-            [120, 30, 0]
+            ["09:55:00", "09:59:30", "10:20:00"].map(deadline),
+            ["09:57:00", "10:00:00", "10:00:00"].map(at)
         );
     }
 
     #[test]
     fn a_skip_catches_up_after_an_outage() {
-        let advance = |closed| {
+        let advance = |now| {
             Clock::default()
-                .skip(&cycle(), at(closed), String::new())
+                .skip(&cycle(), at(now), String::new())
                 .advance
         };
         // The gates that follow are due at 10:10, 10:25, 10:40 and 10:55.
         assert_eq!(
             [
-                advance("09:55:00"),
+                advance("09:57:00"),
                 advance("10:08:00"),
                 advance("10:39:30")
             ],

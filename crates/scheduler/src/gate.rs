@@ -20,10 +20,11 @@ use protocol::Client;
 use summary::{Basis, Quality, Schedule};
 use tokio::sync::{oneshot, watch};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::inputs::InputReader;
 use crate::metrics::Metrics;
+use crate::plan::Failed;
 use crate::sets::Cache;
 use crate::time::Time;
 use crate::{Clock, Inputs, outputs, plan};
@@ -34,6 +35,8 @@ const STANDBY_PATIENCE: Duration = Duration::from_secs(10);
 const UNCLOCKED_SOLVE: Duration = Duration::from_secs(60);
 const PREFETCH_PAUSE: Duration = Duration::from_millis(200);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// Only new input or a quieter machine can mend a solve that failed.
+const PAUSE_AFTER_FAILING: Duration = Duration::from_secs(3);
 
 pub struct Gate {
     pub client: Client,
@@ -132,22 +135,24 @@ impl Gate {
         overview: &Overview,
         closed_at: Timestamp,
     ) -> anyhow::Result<Option<Made>> {
-        let (cycle, seen) = (&overview.cycle, Instant::now());
+        let cycle = &overview.cycle;
         let Some(clock) = &self.clock else {
             return Ok(self.keep_trying(overview, UNCLOCKED_SOLVE).await);
         };
-        let closed_at = self.time.correct(closed_at).await;
-        let time = clock.time_to_publish(cycle, closed_at);
+        let deadline = clock.deadline(cycle, self.time.correct(closed_at).await);
+        let left = deadline.duration_since(self.time.now().await);
         // A quarter of the time leaves room to solve again after each refreeze.
-        if let Ok(made) = timeout_at(seen + time, self.keep_trying(overview, time / 4)).await {
-            return Ok(made);
+        let solve_time = Duration::try_from(left / 4).unwrap_or_default();
+        tokio::select! {
+            // After a pause both may be ready, and the deadline must win.
+            biased;
+            () = self.time.sleep_until(deadline) => {}
+            made = self.keep_trying(overview, solve_time) => return Ok(made),
         }
-        let cause = format!(
-            "no schedule was published within {} s of the gate",
-            time.as_secs()
-        );
+        let cause = format!("no schedule was published by its deadline, {deadline:.0}");
         tracing::error!(cycle = cycle.number, cause, "skipping the cycle");
-        match self.client.call(clock.skip(cycle, closed_at, cause)).await {
+        let skip = clock.skip(cycle, self.time.now().await, cause);
+        match self.client.call(skip).await {
             Err(error) if error.rule() == Some(Rule::Cycle) => {}
             skipped => skipped.map(|_| self.metrics.skipped.inc()).map(drop)?,
         }
@@ -164,6 +169,10 @@ impl Gate {
                     Some(Rule::Refrozen) => tracing::info!("{error}"),
                     _ => {
                         tracing::error!(cycle = overview.cycle.number, "can't publish: {error:#}");
+                        if error.is::<Failed>() {
+                            self.metrics.failed_solves.inc();
+                            sleep(PAUSE_AFTER_FAILING).await;
+                        }
                         sleep(RETRY_PAUSE).await;
                     }
                 },
@@ -196,7 +205,7 @@ impl Gate {
         self.metrics.record(&schedule, published_s);
         let (cycle, id) = (frozen.cycle.number, schedule.id());
         tracing::info!(cycle, %id, made_s, published_s, outcome.steps, ?outcome.costs, "published");
-        if outcome.violations != Default::default() || outcome.ending != Ending::Optimal {
+        if !outcome.violations.is_none() || outcome.ending != Ending::Optimal {
             tracing::warn!(cycle, ?outcome.ending, ?outcome.violations, "the schedule falls short");
         }
         Ok(Some(Made {
@@ -226,7 +235,7 @@ impl Gate {
             let planned = planned.map(|(schedule, outcome)| (inputs, schedule, outcome));
             sender.send(planned).ok();
         });
-        Ok(receiver.await.context("the optimiser failed")??)
+        receiver.await.context("the optimiser failed")?
     }
 
     fn inputs(&self) -> anyhow::Result<Arc<Inputs>> {

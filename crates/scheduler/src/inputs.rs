@@ -35,6 +35,7 @@ struct Outage {
 enum Element {
     Branch,
     Generator,
+    DcLine,
 }
 
 impl Inputs {
@@ -73,6 +74,7 @@ impl Inputs {
                 load: loads.map_or(1.0, |loads| loads[index]),
                 branches_out: out(Element::Branch),
                 generators_out: out(Element::Generator),
+                dc_lines_out: out(Element::DcLine),
             }
         };
         Ok((0..periods).map(outlook).collect())
@@ -127,7 +129,8 @@ fn outages(bytes: &[u8], case: &Case) -> grid::Result<Vec<Outage>> {
         let (element, rows) = match row.text("element") {
             "branch" => (Element::Branch, case.branches.len()),
             "generator" => (Element::Generator, case.generators.len()),
-            _ => return Err(row.bad_cell("element", "but must be branch or generator")),
+            "dc_line" => (Element::DcLine, case.dc_lines.len()),
+            _ => return Err(row.bad_cell("element", "but must be branch or generator, or dc_line")),
         };
         let number = row.whole_number("row")? as usize;
         if !(1..=rows).contains(&number) {

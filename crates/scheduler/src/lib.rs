@@ -6,6 +6,7 @@
 mod clock;
 mod config;
 mod gate;
+mod heartbeat;
 mod inputs;
 mod memory;
 mod metrics;
@@ -15,7 +16,6 @@ mod sets;
 mod time;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Context;
 use inbox::Inbox;
@@ -29,14 +29,11 @@ pub use inputs::Inputs;
 pub use memory::grow_heaps_in_large_steps;
 
 use gate::Gate;
+use heartbeat::Heartbeat;
 use inputs::InputReader;
 use metrics::Metrics;
 use sets::Cache;
 use time::Time;
-
-const HEARTBEAT: Duration = Duration::from_millis(250);
-/// Under the time for which a replica counts a scheduler as alive, so a dead replica can't cost that.
-const SURVEY_LIMIT: Duration = Duration::from_millis(400);
 
 /// Runs until the process is stopped. It fails only while starting.
 pub fn run(config: Config) -> anyhow::Result<()> {
@@ -63,13 +60,13 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     let threads = config.threads.unwrap_or(cores).max(1);
     let (sender, is_active) = watch::channel(false);
     let time = Time::default();
-    tokio::spawn(heartbeat(
-        client.clone(),
+    let heartbeat = Heartbeat {
         name,
-        sender,
-        time.clone(),
-        metrics.clone(),
-    ));
+        is_active: sender,
+        time: time.clone(),
+        metrics: metrics.clone(),
+    };
+    tokio::spawn(heartbeat.run(client.clone(), config.registry.replicas.clone()));
     let gate = Gate {
         client,
         inbox,
@@ -116,35 +113,4 @@ async fn serve_locally(
         protocol::metrics::serve(address, metrics.registry(), health).await?;
     }
     Ok(())
-}
-
-/// Tells the replicas that this scheduler is alive, and learns the time and whether it is active.
-async fn heartbeat(
-    client: Client,
-    name: String,
-    is_active: watch::Sender<bool>,
-    time: Time,
-    metrics: Metrics,
-) {
-    let mut beats = tokio::time::interval(HEARTBEAT);
-    beats.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-    loop {
-        beats.tick().await;
-        let survey = client.survey(SURVEY_LIMIT).await;
-        let answers = survey
-            .0
-            .iter()
-            .filter_map(|(_, health)| health.as_ref().ok());
-        time.read(
-            answers.map(|health| health.now).collect(),
-            protocol::clock::now(),
-        );
-        if let Some(first) = survey.schedulers().first() {
-            let active = *first == name;
-            if is_active.send_replace(active) != active {
-                tracing::info!(active, "its role changed");
-            }
-            metrics.active.set(active.into());
-        }
-    }
 }

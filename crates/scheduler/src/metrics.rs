@@ -13,6 +13,7 @@ pub struct Metrics {
     pub active: Gauge,
     pub inputs_refused: Gauge,
     pub skipped: Counter,
+    pub failed_solves: Counter,
     published: Counter,
     cycle: Gauge,
     on_fallback: Gauge,
@@ -21,6 +22,7 @@ pub struct Metrics {
     cost_on_plan: Real,
     cost_lower_bound: Real,
     overload_mw: Real,
+    voltage_excess_pu: Real,
 }
 
 impl Metrics {
@@ -34,6 +36,11 @@ impl Metrics {
             all.inputs_refused,
         );
         registry.register("skipped", "Cycles that it skipped", all.skipped);
+        registry.register(
+            "failed_solves",
+            "Solves too poor to publish",
+            all.failed_solves,
+        );
         registry.register("published", "Schedules that it published", all.published);
         registry.register("cycle", "The cycle that it last published", all.cycle);
         registry.register(
@@ -54,6 +61,11 @@ impl Metrics {
         );
         registry.register("cost_lower_bound", "The proven bound", all.cost_lower_bound);
         registry.register("overload_mw", "The worst overload left", all.overload_mw);
+        registry.register(
+            "voltage_excess_pu",
+            "The worst voltage excess left",
+            all.voltage_excess_pu,
+        );
         registry
     }
 
@@ -68,5 +80,6 @@ impl Metrics {
         self.cost_on_plan.set(header.costs.cost_on_plan);
         self.cost_lower_bound.set(header.costs.cost_lower_bound);
         self.overload_mw.set(header.costs.overload_mw);
+        self.voltage_excess_pu.set(header.costs.voltage_excess_pu);
     }
 }

@@ -26,7 +26,7 @@ struct Listing {
     values: fn(&GridState, usize) -> Vec<f64>,
 }
 
-const LISTINGS: [Listing; 3] = [
+const LISTINGS: [Listing; 4] = [
     Listing {
         name: "generators",
         labels: &["generator", "bus"],
@@ -55,6 +55,21 @@ const LISTINGS: [Listing; 3] = [
                 state.flows[row][0].im,
                 state.loading_mva(row),
             ]
+        },
+    },
+    Listing {
+        name: "dc_lines",
+        labels: &["dc_line"],
+        series: &["p_from_mw", "q_from_mvar", "p_to_mw", "q_to_mvar"],
+        elements: |case| {
+            (1..)
+                .zip(&case.dc_lines)
+                .map(|(row, _)| vec![row])
+                .collect()
+        },
+        values: |state, row| {
+            let [from, to] = state.dc_flows[row];
+            vec![from.re, from.im, to.re, to.im]
         },
     },
     Listing {

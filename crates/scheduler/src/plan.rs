@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use grid::matpower::Case;
 use ledger::{Frozen, FrozenArea};
-use optimiser::{Area, AreaSet, GridState, Offer, Outcome, optimise};
+use optimiser::{Area, AreaSet, Ending, GridState, Offer, Outcome, Violations, optimise};
 use summary::{Basis, Congestion, FallbackReason, Header, Part, Schedule};
 
 use crate::Inputs;
@@ -15,6 +15,11 @@ const CONGESTED_LISTED: usize = 10;
 /// A branch counts as congested above this share of its rating.
 const CONGESTED_SHARE: f64 = 0.999;
 
+/// What is left of a solve that found neither a lawful schedule nor the least violation.
+#[derive(Debug, thiserror::Error)]
+#[error("the optimiser could not meet the grid's limits, nor show that none can: {0:?} are left")]
+pub struct Failed(Violations);
+
 /// Optimises over the frozen summaries. An area whose summary can't be used gets its fallback.
 pub fn plan(
     inputs: &Inputs,
@@ -22,7 +27,7 @@ pub fn plan(
     sets: &Sets,
     threads: usize,
     should_stop: &dyn Fn() -> bool,
-) -> grid::Result<(Schedule, Outcome)> {
+) -> anyhow::Result<(Schedule, Outcome)> {
     let periods = frozen.cycle.periods as usize;
     let outlooks = inputs.outlooks(frozen.cycle.start, periods)?;
     let mut parts = Vec::new();
@@ -47,6 +52,7 @@ pub fn plan(
     }
     let (connected, areas) = connect(inputs, frozen, &parts, &usable);
     let mut outcome = optimise(&inputs.grid, &outlooks, &areas, threads, should_stop);
+    anyhow::ensure!(outcome.ending != Ending::Failed, Failed(outcome.violations));
     for (index, setpoints) in connected
         .into_iter()
         .zip(std::mem::take(&mut outcome.setpoints))

@@ -5,7 +5,10 @@ use grid::Complex;
 use super::{GridIterate, GridState, Model};
 use crate::Outlook;
 
-const MOST_STEPS: usize = 90;
+const MOST_STEPS: usize = 100;
+/// After this many steps, a period that chases losses is calmed every few steps.
+const RESTLESS_STEPS: usize = 40;
+const STEPS_A_CALMING: usize = 4;
 /// Settling takes this many steps at the barrier that it is given, unless one is shorter than this.
 const MOST_SETTLING_STEPS: usize = 4;
 const SHORT_SETTLING_STEP: f64 = 0.5;
@@ -22,10 +25,13 @@ const FIRST_BARRIERS_MW: [f64; 2] = [10.0, 1e4];
 const JAM: (usize, f64) = (3, 0.1);
 
 /// The generation that carries one period.
+#[derive(Clone)]
 pub struct Dispatch {
     pub state: GridState,
     /// For an hour.
     pub cost: f64,
+    /// The part of that which is for violations.
+    pub penalty: f64,
     pub is_balanced: bool,
 }
 
@@ -41,13 +47,19 @@ impl Model<'_> {
         let flat =
             |mw: f64| GridIterate::new(self, outlook, exchanges.to_vec(), mw * self.dearest_mwh);
         let [first, second] = FIRST_BARRIERS_MW;
-        let (mut period, mut second) = (flat(first), Some(second));
-        let (mut warm, mut short_steps) = (None, 0);
-        for _ in 0..MOST_STEPS {
+        let mut barriers = vec![second * self.strictness, second];
+        barriers.dedup();
+        let (mut period, mut warm) = (flat(first), None);
+        let (mut steps, mut short_steps) = (0, 0);
+        while steps < MOST_STEPS {
+            steps += 1;
+            if steps >= RESTLESS_STEPS && steps % STEPS_A_CALMING == 0 {
+                period.calm();
+            }
             let cost = period.cost();
             let wanted_gap = ACCURACY * cost.abs().max(1.0);
             // Damped steps close the gap without nearing the optimum, so it must wait for them.
-            let still_to_go = if period.damping > 0.0 {
+            let still_to_go = if period.damping > 0.0 && !period.is_calmed() {
                 cost - period.lower_bound()
             } else {
                 0.0
@@ -67,8 +79,9 @@ impl Model<'_> {
                 0
             };
             let is_broken = !gap.after.is_finite();
-            if let Some(barrier) = second.take_if(|_| short_steps >= JAM.0 || is_broken) {
+            if let Some(barrier) = barriers.pop_if(|_| short_steps >= JAM.0 || is_broken) {
                 (period, warm) = (flat(barrier), None);
+                (steps, short_steps) = (0, 0);
             } else if is_broken {
                 // A flat start at least has finite numbers, and shows all of its load as unserved.
                 period = flat(first);
@@ -116,8 +129,14 @@ impl GridIterate<'_> {
         } else {
             0.0
         };
+        let state = self.state();
         Dispatch {
-            state: self.state(),
+            penalty: if state.violations.is_none() {
+                0.0
+            } else {
+                self.penalty()
+            },
+            state,
             cost: self.cost() + leftover,
             is_balanced,
         }

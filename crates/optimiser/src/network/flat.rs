@@ -1,6 +1,7 @@
-//! A period's flat start: every voltage at 1 pu, every angle at zero, and the load shared evenly.
+//! A period's flat start: the voltages of the unloaded grid, and the load shared evenly.
 
 use grid::Complex;
+use grid::matpower::BusKind;
 
 use super::Model;
 use super::flow::Flows;
@@ -32,8 +33,10 @@ impl Model<'_> {
         let nodes = |first: usize| {
             let bus = |lane: usize| buses.get(first + lane);
             let range = [0, 1].map(|end| by_lane(|lane| ranges[first + lane][end]));
-            let price = by_lane(|lane| bus(lane).map_or(0.0, |_| FIRST_PRICE * self.dearest_mwh));
-            let mut nodes = Nodes::new(range, price, self.penalties, barrier);
+            let is_real = |lane| bus(lane).is_some_and(|bus| bus.kind != BusKind::Isolated);
+            let price = by_lane(|lane| f64::from(is_real(lane)) * FIRST_PRICE * self.dearest_mwh);
+            let unloaded = pairs_by_lane(|lane| self.grid.unloaded[first + lane]);
+            let mut nodes = Nodes::new(unloaded, range, price, self.penalties, barrier);
             nodes.load = self.loads(first, outlook);
             nodes.shunt = pairs_by_lane(|lane| {
                 let live = islands[first + lane].and(bus(lane));
@@ -83,7 +86,7 @@ impl Model<'_> {
         let running: Vec<_> = self.grid.running(outlook).collect();
         let loads = self.grid.buses.iter().map(|bus| bus.load.re * outlook.load);
         let demand: f64 = loads.chain(exchanges.iter().map(|s| s.re)).sum();
-        let active = running.iter().filter(|supply| supply.axis == 0);
+        let active = running.iter().filter(|supply| supply.is_generation());
         let capacity: f64 = active.map(|supply| supply.limits[1].max(0.0)).sum();
         let outputs = running.chunks(LANES).map(|supplies| {
             let supply = |lane: usize| supplies.get(lane).copied().unwrap_or(&self.grid.idle);

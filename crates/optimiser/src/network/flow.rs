@@ -6,6 +6,8 @@
 use grid::Complex;
 
 use super::block::{ANGLE, Block, PRICE, VOLTAGE, Vector};
+use super::node::Nodes;
+use super::turn::Turns;
 use crate::barrier::{Aim, Step, Tally};
 use crate::lanes::*;
 use crate::limit::Soft;
@@ -21,6 +23,7 @@ pub struct Flows<'a> {
     live: F64s,
     pub power: [C64s; 2],
     pub limits: [Soft; 2],
+    pub turns: Vec<Turns>,
     /// The part of `power` that the far bus takes part in.
     across: [C64s; 2],
     /// The reciprocal of each end's voltage.
@@ -30,7 +33,9 @@ pub struct Flows<'a> {
 impl<'a> Flows<'a> {
     pub fn new(branches: &'a Branches, live: F64s, penalty: f64, barrier: f64) -> Self {
         let unloaded = F64s(branches.half_rating.0.map(|half| -half));
+        let turns = |limits| Turns::new(limits, live, penalty, barrier);
         Self {
+            turns: branches.angle_limits.iter().map(turns).collect(),
             branches,
             live,
             power: [C64s::ZERO; 2],
@@ -40,15 +45,30 @@ impl<'a> Flows<'a> {
         }
     }
 
+    /// On the power at each end, and on the angle.
+    pub fn all_limits(&self) -> impl Iterator<Item = &Soft> {
+        let turns = self.turns.iter().map(|turns| &turns.limit);
+        self.limits.iter().chain(turns)
+    }
+
     /// Takes each bus's voltage, and adds to what is drawn from it.
     #[inline(always)]
-    pub fn measure<S: Simd>(&mut self, simd: S, phasors: &[Complex], drawn: &mut [Complex]) {
+    pub fn measure<S: Simd>(
+        &mut self,
+        simd: S,
+        (nodes, phasors): (&[Nodes], &[Complex]),
+        drawn: &mut [Complex],
+    ) {
         let (branches, live) = (self.branches, self.live.load(simd));
         let buses = &branches.buses;
         let ends = [
             gather_pairs(simd, &buses[0], phasors),
             gather_pairs(simd, &buses[1], phasors),
         ];
+        for turns in &mut self.turns {
+            let angle = |bus: usize| nodes[bus / LANES].angle.0[bus % LANES];
+            turns.measure(gather(simd, &buses[0], angle) - gather(simd, &buses[1], angle));
+        }
         for end in 0..2 {
             let square = ends[end].norm_sqr();
             let across = branches.across[end].load(simd) * ends[end].mul_conj(ends[1 - end]) * live;
@@ -83,7 +103,10 @@ impl<'a> Flows<'a> {
             self.curvature(simd, 1, prices, damping),
             self.slopes(simd, 1),
         );
-        let (aa, a0, a1) = (aa0 + aa1, an0 - af1, af0 - an1);
+        let (mut aa, a0, a1) = (aa0 + aa1, an0 - af1, af0 - an1);
+        for Turns { slope, limit, .. } in &self.turns {
+            aa += slope.load(simd) * slope.load(simd) / limit.compliance(simd);
+        }
         let buses = &self.branches.buses;
         add_diagonal(blocks, &buses[0], [aa, a0, nn0 + ff1], [angle0, near0]);
         add_diagonal(blocks, &buses[1], [aa, -a1, ff0 + nn1], [angle1, near1]);
@@ -121,6 +144,11 @@ impl<'a> Flows<'a> {
             by_voltage[end] += price.dot(near);
             by_voltage[1 - end] += price.dot(far);
         }
+        for Turns { slope, limit, .. } in &self.turns {
+            let force = (limit.dual(simd) + limit.shift(simd, aim)) * slope.load(simd);
+            by_angle[0] += force;
+            by_angle[1] -= force;
+        }
         for (end, buses) in self.branches.buses.iter().enumerate() {
             for (lane, &bus) in buses.iter().enumerate() {
                 let pull = &mut pull[bus as usize];
@@ -144,6 +172,9 @@ impl<'a> Flows<'a> {
             let change = angle * turn + near * rises[end] + far * rises[1 - end];
             self.limits[end].respond(change, aim, tally);
         }
+        for Turns { slope, limit, .. } in &mut self.turns {
+            limit.respond(slope.load(simd) * turn, aim, tally);
+        }
         tally.restrict(turn * self.live.load(simd) * MOST_ANGLE_STEP.recip());
     }
 
@@ -151,6 +182,9 @@ impl<'a> Flows<'a> {
     pub fn advance<S: Simd>(&mut self, simd: S, step: Step) {
         self.limits[0].advance(simd, step);
         self.limits[1].advance(simd, step);
+        for turns in &mut self.turns {
+            turns.limit.advance(simd, step);
+        }
     }
 
     /// One end's second derivatives, in the order of an upper triangle's rows.

@@ -94,9 +94,15 @@ impl<'a> GridIterate<'a> {
     /// At negative prices losses pay, and the iterate can chase them without ever balancing. This
     /// damps such a period for good, and more with each call.
     pub fn calm(&mut self) {
-        if self.is_concave() {
+        let sum: f64 = self.prices.iter().map(|price| price.re).sum();
+        let is_negative = |price: &Complex| price.re < -1e-3 * sum.abs() / self.prices.len() as f64;
+        if self.is_concave() && self.prices.iter().any(is_negative) {
             self.least_damping = (4.0 * self.least_damping).max(self.mean_price());
         }
+    }
+
+    pub(super) fn is_calmed(&self) -> bool {
+        self.least_damping > 0.0
     }
 
     pub fn site_prices(&self) -> Vec<Complex> {
@@ -111,9 +117,10 @@ impl<'a> GridIterate<'a> {
             self.gradient(simd, Some(aim), &mut pull);
             for outputs in &self.outputs {
                 let changes = outputs.change_at(outputs.price(simd, &self.prices), aim);
-                for (supply, change) in outputs.supplies.iter().zip(changes.to_array()) {
-                    pull[supply.bus][PRICE + supply.axis] += change;
-                }
+                outputs.feed(changes.to_array(), |bus, power| {
+                    pull[bus][PRICE] += power.re;
+                    pull[bus][PRICE + 1] += power.im;
+                });
             }
         });
         (self.aim, self.pull) = (aim, pull);
@@ -150,10 +157,8 @@ impl<'a> GridIterate<'a> {
         dispatch!(simd => {
             let mut tally = Tally::new(simd);
             for outputs in &mut self.outputs {
-                let rise = by_lane(|lane| {
-                    let supply = outputs.supplies[lane];
-                    direction[supply.bus][PRICE + supply.axis]
-                });
+                let rise = |bus: usize| Complex::new(direction[bus][PRICE], direction[bus][PRICE + 1]);
+                let rise = by_lane(|lane| outputs.supplies[lane].worth(rise));
                 let price = outputs.price(simd, &self.prices) + rise.load(simd);
                 outputs.respond(price, aim, &mut tally);
             }
@@ -195,14 +200,12 @@ impl<'a> GridIterate<'a> {
             drawn[site.bus] += exchange;
         }
         for outputs in &self.outputs {
-            for (supply, value) in outputs.supplies.iter().zip(outputs.value.0) {
-                drawn[supply.bus] -= supply.power(value);
-            }
+            outputs.feed(outputs.value.0, |bus, power| drawn[bus] -= power);
         }
         self.prices.clear();
         dispatch!(simd => {
             for flows in &mut self.flows {
-                flows.measure(simd, &phasors, &mut drawn);
+                flows.measure(simd, (&self.nodes, &phasors), &mut drawn);
             }
             for (nodes, drawn) in self.nodes.iter_mut().zip(drawn.as_chunks::<LANES>().0) {
                 nodes.measure(simd, pairs_by_lane(|lane| drawn[lane]).load(simd));
@@ -225,14 +228,7 @@ impl<'a> GridIterate<'a> {
             flows.assemble(simd, &self.prices, self.damping, blocks);
         }
         for outputs in &self.outputs {
-            for (supply, elasticity) in outputs
-                .supplies
-                .iter()
-                .zip(outputs.elasticity(simd).to_array())
-            {
-                let at = PRICE + supply.axis;
-                blocks[supply.bus].0[at][at] -= elasticity;
-            }
+            outputs.assemble(simd, &self.model.grid.pattern, blocks);
         }
         for (site, &[pp, pq, qq]) in self.model.sites.iter().zip(&self.elasticities) {
             let block = &mut blocks[site.bus].0;

@@ -8,12 +8,14 @@ mod iterate;
 mod node;
 mod output;
 mod state;
+mod turn;
 
 pub(crate) use dispatch::Dispatch;
 pub(crate) use iterate::GridIterate;
 pub use state::{GridState, Violations};
 
 use crate::Transmission;
+use crate::lanes::LANES;
 
 /// A bus where areas connect.
 pub(crate) struct Site {
@@ -22,8 +24,8 @@ pub(crate) struct Site {
     pub supply_pu: [f64; 2],
 }
 
-/// What an hour of each kind of violation costs. They are far above any real price, so a limit is
-/// passed only where no dispatch can meet it.
+/// What an hour of each kind of violation costs. They are far above any ordinary price, and the
+/// [search](crate::search) raises them where relief may be dearer still.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Penalties {
     pub overload_per_mva: f64,
@@ -38,16 +40,15 @@ pub(crate) struct Model<'a> {
     pub penalties: Penalties,
     /// The highest price of any generator.
     pub dearest_mwh: f64,
+    /// What the ordinary penalties were multiplied by.
+    pub strictness: f64,
 }
 
 impl<'a> Model<'a> {
-    pub fn new(
-        grid: &'a Transmission,
-        sites: Vec<Site>,
-        area_prices: impl Iterator<Item = f64>,
-    ) -> Self {
+    /// `area_price` is what most areas ask for leaving their plans.
+    pub fn new(grid: &'a Transmission, sites: Vec<Site>, area_price: f64, strictness: f64) -> Self {
         let dearest_mwh = grid.dearest_mwh();
-        let overload_per_mva = 50.0 * area_prices.fold(dearest_mwh, f64::max);
+        let overload_per_mva = 50.0 * strictness * dearest_mwh.max(area_price);
         let penalties = Penalties {
             overload_per_mva,
             unserved_per_mw: 10.0 * overload_per_mva,
@@ -58,11 +59,13 @@ impl<'a> Model<'a> {
             sites,
             penalties,
             dearest_mwh,
+            strictness,
         }
     }
 
     /// About how many products of a slack and a multiplier one period has.
     pub fn limits(&self) -> usize {
-        8 * self.grid.buses.len() + 4 * self.grid.branches.len()
+        let sides = self.grid.groups.iter().map(|it| it.angle_limits.len());
+        8 * self.grid.buses.len() + 4 * self.grid.branches.len() + 2 * LANES * sides.sum::<usize>()
     }
 }

@@ -32,11 +32,18 @@ pub struct Nodes {
 }
 
 impl Nodes {
-    /// At 1 pu, with no load or shunt.
-    pub fn new(range: [F64s; 2], price: F64s, penalties: Penalties, barrier: f64) -> Self {
+    /// With no load or shunt.
+    pub fn new(
+        log_voltage: C64s,
+        range: [F64s; 2],
+        price: F64s,
+        penalties: Penalties,
+        barrier: f64,
+    ) -> Self {
         let most = penalties.unserved_per_mw;
+        let voltage = F64s(log_voltage.re.0.map(f64::exp));
         let limit = |end: F64s, sign: f64| {
-            let value = F64s(end.0.map(|end| sign * (end - 1.0) * PER_PU));
+            let value = by_lane(|lane| sign * (end.0[lane] - voltage.0[lane]) * PER_PU);
             Soft::new(
                 value,
                 0.05 * PER_PU,
@@ -49,8 +56,8 @@ impl Nodes {
             Soft::with_dual(F64s::ZERO, dual, 2.0 * most, barrier)
         };
         Self {
-            angle: F64s::ZERO,
-            voltage: F64s::splat(1.0),
+            angle: log_voltage.im,
+            voltage,
             load: C64s::ZERO,
             shunt: C64s::ZERO,
             is_anchor: [false; LANES],

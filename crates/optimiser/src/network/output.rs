@@ -1,10 +1,12 @@
-//! Eight generators' P or Q. Each answers to its own bus's price, so the Newton matrix leaves it out.
+//! Eight supplies' outputs. Each answers to its own buses' prices, so the Newton matrix leaves it out.
 
 use grid::Complex;
 
+use super::block::{Block, PRICE};
 use crate::barrier::{Aim, Step, Tally};
 use crate::lanes::*;
 use crate::limit::Hard;
+use crate::sparse::Pattern;
 use crate::transmission::Supply;
 
 /// Gives an output whose limits are equal an inside, in MW.
@@ -21,13 +23,14 @@ pub struct Outputs<'a> {
 }
 
 impl<'a> Outputs<'a> {
-    /// P starts as near this share of its limit, and Q as near zero, as stays well inside the limits.
+    /// Generation starts as near this share of its limit, and all else as near zero, as stays well
+    /// inside the limits.
     pub fn new(supplies: [&'a Supply; LANES], share: f64, barrier: f64) -> Self {
         let least = by_lane(|lane| supplies[lane].limits[0]).0;
         let most = by_lane(|lane| supplies[lane].limits[1].max(least[lane] + LEAST_ROOM)).0;
         let value = by_lane(|lane| {
             let inset = (0.2 * (most[lane] - least[lane])).min(100.0);
-            let wanted = [share * most[lane], 0.0][supplies[lane].axis];
+            let wanted = share * most[lane] * f64::from(supplies[lane].is_generation());
             wanted.clamp(least[lane] + inset, most[lane] - inset)
         });
         Self {
@@ -43,8 +46,33 @@ impl<'a> Outputs<'a> {
     /// Each output's own price, among the buses'.
     #[inline(always)]
     pub fn price<S: Simd>(&self, simd: S, prices: &[Complex]) -> F64<S> {
-        let price = |supply: &Supply| [prices[supply.bus].re, prices[supply.bus].im][supply.axis];
-        by_lane(|lane| price(self.supplies[lane])).load(simd)
+        by_lane(|lane| self.supplies[lane].worth(|bus| prices[bus])).load(simd)
+    }
+
+    /// Calls `give` with each bus that these outputs would feed, and the power.
+    #[inline(always)]
+    pub fn feed(&self, values: [f64; LANES], mut give: impl FnMut(usize, Complex)) {
+        for (supply, value) in self.supplies.iter().zip(values) {
+            for feed in &supply.feeds {
+                give(feed.bus, feed.power * value);
+            }
+        }
+    }
+
+    /// Subtracts the elasticities from the prices' part of the matrix.
+    #[inline(always)]
+    pub fn assemble<S: Simd>(&self, simd: S, pattern: &Pattern, blocks: &mut [Block]) {
+        for (supply, elasticity) in self.supplies.iter().zip(self.elasticity(simd).to_array()) {
+            for row in &supply.feeds {
+                for column in supply.feeds.iter().filter(|feed| feed.bus <= row.bus) {
+                    let block = &mut blocks[pattern.position(row.bus, column.bus)].0;
+                    for (axis, part) in [row.power.re, row.power.im].into_iter().enumerate() {
+                        block[PRICE + axis][PRICE] -= elasticity * part * column.power.re;
+                        block[PRICE + axis][PRICE + 1] -= elasticity * part * column.power.im;
+                    }
+                }
+            }
+        }
     }
 
     #[inline(always)]
@@ -55,7 +83,7 @@ impl<'a> Outputs<'a> {
 
     /// How much the output rises for a unit rise in its price.
     #[inline(always)]
-    pub fn elasticity<S: Simd>(&self, simd: S) -> F64<S> {
+    fn elasticity<S: Simd>(&self, simd: S) -> F64<S> {
         (self.cost[2].load(simd) * 2.0 + self.low.weight(simd) + self.high.weight(simd)).recip()
     }
 

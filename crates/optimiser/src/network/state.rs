@@ -4,9 +4,11 @@ use grid::Complex;
 
 use super::GridIterate;
 use super::block::{ANGLE, VOLTAGE, Vector};
+use super::flow::Flows;
 use super::node::PER_PU;
 use crate::lanes::*;
 use crate::limit::Soft;
+use crate::transmission::Owner;
 
 /// The lower bound holds for angles, in radians, and voltages, in per unit, this near the iterate's.
 const ANGLE_RADIUS: f64 = 0.1;
@@ -23,6 +25,8 @@ pub struct GridState {
     pub generation: Vec<Complex>,
     /// The power that enters each branch at its from end, and at its to end.
     pub flows: Vec<[Complex; 2]>,
+    /// The same for each DC line.
+    pub dc_flows: Vec<[Complex; 2]>,
     pub violations: Violations,
 }
 
@@ -40,6 +44,7 @@ fn loading_mva([from, to]: [Complex; 2]) -> f64 {
 /// The worst of each kind.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Violations {
+    /// An angle past its limit counts as the MW that the excess drives.
     pub overload_mva: f64,
     pub voltage_pu: f64,
     /// The sum over buses of what fails to balance, in MVA.
@@ -47,6 +52,10 @@ pub struct Violations {
 }
 
 impl Violations {
+    pub fn is_none(&self) -> bool {
+        *self == Self::default()
+    }
+
     pub fn worst(self, other: Self) -> Self {
         Self {
             overload_mva: self.overload_mva.max(other.overload_mva),
@@ -59,19 +68,26 @@ impl Violations {
 impl GridIterate<'_> {
     /// The cost of an hour: generation, and the penalty for every violation.
     pub fn cost(&self) -> f64 {
-        let penalties = self.model.penalties;
         dispatch!(simd => {
             let mut cost = zero(simd);
             for outputs in &self.outputs {
                 cost += outputs.cost(simd);
             }
+            cost.reduce_sum()
+        }) + self.penalty()
+    }
+
+    pub fn penalty(&self) -> f64 {
+        let penalties = self.model.penalties;
+        dispatch!(simd => {
+            let mut cost = zero(simd);
             for balance in self.balances() {
                 cost += balance.excess(simd).abs() * penalties.unserved_per_mw;
             }
             for limit in self.nodes.iter().flat_map(|nodes| &nodes.limits) {
                 cost += limit.excess(simd).max(0.0) * (penalties.voltage_per_pu / PER_PU);
             }
-            for limit in self.flows.iter().flat_map(|flows| &flows.limits) {
+            for limit in self.flows.iter().flat_map(Flows::all_limits) {
                 cost += limit.excess(simd).max(0.0) * penalties.overload_per_mva;
             }
             cost.reduce_sum()
@@ -112,7 +128,7 @@ impl GridIterate<'_> {
 
     fn limits(&self) -> impl Iterator<Item = &Soft> {
         let voltages = self.nodes.iter().flat_map(|nodes| &nodes.limits);
-        voltages.chain(self.flows.iter().flat_map(|flows| &flows.limits))
+        voltages.chain(self.flows.iter().flat_map(Flows::all_limits))
     }
 
     pub fn mean_price(&self) -> f64 {
@@ -186,12 +202,24 @@ impl GridIterate<'_> {
         let beyond = |value: f64, tolerance: f64| if value > tolerance { value } else { 0.0 };
         let mut violations = Violations::default();
         let mut generation = vec![Complex::ZERO; case.generators.len()];
+        let mut dc_flows = vec![[Complex::ZERO; 2]; case.dc_lines.len()];
         for outputs in &self.outputs {
             for (supply, value) in outputs.supplies.iter().zip(outputs.value.0) {
-                if let Some(row) = supply.row {
-                    generation[row] += supply.power(value);
+                match supply.owner {
+                    Owner::Generator(row) => generation[row] += supply.feeds[0].power * value,
+                    Owner::DcLine(row) => {
+                        let to = grid.numbers[case.dc_lines[row].buses[1]];
+                        for feed in &supply.feeds {
+                            dc_flows[row][usize::from(Some(feed.bus) == to)] -= feed.power * value;
+                        }
+                    }
+                    Owner::Curve(_) | Owner::Nobody => {}
                 }
             }
+        }
+        let turns = self.flows.iter().flat_map(|flows| &flows.turns);
+        for excess in turns.flat_map(|turns| turns.limit.value.0) {
+            violations.overload_mva = violations.overload_mva.max(beyond(excess, TOLERANCE));
         }
         let mut flows = vec![[Complex::ZERO; 2]; case.branches.len()];
         for (index, branch) in grid.branches.iter().enumerate() {
@@ -229,6 +257,7 @@ impl GridIterate<'_> {
             prices: self.prices(),
             generation,
             flows,
+            dc_flows,
             violations,
         }
     }

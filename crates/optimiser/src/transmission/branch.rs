@@ -5,6 +5,13 @@ use grid::{Complex, matpower};
 use crate::lanes::*;
 use crate::sparse::Pattern;
 
+/// A coupler has no impedance. It gets an admittance of this many times its rating, so its ends are
+/// 0.006° apart at most, and it keeps its own flow, rating and outages. More would drown in rounding.
+const COUPLER_STIFFNESS: f64 = 1e4;
+const UNRATED_COUPLER_MVA: f64 = 1e3;
+/// A branch with more admittance than this, in MVA, is a coupler.
+const MOST_ADMITTANCE: f64 = 1e8;
+
 /// Its first end is at the bus that is eliminated later.
 pub struct Branch {
     pub row: usize,
@@ -12,8 +19,18 @@ pub struct Branch {
     /// Whether the first end is the case's to end.
     pub is_reversed: bool,
     pub rating: Option<f64>,
+    /// The least and the most that the first end may lead by, in radians.
+    angle_limits: [Option<f64>; 2],
+    /// The logarithm of the first end's voltage over the second's, when it carries nothing.
+    pub log_tap: Complex,
     own: [Complex; 2],
     across: [Complex; 2],
+}
+
+/// `slope · angle ≤ most`, in MW. The slope is zero where there is no limit.
+pub struct AngleLimits {
+    pub slope: F64s,
+    pub most: F64s,
 }
 
 /// Eight branches. One with no rating has a limit that doesn't depend on its power, and is never met.
@@ -25,6 +42,8 @@ pub struct Branches {
     pub across: [C64s; 2],
     pub half_rating: F64s,
     pub per_rating: F64s,
+    /// The lower and the upper ones, or none if no branch here has either.
+    pub angle_limits: Vec<AngleLimits>,
 }
 
 impl Branch {
@@ -34,21 +53,40 @@ impl Branch {
         branch: &matpower::Branch,
         base_mva: f64,
     ) -> Result<Self, &'static str> {
-        let port = branch.two_port();
-        if !port.ft.is_finite() {
-            return Err("it has no impedance");
+        let mut branch = branch.clone();
+        let rating = Some(branch.rate_mva).filter(|mva| *mva > 0.0 && mva.is_finite());
+        if branch.impedance.norm() * MOST_ADMITTANCE < base_mva {
+            let admittance = COUPLER_STIFFNESS * rating.unwrap_or(UNRATED_COUPLER_MVA);
+            branch.impedance = Complex::I * base_mva / admittance.min(MOST_ADMITTANCE);
         }
-        let is_reversed = buses[0] < buses[1];
+        if let [Some(least), Some(most)] = branch.angle_limits_degrees
+            && least > most
+        {
+            return Err("angmin must not pass angmax");
+        }
+        let (port, is_reversed) = (branch.two_port(), buses[0] < buses[1]);
+        let sign = if is_reversed { -1.0 } else { 1.0 };
+        let radians = |degrees: f64| sign * degrees.to_radians();
         let ends = if is_reversed { [1, 0] } else { [0, 1] };
         let scaled = |admittances: [Complex; 2]| ends.map(|end| admittances[end].conj() * base_mva);
         Ok(Self {
             row,
             buses: ends.map(|end| buses[end]),
             is_reversed,
-            rating: Some(branch.rate_mva).filter(|mva| *mva > 0.0 && mva.is_finite()),
+            rating,
+            angle_limits: ends.map(|end| branch.angle_limits_degrees[end].map(radians)),
+            log_tap: Complex::new(
+                sign * branch.tap().norm().ln(),
+                radians(branch.shift_degrees),
+            ),
             own: scaled([port.ff, port.tt]),
             across: scaled([port.ft, port.tf]),
         })
+    }
+
+    /// About the MW that it carries for each radian across it.
+    pub fn stiffness(&self) -> f64 {
+        self.across[0].norm()
     }
 }
 
@@ -60,7 +98,17 @@ impl Branches {
             let at = |lane: usize| branches.get(lane).map_or([Complex::ZERO; 2], of);
             [0, 1].map(|end| pairs_by_lane(|lane| at(lane)[end]))
         };
+        let angle_limits = |(side, sign): (usize, f64)| {
+            let slope = |b: &Branch| b.angle_limits[side].map_or(0.0, |_| sign * b.stiffness());
+            AngleLimits {
+                slope: of_each(branches, slope),
+                most: of_each(branches, |b| slope(b) * b.angle_limits[side].unwrap_or(0.0)),
+            }
+        };
+        let is_limited = branches.iter().any(|b| b.angle_limits != [None; 2]);
+        let sides = [(0, -1.0), (1, 1.0)].into_iter().filter(|_| is_limited);
         Self {
+            angle_limits: sides.map(angle_limits).collect(),
             buses: [0, 1].map(|end| std::array::from_fn(|lane| buses(lane)[end] as u32)),
             positions: std::array::from_fn(|lane| {
                 let [first, second] = buses(lane);

@@ -3,23 +3,28 @@
 //! Spare buses, which nothing joins, fill up the last lanes. Spare branches and supplies stand at one.
 
 mod branch;
+mod cost;
 mod supply;
+mod unloaded;
 
 use std::collections::HashMap;
 
 use grid::matpower::{self, BusKind, Case};
-use grid::{Error, Problem};
+use grid::{Complex, Error, Problem};
 
-pub(crate) use branch::{Branch, Branches};
-pub(crate) use supply::Supply;
+pub(crate) use branch::{AngleLimits, Branch, Branches};
+pub(crate) use supply::{Owner, Supply};
 
 use crate::lanes::LANES;
 use crate::sparse::Pattern;
 
 pub struct Transmission {
     case: Case,
-    /// In elimination order. Isolated buses are left out, with all that touches them.
+    /// In elimination order. Isolated buses are left out, with all that touches them. Those of
+    /// that kind here stand for capability curves.
     pub(crate) buses: Vec<matpower::Bus>,
+    /// The logarithm of each one's voltage with no load, spare ones too.
+    pub(crate) unloaded: Vec<Complex>,
     /// The branches in service, and the same in lanes.
     pub(crate) branches: Vec<Branch>,
     pub(crate) groups: Vec<Branches>,
@@ -41,6 +46,7 @@ pub struct Outlook {
     pub load: f64,
     pub branches_out: Vec<usize>,
     pub generators_out: Vec<usize>,
+    pub dc_lines_out: Vec<usize>,
 }
 
 impl Outlook {
@@ -49,6 +55,7 @@ impl Outlook {
             load,
             branches_out: Vec::new(),
             generators_out: Vec::new(),
+            dc_lines_out: Vec::new(),
         }
     }
 }
@@ -61,53 +68,44 @@ impl Transmission {
             let rows = case.branches.iter().enumerate();
             rows.filter(|(_, b)| b.in_service && b.from != b.to && is_on(b.from) && is_on(b.to))
         };
-        let mut order =
-            elimination_order(case.buses.len(), in_service().map(|(_, b)| (b.from, b.to)));
-        order.retain(|&bus| is_on(bus));
-        let buses: Vec<_> = order.iter().map(|&bus| case.buses[bus].clone()).collect();
-        let by_id: HashMap<_, _> = buses.iter().map(|bus| bus.id).zip(0..).collect();
-        let number = |bus: usize| by_id[&case.buses[bus].id];
-
         let mut problems = Vec::new();
-        let mut refuse = |kind: &str, name: u64, cause: &str| {
-            problems.push(Problem::new(file, format_args!("{kind} {name}"), cause));
+        let mut refuse = |place: String, cause: &str| {
+            problems.push(Problem::new(file, place, cause));
         };
+        for (field, contents) in &case.unread {
+            let cause = format!("it holds {contents}, which the scheduler doesn't model");
+            refuse(format!("mpc.{field}"), &cause);
+        }
+        let mut all = case.buses.clone();
+        let mut supplies = supplies(&case, &mut all, &mut refuse);
+        let joined = supplies.iter().filter_map(Supply::buses_joined);
+        let pairs = in_service().map(|(_, b)| (b.from, b.to)).chain(joined);
+        let mut order = elimination_order(all.len(), pairs);
+        order.retain(|&bus| bus >= case.buses.len() || is_on(bus));
+        let mut numbers = vec![None; all.len()];
+        for (number, &bus) in order.iter().enumerate() {
+            numbers[bus] = Some(number);
+        }
+        let number = |bus: usize| numbers[bus].expect("only buses that are on are asked for");
+        for feed in supplies.iter_mut().flat_map(|supply| &mut supply.feeds) {
+            feed.bus = number(feed.bus);
+        }
+        let buses: Vec<_> = order.iter().map(|&bus| all[bus].clone()).collect();
         for bus in &buses {
             if !(0.0 <= bus.v_min && bus.v_min <= bus.v_max && bus.v_max > 0.0) {
-                refuse(
-                    "bus",
-                    bus.id,
-                    "Vmax must be positive, and Vmin from 0 to Vmax",
-                );
-            }
-        }
-        for (line, row) in case.dc_lines.iter().zip(1..) {
-            if line.in_service {
-                refuse("dcline", row, "a DC line in service isn't modelled");
+                let cause = "Vmax must be positive, and Vmin from 0 to Vmax";
+                refuse(format!("bus {}", bus.id), cause);
             }
         }
         let mut branches = Vec::new();
         for (row, branch) in in_service() {
-            match Branch::new(
-                row,
-                [branch.from, branch.to].map(number),
-                branch,
-                case.base_mva,
-            ) {
+            let ends = [branch.from, branch.to].map(number);
+            match Branch::new(row, ends, branch, case.base_mva) {
                 Ok(branch) => branches.push(branch),
-                Err(cause) => refuse("branch", row as u64 + 1, cause),
+                Err(cause) => refuse(format!("branch {}", row + 1), cause),
             }
         }
-        let mut supplies = Vec::new();
-        for (row, unit) in case.generators.iter().enumerate() {
-            if unit.in_service && is_on(unit.bus) {
-                match Supply::of_generator(row, number(unit.bus), unit) {
-                    Ok(more) => supplies.extend(more),
-                    Err(cause) => refuse("generator", row as u64 + 1, cause),
-                }
-            }
-        }
-        if problems.is_empty() && supplies.is_empty() {
+        if problems.is_empty() && !supplies.iter().any(Supply::is_generation) {
             problems.push(Problem::new(file, "", "no generator is in service"));
         }
         if !problems.is_empty() {
@@ -118,24 +116,24 @@ impl Transmission {
         branches.sort_by_key(|branch| (branch.buses[1], branch.buses[0]));
         let spare = buses.len();
         let pairs = branches.iter().map(|branch| branch.buses.into());
+        let pairs = pairs.chain(supplies.iter().filter_map(Supply::buses_joined));
         let pattern = Pattern::new((spare + 1).next_multiple_of(LANES), pairs);
         let groups = branches.chunks(LANES);
+        numbers.truncate(case.buses.len());
+        let ids = case.buses.iter().map(|bus| bus.id).zip(&numbers);
         Ok(Self {
             groups: groups
                 .map(|group| Branches::new(group, spare, &pattern))
                 .collect(),
-            numbers: case
-                .buses
-                .iter()
-                .map(|bus| by_id.get(&bus.id).copied())
-                .collect(),
+            by_id: ids.filter_map(|(id, bus)| Some((id, (*bus)?))).collect(),
+            unloaded: unloaded::log_voltages(&buses, &branches, &pattern),
             idle: Supply::idle(spare),
+            numbers,
             case,
             buses,
             branches,
             supplies,
             pattern,
-            by_id,
         })
     }
 
@@ -156,10 +154,11 @@ impl Transmission {
     }
 
     pub(crate) fn running(&self, outlook: &Outlook) -> impl Iterator<Item = &Supply> {
-        let is_out = |row| outlook.generators_out.contains(&row);
-        self.supplies
-            .iter()
-            .filter(move |supply| !supply.row.is_some_and(is_out))
+        self.supplies.iter().filter(|supply| match &supply.owner {
+            Owner::Generator(row) | Owner::Curve(row) => !outlook.generators_out.contains(row),
+            Owner::DcLine(row) => !outlook.dc_lines_out.contains(row),
+            Owner::Nobody => true,
+        })
     }
 
     pub(crate) fn islands(&self, outlook: &Outlook) -> Box<Islands> {
@@ -174,7 +173,7 @@ impl Transmission {
             }
         }
         let mut islands = vec![None; self.pattern.size()];
-        for root in self.running(outlook).map(|supply| supply.bus) {
+        for root in self.running(outlook).map(|supply| supply.feeds[0].bus) {
             let mut waiting = vec![root];
             while let Some(bus) = waiting.pop() {
                 if islands[bus].is_none() {
@@ -190,6 +189,40 @@ impl Transmission {
 /// A bus of one [`Transmission`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Bus(pub(crate) usize);
+
+/// What is in service, at the case's own buses and at those that this adds to `buses`.
+fn supplies(
+    case: &Case,
+    buses: &mut Vec<matpower::Bus>,
+    refuse: &mut impl FnMut(String, &str),
+) -> Vec<Supply> {
+    let is_on = |bus: usize| case.buses[bus].kind != BusKind::Isolated;
+    let mut supplies = Vec::new();
+    let mut keep = |kind: &str, row: usize, found: Result<Vec<Supply>, String>| match found {
+        Ok(more) => supplies.extend(more),
+        Err(cause) => refuse(format!("{kind} {}", row + 1), &cause),
+    };
+    for (row, unit) in case.generators.iter().enumerate() {
+        let new_bus = || {
+            buses.push(matpower::Bus {
+                kind: BusKind::Isolated,
+                v_min: 0.9,
+                v_max: 1.1,
+                ..Default::default()
+            });
+            buses.len() - 1
+        };
+        if unit.in_service && is_on(unit.bus) {
+            keep("generator", row, Supply::of_generator(row, unit, new_bus));
+        }
+    }
+    for (row, line) in case.dc_lines.iter().enumerate() {
+        if line.in_service && line.buses.into_iter().all(is_on) {
+            keep("DC line", row, Supply::of_dc_line(row, line));
+        }
+    }
+    supplies
+}
 
 /// An order with little fill, by approximate minimum degree.
 fn elimination_order(size: usize, pairs: impl Iterator<Item = (usize, usize)>) -> Vec<usize> {

@@ -1,108 +1,200 @@
-//! What generators offer: ranges of P and of Q, each with one convex quadratic cost.
+//! What generators and DC lines offer: outputs with limits and a convex cost, that each feed one
+//! bus or two.
+//!
+//! A capability curve is a bus of its own, with no branches. The generator's outputs feed it their
+//! parts of the curve's two sides, as P and as Q, and two free outputs must cancel those. Their
+//! limits are the curve's.
 
 use grid::Complex;
-use grid::matpower::{Cost, Generator};
+use grid::matpower::{Cost, DcLine, Generator};
 
-/// Stands in for a generator limit that is infinite.
+use super::cost::pieces;
+use crate::lanes::along;
+
+/// Stands in for a limit that is infinite.
 const MOST_OUTPUT: f64 = 1e6;
-/// A piecewise cost's slope may fall by this share, as rounded points on one line make it do.
-const SLOPE_ROUNDING: f64 = 1e-4;
 
 pub struct Supply {
-    /// Its generator's row, from 0.
-    pub row: Option<usize>,
-    pub bus: usize,
-    /// 0 for P and 1 for Q.
-    pub axis: usize,
+    pub owner: Owner,
+    pub feeds: Vec<Feed>,
     /// The least and the most.
     pub limits: [f64; 2],
     /// The cost of an hour, from the constant upwards.
     pub cost: [f64; 3],
 }
 
-/// A range of P, and its cost.
-type Piece = ([f64; 2], [f64; 3]);
+/// Rows count from 0.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Owner {
+    Generator(usize),
+    /// A side of this generator's capability curve.
+    Curve(usize),
+    DcLine(usize),
+    Nobody,
+}
+
+/// What a bus gets for each unit of an output.
+#[derive(Clone, Copy)]
+pub struct Feed {
+    pub bus: usize,
+    pub power: Complex,
+}
 
 impl Supply {
-    /// The generator's output is their sum.
+    /// The generator's output is their sum. `new_bus` gives a bus for its curve.
     pub fn of_generator(
         row: usize,
-        bus: usize,
         unit: &Generator,
-    ) -> Result<Vec<Self>, &'static str> {
-        if !(unit.p_min <= unit.p_max && unit.q_min <= unit.q_max) {
-            return Err("Pmin must not pass Pmax, nor Qmin Qmax");
+        new_bus: impl FnOnce() -> usize,
+    ) -> Result<Vec<Self>, String> {
+        let (Some(p), Some(q)) = (
+            range([unit.p_min, unit.p_max]),
+            range([unit.q_min, unit.q_max]),
+        ) else {
+            return Err("Pmin must not pass Pmax, nor Qmin Qmax".into());
+        };
+        let cost = unit.cost.as_ref().ok_or("it needs a cost in gencost")?;
+        let (owner, bus) = (Owner::Generator(row), unit.bus);
+        let offer = |power, range, cost| Self::offer(owner, &[Feed { bus, power }], range, cost);
+        let (ratio, q_cost) = (load_ratio(p, q), unit.reactive_cost.as_ref());
+        if ratio.is_some() && q_cost.is_some_and(|cost| !is_free(cost)) {
+            return Err("a dispatchable load's reactive cost isn't modelled".into());
         }
-        let [active, reactive] = [[unit.p_min, unit.p_max], [unit.q_min, unit.q_max]]
-            .map(|range| range.map(|limit| limit.clamp(-MOST_OUTPUT, MOST_OUTPUT)));
-        let pieces = match &unit.cost {
-            None => return Err("it needs a cost in gencost"),
-            Some(Cost::Polynomial(terms)) => vec![(active, quadratic(terms)?)],
-            Some(Cost::Piecewise(points)) => pieces(points, active)?,
-        };
-        let supply = |axis, (limits, cost)| Self {
-            row: Some(row),
-            bus,
-            axis,
-            limits,
-            cost,
-        };
-        let active = pieces.into_iter().map(|piece| supply(0, piece));
-        Ok(active.chain([supply(1, (reactive, [0.0; 3]))]).collect())
+        let active = offer(Complex::new(1.0, ratio.unwrap_or(0.0)), p, Some(cost));
+        let mut supplies = active.map_err(|cause| format!("its {cause}"))?;
+        if ratio.is_none() {
+            let reactive = offer(Complex::I, q, q_cost);
+            supplies.extend(reactive.map_err(|cause| format!("its reactive {cause}"))?);
+        }
+        if let Some([upper, lower]) = binding_curve(unit, p, q)? {
+            let bus = new_bus();
+            for supply in &mut supplies {
+                let given = supply.feeds[0].power;
+                let power = Complex::new(along(upper.normal, given), along(lower.normal, given));
+                supply.feeds.push(Feed { bus, power });
+            }
+            for (side, power) in [(upper, -Complex::ONE), (lower, -Complex::I)] {
+                let feeds = [Feed { bus, power }];
+                supplies.extend(Self::offer(Owner::Curve(row), &feeds, side.range, None)?);
+            }
+        }
+        Ok(supplies)
+    }
+
+    pub fn of_dc_line(row: usize, line: &DcLine) -> Result<Vec<Self>, String> {
+        let ([from, to], [fixed, share]) = (line.buses, line.losses);
+        if from == to {
+            return Err("both its ends are the same bus".into());
+        }
+        let feed = |bus, power| Feed { bus, power };
+        let transfer = [feed(from, -Complex::ONE), feed(to, (1.0 - share).into())];
+        let mut supplies = Vec::new();
+        for (feeds, limits, cost) in [
+            (&transfer[..], line.p_range, line.cost.as_ref()),
+            (&[feed(to, -Complex::ONE)], [fixed; 2], None),
+            (&[feed(from, Complex::I)], line.q_ranges[0], None),
+            (&[feed(to, Complex::I)], line.q_ranges[1], None),
+        ] {
+            let limits = range(limits).ok_or("Pmin must not pass Pmax, nor Qmin Qmax")?;
+            let offer = Self::offer(Owner::DcLine(row), feeds, limits, cost);
+            supplies.extend(offer.map_err(|cause| format!("its {cause}"))?);
+        }
+        Ok(supplies)
     }
 
     /// Fills a spare lane.
-    pub fn idle(spare_bus: usize) -> Self {
+    pub fn idle(bus: usize) -> Self {
+        let power = Complex::I;
         Self {
-            row: None,
-            bus: spare_bus,
-            axis: 1,
+            owner: Owner::Nobody,
+            feeds: vec![Feed { bus, power }],
             limits: [-1.0, 1.0],
             cost: [0.0; 3],
         }
     }
 
-    pub fn power(&self, output: f64) -> Complex {
-        [Complex::ONE, Complex::I][self.axis] * output
+    /// Whether it is a generator's P.
+    pub fn is_generation(&self) -> bool {
+        matches!(self.owner, Owner::Generator(_)) && self.feeds[0].power.re > 0.0
+    }
+
+    pub fn buses_joined(&self) -> Option<(usize, usize)> {
+        Some((self.feeds[0].bus, self.feeds.get(1)?.bus))
+    }
+
+    /// What a unit of it is worth, given each bus's prices.
+    #[inline(always)]
+    pub fn worth(&self, price: impl Fn(usize) -> Complex) -> f64 {
+        let feeds = self.feeds.iter();
+        feeds.map(|feed| along(feed.power, price(feed.bus))).sum()
+    }
+
+    fn offer(
+        owner: Owner,
+        feeds: &[Feed],
+        range: [f64; 2],
+        cost: Option<&Cost>,
+    ) -> Result<Vec<Self>, &'static str> {
+        let supply = |(limits, cost)| Self {
+            owner,
+            feeds: feeds.to_vec(),
+            limits,
+            cost,
+        };
+        Ok(pieces(cost, range)?.into_iter().map(supply).collect())
     }
 }
 
-fn quadratic(terms: &[f64]) -> Result<[f64; 3], &'static str> {
-    let cost: [f64; 3] = std::array::from_fn(|power| terms.get(power).copied().unwrap_or(0.0));
-    let is_quadratic = terms.iter().skip(3).all(|&term| term == 0.0);
-    (is_quadratic && cost[2] >= 0.0 && cost.iter().all(|c| c.is_finite()))
-        .then_some(cost)
-        .ok_or("its cost must be linear, or quadratic and convex")
+fn range(limits: [f64; 2]) -> Option<[f64; 2]> {
+    (limits[0] <= limits[1]).then(|| limits.map(|limit| limit.clamp(-MOST_OUTPUT, MOST_OUTPUT)))
 }
 
-/// One piece for each segment within the limits, with the outer segments extended to reach them.
-/// Each but the first counts from its own start. Rising slopes make them fill in order.
-fn pieces(points: &[(f64, f64)], [least, most]: [f64; 2]) -> Result<Vec<Piece>, &'static str> {
-    let slopes: Vec<f64> = (points.array_windows())
-        .map(|[from, to]| (to.1 - from.1) / (to.0 - from.0))
-        .collect();
-    let is_convex = !slopes.is_empty()
-        && points.is_sorted_by(|a, b| a.0 < b.0)
-        && slopes.iter().all(|slope| slope.is_finite())
-        && slopes.is_sorted_by(|a, b| a - b <= SLOPE_ROUNDING * a.abs());
-    if !is_convex {
-        return Err("its piecewise cost needs two points or more, with rising outputs and slopes");
+fn is_free(cost: &Cost) -> bool {
+    match cost {
+        Cost::Polynomial(terms) => terms.iter().all(|term| *term == 0.0),
+        Cost::Piecewise(points) => points.iter().all(|point| point.1 == 0.0),
     }
-    let corners = &points[1..slopes.len()];
-    let first = corners.partition_point(|corner| corner.0 <= least);
-    let ends = corners[first..].iter().map(|corner| corner.0);
-    let ends = ends.take_while(|&end| end < most).chain([most]);
-    let (mut pieces, mut start) = (Vec::new(), least);
-    for (end, &slope) in ends.zip(&slopes[first..]) {
-        pieces.push(if pieces.is_empty() {
-            (
-                [start, end],
-                [points[first].1 - slope * points[first].0, slope, 0.0],
-            )
-        } else {
-            ([0.0, end - start], [0.0, slope, 0.0])
-        });
-        start = end;
+}
+
+/// To MATPOWER, a generator that can only draw is a dispatchable load, and keeps this ratio of Q to
+/// P. One whose Q can go both ways has no such ratio, and stays a generator.
+fn load_ratio(p: [f64; 2], q: [f64; 2]) -> Option<f64> {
+    match q {
+        [0.0, limit] | [limit, 0.0] if p[0] < 0.0 && p[1] == 0.0 => Some(limit / p[0]),
+        _ => None,
     }
-    Ok(pieces)
+}
+
+/// One side of a capability curve: `normal · (P, Q)` stays within the range.
+struct Side {
+    normal: Complex,
+    range: [f64; 2],
+}
+
+/// The upper and the lower side, unless the generator's other limits keep within both.
+fn binding_curve(
+    unit: &Generator,
+    p: [f64; 2],
+    q: [f64; 2],
+) -> Result<Option<[Side; 2]>, &'static str> {
+    let Some([first, second]) = unit.capability else {
+        return Ok(None);
+    };
+    if first[0] >= second[0] || !first.iter().chain(&second).all(|cell| cell.is_finite()) {
+        return Err("its capability curve needs finite points, with Pc1 under Pc2");
+    }
+    let mut binds = false;
+    let sides = [(2, 1.0), (1, -1.0)].map(|(column, sign)| {
+        let normal = Complex::new(first[column] - second[column], second[0] - first[0]);
+        let normal = normal * sign / normal.norm();
+        let corners = [0, 1, 2, 3].map(|at| along(normal, Complex::new(p[at / 2], q[at % 2])));
+        let most = along(normal, Complex::new(first[0], first[column]));
+        binds |= corners.iter().any(|corner| *corner > most + 1e-9);
+        let range = [corners.into_iter().fold(f64::INFINITY, f64::min), most];
+        Side { normal, range }
+    });
+    if sides.iter().any(|side| side.range[0] > side.range[1]) {
+        return Err("its capability curve leaves no output within its limits");
+    }
+    Ok(binds.then_some(sides))
 }

@@ -7,7 +7,7 @@ use summary::Link;
 
 use crate::fleet::{Fleet, Member, assert_near, rectangle, summary};
 
-fn plant(bus: usize, p_max: f64, price: f64) -> Generator {
+pub fn plant(bus: usize, p_max: f64, price: f64) -> Generator {
     Generator {
         bus,
         p_max,
@@ -21,7 +21,7 @@ fn plant(bus: usize, p_max: f64, price: f64) -> Generator {
 
 /// Power at 20 at the first bus. At the second, 60 MW of load and an area that plans to take 40 MW,
 /// and can take from 10 to 50 at a price of 30.
-fn pair(rate_mva: f64, loads: &[f64]) -> Fleet {
+pub fn pair(rate_mva: f64, loads: &[f64]) -> Fleet {
     let bus = |id, load: f64| Bus {
         id,
         load: load.into(),
@@ -158,9 +158,9 @@ fn outages_apply_to_their_own_periods() {
     fleet.outlooks[1].branches_out = vec![0];
     fleet.outlooks[2].generators_out = vec![0];
     fleet.outlooks[3] = Outlook {
-        load: 1.0,
         branches_out: vec![0],
         generators_out: vec![1],
+        ..Outlook::intact(1.0)
     };
     fleet.members.clear();
     let outcome = fleet.solve();
@@ -201,6 +201,13 @@ fn stopped_at_once_it_still_has_a_schedule() {
         (outcome.ending, outcome.violations),
         (Ending::Stopped, Default::default())
     );
+}
+
+#[test]
+fn a_violation_that_there_was_no_time_to_relieve_is_a_failure() {
+    let fleet = pair(80.0, &[1.0]);
+    assert_eq!(fleet.solve_with(1, &|| true).ending, Ending::Failed);
+    assert_eq!(fleet.solve().violations, Default::default());
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod ac;
 mod by_hand;
+mod equipment;
 mod fleet;
 mod monolithic;
 mod sets;

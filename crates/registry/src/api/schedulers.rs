@@ -11,6 +11,8 @@ use summary::ScheduleId;
 use tokio::time::Instant;
 
 const ALIVE_FOR: Duration = Duration::from_millis(1500);
+/// A scheduler that is silent for this long lets the other work. A false alarm costs only a solve.
+const ACTIVE_FOR: Duration = Duration::from_millis(350);
 
 #[derive(Default)]
 pub struct Schedulers(Mutex<Heard>);
@@ -26,7 +28,7 @@ struct Heard {
 impl Schedulers {
     /// Notes a ping from the scheduler `from`, if any, and lists the live ones, the active one first.
     ///
-    /// That is the one that published last, unless it has died since. Replicas differ on which has
+    /// That is the one that published last, unless it has gone quiet. Replicas differ on which has
     /// been alive longest, so by that rule alone a change of leader could start a second solve.
     pub fn alive(&self, from: Option<&str>, last: Option<&Published>) -> Vec<String> {
         let Heard { alive, orphaned } = &mut *self.0.lock().expect("no holder panics");
@@ -42,8 +44,27 @@ impl Schedulers {
             }
         }
         let publisher = last.filter(|it| Some(it.id) != *orphaned);
-        let mut names: Vec<_> = alive.iter().map(|(name, _)| name.clone()).collect();
-        names.sort_by_key(|name| publisher.is_none_or(|it| it.scheduler != *name));
-        names
+        let rank = |(name, heard): &&(String, Instant)| {
+            let is_other = publisher.is_none_or(|it| it.scheduler != *name);
+            (heard.elapsed() >= ACTIVE_FOR, is_other)
+        };
+        let mut ranked: Vec<_> = alive.iter().collect();
+        ranked.sort_by_cached_key(rank);
+        ranked.into_iter().map(|(name, _)| name.clone()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_quiet_scheduler_gives_way_long_before_it_counts_as_dead() {
+        let schedulers = Schedulers::default();
+        schedulers.alive(Some("one"), None);
+        assert_eq!(schedulers.alive(Some("two"), None), ["one", "two"]);
+        tokio::time::advance(Duration::from_millis(400)).await;
+        assert_eq!(schedulers.alive(Some("two"), None), ["two", "one"]);
+        assert_eq!(schedulers.alive(Some("one"), None), ["one", "two"]);
     }
 }

@@ -129,6 +129,20 @@ async fn the_clock_delays_for_fallbacks_and_skips_what_it_cannot_publish() {
 }
 
 #[tokio::test]
+async fn a_scheduler_that_starts_after_the_deadline_skips_the_cycle() {
+    let rig = Rig::new().await;
+    rig.submit(&stand_in("a")).await;
+    rig.client("admin:admin").close(1).await.unwrap();
+    tokio::time::sleep(std::time::Duration::from_millis(2100)).await;
+    let clock = Clock {
+        publish_within_s: 2,
+        ..Clock::shortened(600.0)
+    };
+    rig.scheduler("one", |config| config.clock = Some(clock));
+    assert_eq!(rig.ended(1).await.schedule, None);
+}
+
+#[tokio::test]
 async fn outages_sent_to_the_api_reach_the_next_schedule() {
     let rig = Rig::new().await;
     let (api, metrics) = (free_address(), free_address());

@@ -1,0 +1,174 @@
+//! Each kind of limit, cost and equipment that a case can hold, on two buses with known answers.
+
+use flexgate_optimiser::{Ending, GridState, Outlook, Transmission, carry, optimise};
+use grid::matpower::Case;
+
+use crate::by_hand::{pair, plant};
+use crate::fleet::assert_near;
+
+/// 100 MW and 20 Mvar of load at bus 2. Power costs 20 at bus 1 and 50 at bus 2, and one lossless
+/// line joins them.
+const CASE: &str = "
+    mpc.baseMVA = 100;
+    mpc.bus = [1 3 0 0 0 0 1 1 0 220 1 1.05 0.95; 2 2 100 20 0 0 1 1 0 220 1 1.05 0.95];
+    mpc.gen = [1 0 0 200 -200 1 100 1 300 0 0 0 0 0 0 0; 2 0 0 200 -200 1 100 1 300 0 0 0 0 0 0 0];
+    mpc.branch = [1 2 0 0.1 0 0 0 0 0 0 1 0 0];
+    mpc.gencost = [2 0 0 2 20 0; 2 0 0 2 50 0];";
+
+fn grid(changes: &str) -> grid::Result<Transmission> {
+    let case = Case::parse("grid.m", format!("{CASE}\n{changes}").as_bytes())?;
+    Transmission::new("grid.m", case)
+}
+
+/// The cost of an hour, and the grid's state, which must be lawful and the standby's too.
+#[track_caller]
+fn solve_in(changes: &str, outlook: Outlook) -> (f64, GridState) {
+    let (grid, outlooks) = (grid(changes).unwrap(), [outlook]);
+    let mut outcome = optimise(&grid, &outlooks, &[], 1, &|| false);
+    assert_eq!(outcome.ending, Ending::Optimal, "{outcome}");
+    assert!(outcome.violations.is_none(), "{outcome}");
+    let (state, again) = (outcome.periods.remove(0), carry(&grid, &outlooks, &[], 1));
+    assert_near(again[0].generation[0].re, state.generation[0].re, 0.01);
+    (4.0 * outcome.costs.cost, state)
+}
+
+#[track_caller]
+fn solve(changes: &str) -> (f64, GridState) {
+    solve_in(changes, Outlook::intact(1.0))
+}
+
+/// The cost when the line carries this much.
+fn importing(mw: f64) -> f64 {
+    20.0 * mw + 50.0 * (100.0 - mw)
+}
+
+#[test]
+fn a_phase_shift_of_any_size_changes_no_radial_flow() {
+    for shift in [30, 150, -150, 180, 330] {
+        let (cost, _) = solve(&format!("mpc.branch(1, 10) = {shift}; mpc.gen(2, 8) = 0;"));
+        assert_near(cost, 2000.0, 0.1);
+    }
+    let parallel = "mpc.branch = [1 2 0 0.1 0 60 0 0 1 150 1; 2 1 0 0.1 0 60 0 0 1 210 1];";
+    assert_near(solve(parallel).0, 2000.0, 0.1);
+}
+
+#[test]
+fn a_line_is_relieved_however_dear_that_is() {
+    // The weak line takes one part in 2,001, so a MW of relief costs 60,000.
+    let (cost, _) = solve("mpc.branch = [1 2 0 0.01 0 0 0 0 0 0 1; 1 2 0 20 0 0.02 0 0 0 0 1];");
+    assert_near(cost, importing(40.02), 3.0);
+}
+
+#[test]
+fn an_area_relieves_a_line_however_dear_it_is() {
+    let mut fleet = pair(80.0, &[1.0]);
+    fleet.case.generators.push(plant(1, 0.0, 20.0));
+    let mut cheap = pair(80.0, &[1.0]).members.remove(0);
+    (cheap.bus, fleet.members[0].price) = (0, 9000.0);
+    fleet.members.push(cheap);
+    let outcome = fleet.solve();
+    assert!(outcome.violations.is_none(), "{outcome}");
+    assert_near(outcome.setpoints[0][0][0], 20.0, 0.1);
+}
+
+#[test]
+fn an_angle_limit_binds_on_its_own_side() {
+    let limited = importing(1.05 * 1.05 * 1000.0 * 3.0_f64.to_radians().sin());
+    for (ends, limits, expected) in [
+        ("1 2", "-3 3", limited),
+        ("1 2", "-360 3", limited),
+        ("2 1", "-3 360", limited),
+        ("2 1", "-360 3", 2000.0),
+        ("1 2", "-10 0", importing(0.0)),
+        ("1 2", "0 0", 2000.0),
+    ] {
+        let (cost, _) = solve(&format!(
+            "mpc.branch = [{ends} 0 0.1 0 0 0 0 0 0 1 {limits}];"
+        ));
+        assert_near(cost, expected, 0.1);
+    }
+}
+
+#[test]
+fn an_angle_that_must_pass_its_limit_is_an_overload() {
+    let grid = grid("mpc.branch(1, 12:13) = [-3 3]; mpc.gen(2, 9) = 0;").unwrap();
+    let outcome = optimise(&grid, &[Outlook::intact(1.0)], &[], 1, &|| false);
+    assert_near(outcome.costs.overload_mw, 38.5, 0.5);
+}
+
+#[test]
+fn a_dc_line_is_dispatched_with_its_losses_and_its_cost() {
+    let line = "mpc.branch(1, 11) = 0; mpc.dcline = [1 2 1 0 0 0 0 1 1 0 60 -5 5 -5 5 1 0.05];";
+    let (cost, state) = solve(line);
+    assert_near(cost, 60.0 * 20.0 + (100.0 - 56.0) * 50.0, 0.1);
+    assert_near(state.dc_flows[0][0].re, 60.0, 0.01);
+    assert_near(state.dc_flows[0][1].re, -56.0, 0.01);
+    let (cost, _) = solve(&format!("{line} mpc.dclinecost = [2 0 0 2 40 0];"));
+    assert_near(cost, 101.0 * 50.0, 0.1);
+    let mut out = Outlook::intact(1.0);
+    out.dc_lines_out.push(0);
+    assert_near(solve_in(line, out).0, importing(0.0), 0.1);
+}
+
+#[test]
+fn a_capability_curve_trades_p_for_q() {
+    // Only the cheap plant has any Q, and it has 20 Mvar only up to 80 MW.
+    let curve =
+        "mpc.branch(1, 4) = 0; mpc.gen(2, 4:5) = 0; mpc.gen(1, 11:16) = [0 100 -9 100 -9 0];";
+    let (cost, state) = solve(curve);
+    assert_near(cost, importing(80.0), 0.1);
+    assert_near(state.generation[0].im, 20.0, 0.01);
+    let (cost, _) = solve(&format!(
+        "{curve} mpc.bus(2, 4) = -20; mpc.gen(1, 13) = -31;"
+    ));
+    assert_near(cost, importing(50.0), 0.1);
+}
+
+#[test]
+fn reactive_power_has_its_cost() {
+    let costs = "mpc.gencost = [2 0 0 3 0 20 0; 2 0 0 3 0 50 0; 2 0 0 3 1 0 0; 2 0 0 3 3 0 0];";
+    let (cost, state) = solve(&format!("mpc.branch(1, 4) = 0; {costs}"));
+    assert_near(state.generation[0].im, 15.0, 0.01);
+    assert_near(cost, 2000.0 + 15.0 * 15.0 + 3.0 * 5.0 * 5.0, 0.1);
+}
+
+#[test]
+fn a_dispatchable_load_keeps_its_power_factor() {
+    let (cost, state) = solve("mpc.gen(2, 4:5) = [0 -10]; mpc.gen(2, 9:10) = [0 -40];");
+    assert_near(cost, 140.0 * 20.0 - 40.0 * 50.0, 0.1);
+    assert_near(state.generation[1].im, -10.0, 0.01);
+}
+
+#[test]
+fn a_piecewise_cost_may_dip_by_rounding() {
+    let costs =
+        "mpc.gencost = [1 0 0 4 0 0 33.3 500 66.7 1000 100 1500; 2 0 0 2 50 0 0 0 0 0 0 0];";
+    assert_near(solve(costs).0, 1500.0, 0.1);
+}
+
+#[test]
+fn what_is_not_modelled_is_refused_by_name() {
+    for (changes, words) in [
+        (
+            "mpc.if.map = [1 1]; mpc.if.lims = [1 -9 9];",
+            "interface limits",
+        ),
+        ("mpc.reserves.req = 30;", "reserve requirements"),
+        ("mpc.A = [1 0 0 0 0 0 0 0];", "linear constraints"),
+        ("mpc.N = [1 0 0 0 0 0 0 0];", "user's costs"),
+        ("mpc.softlims.RATE_A.cost = 100;", "soft limits"),
+        (
+            "mpc.gencost = [2 0 0 1 0; 2 0 0 1 0; 2 0 0 1 0];",
+            "reactive cost",
+        ),
+        (
+            "mpc.gen(1, 11:12) = 50;",
+            "generator 1: its capability curve",
+        ),
+        ("mpc.branch(1, 12:13) = [5 -5];", "branch 1: angmin"),
+    ] {
+        let message = grid(changes).err().unwrap().to_string();
+        assert!(message.contains(words), "{message}");
+    }
+    assert!(grid("mpc.if.lims = []; mpc.dcline = [1 2 0];").is_ok());
+}
