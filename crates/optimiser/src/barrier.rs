@@ -49,6 +49,15 @@ pub struct Reach {
 }
 
 impl Reach {
+    /// Of an area that takes no part in a step.
+    pub const IDLE: Self = Self {
+        boundary_share: BOUNDARY_SHARE,
+        primal_use: 0.0,
+        dual_use: 0.0,
+        limits: 0,
+        sums: [0.0; 4],
+    };
+
     /// Lets its step go only this share of the way to a boundary.
     pub fn within(self, boundary_share: f64) -> Self {
         Self {

@@ -2,9 +2,8 @@
 
 use grid::Complex;
 
-use crate::area::{AreaSet, Group, Point, grouped};
+use crate::area::{AreaSet, Point, Tariff, exchange_in};
 use crate::crew::Crew;
-use crate::lanes::*;
 use crate::network::{Dispatch, GridIterate, Model, Site};
 use crate::{Area, Bus, GridState, Offer, Outlook, Transmission};
 
@@ -12,7 +11,8 @@ pub struct Day<'a> {
     pub crew: &'a Crew,
     pub model: Model<'a>,
     pub outlooks: &'a [Outlook],
-    pub teams: Vec<Team<'a>>,
+    /// In order of site. Their stored energy has no worth yet.
+    pub flexible: Vec<Flexible<'a>>,
     /// What the other areas exchange, for each period and site.
     pub fixed: Vec<Vec<Complex>>,
 }
@@ -23,62 +23,45 @@ pub struct Flexible<'a> {
     pub index: usize,
     pub site: usize,
     pub set: &'a AreaSet,
-    pub price: f64,
+    pub tariff: Tariff,
 }
 
 impl Flexible<'_> {
-    /// What the area is paid for leaving its plan.
-    pub fn payment(&self, point: &Point) -> f64 {
-        self.price * self.set.off_plan_mw(point)
-    }
-}
-
-/// Flexible areas that are worked on together, an area to a lane.
-pub struct Team<'a> {
-    pub members: Vec<Flexible<'a>>,
-    pub group: Group<'a>,
-    /// Each member's site. The spare lanes have the one past the last.
-    sites: Places,
-}
-
-impl<'a> Team<'a> {
-    fn new(members: Vec<Flexible<'a>>, spare: usize) -> Self {
-        let sites = std::array::from_fn(|lane| members.get(lane).map_or(spare, |a| a.site) as u32);
-        let group = Group::new(members.iter().map(|area| &area.set.shape).collect());
-        Self {
-            members,
-            group,
-            sites,
-        }
+    /// What its stores are worth on plan. Costs count from there.
+    pub fn worth_on_plan(&self) -> f64 {
+        self.tariff.stored * self.set.stored_mwh(self.set.nearest())
     }
 
-    /// Each member's set, and its price for leaving the plan.
-    pub fn offers(&self) -> Vec<(&'a AreaSet, f64)> {
-        let members = self.members.iter();
-        members.map(|area| (area.set, area.price)).collect()
-    }
-
-    /// For each period, the members' part of a list by site.
-    pub fn series(&self, periods: &[impl AsRef<[Complex]>]) -> Vec<C64s> {
-        let lanes = |by_site: &[Complex]| {
-            let value = |lane: usize| by_site.get(self.sites[lane] as usize).copied();
-            pairs_by_lane(|lane| value(lane).unwrap_or_default())
-        };
-        periods.iter().map(|list| lanes(list.as_ref())).collect()
+    /// What it is paid for leaving its plan, and the worth of the stored energy that that uses up.
+    pub fn cost(&self, point: &Point) -> f64 {
+        self.set.payment(point, self.tariff) + self.worth_on_plan()
     }
 }
 
 /// A schedule, and the grid that carries it. Costs are for an hour a period.
 #[derive(Clone)]
 pub struct Candidate {
-    /// For each flexible area, in the teams' order.
-    pub points: Vec<Point>,
+    /// By place among all areas. The other flexible areas are as near their plans as they can be.
+    pub moved: Vec<(usize, Point)>,
     pub periods: Vec<Dispatch>,
     pub cost: f64,
+    /// The part of that which is the worth of stored energy used up.
+    pub spent: f64,
     pub is_balanced: bool,
 }
 
 impl Candidate {
+    /// Takes what the areas cost.
+    pub fn new(periods: Vec<Dispatch>, of_areas: f64) -> Self {
+        Self {
+            moved: Vec::new(),
+            cost: of_areas + periods.iter().map(|period| period.cost).sum::<f64>(),
+            spent: 0.0,
+            is_balanced: periods.iter().all(|period| period.is_balanced),
+            periods,
+        }
+    }
+
     /// The part of the cost that is for violations.
     pub fn penalty(&self) -> f64 {
         self.periods.iter().map(|period| period.penalty).sum()
@@ -124,15 +107,16 @@ impl<'a> Day<'a> {
             );
             *range = [range[0].max(low), range[1].min(high)];
             match area.offer {
-                Offer::Flexible {
-                    set,
-                    price_per_mwh: price,
-                } => flexible.push(Flexible {
-                    index,
-                    site,
-                    set,
-                    price,
-                }),
+                Offer::Flexible { set, prices } => {
+                    let (off_plan, stored) = ([prices.per_mwh, prices.per_mvarh], 0.0);
+                    let tariff = Tariff { off_plan, stored };
+                    flexible.push(Flexible {
+                        index,
+                        site,
+                        set,
+                        tariff,
+                    });
+                }
                 Offer::Fixed(setpoints) => {
                     for (sums, point) in fixed.iter_mut().zip(setpoints) {
                         sums[site] += Complex::new(point[0], point[1]);
@@ -141,94 +125,59 @@ impl<'a> Day<'a> {
             }
         }
         // The median, so that no one area's price sets the penalties.
-        let mut prices: Vec<_> = flexible.iter().map(|area| area.price).collect();
+        let mut prices: Vec<_> = flexible.iter().map(|it| it.tariff.off_plan[0]).collect();
         prices.sort_by(f64::total_cmp);
         let price = prices.get(prices.len().saturating_sub(1) / 2);
         let model = Model::new(grid, sites, price.copied().unwrap_or(0.0), strictness);
         // A team then reads and writes few parts of each period's lists.
         flexible.sort_by_key(|area| area.site);
-        let teams = grouped(flexible, |area| &area.set.shape);
-        let teams = crew.map(teams, |members| Team::new(members, model.sites.len()));
         Self {
             crew,
             model,
             outlooks,
-            teams,
+            flexible,
             fixed,
         }
     }
 
-    pub fn flexible(&self) -> impl Iterator<Item = &Flexible<'a>> {
-        self.teams.iter().flat_map(|team| &team.members)
-    }
-
-    /// Sums each team's lanes by their members' sites.
-    pub fn by_site<'v>(&self, teams: impl Iterator<Item = &'v C64s>) -> Vec<Complex> {
-        // Other cores wrote these, and a tight loop fetches many at once.
-        let values: Vec<C64s> = teams.copied().collect();
-        let mut sums = vec![Complex::ZERO; self.model.sites.len() + 1];
-        for (team, values) in self.teams.iter().zip(&values) {
-            for (lane, &site) in team.sites.iter().enumerate() {
-                sums[site as usize] += values.lane(lane);
-            }
-        }
-        sums.pop();
-        sums
-    }
-
-    /// Each site's exchange in one period, given each flexible area's point.
-    pub fn exchanges(&self, points: &[Point], period: usize) -> Vec<Complex> {
+    /// Each site's exchange in one period, from the fixed areas and these.
+    pub fn exchanges<'p>(
+        &self,
+        period: usize,
+        points: impl Iterator<Item = (usize, &'p Point)>,
+    ) -> Vec<Complex> {
         let mut sums = self.fixed[period].clone();
-        for (area, point) in self.flexible().zip(points) {
-            sums[area.site] += point[period / LANES].exchange(period % LANES);
+        for (site, point) in points {
+            sums[site] += exchange_in(point, period);
         }
         sums
     }
 
     /// Every area's setpoints, in the order in which the areas were given.
-    pub fn setpoints(&self, areas: &[Area], points: &[Point]) -> Vec<Vec<Vec<f64>>> {
-        let fixed = |area: &Area| match area.offer {
-            Offer::Flexible { .. } => Vec::new(),
-            Offer::Fixed(setpoints) => setpoints.to_vec(),
-        };
-        let mut setpoints: Vec<_> = areas.iter().map(fixed).collect();
-        let unpack = |(area, point): (&Flexible, &Point)| (area.index, area.set.setpoints(point));
-        for (index, found) in self.crew.map(self.flexible().zip(points), unpack) {
-            setpoints[index] = found;
+    pub fn setpoints(&self, areas: &[Area], moved: &[(usize, Point)]) -> Vec<Vec<Vec<f64>>> {
+        let mut points = vec![None; areas.len()];
+        for (index, point) in moved {
+            points[*index] = Some(point);
         }
-        setpoints
+        self.crew
+            .map(areas.iter().zip(points), |(area, point)| match area.offer {
+                Offer::Flexible { set, .. } => set.setpoints(point.unwrap_or(set.nearest())),
+                Offer::Fixed(setpoints) => setpoints.to_vec(),
+            })
     }
 
     /// Every area as near its plan as its set allows. Also returns a warm start for each period.
     pub fn on_plan(&self, warmth: f64) -> (Candidate, Vec<GridIterate<'_>>) {
-        let points: Vec<Point> = self
-            .flexible()
-            .map(|area| area.set.nearest.clone())
-            .collect();
         let solve = |(period, outlook)| {
+            let points = self.flexible.iter().map(|it| (it.site, it.set.nearest()));
             self.model
-                .dispatch(outlook, &self.exchanges(&points, period), warmth)
+                .dispatch(outlook, &self.exchanges(period, points), warmth)
         };
-        let (periods, starts) = self
+        let solved = self.crew.map(self.outlooks.iter().enumerate(), solve);
+        let (periods, starts) = solved.into_iter().unzip();
+        let costs = self
             .crew
-            .map(self.outlooks.iter().enumerate(), solve)
-            .into_iter()
-            .unzip();
-        (self.candidate(points, periods), starts)
-    }
-
-    pub fn candidate(&self, points: Vec<Point>, periods: Vec<Dispatch>) -> Candidate {
-        let payments = self
-            .flexible()
-            .zip(&points)
-            .map(|(area, point)| area.payment(point));
-        Candidate {
-            cost: payments
-                .chain(periods.iter().map(|period| period.cost))
-                .sum(),
-            is_balanced: periods.iter().all(|period| period.is_balanced),
-            points,
-            periods,
-        }
+            .map(&self.flexible, |it| it.cost(it.set.nearest()));
+        (Candidate::new(periods, costs.iter().sum()), starts)
     }
 }

@@ -124,3 +124,12 @@ pub fn widen_all<S: Simd, const N: usize>(simd: S, stored: &[impl PerLane; N]) -
     }
     loaded
 }
+
+/// Zero in each lane that is infinite or not a number.
+#[inline(always)]
+pub fn finite<S: Simd>(lanes: F64<S>) -> F64<S> {
+    lanes
+        .abs()
+        .simd_lt(f64::INFINITY)
+        .select(lanes, zero(lanes.simd))
+}

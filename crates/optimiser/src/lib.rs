@@ -2,10 +2,10 @@
 //!
 //! [`optimise`] solves one AC optimal power flow over every period and every area's certified set,
 //! by an interior-point method that follows the problem's shape: areas join periods, and periods
-//! join areas. `docs/scheduler.md` has the equations.
+//! join areas. `docs/internals/optimiser.md` has the equations.
 //!
-//! From the top down: `search` decides when to stop, `joint` takes a step of the whole `day`, and
-//! `area` and `network` are its two halves. `barrier` and `limit` hold the formulas that they share.
+//! From the top down: `search` decides when to stop, the `roster` says which areas take part,
+//! `joint` takes a step of the whole `day`, and `area` and `network` are its two halves. `barrier` and `limit` hold the formulas that they share.
 
 mod area;
 mod barrier;
@@ -16,13 +16,15 @@ mod lanes;
 mod limit;
 mod network;
 mod problem;
+mod roster;
 mod search;
 mod sparse;
+mod standing;
 mod strictness;
 mod transmission;
 
-pub use area::{AreaSet, Unusable};
+pub use area::{AreaSet, Shape, Unusable, grouped};
 pub use network::{GridState, Violations};
-pub use problem::{Area, Ending, Offer, Outcome};
+pub use problem::{Area, Ending, Offer, Outcome, Prices};
 pub use search::{carry, optimise};
 pub use transmission::{Bus, Outlook, Transmission};

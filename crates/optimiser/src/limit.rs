@@ -41,6 +41,22 @@ impl Hard {
         self.product(simd, aim) / self.slack.load(simd)
     }
 
+    /// The force once `g` has changed by this much.
+    #[inline(always)]
+    pub fn force_after<S: Simd>(&self, change: F64<S>, aim: Aim<impl PerLane>) -> F64<S> {
+        let simd = change.simd;
+        self.dual
+            .load(simd)
+            .mul_add(change, self.product(simd, aim))
+            / self.slack.load(simd)
+    }
+
+    /// The step changes the multiplier by `(strain + Δg) · weight`.
+    #[inline(always)]
+    pub fn strain<S: Simd>(&self, simd: S, aim: Aim<impl PerLane>) -> F64<S> {
+        self.product(simd, aim) / self.dual.load(simd) - self.slack.load(simd)
+    }
+
     /// Takes the change in `g` along the new direction.
     #[inline(always)]
     pub fn respond<S: Simd>(
@@ -49,8 +65,7 @@ impl Hard {
         aim: Aim<impl PerLane>,
         tally: &mut Tally<S>,
     ) {
-        let (simd, dual) = (tally.simd, self.dual.load(tally.simd));
-        let d_dual = dual.mul_add(change, self.product(simd, aim)) / self.slack.load(simd) - dual;
+        let d_dual = self.force_after(change, aim) - self.dual.load(tally.simd);
         self.point_along(-change, d_dual, tally);
     }
 

@@ -20,10 +20,26 @@ pub struct Area<'a> {
 pub enum Offer<'a> {
     Flexible {
         set: &'a AreaSet,
-        price_per_mwh: f64,
+        prices: Prices,
     },
     /// Setpoints that can't be changed, such as a fallback. Each starts with P and Q.
     Fixed(&'a [Vec<f64>]),
+}
+
+/// What an area is paid for leaving its plan, either way.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Prices {
+    pub per_mwh: f64,
+    pub per_mvarh: f64,
+}
+
+impl Prices {
+    /// With no price stated for Q, it is a tenth of that for P, and 1 at least. That is more than
+    /// losses usually repay, and far less than a voltage limit or a full line does.
+    pub fn new(per_mwh: f64, per_mvarh: Option<f64>) -> Self {
+        let per_mvarh = per_mvarh.unwrap_or((0.1 * per_mwh).max(1.0));
+        Self { per_mwh, per_mvarh }
+    }
 }
 
 /// How the optimiser ended. In every case each setpoint lies in its set.
@@ -46,12 +62,19 @@ pub struct Outcome {
     pub setpoints: Vec<Vec<Vec<f64>>>,
     pub periods: Vec<GridState>,
     pub costs: Costs,
+    /// The part of the cost that is the worth of stored energy: what the plans would have left after
+    /// the last period, less what the schedule leaves.
+    pub stored_energy_spent: f64,
+    /// For each area, what a MWh left in store is worth.
+    pub stored_energy_prices: Vec<f64>,
     /// For each period and bus, where the AC equations are linearised in the lower bound's model.
     pub bound_voltages: Vec<Vec<Complex>>,
     pub violations: Violations,
     /// Newton steps of the whole day, and conjugate-gradient rounds within them.
     pub steps: usize,
     pub rounds: usize,
+    /// How many areas were not proven beforehand to do best on plan.
+    pub active_areas: usize,
 }
 
 impl fmt::Display for Outcome {
@@ -61,6 +84,7 @@ impl fmt::Display for Outcome {
             violations,
             steps,
             rounds,
+            active_areas,
             ..
         } = self;
         let Costs {
@@ -77,7 +101,7 @@ impl fmt::Display for Outcome {
         writeln!(out, "{violations:?}")?;
         write!(
             out,
-            "{ending:?} after {steps} steps and {rounds} rounds: savings kept {kept:.5}"
+            "{ending:?} after {steps} steps and {rounds} rounds over {active_areas} areas: savings kept {kept:.5}"
         )
     }
 }

@@ -37,6 +37,12 @@ impl Pattern {
         self.size() + self.rows.len()
     }
 
+    /// The multiplications that factoring takes.
+    pub fn work(&self) -> usize {
+        let lengths = (0..self.size()).map(|index| self.column(index).len());
+        lengths.map(|length| length * (length + 3) / 2).sum()
+    }
+
     /// Where a [`Matrix`] keeps the entry for two unknowns, which must be equal or a given pair.
     pub fn position(&self, a: usize, b: usize) -> usize {
         if a == b {

@@ -7,7 +7,7 @@ use anyhow::Context;
 use clap::Parser;
 use flexgate_scheduler::Inputs;
 use jiff::Timestamp;
-use optimiser::{Area, AreaSet, Offer, Outcome, optimise};
+use optimiser::{Area, AreaSet, Offer, Outcome, Prices, optimise};
 use rayon::prelude::*;
 use summary::{Basis, Digest, Header, Part, Quality, Schedule, Summary};
 
@@ -46,7 +46,7 @@ fn main() -> anyhow::Result<()> {
             |(set, member): (Result<_, _>, &Member)| set.context(member.settings.id.clone());
         sets.into_iter().zip(members).map(named).collect()
     };
-    let sets = fleet.par_chunks(AreaSet::BATCH).map(prepare);
+    let sets = fleet.par_chunks(48).map(prepare);
     let sets: Vec<Vec<_>> = sets.collect::<anyhow::Result<_>>()?;
     let prepare_s = started.elapsed().as_secs_f64();
     let connect = |(Member { settings, .. }, set): (&Member, _)| {
@@ -57,7 +57,7 @@ fn main() -> anyhow::Result<()> {
             supply_pu: settings.supply_voltage,
             offer: Offer::Flexible {
                 set,
-                price_per_mwh: settings.price_per_mwh,
+                prices: Prices::new(settings.price_per_mwh, settings.price_per_mvarh),
             },
         })
     };

@@ -8,7 +8,7 @@ use clap::Parser;
 use grid::Forecast;
 use grid::matpower::Case;
 use jiff::Timestamp;
-use optimiser::{Area, AreaSet, Offer, Outlook, Transmission, optimise};
+use optimiser::{Area, AreaSet, Offer, Outlook, Prices, Transmission, optimise};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -65,12 +65,12 @@ fn main() -> anyhow::Result<()> {
         .enumerate()
         .map(|(index, Demand { area, peak_mva })| {
             let seed = args.seed << 32 | index as u64;
-            synthetic::summaries::stand_in(area, *peak_mva, start, args.periods, seed)
+            synthetic::summaries::with_classes(area, *peak_mva, start, args.periods, seed)
         });
     let summaries: Vec<_> = summaries.collect();
     let started = Instant::now();
     let sets: Vec<_> = summaries
-        .par_chunks(AreaSet::BATCH)
+        .par_chunks(48)
         .flat_map_iter(AreaSet::prepare)
         .collect::<Result<_, _>>()?;
     let prepare_s = started.elapsed().as_secs_f64();
@@ -85,7 +85,7 @@ fn main() -> anyhow::Result<()> {
             supply_pu: Some([0.92, 1.08]),
             offer: Offer::Flexible {
                 set,
-                price_per_mwh: random.random_range(10.0..60.0),
+                prices: Prices::new(random.random_range(5.0..60.0), None),
             },
         });
     }

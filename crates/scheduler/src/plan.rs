@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use grid::matpower::Case;
 use ledger::{Frozen, FrozenArea};
-use optimiser::{Area, AreaSet, Ending, GridState, Offer, Outcome, Violations, optimise};
+use optimiser::{Area, AreaSet, Ending, GridState, Offer, Outcome, Prices, Violations, optimise};
 use summary::{Basis, Congestion, FallbackReason, Header, Part, Schedule};
 
 use crate::Inputs;
@@ -30,35 +30,45 @@ pub fn plan(
 ) -> anyhow::Result<(Schedule, Outcome)> {
     let periods = frozen.cycle.periods as usize;
     let outlooks = inputs.outlooks(frozen.cycle.start, periods)?;
-    let mut parts = Vec::new();
-    let mut usable = Vec::new();
+    let (mut parts, mut usable) = (Vec::new(), Vec::new());
     for (id, area) in &frozen.areas {
-        let set = usable_set(inputs, id, area, sets, periods).inspect_err(|cause| {
-            tracing::warn!(
-                area = id,
-                cause,
-                "its summary can't be used, so it is on fallback"
-            );
-        });
-        parts.push(Part {
+        let mut part = Part {
             area: id.clone(),
-            basis: set
-                .as_ref()
-                .map_or(Basis::Fallback(FallbackReason::Unusable), |_| area.basis),
+            basis: area.basis,
             ties: area.ties.clone(),
             setpoints: vec![area.fallback.to_vec(); periods],
+        };
+        let set = usable_set(inputs, id, area, sets, periods);
+        usable.push(
+            set.inspect_err(|cause| drop_summary(&mut part, cause))
+                .ok()
+                .flatten(),
+        );
+        parts.push(part);
+    }
+    let frozen_areas: Vec<_> = frozen.areas.values().collect();
+    let outcome = loop {
+        let (connected, areas) = connect(inputs, frozen, &parts, &usable);
+        let mut outcome = optimise(&inputs.grid, &outlooks, &areas, threads, should_stop);
+        let found = connected
+            .into_iter()
+            .zip(std::mem::take(&mut outcome.setpoints));
+        // The registry sees only a slice of each set, so a false one can reach past its connection.
+        let (admitted, beyond): (Vec<_>, Vec<_>) = found.partition(|(index, setpoints)| {
+            usable[*index].is_none() || frozen_areas[*index].admits(setpoints)
         });
-        usable.push(set.ok().flatten());
-    }
-    let (connected, areas) = connect(inputs, frozen, &parts, &usable);
-    let mut outcome = optimise(&inputs.grid, &outlooks, &areas, threads, should_stop);
+        if beyond.is_empty() {
+            for (index, setpoints) in admitted {
+                parts[index].setpoints = setpoints;
+            }
+            break outcome;
+        }
+        for (index, _) in beyond {
+            drop_summary(&mut parts[index], "it reaches past its connection's limits");
+            usable[index] = None;
+        }
+    };
     anyhow::ensure!(outcome.ending != Ending::Failed, Failed(outcome.violations));
-    for (index, setpoints) in connected
-        .into_iter()
-        .zip(std::mem::take(&mut outcome.setpoints))
-    {
-        parts[index].setpoints = setpoints;
-    }
     let header = Header {
         cycle: frozen.cycle.number,
         start: frozen.cycle.start,
@@ -66,6 +76,15 @@ pub fn plan(
         congested: congested(inputs.grid.case(), &outcome.periods),
     };
     Ok((Schedule::new(header, parts), outcome))
+}
+
+fn drop_summary(part: &mut Part, cause: &str) {
+    tracing::warn!(
+        area = part.area,
+        cause,
+        "its summary can't be used, so it is on fallback"
+    );
+    part.basis = Basis::Fallback(FallbackReason::Unusable);
 }
 
 /// The generation and flows that carry a schedule made elsewhere.
@@ -125,10 +144,10 @@ fn connect<'a>(
             );
             return None;
         };
-        let price_per_mwh = area.terms.price_per_mwh;
+        let prices = Prices::new(area.terms.price_per_mwh, area.terms.price_per_mvarh);
         let offer = set.map_or(Offer::Fixed(&part.setpoints), |set| Offer::Flexible {
             set,
-            price_per_mwh,
+            prices,
         });
         let supply_pu = area.terms.supply_voltage_pu;
         Some((

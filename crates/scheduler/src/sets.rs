@@ -42,7 +42,7 @@ impl Cache {
                 .collect()
         };
         let batches: Vec<_> = missing
-            .chunks(AreaSet::BATCH.min(MAX_FETCH))
+            .chunks(MAX_FETCH)
             .map(|batch| self.load_batch(client, batch))
             .collect();
         stream::iter(batches)

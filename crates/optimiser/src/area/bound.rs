@@ -1,8 +1,12 @@
 //! The areas' part of the lower bound: the least that each could pay at given prices.
 
-use super::iterate::GroupIterate;
-use super::{AreaSet, Point};
-use crate::barrier::{Aim, BOUNDARY_SHARE, Reach};
+use grid::Complex;
+
+use super::iterate::{Direction, GroupIterate};
+use super::table::Table;
+use super::triangle::{add_exchange, exchange};
+use super::{AreaSet, Tariff};
+use crate::barrier::{Aim, BOUNDARY_SHARE};
 use crate::lanes::*;
 
 const MOST_CENTRING_STEPS: usize = 20;
@@ -11,124 +15,151 @@ const PROMISING_STEP: f64 = 0.5;
 /// A bound is tight once what is left of the gradient takes no more off it than this many barriers.
 const DOUBT_IN_BARRIERS: f64 = 300.0;
 
-/// The best bound so far for each area. Those that aren't tight yet have an aim.
-struct Bounds {
-    deviation_prices: F64s,
-    best: Vec<f64>,
-    aims: Vec<Option<Aim>>,
+/// Over the whole set, `Σ (price · exchange + slope · (exchange − plan)) − worth · stored ≥ cost`.
+/// No slope passes the tariff for leaving the plan, so nothing in the set costs less.
+#[derive(Clone)]
+pub struct Least {
+    pub cost: f64,
+    /// For each period.
+    pub slopes: Vec<Complex>,
+    pub is_tight: bool,
 }
 
-impl Bounds {
-    fn is_loose(&self) -> bool {
-        self.aims.iter().any(Option::is_some)
-    }
-
-    /// Centres each area until a full step would keep all of its multipliers in range, since such
-    /// a step leaves no gradient.
-    fn raise(&mut self, mut iterate: GroupIterate) {
-        let (mut bends, mut last_steps) = (iterate.bends(), F64s::ZERO);
-        for left in (0..MOST_CENTRING_STEPS).rev() {
-            iterate.factor(&bends, 0.0);
-            iterate.take_aim(self.aims.clone());
-            let directions = iterate.directions(&[]);
-            let is_worth_a_look = |&lane: &usize| {
-                let is_promising = last_steps.0[lane] > PROMISING_STEP;
-                let is_likely = is_promising && directions[lane].1.step().dual == 1.0;
-                self.aims[lane].is_some() && (is_likely || left == 0)
-            };
-            let lanes: Vec<_> = (0..self.aims.len()).filter(is_worth_a_look).collect();
-            if !lanes.is_empty() {
-                let [values, doubts] =
-                    iterate.lagrangians(&lanes, &directions, self.deviation_prices);
-                for lane in lanes {
-                    self.best[lane] = self.best[lane].max(values.0[lane] - doubts.0[lane]);
-                    self.aims[lane].take_if(|aim| doubts.0[lane] <= DOUBT_IN_BARRIERS * aim.target);
-                }
-            }
-            if !self.is_loose() {
-                return;
-            }
-            iterate.aims.clone_from(&self.aims);
-            let reaches = iterate.follow(directions, BOUNDARY_SHARE, &mut bends);
-            last_steps = of_each(&reaches, |reach| reach.map_or(0.0, |r| r.step().dual));
-        }
-    }
+impl Least {
+    pub const UNKNOWN: Self = Self {
+        cost: f64::NEG_INFINITY,
+        slopes: Vec::new(),
+        is_tight: false,
+    };
 }
 
 impl GroupIterate<'_> {
-    /// No points of the sets cost less, in payment for leaving the plan plus power at this
-    /// iterate's prices. Each set comes with its price. The bound is as tight as `barrier` allows.
-    pub fn least_cost(&self, areas: &[(&AreaSet, f64)], barrier: f64) -> f64 {
-        let mut bounds = Bounds {
-            deviation_prices: of_each(areas, |area| area.1),
-            best: vec![f64::NEG_INFINITY; areas.len()],
-            aims: vec![Some(Aim::centre(barrier)); areas.len()],
-        };
-        bounds.raise(self.clone());
-        if bounds.is_loose() {
-            // An area that is far from its best answer jams at so low a barrier, so it starts again.
-            let mut fresh = Self::at_centres(self.group, areas, self.prices.clone(), 0.0);
-            let wanted_gap = |(aim, (set, _)): (&Option<Aim>, &(&AreaSet, f64))| {
-                aim.map(|_| 2.0 * barrier * set.shape.facets.count() as f64)
+    /// Raises the bound of each area that has a barrier to reach. It centres the area until a full
+    /// step would keep all of its multipliers in range, since such a step leaves no gradient.
+    pub fn raise_bounds(mut self, barriers: &[Option<f64>], bounds: &mut [Least]) {
+        let mut aims: Vec<_> = barriers.iter().map(|it| it.map(Aim::centre)).collect();
+        let (mut bends, mut last_steps) = (self.bends(), F64s::ZERO);
+        for left in (0..MOST_CENTRING_STEPS).rev() {
+            self.factor(&bends, 0.0);
+            self.take_aim(aims.clone());
+            let direction = self.direction(&[]);
+            let is_worth_a_look = |&lane: &usize| {
+                let is_promising = last_steps.0[lane] > PROMISING_STEP;
+                let is_likely = is_promising && direction.areas[lane].1.step().dual == 1.0;
+                aims[lane].is_some() && (is_likely || left == 0)
             };
-            fresh.solve(bounds.aims.iter().zip(areas).map(wanted_gap).collect());
-            bounds.raise(fresh);
+            let lanes: Vec<_> = (0..aims.len()).filter(is_worth_a_look).collect();
+            if !lanes.is_empty() {
+                let ([values, doubts], slopes) = self.lagrangians(&lanes, &direction);
+                for lane in lanes {
+                    let (bound, doubt) = (&mut bounds[lane], doubts.0[lane]);
+                    if values.0[lane] - doubt > bound.cost {
+                        bound.cost = values.0[lane] - doubt;
+                        bound.slopes = slopes.iter().map(|slope| slope.lane(lane)).collect();
+                    }
+                    let done = aims[lane].take_if(|aim| doubt <= DOUBT_IN_BARRIERS * aim.target);
+                    bound.is_tight = done.is_some();
+                }
+            }
+            if aims.iter().all(Option::is_none) {
+                return;
+            }
+            self.aims.clone_from(&aims);
+            let reaches = self.follow(direction, BOUNDARY_SHARE, &mut bends);
+            last_steps = of_each(&reaches, |reach| reach.map_or(0.0, |r| r.step().dual));
         }
-        bounds.best.iter().sum()
     }
 
     /// For the areas in these lanes: the Lagrangian with the multipliers that a full step would
     /// give, held to their ranges, and the most that its gradient could take off that. By weak
-    /// duality, no point of the set costs less than their difference.
-    fn lagrangians(
-        &self,
-        lanes: &[usize],
-        directions: &[(Point, Reach)],
-        deviation_prices: F64s,
-    ) -> [F64s; 2] {
-        let shapes = &self.group.shapes;
-        let (mut of_facets, mut gradients) = (F64s::ZERO, vec![Point::new(); shapes.len()]);
-        let mut link_slacks = vec![F64s::ZERO; self.links.len()];
+    /// duality, no point of the set costs less than their difference. Also returns the slopes.
+    fn lagrangians(&self, lanes: &[usize], direction: &Direction) -> ([F64s; 2], Vec<C64s>) {
+        let (group, columns) = (self.group, &self.group.layout.columns);
+        let (mut of_facets, mut of_areas) = (F64s::ZERO, vec![Table::default(); LANES]);
         for &lane in lanes {
             let (area, aim) = (&self.areas[lane], self.aims[lane].unwrap_or_default());
-            (of_facets.0[lane], gradients[lane]) = area.lagrangian(&directions[lane].0, aim);
-            let (slacks, _) = shapes[lane].links.slacks(&area.place.point);
-            for (all, slack) in link_slacks.iter_mut().zip(slacks) {
-                all.0[lane] = slack;
-            }
+            (of_facets.0[lane], of_areas[lane]) = area.lagrangian(&direction.areas[lane].0, aim);
         }
-        let mut gradients = self.columns_by_period(&gradients);
-        let extents: Vec<_> = shapes.iter().map(|shape| &shape.extents).collect();
-        let extents = self.columns_by_period(&extents);
-        dispatch!(simd => {
+        let mut gradients = Table::zero(group.periods(), columns.width);
+        gradients.read_areas(&of_areas, 0..columns.joined);
+        let extents: Vec<_> = group.shapes.iter().map(|shape| &shape.extents).collect();
+        let mut slopes = vec![C64s::ZERO; group.periods()];
+        let most = [0, 1].map(|axis| of_each(&self.tariffs, |tariff| tariff.off_plan[axis]));
+        let worth = of_each(&self.tariffs, |tariff| tariff.stored);
+        let sums = dispatch!(simd => {
             let (mut value, mut doubt) = (of_facets.load(simd), zero(simd));
             let mut against = Vec::with_capacity(self.links.len());
-            for (link, slack) in self.links.iter().zip(&link_slacks) {
+            for link in &self.links {
                 let dual = link.next_dual(simd).max(0.0);
-                value -= dual * slack.load(simd);
+                value -= dual * link.slack.load(simd);
                 against.push(F64s::from(-dual));
             }
-            let most = deviation_prices.load(simd);
-            for (period, (gradient, extents)) in gradients.iter_mut().zip(&extents).enumerate() {
-                let (deviation, price) = (&self.deviations[period][0], self.prices[period].load(simd));
-                let slope = deviation.next_signed_dual(simd).max(-most).min(most);
-                value += price.dot(self.exchanges[period].load(simd));
-                value += slope * deviation.value.load(simd);
-                gradient.accumulate(&[price.re + slope, price.im]);
-                self.group.subtract(simd, period, &against, gradient);
-                for (slope, extent) in gradient.0.iter().zip(&extents.0) {
-                    doubt += slope.load(simd).abs() * extent.load(simd);
+            for (period, deviations) in self.deviations.iter().enumerate() {
+                let (gradient, mut slope) = (&mut gradients[period], widen_all(simd, &most));
+                for (slope, deviation) in slope.iter_mut().zip(deviations) {
+                    *slope = deviation.next_signed_dual(simd).max(-*slope).min(*slope);
+                    value += *slope * deviation.value.load(simd);
+                }
+                let (slope, price) = (C64::new(slope[0], slope[1]), self.prices[period].load(simd));
+                value += price.dot(exchange(simd, &self.point[period]));
+                slopes[period].store(slope);
+                add_exchange(price + slope, gradient);
+                group.subtract(simd, (&group.slots, period), &against, gradient);
+                let sides = self.sides[period].iter().zip(&group.side_signs[period]);
+                for ((side, sign), &(column, _)) in sides.zip(&columns.sides) {
+                    let dual = side.next_dual(simd).max(0.0);
+                    value -= dual * side.slack.load(simd);
+                    gradient[column].accumulate(dual * sign.load(simd));
                 }
             }
+            for &column in &columns.stored {
+                let last = group.periods() - 1;
+                value -= worth.load(simd) * self.point[last][column].load(simd);
+                gradients[last][column].accumulate(-worth.load(simd));
+            }
+            for (slope, extent) in gradients.cells.iter().zip(&Table::of_areas(&extents).cells) {
+                doubt += slope.load(simd).abs() * extent.load(simd);
+            }
             [value.into(), doubt.into()]
-        })
+        });
+        (sums, slopes)
+    }
+}
+
+impl<'a> GroupIterate<'a> {
+    /// Solves each area that has a barrier to reach from its centre, and raises its bound.
+    pub fn bound_afresh(
+        group: &'a super::Group<'a>,
+        (sets, prices): (&[(&AreaSet, Tariff)], Vec<C64s>),
+        barriers: &[Option<f64>],
+        bounds: &mut [Least],
+    ) {
+        let mut fresh = Self::at_centres(group, sets, prices, 0.0);
+        let wanted_gap = |(barrier, (set, _)): (&Option<f64>, &(&AreaSet, Tariff))| {
+            barrier.map(|barrier| 2.0 * barrier * set.shape.facets.count() as f64)
+        };
+        fresh.solve(barriers.iter().zip(sets).map(wanted_gap).collect());
+        fresh.raise_bounds(barriers, bounds);
+    }
+
+    /// Each area's bound at this iterate's prices, as tight as its barrier allows.
+    pub fn least_costs(&self, sets: &[(&AreaSet, Tariff)], barriers: &[Option<f64>]) -> Vec<Least> {
+        let mut bounds = vec![Least::UNKNOWN; sets.len()];
+        self.clone().raise_bounds(barriers, &mut bounds);
+        let loose = barriers.iter().zip(&bounds);
+        let loose: Vec<_> = loose
+            .map(|(barrier, it)| barrier.filter(|_| !it.is_tight))
+            .collect();
+        if loose.iter().any(Option::is_some) {
+            // An area that is far from its best answer jams at so low a barrier, so it starts again.
+            Self::bound_afresh(self.group, (sets, self.prices.clone()), &loose, &mut bounds);
+        }
+        bounds
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use grid::Complex;
-
     use super::*;
     use crate::area::Group;
 
@@ -137,7 +168,11 @@ mod tests {
         let start = "2027-06-01T00:00:00Z".parse().unwrap();
         let summary = synthetic::summaries::stand_in("a", 20.0, start, 96, 1);
         let set = AreaSet::prepare(&[summary]).remove(0).unwrap();
-        let (group, offer) = (Group::new(vec![&set.shape]), [(&set, 10.0)]);
+        let tariff = Tariff {
+            off_plan: [10.0, 1.0],
+            stored: 160.0,
+        };
+        let (group, offer) = (Group::new(vec![&set.shape]), [(&set, tariff)]);
         let price = |period: usize, sign: f64| {
             let wave = sign * (0.3 * period as f64).sin();
             Complex::new(40.0 + 35.0 * wave, 5.0 * wave)
@@ -148,13 +183,12 @@ mod tests {
             iterate.solve(vec![Some(0.01)]);
             iterate
         };
-        let best = solved(1.0).points().next().unwrap().clone();
-        let paid = |t: usize| along(price(t, 1.0), best[t / LANES].exchange(t % LANES));
-        let cost = (0..96).map(paid).sum::<f64>() + 10.0 * set.off_plan_mw(&best);
+        let best = solved(1.0).point(0);
+        let cost = set.bill(&best, tariff, |t| price(t, 1.0));
 
         let mut stale = solved(-1.0);
         stale.prices = prices(1.0);
-        let bound = stale.least_cost(&offer, 1e-5);
+        let bound = stale.least_costs(&offer, &[Some(1e-5)])[0].cost;
         assert!(cost - 0.5 <= bound && bound <= cost, "{bound} for {cost}");
     }
 }

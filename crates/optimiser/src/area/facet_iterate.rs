@@ -4,48 +4,28 @@
 //! since its slack is quicker to work out again than to read. The multiplier is in single
 //! precision, because it only weights a step: the next one corrects its rounding.
 
-use super::Point;
-use super::columns::{Columns, NARROW, Triangle, WIDTH};
-use super::facets::{Batch, Facets, Rows, dot};
+use super::facets::{Block, Facets, ROWS, add_products};
+use super::table::Table;
+use super::triangle::{add_multiple, place};
 use crate::barrier::{Aim, Reach, Step, Tally};
 use crate::lanes::*;
 
 /// Stands in for a slack that rounding has used up.
 const LEAST_SLACK: f64 = 1e-14;
 
+/// A number for each row of each block.
+pub type Duals = Vec<[Singles; ROWS]>;
+
+/// Its tables have the joined columns of each batch.
 #[derive(Clone)]
 pub struct FacetIterate<'a> {
-    pub place: Place,
-    narrow: Duals<'a, NARROW>,
-    wide: Duals<'a, WIDTH>,
-}
-
-#[derive(Clone)]
-pub struct Place {
-    pub point: Point,
+    facets: &'a Facets,
+    point: Table,
     /// How far every facet and link is still moved outwards. A full step brings it to zero.
     pub relaxation: f64,
     /// The last direction that aimed at zero.
-    predictor: Point,
-}
-
-/// The derivatives of one batch's barrier.
-#[derive(Clone, Default)]
-pub struct Bend {
-    /// `Σ weight · a aᵀ`.
-    pub curvature: Triangle,
-    /// `Σ a / slack`: the push for each unit of an aim's target.
-    pub push: Columns,
-}
-
-/// The changes in the narrow rows' multipliers, and in the wide ones'.
-pub struct DualChanges([Vec<Singles>; 2]);
-
-/// A multiplier for each row.
-#[derive(Clone)]
-struct Duals<'a, const N: usize> {
-    rows: &'a Rows<N>,
-    values: Vec<Singles>,
+    predictor: Table,
+    duals: Duals,
 }
 
 /// One row's slack and multiplier, and their changes along a direction.
@@ -58,272 +38,220 @@ struct Change<S: Simd> {
 
 impl<'a> FacetIterate<'a> {
     /// `point` must be strictly inside the relaxed set.
-    pub fn new(facets: &'a Facets, point: Point, relaxation: f64, barrier: f64) -> Self {
-        let place = Place {
-            predictor: vec![Columns::default(); point.len()],
+    pub fn new(facets: &'a Facets, point: Table, relaxation: f64, barrier: f64) -> Self {
+        let mut duals = vec![[Singles::default(); ROWS]; facets.blocks()];
+        let mut scaled = vec![[F64s::ZERO]; facets.joined];
+        dispatch!(simd => {
+            for (batch, blocks) in facets.batches.iter().enumerate() {
+                facets.scale(simd, batch, [&point], &mut scaled);
+                for block in blocks.clone() {
+                    let [values] = facets.products(simd, block, &scaled);
+                    for (dual, value) in duals[block].iter_mut().zip(values) {
+                        *dual = singles(slack(value, relaxation).recip() * barrier);
+                    }
+                }
+            }
+        });
+        let predictor = self::zeros(facets);
+        Self {
+            facets,
             point,
             relaxation,
-        };
-        Self {
-            narrow: Duals::centred(&facets.narrow, &place, barrier),
-            wide: Duals::centred(&facets.wide, &place, barrier),
-            place,
+            predictor,
+            duals,
         }
     }
 
-    pub fn bends(&self) -> Vec<Bend> {
-        let mut bends = vec![Bend::default(); self.place.point.len()];
-        self.narrow.add_bends(&self.place, &mut bends);
-        self.wide.add_bends(&self.place, &mut bends);
+    /// The derivatives of each batch's barrier: the triangle of `Σ weight · a aᵀ`, and then
+    /// `Σ a / slack`, which is the push for each unit of an aim's target.
+    pub fn bends(&self) -> Table {
+        let (facets, joined) = (self.facets, self.facets.joined);
+        let mut bends = Table::zero(facets.batches.len(), place(joined, joined));
+        let mut scaled = vec![[F64s::ZERO]; joined];
+        let mut normals = vec![[F64s::ZERO; ROWS]; joined];
+        dispatch!(simd => {
+            for (batch, blocks) in facets.batches.iter().enumerate() {
+                let (curvature, push) = bends[batch].split_at_mut(place(joined, 0));
+                facets.scale(simd, batch, [&self.point], &mut scaled);
+                for block in blocks.clone() {
+                    let (per_slacks, weights) = self.weights(simd, block, &scaled);
+                    let columns = normals.iter_mut().zip(&mut *push);
+                    facets.each_column(simd, block, columns, #[inline(always)] |(kept, push), a| {
+                        add_products(a, per_slacks, push);
+                        for (kept, a) in kept.iter_mut().zip(a) {
+                            kept.store(a);
+                        }
+                    });
+                    add_squares(weights, &normals, curvature);
+                }
+                facets.unscale(simd, batch, push);
+                let units = &facets.units[batch];
+                for (row, unit) in units.iter().enumerate() {
+                    for (entry, other) in curvature[place(row, 0)..][..=row].iter_mut().zip(units) {
+                        entry.store(entry.load(simd) * unit.load(simd) * other.load(simd));
+                    }
+                }
+            }
+        });
         bends
     }
 
     /// Takes the direction that aims at zero. Returns its reach, and the push for each unit of the
     /// next aim's correction.
-    pub fn predict(&mut self, direction: Point) -> (Reach, Point) {
-        let mut pushes = vec![Columns::default(); direction.len()];
-        let narrow = self.narrow.predict(&self.place, &direction, &mut pushes);
-        let wide = self.wide.predict(&self.place, &direction, &mut pushes);
-        self.place.predictor = direction;
-        (narrow.and(wide), pushes)
-    }
-
-    pub fn respond(&self, direction: &Point, aim: Aim) -> (Reach, DualChanges) {
-        let narrow = self.narrow.respond(&self.place, direction, aim);
-        let wide = self.wide.respond(&self.place, direction, aim);
-        (narrow.0.and(wide.0), DualChanges([narrow.1, wide.1]))
-    }
-
-    pub fn advance(&mut self, direction: &Point, changes: &DualChanges, step: Step) {
-        self.place.relaxation *= 1.0 - step.primal;
-        let duals = [&mut self.narrow.values, &mut self.wide.values];
-        dispatch!(simd => {
-            for (x, change) in self.place.point.iter_mut().zip(direction) {
-                for (x, change) in x.0.iter_mut().zip(&change.0) {
-                    x.accumulate(change.load(simd) * step.primal);
-                }
-            }
-            for (duals, changes) in duals.into_iter().zip(&changes.0) {
-                for (dual, change) in duals.as_flattened_mut().iter_mut().zip(changes.as_flattened()) {
-                    *dual += change * step.dual as f32;
-                }
-            }
-        });
-    }
-
-    /// The facets' terms of the Lagrangian and their gradient, with the multipliers that a full
-    /// step would give, or zero where those are negative.
-    pub fn lagrangian(&self, direction: &Point, aim: Aim) -> (f64, Point) {
-        let (place, mut gradients) = (&self.place, vec![Columns::default(); direction.len()]);
-        let narrow = self
-            .narrow
-            .lagrangian(place, direction, aim, &mut gradients);
-        let wide = self.wide.lagrangian(place, direction, aim, &mut gradients);
-        (narrow + wide, gradients)
-    }
-
-    /// The push that comes of taking back the relaxation.
-    pub fn tightening(&self) -> Point {
-        let mut pushes = vec![Columns::default(); self.place.point.len()];
-        self.narrow.add_tightening(&self.place, &mut pushes);
-        self.wide.add_tightening(&self.place, &mut pushes);
-        pushes
-    }
-}
-
-impl<'a, const N: usize> Duals<'a, N> {
-    fn centred(rows: &'a Rows<N>, place: &Place, barrier: f64) -> Self {
-        let mut values = vec![Singles::default(); rows.count()];
-        dispatch!(simd => {
-            for (batch, x) in rows.batches.iter().zip(&place.point) {
-                rows.each_slack(simd, (batch, x, place.relaxation), #[inline(always)] |row, _, slack| {
-                    values[row] = singles(slack.max(LEAST_SLACK).recip() * barrier);
-                });
-            }
-        });
-        Self { rows, values }
-    }
-
-    fn add_bends(&self, place: &Place, bends: &mut [Bend]) {
-        dispatch!(simd => {
-            for (index, (batch, bend)) in self.rows.batches.iter().zip(bends).enumerate() {
-                let (mut products, mut sums) = ([[zero(simd); N]; N], [zero(simd); N]);
-                self.each_row(simd, place, index, #[inline(always)] |_, a, [slack, dual]| {
-                    let per_slack = slack.recip();
-                    add_multiple(per_slack, &a, &mut sums);
-                    add_square(dual * per_slack, &a, &mut products);
-                });
-                batch.add_normals(sums, &mut bend.push);
-                add_products(batch, &products, &mut bend.curvature);
-            }
-        });
-    }
-
-    fn predict(&self, place: &Place, direction: &Point, pushes: &mut Point) -> Reach {
-        dispatch!(simd => {
-            let mut tally = Tally::new(simd);
-            for (index, (batch, push)) in self.rows.batches.iter().zip(pushes).enumerate() {
-                let (mut sums, heading) = ([zero(simd); N], (direction, Aim::default()));
-                self.each_change(simd, place, index, heading, #[inline(always)] |_, a, change| {
-                    tally.include(change.now, [change.d_slack, change.d_dual]);
-                    add_multiple(-change.d_slack * change.d_dual * change.per_slack, &a, &mut sums);
-                });
-                batch.add_normals(sums, push);
-            }
-            tally.reach()
-        })
-    }
-
-    fn respond(&self, place: &Place, direction: &Point, aim: Aim) -> (Reach, Vec<Singles>) {
-        let mut d_duals = vec![Singles::default(); self.values.len()];
+    pub fn predict(&mut self, direction: Table) -> (Reach, Table) {
+        let mut pushes = zeros(self.facets);
         let reach = dispatch!(simd => {
             let mut tally = Tally::new(simd);
-            for index in 0..direction.len() {
-                self.each_change(simd, place, index, (direction, aim), #[inline(always)] |row, _, change| {
-                    tally.include(change.now, [change.d_slack, change.d_dual]);
-                    d_duals[row] = singles(change.d_dual);
-                });
-            }
+            let (vectors, aim) = ([&self.point, &direction], Aim::default());
+            self.sweep(simd, vectors, aim, Some(&mut pushes), #[inline(always)] |_, change| {
+                tally.include(change.now, [change.d_slack, change.d_dual]);
+                -change.d_slack * change.d_dual * change.per_slack
+            });
+            tally.reach()
+        });
+        self.predictor = direction;
+        (reach, pushes)
+    }
+
+    /// Also returns the changes in the multipliers.
+    pub fn respond(&self, direction: &Table, aim: Aim) -> (Reach, Duals) {
+        let mut d_duals = vec![[Singles::default(); ROWS]; self.duals.len()];
+        let reach = dispatch!(simd => {
+            let mut tally = Tally::new(simd);
+            let vectors = [&self.point, direction, &self.predictor];
+            self.sweep(simd, vectors, aim, None, #[inline(always)] |(block, row), change| {
+                tally.include(change.now, [change.d_slack, change.d_dual]);
+                d_duals[block][row] = singles(change.d_dual);
+                change.d_dual
+            });
             tally.reach()
         });
         (reach, d_duals)
     }
 
-    fn lagrangian(&self, place: &Place, direction: &Point, aim: Aim, gradients: &mut Point) -> f64 {
+    pub fn advance(&mut self, direction: &Table, d_duals: &Duals, step: Step) {
+        self.relaxation *= 1.0 - step.primal;
         dispatch!(simd => {
-            let mut value = zero(simd);
-            for (index, (batch, gradient)) in self.rows.batches.iter().zip(gradients).enumerate() {
-                let mut sums = [zero(simd); N];
-                self.each_change(simd, place, index, (direction, aim), #[inline(always)] |_, a, change| {
-                    let [slack, dual] = change.now;
-                    let dual = (dual + change.d_dual).max(0.0);
-                    value -= dual * slack;
-                    add_multiple(dual, &a, &mut sums);
-                });
-                batch.add_normals(sums, gradient);
-            }
-            value.reduce_sum()
-        })
-    }
-
-    fn add_tightening(&self, place: &Place, pushes: &mut Point) {
-        dispatch!(simd => {
-            for (index, (batch, push)) in self.rows.batches.iter().zip(pushes).enumerate() {
-                let mut sums = [zero(simd); N];
-                self.each_row(simd, place, index, #[inline(always)] |_, a, [slack, dual]| {
-                    add_multiple(dual / slack * place.relaxation, &a, &mut sums);
-                });
-                batch.add_normals(sums, push);
+            add_multiple(F64::splat(simd, step.primal), &direction.cells, &mut self.point.cells);
+            let duals = self.duals.as_flattened_mut().as_flattened_mut();
+            for (dual, change) in duals.iter_mut().zip(d_duals.as_flattened().as_flattened()) {
+                *dual += change * step.dual as f32;
             }
         });
     }
 
-    /// Calls `visit` with each row of a batch: its number, stored normals, slacks and multipliers.
-    #[inline(always)]
-    fn each_row<S: Simd>(
-        &self,
-        simd: S,
-        place: &Place,
-        batch: usize,
-        mut visit: impl FnMut(usize, [F64<S>; N], [F64<S>; 2]),
-    ) {
-        let at = (
-            &self.rows.batches[batch],
-            &place.point[batch],
-            place.relaxation,
-        );
-        let duals = &self.values[..];
-        self.rows.each_slack(
-            simd,
-            at,
-            #[inline(always)]
-            |row, a, slack| visit(row, a, [slack.max(LEAST_SLACK), duals[row].widen(simd)]),
-        );
+    /// The facets' terms of the Lagrangian and their gradient, with the multipliers that a full
+    /// step would give, or zero where those are negative. The aim must have no correction.
+    pub fn lagrangian(&self, direction: &Table, aim: Aim) -> (f64, Table) {
+        let mut gradients = zeros(self.facets);
+        let value = dispatch!(simd => {
+            let (mut value, vectors) = (zero(simd), [&self.point, direction]);
+            self.sweep(simd, vectors, aim, Some(&mut gradients), #[inline(always)] |_, change| {
+                let [slack, dual] = change.now;
+                let dual = (dual + change.d_dual).max(0.0);
+                value -= dual * slack;
+                dual
+            });
+            value.reduce_sum()
+        });
+        (value, gradients)
     }
 
-    /// The same, with the changes that a direction makes.
+    /// The push that comes of taking back the relaxation.
+    pub fn tightening(&self) -> Table {
+        let mut pushes = zeros(self.facets);
+        if self.relaxation > 0.0 {
+            let (vectors, aim) = ([&self.point], Aim::default());
+            dispatch!(simd => {
+                self.sweep(simd, vectors, aim, Some(&mut pushes), #[inline(always)] |_, change| {
+                    change.now[1] * change.per_slack * self.relaxation
+                })
+            });
+        }
+        pushes
+    }
+
+    /// The reciprocals of a block's slacks, and its weights.
     #[inline(always)]
-    fn each_change<S: Simd>(
+    fn weights<S: Simd>(&self, simd: S, block: usize, x: &[[F64s; 1]]) -> (Block<S>, Block<S>) {
+        let [mut per_slacks] = self.facets.products(simd, block, x);
+        let mut weights = widen_all(simd, &self.duals[block]);
+        for (per_slack, weight) in per_slacks.iter_mut().zip(&mut weights) {
+            *per_slack = slack(*per_slack, self.relaxation).recip();
+            *weight *= *per_slack;
+        }
+        (per_slacks, weights)
+    }
+
+    /// Calls `visit` with each row's change, and adds what it returns times the normal to `sums`.
+    /// The vectors are the point, and perhaps the direction and then the predictor.
+    #[inline(always)]
+    fn sweep<S: Simd, const K: usize>(
         &self,
         simd: S,
-        place: &Place,
-        batch: usize,
-        (direction, aim): (&Point, Aim),
-        mut visit: impl FnMut(usize, [F64<S>; N], Change<S>),
+        vectors: [&Table; K],
+        aim: Aim,
+        mut sums: Option<&mut Table>,
+        mut visit: impl FnMut((usize, usize), Change<S>) -> F64<S>,
     ) {
-        let direction = self.rows.batches[batch].scaled(simd, &direction[batch]);
-        let predictor = self.rows.batches[batch].scaled(simd, &place.predictor[batch]);
-        let relaxation = F64::splat(simd, place.relaxation);
-        self.each_row(
-            simd,
-            place,
-            batch,
-            #[inline(always)]
-            |row, a, now @ [slack, dual]| {
-                // Written as the tally has it, so that they share one division.
-                let per_slack = (slack * dual).recip() * dual;
-                let mut product = F64::splat(simd, aim.target);
-                if aim.correction > 0.0 {
-                    let rise = dot(&a, &predictor, relaxation);
-                    let d_dual = rise.mul_sub(per_slack, 1.0) * dual;
-                    product = (rise * aim.correction).mul_add(d_dual, product);
+        let (facets, relaxation) = (self.facets, self.relaxation);
+        let mut scaled = vec![[F64s::ZERO; K]; facets.joined];
+        for (batch, blocks) in facets.batches.iter().enumerate() {
+            facets.scale(simd, batch, vectors, &mut scaled);
+            for block in blocks.clone() {
+                let products = facets.products(simd, block, &scaled);
+                let mut multiples = widen_all(simd, &self.duals[block]);
+                for (row, multiple) in multiples.iter_mut().enumerate() {
+                    let now @ [slack, dual] = [slack(products[0][row], relaxation), *multiple];
+                    // Written as the tally has it, so that they share one division.
+                    let per_slack = (slack * dual).recip() * dual;
+                    let mut product = F64::splat(simd, aim.target);
+                    if let Some(predicted) = products.get(2) {
+                        let rise = predicted[row] + relaxation;
+                        let d_dual = rise.mul_sub(per_slack, 1.0) * dual;
+                        product = (rise * aim.correction).mul_add(d_dual, product);
+                    }
+                    let rise = products.get(1).map_or(zero(simd), |rises| rises[row]) + relaxation;
+                    let d_dual = dual.mul_add(rise, product).mul_sub(per_slack, dual);
+                    let change = Change {
+                        now,
+                        d_slack: -rise,
+                        d_dual,
+                        per_slack,
+                    };
+                    *multiple = visit((block, row), change);
                 }
-                let rise = dot(&a, &direction, relaxation);
-                let change = Change {
-                    now,
-                    d_slack: -rise,
-                    d_dual: dual.mul_add(rise, product).mul_sub(per_slack, dual),
-                    per_slack,
-                };
-                visit(row, a, change);
-            },
-        );
-    }
-}
-
-#[inline(always)]
-fn add_multiple<S: Simd, const N: usize>(
-    multiple: F64<S>,
-    a: &[F64<S>; N],
-    sums: &mut [F64<S>; N],
-) {
-    for (sum, a) in sums.iter_mut().zip(a) {
-        *sum = a.mul_add(multiple, *sum);
-    }
-}
-
-/// Adds the lower triangle of `weight · a aᵀ`. Loops of fixed length unroll, and keep to registers.
-#[inline(always)]
-fn add_square<S: Simd, const N: usize>(
-    weight: F64<S>,
-    a: &[F64<S>; N],
-    sums: &mut [[F64<S>; N]; N],
-) {
-    for (i, sums) in sums.iter_mut().enumerate() {
-        let weighted = a[i] * weight;
-        for (j, sum) in sums.iter_mut().enumerate() {
-            if j <= i {
-                *sum = weighted.mul_add(a[j], *sum);
+                if let Some(sums) = &mut sums {
+                    facets.add_normals(block, multiples, &mut sums[batch]);
+                }
+            }
+            if let Some(sums) = &mut sums {
+                facets.unscale(simd, batch, &mut sums[batch]);
             }
         }
     }
 }
 
-/// Adds a lower triangle of products of stored normals.
+fn zeros(facets: &Facets) -> Table {
+    Table::zero(facets.batches.len(), facets.joined)
+}
+
 #[inline(always)]
-fn add_products<S: Simd, const N: usize>(
-    batch: &Batch<N>,
-    products: &[[F64<S>; N]; N],
-    curvature: &mut Triangle,
-) {
-    let units = widen_all(products[0][0].simd, &batch.units);
-    for (i, products) in products.iter().enumerate() {
-        for (j, product) in products.iter().enumerate() {
-            if j <= i {
-                curvature
-                    .at(i, j)
-                    .accumulate(*product * units[i] * units[j]);
-            }
+fn slack<S: Simd>(excess: F64<S>, relaxation: f64) -> F64<S> {
+    (-excess + relaxation).max(LEAST_SLACK)
+}
+
+/// Adds the lower triangle of `Σ weight · a aᵀ` over a block.
+#[inline(always)]
+fn add_squares<S: Simd>(weights: Block<S>, normals: &[[F64s; ROWS]], sums: &mut [F64s]) {
+    let simd = weights[0].simd;
+    for (row, a) in normals.iter().enumerate() {
+        let mut weighted = weights;
+        for (weighted, a) in weighted.iter_mut().zip(a) {
+            *weighted *= a.load(simd);
+        }
+        for (sum, b) in sums[place(row, 0)..][..=row].iter_mut().zip(normals) {
+            add_products(weighted, widen_all(simd, b), sum);
         }
     }
 }

@@ -1,30 +1,27 @@
-//! Up to eight areas whose links have the same layout, an area to a lane.
-//!
-//! Facets go a period to a lane, since areas differ in how many they have. All else goes an area to
-//! a lane, since links join the periods. This file also turns numbers from one form to the other.
+//! Up to eight areas with the same layout, an area to a lane.
 
 use grid::Complex;
 
-use super::Point;
-use super::columns::{Columns, NARROW, WIDTH};
-use super::links::{Layout, Slot};
+use super::layout::Layout;
 use super::shape::Shape;
+use super::table::Table;
+use super::triangle::{add_multiple, dot};
 use crate::lanes::*;
 
 /// A lane with no area has coefficients of zero. No lane's numbers depend on another's.
 pub struct Group<'a> {
     pub shapes: Vec<&'a Shape>,
     pub layout: &'a Layout,
-    coefficients: Vec<F64s>,
-    /// The most leading columns that any facet joins.
-    pub joined: usize,
-    /// For each period.
-    pub plans: Vec<C64s>,
+    /// As in a [`Shape`].
+    pub(super) slots: Table,
+    pub(super) terms: Vec<F64s>,
+    pub(super) side_signs: Table,
+    pub(super) plans: Vec<C64s>,
 }
 
 /// Sorts items into those that can share a group. Neighbours stay together where they can.
 pub fn grouped<T>(mut items: Vec<T>, shape: impl Fn(&T) -> &Shape) -> Vec<Vec<T>> {
-    let layout = |item: &T| shape(item).links.layout.id;
+    let layout = |item: &T| shape(item).layout.id;
     items.sort_by_key(layout);
     let mut groups = Vec::<Vec<T>>::new();
     for item in items {
@@ -41,105 +38,74 @@ pub fn grouped<T>(mut items: Vec<T>, shape: impl Fn(&T) -> &Shape) -> Vec<Vec<T>
 impl<'a> Group<'a> {
     /// Takes one of the lists that [`grouped`] makes.
     pub fn new(shapes: Vec<&'a Shape>) -> Self {
-        let links = &shapes[0].links;
-        let coefficients = |term| of_each(&shapes, |shape| shape.links.coefficients[term]);
-        let plans = |period: usize| {
-            let plan = |shape: &&Shape| shape.plans[period / LANES].lane(period % LANES);
-            pairs_by_lane(|lane| shapes.get(lane).map_or(Complex::ZERO, plan))
+        let layout = &shapes[0].layout;
+        let plans = |t: usize| {
+            pairs_by_lane(|lane| shapes.get(lane).map_or(Complex::ZERO, |it| it.plans[t]))
+        };
+        let table = |part: fn(&Shape) -> &Table<f64>| {
+            Table::of_areas(&shapes.iter().map(|shape| part(shape)).collect::<Vec<_>>())
         };
         Self {
-            joined: shapes
-                .iter()
-                .fold(NARROW, |most, shape| most.max(shape.facets.joined)),
-            layout: &links.layout,
-            coefficients: (0..links.coefficients.len()).map(coefficients).collect(),
-            plans: (0..links.layout.periods.len()).map(plans).collect(),
+            layout,
+            slots: table(|shape| &shape.slots),
+            terms: table(|shape| &shape.terms).cells,
+            side_signs: table(|shape| &shape.side_signs),
+            plans: (0..layout.periods).map(plans).collect(),
             shapes,
         }
     }
 
     pub fn periods(&self) -> usize {
-        self.plans.len()
+        self.layout.periods
     }
 
+    /// Each of a period's slots, with its link.
     #[inline(always)]
-    pub fn coefficients(&self, slot: &Slot) -> Columns {
-        let mut dense = Columns::default();
-        for (column, a) in self.layout.terms(slot, &self.coefficients) {
-            dense.0[column] = *a;
+    pub(super) fn slots_in(&self, period: usize) -> impl Iterator<Item = (usize, usize)> {
+        let links = self.layout.slots[period].iter().map(|&link| link as usize);
+        self.layout.slots.range(period).zip(links)
+    }
+
+    /// Each of a period's lone terms: its column, link and coefficient.
+    #[inline(always)]
+    pub(super) fn terms_in(&self, period: usize) -> impl Iterator<Item = (usize, usize, &F64s)> {
+        let terms = self.layout.terms[period]
+            .iter()
+            .zip(&self.terms[self.layout.terms.range(period)]);
+        terms.map(|(&[column, link], a)| (column as usize, link as usize, a))
+    }
+
+    /// Subtracts one period's part of `Aᵀ y`, where `A` has the rows `slots` and the lone terms.
+    #[inline(always)]
+    pub(super) fn subtract<S: Simd>(
+        &self,
+        simd: S,
+        (slots, period): (&Table, usize),
+        y: &[F64s],
+        sum: &mut [F64s],
+    ) {
+        for (slot, link) in self.slots_in(period) {
+            add_multiple(-y[link].load(simd), &slots[slot], sum);
         }
-        dense
-    }
-
-    #[inline(always)]
-    pub fn dot<S: Simd>(&self, simd: S, slot: &Slot, x: &Columns) -> F64<S> {
-        let mut sum = zero(simd);
-        for (column, a) in self.layout.terms(slot, &self.coefficients) {
-            sum = a.load(simd).mul_add(x.0[column].load(simd), sum);
-        }
-        sum
-    }
-
-    /// Subtracts one period's part of `Aᵀ y`, where `A` holds the links' coefficients.
-    #[inline(always)]
-    pub fn subtract<S: Simd>(&self, simd: S, period: usize, y: &[F64s], sum: &mut Columns) {
-        for slot in self.layout.slots_in(period) {
-            let y = y[slot.link()].load(simd);
-            for (column, a) in self.layout.terms(slot, &self.coefficients) {
-                sum.0[column].accumulate(-y * a.load(simd));
-            }
+        for (column, link, a) in self.terms_in(period) {
+            sum[column].accumulate(-y[link].load(simd) * a.load(simd));
         }
     }
 
     /// Adds one period's part of `A x`.
     #[inline(always)]
-    pub fn add_values<S: Simd>(&self, simd: S, period: usize, x: &Columns, values: &mut [F64s]) {
-        for slot in self.layout.slots_in(period) {
-            values[slot.link()].accumulate(self.dot(simd, slot, x));
+    pub(super) fn add_values<S: Simd>(
+        &self,
+        simd: S,
+        (slots, period): (&Table, usize),
+        x: &[F64s],
+        values: &mut [F64s],
+    ) {
+        for (slot, link) in self.slots_in(period) {
+            values[link].accumulate(dot(simd, &slots[slot], x));
+        }
+        for (column, link, a) in self.terms_in(period) {
+            values[link].accumulate(x[column].load(simd) * a.load(simd));
         }
     }
-
-    /// From each period's columns to each area's point.
-    #[inline(always)]
-    pub fn by_area<S: Simd>(&self, simd: S, periods: &[Columns]) -> Vec<Point> {
-        let batches = periods.chunks(LANES);
-        let mut points = vec![vec![Columns::default(); batches.len()]; self.shapes.len()];
-        for (batch, periods) in batches.enumerate() {
-            for column in 0..WIDTH {
-                let mut rows = [zero(simd); LANES];
-                for (row, period) in rows.iter_mut().zip(periods) {
-                    *row = period.0[column].load(simd);
-                }
-                for (point, row) in points.iter_mut().zip(transposed(rows)) {
-                    point[batch].0[column].store(row);
-                }
-            }
-        }
-        points
-    }
-}
-
-/// From some entries of each area's batches to those of each period. An empty area gives zeros.
-pub fn by_period<B, P>(
-    entries: impl Iterator<Item = usize> + Clone,
-    (areas, source): (&[impl AsRef<[B]>], impl Fn(&B) -> &[F64s]),
-    (periods, target): (&mut [P], impl Fn(&mut P) -> &mut [F64s]),
-) {
-    dispatch!(simd => {
-        for (batch, periods) in periods.chunks_mut(LANES).enumerate() {
-            let sources: [&[F64s]; LANES] = std::array::from_fn(|lane| {
-                let batches = areas.get(lane).map_or(&[][..], AsRef::as_ref);
-                batches.get(batch).map_or(&[][..], &source)
-            });
-            for entry in entries.clone() {
-                let mut rows = [zero(simd); LANES];
-                for (row, source) in rows.iter_mut().zip(sources) {
-                    *row = source.get(entry).unwrap_or(&F64s::ZERO).load(simd);
-                }
-                for (period, row) in periods.iter_mut().zip(transposed(rows)) {
-                    target(period)[entry].store(row);
-                }
-            }
-        }
-    });
 }

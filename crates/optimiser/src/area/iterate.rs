@@ -1,18 +1,16 @@
 //! The interior-point iterates of a group of areas, over all of their periods.
 //!
-//! Each period has a small curvature matrix `D`. With the links' coefficients `A` and weights `W`,
-//! the Newton step solves `(D + AᵀWA) Δx = pull` through the links' own matrix `W⁻¹ + A D⁻¹ Aᵀ`.
 //! Each area has its own aim and length of step. One with no aim sits a step out.
 
-use super::Point;
-use super::columns::{Columns, Triangle, WIDTH};
-use super::facet_iterate::{Bend, FacetIterate};
-use super::group::{Group, by_period};
-use super::response::Response;
+use super::facet_iterate::FacetIterate;
+use super::group::Group;
+use super::system::System;
+use super::table::Table;
+use super::triangle::{add_exchange, exchange, place};
+use super::{Point, Tariff};
 use crate::barrier::{Aim, Reach, Step, Tally};
 use crate::lanes::*;
 use crate::limit::{Hard, Soft};
-use crate::sparse::Matrix;
 
 /// Leaving the plan needs some price, to have multipliers.
 const LEAST_PRICE: f64 = 1e-6;
@@ -21,171 +19,214 @@ const LEAST_PRICE: f64 = 1e-6;
 pub struct GroupIterate<'a> {
     pub(super) group: &'a Group<'a>,
     pub(super) areas: Vec<FacetIterate<'a>>,
-    periods: Vec<PeriodState>,
-    /// For each period, the cost of P away from the plan, and then of Q if it has one.
-    pub(super) deviations: Vec<Vec<Soft>>,
+    /// Each period's columns. The facets keep a copy of the joined ones.
+    pub(super) point: Table,
+    /// For each period, the costs of P and of Q away from the plan.
+    pub(super) deviations: Vec<[Soft; 2]>,
+    /// For each period, the lone columns' bounds.
+    pub(super) sides: Table<Hard>,
     pub(super) links: Vec<Hard>,
-    matrix: Matrix<F64s>,
-    /// What the links' own barriers add to their strains.
-    link_pull: Vec<F64s>,
-    pub(super) aims: Vec<Option<Aim>>,
-    /// For each period, P and Q as of the last factoring, and what the areas pay for them.
-    pub exchanges: Vec<C64s>,
-    pub prices: Vec<C64s>,
-}
-
-#[derive(Clone, Default)]
-struct PeriodState {
-    /// `D`, factored.
-    curvature: Triangle,
+    pub system: System<'a>,
     /// The facets' push for each unit of an aim's target, and of its correction.
-    pushes: [Columns; 2],
-    pull: Columns,
+    pushes: [Table; 2],
+    /// The part of the pull that no aim changes.
+    steady_pulls: Table,
+    pub(super) aims: Vec<Option<Aim>>,
+    /// For each period, what the areas pay for P and Q.
+    pub prices: Vec<C64s>,
+    pub(super) tariffs: Vec<Tariff>,
 }
 
 /// Where one area starts.
-pub struct Start {
+pub struct Start<'p> {
     /// Strictly inside the relaxed set.
-    pub point: Point,
+    pub point: &'p Point,
     pub relaxation: f64,
     pub barrier: f64,
-    /// For each MW, and each Mvar if Q has a cost, away from the plan.
-    pub price: f64,
+    pub tariff: Tariff,
 }
 
-/// For each area and batch. They are needed only from one step to the next factoring.
-pub type Bends = [Vec<Bend>; LANES];
+/// Each area's [bends](FacetIterate::bends). They are needed only from a step to the next factoring.
+pub type Bends = [Table; LANES];
+
+pub struct Direction {
+    periods: Table,
+    /// Each area's part, and how far all but its facets let it follow that.
+    pub areas: Vec<(Table, Reach)>,
+}
 
 impl<'a> GroupIterate<'a> {
-    /// Leaving the plan has a cost in this many of P and Q.
-    pub fn new(group: &'a Group<'a>, starts: Vec<Start>, priced_axes: usize) -> Self {
+    pub fn new(group: &'a Group<'a>, starts: &[Start]) -> Self {
+        let (layout, joined) = (group.layout, group.layout.columns.joined);
         let barriers = by_lane(|lane| starts.get(lane).map_or(1.0, |start| start.barrier));
-        let prices = F64s(of_each(&starts, |s| s.price).0.map(|p| p.max(LEAST_PRICE)));
-        let areas: Vec<_> = (group.shapes.iter().zip(starts))
-            .map(|(shape, s)| FacetIterate::new(&shape.facets, s.point, s.relaxation, s.barrier))
-            .collect();
-        let mut link_slacks = vec![F64s::splat(1.0); group.layout.pattern.size()];
-        for (lane, (shape, area)) in group.shapes.iter().zip(&areas).enumerate() {
-            let (slacks, _) = shape.links.slacks(&area.place.point);
-            for (all, slack) in link_slacks.iter_mut().zip(slacks) {
-                all.0[lane] = slack + area.place.relaxation;
+        let point = Table::of_areas(&starts.iter().map(|it| it.point).collect::<Vec<_>>());
+        let mut links = vec![F64s::splat(1.0); layout.pattern.size()];
+        let mut sides = vec![F64s::splat(1.0); group.side_signs.cells.len()];
+        let mut areas = Vec::new();
+        for (lane, (shape, start)) in group.shapes.iter().zip(starts).enumerate() {
+            let slacks = shape.link_slacks(start.point).0.into_iter();
+            let slacks = slacks.chain(shape.side_slacks(start.point).cells);
+            for (all, slack) in links.iter_mut().chain(&mut sides).zip(slacks) {
+                all.0[lane] = slack + start.relaxation;
             }
+            let point = Table::of_periods(start.point, joined);
+            areas.push(FacetIterate::new(
+                &shape.facets,
+                point,
+                start.relaxation,
+                start.barrier,
+            ));
         }
-        let link = |slacks: F64s| Hard::centred(slacks, barriers);
+        let prices = [0, 1].map(|axis| of_each(starts, |it| it.tariff.off_plan[axis]));
+        let prices = prices.map(|prices| F64s(prices.0.map(|price| price.max(LEAST_PRICE))));
         let deviations = |(period, plan): (usize, &C64s)| {
-            let deviation = |axis: usize| {
-                let x = of_each(&areas, |a| {
-                    a.place.point[period / LANES].0[axis].0[period % LANES]
-                });
-                let away = by_lane(|lane| x.0[lane] - [plan.re, plan.im][axis].0[lane]);
-                Soft::absolute(away, prices, barriers)
-            };
-            (0..priced_axes).map(deviation).collect()
+            [(0, plan.re), (1, plan.im)].map(|(axis, plan)| {
+                let away = by_lane(|lane| point[period][axis].0[lane] - plan.0[lane]);
+                Soft::absolute(away, prices[axis], barriers)
+            })
         };
-        let pattern = &group.layout.pattern;
+        let count = layout.columns.sides.len();
+        let side = |t: usize, side: usize| Hard::centred(sides[t * count + side], barriers);
         Self {
             group,
-            periods: vec![PeriodState::default(); group.periods()],
-            deviations: group.plans.iter().enumerate().map(deviations).collect(),
-            links: link_slacks.into_iter().map(link).collect(),
-            matrix: Matrix::zero(pattern),
-            link_pull: vec![F64s::ZERO; pattern.size()],
-            aims: Vec::new(),
-            exchanges: vec![C64s::ZERO; group.periods()],
-            prices: vec![C64s::ZERO; group.periods()],
             areas,
+            deviations: group.plans.iter().enumerate().map(deviations).collect(),
+            sides: Table::from_fn(layout.periods, count, side),
+            links: links
+                .iter()
+                .map(|it| Hard::centred(*it, barriers))
+                .collect(),
+            system: System::new(group),
+            pushes: [0, 1].map(|_| Table::zero(layout.periods, joined)),
+            steady_pulls: Table::zero(layout.periods, layout.columns.width),
+            aims: Vec::new(),
+            prices: vec![C64s::ZERO; layout.periods],
+            tariffs: starts.iter().map(|start| start.tariff).collect(),
+            point,
         }
     }
 
     pub fn bends(&self) -> Bends {
-        std::array::from_fn(|lane| self.areas.get(lane).map_or(Vec::new(), FacetIterate::bends))
+        std::array::from_fn(|lane| {
+            self.areas
+                .get(lane)
+                .map(FacetIterate::bends)
+                .unwrap_or_default()
+        })
     }
 
-    pub fn points(&self) -> impl Iterator<Item = &Point> {
-        self.areas.iter().map(|area| &area.place.point)
+    pub fn count(&self) -> usize {
+        self.areas.len()
+    }
+
+    /// Each area's [payment](super::AreaSet::payment), as of the last factoring.
+    pub fn payments(&self) -> F64s {
+        of_each(&(0..self.count()).collect::<Vec<_>>(), |&lane| {
+            let (tariff, last) = (self.tariffs[lane], &self.point[self.group.periods() - 1]);
+            let away = |axis: usize| {
+                self.deviations
+                    .iter()
+                    .map(move |it| it[axis].value.0[lane].abs())
+            };
+            let stored = self
+                .group
+                .layout
+                .columns
+                .stored
+                .iter()
+                .map(|&at| last[at].0[lane]);
+            tariff.off_plan[0] * away(0).sum::<f64>() + tariff.off_plan[1] * away(1).sum::<f64>()
+                - tariff.stored * stored.sum::<f64>()
+        })
+    }
+
+    pub fn point(&self, lane: usize) -> Point {
+        self.point.lane(lane)
+    }
+
+    pub fn exchange(&self, period: usize) -> C64s {
+        let (re, im) = (self.point[period][0], self.point[period][1]);
+        C64s { re, im }
     }
 
     /// `damping` is extra curvature in P and Q, which shortens steps but doesn't move the optimum.
     pub fn factor(&mut self, bends: &Bends, damping: f64) {
-        let points: Vec<_> = self.areas.iter().map(|area| &area.place.point).collect();
-        let mut exchanges = vec![[F64s::ZERO; 2]; self.periods.len()];
-        let (periods, places) = (&mut self.periods[..], Triangle::places(self.group.joined));
-        by_period(
-            places,
-            (bends, |b: &Bend| &b.curvature.0),
-            (periods, |p| &mut p.curvature.0),
-        );
-        by_period(
-            0..WIDTH,
-            (bends, |b: &Bend| &b.push.0),
-            (periods, |p| &mut p.pushes[0].0),
-        );
-        by_period(0..2, (&points, |x: &Columns| &x.0), (&mut exchanges, |x| x));
+        let (group, columns) = (self.group, &self.group.layout.columns);
+        let (system, triangle) = (&mut self.system, place(columns.joined, 0));
+        system.curvatures.read_areas(bends, 0..triangle);
+        self.pushes[0].read_areas(bends, triangle..triangle + columns.joined);
+        system.matrix.entries.fill(F64s::ZERO);
+        let duals: Vec<_> = self.links.iter().map(|link| link.dual).collect();
+        let mut scratch = vec![F64s::ZERO; columns.width];
         dispatch!(simd => {
-            for (period, (state, [re, im])) in periods.iter_mut().zip(exchanges).enumerate() {
-                self.exchanges[period] = C64s { re, im };
-                let away = self.exchanges[period].load(simd) - self.group.plans[period].load(simd);
-                for (axis, away) in [away.re, away.im].into_iter().enumerate() {
-                    let mut more = F64::splat(simd, damping);
-                    if let Some(deviation) = self.deviations[period].get_mut(axis) {
-                        deviation.value.store(away);
-                        more += deviation.compliance(simd).recip();
-                    }
-                    state.curvature.at(axis, axis).accumulate(more);
-                }
-                state.curvature.factor(simd, self.group.joined);
+            for (entry, link) in system.matrix.entries.iter_mut().zip(&self.links) {
+                entry.store(link.slack.load(simd) / link.dual.load(simd));
             }
-        });
-        dispatch!(simd => self.factor_links(simd));
-    }
+            for (period, deviations) in self.deviations.iter_mut().enumerate() {
+                let away = exchange(simd, &self.point[period]) - group.plans[period].load(simd);
+                for (axis, (deviation, away)) in deviations.iter_mut().zip([away.re, away.im]).enumerate() {
+                    deviation.value.store(away);
+                    let more = deviation.compliance(simd).recip() + damping;
+                    system.curvatures[period][place(axis, axis)].accumulate(more);
+                }
+                system.curvatures[period][triangle..].fill(F64s::ZERO);
+                let sides = self.sides[period].iter().zip(&group.side_signs[period]);
+                for ((side, sign), &(column, _)) in sides.zip(&columns.sides) {
+                    let at = system.lone_place(column);
+                    system.curvatures[period][at].accumulate(side.weight(simd) * sign.load(simd).abs());
+                }
+                system.eliminate(simd, period, &mut scratch);
 
-    /// Call it after factoring.
-    pub fn response(&self) -> Response<'a> {
-        let curvatures = self.periods.iter().map(|state| &state.curvature);
-        dispatch!(simd => Response::new(simd, self.group, &self.matrix, curvatures))
+                let pull = &mut self.steady_pulls[period];
+                pull.fill(F64s::ZERO);
+                let slopes = C64::new(deviations[0].signed_dual(simd), deviations[1].signed_dual(simd));
+                add_exchange(-self.prices[period].load(simd) - slopes, pull);
+                group.subtract(simd, (&group.slots, period), &duals, pull);
+            }
+            let worth = of_each(&self.tariffs, |tariff| tariff.stored).load(simd);
+            for &column in &columns.stored {
+                self.steady_pulls[group.periods() - 1][column].accumulate(worth);
+            }
+            system.matrix.factor(simd, &group.layout.pattern);
+        });
     }
 
     /// Sets up a direction: minus the gradient that the Lagrangian would have if the point stayed.
     pub fn take_aim(&mut self, aims: Vec<Option<Aim>>) {
         self.aims = aims;
+        let (group, columns) = (self.group, &self.group.layout.columns);
         let (aim, relaxation) = (self.aim(), self.relaxation());
-        let duals: Vec<_> = self.links.iter().map(|link| link.dual).collect();
-        let mut tightening = Vec::new();
-        if relaxation != F64s::ZERO {
+        let tightening = (relaxation != F64s::ZERO).then(|| {
             let pushes: Vec<_> = self.areas.iter().map(FacetIterate::tightening).collect();
-            tightening = self.columns_by_period(&pushes);
-        }
+            let mut periods = Table::zero(group.periods(), columns.joined);
+            periods.read_areas(&pushes, 0..columns.joined);
+            periods
+        });
+        let (system, mut scratch) = (&mut self.system, vec![F64s::ZERO; columns.width]);
         dispatch!(simd => {
             let (target, correction) = (aim.target.load(simd), aim.correction.load(simd));
-            for (period, state) in self.periods.iter_mut().enumerate() {
-                let (first, second) = (state.pushes[0].load(simd), state.pushes[1].load(simd));
-                for (column, pull) in state.pull.0.iter_mut().enumerate() {
-                    pull.store(-first[column].mul_add(target, second[column] * correction));
-                    if let Some(push) = tightening.get(period) {
-                        pull.accumulate(-push.0[column].load(simd));
-                    }
-                }
-                let price = self.prices[period].load(simd);
-                state.pull.accumulate(&[-price.re, -price.im]);
-                for (pull, deviation) in state.pull.0.iter_mut().zip(&self.deviations[period]) {
-                    pull.accumulate(-deviation.signed_dual(simd) - deviation.shift(simd, Some(aim)));
-                }
-                self.group.subtract(simd, period, &duals, &mut state.pull);
+            let relaxation = relaxation.load(simd);
+            for (strain, link) in system.strains.iter_mut().zip(&self.links) {
+                strain.store(link.strain(simd, aim) + relaxation);
             }
-            for (pull, link) in self.link_pull.iter_mut().zip(&self.links) {
-                let strain = (link.force(simd, aim) - link.dual.load(simd)) / link.weight(simd);
-                pull.store(strain + relaxation.load(simd));
-            }
-        });
-    }
-
-    /// Sets `drifts` to the direction's change in each exchange if prices stay as they are.
-    pub fn drift(&self, drifts: &mut [C64s]) {
-        dispatch!(simd => {
-            let link_rises = self.link_rises(simd);
-            for (period, drift) in drifts.iter_mut().enumerate() {
-                let [re, im, ..] = self.period_direction(simd, period, &link_rises).0;
-                *drift = C64s { re, im };
+            for (period, deviations) in self.deviations.iter().enumerate() {
+                let pull = &mut system.pulls[period];
+                pull.copy_from_slice(&self.steady_pulls[period]);
+                let pushes = self.pushes[0][period].iter().zip(&self.pushes[1][period]);
+                for (pull, (first, second)) in pull.iter_mut().zip(pushes) {
+                    pull.accumulate(-first.load(simd).mul_add(target, second.load(simd) * correction));
+                }
+                if let Some(pushes) = &tightening {
+                    super::triangle::add_multiple(F64::splat(simd, -1.0), &pushes[period], pull);
+                }
+                for (pull, deviation) in pull.iter_mut().zip(deviations) {
+                    pull.accumulate(-deviation.shift(simd, Some(aim)));
+                }
+                let sides = self.sides[period].iter().zip(&group.side_signs[period]);
+                for ((side, sign), &(column, _)) in sides.zip(&columns.sides) {
+                    pull[column].accumulate(-side.force_after(relaxation, aim) * sign.load(simd));
+                }
+                system.take_pull(simd, period, &mut scratch);
             }
         });
     }
@@ -194,40 +235,35 @@ impl<'a> GroupIterate<'a> {
     /// next aim's correction, and returns each area's reach.
     pub fn predict(&mut self, rises: &[C64s]) -> Vec<Reach> {
         let (mut reaches, mut pushes) = (Vec::new(), Vec::new());
-        let directions = self.directions(rises).into_iter().zip(&self.aims);
+        let directions = self.direction(rises).areas.into_iter().zip(&self.aims);
         for (area, ((direction, reach), aim)) in self.areas.iter_mut().zip(directions) {
             let (of_facets, push) = match aim {
                 Some(_) => area.predict(direction),
-                None => (reach, Vec::new()),
+                None => (reach, Table::default()),
             };
             reaches.push(reach.and(of_facets));
             pushes.push(push);
         }
-        let periods = &mut self.periods[..];
-        by_period(
-            0..WIDTH,
-            (&pushes, |x: &Columns| &x.0),
-            (periods, |p| &mut p.pushes[1].0),
-        );
+        self.pushes[1].read_areas(&pushes, 0..self.group.layout.columns.joined);
         reaches
     }
 
     /// Completes the direction, and goes up to `share` of the way to a boundary along it.
     /// Returns the reach of each area that has an aim. One whose numbers broke keeps its point.
     pub fn step(&mut self, rises: &[C64s], share: f64, bends: &mut Bends) -> Vec<Option<Reach>> {
-        let directions = self.directions(rises);
-        self.follow(directions, share, bends)
+        let direction = self.direction(rises);
+        self.follow(direction, share, bends)
     }
 
-    /// The second half of a step, after [`directions`](Self::directions).
+    /// The second half of a step, after [`direction`](Self::direction).
     pub(super) fn follow(
         &mut self,
-        directions: Vec<(Point, Reach)>,
+        direction: Direction,
         share: f64,
         bends: &mut Bends,
     ) -> Vec<Option<Reach>> {
         let (mut reaches, mut steps) = (vec![None; self.areas.len()], [Step::default(); LANES]);
-        for (lane, (direction, reach)) in directions.into_iter().enumerate() {
+        for (lane, (direction, reach)) in direction.areas.into_iter().enumerate() {
             let (area, Some(aim)) = (&mut self.areas[lane], self.aims[lane]) else {
                 continue;
             };
@@ -246,51 +282,49 @@ impl<'a> GroupIterate<'a> {
             dual: of_each(&steps, |step| step.dual),
         };
         dispatch!(simd => {
-            for deviation in self.deviations.iter_mut().flatten() {
+            for (x, change) in self.point.cells.iter_mut().zip(&direction.periods.cells) {
+                x.store(finite(change.load(simd)).mul_add(step.primal.load(simd), x.load(simd)));
+            }
+            for deviation in self.deviations.as_flattened_mut() {
                 deviation.advance(simd, step);
             }
-            for link in &mut self.links {
-                link.advance(simd, step);
+            for limit in self.sides.cells.iter_mut().chain(&mut self.links) {
+                limit.advance(simd, step);
             }
         });
         reaches
     }
 
-    /// Each area's direction, and how far its links and its costs let it follow that.
-    pub(super) fn directions(&mut self, rises: &[C64s]) -> Vec<(Point, Reach)> {
-        let aim = self.aim();
-        let mut changes = vec![self.relaxation(); self.links.len()];
-        let mut directions = Vec::with_capacity(self.periods.len());
-        dispatch!(simd => {
-            for (state, rise) in self.periods.iter_mut().zip(rises) {
-                state.pull.accumulate(&[-rise.re.load(simd), -rise.im.load(simd)]);
-            }
-            let link_rises = self.link_rises(simd);
+    pub(super) fn direction(&mut self, rises: &[C64s]) -> Direction {
+        let (group, columns) = (self.group, &self.group.layout.columns);
+        let (aim, relaxation) = (self.aim(), self.relaxation());
+        let mut changes = vec![relaxation; self.links.len()];
+        let mut periods = Table::zero(group.periods(), columns.width);
+        let reaches = dispatch!(simd => {
+            self.system.raise_prices(simd, rises);
+            let link_rises = self.system.link_rises(simd);
             let mut tally = Tally::new(simd);
-            for period in 0..self.periods.len() {
-                let direction = self.period_direction(simd, period, &link_rises);
-                self.group.add_values(simd, period, &direction, &mut changes);
-                for (deviation, change) in self.deviations[period].iter_mut().zip(&direction.0) {
+            for (period, deviations) in self.deviations.iter_mut().enumerate() {
+                let direction = &mut periods[period];
+                self.system.direction(simd, period, &link_rises, direction);
+                group.add_values(simd, (&group.slots, period), direction, &mut changes);
+                for (deviation, change) in deviations.iter_mut().zip(&*direction) {
                     deviation.respond(change.load(simd), aim, &mut tally);
                 }
-                directions.push(direction);
+                let sides = self.sides[period].iter_mut().zip(&group.side_signs[period]);
+                for ((side, sign), &(column, _)) in sides.zip(&columns.sides) {
+                    let change = direction[column].load(simd) * sign.load(simd);
+                    side.respond(change + relaxation.load(simd), aim, &mut tally);
+                }
             }
             for ((link, change), rise) in self.links.iter_mut().zip(changes).zip(link_rises) {
                 link.point_along(-change.load(simd), rise.load(simd), &mut tally);
             }
-            let points = self.group.by_area(simd, &directions);
-            points.into_iter().zip(tally.reach_of_each_lane()).collect()
-        })
-    }
-
-    pub(super) fn columns_by_period(&self, points: &[impl AsRef<[Columns]>]) -> Vec<Columns> {
-        let mut periods = vec![Columns::default(); self.periods.len()];
-        by_period(
-            0..WIDTH,
-            (points, |x: &Columns| &x.0),
-            (&mut periods, |x| &mut x.0),
-        );
-        periods
+            tally.reach_of_each_lane()
+        });
+        let areas = periods.by_area(self.areas.len(), columns.joined);
+        let areas = areas.into_iter().zip(reaches).collect();
+        Direction { periods, areas }
     }
 
     fn aim(&self) -> Aim<F64s> {
@@ -301,50 +335,6 @@ impl<'a> GroupIterate<'a> {
     }
 
     fn relaxation(&self) -> F64s {
-        of_each(&self.areas, |area| area.place.relaxation)
-    }
-
-    #[inline(always)]
-    fn factor_links<S: Simd>(&mut self, simd: S) {
-        let (group, layout, entries) = (self.group, self.group.layout, &mut self.matrix.entries);
-        entries.fill(F64s::ZERO);
-        for (entry, link) in entries.iter_mut().zip(&self.links) {
-            entry.store(link.weight(simd).recip());
-        }
-        for (period, state) in self.periods.iter().enumerate() {
-            let (slots, mut pairs) = (layout.slots_in(period), layout.pairs_in(period).iter());
-            for (index, first) in slots.iter().enumerate() {
-                let divided =
-                    state
-                        .curvature
-                        .solve(simd, self.group.joined, &group.coefficients(first));
-                for (second, &pair) in slots[index..].iter().zip(&mut pairs) {
-                    entries[pair as usize].accumulate(group.dot(simd, second, &divided));
-                }
-            }
-        }
-        self.matrix.factor(simd, &layout.pattern);
-    }
-
-    /// The change in each link's multiplier.
-    #[inline(always)]
-    fn link_rises<S: Simd>(&self, simd: S) -> Vec<F64s> {
-        let mut rises = self.link_pull.clone();
-        for (period, state) in self.periods.iter().enumerate() {
-            let free = state.curvature.solve(simd, self.group.joined, &state.pull);
-            self.group.add_values(simd, period, &free, &mut rises);
-        }
-        self.matrix
-            .solve(simd, &self.group.layout.pattern, &mut rises);
-        rises
-    }
-
-    #[inline(always)]
-    fn period_direction<S: Simd>(&self, simd: S, period: usize, link_rises: &[F64s]) -> Columns {
-        let mut pull = self.periods[period].pull;
-        self.group.subtract(simd, period, link_rises, &mut pull);
-        self.periods[period]
-            .curvature
-            .solve(simd, self.group.joined, &pull)
+        of_each(&self.areas, |area| area.relaxation)
     }
 }

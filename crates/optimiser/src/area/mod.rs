@@ -1,25 +1,30 @@
 //! An area's certified set, prepared for the optimiser before the gate closes.
 
 mod bound;
-mod columns;
 mod facet_iterate;
 mod facets;
 mod group;
 mod iterate;
-mod links;
+mod layout;
 mod response;
+mod rest;
 mod shape;
 mod start;
+mod system;
+mod table;
+mod triangle;
 
+use grid::Complex;
 use summary::Summary;
 
-use columns::Columns;
-pub(crate) use group::{Group, grouped};
+pub(crate) use bound::Least;
+pub(crate) use group::Group;
+pub use group::grouped;
 pub(crate) use iterate::{Bends, GroupIterate};
 pub(crate) use response::{Elasticity, Response};
-use shape::Shape;
+pub use shape::Shape;
 
-use crate::lanes::LANES;
+use crate::lanes::along;
 
 /// Every facet and link is moved out by this much, so that a flat set has an inside.
 const MARGIN: f64 = 0.25 * summary::CONTAINMENT_TOLERANCE;
@@ -28,69 +33,121 @@ const MARGIN: f64 = 0.25 * summary::CONTAINMENT_TOLERANCE;
 pub enum Unusable {
     #[error("no series of setpoints was found that meets all of its facets and links")]
     Empty,
-    #[error("a period has more than {} columns", columns::WIDTH)]
-    TooManyColumns,
-    #[error("it has too many links")]
+    #[error("it has too many links, or too many that share a period")]
     TooManyLinks,
 }
 
-/// Each period's columns, eight periods at a time.
-pub(crate) type Point = Vec<Columns>;
+/// Each period's columns.
+pub(crate) type Point = table::Table<f64>;
+
+/// What an area's choices cost besides its power, for an hour of each period.
+#[derive(Clone, Copy)]
+pub(crate) struct Tariff {
+    /// For each MW, and each Mvar, away from the plan.
+    pub off_plan: [f64; 2],
+    /// What it gains for each MWh that is left in store.
+    pub stored: f64,
+}
 
 /// A summary's set, with two points that are known to lie in it.
 pub struct AreaSet {
     pub(crate) shape: Shape,
-    /// Well inside the set.
-    centre: Point,
-    /// As near the plan as the set allows.
-    pub(crate) nearest: Point,
+    points: start::Points,
 }
 
 impl AreaSet {
-    /// [`prepare`](Self::prepare) takes least time for each summary when it gets this many.
-    pub const BATCH: usize = LANES;
-
     /// Takes summaries that pass [`Summary::validate`]. No set depends on the other summaries.
     pub fn prepare(summaries: &[Summary]) -> Vec<Result<Self, Unusable>> {
-        let shapes: Vec<_> = summaries.iter().map(Shape::new).collect();
-        let usable = shapes.iter().enumerate();
-        let usable = usable.filter_map(|(index, shape)| Some((index, shape.as_ref().ok()?)));
-        let mut points = vec![None; shapes.len()];
-        for members in grouped(usable.collect(), |member| member.1) {
-            let (indices, shapes): (Vec<_>, _) = members.into_iter().unzip();
-            let found = start::centre_and_nearest(&Group::new(shapes));
-            for (index, found) in indices.into_iter().zip(found) {
-                points[index] = found;
+        let (mut sets, mut shapes) = (Vec::new(), Vec::new());
+        for (index, summary) in summaries.iter().enumerate() {
+            match Shape::new(summary) {
+                Ok(shape) => shapes.push((index, shape)),
+                Err(cause) => sets.push((index, Err(cause))),
             }
         }
-        let set = |(shape, points): (Result<Shape, Unusable>, Option<_>)| {
-            let shape = shape?;
-            let [centre, nearest] = points.ok_or(Unusable::Empty)?;
-            Ok(Self {
-                shape,
-                centre,
-                nearest,
-            })
+        sets.extend(
+            grouped(shapes, |it| &it.1)
+                .into_iter()
+                .flat_map(Self::of_group),
+        );
+        sets.sort_by_key(|it| it.0);
+        sets.into_iter().map(|it| it.1).collect()
+    }
+
+    /// Takes one of the lists that [`grouped`] makes, with a name for each shape.
+    pub fn of_group<T>(members: Vec<(T, Shape)>) -> Vec<(T, Result<Self, Unusable>)> {
+        let found = start::points(&Group::new(members.iter().map(|it| &it.1).collect()));
+        let set = |((name, shape), points): ((T, Shape), Option<_>)| {
+            let set = points.map(|points| Self { shape, points });
+            (name, set.ok_or(Unusable::Empty))
         };
-        shapes.into_iter().zip(points).map(set).collect()
+        members.into_iter().zip(found).map(set).collect()
     }
 
     pub fn periods(&self) -> usize {
         self.shape.widths.len()
     }
 
-    /// How far P is from the plan, summed over the periods.
-    pub(crate) fn off_plan_mw(&self, point: &[Columns]) -> f64 {
-        let batches = self.shape.plans.iter().zip(point);
-        let periods = batches.flat_map(|(plan, x)| x.0[0].0.iter().zip(&plan.re.0));
-        periods.map(|(mw, plan)| (mw - plan).abs()).sum()
+    /// As near the plan as the set allows.
+    pub(crate) fn nearest(&self) -> &Point {
+        &self.points.nearest
     }
 
-    pub(crate) fn setpoints(&self, point: &[Columns]) -> Vec<Vec<f64>> {
-        let setpoint = |(period, &width): (usize, &usize)| {
-            let columns = point[period / LANES].0[..width].iter();
-            columns.map(|column| column.0[period % LANES]).collect()
-        };
-        self.shape.widths.iter().enumerate().map(setpoint).collect()
+    pub(crate) fn stored_mwh(&self, point: &Point) -> f64 {
+        self.shape.stored_mwh(point)
     }
+
+    /// How much more than on plan its stores could hold, at most.
+    pub(crate) fn most_gain_mwh(&self) -> f64 {
+        self.shape.stored_mwh(&self.shape.extents)
+    }
+
+    /// What it is paid for leaving its plan, less what its stored energy is worth.
+    pub(crate) fn payment(&self, point: &Point, tariff: Tariff) -> f64 {
+        let [p, q] = off_plan(&self.shape, point);
+        tariff.off_plan[0] * p + tariff.off_plan[1] * q - tariff.stored * self.stored_mwh(point)
+    }
+
+    /// The same, and its power at each period's prices.
+    pub(crate) fn bill(
+        &self,
+        point: &Point,
+        tariff: Tariff,
+        price: impl Fn(usize) -> Complex,
+    ) -> f64 {
+        let power = (0..point.rows()).map(|t| along(price(t), exchange_in(point, t)));
+        self.payment(point, tariff) + power.sum::<f64>()
+    }
+
+    /// The least bill, if the area is [proven](rest) to do best on plan with this share of its tariff.
+    pub(crate) fn bill_at_rest(
+        &self,
+        tariff: (Tariff, f64),
+        price: impl Fn(usize) -> Complex,
+    ) -> Option<f64> {
+        (self.points.rest.as_ref())?.least_bill(&self.shape, tariff, price)
+    }
+
+    pub(crate) fn setpoints(&self, point: &Point) -> Vec<Vec<f64>> {
+        let widths = self.shape.widths.iter().enumerate();
+        widths
+            .map(|(t, &width)| point[t][..width].to_vec())
+            .collect()
+    }
+}
+
+pub(crate) fn exchange_in(point: &Point, period: usize) -> Complex {
+    Complex::new(point[period][0], point[period][1])
+}
+
+/// How far P, and Q, are from the plan, summed over the periods.
+fn off_plan(shape: &Shape, point: &Point) -> [f64; 2] {
+    let away = shape
+        .plans
+        .iter()
+        .enumerate()
+        .map(|(t, plan)| exchange_in(point, t) - plan);
+    away.fold([0.0; 2], |[p, q], away| {
+        [p + away.re.abs(), q + away.im.abs()]
+    })
 }

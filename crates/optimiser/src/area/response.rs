@@ -1,11 +1,11 @@
 //! How a group's exchanges answer to prices, once its facets and links are eliminated.
 //!
 //! It is read in every round of the coupling, which needs only a few digits, so it is kept in
-//! single precision.
+//! single precision. An area whose numbers have broken answers to nothing.
 
-use super::columns::{Columns, Triangle};
-use super::group::Group;
-use super::links::Layout;
+use super::layout::Layout;
+use super::system::System;
+use super::triangle::{Corner, exchange};
 use crate::lanes::*;
 use crate::sparse::Matrix;
 
@@ -16,7 +16,7 @@ pub struct Response<'a> {
     layout: &'a Layout,
     /// The links' matrix, factored.
     matrix: Matrix<Singles>,
-    /// For each slot, the P and Q entries of `D⁻¹ a`.
+    /// For each slot, the P and Q entries of `H⁻¹ a`.
     leverage: Vec<[Singles; 2]>,
     /// For each period, how much of its response to its own prices the links hold back.
     held: Vec<Elasticity<Singles>>,
@@ -25,44 +25,37 @@ pub struct Response<'a> {
 }
 
 impl<'a> Response<'a> {
-    /// Takes the links' matrix and each period's curvature `D`, all factored.
-    #[inline(always)]
-    pub fn new<'t, S: Simd>(
-        simd: S,
-        group: &Group<'a>,
-        matrix: &Matrix<F64s>,
-        curvatures: impl Iterator<Item = &'t Triangle>,
-    ) -> Self {
-        let layout = group.layout;
-        let inverse = matrix.partial_inverse(simd, &layout.pattern);
+    /// Takes a system that has been factored.
+    pub fn new(system: &System<'a>) -> Self {
+        let layout = system.group.layout;
         let mut response = Self {
             layout,
             matrix: Matrix::default(),
-            leverage: Vec::with_capacity(layout.slots.len()),
-            held: Vec::with_capacity(group.periods()),
-            elasticities: Vec::with_capacity(group.periods()),
+            leverage: Vec::with_capacity(layout.slots.items.len()),
+            held: Vec::with_capacity(layout.periods),
+            elasticities: Vec::with_capacity(layout.periods),
         };
-        response.matrix.round(matrix, |lanes| singles(*lanes));
-        let mut leverage = Vec::new();
-        for (period, curvature) in curvatures.enumerate() {
-            let p = curvature.solve(simd, group.joined, &Columns::unit(0));
-            let q = curvature.solve(simd, group.joined, &Columns::unit(1));
-            leverage.clear();
-            for slot in layout.slots_in(period) {
-                let (p, q) = (group.dot(simd, slot, &p), group.dot(simd, slot, &q));
-                leverage.push(C64::new(p, q));
-                response.leverage.push([singles(p), singles(q)]);
+        dispatch!(simd => {
+            let inverse = system.matrix.partial_inverse(simd, &layout.pattern);
+            response.matrix.round(&system.matrix, #[inline(always)] |lanes| singles(*lanes));
+            let (mut leverage, one) = (Vec::new(), F64::splat(simd, 1.0));
+            for period in 0..layout.periods {
+                let corner = Corner::of(simd, &system.curvatures[period]);
+                leverage.clear();
+                for slot in layout.slots.range(period) {
+                    let found = corner.expand(exchange(simd, &system.reduced[slot]));
+                    leverage.push(found);
+                    response.leverage.push([singles(found.re), singles(found.im)]);
+                }
+                let p = corner.expand(corner.reduce(C64::new(one, zero(simd))));
+                let q = corner.expand(corner.reduce(C64::new(zero(simd), one)));
+                let free = [p.re, p.im, q.im];
+                let [pp, pq, qq] = restrained(free, &leverage, &layout.slot_pairs[period], &inverse);
+                let held = [free[0] - pp, free[1] - pq, free[2] - qq];
+                response.held.push([singles(held[0]), singles(held[1]), singles(held[2])]);
+                response.elasticities.push([finite(pp).into(), finite(pq).into(), finite(qq).into()]);
             }
-            let free = widen_all(simd, &[p.0[0], p.0[1], q.0[1]]);
-            let [pp, pq, qq] = restrained(free, &leverage, layout.pairs_in(period), &inverse);
-            let held = [free[0] - pp, free[1] - pq, free[2] - qq];
-            response
-                .held
-                .push([singles(held[0]), singles(held[1]), singles(held[2])]);
-            response
-                .elasticities
-                .push([pp.into(), pq.into(), qq.into()]);
-        }
+        });
         response
     }
 
@@ -73,9 +66,9 @@ impl<'a> Response<'a> {
         let mut link_rises = vec![F64s::ZERO; layout.pattern.size()];
         dispatch!(simd => {
             for (period, rise) in rises.iter().enumerate() {
-                for (link, leverage) in self.leverage_in(period) {
+                for (&link, leverage) in self.leverage_in(period) {
                     let [p, q] = widen_all(simd, leverage);
-                    link_rises[link].accumulate(C64::new(p, q).dot(rise.load(simd)));
+                    link_rises[link as usize].accumulate(C64::new(p, q).dot(rise.load(simd)));
                 }
             }
             self.matrix.solve(simd, &layout.pattern, &mut link_rises);
@@ -83,10 +76,11 @@ impl<'a> Response<'a> {
             for (period, (rise, answer)) in rises.iter().zip(answers).enumerate() {
                 let (rise, [pp, pq, qq]) = (rise.load(simd), widen_all(simd, &self.held[period]));
                 let mut sum = -C64::new(rise.dot(C64::new(pp, pq)), rise.dot(C64::new(pq, qq)));
-                for (link, leverage) in self.leverage_in(period) {
+                for (&link, leverage) in self.leverage_in(period) {
                     let [p, q] = widen_all(simd, leverage);
-                    sum += C64::new(p, q) * link_rises[link].load(simd);
+                    sum += C64::new(p, q) * link_rises[link as usize].load(simd);
                 }
+                let sum = C64::new(finite(sum.re), finite(sum.im));
                 answer.store(sum);
                 product += sum.dot(rise);
             }
@@ -96,9 +90,11 @@ impl<'a> Response<'a> {
 
     /// Each of a period's links, with its leverage.
     #[inline(always)]
-    fn leverage_in(&self, period: usize) -> impl Iterator<Item = (usize, &[Singles; 2])> {
-        let links = self.layout.slots_in(period).iter().map(|slot| slot.link());
-        links.zip(&self.leverage[self.layout.periods[period].slots.clone()])
+    fn leverage_in(&self, period: usize) -> impl Iterator<Item = (&u32, &[Singles; 2])> {
+        let slots = &self.layout.slots;
+        slots[period]
+            .iter()
+            .zip(&self.leverage[slots.range(period)])
     }
 }
 

@@ -3,120 +3,234 @@
 use grid::Complex;
 use summary::Summary;
 
-use super::columns::{Columns, WIDTH};
-use super::facets::{Facets, Rows};
-use super::links::Links;
+use super::facets::Facets;
+use super::layout::{Columns, Layout};
+use super::table::{Lists, Table};
 use super::{MARGIN, Point, Unusable};
-use crate::lanes::*;
 
 /// The lower bound holds over this distance in a column that has no bounds of its own.
 const MOST_EXTENT: f64 = 1e3;
-
 /// A generous share of the terms' sizes for the rounding in a sum.
 const ROUNDING: f64 = 1e-14;
+/// A column whose name ends like this holds stored energy.
+const STORED: &str = "stored_mwh";
 
 pub struct Shape {
+    pub(crate) layout: Layout,
     /// How many columns each period has.
-    pub widths: Vec<usize>,
-    /// For each batch of eight periods.
-    pub plans: Vec<C64s>,
-    pub facets: Facets,
-    pub links: Links,
+    pub(super) widths: Vec<usize>,
+    pub(super) plans: Vec<Complex>,
+    pub(crate) facets: Facets,
+    /// For each of the layout's slots, the link's coefficients in the joined columns.
+    pub(super) slots: Table<f64>,
+    /// One coefficient for each of the layout's terms.
+    pub(super) terms: Table<f64>,
+    link_bounds: Vec<f64>,
+    /// For each period and each of the layout's sides, `a · x ≤ b`. One that it lacks is `0 ≤ 1`.
+    pub(super) side_signs: Table<f64>,
+    side_bounds: Table<f64>,
     /// How far apart any two values of each column can be.
-    pub extents: Point,
+    pub(super) extents: Point,
     /// The largest planned exchange, or 1 MVA if that is more.
-    pub size: f64,
+    pub(crate) size: f64,
 }
 
+/// For each period and column, the most that it can be negative and positive by facets of its own.
+type Reaches = Table<[f64; 2]>;
+
 impl Shape {
+    /// Takes a summary that passes [`Summary::validate`].
     pub fn new(summary: &Summary) -> Result<Self, Unusable> {
-        let widths: Vec<_> = summary.periods.iter().map(|p| p.columns.len()).collect();
-        if widths.iter().any(|&width| width > WIDTH) {
-            return Err(Unusable::TooManyColumns);
-        }
-        let sizes = summary.periods.iter().map(|p| p.plan[0].hypot(p.plan[1]));
+        let periods = &summary.periods;
+        let widths: Vec<_> = periods.iter().map(|p| p.columns.len()).collect();
+        let (columns, reaches) = survey(periods, widths.iter().copied().fold(2, usize::max));
+        let (joined, width) = (columns.joined, columns.width);
+        let side = |period: usize, side: usize| {
+            let (column, sign) = columns.sides[side];
+            let reach = reaches[period][column][usize::from(sign > 0.0)];
+            if reach.is_finite() {
+                [sign, reach]
+            } else {
+                [0.0, 1.0]
+            }
+        };
+        let [side_signs, side_bounds] = [0, 1].map(|part| {
+            Table::from_fn(periods.len(), columns.sides.len(), |t, at| {
+                side(t, at)[part]
+            })
+        });
+        let extent =
+            |t: usize, column: usize| reaches[t][column].iter().sum::<f64>().min(MOST_EXTENT);
+
+        let mut links: Vec<_> = summary.links.iter().collect();
+        links.sort_by_cached_key(|it| (it.terms.iter().map(|term| term.0).max(), it.terms.len()));
+        let (slots, terms) = by_period(&links, periods.len(), joined);
+        let layout = Layout::new(
+            columns,
+            (periods.len(), links.len()),
+            Lists::new(slots.iter().map(|slots| slots.links.iter().copied())),
+            Lists::new(terms.iter().map(|terms| terms.iter().map(|term| term.0))),
+        )?;
+        let mut dense = Table::zero(layout.slots.items.len(), joined);
+        dense.cells = slots
+            .into_iter()
+            .flat_map(|slots| slots.coefficients)
+            .collect();
+        let terms = terms.concat();
+        let plans: Vec<_> = periods
+            .iter()
+            .map(|p| Complex::new(p.plan[0], p.plan[1]))
+            .collect();
         Ok(Self {
+            size: plans.iter().map(|plan| plan.norm()).fold(1.0, f64::max),
+            extents: Table::from_fn(periods.len(), width, extent),
+            facets: Facets::new(periods, joined),
+            slots: dense,
+            terms: Table::from_fn(1, terms.len(), |_, term| terms[term].1),
+            link_bounds: links.iter().map(|link| link.max + MARGIN).collect(),
+            layout,
             widths,
-            size: sizes.fold(1.0, f64::max),
-            extents: summary.periods.chunks(LANES).map(batch_extents).collect(),
-            plans: summary.periods.chunks(LANES).map(batch_plans).collect(),
-            facets: Facets::new(&summary.periods),
-            links: Links::new(summary)?,
+            plans,
+            side_signs,
+            side_bounds,
         })
     }
 
     /// Whether the registry will find the point inside, in whatever order it adds up the terms.
-    pub fn contains(&self, point: &[Columns]) -> bool {
+    pub(crate) fn contains(&self, point: &Point) -> bool {
         let (excess, sizes) = self.measure(point);
-        excess + ROUNDING * sizes <= 2.0 * MARGIN
+        excess + ROUNDING * sizes <= MARGIN
     }
 
-    /// How far the point is outside the worst facet or link. It is infinite for a broken point.
-    pub fn excess(&self, point: &[Columns]) -> f64 {
-        self.measure(point).0
+    /// How far the point is outside the worst facet or link, which are moved out by the margin, and
+    /// how large their terms are. The first is infinite for a broken point.
+    pub(super) fn measure(&self, point: &Point) -> (f64, f64) {
+        let in_lanes = Table::of_periods(point, self.facets.joined);
+        let (mut excess, facet_sizes) = self.facets.measure(&in_lanes);
+        let (slacks, link_sizes) = self.link_slacks(point);
+        for slack in slacks.into_iter().chain(self.side_slacks(point).cells) {
+            excess = excess.max(-slack);
+        }
+        if !point.cells.iter().all(|x| x.is_finite()) {
+            excess = f64::INFINITY;
+        }
+        (excess, facet_sizes + link_sizes)
     }
 
-    /// The excess, and the sizes of the links' terms and of each column's largest term in a facet.
-    fn measure(&self, point: &[Columns]) -> (f64, f64) {
-        let narrow = measure(&self.facets.narrow, point);
-        let wide = measure(&self.facets.wide, point);
-        let (slacks, link_sizes) = self.links.slacks(point);
-        let excess = |slack: f64| {
-            if slack.is_nan() {
-                f64::INFINITY
+    /// Each link's `b − a · point`, and the sum of all terms' sizes.
+    pub(super) fn link_slacks(&self, point: &Point) -> (Vec<f64>, f64) {
+        let (layout, mut slacks, mut sizes) = (&self.layout, self.link_bounds.clone(), 0.0);
+        for period in 0..layout.periods {
+            let x = &point[period];
+            for (slot, &link) in layout.slots.range(period).zip(&layout.slots[period]) {
+                let terms = self.slots[slot].iter().zip(x).map(|(a, x)| a * x);
+                let (sum, size) =
+                    terms.fold((0.0, 0.0), |it, term| (it.0 + term, it.1 + term.abs()));
+                slacks[link as usize] -= sum;
+                sizes += size;
+            }
+            for (term, &[column, link]) in layout.terms.range(period).zip(&layout.terms[period]) {
+                let term = self.terms.cells[term] * x[column as usize];
+                slacks[link as usize] -= term;
+                sizes += term.abs();
+            }
+        }
+        (slacks, sizes)
+    }
+
+    pub(super) fn side_slacks(&self, point: &Point) -> Table<f64> {
+        let sides = &self.layout.columns.sides;
+        Table::from_fn(point.rows(), sides.len(), |t, side| {
+            self.side_bounds[t][side] - self.side_signs[t][side] * point[t][sides[side].0]
+        })
+    }
+
+    /// The energy that the stores hold after the last period, in MWh from some level of their own.
+    pub(super) fn stored_mwh(&self, point: &Point) -> f64 {
+        let last = &point[self.layout.periods - 1];
+        self.layout
+            .columns
+            .stored
+            .iter()
+            .map(|&column| last[column])
+            .sum()
+    }
+}
+
+fn survey(periods: &[summary::Period], width: usize) -> (Columns, Reaches) {
+    let mut reaches = Table::from_fn(periods.len(), width, |_, _| [f64::INFINITY; 2]);
+    let mut joined = 2;
+    for (index, period) in periods.iter().enumerate() {
+        for (normal, bound) in period.facets.iter() {
+            let Some(last) = normal.iter().rposition(|a| *a != 0.0) else {
+                continue;
+            };
+            let a = normal[last];
+            // A bound is divided by its coefficient, which must not magnify the margin's rounding.
+            if normal[..last].iter().all(|a| *a == 0.0) && (1e-3..=1e3).contains(&a.abs()) {
+                let reach = &mut reaches[index][last][usize::from(a > 0.0)];
+                *reach = reach.min((bound + MARGIN) / a.abs());
             } else {
-                -slack
-            }
-        };
-        let excess = slacks
-            .into_iter()
-            .map(excess)
-            .fold(narrow.0.max(wide.0), f64::max);
-        (excess, narrow.1 + wide.1 + link_sizes)
-    }
-}
-
-fn measure<const N: usize>(rows: &Rows<N>, point: &[Columns]) -> (f64, f64) {
-    dispatch!(simd => {
-        let (mut excess, mut sizes) = (zero(simd), zero(simd));
-        for (batch, x) in rows.batches.iter().zip(point) {
-            let mut largest = [zero(simd); N];
-            rows.each_slack(simd, (batch, x, 0.0), #[inline(always)] |_, normal, slack| {
-                excess = worst(excess, -slack);
-                for (largest, a) in largest.iter_mut().zip(normal) {
-                    *largest = largest.max(a.abs());
-                }
-            });
-            for (largest, x) in largest.into_iter().zip(batch.scaled(simd, x)) {
-                sizes += largest * x.abs();
+                joined = joined.max(last + 1);
             }
         }
-        (excess.reduce_max(), sizes.reduce_sum())
-    })
+    }
+    let is_bounded = |&(column, sign): &(usize, f64)| {
+        (0..periods.len()).any(|t| reaches[t][column][usize::from(sign > 0.0)].is_finite())
+    };
+    let sides = (joined..width).flat_map(|column| [(column, -1.0), (column, 1.0)]);
+    let names = periods.last().map_or(&[][..], |last| &last.columns);
+    let columns = Columns {
+        joined,
+        width,
+        sides: sides.filter(is_bounded).collect(),
+        stored: (0..names.len())
+            .filter(|&at| names[at].ends_with(STORED))
+            .collect(),
+    };
+    (columns, reaches)
 }
 
-fn batch_plans(periods: &[summary::Period]) -> C64s {
-    let plan = |period: &summary::Period| Complex::new(period.plan[0], period.plan[1]);
-    pairs_by_lane(|lane| periods.get(lane).map_or(Complex::ZERO, plan))
+/// One period's links over the joined columns, with a row of coefficients for each.
+#[derive(Clone, Default)]
+struct Slots {
+    links: Vec<u32>,
+    coefficients: Vec<f64>,
 }
 
-fn batch_extents(periods: &[summary::Period]) -> Columns {
-    let each: Vec<_> = periods.iter().map(|p| extents(&p.facets)).collect();
-    Columns(std::array::from_fn(|column| of_each(&each, |e| e[column])))
-}
+/// A lone column and a link, with their coefficient.
+type Term = ([u32; 2], f64);
 
-/// Only a facet over one column gives it away cheaply.
-fn extents(facets: &summary::Facets) -> [f64; WIDTH] {
-    let (mut least, mut most) = ([f64::NEG_INFINITY; WIDTH], [f64::INFINITY; WIDTH]);
-    for (normal, bound) in facets.iter() {
-        let mut used = normal.iter().enumerate().filter(|(_, a)| **a != 0.0);
-        match (used.next(), used.next()) {
-            (Some((column, &a)), None) if a > 0.0 => {
-                most[column] = most[column].min((bound + MARGIN) / a)
+fn by_period(
+    links: &[&summary::Link],
+    periods: usize,
+    joined: usize,
+) -> (Vec<Slots>, Vec<Vec<Term>>) {
+    let mut slots = vec![Slots::default(); periods];
+    let mut terms = vec![Vec::<Term>::new(); periods];
+    for (index, link) in (0..).zip(links) {
+        for &(period, column, a) in &link.terms {
+            let Slots {
+                links,
+                coefficients,
+            } = &mut slots[period];
+            if column >= joined {
+                terms[period].push(([column as u32, index], a));
+                continue;
             }
-            (Some((column, &a)), None) => least[column] = least[column].max((bound + MARGIN) / a),
-            _ => {}
+            if links.last() != Some(&index) {
+                links.push(index);
+                coefficients.resize(links.len() * joined, 0.0);
+            }
+            coefficients[(links.len() - 1) * joined + column] += a;
         }
     }
-    std::array::from_fn(|column| (most[column] - least[column]).min(MOST_EXTENT))
+    for terms in &mut terms {
+        terms.sort_by_key(|term| term.0);
+        terms.dedup_by(|later, first| {
+            first.1 += if later.0 == first.0 { later.1 } else { 0.0 };
+            later.0 == first.0
+        });
+    }
+    (slots, terms)
 }

@@ -1,108 +1,147 @@
 //! Where areas start: a point well inside each set, and the point nearest its plan.
 
-use super::columns::Columns;
+use super::bound::Least;
 use super::group::Group;
 use super::iterate::{GroupIterate, Start};
+use super::rest::{self, Rest};
 use super::shape::Shape;
-use super::{AreaSet, Point};
+use super::{AreaSet, Point, Tariff};
 use crate::barrier::{Aim, BOUNDARY_SHARE};
 use crate::lanes::C64s;
 
-const MOST_STEPS: usize = 80;
+const MOST_STEPS: usize = 60;
 /// The barrier that finds a centre, as a share of the area's size.
 const CENTRING_BARRIER: f64 = 0.05;
 /// A first barrier is at least this share of what the area's whole size would cost.
 const FIRST_BARRIER_SHARE: f64 = 1e-3;
 /// How far the nearest point may be from the truly nearest, as a share of the area's size.
-const NEARNESS: f64 = 1e-6;
+const NEARNESS: f64 = 2e-7;
 
-/// For each area that has an inside, a point well inside and the point nearest its plan.
-pub fn centre_and_nearest(group: &Group) -> Vec<Option<[Point; 2]>> {
+pub struct Points {
+    /// Well inside the set.
+    pub centre: Point,
+    /// As near the plan as the set allows, with as much energy stored as that leaves.
+    pub nearest: Point,
+    pub rest: Option<Rest>,
+}
+
+/// For each area that has an inside.
+pub fn points(group: &Group) -> Vec<Option<Points>> {
     let (mut iterate, centres) = find_inside(group);
     let wanted_gap = |(shape, centre): (&&Shape, &Option<Point>)| {
         let gap = NEARNESS * shape.size * group.periods() as f64;
         centre.as_ref().map(|_| gap)
     };
-    iterate.solve(group.shapes.iter().zip(&centres).map(wanted_gap).collect());
-    let areas = group.shapes.iter().zip(centres).zip(iterate.areas);
-    let points = areas.map(|((shape, centre), area)| {
+    let gaps: Vec<_> = group.shapes.iter().zip(&centres).map(wanted_gap).collect();
+    iterate.prices.fill(C64s::splat(rest::PRICE));
+    iterate.tariffs.fill(rest::TARIFF);
+    iterate.solve(gaps.clone());
+    let found = group.shapes.iter().zip(centres).enumerate();
+    let mut found: Vec<_> = (found.map(|(lane, (shape, centre))| {
         let centre = centre?;
-        let nearest = Some(area.place.point).filter(|point| shape.contains(point));
+        let nearest = Some(iterate.point(lane)).filter(|point| shape.contains(point));
         let nearest = nearest.unwrap_or_else(|| centre.clone());
-        Some([centre, nearest])
-    });
-    points.collect()
+        Some(Points {
+            centre,
+            nearest,
+            rest: None,
+        })
+    }))
+    .collect();
+
+    let barrier = |((shape, points), gap): ((&&Shape, &Option<Points>), Option<f64>)| {
+        let gap = gap.filter(|_| {
+            points
+                .as_ref()
+                .is_some_and(|it| rest::is_on_plan(shape, &it.nearest))
+        });
+        gap.map(|gap| 0.3 * gap / shape.facets.count().max(1) as f64)
+    };
+    let barriers: Vec<_> = group
+        .shapes
+        .iter()
+        .zip(&found)
+        .zip(gaps)
+        .map(barrier)
+        .collect();
+    let mut bounds = vec![Least::UNKNOWN; barriers.len()];
+    iterate.raise_bounds(&barriers, &mut bounds);
+    for ((shape, points), least) in group.shapes.iter().zip(&mut found).zip(bounds) {
+        if let Some(points) = points {
+            points.rest = Rest::new(shape, least);
+        }
+    }
+    found
 }
 
 /// Starts on the plan, in a set relaxed until it holds the plan, and centres as the set tightens.
 fn find_inside<'a>(group: &'a Group) -> (GroupIterate<'a>, Vec<Option<Point>>) {
-    let start = |shape: &&Shape| {
-        let point: Point = shape
-            .plans
-            .iter()
-            .copied()
-            .map(Columns::of_exchange)
-            .collect();
+    let on_plan = |shape: &&Shape| {
+        let mut point = Point::zero(group.periods(), group.layout.columns.width);
+        for (period, plan) in shape.plans.iter().enumerate() {
+            point[period][..2].copy_from_slice(&[plan.re, plan.im]);
+        }
+        point
+    };
+    let points: Vec<_> = group.shapes.iter().map(on_plan).collect();
+    let starts = group.shapes.iter().zip(&points).map(|(shape, point)| {
         let barrier = CENTRING_BARRIER * shape.size;
         Start {
-            relaxation: 2.0 * shape.excess(&point) + barrier,
+            relaxation: 2.0 * shape.measure(point).0.max(0.0) + barrier,
             point,
             barrier,
-            price: 1.0,
+            tariff: Tariff {
+                stored: 0.0,
+                ..rest::TARIFF
+            },
         }
-    };
-    let starts: Vec<_> = group.shapes.iter().map(start).collect();
+    });
+    let starts: Vec<_> = starts.collect();
     let mut aims: Vec<_> = (starts.iter().map(|s| Some(Aim::centre(s.barrier)))).collect();
-    let mut iterate = GroupIterate::new(group, starts, 2);
+    let mut iterate = GroupIterate::new(group, &starts);
     let mut bends = iterate.bends();
-    for _ in 0..MOST_STEPS {
+    let mut centres = vec![None; starts.len()];
+    for left in (0..MOST_STEPS).rev() {
         let was_inside: Vec<_> = iterate
             .areas
             .iter()
-            .map(|a| a.place.relaxation == 0.0)
+            .map(|it| it.relaxation == 0.0)
             .collect();
         iterate.factor(&bends, 0.0);
         iterate.take_aim(aims.clone());
         let reaches = iterate.step(&[], BOUNDARY_SHARE, &mut bends);
-        for ((aim, reach), was_inside) in aims.iter_mut().zip(reaches).zip(was_inside) {
-            aim.take_if(|_| was_inside && reach.is_some_and(|reach| reach.step().primal == 1.0));
+        for (lane, reach) in reaches.into_iter().enumerate() {
+            if was_inside[lane] && reach.is_some_and(|it| it.step().primal == 1.0 || left == 0) {
+                let is_inside = |point: &Point| group.shapes[lane].contains(point);
+                (aims[lane], centres[lane]) = (None, Some(iterate.point(lane)).filter(is_inside));
+            }
         }
         if aims.iter().all(Option::is_none) {
             break;
         }
     }
-    let centres = group
-        .shapes
-        .iter()
-        .zip(&iterate.areas)
-        .map(|(shape, area)| {
-            (area.place.relaxation == 0.0 && shape.contains(&area.place.point))
-                .then(|| area.place.point.clone())
-        });
-    let centres = centres.collect();
     (iterate, centres)
 }
 
 impl<'a> GroupIterate<'a> {
-    /// Starts at the centres, with barriers strong enough to stand up to the prices. Each set
-    /// comes with its area's price for leaving the plan.
+    /// Starts at the centres, with barriers strong enough to stand up to the prices.
     pub fn at_centres(
         group: &'a Group<'a>,
-        sets: &[(&AreaSet, f64)],
+        sets: &[(&AreaSet, Tariff)],
         prices: Vec<C64s>,
         least_barrier: f64,
     ) -> Self {
-        let start = |(lane, &(set, price)): (usize, &(&AreaSet, f64))| {
+        let starts = sets.iter().enumerate().map(|(lane, &(set, tariff))| {
             let sizes = prices.iter().map(|prices| prices.lane(lane).l1_norm());
-            let dearest = sizes.fold(price.max(1.0), f64::max);
+            let dearest = sizes.fold(tariff.off_plan[0].max(1.0), f64::max);
             Start {
-                point: set.centre.clone(),
+                point: &set.points.centre,
                 relaxation: 0.0,
                 barrier: least_barrier.max(FIRST_BARRIER_SHARE * dearest * set.shape.size),
-                price,
+                tariff,
             }
-        };
-        let mut iterate = Self::new(group, sets.iter().enumerate().map(start).collect(), 1);
+        });
+        let mut iterate = Self::new(group, &starts.collect::<Vec<_>>());
         iterate.prices = prices;
         iterate
     }

@@ -11,28 +11,29 @@ use grid::Complex;
 
 use super::period::{Period, rises};
 use super::team::TeamIterate;
-use crate::day::Day;
 use crate::lanes::C64s;
+use crate::roster::Roster;
 
 /// A change in exchange for each team and period, in one piece, since every period reads across it.
 pub struct Changes<'a> {
-    day: &'a Day<'a>,
+    roster: &'a Roster<'a>,
     values: Vec<C64s>,
 }
 
 impl<'a> Changes<'a> {
-    pub fn new(day: &'a Day<'a>) -> Self {
-        let values = vec![C64s::ZERO; day.outlooks.len() * day.teams.len()];
-        Self { day, values }
+    pub fn new(roster: &'a Roster<'a>) -> Self {
+        let values = vec![C64s::ZERO; roster.held.len() * roster.teams.len()];
+        Self { roster, values }
     }
 
     pub fn of_each_team(&mut self) -> impl Iterator<Item = &mut [C64s]> {
-        self.values.chunks_mut(self.day.outlooks.len().max(1))
+        self.values.chunks_mut(self.roster.held.len().max(1))
     }
 
     pub fn by_site(&self, period: usize) -> Vec<Complex> {
         let teams = self.values.iter().skip(period);
-        self.day.by_site(teams.step_by(self.day.outlooks.len()))
+        self.roster
+            .by_site(teams.step_by(self.roster.held.len()).copied())
     }
 }
 
@@ -44,7 +45,7 @@ pub fn reconcile(
     answers: &mut Changes,
     (tolerance, most_rounds): (f64, usize),
 ) -> usize {
-    let crew = answers.day.crew;
+    let crew = answers.roster.day.crew;
     ask(teams, periods, answers);
     let mut errors = crew.map(&mut *periods, |period| {
         period.begin_search(answers);
@@ -79,7 +80,7 @@ pub fn reconcile(
 
 /// Sets the areas' answers to other periods' rises, and returns the sum of their products.
 fn ask(teams: &[TeamIterate], periods: &[Period], answers: &mut Changes) -> f64 {
-    let (crew, rises) = (answers.day.crew, rises(periods));
+    let (crew, rises) = (answers.roster.day.crew, rises(periods));
     let teams = teams.iter().zip(answers.of_each_team());
     let products = crew.map(teams, |(TeamIterate { team, response, .. }, answers)| {
         response.across_periods(&team.series(&rises), answers)

@@ -16,8 +16,9 @@ pub use proof::Bound;
 use team::TeamIterate;
 
 use crate::barrier::{Aim, Gap, Reach};
-use crate::day::Day;
+use crate::day::{Day, Flexible};
 use crate::network::GridIterate;
+use crate::roster::Roster;
 
 /// The areas' first barrier, in MW at the dearest price.
 const FIRST_BARRIER_MW: f64 = 0.1;
@@ -26,7 +27,7 @@ const MOST_GRID_WEIGHT: f64 = 10.0;
 const SHORT_STEP: f64 = 0.55;
 
 pub struct Joint<'a> {
-    day: &'a Day<'a>,
+    roster: &'a Roster<'a>,
     teams: Vec<TeamIterate<'a>>,
     periods: Vec<Period<'a>>,
     /// The areas' drifts, and while a search runs, their answers.
@@ -45,26 +46,27 @@ pub struct Joint<'a> {
 impl<'a> Joint<'a> {
     /// The barrier that the periods should start with, in MW at their prices.
     pub fn warmth(day: &Day) -> f64 {
-        FIRST_BARRIER_MW * grid_weight(day)
+        FIRST_BARRIER_MW * grid_weight(day, day.flexible.iter())
     }
 
-    pub fn new(day: &'a Day<'a>, starts: Vec<GridIterate<'a>>) -> Self {
+    pub fn new(roster: &'a Roster<'a>, starts: Vec<GridIterate<'a>>) -> Self {
+        let day = roster.day;
         let barrier = FIRST_BARRIER_MW * day.model.dearest_mwh;
-        let pace = Pace::new(day.flexible().count());
+        let pace = Pace::new(day.flexible.len());
         let prices: Vec<_> = starts.iter().map(GridIterate::site_prices).collect();
-        let mut changes = Changes::new(day);
-        let teams = day.teams.iter().zip(changes.of_each_team());
+        let mut changes = Changes::new(roster);
+        let teams = roster.teams.iter().zip(changes.of_each_team());
         let teams = day.crew.map(teams, |(team, drifts)| {
             TeamIterate::new(team, &prices, barrier, pace.damping, drifts)
         });
         let period = |(index, grid)| Period::new(index, grid, day.model.sites.len());
         Self {
-            day,
+            roster,
             teams,
             periods: starts.into_iter().enumerate().map(period).collect(),
             changes,
             barrier,
-            grid_weight: grid_weight(day),
+            grid_weight: grid_weight(day, roster.active()),
             pace,
             cost: f64::INFINITY,
             steps: 0,
@@ -74,9 +76,9 @@ impl<'a> Joint<'a> {
 
     /// Takes one predictor-corrector step, aiming no lower than `wanted_gap` needs. Returns the gap.
     pub fn improve(&mut self, wanted_gap: f64) -> f64 {
-        let (crew, day) = (self.day.crew, self.day);
+        let (crew, roster) = (self.roster.day.crew, self.roster);
         crew.map(&mut self.periods, |period| {
-            period.factor(day, &self.teams);
+            period.factor(roster, &self.teams);
             period.take_aim(Aim::default(), &self.changes);
         });
         let predicting = self.reconcile(self.pace.predictor_error());
@@ -110,7 +112,7 @@ impl<'a> Joint<'a> {
 
     /// Aims at the barrier, given each area's and period's predictor.
     fn aim_corrector(&mut self, of_teams: &[Vec<Reach>], of_periods: &[Reach]) {
-        let crew = self.day.crew;
+        let crew = self.roster.day.crew;
         let teams = self.teams.iter_mut().zip(self.changes.of_each_team());
         crew.map(teams.zip(of_teams), |((team, drifts), reaches)| {
             team.aim_corrector(reaches, self.barrier, drifts);
@@ -124,7 +126,7 @@ impl<'a> Joint<'a> {
 
     /// Steps along the corrector.
     fn advance(&mut self) -> Gap {
-        let crew = self.day.crew;
+        let crew = self.roster.day.crew;
         let periods = crew.map(&mut self.periods, |period| {
             (period.advance(), period.grid.site_prices())
         });
@@ -136,7 +138,7 @@ impl<'a> Joint<'a> {
         });
         let (reaches, costs): (Vec<_>, Vec<f64>) =
             areas.into_iter().flatten().chain(periods).unzip();
-        self.cost = costs.iter().sum();
+        self.cost = self.roster.resting_cost + costs.iter().sum::<f64>();
         total(&reaches)
     }
 
@@ -154,8 +156,8 @@ fn corrector(predictor: &Reach, barrier: f64) -> Aim {
 
 /// How much higher the grid's barrier is than the areas'. Giving each side about half of the gap
 /// keeps a small grid's few limits from turning sharp while the areas still have far to go.
-fn grid_weight(day: &Day) -> f64 {
-    let facets = day.flexible().map(|area| area.set.shape.facets.count());
+fn grid_weight<'f>(day: &Day, areas: impl Iterator<Item = &'f Flexible<'f>>) -> f64 {
+    let facets = areas.map(|area| area.set.shape.facets.count());
     let limits = day.model.limits() * day.outlooks.len();
     (facets.sum::<usize>() as f64 / limits as f64).clamp(1.0, MOST_GRID_WEIGHT)
 }

@@ -6,9 +6,9 @@ use super::SHORT_STEP;
 use super::coupling::Changes;
 use super::team::TeamIterate;
 use crate::barrier::{Aim, Reach};
-use crate::day::Day;
 use crate::lanes::along;
 use crate::network::GridIterate;
+use crate::roster::Roster;
 
 /// Lets each site's balance give a little, in MW for each unit of price. A blocked area's
 /// shortfall then can't throw the prices behind a full line.
@@ -57,10 +57,10 @@ impl<'a> Period<'a> {
     }
 
     /// Begins a step, with the areas' exchanges and their answers to this period's prices.
-    pub fn factor(&mut self, day: &Day, teams: &[TeamIterate]) {
+    pub fn factor(&mut self, roster: &Roster, teams: &[TeamIterate]) {
         let (index, grid) = (self.index, &mut self.grid);
-        let mut exchanges = day.by_site(teams.iter().map(|team| &team.areas.exchanges[index]));
-        for (exchange, fixed) in exchanges.iter_mut().zip(&day.fixed[index]) {
+        let mut exchanges = roster.by_site(teams.iter().map(|team| team.areas.exchange(index)));
+        for (exchange, fixed) in exchanges.iter_mut().zip(&roster.held[index]) {
             *exchange += fixed;
         }
         grid.set_exchanges(exchanges);

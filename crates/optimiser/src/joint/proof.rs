@@ -4,32 +4,58 @@ use grid::Complex;
 
 use super::Joint;
 use super::period::Period;
-use crate::area::Point;
-use crate::day::{Candidate, Flexible};
+use crate::day::Candidate;
+use crate::roster::{RestingBound, Roster};
 
 /// The areas' part of the lower bound has this share of the barrier. A lower one is slower to reach.
 const BARRIER_SHARE: f64 = 0.5;
 
 /// A lower bound on the cost of an hour of each period.
+#[derive(Default)]
 pub struct Bound {
     pub cost: f64,
+    /// What it would be if each area whose own part won't tighten were taken at its word.
+    pub trusting: f64,
     /// For each period, where the AC equations were linearised.
     pub voltages: Vec<Vec<Complex>>,
+    pub resting: RestingBound,
+}
+
+impl Bound {
+    /// From the grid's prices with every area on plan. It is of use only if all of them rest.
+    pub fn at_rest(roster: &Roster, on_plan: &Candidate, prices: &[Vec<Complex>]) -> Self {
+        let resting = roster.resting_bound(prices, 0.0);
+        let periods = on_plan.periods.iter();
+        let of_grid: f64 = periods.clone().map(|period| period.lower_bound).sum();
+        let cost = of_grid + roster.resting_cost - resting.rounding;
+        Self {
+            cost,
+            trusting: cost,
+            voltages: periods.map(|it| it.state.voltages.clone()).collect(),
+            resting,
+        }
+    }
 }
 
 impl Joint<'_> {
     /// Holds the areas where they are, and balances the grid around them.
     pub fn settle(&self) -> Candidate {
-        let day = self.day;
-        let inside = |(area, point): (&Flexible, &Point)| {
-            // Should rounding have pushed an area out of its set, it goes back to its plan.
-            let is_inside = area.set.shape.contains(point);
-            if is_inside { point } else { &area.set.nearest }.clone()
-        };
-        let points = self.teams.iter().flat_map(|team| team.areas.points());
-        let points = day.crew.map(day.flexible().zip(points), inside);
+        let (roster, day) = (self.roster, self.roster.day);
+        let teams = day.crew.map(&self.teams, |team| {
+            let members = team.team.members.iter().enumerate();
+            let points = members.map(|(lane, area)| {
+                // Should rounding have pushed an area out of its set, it goes back to its plan.
+                let point = Some(team.areas.point(lane)).filter(|it| area.set.shape.contains(it));
+                let point = point.unwrap_or_else(|| area.set.nearest().clone());
+                (area.cost(&point), point)
+            });
+            points.collect::<Vec<_>>()
+        });
+        let (costs, points): (Vec<f64>, Vec<_>) = teams.into_iter().flatten().unzip();
         let settle = |Period { index, grid, .. }: &Period| {
-            let exchanges = day.exchanges(&points, *index);
+            let active = roster.active().map(|it| it.site).zip(&points);
+            let resting = roster.resting.iter().map(|it| (it.site, it.set.nearest()));
+            let exchanges = day.exchanges(*index, active.chain(resting));
             let settled = grid.settle(&exchanges, self.grid_weight * self.barrier);
             let mut dispatch = settled
                 .unwrap_or_else(|| day.model.dispatch(&day.outlooks[*index], &exchanges, 0.0).0);
@@ -38,33 +64,58 @@ impl Joint<'_> {
             dispatch
         };
         let periods = day.crew.map(&self.periods, settle);
-        day.candidate(points, periods)
+        let mut found = Candidate::new(periods, roster.resting_cost + costs.iter().sum::<f64>());
+        for (area, point) in roster.active().zip(points) {
+            found.spent += area.worth_on_plan() - area.tariff.stored * area.set.stored_mwh(&point);
+            found.moved.push((area.index, point));
+        }
+        found
+    }
+
+    pub fn prices(&self) -> Vec<Vec<Complex>> {
+        self.periods
+            .iter()
+            .map(|it| it.grid.site_prices())
+            .collect()
     }
 
     /// The Lagrangian bound at the grid's present prices, or the floor if that is more.
-    pub fn lower_bound(&self) -> Bound {
-        let day = self.day;
-        let areas = day.crew.map(&self.teams, |team| {
-            team.areas
-                .least_cost(&team.team.offers(), BARRIER_SHARE * self.barrier)
-        });
+    pub fn lower_bound(&mut self) -> Bound {
+        let (day, prices) = (self.roster.day, self.prices());
+        let barrier = BARRIER_SHARE * self.barrier;
+        let teams = day
+            .crew
+            .map(&mut self.teams, |team| team.least_cost(&prices, barrier));
         let periods = day.crew.map(&self.periods, |period| {
             period.grid.lower_bound_with(&day.fixed[period.index])
         });
-        let mut bound = self.floor();
-        bound.cost = bound.cost.max(areas.iter().chain(&periods).sum());
-        bound
+        let resting = self.roster.resting_bound(&prices, barrier);
+        let others = resting.cost + periods.iter().sum::<f64>();
+        let floor = self.floor();
+        let [cost, trusting] =
+            [0, 1].map(|kind| others + teams.iter().map(|it| it[kind]).sum::<f64>());
+        Bound {
+            cost: floor.cost.max(cost),
+            trusting: floor.cost.max(trusting),
+            resting,
+            ..floor
+        }
     }
 
     /// The bound with every price at zero, which is weak but can't break down.
     pub fn floor(&self) -> Bound {
-        let periods = self.day.crew.map(&self.periods, |Period { grid, .. }| {
+        let periods = (self.roster.day.crew).map(&self.periods, |Period { grid, .. }| {
             (grid.least_generation_cost(), grid.voltages())
         });
         let (costs, voltages): (Vec<f64>, _) = periods.into_iter().unzip();
+        let areas = self.roster.active().chain(&self.roster.resting);
+        let gains = areas.map(|it| it.tariff.stored * it.set.most_gain_mwh());
+        let cost = costs.iter().sum::<f64>() - gains.sum::<f64>();
         Bound {
-            cost: costs.iter().sum(),
+            cost,
+            trusting: cost,
             voltages,
+            ..Bound::default()
         }
     }
 }

@@ -5,14 +5,16 @@ use grid::Complex;
 use super::{SHORT_STEP, corrector};
 use crate::area::{Bends, GroupIterate, Response};
 use crate::barrier::{Aim, Reach};
-use crate::day::Team;
 use crate::lanes::C64s;
+use crate::roster::Team;
 
 /// How much of the way to a boundary an area's step may go. With thousands of limits, one that is
 /// all but met would cut the next step short.
 const BOUNDARY_SHARE: f64 = 0.85;
 /// Holds an area's exchanges while it centres itself.
 const HOLDING_DAMPING: f64 = 1.0;
+/// After this many proofs have left an area's bound loose, no more time is spent on it.
+const MOST_LOOSE_BOUNDS: usize = 2;
 
 /// Between steps it is already factored, and aimed at zero. That is done as it ends a step, while
 /// its numbers are in the cache. Prices and their rises come by period and site.
@@ -20,6 +22,8 @@ pub struct TeamIterate<'a> {
     pub team: &'a Team<'a>,
     pub areas: GroupIterate<'a>,
     pub response: Response<'a>,
+    /// For each area, how many proofs have failed to make its bound tight.
+    loose_bounds: Vec<usize>,
 }
 
 impl<'a> TeamIterate<'a> {
@@ -36,6 +40,7 @@ impl<'a> TeamIterate<'a> {
         Self {
             team,
             response: begin_step(&mut areas, &bends, damping, drifts),
+            loose_bounds: vec![0; team.members.len()],
             areas,
         }
     }
@@ -43,13 +48,15 @@ impl<'a> TeamIterate<'a> {
     /// Completes the predictor, and returns each area's reach.
     pub fn predict(&mut self, rises: &[&[Complex]]) -> Vec<Reach> {
         let reaches = self.areas.predict(&self.team.series(rises)).into_iter();
-        reaches.map(|reach| reach.within(BOUNDARY_SHARE)).collect()
+        reaches
+            .map(|reach| whole(reach).within(BOUNDARY_SHARE))
+            .collect()
     }
 
     pub fn aim_corrector(&mut self, predictors: &[Reach], barrier: f64, drifts: &mut [C64s]) {
         let aims = predictors.iter().map(|reach| corrector(reach, barrier));
         self.areas.take_aim(aims.map(Some).collect());
-        self.areas.drift(drifts);
+        self.areas.system.drift(drifts);
     }
 
     /// Steps along the corrector. Returns each area's reach, and what it is then paid.
@@ -64,13 +71,33 @@ impl<'a> TeamIterate<'a> {
         let reaches = self
             .areas
             .step(&team.series(rises), BOUNDARY_SHARE, &mut bends);
-        let reaches: Vec<_> = reaches.into_iter().flatten().collect();
+        let reaches: Vec<_> = reaches.into_iter().flatten().map(whole).collect();
         self.areas.prices = team.series(prices);
         self.recentre(&reaches, &mut bends);
         self.response = begin_step(&mut self.areas, &bends, damping, drifts);
-        let points = team.members.iter().zip(self.areas.points());
-        let payments = points.map(|(area, point)| area.payment(point));
-        reaches.into_iter().zip(payments).collect()
+        let payments = team.members.iter().zip(self.areas.payments().0);
+        let costs = payments.map(|(area, payment)| payment + area.worth_on_plan());
+        reaches.into_iter().zip(costs).collect()
+    }
+
+    /// The least that the areas could pay at these prices, and the same if each whose bound won't
+    /// tighten is taken to do its best already. It then harms only its own share of the savings.
+    pub fn least_cost(&mut self, prices: &[Vec<Complex>], barrier: f64) -> [f64; 2] {
+        let wanted = |loose: &usize| (*loose < MOST_LOOSE_BOUNDS).then_some(barrier);
+        let barriers: Vec<_> = self.loose_bounds.iter().map(wanted).collect();
+        let bounds = self.areas.least_costs(&self.team.offers(), &barriers);
+        let mut sums = [0.0; 2];
+        for (lane, (area, least)) in self.team.members.iter().zip(bounds).enumerate() {
+            let mut trusting = least.cost;
+            self.loose_bounds[lane] += usize::from(!least.is_tight);
+            if self.loose_bounds[lane] >= MOST_LOOSE_BOUNDS {
+                let point = self.areas.point(lane);
+                trusting = area.set.bill(&point, area.tariff, |t| prices[t][area.site]);
+            }
+            sums[0] += least.cost + area.worth_on_plan();
+            sums[1] += trusting + area.worth_on_plan();
+        }
+        sums
     }
 
     /// A short step leaves an area off centre, and its next steps short too. This mends that while
@@ -97,7 +124,16 @@ fn begin_step<'a>(
     drifts: &mut [C64s],
 ) -> Response<'a> {
     areas.factor(bends, damping);
-    areas.take_aim(vec![Some(Aim::default()); areas.points().count()]);
-    areas.drift(drifts);
-    areas.response()
+    areas.take_aim(vec![Some(Aim::default()); areas.count()]);
+    areas.system.drift(drifts);
+    Response::new(&areas.system)
+}
+
+/// An area whose numbers have broken stays where it is, and must not break the others' step.
+fn whole(reach: Reach) -> Reach {
+    if reach.gap().after.is_finite() {
+        reach
+    } else {
+        Reach::IDLE
+    }
 }

@@ -33,6 +33,9 @@ pub struct Dispatch {
     /// The part of that which is for violations.
     pub penalty: f64,
     pub is_balanced: bool,
+    pub site_prices: Vec<Complex>,
+    /// With the exchanges as they are.
+    pub lower_bound: f64,
 }
 
 impl Model<'_> {
@@ -139,6 +142,8 @@ impl GridIterate<'_> {
             state,
             cost: self.cost() + leftover,
             is_balanced,
+            site_prices: self.site_prices(),
+            lower_bound: self.lower_bound(),
         }
     }
 }

@@ -11,6 +11,9 @@ use crate::transmission::Supply;
 
 /// Gives an output whose limits are equal an inside, in MW.
 const LEAST_ROOM: f64 = 1e-6;
+/// Shortens steps but doesn't move the optimum. Without it, the rounding in a price would throw an
+/// output with a linear cost, and far from its limits, by whole MW.
+const LEAST_CURVATURE: f64 = 1e-6;
 
 #[derive(Clone)]
 pub struct Outputs<'a> {
@@ -84,7 +87,11 @@ impl<'a> Outputs<'a> {
     /// How much the output rises for a unit rise in its price.
     #[inline(always)]
     fn elasticity<S: Simd>(&self, simd: S) -> F64<S> {
-        (self.cost[2].load(simd) * 2.0 + self.low.weight(simd) + self.high.weight(simd)).recip()
+        (self.cost[2].load(simd) * 2.0
+            + self.low.weight(simd)
+            + self.high.weight(simd)
+            + LEAST_CURVATURE)
+            .recip()
     }
 
     /// The change in output that this price calls for.

@@ -54,6 +54,7 @@ pub fn pair(rate_mva: f64, loads: &[f64]) -> Fleet {
                 Vec::new(),
             ),
             price: 30.0,
+            q_price: Some(0.0),
             supply_pu: None,
         }],
     }

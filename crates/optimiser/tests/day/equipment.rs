@@ -97,6 +97,26 @@ fn an_angle_that_must_pass_its_limit_is_an_overload() {
 }
 
 #[test]
+fn a_coupler_keeps_its_rating_and_can_be_opened() {
+    let coupler = "mpc.branch(1, 4) = 0; mpc.branch(1, 6) = 70;";
+    // Rounding keeps the bound loose across a coupler that is full, so this may end unproven.
+    let outcome = optimise(
+        &grid(coupler).unwrap(),
+        &[Outlook::intact(1.0)],
+        &[],
+        1,
+        &|| false,
+    );
+    assert!(outcome.violations.is_none() && outcome.ending != Ending::Failed);
+    assert_near(4.0 * outcome.costs.cost, importing(70.0), 0.1);
+    let state = &outcome.periods[0];
+    assert_near((state.voltages[0] - state.voltages[1]).norm(), 0.0, 1e-4);
+    let mut opened = Outlook::intact(1.0);
+    opened.branches_out.push(0);
+    assert_near(solve_in(coupler, opened).0, importing(0.0), 0.1);
+}
+
+#[test]
 fn a_dc_line_is_dispatched_with_its_losses_and_its_cost() {
     let line = "mpc.branch(1, 11) = 0; mpc.dcline = [1 2 1 0 0 0 0 1 1 0 60 -5 5 -5 5 1 0.05];";
     let (cost, state) = solve(line);

@@ -1,9 +1,10 @@
 //! Problems to solve.
 
-use flexgate_optimiser::{Area, AreaSet, Offer, Outcome, Outlook, Transmission, optimise};
+use flexgate_optimiser::{Area, AreaSet, Offer, Outcome, Outlook, Prices, Transmission, optimise};
 use grid::matpower::Case;
 use jiff::Timestamp;
 use summary::{Facets, JsonFormat, Link, PERIOD, Period, Quality, Summary};
+use synthetic::summaries::{stand_in, with_classes};
 use synthetic::transmission::{self, Demand};
 
 pub struct Fleet {
@@ -17,6 +18,7 @@ pub struct Member {
     pub bus: usize,
     pub summary: Summary,
     pub price: f64,
+    pub q_price: Option<f64>,
     pub supply_pu: Option<[f64; 2]>,
 }
 
@@ -35,7 +37,7 @@ impl Fleet {
         let files = transmission::generate(&demands, &[], seed);
         let member = |(index, (demand, row)): (u64, (&Demand, &str))| Member {
             bus: row.split_once(',').unwrap().1.parse::<usize>().unwrap() - 1,
-            summary: synthetic::summaries::stand_in(
+            summary: [stand_in, with_classes][index as usize % 2](
                 &demand.area,
                 demand.peak_mva,
                 start(),
@@ -43,6 +45,7 @@ impl Fleet {
                 seed + index,
             ),
             price: 5.0 + 9.0 * (index % 5) as f64,
+            q_price: None,
             supply_pu: Some([0.97, 1.05]),
         };
         let load = |period: usize| 0.8 + 0.2 * (period as f64).sin();
@@ -79,7 +82,7 @@ impl Fleet {
             supply_pu: member.supply_pu,
             offer: Offer::Flexible {
                 set,
-                price_per_mwh: member.price,
+                prices: Prices::new(member.price, member.q_price),
             },
         };
         let areas: Vec<_> = self.members.iter().zip(sets).map(area).collect();

@@ -7,6 +7,7 @@ use clarabel::algebra::CscMatrix;
 use clarabel::solver::{
     DefaultSettings, DefaultSolver, IPSolver, NonnegativeConeT, SolverStatus, ZeroConeT,
 };
+use flexgate_optimiser::{Outcome, Prices};
 use grid::matpower::Cost;
 use grid::{Complex, PERIOD_HOURS};
 
@@ -42,22 +43,33 @@ impl Program {
     }
 
     /// Returns each period's variables.
-    fn add_area(&mut self, Member { summary, price, .. }: &Member) -> Vec<Vec<usize>> {
+    fn add_area(&mut self, member: &Member, stored_price: f64) -> Vec<Vec<usize>> {
+        let (summary, prices) = (&member.summary, Prices::new(member.price, member.q_price));
         let mut periods = Vec::new();
         for period in &summary.periods {
+            let is_last = periods.len() + 1 == summary.periods.len();
+            let worth =
+                |name: &str| f64::from(is_last && is_stored(name)) * stored_price / PERIOD_HOURS;
             let x: Vec<_> = period
                 .columns
                 .iter()
-                .map(|_| self.variable(0.0, 0.0))
+                .map(|name| self.variable(-worth(name), 0.0))
                 .collect();
-            let away = self.variable(*price, 0.0);
-            let sides =
-                [1.0, -1.0].map(|sign| (vec![(x[0], sign), (away, -1.0)], sign * period.plan[0]));
+            for (axis, price) in [prices.per_mwh, prices.per_mvarh].into_iter().enumerate() {
+                let away = self.variable(price, 0.0);
+                let side = |sign: f64| {
+                    (
+                        vec![(x[axis], sign), (away, -1.0)],
+                        sign * period.plan[axis],
+                    )
+                };
+                self.at_most.extend([1.0, -1.0].map(side));
+            }
             let facets = period
                 .facets
                 .iter()
                 .map(|(a, b)| (x.iter().copied().zip(a.to_vec()).collect(), b));
-            self.at_most.extend(facets.chain(sides));
+            self.at_most.extend(facets);
             periods.push(x);
         }
         for link in &summary.links {
@@ -159,14 +171,42 @@ impl Program {
     }
 }
 
-fn optimum<'a>(fleet: &Fleet, voltages: impl Iterator<Item = &'a Vec<Complex>>) -> f64 {
+fn is_stored(column: &str) -> bool {
+    column.ends_with("stored_mwh")
+}
+
+fn optimum<'a>(
+    fleet: &Fleet,
+    outcome: &Outcome,
+    voltages: impl Iterator<Item = &'a Vec<Complex>>,
+) -> f64 {
     let mut program = Program::default();
-    let members = fleet.members.iter();
-    let areas: Vec<_> = members.map(|member| program.add_area(member)).collect();
+    let members = fleet.members.iter().zip(&outcome.stored_energy_prices);
+    let areas: Vec<_> = (members
+        .clone()
+        .map(|(member, price)| program.add_area(member, *price)))
+    .collect();
+    // Costs count stored energy from what the plans leave.
+    let mut worth_on_plan = outcome.stored_energy_spent;
+    for ((member, price), setpoints) in members.zip(&outcome.setpoints) {
+        let last = member
+            .summary
+            .periods
+            .last()
+            .unwrap()
+            .columns
+            .iter()
+            .zip(setpoints.last().unwrap());
+        worth_on_plan += price
+            * last
+                .filter(|it| is_stored(it.0))
+                .map(|it| it.1)
+                .sum::<f64>();
+    }
     for (t, voltages) in voltages.enumerate() {
         program.add_period(fleet, voltages, &areas, t);
     }
-    program.minimum() * PERIOD_HOURS
+    program.minimum() * PERIOD_HOURS + worth_on_plan
 }
 
 #[test]
@@ -175,8 +215,12 @@ fn the_bound_is_under_its_models_optimum_and_the_cost_is_near_its_own() {
         let fleet = Fleet::generated(3 + 3 * (seed % 5) as usize, 12, seed);
         let outcome = fleet.solve();
         let costs = outcome.costs;
-        let bounded = optimum(&fleet, outcome.bound_voltages.iter());
-        let published = optimum(&fleet, outcome.periods.iter().map(|state| &state.voltages));
+        let bounded = optimum(&fleet, &outcome, outcome.bound_voltages.iter());
+        let published = optimum(
+            &fleet,
+            &outcome,
+            outcome.periods.iter().map(|state| &state.voltages),
+        );
         let savings = costs.cost_on_plan - published;
         let report = format!("{outcome} against {bounded} and {published}");
 

@@ -146,10 +146,6 @@ fn sets_with_nothing_in_them_are_unusable() {
         refusal(summary(3, [1.5, 0.0], &square, vec![link])),
         Some(Unusable::Empty)
     );
-    assert_eq!(
-        refusal(summary(1, [0.0; 2], &[[1.0; 10]], Vec::new())),
-        Some(Unusable::TooManyColumns)
-    );
 }
 
 #[test]

@@ -13,6 +13,9 @@ pub struct Survey(pub Vec<(String, Result<Health, Error>)>);
 
 impl Client {
     /// Pings every replica once, waiting at most `limit`.
+    ///
+    /// A replica counts a scheduler as alive for 1.5 s after its ping, so a scheduler's heartbeat
+    /// is a survey about twice a second.
     pub async fn survey(&self, limit: Duration) -> Survey {
         let client = &self.giving_up_after(limit);
         let addresses = self.replicas.addresses.iter().cloned();

@@ -1,0 +1,103 @@
+//! The best schedule so far, the latest lower bound, and whether they are close enough.
+//! Costs are for an hour a period.
+
+use crate::Ending;
+use crate::day::Candidate;
+use crate::joint::Bound;
+
+/// The share of the possible savings that may be left unproven: at first, and on a hard day.
+const SAVINGS_LEFT: [f64; 2] = [1e-3, 6e-3];
+/// From one proof to the next, less than this share of what may be left is no progress.
+const LEAST_PROGRESS: f64 = 0.05;
+/// The share of the penalties paid that may be left unproven.
+const PENALTY_LEFT: f64 = 0.1;
+/// Below this share of the whole cost, differences are rounding.
+const COST_RESOLUTION: f64 = 2e-7;
+/// Resting areas are woken if they could gain more than this share of what may be left.
+const MOST_REGRET: f64 = 0.6;
+
+pub struct Standing {
+    pub cost_on_plan: f64,
+    best: Candidate,
+    /// The cheapest that has no violation, if `best` has one.
+    lawful: Option<Candidate>,
+    pub bound: Bound,
+    savings_left: f64,
+}
+
+impl Standing {
+    pub fn new(on_plan: &Candidate) -> Self {
+        Self {
+            cost_on_plan: on_plan.cost,
+            best: on_plan.clone(),
+            lawful: None,
+            bound: Bound::default(),
+            savings_left: SAVINGS_LEFT[0],
+        }
+    }
+
+    pub fn ask_for_less(&mut self) {
+        self.savings_left = SAVINGS_LEFT[1];
+    }
+
+    /// Returns whether the search may end.
+    pub fn update(&mut self, mut other: Candidate, bound: Bound) -> bool {
+        let mut progress = (bound.trusting - self.bound.trusting).max(0.0);
+        self.bound = bound;
+        if (!other.is_balanced, other.cost) < (!self.best.is_balanced, self.best.cost) {
+            progress += (self.best.cost - other.cost).abs();
+            std::mem::swap(&mut self.best, &mut other);
+        }
+        if other.is_lawful() && self.lawful.as_ref().is_none_or(|it| other.cost < it.cost) {
+            self.lawful = Some(other);
+        }
+        let (cost, allowance) = (self.best.cost, self.allowance(self.best.cost));
+        let gap = cost - self.bound.trusting;
+        // At negative prices the bound stays loose, however long the search goes on.
+        let has_stalled = gap <= SAVINGS_LEFT[0] * (self.cost_on_plan - cost)
+            && progress <= LEAST_PROGRESS * allowance;
+        self.is_solved() && (gap <= allowance || has_stalled)
+    }
+
+    /// How far above the bound a schedule of this cost may be.
+    pub fn allowance(&self, cost: f64) -> f64 {
+        let savings = self.cost_on_plan - cost;
+        // Penalties on plan inflate the savings, which must not excuse wasting real money.
+        let at_stake = savings.min(cost.abs() + 1e-4 * savings);
+        let rounding = COST_RESOLUTION * cost.abs().max(1e3) + 2.0 * self.bound.resting.rounding;
+        (self.savings_left * at_stake).max(rounding)
+    }
+
+    /// Whether resting areas could do so much better that no proof will succeed without them.
+    pub fn is_held_back(&self) -> bool {
+        let (regret, gap) = (
+            self.bound.resting.regret,
+            self.best.cost - self.bound.trusting,
+        );
+        regret > MOST_REGRET * self.allowance(self.best.cost) && regret > 0.3 * gap
+    }
+
+    pub fn is_optimal(&self) -> bool {
+        self.is_solved() && self.best.cost - self.bound.cost <= self.allowance(self.best.cost)
+    }
+
+    /// Whether the grid balances, and the bound shows that any violation is nearly the least.
+    fn is_solved(&self) -> bool {
+        let (best, gap) = (&self.best, self.best.cost - self.bound.trusting);
+        best.is_lawful() || best.is_balanced && gap <= PENALTY_LEFT * best.penalty()
+    }
+
+    pub fn finish(mut self) -> (Ending, Candidate, Bound) {
+        if !self.is_solved()
+            && let Some(lawful) = self.lawful.take()
+        {
+            self.best = lawful;
+        }
+        let ending = match (self.is_solved(), self.is_optimal()) {
+            (true, true) => Ending::Optimal,
+            (true, false) => Ending::Stopped,
+            (false, _) => Ending::Failed,
+        };
+        (ending, self.best, self.bound)
+    }
+}
