@@ -8,7 +8,7 @@ mod reach;
 
 use std::fmt;
 
-use grid::{Day, Kind, Period};
+use grid::{Complex, Day, Kind, Period};
 use summary::Summary;
 use tracer::{Goal, Model, Ring, Status, Task, Tracer, Witness};
 
@@ -28,6 +28,8 @@ const CLOSE: f64 = 0.02;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Shortfall {
+    /// The area's extreme is past a limit on the exchange.
+    Interface,
     /// Mostly, the period's own facets would go further, but the links between periods don't.
     Links,
     Facets,
@@ -41,6 +43,8 @@ pub struct Side {
     pub possible: Option<[f64; 2]>,
     /// Why the set stops clearly short of that, if it does.
     pub shortfall: Option<Shortfall>,
+    /// The limits on the exchange that the area's own extreme is past.
+    pub interface: Vec<String>,
     /// The network's limits that bind, the costliest first.
     pub limits: Vec<String>,
     /// Stores that have too little energy or room for their full power, the largest first.
@@ -70,16 +74,26 @@ pub fn sides(day: &Day, summary: Option<&Summary>, index: usize) -> Vec<Side> {
         let exchange =
             summary.and_then(|it| reach::furthest(&it.periods, &it.links, index, direction));
         let along = |[p, q]: [f64; 2]| p * direction[0] + q * direction[1];
+        // The tracer knows nothing of the limits on the exchange itself.
+        let is_past = |(normal, bound): &(Complex, f64)| {
+            possible.is_some_and(|[p, q]| p * normal.re + q * normal.im > *bound)
+        };
+        let passed: Vec<_> = day
+            .exchange
+            .sides()
+            .filter(is_past)
+            .map(|(normal, _)| day.exchange.describe(normal))
+            .collect();
         let shortfall = || {
             let (reached, most) = (along(exchange?), along(possible?));
             // Sides come in opposite pairs.
             let width = most - along(in_mw(&witnesses[lane ^ 1]));
             let alone = reach::furthest(&summary?.periods[index..=index], &[], 0, direction);
             let is_linked = alone.is_none_or(|alone| along(alone) > reached.midpoint(most));
-            let cause = if is_linked {
-                Shortfall::Links
-            } else {
-                Shortfall::Facets
+            let cause = match (passed.is_empty(), is_linked) {
+                (false, _) => Shortfall::Interface,
+                (_, true) => Shortfall::Links,
+                _ => Shortfall::Facets,
             };
             (most - reached > CLOSE * width).then_some(cause)
         };
@@ -88,6 +102,7 @@ pub fn sides(day: &Day, summary: Option<&Summary>, index: usize) -> Vec<Side> {
             exchange,
             possible,
             shortfall: shortfall(),
+            interface: passed,
             limits: limits.collect(),
             stores,
             devices,
@@ -175,6 +190,7 @@ impl fmt::Display for Side {
         }
         if let Some((shortfall, [p, q])) = self.shortfall.zip(self.possible) {
             let cause = match shortfall {
+                Shortfall::Interface => "its exchange is limited",
                 Shortfall::Links => {
                     "the set's links between periods offer less of the stores' energy"
                 }
@@ -186,6 +202,7 @@ impl fmt::Display for Side {
             )?;
         }
         let causes = [
+            ("Past", &self.interface),
             ("Network", &self.limits),
             ("Out of energy", &self.stores),
             ("At their limit", &self.devices),

@@ -15,13 +15,13 @@ const DEVICES: &str = "id,bus,kind,p_mw,q_mvar,s_mva,e_mwh,soc,efficiency,profil
 farm,2,solar,5,0.2,,,,,,
 shed,2,battery,1,,,1,0.95,,,";
 
-fn day(devices: &str, periods: usize) -> Day {
+fn day(settings: &str, periods: usize) -> Day {
     let start: jiff::Timestamp = "2027-06-01T12:00:00Z".parse().unwrap();
     let times = (0..periods as i32).map(|period| format!("{}\n", start + grid::PERIOD * period));
     let files = AreaFiles {
-        settings: "id = 'a'\noperator = 'o'\nnetwork = 'network.m'".into(),
+        settings: format!("id = 'a'\noperator = 'o'\nnetwork = 'network.m'\n{settings}").into(),
         network: NETWORK.into(),
-        devices: Some(devices.into()),
+        devices: Some(DEVICES.into()),
         profiles: format!("time\n{}", times.collect::<String>()).into(),
     };
     let area = Area::parse(&files).unwrap();
@@ -41,7 +41,7 @@ fn summary(day: &Day) -> Summary {
 
 #[test]
 fn each_side_names_its_line_store_or_device() {
-    let day = day(DEVICES, 1);
+    let day = day("", 1);
     let [import, export, reactive, _] = &sides(&day, Some(&summary(&day)), 0)[..] else {
         panic!("there are four sides");
     };
@@ -56,7 +56,7 @@ fn each_side_names_its_line_store_or_device() {
 
 #[test]
 fn a_battery_that_is_full_at_first_can_import_later() {
-    let day = day(DEVICES, 8);
+    let day = day("", 8);
     let import = &sides(&day, Some(&summary(&day)), 7)[0];
     assert!((import.possible.unwrap()[0] - 1.5).abs() < 0.02, "{import}");
     assert!(import.stores.is_empty(), "{import}");
@@ -65,7 +65,7 @@ fn a_battery_that_is_full_at_first_can_import_later() {
 
 #[test]
 fn the_extremes_are_the_sets_own_and_it_says_why_they_fall_short() {
-    let day = day(DEVICES, 2);
+    let day = day("", 2);
     // P runs from -1 to 1.5 times a third column, and a link holds that column to a half.
     let mut set = summary(&day);
     let rows = [
@@ -98,4 +98,21 @@ fn the_extremes_are_the_sets_own_and_it_says_why_they_fall_short() {
         export.to_string().contains("The area could reach -1.99"),
         "{export}"
     );
+}
+
+#[test]
+fn a_limit_on_the_exchange_is_named_where_it_binds() {
+    let day = day("exchange_mw = [-1.2, 9]", 1);
+    let [import, export, ..] = &sides(&day, Some(&summary(&day)), 0)[..] else {
+        panic!("there are four sides");
+    };
+    assert!((export.exchange.unwrap()[0] + 1.2).abs() < 0.01, "{export}");
+    assert_eq!(export.shortfall, Some(Shortfall::Interface));
+    assert!(
+        export
+            .to_string()
+            .contains("Past: the least exchange of -1.2 MW"),
+        "{export}"
+    );
+    assert!(import.interface.is_empty(), "{import}");
 }
