@@ -28,7 +28,7 @@ def main() -> int:
     (fleet.folder / "events.csv").write_text(script.csv())
 
     run = args.out / "run"
-    options = ["--out", str(run), "--replicas", str(args.replicas), "--export", "--outputs"]
+    options = ["--out", str(run), "--replicas", str(args.replicas), "--export"]
     with (args.out / "drill.log").open("w") as log:
         command = [args.flexgate, "drill", str(fleet.folder), *options]
         status = subprocess.call(command, stdout=log, stderr=log)

@@ -30,9 +30,7 @@ def payloads(record: Record) -> dict[str, dict[str, int]]:
     """When each replica last wrote each payload, by digest."""
     return {
         folder.name: dict(
-            entry
-            for pack in sorted(folder.glob("state/payloads/*.pack"))
-            for entry in packed(pack)
+            entry for pack in sorted(folder.glob("state/payloads/*.pack")) for entry in packed(pack)
         )
         for folder in (record.run / "cluster").glob("registry-*")
     }

@@ -49,7 +49,7 @@ def folders(tmp_path_factory):
     fleet, run = build(root / "fleet", 4, 1, [], None).folder, root / "run"
     (fleet / "events.csv").write_text(EVENTS)
     command = [FLEXGATE, "drill", fleet, "--out", run, "--replicas", "3", "--export"]
-    subprocess.run([*command, "--outputs"], check=True)
+    subprocess.run(command, check=True)
     return fleet, run
 
 

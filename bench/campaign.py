@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Runs seeded random drills against real processes, and keeps the files of any that fail.
 
-A drill fails if it breaks a promise or stalls, if a process exits with no fault to make it, or if
-the ready gate after healing has a fallback or a result other than a pass.
+A drill fails if it exits non-zero, if a process exits with no fault to make it, or if the ready
+gate after healing has a fallback or a result other than a pass.
 """
 
 import shutil
@@ -13,11 +13,10 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from drills import DrillFailed, Flexgate, Report, arguments, read_events
+from drills import NOT_PASSED, DrillFailed, Flexgate, Report, arguments, read_events
 
 CYCLES = 4
 PATIENCE_S = 120
-NOT_PASSED = ["on_fallback", "coarse", "verification_failed", "unverifiable"]
 
 
 @dataclass(frozen=True)
@@ -27,6 +26,7 @@ class Case:
     seed: int
     small_fleet: int
     large_fleet: int
+    bad_input: bool
 
     @property
     def areas(self) -> int:
@@ -38,6 +38,8 @@ class Case:
 
     @property
     def drill(self) -> str:
+        if self.bad_input:
+            return "bad-input"
         return "skew" if self.seed % 7 == 0 else "faults"
 
 
@@ -65,14 +67,16 @@ def run(flexgate: Flexgate, case: Case, buses: str, keep: Path) -> Counter[str]:
     counts = Counter(event for _, event, _, _ in read_events(fleet))
     name = f"seed {case.seed}: {case.drill}, {case.areas} areas, {case.replicas} replicas"
     flags = [f"--replicas={case.replicas}", f"--patience={PATIENCE_S}"]
+    flags += ["--charge-noise=0.005"] if case.bad_input and case.seed % 2 == 0 else []
     try:
-        check(flexgate.drill(fleet, folder / "out", *flags))
+        report = flexgate.drill(fleet, folder / "out", *flags)
+        check(report)
     except DrillFailed as failure:
         print(f"{name}: FAILED, see {folder}\n{failure}", flush=True)
         return counts + Counter(failed=1)
     print(f"{name}: passed", flush=True)
     shutil.rmtree(folder)
-    return counts
+    return counts + Counter(replayed=report["outputs_replayed"])
 
 
 def main() -> None:
@@ -80,15 +84,17 @@ def main() -> None:
     parser.add_argument("--drills", type=int, default=100, help="how many seeds")
     parser.add_argument("--large", type=int, default=380, help="areas for every tenth seed")
     parser.add_argument("--jobs", type=int, default=4, help="drills at once")
+    parser.add_argument("--bad-input", action="store_true", help="play bad input as well")
     args = parser.parse_args()
     flexgate = Flexgate(args.flexgate)
     keep = Path(tempfile.mkdtemp(prefix="flexgate-campaign-"))
     seeds = range(args.seed, args.seed + args.drills)
-    cases = [Case(seed, args.areas, args.large) for seed in seeds]
+    cases = [Case(seed, args.areas, args.large, args.bad_input) for seed in seeds]
     with ThreadPoolExecutor(args.jobs) as pool:
         runs = pool.map(lambda case: run(flexgate, case, args.buses, keep), cases)
         counts = sum(runs, Counter[str]())
     failed = counts.pop("failed", 0)
+    print(f"{counts.pop('replayed', 0)} sets of device outputs were replayed")
     print("events:", ", ".join(f"{count} {event}" for event, count in counts.most_common()))
     print(f"{len(cases) - failed} of {len(cases)} drills passed")
     if failed:

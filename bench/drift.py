@@ -108,7 +108,7 @@ def main() -> None:
         )
         write_events(fleet, with_restarts(read_events(fleet)))
         watcher = Watcher(out)
-        drill = pool.submit(flexgate.drill, fleet, out, "--outputs")
+        drill = pool.submit(flexgate.drill, fleet, out)
         while not drill.done():
             watcher.look()
             time.sleep(0.1)

@@ -9,6 +9,7 @@ from typing import Any
 
 ROOT = Path(__file__).resolve().parent.parent
 COLUMNS = ["at_s", "event", "target", "value"]
+NOT_PASSED = ["on_fallback", "coarse", "verification_failed", "unverifiable"]
 
 Report = dict[str, Any]
 Event = list[str]

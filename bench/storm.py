@@ -56,7 +56,7 @@ def main() -> None:
     parser.add_argument("--generator", type=Path, help="the program that writes the fleet")
     parser.add_argument("--fleet", type=Path, help="a fleet to use, or to write if it isn't there")
     parser.add_argument("--transmission", type=Path, help="a MATPOWER case to attach the areas to")
-    parser.add_argument("--area-threads", type=int, help="if none, an even share of the cores")
+    parser.add_argument("--area-threads", type=int, help="if none, the drill's default")
     args = parser.parse_args()
     flexgate = Flexgate(args.flexgate)
     generator = Flexgate(args.generator) if args.generator else flexgate

@@ -45,14 +45,42 @@ An area with no feasible day holds a `ready` gate for its full ten minutes. Givi
 later row could change its input, gave the same schedule, but the gate's time is part of what a drill
 promises. Only the wait before the first event ends when every area has answered either way.
 
-Each look for readiness costs the leader an overview of the fleet. At 50 looks a second the drill
-itself used 0.17 of a core throughout a storm, so it now waits 10 ms plus 0.5 ms for each area left.
+Each look for readiness cost the leader an overview of the fleet, so the drill slept up to 0.2 s between
+looks, inside the timed cycle. It now hears of each status file through inotify, and asks the registry once,
+when every area claims to be ready. Only areas that are down or on other machines are polled for.
+
+## The control system
+
+Areas once had a mode for drills, with no live checks and no outputs, and a folder that stood for their stores.
+It hid stale outputs, passes on an empty battery and readings that stuck, and it left the outputs out of the benchmark.
+The drill now does a control system's work through the same files.
+
+| choice | why |
+| --- | --- |
+| One inotify queue, not polling | Polling 380 folders every 10 ms costs a twentieth of a core, and adds that wait twice a cycle. |
+| Stores move when `schedule.json` appears | It comes last, so a `ready` gate includes writing every output, as the earlier release's did. |
+| Its own arithmetic for stores | The area's `stores_after` needs a factored network, and would agree with the area's mistakes. |
+| Time comes from the outputs, not the registry | `spread` then needs nothing more. A silent area's period passes once any other has followed the next. |
+| Switches are dated, and made by the administrator | Undated, a reading from before a switch was split as if after it. Under an area's keys, a switch would replace that area's last report. |
+
+One thing is weaker than before. An area may save its next summary just before the new meter reading comes, as
+in service, so a crash in that moment leaves it an older fallback.
+
+The replay first ran against areas that did not yet aim again. It found the line at 132%, and outputs that
+still named a section's battery after its tie had switched. It checks the whole day only where input changed after
+the last gate: for every area, that would be 96 times the work.
 
 ## Slow areas
 
-A slow area first slept in proportion to the wall time since it last woke. That multiplied a pause,
-or a wait for its other threads, by up to 100. It now uses the thread's processor time, and gives up
-its [turn](turns.md) while it sleeps. On an idle core the two agree.
+| option | why not, or why |
+| --- | --- |
+| The area sleeps, as it once did | It is a branch that no deployment takes. |
+| A cgroup's quota | It needs root, or a delegated tree. |
+| Stopping the solver's threads with `ptrace` | A stopped thread may hold the allocator's lock, and containers may forbid it. |
+| Stopping the process by its processor time | At a factor of 1,000 it could no longer withdraw or report. |
+| **The same, only while it solves and has nothing else to do** | Chosen. The solver's threads are those of a lower priority. |
+
+Only the last was built. A stopped area would hold its [turn](turns.md) for a second, so the drill frees it.
 
 ## The checker
 

@@ -88,16 +88,10 @@ impl Cluster {
         let links = Links::default();
         let routes = Routes::new(&fleet, &links).await?;
         let layout = Arc::new(Layout::new(root, fleet)?);
-        let cores = std::thread::available_parallelism()?.get();
-        let share = cores.div_ceil(layout.fleet.areas.len());
-        let options = Options {
-            area_threads: options.area_threads.or(Some(share)),
-            ..options.clone()
-        };
-        layout.write_configs(&routes, &options)?;
+        layout.write_configs(&routes, options)?;
         layout.copy_inputs(layout.fleet.nodes())?;
         let host = Host::new(layout.clone(), &options.program, layout.fleet.nodes());
-        let stage = Stage::new(host, routes.replicas(None), links, &options, replays)?;
+        let stage = Stage::new(host, routes.replicas(None), links, options, replays)?;
         Ok(Self {
             stage: stage.into(),
             enrolment,

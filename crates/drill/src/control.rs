@@ -1,10 +1,15 @@
 //! What the drill does at the registry, through the same calls as an administrator.
 
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::Write;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
+use grid::table::{Cell, Writer};
 use jiff::SignedDuration;
 use ledger::{AddTie, Begin, Rule, Settings};
 use protocol::calls::Form;
@@ -13,9 +18,10 @@ use tokio::time::{sleep, timeout};
 
 use crate::POLL;
 use crate::enrolment::Enrolment;
-use crate::events::{Change, Node};
+use crate::events::{Change, Node, Switch};
 use crate::fleet::Area;
 use crate::host::Host;
+use crate::layout::INPUT;
 use crate::plant::{Plant, Seen};
 use crate::progress::Progress;
 use crate::readiness::{Readiness, State};
@@ -26,7 +32,9 @@ const ENROLMENTS_AT_ONCE: usize = 32;
 const LOOK_ANYWAY: Duration = Duration::from_millis(500);
 /// How long areas get to write their outputs and declare the reading that follows.
 const FOLLOWING_LIMIT: Duration = Duration::from_secs(5);
-/// Each switch is dated this long after the last, or after its cycle's first reading.
+/// A report is written in place, a line at a time.
+const BETWEEN_LINES: Duration = Duration::from_millis(150);
+/// Switches are dated this far apart, just after their cycle's first reading.
 const BETWEEN_SWITCHES: SignedDuration = SignedDuration::from_millis(1);
 
 /// Each look costs the leader an overview, and many areas can't all finish in a moment.
@@ -40,6 +48,8 @@ pub struct Control {
     pub client: Client,
     readiness: Readiness,
     replicas: Vec<String>,
+    /// Counts them, from 1.
+    switches: AtomicI32,
 }
 
 impl Control {
@@ -50,6 +60,7 @@ impl Control {
             plant,
             host,
             replicas,
+            switches: 1.into(),
         })
     }
 
@@ -91,29 +102,39 @@ impl Control {
         Ok(())
     }
 
-    /// Waits until every area is ready, or `limit` has passed.
-    pub async fn ready(&self, limit: Duration) -> Result<()> {
-        let is_ready = |state: &State| matches!(state, State::Ready(_));
+    /// Waits until every area but the `excused` is ready, or `limit` has passed.
+    pub async fn ready(&self, limit: Duration, excused: &BTreeSet<usize>) -> Result<()> {
+        let is_ready =
+            |area, state: &State| matches!(state, State::Ready(_)) || excused.contains(&area);
         self.await_areas(limit, is_ready).await.map(drop)
     }
 
     /// Waits until every area is ready or has said why it can't be, or `limit` has passed. Returns
     /// how many are still working.
     pub async fn answered(&self, limit: Duration) -> Result<usize> {
-        let has_answered = |state: &State| *state != State::Working;
+        let has_answered = |_, state: &State| *state != State::Working;
         self.await_areas(limit, has_answered).await
     }
 
     /// Returns how many are not done.
-    async fn await_areas(&self, limit: Duration, is_done: fn(&State) -> bool) -> Result<usize> {
+    async fn await_areas(
+        &self,
+        limit: Duration,
+        is_done: impl Fn(usize, &State) -> bool,
+    ) -> Result<usize> {
         let areas = &self.host.layout.fleet.areas;
         let mut progress = Progress::new("full summaries", areas.len());
         let mut states = vec![State::Working; areas.len()];
-        let done = |states: &[State]| states.iter().filter(|state| is_done(state)).count();
+        let done = |states: &[State]| {
+            (0..)
+                .zip(states)
+                .filter(|(area, state)| is_done(*area, state))
+                .count()
+        };
         let look = async {
             let mut cycle = self.client.overview().await?.cycle;
             loop {
-                timeout(LOOK_ANYWAY, self.readiness.await_claims(&cycle, is_done))
+                timeout(LOOK_ANYWAY, self.readiness.await_claims(&cycle, &is_done))
                     .await
                     .ok();
                 let overview = self.client.overview().await?;
@@ -146,21 +167,35 @@ impl Control {
         }
     }
 
-    /// Switches a tie under the identity of the area that feeds it from now on.
-    pub async fn switch(&self, tie: usize, feeder: usize) -> Result<()> {
-        let layout = &self.host.layout;
-        let connection = layout.acting_as(layout.folder(Node::Area(feeder)), &self.replicas);
-        let (tie, feeder) = (&layout.fleet.ties[tie].id, &layout.fleet.areas[feeder].id);
-        let client = Client::connect(&connection)?;
-        let view = client.view(feeder).await?;
-        let last = view.ties.get(tie).map(|tie| tie.switched_at);
-        let at = last
-            .unwrap_or_default()
-            .max(view.cycle.start)
-            .max(self.plant.switched_at())
-            + BETWEEN_SWITCHES;
+    /// Returns once the registry has it.
+    pub async fn switch(&self, switch: Switch) -> Result<()> {
+        let (layout, fleet) = (&self.host.layout, &self.host.layout.fleet);
+        let (tie, feeder) = (&fleet.ties[switch.tie].id, &fleet.areas[switch.feeder].id);
+        let mut view = self.client.view(feeder).await?;
+        let now = view.cycle.start + BETWEEN_SWITCHES * self.switches.fetch_add(1, Relaxed);
+        let Some((reporter, ahead_s)) = switch.report else {
+            self.plant.note_switch(now);
+            return Ok(self.client.switch(feeder, tie, feeder, Some(now)).await?);
+        };
+        let at = now + SignedDuration::from_secs_f64(ahead_s);
         self.plant.note_switch(at);
-        Ok(client.switch(feeder, tie, feeder, Some(at)).await?)
+        let mut table = Writer::new(Vec::new(), &["time", "tie", "feeder"])?;
+        table.row([Cell::Time(at), Cell::Text(tie), Cell::Text(feeder)])?;
+        let mut file = File::create(
+            layout
+                .folder(Node::Area(reporter))
+                .join(INPUT)
+                .join("ties.csv"),
+        )?;
+        for line in table.finish()?.split_inclusive(|&byte| byte == b'\n') {
+            file.write_all(line)?;
+            sleep(BETWEEN_LINES).await;
+        }
+        let reporter = &fleet.areas[reporter].id;
+        while !view.ties[tie].has_report(reporter, feeder, Some(at)) {
+            view = self.client.watch(feeder, view.revision).await?;
+        }
+        Ok(())
     }
 
     pub async fn close(&self, cycle: u64) -> Result<()> {

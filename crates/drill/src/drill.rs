@@ -26,7 +26,7 @@ const NOTING_LIMIT: Duration = Duration::from_secs(3);
 /// If the cluster stalls, what it did save is still read back and judged.
 pub async fn drill(fleet: &Path, out: &Path, export: bool, options: &Options) -> Result<Report> {
     let fleet = Fleet::read(fleet, options.replicas)?;
-    let is_gate = |event: &Event| matches!(event.action, Action::Gate { .. });
+    let is_gate = |event: &Event| matches!(event.action, Action::Gate(_));
     if !fleet.events.iter().any(is_gate) {
         tracing::warn!("events.csv has no gate, so there will be no schedule to judge");
     }

@@ -44,7 +44,7 @@ fn check_transmission(fleet: &Fleet, start: Timestamp) -> Result<()> {
         ensure!(listed, "interfaces.csv has no row for {}", area.id);
     }
     let events = fleet.events.iter();
-    let gates = events.filter(|event| matches!(event.action, Action::Gate { .. }));
+    let gates = events.filter(|event| matches!(event.action, Action::Gate(_)));
     inputs.outlooks(start, periods() + gates.count().max(1) - 1)?;
     Ok(())
 }

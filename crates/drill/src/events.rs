@@ -8,9 +8,13 @@ use grid::table::Row;
 
 use crate::fleet::Fleet;
 use crate::plant::Flaw;
+use crate::rogue::Rogue;
 
 /// No time in a drill is longer, which also keeps sums of times far from overflow.
 const LONGEST_S: f64 = 7.0 * 24.0 * 3600.0;
+
+/// The registry refuses a report from beyond the first period, and the drill waits for each.
+const FURTHEST_REPORT_S: f64 = 600.0;
 
 /// One process of a cluster. Each is numbered from 0, and areas as in [`Fleet::areas`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -85,6 +89,8 @@ pub enum Blow {
     },
     /// The area's control system makes this mistake for so long.
     Flaw(usize, Flaw, Duration),
+    /// The area is down for so long, and this takes its place.
+    Rogue(usize, Rogue, Duration),
     /// Flips a bit in a replica's newest payload.
     Corrupt,
     /// Sets how many seconds a process's wall clock is ahead.
@@ -102,23 +108,36 @@ pub enum Milestone {
     Healed,
 }
 
+/// Which areas a gate waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Awaited {
+    None,
+    All,
+    /// Those that have had no bad input since the last `wait` for healing.
+    Unharmed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Switch {
+    pub tie: usize,
+    pub feeder: usize,
+    /// The neighbour whose `ties.csv` reports it, and how many seconds ahead it is dated. One that
+    /// is dated back is late news, and moves nothing. With `None`, the administrator records it.
+    pub report: Option<(usize, f64)>,
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum Action {
     Change {
         area: usize,
         change: Change,
     },
-    Switch {
-        tie: usize,
-        feeder: usize,
-    },
+    Switch(Switch),
     Strike {
         target: Target,
         blow: Blow,
     },
-    Gate {
-        ready: bool,
-    },
+    Gate(Awaited),
     Wait(Milestone),
     /// Ends every fault now.
     Heal,
@@ -147,7 +166,7 @@ impl Event {
     pub fn only_gate() -> Self {
         Self {
             at: Duration::ZERO,
-            action: Action::Gate { ready: false },
+            action: Action::Gate(Awaited::None),
             cells: ["gate", "", ""].map(String::from),
         }
     }
@@ -168,10 +187,13 @@ fn action(row: Row, fleet: &Fleet) -> Result<Action> {
         ("weather", _) => change(Change::Forecast(file()?)),
         ("network", _) => change(Change::Network(file()?)),
         ("slow", _) => change(Change::Slowness(number(row, "value", 0.0, 1e6)?)),
-        ("switch", _) => switch(row, fleet),
-        ("gate", "") => Ok(Action::Gate { ready: false }),
-        ("gate", "ready") => Ok(Action::Gate { ready: true }),
-        ("gate", _) => Err(row.bad_cell("value", "but a gate's is empty or ready")),
+        ("switch" | "report", _) => switch(row, fleet).map(Action::Switch),
+        ("gate", "") => Ok(Action::Gate(Awaited::None)),
+        ("gate", "ready") => Ok(Action::Gate(Awaited::All)),
+        ("gate", "unharmed") => Ok(Action::Gate(Awaited::Unharmed)),
+        ("gate", _) => {
+            Err(row.bad_cell("value", "but a gate's is empty or ready, or else unharmed"))
+        }
         ("wait", "published") => Ok(Action::Wait(Milestone::Published)),
         ("wait", "results") => Ok(Action::Wait(Milestone::Results)),
         ("wait", "healed") => Ok(Action::Wait(Milestone::Healed)),
@@ -194,6 +216,13 @@ fn strike(row: Row, fleet: &Fleet) -> Result<Action> {
             lasts: seconds(row, "value")?,
         })
     };
+    let rogue = |rogue| -> Result<_> {
+        Ok(Blow::Rogue(
+            fleet.area_in(row, "target")?,
+            rogue,
+            seconds(row, "value")?,
+        ))
+    };
     let blow = match event {
         "kill" => fault(Fault::Kill(Damage::None))?,
         "wipe" => fault(Fault::Kill(Damage::Wiped))?,
@@ -204,6 +233,8 @@ fn strike(row: Row, fleet: &Fleet) -> Result<Action> {
         "cut" => cut(Direction::Both)?,
         "cut-out" => cut(Direction::Out)?,
         "cut-in" => cut(Direction::In)?,
+        "flood" => rogue(Rogue::Flood)?,
+        "absurd" => rogue(Rogue::Absurd)?,
         "corrupt" => Blow::Corrupt,
         "clock" => Blow::Clock(number(row, "value", -LONGEST_S, LONGEST_S)?),
         _ => {
@@ -219,14 +250,46 @@ fn strike(row: Row, fleet: &Fleet) -> Result<Action> {
     Ok(Action::Strike { target, blow })
 }
 
-fn switch(row: Row, fleet: &Fleet) -> Result<Action> {
-    let tie = (fleet.ties.iter()).position(|tie| tie.id == row.text("target"));
+fn switch(row: Row, fleet: &Fleet) -> Result<Switch> {
+    let is_report = row.text("event") == "report";
+    let parts = |column, form| match is_report {
+        true => row
+            .text(column)
+            .rsplit_once('/')
+            .ok_or_else(|| row.bad_cell(column, form)),
+        false => Ok((row.text(column), "")),
+    };
+    let (tie, reporter) = parts("target", "but must be TIE/AREA")?;
+    let (feeder, ahead) = parts("value", "but must be FEEDER/SECONDS")?;
+    let tie = fleet.ties.iter().position(|it| it.id == tie);
     let tie = tie.ok_or_else(|| row.bad_cell("target", "but ties.csv has no such tie"))?;
-    let feeder = fleet.area_in(row, "value")?;
-    if !fleet.ties[tie].ends.iter().any(|end| end.area == feeder) {
-        return Err(row.bad_cell("value", "which is at neither end of that tie"));
-    }
-    Ok(Action::Switch { tie, feeder })
+    let end = |column, id| {
+        let area = fleet
+            .area(id)
+            .ok_or_else(|| row.bad_cell(column, "but the fleet has no such area"))?;
+        let is_end = fleet.ties[tie].ends.iter().any(|end| end.area == area);
+        is_end
+            .then_some(area)
+            .ok_or_else(|| row.bad_cell(column, "which is at neither end of that tie"))
+    };
+    let report = || -> Result<_> {
+        let ahead_s = ahead
+            .parse()
+            .ok()
+            .filter(|it: &f64| it.abs() <= FURTHEST_REPORT_S);
+        let too_far = || {
+            row.bad_cell(
+                "value",
+                format_args!("but may be dated {FURTHEST_REPORT_S} s off at most"),
+            )
+        };
+        Ok((end("target", reporter)?, ahead_s.ok_or_else(too_far)?))
+    };
+    Ok(Switch {
+        tie,
+        feeder: end("value", feeder)?,
+        report: is_report.then(report).transpose()?,
+    })
 }
 
 fn seconds(row: Row, column: &str) -> Result<Duration> {

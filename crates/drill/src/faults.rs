@@ -6,10 +6,11 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use protocol::Health;
+use protocol::{Client, Health};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use crate::events::{Blow, Direction, Node, Target};
+use crate::events::{Blow, Damage, Direction, Fault, Node, Target};
 use crate::host::Host;
 use crate::layout::CLOCK;
 use crate::links::{Flow, Links};
@@ -23,6 +24,8 @@ const ELECTION_LIMIT: Duration = Duration::from_secs(5);
 pub struct Faults {
     pub host: Arc<Host>,
     pub plant: Arc<Plant>,
+    /// Where a rogue calls the registry.
+    pub replicas: Vec<String>,
     pub links: Links,
     pub probes: Probes,
 }
@@ -64,6 +67,23 @@ impl Faults {
                     lasts,
                     async move { plant.set_flaw(area, flaw, false) }.boxed(),
                 ))
+            }
+            Blow::Rogue(area, rogue, lasts) => {
+                let (host, layout, down) = (
+                    self.host.clone(),
+                    &self.host.layout,
+                    Fault::Kill(Damage::None),
+                );
+                host.begin(down, &nodes).await?;
+                let client =
+                    Client::connect(&layout.acting_as(layout.folder(nodes[0]), &self.replicas))?;
+                let mut running = JoinSet::new();
+                running.spawn(rogue.run(client, hit.clone(), area));
+                let heal = async move {
+                    running.shutdown().await;
+                    host.end(down, &nodes).await
+                };
+                Some((lasts, heal.boxed()))
             }
             Blow::Clock(offset_s) => {
                 for node in nodes {

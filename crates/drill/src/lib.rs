@@ -26,6 +26,7 @@ mod readback;
 mod readiness;
 mod replay;
 mod report;
+mod rogue;
 mod slow;
 mod spread;
 mod timing;
@@ -36,6 +37,7 @@ use std::time::Duration;
 
 pub use drill::{drill, recheck};
 pub use report::Report;
+pub use rogue::Rogue;
 pub use spread::Spread;
 pub use up::up;
 
@@ -49,7 +51,7 @@ pub struct Options {
     pub replicas: usize,
     /// How long a `ready` gate waits, and how long any other wait may last with no fault in force.
     pub patience: Duration,
-    /// By default, areas on one machine share its cores, and those of a [`Spread`] use all theirs.
+    /// By default, each area has one thread, and more while its machine has idle cores.
     pub area_threads: Option<usize>,
     /// Whether areas save a coarse summary first.
     pub coarse: bool,

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::Options;
 use crate::control::Control;
-use crate::events::{Action, Blow, Event, Milestone};
+use crate::events::{Action, Awaited, Blow, Event, Milestone, Switch};
 use crate::faults::Faults;
 use crate::host::Host;
 use crate::links::Links;
@@ -62,10 +62,11 @@ impl Stage {
         let plant = Plant::open(&host, settings)?;
         Ok(Self {
             replay: Replay::new(fleet, start).into(),
-            control: Control::connect(host.clone(), plant.clone(), replicas)?,
+            control: Control::connect(host.clone(), plant.clone(), replicas.clone())?,
             faults: Faults {
                 host,
                 plant,
+                replicas,
                 links,
                 probes,
             },
@@ -127,8 +128,8 @@ impl Player {
         let call = self.history.begin(line)?;
         let mut answer = json!({});
         match event.action {
-            Action::Gate { ready } => self.gate(ready, due).await,
-            Action::Switch { tie, feeder } => self.switch(tie, feeder, due).await,
+            Action::Gate(awaited) => self.gate(awaited, due).await,
+            Action::Switch(switch) => self.switch(switch, due).await,
             Action::Wait(milestone) => {
                 self.wait(milestone).await?;
                 self.origin += due.elapsed();
@@ -143,8 +144,8 @@ impl Player {
                 self.stage.control.give(area, change)?;
             }
             Action::Strike { target, blow } => {
-                if let Blow::Flaw(area, ..) = blow {
-                    self.stage.replay.lock().await.note_flaw(area);
+                if let Blow::Flaw(area, ..) | Blow::Rogue(area, ..) = blow {
+                    self.stage.replay.lock().await.note_bad_input(area);
                 }
                 let strike = self.stage.faults.strike(target, blow).await?;
                 tracing::info!("{name} {} {value}", strike.hit);
@@ -176,19 +177,25 @@ impl Player {
         task.map(drop).boxed().shared()
     }
 
-    async fn switch(&mut self, tie: usize, feeder: usize, due: Instant) {
-        self.stage.replay.lock().await.note_switch(tie, feeder);
+    async fn switch(&mut self, switch: Switch, due: Instant) {
+        let tie = switch.tie;
+        self.stage
+            .replay
+            .lock()
+            .await
+            .note_switch(&self.stage.control.host.layout.fleet, switch);
         let (stage, before) = (self.stage.clone(), self.switches.remove(&tie));
         let switched = self.spawn(async move {
             join_all(before).await;
-            let switch = stage.control.switch(tie, feeder);
+            let switch = stage.control.switch(switch);
             stage.patience.wait("a switch", switch).await
         });
         self.switches.insert(tie, switched.clone());
         timeout_at(due + GRACE, switched).await.ok();
     }
 
-    async fn gate(&mut self, ready: bool, due: Instant) {
+    async fn gate(&mut self, awaited: Awaited, due: Instant) {
+        let ready = awaited != Awaited::None;
         let (cycle, last) = (self.gate.0 + 1, self.gate.1.clone());
         let immediate = !ready && last.clone().now_or_never().is_some();
         let mut before: Vec<_> = self.switches.values().cloned().chain([last]).collect();
@@ -203,10 +210,16 @@ impl Player {
                 control, patience, ..
             } = &*stage;
             join_all(before).await;
+            let excused = match awaited {
+                Awaited::Unharmed => Some(stage.replay.lock().await.misled()),
+                _ => None,
+            };
             if ready {
-                control.ready(patience.limit).await?;
+                control
+                    .ready(patience.limit, &excused.clone().unwrap_or_default())
+                    .await?;
             }
-            stage.replay.lock().await.note_gate(cycle);
+            stage.replay.lock().await.note_gate(cycle, excused);
             patience
                 .wait("closing the gate", control.close(cycle))
                 .await

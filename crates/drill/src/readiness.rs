@@ -56,9 +56,13 @@ impl Readiness {
     }
 
     /// Waits until every area on this machine says that it is done. That costs the registry nothing.
-    pub async fn await_claims(&self, cycle: &Cycle, is_done: fn(&State) -> bool) {
-        let claims =
-            |area, seen: &Seen| self.claim(area, seen, cycle).as_ref().is_some_and(is_done);
+    pub async fn await_claims(&self, cycle: &Cycle, is_done: &impl Fn(usize, &State) -> bool) {
+        let claims = |area, seen: &Seen| {
+            is_done(
+                area,
+                &self.claim(area, seen, cycle).unwrap_or(State::Working),
+            )
+        };
         self.plant.await_all(claims).await;
     }
 

@@ -130,7 +130,7 @@ impl Report {
         files::replace(&folder.0.join("report.json"), json)
     }
 
-    /// Fails if a promise was broken, an area misled its devices or was misled for good, or the
+    /// Fails if a promise was broken, an area misled its devices, bad input did harm, or the
     /// drill stalled. A grid's violation may be unavoidable, so it is only shown.
     pub fn verdict(&self) -> Result<()> {
         if let Some(cause) = &self.stalled {
@@ -142,8 +142,8 @@ impl Report {
             "an area's outputs were wrong"
         );
         ensure!(
-            self.findings.stuck_readings.is_empty(),
-            "a flawed reading stuck"
+            self.findings.harm_from_bad_input.is_empty(),
+            "bad input did harm"
         );
         Ok(())
     }
@@ -204,12 +204,12 @@ impl fmt::Display for Report {
         let Findings {
             outputs_replayed,
             wrong_outputs,
-            stuck_readings,
+            harm_from_bad_input,
         } = &self.findings;
         for found in [
             &self.violations,
             wrong_outputs,
-            stuck_readings,
+            harm_from_bad_input,
             &self.grid_violations,
         ] {
             (found.iter().take(VIOLATIONS_SHOWN)).try_for_each(|line| writeln!(f, "{line}"))?;

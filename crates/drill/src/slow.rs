@@ -62,6 +62,7 @@ pub async fn slow_down(
                 let stopped = Instant::now();
                 running.set_slowed(true)?;
                 drop(running);
+                area::pass_over(pid.as_raw_pid() as u32);
                 if timeout(owed.min(LONGEST_STOP), factors.changed())
                     .await
                     .is_ok()

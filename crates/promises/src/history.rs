@@ -65,7 +65,7 @@ pub enum Op {
         schedule_id: String,
         result: Option<Verdict>,
     },
-    /// A row of `events.csv`. The promises hold whatever was played, so no rule reads it.
+    /// A row of `events.csv`. The promises hold whatever was played.
     Event {
         event: String,
         target: Option<String>,

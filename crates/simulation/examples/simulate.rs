@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use flexgate_simulation::{Verdict, simulate};
+use flexgate_simulation::{Verdict, simulate, simulate_bad_input};
 use rayon::prelude::*;
 use tracing_subscriber::EnvFilter;
 
@@ -14,10 +14,22 @@ struct Args {
     first: u64,
     #[arg(long, default_value_t = 10_000)]
     seeds: u64,
+    /// Play bad input as well
+    #[arg(long)]
+    bad_input: bool,
 }
 
 fn main() -> ExitCode {
-    let Args { first, seeds } = Args::parse();
+    let Args {
+        first,
+        seeds,
+        bad_input,
+    } = Args::parse();
+    let simulate = if bad_input {
+        simulate_bad_input
+    } else {
+        simulate
+    };
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "off".into());
     tracing_subscriber::fmt()
         .with_env_filter(filter)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use jiff::Timestamp;
-use ledger::{AddTie, Begin, Enrol, Overview, Settings};
+use ledger::{AddTie, AreaStatus, Begin, Enrol, Overview, Settings};
 use protocol::calls::{AddReplica, Form, RemoveReplica};
 use protocol::{Client, Error, Member, Role};
 use rand::Rng;
@@ -49,6 +49,17 @@ impl World {
 
     /// Closes the gate once every area has a full summary, and waits for every result.
     pub fn run_cycle(&mut self) -> Result<(), String> {
+        self.run_cycle_of(&AREAS)
+    }
+
+    /// The same, waiting for these areas alone.
+    pub(crate) fn run_cycle_of(&mut self, areas: &'static [&str]) -> Result<(), String> {
+        let all = move |it: &Overview, holds: &dyn Fn(&AreaStatus) -> bool| {
+            it.areas
+                .iter()
+                .filter(|area| areas.contains(&&*area.area))
+                .all(holds)
+        };
         let admin = self.admin();
         let cycle = async move {
             let is_full = |basis| {
@@ -61,13 +72,12 @@ impl World {
                 )
             };
             let ready = |it: &Overview| {
-                it.cycle.closed_at.is_none() && it.areas.iter().all(|area| is_full(area.basis))
+                it.cycle.closed_at.is_none() && all(it, &|area| is_full(area.basis))
             };
             let cycle = wait_for(&admin, ready).await?.cycle.number;
             admin.close(cycle).await?;
-            let reported = |it: &Overview| {
-                it.cycle.number > cycle && it.areas.iter().all(|area| area.results_owed == 0)
-            };
+            let reported =
+                |it: &Overview| it.cycle.number > cycle && all(it, &|area| area.results_owed == 0);
             wait_for(&admin, reported).await.map(drop)
         };
         let done = self

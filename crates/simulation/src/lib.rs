@@ -4,6 +4,7 @@
 //! are stand-ins. Everything happens on one thread and follows from one seed, so a failure replays.
 //! [`simulate`] plays random faults, heals them, demands progress and checks the promises.
 
+mod bad_input;
 mod conductor;
 mod faults;
 mod network;
@@ -21,12 +22,22 @@ use rand::Rng;
 pub use verdict::Verdict;
 pub use world::{Loss, World};
 
+use bad_input::BadInput;
 use faults::Faults;
 
 const FAULTS_LAST: Duration = Duration::from_secs(20);
 
 /// One whole run.
 pub fn simulate(seed: u64) -> Verdict {
+    run(seed, None)
+}
+
+/// The same with bad input, which may harm only the areas that get it, and only while it lasts.
+pub fn simulate_bad_input(seed: u64) -> Verdict {
+    run(seed, Some(BadInput::default()))
+}
+
+fn run(seed: u64, mut bad_input: Option<BadInput>) -> Verdict {
     let mut world = World::new(seed, if seed.is_multiple_of(2) { 5 } else { 3 });
     if let Err(failure) = world.begin() {
         return Verdict::failed(failure);
@@ -35,9 +46,15 @@ pub fn simulate(seed: u64) -> Verdict {
     let end = world.now() + FAULTS_LAST;
     while world.now() < end {
         faults.play(&mut world);
+        if let Some(bad_input) = &mut bad_input {
+            bad_input.play(&mut world);
+        }
         let pause = world.random.random_range(10..100);
         world.run_for(Duration::from_millis(pause));
     }
     faults.heal(&mut world);
+    if let Some(bad_input) = bad_input {
+        bad_input.heal(&mut world);
+    }
     world.finish()
 }

@@ -5,7 +5,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use area::agent::{Files, Input, Pass, Progress, Proof, Rejection, Setting, Site, Study};
-use jiff::Timestamp;
+use drill::Rogue;
+use jiff::{SignedDuration, Timestamp};
 use ledger::{Fallback, Terms, Verdict};
 use summary::{Basis, Delivery, Digest, Facets, PERIOD, Period, Quality, Summary};
 use tokio::sync::{oneshot, watch};
@@ -28,9 +29,19 @@ pub struct Plant {
     /// No summary can be certified, and every verification fails.
     broken: bool,
     solve_time: Duration,
+    misreading: Option<Misreading>,
+    /// What runs in place of the area when it next starts.
+    pub rogue: Option<Rogue>,
     settled: BTreeSet<Timestamp>,
     /// The cycles whose setpoints it followed.
     pub followed: BTreeSet<u64>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Misreading {
+    Future,
+    /// In so small a unit that it is beyond the connection.
+    Kilowatts,
 }
 
 impl BoxSite {
@@ -51,6 +62,29 @@ impl BoxSite {
         (plant.broken, plant.solve_time) = (broken, solve_time);
         plant.weather += 1;
         self.changes.send_replace(());
+    }
+
+    /// The meter gives a new reading, and is wrong in this way until told otherwise.
+    pub fn misread(&self, misreading: Option<Misreading>) {
+        let mut plant = self.plant();
+        plant.misreading = misreading;
+        plant.weather += 1;
+        self.changes.send_replace(());
+    }
+
+    pub fn reading(&self) -> Fallback {
+        let plant = self.plant();
+        let (mut mw, mut seconds) = (plant.weather as f64, plant.weather as i64);
+        match plant.misreading {
+            Some(Misreading::Future) => seconds += 100 * 365 * 24 * 3600,
+            Some(Misreading::Kilowatts) => mw *= 1e7,
+            None => {}
+        }
+        Fallback {
+            base: [mw, 0.0],
+            metered_at: Timestamp::UNIX_EPOCH + SignedDuration::from_secs(seconds),
+            ..Fallback::default()
+        }
     }
 
     fn summary(&self, setting: &Setting, weather: u64, quality: Quality) -> Summary {
@@ -164,12 +198,6 @@ impl Site for BoxSite {
     }
 
     async fn fallback(&self, _: &Setting) -> Option<Fallback> {
-        let weather = self.plant().weather;
-        let metered_at = Timestamp::from_second(weather as i64).ok()?;
-        (weather > 0).then(|| Fallback {
-            base: [weather as f64, 0.0],
-            metered_at,
-            ..Fallback::default()
-        })
+        Some(self.reading()).filter(|reading| reading.metered_at > Timestamp::UNIX_EPOCH)
     }
 }

@@ -166,8 +166,12 @@ impl World {
             )),
             _ => {
                 let (client, site) = (self.client(role, name), self.sites[name].clone());
-                let name = name.to_owned();
+                let (name, rogue) = (name.to_owned(), site.plant().rogue);
+                let first = self.now().as_millis() as usize / 100;
                 process.spawn(async move {
+                    if let Some(rogue) = rogue {
+                        match rogue.run(client, name, first).await {}
+                    }
                     let Err(error) = area::agent::run(&name, &client, disk, &site, true).await;
                     error.to_string()
                 })

@@ -1,6 +1,6 @@
 //! Random runs: the shipping code keeps every promise.
 
-use flexgate_simulation::simulate;
+use flexgate_simulation::{simulate, simulate_bad_input};
 use rayon::prelude::*;
 
 #[test]
@@ -9,6 +9,15 @@ fn a_quick_share_of_seeds_breaks_no_promise() {
         let verdict = simulate(seed);
         assert!(verdict.is_clean(), "seed {seed}: {verdict}");
         assert!(verdict.schedules >= 2 && verdict.versions >= 8);
+    });
+}
+
+#[test]
+fn bad_input_beside_faults_harms_only_those_that_get_it() {
+    (0..32).into_par_iter().for_each(|seed| {
+        let verdict = simulate_bad_input(seed);
+        assert!(verdict.is_clean(), "seed {seed}: {verdict}");
+        assert!(verdict.schedules >= 5 && verdict.history.contains("refused"));
     });
 }
 

@@ -79,6 +79,12 @@ fn carry_period(day: &Day, index: usize, outputs: &Outputs, aim: Aim) -> Result<
     let worst = day.network.worst_limit(&voltages);
     let (limit, share) = (day.network.describe(worst.limit), 100.0 * worst.amount);
     ensure!(worst.amount <= ROUNDING, "{limit} is passed by {share:.4}%");
+    let (beyond, side) = day.exchange.worst(exchange * base);
+    ensure!(
+        beyond <= MISS + aim.tolerance_mva,
+        "{} is passed by {beyond:.4}",
+        day.exchange.describe(side)
+    );
     let miss = (exchange * base - aim.exchange).norm();
     let allowed = MISS + aim.tolerance_mva + ROUNDING;
     ensure!(

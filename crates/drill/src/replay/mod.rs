@@ -1,20 +1,18 @@
-//! Checks what areas told their devices, against the input that the drill gave them.
+//! Checks what areas told their devices, and what bad input did, against what the drill gave them.
 //!
-//! It runs only once faults have healed, so it is no part of any timing. Every version of an area's
-//! outputs must be safe under some input that the area had after that cycle's gate. Those in force
-//! must be safe under its newest input, or become so soon.
+//! It runs only once faults have healed, so it is no part of any timing.
 
 mod flow;
+mod harm;
+mod outputs;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
-use grid::{Area, AreaFiles, Complex, PERIOD};
+use grid::{Complex, PERIOD};
 use jiff::Timestamp;
-use ledger::Overview;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use summary::{Basis, Part, Summary};
@@ -22,12 +20,11 @@ use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
 use crate::control::Control;
-use crate::events::{Change, Node};
+use crate::events::{Change, Switch};
 use crate::fleet::Fleet;
-use crate::layout::OUTPUTS;
-use crate::outputs::Outputs;
 use crate::readback::{AREAS_AT_ONCE, payload};
 use flow::Aim;
+use outputs::Input;
 
 /// How long areas get to catch up with their input, once nothing is in their way.
 const SETTLING: Duration = Duration::from_secs(30);
@@ -40,8 +37,8 @@ pub struct Findings {
     /// How many versions of areas' outputs went through a power flow.
     pub outputs_replayed: usize,
     pub wrong_outputs: Vec<String>,
-    /// Flawed meter readings that a right one didn't replace.
-    pub stuck_readings: Vec<String>,
+    /// Harm to another area, or that right input didn't undo.
+    pub harm_from_bad_input: Vec<String>,
 }
 
 /// What has happened since the last check.
@@ -50,35 +47,22 @@ pub struct Replay {
     inputs: Vec<Vec<Input>>,
     /// Each tie's feeder, and whether it has switched.
     feeders: Vec<(usize, bool)>,
-    /// The areas that were given flawed readings.
+    /// The areas that were given bad input.
     misled: BTreeSet<usize>,
-    /// By the start of its cycle: when each gate was about to close, and then each area's setpoints.
-    gates: BTreeMap<Timestamp, (u64, Vec<Vec<Aim>>)>,
+    /// By the start of their cycles.
+    gates: BTreeMap<Timestamp, Gate>,
     start: Timestamp,
     pub findings: Findings,
 }
 
-/// The files that stand in for an area's own.
-#[derive(Clone, Default)]
-struct Input {
-    from_ns: u64,
-    forecast: Option<PathBuf>,
-    network: Option<PathBuf>,
-}
-
-impl Input {
-    fn read(&self, folder: &Path) -> grid::Result<Area> {
-        let mut files = AreaFiles::read(folder)?;
-        for (bytes, file) in [
-            (&mut files.profiles, &self.forecast),
-            (&mut files.network, &self.network),
-        ] {
-            if let Some(file) = file {
-                *bytes = grid::read_file(file)?;
-            }
-        }
-        Area::parse(&files)
-    }
+struct Gate {
+    closing_ns: u64,
+    /// If it waited for every area but those that had bad input, these are they.
+    excused: Option<BTreeSet<usize>>,
+    /// Each tie's true feeder.
+    feeders: Vec<usize>,
+    /// Each area's setpoints, once they have been read.
+    aims: Vec<Vec<Aim>>,
 }
 
 impl Replay {
@@ -109,17 +93,36 @@ impl Replay {
         self.inputs[area].push(input);
     }
 
-    pub fn note_switch(&mut self, tie: usize, feeder: usize) {
-        self.feeders[tie] = (feeder, true);
+    pub fn note_switch(&mut self, fleet: &Fleet, switch: Switch) {
+        let (feeder, switched) = &mut self.feeders[switch.tie];
+        *switched = true;
+        if switch.report.is_none_or(|(_, ahead_s)| ahead_s >= 0.0) {
+            *feeder = switch.feeder;
+        }
+        if switch.report.is_some() {
+            self.misled
+                .extend(fleet.ties[switch.tie].ends.iter().map(|end| end.area));
+        }
     }
 
-    pub fn note_flaw(&mut self, area: usize) {
+    pub fn note_bad_input(&mut self, area: usize) {
         self.misled.insert(area);
     }
 
-    pub fn note_gate(&mut self, cycle: u64) {
-        let start = self.start + PERIOD * (cycle as i32 - 1);
-        self.gates.insert(start, (crate::unix_ns(), Vec::new()));
+    pub fn misled(&self) -> BTreeSet<usize> {
+        self.misled.clone()
+    }
+
+    /// Call it just before the gate closes.
+    pub fn note_gate(&mut self, cycle: u64, excused: Option<BTreeSet<usize>>) {
+        let gate = Gate {
+            closing_ns: crate::unix_ns(),
+            excused,
+            feeders: self.feeders.iter().map(|(feeder, _)| *feeder).collect(),
+            aims: Vec::new(),
+        };
+        self.gates
+            .insert(self.start + PERIOD * (cycle as i32 - 1), gate);
     }
 
     /// Call it when every gate has its results, and no fault is in force.
@@ -146,7 +149,7 @@ impl Replay {
                     .wrong_outputs
                     .extend(wrong.map(|why| format!("{id}'s outputs in force: {why:#}")));
                 findings
-                    .stuck_readings
+                    .harm_from_bad_input
                     .extend(stuck.map(|why| format!("{id}: {why:#}")));
             }
             sleep(LOOK_AGAIN * u32::from(!unsettled.is_empty())).await;
@@ -190,148 +193,16 @@ impl Replay {
                     .collect::<Vec<_>>(),
             )
         };
-        for (cycle, (_, aims)) in (1..)
-            .zip(self.gates.values_mut())
-            .filter(|it| it.1.1.is_empty())
-        {
+        let gates = (1..).zip(self.gates.values_mut());
+        for (cycle, gate) in gates.filter(|(_, gate)| gate.aims.is_empty()) {
             // The promises' checker reports a schedule that is lost.
             if let Ok(schedule) = control.client.schedule(cycle).await {
                 let parts = stream::iter(schedule.parts()).map(&aims_of);
-                *aims = parts.buffered(AREAS_AT_ONCE).try_collect().await?;
+                gate.aims = parts.buffered(AREAS_AT_ONCE).try_collect().await?;
+                let harm = gate.harm(&control.host.layout.fleet, &schedule);
+                self.findings.harm_from_bad_input.extend(harm);
             }
         }
         Ok(())
     }
-
-    fn metered(&self, control: &Control, area: usize, overview: &Overview) -> Result<()> {
-        let Some(seen) = control
-            .plant
-            .seen(area)
-            .filter(|_| self.misled.contains(&area))
-        else {
-            return Ok(());
-        };
-        let (read, declared) = (seen.borrow().metered_at, overview.areas[area].metered_at);
-        // A reading from before a switch isn't declared.
-        let is_passed_over = declared < read && read <= control.plant.switched_at();
-        ensure!(
-            declared == read || is_passed_over,
-            "its meter was last read at {read}, but its fallback is of {declared}"
-        );
-        Ok(())
-    }
-
-    fn in_force(&self, control: &Control, area: usize, overview: &Overview) -> Result<()> {
-        let (layout, open) = (&control.host.layout, &overview.cycle);
-        let passed = control.plant.seen(area).map(|seen| seen.borrow().time);
-        ensure!(
-            passed >= Some(open.start),
-            "there are none for cycle {}",
-            open.number - 1
-        );
-        let inputs = &self.inputs[area];
-        let (newest, last_gate_ns) = (
-            &inputs[inputs.len() - 1],
-            self.gates.values().last().map(|it| it.0),
-        );
-        let switched = layout
-            .fleet
-            .ends_of(area)
-            .any(|(tie, _)| self.feeders[tie].1);
-        // The whole day is hundreds of times the work, and goes wrong when it is not aimed again.
-        let has_changed = switched || Some(newest.from_ns) > last_gate_ns;
-        let folder = layout.folder(Node::Area(area)).join(OUTPUTS);
-        for name in ["now.csv"]
-            .into_iter()
-            .chain(has_changed.then_some("devices.csv"))
-        {
-            self.carry(
-                &layout.fleet,
-                area,
-                newest,
-                false,
-                &Outputs::read(&folder.join(name))?,
-            )?;
-        }
-        Ok(())
-    }
-
-    /// Returns how many versions had outputs, and what was wrong with them.
-    fn every_version(&self, control: &Control, area: usize) -> Result<(usize, Vec<String>)> {
-        let fleet = &control.host.layout.fleet;
-        let (versions, mut wrong) = control.plant.take_record(area);
-        let mut replayed = 0;
-        for told in versions {
-            let outputs = Outputs::read(&told.copy)?;
-            let gate_ns = outputs
-                .first()
-                .and_then(|it| self.gates.get(&it.time))
-                .map_or(0, |it| it.0);
-            let inputs = &self.inputs[area];
-            let until = |ns| inputs.partition_point(|input| input.from_ns <= ns);
-            let had = inputs[until(gate_ns.min(told.seen_ns)) - 1..until(told.seen_ns)]
-                .iter()
-                .rev();
-            let tried = had.map(|input| self.carry(fleet, area, input, true, &outputs));
-            replayed += outputs.len();
-            match any_of(tried) {
-                Ok(()) => crate::files::remove(&told.copy)?,
-                Err(why) => wrong.push(format!("{why:#}: see {}", told.copy.display())),
-            }
-        }
-        let id = &fleet.areas[area].id;
-        Ok((
-            replayed,
-            wrong
-                .iter()
-                .map(|why| format!("{id}'s outputs {why}"))
-                .collect(),
-        ))
-    }
-
-    /// With `any_feeder`, a tie that has switched may have either.
-    fn carry(
-        &self,
-        fleet: &Fleet,
-        area: usize,
-        input: &Input,
-        any_feeder: bool,
-        periods: &[Outputs],
-    ) -> Result<()> {
-        let Some(first) = periods.first() else {
-            return Ok(());
-        };
-        let Some((_, aims)) = self.gates.get(&first.time) else {
-            anyhow::bail!("at {}: no cycle began then", first.time);
-        };
-        let Some(aims) = aims.get(area) else {
-            return Ok(());
-        };
-        let mut choices = vec![BTreeMap::new()];
-        for (tie, branch) in fleet.ends_of(area) {
-            let (feeder, switched) = self.feeders[tie];
-            let others = if any_feeder && switched {
-                choices.clone()
-            } else {
-                Vec::new()
-            };
-            let count = choices.len();
-            choices.extend(others);
-            for (place, choice) in choices.iter_mut().enumerate() {
-                choice.insert(branch, (feeder == area) == (place < count));
-            }
-        }
-        let model = input.read(&fleet.areas[area].folder)?;
-        any_of(
-            choices
-                .into_iter()
-                .map(|branches| flow::carry(&model, branches, periods, aims)),
-        )
-    }
-}
-
-/// The first success, or else the first failure.
-fn any_of(mut tries: impl Iterator<Item = Result<()>>) -> Result<()> {
-    let first = tries.next().unwrap_or(Ok(()));
-    first.or_else(|error| tries.find(Result::is_ok).unwrap_or(Err(error)))
 }

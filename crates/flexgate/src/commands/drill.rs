@@ -28,7 +28,7 @@ pub struct ClusterArgs {
     /// How many registry replicas
     #[arg(long, value_name = "N", default_value_t = 5, value_parser = value_parser!(u8).range(1..=9))]
     replicas: u8,
-    /// Threads for each area [default: an even share of the cores]
+    /// Threads for each area [default: one, and any idle cores]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     area_threads: Option<u16>,
     /// Areas save only full summaries

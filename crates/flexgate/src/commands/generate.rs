@@ -57,6 +57,8 @@ enum Drill {
     Skew,
     /// Random crashes, pauses, cuts and lost disks during each storm
     Faults,
+    /// Wrong readings, misdated switches and rogue areas, together with faults
+    BadInput,
 }
 
 fn bus_range(text: &str) -> Result<RangeInclusive<usize>, std::num::ParseIntError> {
@@ -102,6 +104,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Drill::HeavyTails => events::heavy_tails(&fleet),
         Drill::Churn => events::churn(&fleet),
         Drill::Skew => events::skew(&fleet),
+        Drill::BadInput => events::bad_input(&fleet, replicas.into()),
         Drill::Faults => events::faults(&fleet, replicas.into()),
     };
     let bar = indicatif::ProgressBar::new(areas as u64);

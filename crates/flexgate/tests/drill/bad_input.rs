@@ -19,6 +19,11 @@ fn a_bad_event_is_refused() {
         ("0,weather,a001,missing.csv", "no such file"),
         ("0,switch,t999,a001", "no such tie"),
         ("0,switch,t001,a003", "neither end"),
+        ("0,report,t001,a001/0", "must be TIE/AREA"),
+        ("0,report,t001/a003,a001/0", "neither end"),
+        ("0,report,t001/a002,a001/4000", "600 s off at most"),
+        ("0,flood,leader,1", "no such area"),
+        ("0,no-charge,a001,", "needs a number"),
         ("0,corrupt,a001,", "only a replica"),
     ];
     for (row, cause) in cases {

@@ -103,3 +103,8 @@ fn random_faults_with_three_replicas() {
 fn random_version_skew() {
     random_drill("skew", 3, 3);
 }
+
+#[test]
+fn random_bad_input_with_faults() {
+    random_drill("bad-input", 4, 3);
+}

@@ -7,6 +7,7 @@ mod bad_input;
 mod faults;
 mod files;
 mod gates;
+mod misled;
 mod plant;
 mod processes;
 mod results;

@@ -14,6 +14,12 @@ fn an_area_whose_network_changes_after_publication_reports_a_failure_and_holds()
         "0,gate,,ready",
     ]);
     rig.write("fleet/weak.m", &rig.weak_network("a003"));
+    // With Q free, its setpoint is sure to leave its plan.
+    let settings = "fleet/areas/a003/area.toml";
+    rig.write(
+        settings,
+        &format!("price_per_mvarh = 0\n{}", rig.read(settings)),
+    );
     let left = rig.drill_with("--patience 30 --replicas 3");
     let failed = left.entry(1, "a003");
     assert_eq!(failed["result"], "failed");

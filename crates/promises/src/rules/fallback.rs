@@ -4,13 +4,16 @@
 //! too: an area whose summary was surely current is not on fallback.
 
 use crate::timeline::{Submission, Timeline, Window};
-use crate::{Entry, Schedule};
+use crate::{Call, Entry, Op, Schedule};
+
+/// How the reason begins when a scheduler has dropped a summary.
+const DROPPED: &str = "the scheduler ";
 
 pub fn check(timeline: &Timeline) -> Vec<String> {
     let faults = timeline.entries().filter_map(|(schedule, area, entry)| {
         let fault = match entry.version {
             Some(_) => stale(timeline, schedule, area, timeline.named(area, entry)?),
-            None => malformed(entry).or_else(|| needless(timeline, schedule, area)),
+            None => malformed(entry).or_else(|| needless(timeline, schedule, area, entry)),
         }?;
         Some(format!("cycle {}: {area} {fault}", schedule.cycle))
     });
@@ -51,9 +54,24 @@ fn malformed(entry: &Entry) -> Option<String> {
     unexplained.then(|| "is on fallback with no reason given".into())
 }
 
-fn needless<'a>(timeline: &Timeline<'a>, schedule: &'a Schedule, area: &'a str) -> Option<String> {
+fn needless<'a>(
+    timeline: &Timeline<'a>,
+    schedule: &'a Schedule,
+    area: &'a str,
+    entry: &Entry,
+) -> Option<String> {
     let saved = timeline.saved(area);
     let last = saved.filter(|saved| saved.cycle == schedule.cycle).last()?;
+    // A scheduler may drop a summary that it can't use, but a real one is always usable.
+    let is_rogue = |call: &Call| matches!(&call.op, Op::Event { event, target } if event == "absurd" && target.as_deref() == Some(area));
+    if entry
+        .reason
+        .as_ref()
+        .is_some_and(|it| it.starts_with(DROPPED))
+        && timeline.record.calls.iter().any(is_rogue)
+    {
+        return None;
+    }
     let published = timeline.publication(schedule);
     let switches = last.ties.keys().flat_map(|tie| timeline.switches(tie));
     let excused = (switches.map(|switch| switch.window))

@@ -55,6 +55,16 @@ fn fallback_does_not_spread_to_an_area_with_a_current_version() {
 }
 
 #[test]
+fn a_scheduler_may_drop_only_the_summary_of_a_rogue() {
+    let mut story = Story::reported();
+    story.fall_back("a").entry("a").reason = Some("the scheduler found no series".into());
+    let rogue = |area| serde_json::json!({"op": "event", "event": "absurd", "target": area});
+    story.ok(0, rogue("b"));
+    story.breaks(Fallback, "a is on fallback although version 1 was current");
+    story.ok(0, rogue("a")).keeps_every_promise();
+}
+
+#[test]
 fn a_fallback_holds_one_exchange_and_has_a_reason() {
     let mut story = Story::reported();
     story.ok(30, withdraw("a")).fall_back("a");

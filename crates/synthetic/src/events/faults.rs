@@ -28,13 +28,13 @@ const OUTAGES: [&str; 8] = [
 ];
 const DISK_LOSSES: [&str; 6] = ["wipe", "wipe", "rollback", "rollback", "tear", "corrupt"];
 
-struct Round<'a> {
-    script: &'a mut Script,
-    random: &'a mut ChaCha8Rng,
-    fleet: &'a Fleet,
-    replicas: usize,
-    start_s: f64,
-    gate_s: f64,
+pub(super) struct Round<'a> {
+    pub script: &'a mut Script,
+    pub random: &'a mut ChaCha8Rng,
+    pub fleet: &'a Fleet,
+    pub replicas: usize,
+    pub start_s: f64,
+    pub gate_s: f64,
 }
 
 /// Every cycle but the last is a round of faults. The last has a `ready` gate, after healing.
@@ -52,6 +52,7 @@ pub fn faults(fleet: &Fleet, replicas: usize) -> Script {
         };
         round.load();
         round.strike_servers();
+        round.cut_power();
         round.strike_areas();
         start_s += ROUND_S;
         script.heal(start_s);
@@ -61,9 +62,14 @@ pub fn faults(fleet: &Fleet, replicas: usize) -> Script {
 }
 
 impl Round<'_> {
-    fn load(&mut self) {
+    pub fn storm(&mut self) {
+        (self.script).storm(self.start_s, STORM_S, self.fleet, self.random);
+    }
+
+    /// The storm, with switches and a gate.
+    pub fn load(&mut self) {
         let fleet = self.fleet;
-        self.script.storm(self.start_s, STORM_S, fleet, self.random);
+        self.storm();
         for tie in (fleet.ties).choose_multiple(self.random, fleet.ties.len().div_ceil(8)) {
             switch_near(self.script, self.gate_s, fleet, tie, self.random);
         }
@@ -71,7 +77,7 @@ impl Round<'_> {
         self.script.event(self.gate_s, "gate", "", gate);
     }
 
-    fn strike_servers(&mut self) {
+    pub fn strike_servers(&mut self) {
         for _ in 0..SERVER_FAULTS {
             let event = self.pick(&OUTAGES);
             let mut target = match self.random.random_range(0..4) {
@@ -91,12 +97,15 @@ impl Round<'_> {
             let (event, target) = (self.pick(&DISK_LOSSES), self.replica());
             self.strike(event, &target);
         }
+    }
+
+    pub fn cut_power(&mut self) {
         if self.random.random_bool(0.15) {
             self.strike("kill", "*");
         }
     }
 
-    fn strike_areas(&mut self) {
+    pub fn strike_areas(&mut self) {
         let areas = &self.fleet.areas;
         for _ in 0..3 + areas.len() / 10 {
             let area = &areas[self.random.random_range(0..areas.len())].id;

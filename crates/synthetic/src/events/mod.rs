@@ -1,5 +1,6 @@
 //! A fleet's drill: the rows of its `events.csv`, and the weather files that they name.
 
+mod bad_input;
 mod faults;
 mod skew;
 mod storms;
@@ -10,6 +11,7 @@ use grid::table::Cell;
 use rand::Rng;
 use rand::seq::index::sample;
 
+pub use bad_input::bad_input;
 pub use faults::faults;
 pub use skew::skew;
 pub use storms::{churn, day, heavy_tails, storm, stragglers};
