@@ -23,3 +23,14 @@ The first test of a killed leader expected another replica to lead. `up` restart
 23 ms, it caught up, and it won the election half a second later, which is correct. Hiding its
 config made `up` give up on it. The test now holds the restart back with a pipe in place of the
 config, and also checks the alarm, the next cycle, and the replica's return as a follower.
+
+## What is in force
+
+The overview says what the *next* gate would do, so a paused area that was on fallback showed as stale, and "On fallback 0". The
+console now reads each schedule once, and that comes first. A straggler's time moved into the ledger: kept in the console, it would
+have been lost on a restart, and wrong whenever no page was open.
+
+Replicas name a leader for a while after it has gone, and a leader for a while after its majority has. So the alarm also
+counts the replicas that serve, and a read that succeeds overrules it.
+
+Certificates' ends come from the replicas, which see every caller's. No role has to report its own.

@@ -60,3 +60,39 @@ caught all nine:
 | refreezes have no bound | refreezing |
 | a summary outlives its cycle | promise 3, late writes |
 | both neighbours count a section | promise 6, refreezing |
+
+## Changing a rule after a release
+
+Replicas replay an old log from different snapshots, and archive pages are named by their hash. So an old entry must give
+the same outcome, the same events and the same bytes.
+
+| option | why not, or why |
+| --- | --- |
+| Convert the log at start | Replicas hold different uncommitted tails, and would convert at different points |
+| An entry that switches every rule to a new edition | Needed only if old and new replicas run together, and they can't talk. It puts a branch in each rule |
+| **A changed rule gets a new command** | Chosen. `old_rules.rs` holds the four old ones, and nothing else knows of them |
+
+`Terms` sits inside pages. Its last field was an `Option`, whose bytes are those of a two-variant enum, so a third variant
+carries the new fields and old terms keep their bytes.
+
+## Holding a summary to its connection
+
+| option | why not, or why |
+| --- | --- |
+| Compare `outer` with the limits | The sender writes `outer`, and an honest one may be loose |
+| Four linear programs a period at each submit | Exact, but 384 solves on the critical path, whose size the sender chooses |
+| Add four facets in the scheduler | Exact, but every honest area pays in every solve, and nobody is told |
+| **Test the slice with no energy at the submit, and the setpoints at the publish** | Chosen. A mistake is refused with an alarm, and a sly set costs one more solve |
+
+None of these was built but the last. The limits of a fleet folder are four times its devices, not its reference generator's:
+a drill's first fallback is the plan, which may break those.
+
+**Two quotas.** The ledger's is exact but counts only what it accepts. A refused or abandoned upload also takes disk, so each
+replica keeps an allowance in memory too. It runs up no debt, since a withdrawal must never wait long.
+
+**Versions** may jump to 2⁵², so that a client can use microseconds, and then rise by 1,000 at most.
+
+**The proof's digest** is set by the area, outside the trusted crate. The registry can't check it, so it adds nothing to safety.
+It covers the input files' digest, which the area has anyway, and the evidence's index. That holds each page's CRC-32, which
+an operator could forge, but any evidence that proves the summary for those inputs is as good. Hashing the pages would cost
+tens of megabytes a summary.

@@ -47,3 +47,24 @@ A reading from between the two is off by the section until the next. Telling the
 `crates/area/tests/ties` runs a live area against a real replica, and holds up the answers to its watch. With the
 ledger's check of the revision and its rule for late news taken out, four of the six tests fail. A fifth fails without
 the wait for the declaration. On the audit's `races` scenario, 2 of 4 seeds failed before, and none of 27 after.
+
+## A clock that is wrong
+
+A neighbour whose clock was 3 minutes fast reported a switch, and the other reported the switch back. The second looked
+like old news and was dropped, so both passed on the wrong feeder. From the times alone, a fast clock and late news are the same thing.
+
+| option | why not, or why |
+| --- | --- |
+| The later date wins | The fault itself |
+| The later report wins | Late news puts the section on the wrong side |
+| Both must confirm every switch | Safe, but only one operator may see the switch |
+| Dispute any two reports within minutes of each other | An honest switch and back would cost both areas a gate |
+| **Dispute when the log's order and the dates disagree** | Chosen. Neither area certifies until a later-dated report, or an administrator |
+
+- The feeder still follows the log, and the report is acknowledged. So a checker that sees only calls needs no new rule.
+- Ending a dispute when both last reports agree was rejected: both may be the same late news.
+- Trials run months from the wall clock, so the registry's clock is used only while the cycle is about the present. It then
+  caps each date, and the example above needs no dispute at all.
+- The ledger keeps each neighbour's last report. So an area can send its `ties.csv` again after any restart, and needn't remove it.
+
+The price: an area that comes back with an old switch, which has since been undone, disputes the tie. The alarm says how to settle it.

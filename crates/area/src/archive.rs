@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::{fs, io};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use certificate::{Certified, Evidence};
 use disk::{Format, RealDisk};
-use grid::{Area, AreaFiles, Conditions};
+use grid::{AreaFiles, Conditions, Edition};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use summary::Summary;
+use summary::{Digest, Summary};
 
 const FORMAT: Format = Format {
     name: "private summary",
@@ -46,6 +46,13 @@ impl Private {
     }
 }
 
+/// What a summary names as its proof: the [`AreaFiles::digest`] and the conditions that it was
+/// proved for, and the index of its evidence, which holds a checksum of each page.
+pub(crate) fn proof_digest(files: Digest, conditions: &Conditions, evidence: &[u8]) -> Digest {
+    let parts = postcard::to_stdvec(&(files, conditions, Digest::of(evidence)));
+    Digest::of(&parts.expect("these types always encode"))
+}
+
 /// Archives a summary's encoded private part, after the files that its `evidence` is in. They are
 /// copied by the kernel, and only once, though many cycles may share them.
 pub(crate) fn keep(
@@ -73,17 +80,26 @@ pub(crate) fn keep(
     )
 }
 
-/// Proves an archived summary again, from the inputs archived with it.
-pub fn reprove(file: &Path) -> anyhow::Result<Certified> {
+/// Proves an archived summary again, from the inputs archived with it. Also gives the digest by
+/// which a schedule names it.
+pub fn reprove(file: &Path) -> anyhow::Result<(Certified, Edition, Digest)> {
     let name = file.display().to_string();
     let bytes = fs::read(file).with_context(|| name.clone())?;
     let private = Private::decode(&name, &bytes)?;
     let origin = private.origin.with_context(|| {
         format!("{name} holds no inputs: the summary was made before the archive was set")
     })?;
-    let day = Area::parse(&origin.files)?.day(&origin.conditions)?;
+    let files = Digest(origin.files.digest());
+    let found = proof_digest(files, &origin.conditions, &private.evidence);
+    ensure!(
+        Summary::named_proof(&origin.summary).is_none_or(|named| named == found),
+        "{name} holds other inputs or evidence than its summary names"
+    );
     let evidence = Evidence::from_bytes(&private.evidence, Some(&file.with_file_name(PAGES)))
         .with_context(|| name.clone())?;
     let summary = Summary::decode(&origin.summary)?;
-    Ok(certificate::check(&day, summary, evidence)?)
+    let (certified, edition) = origin.files.prove_stored(&origin.conditions, |day| {
+        anyhow::Ok(certificate::check(day, summary.clone(), evidence.clone())?)
+    })?;
+    Ok((certified, edition, Digest::of(&origin.summary)))
 }

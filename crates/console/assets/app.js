@@ -2,7 +2,7 @@
 
 import { area } from "./area.js";
 import { now } from "./now.js";
-import { LoggedOut, clock, el, section } from "./page.js";
+import { LoggedOut, Trouble, clock, el, explain, merge, section } from "./page.js";
 import { schedule, schedules } from "./schedules.js";
 
 // Each view, with the milliseconds between its updates.
@@ -27,9 +27,14 @@ function route() {
   const [name, query] = location.hash.slice(1).split("?");
   const [view, interval] = VIEWS.get(name) ?? VIEWS.get("now");
   clearTimeout(visit.timer);
-  visit = { view, interval, query: new URLSearchParams(query), memory: {} };
-  main.replaceChildren(el("p", {}, "Loading…"));
-  main.focus();
+  const asked = new URLSearchParams(query);
+  // Another version or page of the same area keeps the focus and the scrolling.
+  const stays = view === area && visit.view === area && visit.query.get("id") === asked.get("id");
+  visit = { view, interval, query: asked, memory: stays ? visit.memory : {} };
+  if (!stays) {
+    main.replaceChildren(el("p", {}, "Loading…"));
+    main.focus();
+  }
   update(visit);
 }
 
@@ -43,28 +48,12 @@ async function update(own) {
   } catch (error) {
     if (own !== visit) return;
     if (error instanceof LoggedOut) return login();
-    own.error = error.message;
+    if (!(error instanceof Trouble)) reportError(error);
+    own.error = explain(error);
     if (!own.updated) main.replaceChildren();
   }
   showAge();
   own.timer = setTimeout(update, own.interval, own);
-}
-
-// Changes only what differs, so that focus, selection and scrolling survive an update.
-function merge(parent, nodes) {
-  const old = [...parent.childNodes];
-  old.slice(nodes.length).forEach((node) => node.remove());
-  nodes.forEach((node, index) => {
-    const same = old[index];
-    if (!same) parent.append(node);
-    else if (same.isEqualNode(node)) return;
-    else if (same.nodeName !== node.nodeName || !(node instanceof Element)) same.replaceWith(node);
-    else {
-      for (const name of same.getAttributeNames()) if (!node.hasAttribute(name)) same.removeAttribute(name);
-      for (const { name, value } of node.attributes) same.setAttribute(name, value);
-      merge(same, [...node.childNodes]);
-    }
-  });
 }
 
 function showAge() {

@@ -1,79 +1,118 @@
 // One area.
 
-import { CONDITIONS, clock, cycleLink, el, figures, link, nothing, number, picture, read, result, section, table } from "./page.js";
+import {
+  CONDITIONS, conditionOf, cycleLink, el, explain, figures, link, list, merge, minute, nothing, number, picture, read, result, second,
+  section, table,
+} from "./page.js";
 
 export async function area(query, memory) {
   const data = await read(`area?${query}`);
-  const { status, shown } = data;
-  const [symbol, name] = CONDITIONS[data.condition];
+  const { status, state, version } = data;
+  const drawn = version && (await charts(query, data, memory));
   const nodes = [
     el("h1", {}, `${status.area}, run by ${status.operator}`),
     figures([
-      ["Now", `${symbol} ${name}`],
+      ["Now", CONDITIONS[conditionOf(state)].join(" ")],
+      ["For the next gate", CONDITIONS[state.condition].join(" ")],
       ["Fallback (MW)", number(status.fallback[0], 2)],
       ["Price per MWh", number(status.terms.price_per_mwh)],
-      ["Largest error_mva", shown ? number(shown.version.error_mva, 3) : "–"],
+      ["Largest error (MVA)", version ? number(version.error_mva, 3) : "–"],
       ["Results owed", `${status.results_owed}`],
     ]),
-    el("p", {}, data.reason ? `A gate now would put it on fallback: ${data.reason}. ` : "", caption(shown)),
-    shown ? await charts(status.area, shown, memory) : nothing("It has saved no summary."),
-    el("div", { class: "columns" }, versions(status.area, data.versions), results(data.reports), timeline(data.timeline)),
+    el("div", { class: "bad" }, data.troubles.length ? list(data.troubles.map((text) => `⚠ ${text}`)) : null),
+    el("p", {}, caption(query, data)),
+    el("div", { id: "charts", class: "stack" }, drawn ?? nothing("It has saved no summary.")),
+    el("div", { class: "columns" }, versions(query, data.versions), results(data.reports)),
+    timeline(query, data),
   ];
   return { nodes };
 }
 
-function caption(shown) {
-  if (!shown) return "";
-  const { number, quality, cycle } = shown.version;
-  const named = shown.scheduled ? "which its schedule named" : "which no schedule has named";
-  return `The charts show version ${number} (${quality}) for cycle ${cycle}, ${named}.`;
+const pair = ([p, q]) => `${number(p, 3)} MW, ${number(q, 3)} Mvar`;
+
+// The present address, with some of its choices changed or dropped.
+function address(query, changes) {
+  const entries = Object.entries({ ...Object.fromEntries(query), ...changes });
+  return link("area", entries.filter(([, value]) => value != null));
 }
 
-async function charts(id, shown, memory) {
-  memory.version = shown.version.number;
-  memory.period ??= 0;
-  const region = async () => {
-    const { version, period } = memory;
-    return picture((await read(`area/period?${new URLSearchParams({ id, version, period })}`)).region);
-  };
-  const oninput = async ({ target }) => {
-    const period = (memory.period = target.valueAsNumber);
-    const source = await region();
-    if (period === memory.period) document.querySelector("#region").src = source;
-  };
-  const slider = el("input", { type: "range", min: 0, max: shown.version.periods - 1, value: 0, oninput });
-  const image = (svg, alt) => el("img", { src: picture(svg), alt });
-  return el(
-    "div",
-    { class: "columns" },
-    section(
-      "The (P, Q) set",
-      el("img", { id: "region", src: await region(), alt: "The certified set, its outer bound, the plan and the setpoint" }),
-      el("label", {}, "Period", slider),
+function caption(query, { state, fallback, version, scheduled }) {
+  const named = scheduled ? "which its schedule named" : "which no schedule has named, so there is no setpoint";
+  const pinned = query.has("version") || query.has("cycle");
+  return [
+    fallback && `The schedule of cycle ${fallback.cycle} holds it on fallback at ${pair(fallback.exchange)}, as ${fallback.reason}. `,
+    state.reason && `A gate now would put it on fallback, as ${state.reason}. `,
+    version && `The charts show version ${version.number} (${version.quality}) for cycle ${version.cycle}, ${named}. `,
+    pinned ? el("a", { href: address(query, { version: null, cycle: null }) }, "Follow the schedule in force") : null,
+  ];
+}
+
+async function charts(query, { version, scheduled }, memory) {
+  const period = Math.min(Math.max(Math.trunc(query.get("period")) || 0, 0), version.periods - 1);
+  const asked = { digest: version.digest, period, ...(scheduled && { scheduled: version.cycle }) };
+  const chosen = query.get("period");
+  const drawn = await read(`area/charts?${new URLSearchParams(asked)}`);
+  // The slider has moved meanwhile.
+  if (chosen !== query.get("period")) return charts(query, { version, scheduled }, memory);
+  // An update keeps the first slider, so its listener must find what is shown now.
+  memory.shown = { query, version, scheduled };
+  const slider = el("input", { type: "range", min: 0, max: version.periods - 1, value: period, oninput: (event) => slide(event, memory) });
+  for (const old of document.querySelectorAll("#charts input")) old.value = period;
+  const image = (id, alt) => el("section", {}, el("img", { id, src: picture(drawn[id]), alt }));
+  const numbers = `${minute(drawn.start)} UTC. Plan: ${pair(drawn.plan)}. Setpoint: ${drawn.setpoint ? pair(drawn.setpoint) : "none"}.`;
+  return [
+    el("section", {}, el("label", {}, "Period", slider), el("p", { id: "numbers", "aria-live": "polite" }, numbers)),
+    el(
+      "div",
+      { class: "charts" },
+      image("region", "The certified set, its outer bound, the plan and the setpoint"),
+      image("day", "The range of MW in each period, with the plan and the schedule"),
+      scheduled ? image("energy", "The energy that the schedule uses") : null,
     ),
-    section("The day", image(shown.day, "The range of MW in each period, with the plan and the schedule")),
-    section("Energy", shown.scheduled ? image(shown.energy, "The energy that the schedule uses") : nothing("No schedule uses it.")),
-  );
+  ];
 }
 
-const scrolling = (title, ...content) => section(title, el("div", { class: "scroll" }, table(...content)));
+async function slide({ target }, memory) {
+  const { query, version } = memory.shown;
+  const choice = { version: version.number, cycle: version.cycle, period: target.value };
+  for (const [name, value] of Object.entries(choice)) query.set(name, value);
+  history.replaceState(null, "", address(query, {}));
+  // One request at a time, which then catches up with the slider.
+  if (memory.sliding) return;
+  memory.sliding = true;
+  try {
+    const nodes = await charts(query, memory.shown, memory);
+    if (target.isConnected) merge(target.closest("#charts"), nodes);
+  } catch (error) {
+    document.querySelector("#numbers")?.replaceChildren(`The charts are of another period. ${explain(error)}`);
+  }
+  memory.sliding = false;
+}
 
-function versions(id, all) {
+const scrolling = (...content) => el("div", { class: "scroll" }, table(...content));
+
+function versions(query, all) {
   const row = (it) => [
-    el("a", { href: link("area", { id, version: it.number }) }, `${it.number}`),
+    el("a", { href: address(query, { version: it.number, cycle: it.cycle }) }, `${it.number}`),
     `${it.cycle}`,
     it.quality,
     number(it.error_mva, 3),
-    it.digest.slice(0, 8),
   ];
-  return scrolling("Versions", ["Version", "Cycle", "Quality", "Error (MVA)", "Digest"], all.toReversed().map(row), "None");
+  return section("Versions", scrolling(["Version", "Cycle", "Quality", "Error (MVA)"], all.toReversed().map(row), "None"));
 }
 
 function results(all) {
   const row = (it) => [cycleLink(it.cycle), result(it.verification)];
-  return scrolling("Verification results", ["Cycle", "Result"], all.toReversed().map(row), "None");
+  return section("Verification results", scrolling(["Cycle", "Result"], all.toReversed().map(row), "None"));
 }
 
-function timeline(all) {
-  return scrolling("Timeline", ["UTC", "Event"], all.toReversed().map((it) => [clock(it.at), it.detail]), "Empty");
+function timeline(query, { timeline, has_older }) {
+  const row = (it) => [second(it.at), it.kind === "published" ? el("span", {}, `${it.detail} `, cycleLink(it.cycle)) : it.detail];
+  const page = (name, before, until) => el("a", { href: address(query, { before, until }) }, name);
+  const older = has_older ? page("Older", timeline[0].revision, timeline[0].cycle) : null;
+  return section(
+    "Timeline",
+    el("div", { id: "timeline" }, table(["Time (UTC)", "Event"], timeline.toReversed().map(row), "Empty")),
+    el("p", { class: "pages" }, query.has("before") ? page("Newest") : null, older),
+  );
 }

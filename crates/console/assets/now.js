@@ -1,6 +1,6 @@
 // The overview.
 
-import { CONDITIONS, areaLink, clock, cycleLink, el, figures, link, list, minute, number, read, section, table } from "./page.js";
+import { CONDITIONS, areaLink, conditionOf, cycleLink, el, figures, link, list, minute, number, read, second, section, table } from "./page.js";
 
 export async function now(_, memory) {
   const data = await read("now");
@@ -25,23 +25,25 @@ function countdown({ cycle, gate }, time) {
 function headline(exchange, time) {
   const count = ([condition, [symbol, name]]) => [
     `${symbol} ${name}`,
-    `${exchange.areas.filter((area) => area.condition === condition).length}`,
+    `${exchange.areas.filter((area) => conditionOf(area) === condition).length}`,
   ];
-  const mw = exchange.areas.reduce((sum, area) => sum + Math.abs(area.fallback_mw ?? 0), 0);
+  const total = (mw) => number(exchange.areas.reduce((sum, area) => sum + Math.abs(mw(area) ?? 0), 0), 1);
   const last = exchange.last_ended;
   return figures([
     ["Gate", countdown(exchange, time)],
     ...Object.entries(CONDITIONS).map(count),
-    [exchange.cycle.closed_at ? "MW on fallback" : "MW facing fallback", number(mw, 1)],
-    ["Last schedule", last?.schedule ? cycleLink(last.cycle.number) : last ? "skipped" : "none"],
+    ["MW on fallback", total((area) => area.held?.mw)],
+    ["MW not ready", total((area) => area.fallback_mw)],
+    ["In force", last?.schedule ? cycleLink(last.cycle.number) : last ? "skipped" : "none"],
   ]);
 }
 
-function tile({ id, condition, reason }) {
-  const [symbol, name] = CONDITIONS[condition];
-  const title = `${id}: ${name}${reason ? `, as ${reason}` : ""}`;
-  const attributes = { class: `tile ${condition}`, href: link("area", { id }), title, "aria-label": title };
-  return el("a", attributes, `${symbol} ${id}`);
+function tile(area) {
+  const { id, condition, reason, held } = area;
+  const next = `${CONDITIONS[condition][1]}${reason ? `, as ${reason}` : ""}`;
+  const title = held ? `${id}: On fallback, as ${held.reason}. For the next gate: ${next}` : `${id}: ${next}`;
+  const attributes = { class: `tile ${conditionOf(area)}`, href: link("area", { id }), title, "aria-label": title };
+  return el("a", attributes, `${CONDITIONS[conditionOf(area)][0]} ${id}`);
 }
 
 function operators(areas, identity) {
@@ -54,7 +56,7 @@ function operators(areas, identity) {
 
 function alarms(all) {
   const item = ({ at, area, text }) => [
-    at ? `${clock(at)} ` : "⚠ ",
+    at ? `${second(at)} ` : "⚠ ",
     ...(area ? [areaLink(area), ": "] : []),
     text,
   ];
@@ -63,7 +65,7 @@ function alarms(all) {
 
 function stragglers(areas) {
   const slow = areas.filter((area) => area.straggling_s).sort((a, b) => b.straggling_s - a.straggling_s);
-  const item = (area) => [areaLink(area.id), `: ${area.condition} for ${area.straggling_s} s`];
+  const item = (area) => [areaLink(area.id), `: no full summary for ${area.straggling_s} s`];
   return section("Stragglers", list(slow.map(item), "None"));
 }
 

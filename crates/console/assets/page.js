@@ -11,18 +11,25 @@ export function el(tag, attributes, ...children) {
 }
 
 export class LoggedOut extends Error {}
+// A failure in words that the page may show.
+export class Trouble extends Error {}
 
-export async function request(path) {
+export async function read(path, as = "json") {
+  const silent = () => Promise.reject(new Trouble("The console is not answering."));
   const response = await fetch(`api/${path}`, {
     headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}` },
     signal: AbortSignal.timeout(8000),
-  });
+  }).catch(silent);
   if (response.status === 401) throw new LoggedOut();
-  if (!response.ok) throw new Error(await response.text());
-  return response;
+  if (response.ok) return response[as]().catch(silent);
+  const { error } = await response.json().catch(() => ({}));
+  throw new Trouble(error ?? (response.status < 500 ? "This address names nothing." : "The console is not answering."));
 }
 
-export const read = async (path) => (await request(path)).json();
+export const explain = (error) => (error instanceof Trouble ? error.message : "The page could not be drawn.");
+
+// What is in force comes before how the area stands for the next gate.
+export const conditionOf = (area) => (area.held ? "fallback" : area.condition);
 
 export const CONDITIONS = {
   full: ["●", "Full"],
@@ -33,13 +40,13 @@ export const CONDITIONS = {
 };
 
 export const link = (view, query) => `#${view}?${new URLSearchParams(query)}`;
-export const areaLink = (id, version) =>
-  el("a", { href: link("area", version ? { id, version } : { id }) }, id);
+export const areaLink = (id, choice = {}) => el("a", { href: link("area", { id, ...choice }) }, id);
 export const cycleLink = (cycle) => el("a", { href: link("schedule", { cycle }) }, `${cycle}`);
 
 export const number = (value, digits = 0) =>
   value.toLocaleString("en", { minimumFractionDigits: digits, maximumFractionDigits: digits });
 export const clock = (time) => new Date(time).toISOString().slice(11, 19);
+export const second = (time) => new Date(time).toISOString().slice(0, 19).replace("T", " ");
 export const minute = (time) => new Date(time).toISOString().slice(0, 16).replace("T", " ");
 
 export const section = (title, ...body) => el("section", {}, el("h2", {}, title), ...body);
@@ -69,3 +76,28 @@ export function result(verification) {
 
 // As an image, so that nothing in an SVG can run.
 export const picture = (svg) => `data:image/svg+xml,${encodeURIComponent(svg)}`;
+
+// A row, an item or a link is known by where it leads, wherever new ones push it.
+function identity(node) {
+  const anchor = node.nodeName === "A" ? node : ["TR", "LI"].includes(node.nodeName) && node.querySelector("a");
+  return `${node.nodeName} ${anchor ? anchor.getAttribute("href") : ""}`;
+}
+
+// Changes only what differs, so that focus, selection and scrolling survive an update.
+export function merge(parent, nodes) {
+  const focus = document.activeElement;
+  const old = Map.groupBy(parent.childNodes, identity);
+  const wanted = nodes.map((node) => {
+    const same = old.get(identity(node))?.shift();
+    if (same?.isEqualNode(node)) return same;
+    if (!(same instanceof Element)) return node;
+    for (const name of same.getAttributeNames()) if (!node.hasAttribute(name)) same.removeAttribute(name);
+    for (const { name, value } of node.attributes) same.setAttribute(name, value);
+    merge(same, [...node.childNodes]);
+    return same;
+  });
+  const kept = new Set(wanted);
+  for (const node of [...parent.childNodes]) if (!kept.has(node)) node.remove();
+  wanted.forEach((node, index) => parent.childNodes[index] === node || parent.insertBefore(node, parent.childNodes[index] ?? null));
+  if (focus !== document.activeElement && focus?.isConnected) focus.focus({ preventScroll: true });
+}

@@ -1,18 +1,18 @@
 // The list of past schedules, and one schedule.
 
-import { areaLink, clock, cycleLink, el, figures, link, minute, number, read, request, result, section, table } from "./page.js";
+import { areaLink, cycleLink, el, explain, figures, link, minute, number, read, result, second, section, table } from "./page.js";
 
 export async function schedules(query) {
   const cycles = await read(`schedules?${query}`);
   const row = ({ cycle, at, schedule }) => [
     schedule ? cycleLink(cycle.number) : `${cycle.number}`,
     minute(cycle.start),
-    clock(at),
+    second(at),
     ...(schedule
-      ? [`${schedule.areas}`, `${schedule.on_fallback}`, schedule.id.slice(0, 12)]
-      : ["–", "–", el("span", { class: "bad" }, "skipped")]),
+      ? [`${schedule.areas}`, `${schedule.on_fallback}`]
+      : ["–", el("span", { class: "bad" }, "skipped")]),
   ];
-  const headings = ["Cycle", "First period (UTC)", "Ended", "Areas", "On fallback", "Schedule"];
+  const headings = ["Cycle", "First period (UTC)", "Ended (UTC)", "Areas", "On fallback"];
   const until = (cycles[0]?.cycle.number ?? 1) - 1;
   const nodes = [
     el("h1", {}, "Schedules"),
@@ -22,30 +22,37 @@ export async function schedules(query) {
   return { nodes };
 }
 
-export async function schedule(query) {
+export async function schedule(query, memory) {
   const cycle = Number(query.get("cycle"));
-  const { id, header, parts } = await read(`schedules/${cycle}`);
-  const { cost, cost_on_plan, cost_lower_bound, overload_mw } = header.costs;
+  const { id, header, parts, periods, violations } = await read(`schedules/${cycle}`);
+  const { cost, cost_on_plan, cost_lower_bound } = header.costs;
   const fallbacks = parts.filter((part) => part.reason);
   const nodes = [
     el("h1", {}, `Schedule for cycle ${cycle}, from ${minute(header.start)} UTC`),
-    el("p", { class: "faint" }, `ID ${id} `, el("button", { onclick: () => download(cycle) }, "Export CSV")),
+    el(
+      "p",
+      { class: "faint" },
+      `ID ${id} `,
+      el("button", { onclick: () => download(cycle, memory) }, "Export CSV"),
+      el("span", { id: "export", class: "bad", role: "status" }, memory.exportFailure ?? ""),
+    ),
+    el("p", { class: "bad" }, violations.map((text) => `⚠ It ${text}. `)),
     figures([
-      ["Cost", number(cost)],
-      ["Cost on plan", number(cost_on_plan)],
-      ["Saved", number(cost_on_plan - cost)],
-      ["Lower bound", number(cost_lower_bound)],
-      ["Overload (MW)", number(overload_mw, 1)],
+      ["Cost (currency units)", number(cost)],
+      ["On plan (currency units)", number(cost_on_plan)],
+      ["Saved (currency units)", number(cost_on_plan - cost)],
+      ["Lower bound (currency units)", number(cost_lower_bound)],
       ["On fallback", `${fallbacks.length} of ${parts.length}`],
     ]),
-    el("div", { class: "columns" }, reasons(fallbacks), congestion(header.congested)),
-    named(parts),
+    el("p", { class: "faint" }, `Costs are for all ${(periods ?? 0) / 4} hours, in the currency of the areas' prices and the generators' costs.`),
+    el("div", { class: "columns" }, reasons(fallbacks, cycle), congestion(header.congested)),
+    named(parts, cycle),
   ];
   return { nodes };
 }
 
-function reasons(fallbacks) {
-  const rows = fallbacks.map((part) => [areaLink(part.area), number(part.first[0], 2), part.reason]);
+function reasons(fallbacks, cycle) {
+  const rows = fallbacks.map((part) => [areaLink(part.area, { cycle }), number(part.first[0], 2), part.reason]);
   return section("Fallbacks", table(["Area", "MW", "Why"], rows, "None"));
 }
 
@@ -61,9 +68,9 @@ function congestion(lines) {
   return section("Congested lines", table(headings, lines.map(row), "None"));
 }
 
-function named(parts) {
+function named(parts, cycle) {
   const row = ({ area, basis: { summary }, first, result: verification }) => [
-    areaLink(area, summary?.version),
+    areaLink(area, summary ? { version: summary.version, cycle } : { cycle }),
     summary ? `${summary.version} (${summary.quality})` : "fallback",
     number(first[0], 3),
     number(first[1], 3),
@@ -72,8 +79,14 @@ function named(parts) {
   return section("What it named", table(["Area", "Version", "First MW", "First Mvar", "Result"], parts.map(row), "No areas"));
 }
 
-async function download(cycle) {
-  const href = URL.createObjectURL(await (await request(`schedules/${cycle}/csv`)).blob());
-  el("a", { href, download: `schedule-${cycle}.csv` }).click();
-  URL.revokeObjectURL(href);
+async function download(cycle, memory) {
+  try {
+    const href = URL.createObjectURL(await read(`schedules/${cycle}/csv`, "blob"));
+    el("a", { href, download: `schedule-${cycle}.csv` }).click();
+    URL.revokeObjectURL(href);
+    memory.exportFailure = "";
+  } catch (error) {
+    memory.exportFailure = ` The export failed. ${explain(error)}`;
+  }
+  document.querySelector("#export")?.replaceChildren(memory.exportFailure);
 }

@@ -1,45 +1,46 @@
-"""The console in real Chromium, against a live cluster.
-
-Run with `pytest`, after `cargo build`. FLEXGATE names another binary.
-"""
+"""The console's pages, under `flexgate up`."""
 
 import csv
+import json
 import os
 import re
-import shutil
 import signal
 import subprocess
+import time
 from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
-FLEXGATE = os.environ.get("FLEXGATE", Path(__file__).parents[3] / "target/debug/flexgate")
 MARKUP = "<img src=x onerror=alert(1)>"
 FORMULA = "=SUM(1+1)"
-expect.set_options(timeout=180_000)
 
 
 @dataclass
 class Cluster:
+    program: str
     url: str
     root: Path
     pid: int
 
     def run(self, *args):
         config = self.root / "cluster/admin/config.toml"
-        command = [FLEXGATE, *args, "--config", config]
+        command = [self.program, *args, "--config", config]
         return subprocess.run(command, check=True, capture_output=True, text=True).stdout
 
-    def replica_at(self, address):
-        """The process ID of the replica that listens there."""
+    def process(self, text):
+        """The ID of the process whose config file or folder has this text."""
         for children in Path(f"/proc/{self.pid}/task").glob("*/children"):
             for pid in children.read_text().split():
-                config = Path(f"/proc/{pid}/cwd/config.toml").read_text()
-                if f'listen = "{address}"' in config:
+                if text in Path(f"/proc/{pid}/cwd/config.toml").read_text() + os.readlink(
+                    f"/proc/{pid}/cwd"
+                ):
                     return int(pid)
-        raise LookupError(address)
+        raise LookupError(text)
+
+    def at(self, view):
+        return f"{self.url.split('#')[0]}#{view}"
 
 
 def rename(fleet, old, new):
@@ -49,38 +50,22 @@ def rename(fleet, old, new):
 
 
 @pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
+def cluster(flexgate, tmp_path_factory):
     folder = tmp_path_factory.mktemp("console")
     fleet, root = folder / "fleet", folder / "up"
     size = ["--areas", "4", "--buses", "30-40", "--cycles", "400", "--mix", "plain"]
-    subprocess.run([FLEXGATE, "generate", *size, "--seed", "8", "--out", fleet], check=True)
+    subprocess.run([flexgate, "generate", *size, "--seed", "8", "--out", fleet], check=True)
     (fleet / "events.csv").unlink()
     rename(fleet, "a001", MARKUP)
     rename(fleet, "a002", FORMULA)
-    command = [FLEXGATE, "up", fleet, "--out", root, "--every", "6"]
+    command = [flexgate, "up", fleet, "--out", root, "--every", "6"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as up:
         try:
             url = next(line.split()[1] for line in up.stdout if line.startswith("Console:"))
             next(line for line in up.stdout if line.startswith("Cycle 1:"))
-            yield Cluster(url, root, up.pid)
+            yield Cluster(flexgate, url, root, up.pid)
         finally:
             up.send_signal(signal.SIGINT)
-
-
-@pytest.fixture
-def page(cluster):
-    """Fails a test whose page ran a name, hit an error, or called anywhere but the console."""
-    origin, mishaps = cluster.url.split("#")[0], []
-    with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
-        page = browser.new_page()
-        page.on("dialog", mishaps.append)
-        page.on("pageerror", mishaps.append)
-        page.on("request", lambda it: it.url.startswith(origin) or mishaps.append(it))
-        page.goto(cluster.url)
-        yield page
-        browser.close()
-    assert mishaps == []
 
 
 def tile(page, area):
@@ -122,13 +107,106 @@ def test_names_stay_text(cluster, page):
     page.wait_for_function("() => document.querySelector('#region')?.naturalWidth > 0")
     expect(page.locator("img[src=x]")).to_have_count(0)
 
-    page.goto(cluster.url.split("#")[0] + "#schedule?cycle=1")
+    page.goto(cluster.at("schedule?cycle=1"))
     with page.expect_download() as download:
         page.get_by_role("button", name="Export CSV").click()
     with open(download.value.path(), newline="") as file:
         rows = list(csv.DictReader(file))
     assert len(rows) == 4 * 96
     assert {row["area"] for row in rows} == {MARKUP, f"'{FORMULA}", "a003", "a004"}
+
+
+def test_the_address_keeps_the_period_and_the_version(cluster, page):
+    tile(page, "a004").click()
+    day = page.locator("#day")
+    first = day.get_attribute("src")
+    assert "Chosen%20period" in first
+    page.get_by_label("Period").fill("37")
+    expect(day).not_to_have_attribute("src", first)
+    assert re.search(r"version=\d+.*period=37", page.url)
+    numbers = page.locator("#numbers").inner_text()
+    assert re.search(r"Plan: \S+ MW, \S+ Mvar\. Setpoint: \S+ MW, \S+ Mvar", numbers)
+    page.reload()
+    expect(page.get_by_label("Period")).to_have_value("37")
+    expect(page.locator("#numbers")).to_have_text(numbers)
+    # Its text is 14 px high at a width of 640.
+    assert day.bounding_box()["width"] >= 560
+
+
+def test_the_focus_stays_on_its_row(cluster, page):
+    page.goto(cluster.at("schedules"))
+    page.get_by_role("link", name="1", exact=True).focus()
+    rows = page.get_by_role("row")
+    expect(rows).not_to_have_count(rows.count())
+    expect(page.locator(":focus")).to_have_text("1")
+
+
+def test_an_old_schedule_leads_to_its_version_and_the_timeline_pages_back(cluster, page):
+    settings = cluster.root / "cluster/area-a004/input/area.toml"
+    text = re.sub(r"price_per_mwh.*\n", "", settings.read_text())
+
+    def status():
+        return json.loads(cluster.run("status", "--json"))["exchange"]["areas"][-1]
+
+    for price in range(101, 123):
+        settings.with_name(".new").write_text(f"price_per_mwh = {price}\n{text}")
+        settings.with_name(".new").replace(settings)
+        while status()["terms"]["price_per_mwh"] != price:
+            time.sleep(0.1)
+    page.goto(cluster.at("schedule?cycle=1"))
+    expect(page.get_by_text("Cost (currency units)")).to_be_visible()
+    page.get_by_role("link", name="a004").click()
+    expect(page.get_by_text("for cycle 1, which its schedule named")).to_be_visible()
+    expect(page.locator("#numbers")).not_to_contain_text("Setpoint: none")
+
+    timeline, older = page.locator("#timeline"), page.get_by_role("link", name="Older")
+    assert "enrolled" not in timeline.inner_text()
+    while older.count():
+        assert re.search(r"\d{4}-\d\d-\d\d \d\d:\d\d:\d\d", timeline.inner_text())
+        assert not re.search("[0-9a-f]{12}", page.locator("main").inner_text())
+        with page.expect_response(lambda it: "api/area/charts" in it.url):
+            href = older.get_attribute("href")
+            older.click()
+        expect(page.locator(f'a[href="{href}"]', has_text="Older")).to_have_count(0)
+    expect(timeline).to_contain_text("enrolled under operator")
+
+
+def test_failures_are_told_in_plain_words(cluster, page):
+    page.goto(cluster.at("schedule?cycle=1"))
+    page.route("**/csv", lambda route: route.abort())
+    page.get_by_role("button", name="Export CSV").click()
+    expect(page.get_by_role("status")).to_contain_text("The export failed")
+    for view, words in [
+        ("schedule?cycle=99999", "The registry has no such record."),
+        ("area?id=a004&version=x", "This address names nothing."),
+    ]:
+        page.goto(cluster.at(view))
+        expect(page.get_by_role("alert")).to_have_text(words)
+
+
+def test_a_paused_area_shows_the_fallback_in_force(cluster, page):
+    pid = cluster.process("area-a004")
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        expect(tile(page, "a004")).to_have_attribute("title", re.compile("On fallback, as.*Stale"))
+        expect(page.locator(".figure", has_text="✕ On fallback")).not_to_contain_text("0")
+        tile(page, "a004").click()
+        expect(page.get_by_text("holds it on fallback at")).to_be_visible()
+        expect(page.locator("#numbers")).to_contain_text("Setpoint: none")
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    expect(page.locator("#numbers")).not_to_contain_text("Setpoint: none")
+
+
+def test_what_the_registry_refuses_is_an_alarm(cluster, page):
+    settings = cluster.root / "cluster/area-a004/input/area.toml"
+    text = settings.read_text()
+    for changed in [re.sub(r"price_per_mwh.*", "price_per_mwh = 1e8", text), text]:
+        settings.with_name(".new").write_text(changed)
+        settings.with_name(".new").replace(settings)
+        alarm = page.get_by_text("its summary was refused: it asks a price of 100000000")
+        expect(alarm.first).to_be_visible(visible=changed != text)
+        assert ("ALARM: its summary was refused" in cluster.run("status")) == (changed != text)
 
 
 def test_a_fallback_is_shown_and_explained(cluster, page):
@@ -148,7 +226,7 @@ def test_a_fallback_is_shown_and_explained(cluster, page):
 def test_a_killed_leader_is_replaced(cluster, page):
     leader = page.get_by_role("row").filter(has=page.get_by_text("leader", exact=True))
     address = re.search(r"Replica (\S+)", leader.inner_text())[1]
-    pid = cluster.replica_at(address)
+    pid = cluster.process(f'listen = "{address}"')
     # `up` restarts a dead replica at once, and it may win the election. A pipe in place of
     # its config holds it back.
     config = Path(f"/proc/{pid}/cwd/config.toml").resolve()

@@ -1,19 +1,20 @@
 //! What needs someone's attention.
 
-use std::collections::HashMap;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
-use jiff::Timestamp;
-use ledger::{Event, EventKind, Overview, Verdict};
+use jiff::{SignedDuration, Timestamp};
+use ledger::{Cycle, Event, EventKind, Overview, Verdict};
 use protocol::Survey;
 use serde::Serialize;
-use summary::{Basis, Digest, FallbackReason, Summary};
+use summary::{Basis, Costs, FallbackReason};
 
 use crate::Console;
+use crate::errors::{Errors, LARGE_ERROR};
+use crate::in_force::InForce;
 
-/// Summaries usually leave under 6% of their width unaccounted for.
-const LARGE_ERROR: f64 = 0.15;
 const EVENTS_SHOWN: usize = 10;
+/// Several times what an election or a change of scheduler takes.
+const LATE: SignedDuration = SignedDuration::from_secs(10);
 
 #[derive(Debug, Serialize)]
 pub struct Alarm {
@@ -24,21 +25,29 @@ pub struct Alarm {
 }
 
 impl Alarm {
-    fn standing(area: Option<&String>, text: impl Into<String>) -> Self {
-        Self {
-            at: None,
-            area: area.cloned(),
-            text: text.into(),
-        }
+    fn general(text: String) -> Self {
+        let (at, area) = (None, None);
+        Self { at, area, text }
     }
 }
 
-pub fn of_processes(survey: &Survey) -> Vec<Alarm> {
+/// `is_readable` says whether a read has just succeeded, which takes a leader and a majority.
+pub fn of_processes(survey: &Survey, is_readable: bool) -> Vec<Alarm> {
     let mut texts = Vec::new();
-    if survey.leader().is_none() {
+    let answers = survey.0.iter().filter_map(|(_, it)| it.as_ref().ok());
+    // Replicas go on naming a leader for a while after it, or its majority, has gone.
+    let is_led = survey.best().is_some_and(|best| {
+        let serving = answers.filter(|health| health.serving).count();
+        Some(best.id) == best.leader && 2 * serving > best.members.len()
+    });
+    if !is_led && !is_readable {
         texts.push("The registry has no leader, so nothing can be saved or published".into());
-    } else if survey.schedulers().is_empty() {
-        texts.push("No scheduler is running".into());
+    } else if survey.best().is_some() {
+        match survey.schedulers() {
+            [] => texts.push("No scheduler is running".into()),
+            [only] => texts.push(format!("Only {only} is running, so there is no standby")),
+            _ => {}
+        }
     }
     for (address, health) in &survey.0 {
         match health {
@@ -49,17 +58,72 @@ pub fn of_processes(survey: &Survey) -> Vec<Alarm> {
             Err(_) => texts.push(format!("Replica {address} is not answering")),
         }
     }
-    texts
-        .into_iter()
-        .map(|text: String| Alarm::standing(None, text))
-        .collect()
+    for (identity, end) in survey.certificates_ending() {
+        let end = end.strftime("%F %H:%M UTC");
+        texts.push(format!("The certificate of {identity} ends at {end}"));
+    }
+    texts.into_iter().map(Alarm::general).collect()
+}
+
+/// `due` is when the gate should close, with its delay.
+pub fn of_gate(cycle: &Cycle, due: Timestamp, now: Timestamp) -> Option<Alarm> {
+    let late = now.duration_since(cycle.closed_at.unwrap_or(due));
+    let (number, seconds) = (cycle.number, late.as_secs());
+    let text = match cycle.closed_at {
+        None => format!("The gate of cycle {number} is {seconds} s late"),
+        Some(_) => format!("Cycle {number} has no schedule, {seconds} s after its gate closed"),
+    };
+    (late > LATE).then(|| Alarm::general(text))
+}
+
+pub fn of_schedule(overview: &Overview, in_force: Option<&InForce>) -> Vec<Alarm> {
+    let Some(ended) = &overview.last_ended else {
+        return Vec::new();
+    };
+    let mut faults = in_force.map_or(Vec::new(), |it| violations(&it.costs));
+    match &ended.schedule {
+        None => faults.push("was skipped, so every area holds its exchange".into()),
+        Some(schedule) if schedule.on_fallback > 0 => {
+            let (count, areas) = (schedule.on_fallback, schedule.areas);
+            faults.push(format!("put {count} of {areas} areas on fallback"));
+        }
+        Some(_) => {}
+    }
+    let alarm = |fault| Alarm::general(format!("Cycle {} {fault}", ended.cycle.number));
+    faults.into_iter().map(alarm).collect()
+}
+
+/// The transmission limits that a schedule breaks, however slightly.
+pub fn violations(costs: &Costs) -> Vec<String> {
+    let mut found = Vec::new();
+    let mut note = |amount: f64, least: f64, what: &str, unit: &str| {
+        if amount > 0.0 {
+            let rounded = (amount / least).ceil() * least;
+            let decimals = -least.log10().round() as usize;
+            found.push(format!("{what} up to {rounded:.decimals$} {unit}"));
+        }
+    };
+    note(costs.unserved_mw, 0.01, "fails to balance by", "MW");
+    if costs.overload_mw > costs.unserved_mw {
+        note(costs.overload_mw, 0.01, "overloads the grid by", "MW");
+    }
+    let excess = costs.voltage_excess_pu;
+    note(excess, 1e-4, "takes a voltage out of its range by", "pu");
+    found
 }
 
 pub fn of_areas(console: &Arc<Console>, overview: &Overview) -> Vec<Alarm> {
     let mut alarms = Vec::new();
     let errors = Errors::refresh(console, overview);
     for status in &overview.areas {
-        let mut raise = |text| alarms.push(Alarm::standing(Some(&status.area), text));
+        let mut raise = |text| {
+            let area = Some(status.area.clone());
+            alarms.push(Alarm {
+                area,
+                ..Alarm::general(text)
+            });
+        };
+        status.troubles().cloned().for_each(&mut raise);
         match status.basis {
             Basis::Fallback(FallbackReason::Uncertified) => {
                 raise("It can't certify its input".into())
@@ -88,16 +152,6 @@ pub fn of_areas(console: &Arc<Console>, overview: &Overview) -> Vec<Alarm> {
             raise(format!("It owes {} results", status.results_owed));
         }
     }
-    let published = overview.last_ended.iter();
-    for (cycle, schedule) in
-        published.filter_map(|it| Some((it.cycle.number, it.schedule.as_ref()?)))
-    {
-        if schedule.on_fallback > 0 {
-            let (count, areas) = (schedule.on_fallback, schedule.areas);
-            let text = format!("Cycle {cycle} put {count} of {areas} areas on fallback");
-            alarms.push(Alarm::standing(None, text));
-        }
-    }
     alarms
 }
 
@@ -114,82 +168,29 @@ pub fn of_events(events: Vec<Event>) -> impl Iterator<Item = Alarm> {
     })
 }
 
-/// For each current full summary, its [`error_share`], or `None` while it is being fetched.
-#[derive(Default)]
-pub struct Errors(Mutex<HashMap<Digest, Option<f64>>>);
-
-impl Errors {
-    /// Returns what is known, and fetches the rest in the background so that the page never waits.
-    fn refresh(console: &Arc<Console>, overview: &Overview) -> HashMap<Digest, Option<f64>> {
-        let full = overview
-            .areas
-            .iter()
-            .filter_map(|status| match status.basis {
-                Basis::Summary {
-                    digest,
-                    quality: summary::Quality::Full,
-                    ..
-                } => Some(digest),
-                _ => None,
-            });
-        let mut known = console.errors.lock();
-        let missing: Vec<_> = full.clone().filter(|it| !known.contains_key(it)).collect();
-        *known = full
-            .map(|it| (it, known.get(&it).copied().flatten()))
-            .collect();
-        let console = console.clone();
-        tokio::spawn(async move {
-            for digest in missing {
-                match console
-                    .summary(digest)
-                    .await
-                    .map(|summary| error_share(&summary))
-                {
-                    Ok(share) => console.errors.lock().insert(digest, Some(share)),
-                    Err(_) => console.errors.lock().remove(&digest),
-                };
-            }
-        });
-        known.clone()
-    }
-
-    fn lock(&self) -> std::sync::MutexGuard<'_, HashMap<Digest, Option<f64>>> {
-        self.0.lock().expect("no holder panics")
-    }
-}
-
-/// The day's largest error over its largest width, so that a thin set at night raises no alarm.
-fn error_share(summary: &Summary) -> f64 {
-    let largest = |measure: fn(&summary::Period) -> f64| {
-        summary.periods.iter().map(measure).fold(0.0, f64::max)
-    };
-    let width = largest(|period| period.outer.slice(&[], 0.0).diameter());
-    largest(|period| period.error_mva) / width
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn the_error_is_judged_against_the_widest_period() {
-        let period = |half: f64, error: f64| {
-            let outer = [
-                [1.0, 0.0, 0.8 * half],
-                [-1.0, 0.0, 0.8 * half],
-                [0.0, 1.0, 0.6 * half],
-                [0.0, -1.0, 0.6 * half],
-            ];
-            serde_json::json!({
-                "start": "2027-06-01T10:00:00Z", "plan": [0, 0], "columns": ["p_mw", "q_mvar"],
-                "facets": outer, "outer": outer, "error_mva": error
-            })
+    fn no_violation_is_too_small_to_name() {
+        let costs = |overload_mw, unserved_mw, voltage_excess_pu| Costs {
+            overload_mw,
+            unserved_mw,
+            voltage_excess_pu,
+            ..Costs::default()
         };
-        let summary = serde_json::json!({
-            "area": "a", "quality": "full", "interface_voltage_pu": [1, 1], "links": [],
-            "periods": [period(5.0, 0.5), period(0.5, 2.0)]
-        });
-        let share = error_share(&serde_json::from_value(summary).unwrap());
-        assert!((share - 0.2).abs() < 1e-5 && share > LARGE_ERROR);
+        assert!(violations(&costs(0.0, 0.0, 0.0)).is_empty());
+        assert_eq!(
+            violations(&costs(1e-4, 0.0, 1e-6)),
+            [
+                "overloads the grid by up to 0.01 MW",
+                "takes a voltage out of its range by up to 0.0001 pu"
+            ]
+        );
+        assert_eq!(
+            violations(&costs(2.5, 2.5, 0.0)),
+            ["fails to balance by up to 2.50 MW"]
+        );
     }
 }

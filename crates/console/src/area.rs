@@ -1,107 +1,109 @@
-//! One area: its sets, versions, results and timeline.
+//! One area: which summary to draw, and its versions, results and timeline.
 
 use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Query, State};
-use ledger::{AreaView, Version};
-use protocol::{Error, Span};
+use ledger::{Event, EventKind, Version};
+use protocol::{Client, Error, Span};
 use serde::Deserialize;
 use serde_json::json;
-use summary::Summary;
+use summary::Part;
 
-use crate::now::Condition;
-use crate::{Answer, Console};
+use crate::{Answer, Console, now};
 
 const LISTED: Span = Span::newest(20);
+const EVENTS_LISTED: usize = 40;
 
 #[derive(Deserialize)]
 pub struct Selection {
     id: String,
-    /// Default: the version that the last schedule named, or else the newest.
+    /// Default: the one that the cycle's schedule named, or else the newest.
     version: Option<u64>,
-    #[serde(default)]
-    period: usize,
-}
-
-/// A summary, with the setpoints of the schedule that named it, if one did.
-struct Shown {
-    version: Version,
-    summary: Summary,
-    setpoints: Vec<Vec<f64>>,
+    /// Default: the version's, or else the last to end.
+    cycle: Option<u64>,
+    /// The timeline ends before this revision, which is in the cycle `until`.
+    before: Option<u64>,
+    until: Option<u64>,
 }
 
 pub async fn show(State(console): State<Arc<Console>>, Query(asked): Query<Selection>) -> Answer {
     let (client, id) = (&console.client, asked.id.as_str());
-    let (view, versions, reports, timeline) = tokio::try_join!(
+    let (view, versions, reports, (timeline, has_older)) = tokio::try_join!(
         client.view(id),
         client.versions(id, LISTED),
         client.reports(Some(id), LISTED),
-        client.timeline(Some(id), Span::newest(40)),
+        timeline(client, &asked),
     )?;
-    let shown = select(&console, &view, &versions, asked.version).await?;
-    let draw = |shown: Shown| {
-        let (summary, setpoints) = (&shown.summary, &shown.setpoints);
-        json!({
-            "version": shown.version,
-            "scheduled": !setpoints.is_empty(),
-            "day": plot::day(summary, setpoints).to_string(),
-            "energy": plot::energy(summary, setpoints).to_string(),
-        })
+    let in_force = console.in_force(view.last_ended.as_ref()).await?;
+    let chosen = match asked.version {
+        Some(number) => Some(find(client, id, &versions, number, asked.cycle).await?),
+        None => None,
     };
+    let cycle =
+        (chosen.as_ref().map(|it| it.cycle).or(asked.cycle)).unwrap_or(view.cycle.number - 1);
+    let part = part(client, id, cycle).await?;
+    let named = part.as_ref().and_then(|part| part.basis.version());
+    let version = match (chosen, named) {
+        (Some(chosen), _) => Some(chosen),
+        (None, Some(number)) => Some(find(client, id, &versions, number, Some(cycle)).await?),
+        (None, None) => versions.last().cloned(),
+    };
+    let fallback = part.as_ref().and_then(|part| {
+        let reason = part.basis.reason()?.to_string();
+        Some(json!({"cycle": cycle, "reason": reason, "exchange": part.setpoints[0]}))
+    });
+    let time = view.status.changed_at;
     Ok(Json(json!({
         "status": view.status,
-        "condition": Condition::of(view.status.basis, view.cycle.closed_at.is_some()),
-        "reason": view.status.basis.reason().map(|reason| reason.to_string()),
-        "shown": tokio::task::block_in_place(|| shown.map(draw)),
+        "troubles": view.status.troubles().collect::<Vec<_>>(),
+        "state": now::area(&view.status, &view.cycle, in_force.as_deref(), time),
+        "scheduled": named.is_some() && named == version.as_ref().map(|it| it.number),
+        "version": version,
+        "fallback": fallback,
         "versions": versions,
         "reports": reports,
         "timeline": timeline,
+        "has_older": has_older,
     })))
 }
 
-pub async fn period(State(console): State<Arc<Console>>, Query(asked): Query<Selection>) -> Answer {
-    let (client, id) = (&console.client, asked.id.as_str());
-    let (view, versions) = tokio::try_join!(client.view(id), client.versions(id, LISTED))?;
-    let shown = select(&console, &view, &versions, asked.version).await?;
-    let shown = shown.filter(|shown| asked.period < shown.summary.periods.len());
-    let shown = shown.ok_or_else(|| Error::NotFound("there is no such period".into()))?;
-    let region = plot::region(&shown.summary, asked.period, &shown.setpoints);
-    Ok(Json(json!({"region": region.to_string()})))
+/// `None` if the cycle is still open, was skipped, or came before the area's enrolment.
+pub async fn part(client: &Client, id: &str, cycle: u64) -> Result<Option<Part>, Error> {
+    match client.receive(id, cycle).await {
+        Err(Error::NotFound(_)) => Ok(None),
+        delivery => Ok(Some(delivery?.part)),
+    }
 }
 
-async fn select(
-    console: &Console,
-    view: &AreaView,
-    versions: &[Version],
-    number: Option<u64>,
-) -> Result<Option<Shown>, Error> {
-    let ended = |version: &&Version| version.cycle < view.cycle.number;
-    let version = match number {
-        Some(number) => versions.iter().find(|version| version.number == number),
-        None => versions.iter().rfind(ended).or(versions.last()),
+async fn find(
+    client: &Client,
+    id: &str,
+    newest: &[Version],
+    number: u64,
+    cycle: Option<u64>,
+) -> Result<Version, Error> {
+    let pick = |all: &[Version]| all.iter().rfind(|it| it.number == number).cloned();
+    let span = cycle.map_or(Span::ALL, |cycle| Span::cycles(cycle, cycle));
+    let found = match pick(newest) {
+        None => pick(&client.versions(id, span).await?),
+        found => found,
     };
-    let Some(version) = version else {
-        return Ok(None);
-    };
-    let mut setpoints = Vec::new();
-    if ended(&version) {
-        match console
-            .client
-            .receive(&view.status.area, version.cycle)
-            .await
-        {
-            Ok(it) if it.part.basis.version() == Some(version.number) => {
-                setpoints = it.part.setpoints
-            }
-            Err(error) if error.is_transient() => return Err(error),
-            // The cycle was skipped, or its schedule named another version.
-            _ => {}
-        }
+    found.ok_or_else(|| Error::NotFound(format!("there is no version {number}")))
+}
+
+/// One page, and whether there are older events.
+async fn timeline(client: &Client, asked: &Selection) -> Result<(Vec<Event>, bool), Error> {
+    // Lists go by cycle, and a cycle has three events at least.
+    let earlier = |until: u64| Span::cycles(until.saturating_sub(EVENTS_LISTED as u64 / 2), until);
+    let span = (asked.until).map_or(Span::newest(EVENTS_LISTED as u32 + 1), earlier);
+    let mut events = client.timeline(Some(&asked.id), span).await?;
+    events.retain(|event| asked.before.is_none_or(|before| event.revision < before));
+    let mut page = events.split_off(events.len().saturating_sub(EVENTS_LISTED));
+    for event in page.iter_mut().filter(|it| it.kind == EventKind::Published) {
+        // The page links to the schedule instead.
+        let id = event.detail.rfind(' ').unwrap_or(event.detail.len());
+        event.detail.truncate(id);
     }
-    Ok(Some(Shown {
-        summary: console.summary(version.digest).await?,
-        version: version.clone(),
-        setpoints,
-    }))
+    Ok((page, !events.is_empty()))
 }

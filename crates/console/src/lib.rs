@@ -1,10 +1,13 @@
 //! The control room's web console.
 //!
-//! It keeps nothing of its own. Every answer comes from the registry under the console's identity,
+//! It stores nothing of its own. Every answer comes from the registry under the console's identity,
 //! so it shows only what that identity may read.
 
 mod alarms;
 mod area;
+mod charts;
+mod errors;
+mod in_force;
 mod now;
 mod schedules;
 
@@ -49,7 +52,9 @@ struct Console {
     client: Client,
     identity: String,
     clock: Clock,
-    errors: alarms::Errors,
+    errors: errors::Errors,
+    in_force: in_force::Cache,
+    charts: charts::Cache,
 }
 
 /// Serves in the background, and returns the address to open, with the login token in it.
@@ -62,12 +67,14 @@ pub async fn start(config: &Config) -> anyhow::Result<String> {
         client: Client::connect(&config.registry)?.giving_up_after(PATIENCE),
         identity: config.registry.identity.holder()?.identity.to_string(),
         clock: config.clock.clone(),
-        errors: alarms::Errors::default(),
+        errors: Default::default(),
+        in_force: Default::default(),
+        charts: Default::default(),
     };
     let api = Router::new()
         .route("/api/now", get(now::show))
         .route("/api/area", get(area::show))
-        .route("/api/area/period", get(area::period))
+        .route("/api/area/charts", get(charts::show))
         .route("/api/schedules", get(schedules::list))
         .route("/api/schedules/{cycle}", get(schedules::show))
         .route("/api/schedules/{cycle}/csv", get(schedules::export))
@@ -124,15 +131,34 @@ impl From<protocol::Error> for Failure {
     }
 }
 
+impl Failure {
+    /// In words for a control room. The cause goes to the log.
+    fn explain(&self) -> (StatusCode, &'static str) {
+        tracing::debug!(error = %self.0, "a read failed");
+        match self.0 {
+            protocol::Error::Denied(_) => (
+                StatusCode::FORBIDDEN,
+                "The console's certificate may not read this.",
+            ),
+            protocol::Error::NotFound(_) => {
+                (StatusCode::NOT_FOUND, "The registry has no such record.")
+            }
+            _ if self.0.is_transient() => (
+                StatusCode::SERVICE_UNAVAILABLE,
+                "The registry is not answering.",
+            ),
+            _ => (
+                StatusCode::BAD_GATEWAY,
+                "The registry's answer can't be used.",
+            ),
+        }
+    }
+}
+
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        let status = match self.0 {
-            protocol::Error::Denied(_) => StatusCode::FORBIDDEN,
-            protocol::Error::NotFound(_) => StatusCode::NOT_FOUND,
-            _ if self.0.is_transient() => StatusCode::SERVICE_UNAVAILABLE,
-            _ => StatusCode::BAD_REQUEST,
-        };
-        (status, self.0.to_string()).into_response()
+        let (status, error) = self.explain();
+        (status, axum::Json(serde_json::json!({"error": error}))).into_response()
     }
 }
 

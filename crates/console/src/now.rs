@@ -5,17 +5,18 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use jiff::SignedDuration;
-use ledger::{AreaStatus, Overview};
+use jiff::{SignedDuration, Timestamp};
+use ledger::{AreaStatus, Cycle};
 use protocol::{Span, Survey};
 use serde::Serialize;
 use serde_json::{Value, json};
 use summary::{Basis, FallbackReason, Quality};
 
-use crate::{Answer, Console, alarms};
+use crate::in_force::InForce;
+use crate::{Answer, Console, Failure, alarms};
 
 const PING_LIMIT: Duration = Duration::from_millis(400);
-/// An area is a straggler once it has been computing for this long.
+/// An area is a straggler once it has had no full summary for this long.
 const STRAGGLING: SignedDuration = SignedDuration::from_secs(20);
 const EVENTS_READ: u32 = 200;
 
@@ -52,25 +53,50 @@ impl Condition {
 /// It answers even when the registry doesn't, since that is when replicas' health matters most.
 pub async fn show(State(console): State<Arc<Console>>) -> Answer {
     let client = &console.client;
-    let (survey, overview, events) = tokio::join!(
+    let read = async {
+        let overview = client.overview().await?;
+        let in_force = console.in_force(overview.last_ended.as_ref()).await?;
+        Ok((overview, in_force))
+    };
+    let (survey, read, events) = tokio::join!(
         client.survey(PING_LIMIT),
-        client.overview(),
+        read,
         client.timeline(None, Span::newest(EVENTS_READ)),
     );
-    let mut alarms = alarms::of_processes(&survey);
-    if let Ok(overview) = &overview {
-        alarms.extend(alarms::of_areas(&console, overview));
-    }
+    let now = registry_time(&survey);
+    let mut alarms = alarms::of_processes(&survey, read.is_ok());
+    let exchange = read.map_err(Failure).map(|(overview, in_force)| {
+        let (cycle, in_force) = (&overview.cycle, in_force.as_deref());
+        let gate = console.clock.due(cycle) + SignedDuration::from_secs(cycle.delay_s.into());
+        alarms.extend(alarms::of_gate(cycle, gate, now));
+        alarms.extend(alarms::of_schedule(&overview, in_force));
+        alarms.extend(alarms::of_areas(&console, &overview));
+        let areas = overview.areas.iter();
+        json!({
+            "cycle": cycle,
+            "gate": gate,
+            "last_ended": overview.last_ended,
+            "areas": areas.map(|it| area(it, cycle, in_force, now)).collect::<Vec<_>>(),
+        })
+    });
     alarms.extend(alarms::of_events(events.unwrap_or_default()));
     Ok(Json(json!({
         "identity": console.identity,
-        "now": protocol::clock::now(),
+        "now": now,
         "replicas": replicas(&survey),
         "schedulers": survey.schedulers(),
         "alarms": alarms,
-        "exchange": overview.as_ref().ok().map(|overview| exchange(&console, overview)),
-        "error": overview.err().map(|error| error.to_string()),
+        "exchange": exchange.as_ref().ok(),
+        "error": exchange.as_ref().err().map(|failure| failure.explain().1),
     })))
+}
+
+/// Schedulers close gates by the median of the replicas' clocks, whatever this machine's says.
+fn registry_time(survey: &Survey) -> Timestamp {
+    let answers = survey.0.iter().filter_map(|(_, it)| it.as_ref().ok());
+    let mut times: Vec<_> = answers.map(|health| health.now).collect();
+    times.sort_unstable();
+    (times.get(times.len() / 2).copied()).unwrap_or_else(protocol::clock::now)
 }
 
 fn replicas(survey: &Survey) -> Vec<Value> {
@@ -86,26 +112,26 @@ fn replicas(survey: &Survey) -> Vec<Value> {
     survey.0.iter().map(replica).collect()
 }
 
-fn exchange(console: &Console, overview: &Overview) -> Value {
-    let cycle = &overview.cycle;
-    let now = protocol::clock::now();
-    let area = |status: &AreaStatus| {
-        let condition = Condition::of(status.basis, cycle.closed_at.is_some());
-        let waited = now.duration_since(status.changed_at.max(cycle.opened_at));
-        let unfinished = !matches!(condition, Condition::Full | Condition::Fallback);
-        json!({
-            "id": status.area,
-            "operator": status.operator,
-            "condition": condition,
-            "reason": status.basis.reason().map(|reason| reason.to_string()),
-            "fallback_mw": status.basis.reason().map(|_| status.fallback[0]),
-            "straggling_s": (unfinished && waited > STRAGGLING).then(|| waited.as_secs()),
-        })
-    };
+/// `condition` is how it stands for the next gate, and `held` why it is on fallback now.
+pub fn area(
+    status: &AreaStatus,
+    cycle: &Cycle,
+    in_force: Option<&InForce>,
+    now: Timestamp,
+) -> Value {
+    let condition = Condition::of(status.basis, cycle.closed_at.is_some());
+    let held = in_force.and_then(|it| it.fallbacks.get(&status.area));
+    // It has either said why, or been taken out.
+    let is_accounted_for = Condition::of(status.basis, false) == Condition::Fallback;
+    let waited = status.waiting_since.map(|since| now.duration_since(since));
+    let straggling = waited.filter(|waited| *waited > STRAGGLING && !is_accounted_for);
     json!({
-        "cycle": cycle,
-        "gate": console.clock.due(cycle) + SignedDuration::from_secs(cycle.delay_s.into()),
-        "last_ended": overview.last_ended,
-        "areas": overview.areas.iter().map(area).collect::<Vec<_>>(),
+        "id": status.area,
+        "operator": status.operator,
+        "condition": condition,
+        "reason": status.basis.reason().map(|reason| reason.to_string()),
+        "fallback_mw": status.basis.reason().map(|_| status.fallback[0]),
+        "held": held.map(|(reason, mw)| json!({"reason": reason.to_string(), "mw": mw})),
+        "straggling_s": straggling.map(|waited| waited.as_secs()),
     })
 }

@@ -12,7 +12,7 @@ use serde::Deserialize;
 use serde_json::json;
 use summary::{PERIOD, Part, Schedule};
 
-use crate::{Answer, Console};
+use crate::{Answer, Console, alarms};
 
 const PAGE: u32 = 48;
 
@@ -53,6 +53,8 @@ pub async fn show(State(console): State<Arc<Console>>, Path(cycle): Path<u64>) -
     Ok(Json(json!({
         "id": schedule.id(),
         "header": schedule.header(),
+        "violations": alarms::violations(&schedule.header().costs),
+        "periods": schedule.parts().first().map(|part| part.setpoints.len()),
         "parts": schedule.parts().iter().map(part).collect::<Vec<_>>(),
     })))
 }

@@ -72,7 +72,9 @@ impl Rogue {
 }
 
 fn with_payload(summary: &Summary, submission: Submission) -> Submission {
-    let payload = summary.encode().into();
+    let payload = summary
+        .encode_naming(summary::Digest::of(b"made up"))
+        .into();
     Submission {
         payload,
         ..submission

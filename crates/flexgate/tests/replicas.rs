@@ -129,7 +129,7 @@ impl Cluster {
                 cycle: 1,
                 ties: Default::default(),
                 terms: Default::default(),
-                payload: summary.encode().into(),
+                payload: summary.encode_naming(Digest::of(b"a stand-in")).into(),
             };
             digests.push(Digest::of(&submission.payload));
             session.submit(submission).await.unwrap();

@@ -29,12 +29,14 @@ pub enum Style {
     Dot,
 }
 
+#[derive(Clone)]
 pub struct Series {
     pub label: String,
     pub style: Style,
     pub points: Vec<Point>,
 }
 
+#[derive(Clone)]
 pub struct Chart {
     pub title: String,
     pub axes: [&'static str; 2],
@@ -53,6 +55,15 @@ impl Chart {
                 points,
             });
         }
+    }
+
+    /// Draws a chart over time, with one period marked.
+    pub fn marking(&self, period: usize) -> Document {
+        let ([low, high], at) = (self.extent(1), period as f64);
+        let band = vec![[at, low], [at + 1.0, low], [at + 1.0, high], [at, high]];
+        let mut marked = self.clone();
+        marked.add("Chosen period", Style::Outline { dashes: "none" }, band);
+        marked.draw()
     }
 
     pub fn draw(&self) -> Document {
@@ -120,15 +131,19 @@ impl Chart {
     }
 
     fn range(&self, axis: usize) -> [f64; 2] {
+        let [low, high] = self.extent(axis);
+        let margin = (0.04 * (high - low)).max(1e-3);
+        [low - margin, high + margin]
+    }
+
+    fn extent(&self, axis: usize) -> [f64; 2] {
         let values = self
             .series
             .iter()
             .flat_map(|s| &s.points)
             .map(|point| point[axis]);
         let low = values.clone().reduce(f64::min).unwrap_or(0.0);
-        let high = values.reduce(f64::max).unwrap_or(1.0);
-        let margin = (0.04 * (high - low)).max(1e-3);
-        [low - margin, high + margin]
+        [low, values.reduce(f64::max).unwrap_or(1.0)]
     }
 }
 

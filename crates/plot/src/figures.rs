@@ -50,7 +50,7 @@ pub fn region(summary: &Summary, index: usize, setpoints: &[Vec<f64>]) -> Docume
 }
 
 /// The range of P in each period, with the plan and the schedule.
-pub fn day(summary: &Summary, setpoints: &[Vec<f64>]) -> Document {
+pub fn day(summary: &Summary, setpoints: &[Vec<f64>]) -> Chart {
     let mut chart = over_time(summary, "the day's range", "P into the area (MW)");
     let side = |sign: f64| {
         let periods = summary.periods.iter();
@@ -65,11 +65,11 @@ pub fn day(summary: &Summary, setpoints: &[Vec<f64>]) -> Document {
         line(0),
         steps(setpoints.iter().map(|point| Some(point[0]))),
     );
-    chart.draw()
+    chart
 }
 
 /// What a schedule gives each of the summary's further columns.
-pub fn energy(summary: &Summary, setpoints: &[Vec<f64>]) -> Document {
+pub fn energy(summary: &Summary, setpoints: &[Vec<f64>]) -> Chart {
     let mut chart = over_time(summary, "energy used", "Share of the stores' headroom");
     let names = summary.periods.iter().map(|period| &period.columns[2..]);
     let mut names: Vec<_> = names.flatten().collect();
@@ -85,7 +85,7 @@ pub fn energy(summary: &Summary, setpoints: &[Vec<f64>]) -> Document {
             });
         chart.add(name, line(index), steps(values));
     }
-    chart.draw()
+    chart
 }
 
 /// [`region`] beside [`day`].
@@ -94,7 +94,7 @@ pub fn sheet(summary: &Summary, index: usize) -> Document {
     Document::new()
         .set("viewBox", (0, 0, 2.0 * WIDTH, HEIGHT))
         .add(region(summary, index, &[]))
-        .add(right.add(day(summary, &[])))
+        .add(right.add(day(summary, &[]).marking(index)))
 }
 
 fn over_time(summary: &Summary, subject: &str, axis: &'static str) -> Chart {

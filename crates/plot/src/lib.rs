@@ -4,4 +4,5 @@ mod chart;
 mod figures;
 mod shape;
 
+pub use chart::Chart;
 pub use figures::{day, energy, region, sheet};

@@ -124,7 +124,7 @@ plain! {
     ReadFrozen { cycle: u64 }
     Fetch { digests: Vec<Digest> }
     Payloads { payloads: Vec<Bytes> }
-    Receive { area: String, cycle: u64 }
+    Receive { area: String, cycle: u64, wait_ms: u32 }
     ReadSchedule { cycle: u64 }
     Encoded { schedule_id: ScheduleId, payload: Bytes }
     ReadSetpoints { area: String, cycle: u64 }
@@ -164,6 +164,8 @@ pub struct Health {
     pub schedulers: Vec<String>,
     /// Its wall clock, with which it stamps entries.
     pub now: Timestamp,
+    /// By identity, the ends of the certificates in use that are near.
+    pub certificates_ending: BTreeMap<String, Timestamp>,
 }
 
 impl Span {

@@ -212,7 +212,7 @@ structs! {
     Ping = PingRequest {}
     Health = Health {
         id, serving, leader, term, last_log_index, committed_index, payloads_missing, members,
-        schedulers, now
+        schedulers, now, certificates_ending
     }
     ListRevocations = ListRevocationsRequest {}
     Revocations = Revocations { notices }
@@ -221,7 +221,7 @@ structs! {
     ReadFrozen = ReadFrozenRequest { cycle }
     Fetch = FetchRequest { digests }
     Payloads = Payloads { payloads }
-    Receive = ReceiveRequest { area, cycle }
+    Receive = ReceiveRequest { area, cycle, wait_ms }
     ReadSchedule = ReadScheduleRequest { cycle }
     Encoded = Encoded { schedule_id, payload }
     ReadSetpoints = ReadSetpointsRequest { area, cycle }

@@ -28,6 +28,9 @@ impl<Clients> Front<Clients> {
 
 impl<Clients: Handler> Handler for Front<Clients> {
     fn admit(&self, caller: &Caller, method: &str) -> Result<Admission, Error> {
+        if !self.replica.revoked.contains(&caller.serial) {
+            (self.replica.vitals.endings).note(caller, self.replica.clock.agreed());
+        }
         if !method.starts_with(PREFIX) {
             return self.clients.admit(caller, method);
         }

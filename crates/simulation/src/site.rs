@@ -152,7 +152,9 @@ impl Site for BoxSite {
         coarse: Option<oneshot::Sender<Proof>>,
     ) -> Result<Proof, String> {
         let prove = |quality| {
-            let summary = self.summary(&day.0, day.1, quality).encode();
+            let summary = self
+                .summary(&day.0, day.1, quality)
+                .encode_naming(Digest::of(b"a stand-in"));
             let private = Digest::of(&summary).0.into();
             Proof { summary, private }
         };

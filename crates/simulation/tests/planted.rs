@@ -142,6 +142,8 @@ async fn summary_again(area: &protocol::Client) -> Result<Submission, Error> {
         cycle: last.cycle,
         ties: last.ties,
         terms: last.terms,
-        payload: summary.encode().into(),
+        payload: summary
+            .encode_naming(summary::Digest::of(b"a stand-in"))
+            .into(),
     })
 }

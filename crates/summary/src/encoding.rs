@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::envelope::Envelope;
 use crate::packing::Packed;
 use crate::{
-    DecodeError, Facets, JsonFormat, Link, MAX_COLUMNS, MAX_PERIODS, Period, Quality, Summary,
+    DecodeError, Digest, Facets, JsonFormat, Link, MAX_COLUMNS, MAX_PERIODS, Period, Quality,
+    Summary,
 };
 
 pub const MAX_SUMMARY_BYTES: usize = 4_000_000;
@@ -18,6 +19,11 @@ const MAX_NUMBERS: usize = 1_000_000;
 const ENVELOPE: Envelope = Envelope {
     magic: *b"FGSM",
     version: 2,
+};
+/// The same, after the digest of its proof.
+const NAMING: Envelope = Envelope {
+    version: 3,
+    ..ENVELOPE
 };
 
 #[derive(Serialize, Deserialize)]
@@ -52,8 +58,22 @@ struct Table {
 }
 
 impl Summary {
-    /// Encodes a summary that passes [`Summary::validate`].
+    /// Encodes a summary that passes [`Summary::validate`]. Its evidence names these bytes.
     pub fn encode(&self) -> Vec<u8> {
+        ENVELOPE.seal(&self.stored())
+    }
+
+    /// The form that the registry takes. `proof` is a digest of its evidence and its inputs.
+    pub fn encode_naming(&self, proof: Digest) -> Vec<u8> {
+        NAMING.seal(&(proof, self.stored()))
+    }
+
+    /// The digest that [`Self::encode_naming`] was given, if these bytes are of that form.
+    pub fn named_proof(bytes: &[u8]) -> Option<Digest> {
+        Some(Digest(*NAMING.contents(bytes).ok()?.first_chunk()?))
+    }
+
+    fn stored(&self) -> StoredSummary {
         let mut last_columns = &[][..];
         let periods = self.periods.iter().map(|period| {
             let is_new = std::mem::replace(&mut last_columns, &period.columns) != period.columns;
@@ -75,14 +95,14 @@ impl Summary {
         let heads = (links.clone()).flat_map(|link| [link.terms.len() as f64, link.max]);
         let terms = links.flat_map(|link| &link.terms);
         let terms = terms.flat_map(|&(period, column, a)| [period as f64, column as f64, a]);
-        ENVELOPE.seal(&StoredSummary {
+        StoredSummary {
             area: self.area.clone(),
             quality: self.quality,
             interface_voltage_pu: self.interface_voltage_pu,
             periods: periods.collect(),
             links: Table::new(&heads.collect::<Vec<_>>(), 2),
             terms: Table::new(&terms.collect::<Vec<_>>(), 3),
-        })
+        }
     }
 
     /// Decodes and validates untrusted bytes, in bounded time and memory.
@@ -90,7 +110,10 @@ impl Summary {
         if bytes.len() > MAX_SUMMARY_BYTES {
             return Err(DecodeError::TooLarge(bytes.len()));
         }
-        let stored: StoredSummary = ENVELOPE.open(bytes)?;
+        let stored: StoredSummary = match Self::named_proof(bytes) {
+            Some(_) => NAMING.open::<(Digest, _)>(bytes)?.1,
+            None => ENVELOPE.open(bytes)?,
+        };
         stored.check_size()?;
         let summary = Self {
             format: JsonFormat,

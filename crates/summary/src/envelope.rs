@@ -27,14 +27,18 @@ impl Envelope {
         [&self.magic[..], &[self.version], &to_bytes(value)].concat()
     }
 
-    pub fn open<T: DeserializeOwned>(&self, bytes: &[u8]) -> Result<T, DecodeError> {
+    pub fn contents<'a>(&self, bytes: &'a [u8]) -> Result<&'a [u8], DecodeError> {
         let Some([version, contents @ ..]) = bytes.strip_prefix(&self.magic) else {
             return Err(DecodeError::Malformed("they are of another kind"));
         };
         if *version != self.version {
             return Err(DecodeError::Version(*version));
         }
-        match postcard::take_from_bytes(contents) {
+        Ok(contents)
+    }
+
+    pub fn open<T: DeserializeOwned>(&self, bytes: &[u8]) -> Result<T, DecodeError> {
+        match postcard::take_from_bytes(self.contents(bytes)?) {
             Ok((value, [])) => Ok(value),
             Ok(_) => Err(DecodeError::Malformed("they go on past the end")),
             Err(_) => Err(DecodeError::Malformed("they are damaged or cut short")),

@@ -33,7 +33,7 @@ fn both_encodings_are_lossless() {
 #[test]
 fn other_formats_are_refused() {
     let mut bytes = sample().encode();
-    for version in [1, 3] {
+    for version in [1, 4] {
         bytes[4] = version;
         assert_eq!(Summary::decode(&bytes), Err(DecodeError::Version(version)));
     }
@@ -114,4 +114,14 @@ proptest! {
             prop_assert_eq!(Summary::decode(&summary.encode()), Ok(summary));
         }
     }
+}
+
+#[test]
+fn the_binary_form_can_name_a_proof() {
+    let (summary, proof) = (sample(), flexgate_summary::Digest::of(b"proof"));
+    let named = summary.encode_naming(proof);
+    assert_eq!(Summary::named_proof(&named), Some(proof));
+    assert_eq!(Summary::named_proof(&summary.encode()), None);
+    assert_eq!(Summary::decode(&named), Ok(summary));
+    assert!(Summary::decode(&named[..20]).is_err());
 }

@@ -15,7 +15,7 @@ use super::study::Case;
 use super::{inputs, lock};
 use crate::Config;
 use crate::agent::Proof;
-use crate::archive::{Origin, PAGES, Private};
+use crate::archive::{self, Origin, PAGES, Private};
 use crate::turns::Board;
 
 /// Input is restless if it has come this soon after the last, twice running. It has settled once
@@ -190,7 +190,10 @@ impl Solver {
     }
 
     fn pack(&self, certified: &Certified, case: &Case) -> anyhow::Result<Proof> {
-        let summary = certified.summary().encode();
+        let evidence = certified.evidence().to_index()?;
+        let inputs = case.snapshot.value.clone().map_err(anyhow::Error::msg)?;
+        let proof = archive::proof_digest(inputs.files, &case.conditions, &evidence);
+        let summary = certified.summary().encode_naming(proof);
         let origin = self.archives.then(|| {
             anyhow::Ok(Origin {
                 files: inputs::area_files(&case.snapshot.files)?,
@@ -199,7 +202,7 @@ impl Solver {
             })
         });
         let private = Private {
-            evidence: certified.evidence().to_index()?.into(),
+            evidence: evidence.into(),
             origin: origin.transpose()?,
         };
         let private = private.encode()?;

@@ -9,7 +9,7 @@ use disk::Format;
 use ledger::Frozen;
 use protocol::{Client, Error};
 use serde::{Deserialize, Serialize};
-use summary::{Basis, Digest, Part, Schedule, ScheduleId};
+use summary::{Basis, Digest, Part, Schedule, ScheduleId, Summary};
 
 use super::cluster::Cluster;
 
@@ -114,7 +114,7 @@ impl Evidence {
             None => println!("--  not compared with the gate, which this identity may not read"),
         }
 
-        let mut checked = 0;
+        let (mut checked, mut unnamed) = (0, 0);
         for part in parts {
             let payload = self.summaries.iter().find(|(area, _)| *area == part.area);
             if let Some((digest, (area, payload))) = named(part).zip(payload) {
@@ -124,9 +124,14 @@ impl Evidence {
                 );
                 ledger::check_setpoints(part, payload)?;
                 checked += 1;
+                unnamed += usize::from(Summary::named_proof(payload).is_none());
             }
         }
         println!("ok  the setpoints of {checked} areas meet every facet and link");
+        match unnamed {
+            0 => println!("ok  each of those summaries names its proof and inputs"),
+            _ => println!("--  {unnamed} of those summaries are too old to name their proofs"),
+        }
         if checked < under_version {
             ensure!(self.frozen.is_none(), "the evidence lacks some summaries");
             let others = under_version - checked;
@@ -138,9 +143,11 @@ impl Evidence {
 
 /// Returns the area whose summary it proved.
 fn prove_again(schedule: &Schedule, proof: &Path) -> Result<String> {
-    let (summary, _) = area::reprove(proof)?.into_parts();
+    let (certified, edition, digest) = area::reprove(proof)?;
+    crate::saved::warn_of(edition);
+    let (summary, _) = certified.into_parts();
     ensure!(
-        schedule.part(&summary.area).and_then(named) == Some(Digest::of(&summary.encode())),
+        schedule.part(&summary.area).and_then(named) == Some(digest),
         "{} proves a summary that this schedule doesn't name",
         proof.display()
     );

@@ -3,7 +3,6 @@
 use std::path::PathBuf;
 
 use anstream::println;
-use summary::Digest;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -12,14 +11,14 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let certified = area::reprove(&args.file)?;
+    let (certified, edition, digest) = area::reprove(&args.file)?;
+    crate::saved::warn_of(edition);
     let summary = certified.summary();
     println!(
-        "proved {} periods of {} from {}, with digest {}",
+        "proved {} periods of {} from {}, with digest {digest}",
         summary.periods.len(),
         summary.area,
         summary.periods[0].start,
-        Digest::of(&summary.encode())
     );
     Ok(())
 }

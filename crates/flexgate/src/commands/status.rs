@@ -1,10 +1,12 @@
 //! `flexgate status`.
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 use std::time::Duration;
 
 use anstream::print;
 use anyhow::Result;
+use jiff::Timestamp;
 use ledger::{AreaStatus, Ended, Overview, Verdict};
 use protocol::{Health, Member, Survey};
 use serde::Serialize;
@@ -33,6 +35,7 @@ struct Status<'a> {
     /// The live ones.
     schedulers: &'a [String],
     active_scheduler: Option<&'a String>,
+    certificates_ending: BTreeMap<&'a String, &'a Timestamp>,
     /// Absent if the registry doesn't answer.
     exchange: Option<&'a Overview>,
 }
@@ -75,6 +78,7 @@ impl<'a> Status<'a> {
             replicas: replicas.collect(),
             schedulers: survey.schedulers(),
             active_scheduler: survey.schedulers().first(),
+            certificates_ending: survey.certificates_ending(),
             exchange,
         }
     }
@@ -96,6 +100,9 @@ impl Display for Status<'_> {
                     )
                 }
             }?;
+        }
+        for (identity, end) in &self.certificates_ending {
+            writeln!(f, "ALARM: The certificate of {identity} ends at {end}")?;
         }
         writeln!(f, "Replicas:")?;
         for replica in &self.replicas {

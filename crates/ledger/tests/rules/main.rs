@@ -3,4 +3,5 @@
 mod commands;
 mod limits;
 mod model;
+mod old_log;
 mod transcripts;

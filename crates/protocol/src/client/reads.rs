@@ -108,6 +108,21 @@ impl Client {
 
     /// An area's part of a cycle's schedule, with its proof checked.
     pub async fn receive(&self, area: &str, cycle: u64) -> Result<Delivery, Error> {
+        self.receive_within(area, cycle, 0).await
+    }
+
+    /// [`Self::receive`], once the cycle has ended. It saves the round trip of watching for that.
+    /// [`Error::NotFound`] means that the cycle was skipped.
+    pub async fn await_delivery(&self, area: &str, cycle: u64) -> Result<Delivery, Error> {
+        self.receive_within(area, cycle, WAIT_MS).await
+    }
+
+    async fn receive_within(
+        &self,
+        area: &str,
+        cycle: u64,
+        wait_ms: u32,
+    ) -> Result<Delivery, Error> {
         let open = |reply: Encoded| {
             let delivery = Delivery::decode(&reply.payload).map_err(Error::invalid)?;
             let found = (delivery.id(), delivery.header.cycle, &*delivery.part.area);
@@ -123,8 +138,17 @@ impl Client {
         };
         let line = json!({"op": "receive", "area": area});
         let area = area.to_owned();
-        self.recorded(line, Receive { area, cycle }, open, describe)
-            .await
+        self.recorded(
+            line,
+            Receive {
+                area,
+                cycle,
+                wait_ms,
+            },
+            open,
+            describe,
+        )
+        .await
     }
 
     /// A cycle's whole schedule.

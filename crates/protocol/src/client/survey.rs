@@ -1,8 +1,10 @@
 //! Asks every replica how it is.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
+use jiff::Timestamp;
 
 use crate::calls::Ping;
 use crate::{Client, Error, Health};
@@ -36,6 +38,12 @@ impl Survey {
     /// The live schedulers. The first is the active one.
     pub fn schedulers(&self) -> &[String] {
         self.best().map_or(&[], |health| &health.schedulers)
+    }
+
+    /// By identity, the ends of the certificates in use that are near.
+    pub fn certificates_ending(&self) -> BTreeMap<&String, &Timestamp> {
+        let answers = self.0.iter().filter_map(|(_, health)| health.as_ref().ok());
+        answers.flat_map(|it| &it.certificates_ending).collect()
     }
 
     /// The serving replica that knows most: the newest term, and in it the leader itself.

@@ -70,7 +70,7 @@ fn polygons(area: &str, start: Timestamp, sides: usize) -> Vec<u8> {
         periods: (0..PERIODS).map(period).collect(),
         links: Vec::new(),
     };
-    summary.encode()
+    summary.encode_naming(summary::Digest::of(b"a stand-in"))
 }
 
 /// A running cluster. It has a few more areas than were asked for, for the small writes.

@@ -47,7 +47,10 @@ impl Replay {
             shrink(&mut part, self.parts as f64);
             for _ in 0..self.parts {
                 part.area = name(summaries.len());
-                summaries.push(part.encode().into());
+                summaries.push(
+                    part.encode_naming(summary::Digest::of(b"a stand-in"))
+                        .into(),
+                );
                 buses.push(bus.to_owned());
             }
         }

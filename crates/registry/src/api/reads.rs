@@ -30,8 +30,15 @@ impl Visit<'_> {
             let last = ledger.last_ended().and_then(|it| it.schedule.as_ref());
             (self.service.schedulers).alive(scheduler, last)
         });
+        let mut ending = self.replica.vitals.endings.list();
+        ending.retain(|(holder, _)| match holder.role {
+            Role::Area => self.replica.peek(|it| self.may_read(it, &holder.name)),
+            _ => self.reads_all() || holder == identity,
+        });
+        let ending = ending.into_iter().map(|(who, end)| (who.to_string(), end));
         Ok(Health {
             schedulers,
+            certificates_ending: ending.collect(),
             now: (self.replica.clock.own)(),
             ..self.replica.health()
         })
@@ -68,6 +75,24 @@ impl Visit<'_> {
             let overview = ledger.overview(|area| is_news(area) && self.may_read(ledger, area));
             overview.ok_or_else(not_begun)
         })
+    }
+
+    /// Like [`Self::check_in`], but it returns only once the cycle has ended.
+    pub async fn await_end(self, cycle: u64, wait_ms: u32) -> Result<(), Error> {
+        let running = |ledger: &Ledger| {
+            let has_ended = ledger.cycle().is_some_and(|now| now.number > cycle);
+            Ok((!has_ended).then(|| ledger.cycle_revision()))
+        };
+        // This replica may have yet to hear that the gate has closed.
+        for _ in 0..2 {
+            let after = self.peek(running).ok().flatten();
+            let wait_ms = after.map_or(0, |_| wait_ms / 2);
+            (self.wait(|_| Ok(()), Topic::Gate, after.unwrap_or(0), wait_ms)).await?;
+            if self.peek(running)?.is_none() {
+                return Ok(());
+            }
+        }
+        Err(Error::Unavailable(format!("cycle {cycle} has not ended")))
     }
 
     /// Waits for a change, unless the caller fails `check`. Later peeks are then linearizable.

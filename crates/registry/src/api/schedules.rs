@@ -81,7 +81,12 @@ impl Visit<'_> {
         published.await.map(|_| Done {})
     }
 
-    pub async fn receive(self, Receive { area, cycle }: Receive) -> Result<Encoded, Error> {
+    pub async fn receive(self, call: Receive) -> Result<Encoded, Error> {
+        let (area, cycle) = (call.area, call.cycle);
+        match call.wait_ms {
+            0 => self.check_in().await?,
+            wait_ms => self.await_end(cycle, wait_ms).await?,
+        }
         let schedule = self.schedule(cycle).await?;
         let delivery = schedule.delivery(&area).ok_or_else(|| left_out(cycle))?;
         Ok(Encoded {
@@ -91,6 +96,7 @@ impl Visit<'_> {
     }
 
     pub async fn read_setpoints(self, call: ReadSetpoints) -> Result<Setpoints, Error> {
+        self.check_in().await?;
         let schedule = self.schedule(call.cycle).await?;
         let part = schedule.part(&call.area);
         let part = part.ok_or_else(|| left_out(call.cycle))?;
@@ -112,7 +118,6 @@ impl Visit<'_> {
     }
 
     async fn schedule(self, cycle: u64) -> Result<Arc<Schedule>, Error> {
-        self.check_in().await?;
         let published = self.published(cycle).await?;
         let load = || async {
             let bytes = self.replica.payload(published.payload).await?;

@@ -82,7 +82,7 @@ impl Visit<'_> {
         let submit = Submit {
             stamp,
             version,
-            names_proof: true,
+            names_proof: Summary::named_proof(&payload).is_some(),
         };
         let command = Command::Submit(submit.clone());
         command.check_size()?;

@@ -12,7 +12,7 @@ fn changed(change: impl FnOnce(&mut Summary)) -> Submission {
     let mut submission = submission("c", 2);
     let mut summary = Summary::decode(&submission.payload).unwrap();
     change(&mut summary);
-    submission.payload = summary.encode().into();
+    submission.payload = summary.encode_naming(Digest::of(b"a stand-in")).into();
     submission
 }
 
@@ -27,7 +27,10 @@ async fn a_summary_beyond_the_enrolment_is_not_stored_and_raises_an_alarm() {
         terms: vec![(0, 0, 1.0)],
         max: 1e-7,
     };
+    let mut unproved = submission("c", 2);
+    unproved.payload = Summary::decode(&unproved.payload).unwrap().encode().into();
     let cases = [
+        ("names no proof", unproved),
         ("500.000 MW", changed(|it| it.periods[1].facets = wide)),
         ("its plan", changed(|it| it.periods[0].plan[0] = 1e9)),
         ("20 links", changed(|it| it.links = vec![link; 2000])),

@@ -8,6 +8,25 @@ use summary::{Basis, Digest, FallbackReason, Part};
 use crate::exchange::*;
 
 #[tokio::test]
+async fn an_area_can_wait_for_its_part_or_for_the_skip() {
+    let exchange = Exchange::new().await;
+    let (scheduler, (a, _)) = (exchange.client("scheduler:1"), exchange.ready("a").await);
+    let (delivery, schedule) = tokio::join!(a.await_delivery("a", 1), async {
+        a.view("a").await.unwrap();
+        close_and_publish(&scheduler, 1).await
+    });
+    assert_eq!(delivery.unwrap().id(), schedule.id());
+    let skip = ledger::Skip {
+        cycle: 2,
+        advance: 1,
+        cause: String::new(),
+    };
+    scheduler.close(2).await.unwrap();
+    let (delivery, _) = tokio::join!(a.await_delivery("a", 2), scheduler.call(skip));
+    assert!(matches!(delivery, Err(Error::NotFound(_))));
+}
+
+#[tokio::test]
 async fn a_schedule_reaches_the_areas_and_the_first_result_stands() {
     let exchange = Exchange::new().await;
     let scheduler = exchange.client("scheduler:1");

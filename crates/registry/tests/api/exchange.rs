@@ -162,7 +162,9 @@ pub fn submission(area: &str, version: u64) -> Submission {
         cycle: 1,
         ties: BTreeMap::from_iter(tie),
         terms: Terms::default(),
-        payload: summary.encode().into(),
+        payload: summary
+            .encode_naming(summary::Digest::of(b"a stand-in"))
+            .into(),
     }
 }
 

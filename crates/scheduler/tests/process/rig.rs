@@ -133,7 +133,9 @@ impl Rig {
                 price_per_mwh: 10.0,
                 ..Terms::default()
             },
-            payload: summary.encode().into(),
+            payload: summary
+                .encode_naming(summary::Digest::of(b"a stand-in"))
+                .into(),
         };
         session.submit(submission).await.unwrap();
         session

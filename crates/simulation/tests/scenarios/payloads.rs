@@ -161,7 +161,7 @@ fn a_copy_that_is_wiped_before_its_entry_is_proposed_does_not_count() {
                 cycle: last.cycle,
                 ties: last.ties,
                 terms: last.terms,
-                payload: summary.encode().into(),
+                payload: summary.encode_naming(Digest::of(b"a stand-in")).into(),
             },
         };
         Ok::<_, Error>((area, upload))
@@ -234,7 +234,7 @@ fn refused_uploads_are_removed_and_accepted_ones_stay() {
         let saved = area.fetch(&[last.digest]).await?.remove(0);
         let mut summary = Summary::decode(&saved).unwrap();
         summary.periods[0].error_mva += 1.0;
-        let refused = summary.encode();
+        let refused = summary.encode_naming(Digest::of(b"a stand-in"));
         // Each has a version that is too low, and some another cycle.
         for cycle in [last.cycle - 1, last.cycle, last.cycle + 1] {
             for payload in [saved.clone(), refused.clone().into()] {

@@ -28,8 +28,17 @@ async fn a_pass_is_followed_archived_and_verified_again() {
     // The archive needs nothing from the area's state, and may be moved.
     let moved = tempfile::tempdir().unwrap();
     fs::rename(rig.folder.path().join("archive"), moved.path().join("old")).unwrap();
-    let archived = crate::reprove(&moved.path().join("old/cycle-1.proof")).unwrap();
-    assert_eq!(archived.summary().encode(), proof.summary);
+    let file = moved.path().join("old/cycle-1.proof");
+    let (archived, _, digest) = crate::reprove(&file).unwrap();
+    let named = summary::Summary::named_proof(&proof.summary).unwrap();
+    assert_eq!(archived.summary().encode_naming(named), proof.summary);
+    assert_eq!(digest, summary::Digest::of(&proof.summary));
+    // Other inputs won't do, even if they prove the same summary.
+    let mut private = crate::archive::Private::decode("", &fs::read(&file).unwrap()).unwrap();
+    private.origin.as_mut().unwrap().files.settings.push(b'\n');
+    fs::write(&file, private.encode().unwrap()).unwrap();
+    let refusal = crate::reprove(&file).unwrap_err().to_string();
+    assert!(refusal.contains("other inputs or evidence"), "{refusal}");
 
     rig.restart();
     assert!(rig.station.has_followed(start()));

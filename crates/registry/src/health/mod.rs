@@ -1,5 +1,7 @@
 //! What a replica says of itself, from its own state alone: to a ping, and to Prometheus.
 
+mod endings;
+
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -12,10 +14,11 @@ use crate::consensus::{Node, addresses_of};
 use crate::payloads::Repair;
 use crate::peers::Peers;
 use crate::store::Store;
+use endings::Endings;
 
 type Reading = fn(&Vitals, &Health) -> u64;
 
-const GAUGES: [(&str, &str, Reading); 9] = [
+const GAUGES: [(&str, &str, Reading); 11] = [
     (
         "serving",
         "1 once it has recovered, while a leader is in touch",
@@ -52,6 +55,20 @@ const GAUGES: [(&str, &str, Reading); 9] = [
     ("disk_free_bytes", "Free space on its disk", |replica, _| {
         replica.store.disk.free_bytes().unwrap_or(0)
     }),
+    (
+        "areas_in_alarm",
+        "Areas that have raised an alarm, or that the registry has a finding against",
+        |replica, _| {
+            let overview = (replica.node.machine.applied().state.ledger).overview(|_| true);
+            let areas = overview.iter().flat_map(|it| &it.areas);
+            areas.filter(|it| it.troubles().next().is_some()).count() as u64
+        },
+    ),
+    (
+        "certificates_ending",
+        "Callers whose certificates have under 30 days left",
+        |replica, _| replica.endings.list().len() as u64,
+    ),
 ];
 
 #[derive(Clone)]
@@ -60,6 +77,7 @@ pub struct Vitals {
     peers: Arc<Peers>,
     store: Arc<Store>,
     repair: Arc<Repair>,
+    pub endings: Arc<Endings>,
 }
 
 impl Vitals {
@@ -74,6 +92,7 @@ impl Vitals {
             peers: peers.clone(),
             store: store.clone(),
             repair: repair.clone(),
+            endings: Arc::default(),
         }
     }
 

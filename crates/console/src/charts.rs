@@ -1,0 +1,79 @@
+//! One summary's charts, for one period.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex};
+
+use axum::Json;
+use axum::extract::{Query, State};
+use plot::Chart;
+use protocol::Error;
+use serde::Deserialize;
+use serde_json::json;
+use summary::{Basis, Digest, Summary};
+
+use crate::{Answer, Console, area};
+
+const CACHED: usize = 8;
+
+#[derive(Deserialize)]
+pub struct Selection {
+    digest: Digest,
+    /// The cycle whose schedule named it, if one did.
+    scheduled: Option<u64>,
+    period: usize,
+}
+
+type Key = (Digest, Option<u64>);
+
+/// What every period shares.
+struct Drawn {
+    summary: Summary,
+    setpoints: Vec<Vec<f64>>,
+    day: Chart,
+    energy: Chart,
+}
+
+/// The last few, so that moving between periods asks nothing of the registry.
+#[derive(Default)]
+pub struct Cache(Mutex<VecDeque<(Key, Arc<Drawn>)>>);
+
+pub async fn show(State(console): State<Arc<Console>>, Query(asked): Query<Selection>) -> Answer {
+    let drawn = drawn(&console, (asked.digest, asked.scheduled)).await?;
+    let (summary, setpoints) = (&drawn.summary, &drawn.setpoints);
+    let index = asked.period.min(summary.periods.len() - 1);
+    let region = tokio::task::block_in_place(|| plot::region(summary, index, setpoints));
+    Ok(Json(json!({
+        "start": summary.periods[index].start,
+        "plan": summary.periods[index].plan,
+        "setpoint": setpoints.get(index),
+        "region": region.to_string(),
+        "day": drawn.day.marking(index).to_string(),
+        "energy": drawn.energy.marking(index).to_string(),
+    })))
+}
+
+async fn drawn(console: &Console, key @ (digest, scheduled): Key) -> Result<Arc<Drawn>, Error> {
+    let recent = || console.charts.0.lock().expect("no holder panics");
+    if let Some((_, drawn)) = recent().iter().find(|(known, _)| *known == key) {
+        return Ok(drawn.clone());
+    }
+    let summary = console.summary(digest).await?;
+    let mut setpoints = Vec::new();
+    if let Some(cycle) = scheduled {
+        let names_it = |basis| matches!(basis, Basis::Summary { digest: it, .. } if it == digest);
+        let part = area::part(&console.client, &summary.area, cycle).await?;
+        let other = || Error::NotFound(format!("cycle {cycle} names another summary"));
+        let part = part.filter(|part| names_it(part.basis));
+        setpoints = part.ok_or_else(other)?.setpoints;
+    }
+    let drawn = Arc::new(tokio::task::block_in_place(|| Drawn {
+        day: plot::day(&summary, &setpoints),
+        energy: plot::energy(&summary, &setpoints),
+        summary,
+        setpoints,
+    }));
+    let mut recent = recent();
+    recent.push_front((key, drawn.clone()));
+    recent.truncate(CACHED);
+    Ok(drawn)
+}

@@ -1,0 +1,102 @@
+//! Entries from log version 3 keep their outcomes, and what they left can be put right.
+
+use crate::commands::*;
+use flexgate_ledger::*;
+
+fn stamp(counter: u64) -> Stamp {
+    Stamp {
+        area: "a".into(),
+        incarnation: 1,
+        counter,
+    }
+}
+
+fn application() -> Enrol {
+    Enrol {
+        area: "a".into(),
+        operator: "op".into(),
+        terms: Terms::default(),
+        fallback: fallback(2.0, [].into()),
+    }
+}
+
+fn enrolled_long_ago() -> Ledger {
+    let mut ledger = begun(Settings::default());
+    let start = Start {
+        area: "a".into(),
+        previous: 0,
+        token: 1,
+    };
+    apply(&mut ledger, Command::OldEnrol(application())).unwrap();
+    apply(&mut ledger, Command::Start(start)).unwrap();
+    ledger
+}
+
+#[test]
+fn what_an_old_log_accepted_stands_until_an_administrator_puts_it_right() {
+    let mut ledger = enrolled_long_ago();
+    let declare = Declare {
+        stamp: stamp(1),
+        ties_revision: 0,
+        fallback: fallback(2100.0, [].into()),
+    };
+    let mut last = version(u64::MAX - 1, 1, [].into());
+    last.terms.supply_voltage_pu = Some([92.0, 108.0]);
+    for old in [
+        Command::OldDeclare(declare),
+        Command::OldSubmit(stamp(2), last),
+    ] {
+        assert_eq!(apply(&mut ledger, old), Ok(Reply::Done));
+    }
+    let status = ledger.view("a").unwrap().status;
+    assert_eq!(
+        (status.fallback[0], status.basis.version()),
+        (2100.0, Some(u64::MAX - 1))
+    );
+
+    apply(&mut ledger, Command::Enrol(application())).unwrap();
+    let status = ledger.view("a").unwrap().status;
+    assert_eq!(
+        (status.fallback[0], status.terms.supply_voltage_pu),
+        (2.0, None)
+    );
+    assert_eq!(status.basis.version(), None);
+    apply(&mut ledger, submit(stamp(3), version(1, 1, [].into()))).unwrap();
+}
+
+#[test]
+fn an_area_from_an_old_log_needs_to_name_proofs_once_it_has_named_one() {
+    let mut ledger = enrolled_long_ago();
+    let mut save = |number, names_proof| {
+        let submit = Submit {
+            stamp: stamp(number),
+            version: version(number, 1, [].into()),
+            names_proof,
+        };
+        apply(&mut ledger, Command::Submit(submit)).is_ok()
+    };
+    assert!(save(1, false) && save(2, true) && !save(3, false));
+    let limits = ledger.view("a").unwrap().status.terms.limits;
+    assert_eq!(limits, Some(Limits::UNSTATED));
+}
+
+#[test]
+fn terms_without_the_later_fields_keep_their_bytes() {
+    let error = ForecastError {
+        load: 0.02,
+        solar: 0.05,
+    };
+    for forecast_error in [None, Some(error)] {
+        let mut terms = Terms {
+            price_per_mwh: 40.0,
+            interface_voltage_pu: Some([1.02, 1.03]),
+            forecast_error,
+            ..Terms::default()
+        };
+        let old = (40.0, None::<[f64; 2]>, Some([1.02, 1.03]), forecast_error);
+        assert_eq!(postcard::to_stdvec(&terms), postcard::to_stdvec(&old));
+        (terms.price_per_mvarh, terms.limits) = (Some(3.0), Some(Limits::UNSTATED));
+        let bytes = postcard::to_stdvec(&terms).unwrap();
+        assert_eq!(postcard::from_bytes(&bytes), Ok(terms));
+    }
+}

@@ -1,0 +1,38 @@
+//! The certificates in use that are near their end. A replica sees those of all its callers.
+
+use std::collections::BTreeMap;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use jiff::{SignedDuration, Timestamp};
+use protocol::{Caller, Identity};
+use tokio::time::Instant;
+
+const NEAR: SignedDuration = SignedDuration::from_hours(30 * 24);
+/// A running client asks each replica for revocations more often than this.
+const IN_USE_FOR: Duration = Duration::from_mins(10);
+
+#[derive(Default)]
+pub struct Endings(Mutex<BTreeMap<Identity, (Timestamp, Instant)>>);
+
+impl Endings {
+    /// An identity's latest call speaks for it, so a rotation ends the warning.
+    pub fn note(&self, caller: &Caller, now: Timestamp) {
+        let (identity, end) = (&caller.identity, caller.expires);
+        match end.duration_since(now) < NEAR {
+            true => self.lock().insert(identity.clone(), (end, Instant::now())),
+            false => self.lock().remove(identity),
+        };
+    }
+
+    pub fn list(&self) -> Vec<(Identity, Timestamp)> {
+        let mut all = self.lock();
+        all.retain(|_, (_, called)| called.elapsed() < IN_USE_FOR);
+        let ends = all.iter().map(|(who, (end, _))| (who.clone(), *end));
+        ends.collect()
+    }
+
+    fn lock(&self) -> MutexGuard<'_, BTreeMap<Identity, (Timestamp, Instant)>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
