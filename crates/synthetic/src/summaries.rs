@@ -20,6 +20,8 @@ struct Design {
     reaches: &'static [(f64, f64)],
     /// What each pole draws, as a share of the stores' power.
     poles: &'static [f64],
+    /// How far its facets may be turned. Any turn leaves P some room that takes no energy.
+    twist: f64,
     /// Facets on the further columns alone: a sum of some columns with a sign, and its most.
     bounds: Vec<(std::ops::Range<usize>, f64, f64)>,
 }
@@ -39,6 +41,7 @@ pub fn stand_in(area: &str, peak_mva: f64, start: Timestamp, periods: usize, see
             .to_vec(),
         reaches: &[(0.0, 12.0), (0.15, 6.0), (0.5, 2.0), (1.0, 0.0)],
         poles: &[0.5, -0.5],
+        twist: 1.0,
         bounds: (USE..7).flat_map(sides).collect(),
     };
     let (mut summary, _) = design.summary(area, peak_mva, start, periods, seed);
@@ -69,6 +72,7 @@ pub fn with_classes(
         columns: poles.chain((1..=3).flat_map(sides)).collect(),
         reaches: &[(0.0, 4.0), (0.6, 0.4)],
         poles: &[0.4, -0.4, 0.75, -0.75, 1.0, -1.0],
+        twist: 0.0,
         bounds: positive.chain([(USE..9, 1.0, 1.0)]).collect(),
     };
     let (mut summary, stores_mw) = design.summary(area, peak_mva, start, periods, seed);
@@ -125,7 +129,7 @@ impl Design {
                 start,
                 plan,
                 columns: [&first[..], &self.columns].concat(),
-                facets: self.facets(plan, sun, stores_mw, random.random()),
+                facets: self.facets(plan, sun, stores_mw, self.twist * random.random::<f64>()),
                 outer: Facets::new(2),
                 error_mva: 0.0,
                 tolerance_mva: None,
