@@ -1,5 +1,7 @@
 //! When gates close, how long they may be delayed, and when a late cycle is skipped.
 
+use std::time::Duration;
+
 use anyhow::ensure;
 use jiff::{SignedDuration, Timestamp};
 use ledger::{Cycle, Delay, Overview, Skip};
@@ -13,6 +15,11 @@ use crate::time::Time;
 const PREPARATION: SignedDuration = SignedDuration::from_secs(60);
 /// A gate is delayed by this much at a time, so that each delay is in the log before it is taken.
 const DELAY_STEP_S: u32 = 5;
+
+/// A solve gets one such part of the time to publish, which leaves room for one after each refreeze.
+pub const SOLVES_IN_TIME: i32 = 4;
+/// The optimiser's time when no clock sets a deadline.
+const UNCLOCKED_SOLVE: Duration = Duration::from_secs(60);
 
 /// The `[clock]` table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -103,6 +110,12 @@ impl Clock {
                 return client.close(cycle.number).await.map(drop);
             }
         }
+    }
+
+    /// The optimiser's time, if it has all of the time to publish.
+    pub(crate) fn solve_time(clock: Option<&Self>) -> Duration {
+        let share = |it: &Self| (seconds(it.publish_within_s) / SOLVES_IN_TIME).unsigned_abs();
+        clock.map_or(UNCLOCKED_SOLVE, share)
     }
 
     /// When a cycle whose gate has closed is skipped, if it has no schedule.

@@ -1,9 +1,8 @@
-//! The scheduler's loop: prepare while the gate is open, and publish once it has closed.
+//! The scheduler's loop: close each gate, and publish or skip its cycle.
 //!
 //! Safety needs no lease between schedulers, because the first accepted schedule wins. Being on
 //! standby only saves work.
 
-use std::collections::HashMap;
 use std::convert::Infallible;
 use std::future::pending;
 use std::path::PathBuf;
@@ -11,43 +10,37 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use inbox::Inbox;
 use jiff::Timestamp;
-use ledger::{Cycle, Frozen, Overview, Rule};
-use optimiser::{Ending, GridState, Outcome};
+use ledger::{Cycle, Overview, Rule};
+use optimiser::{Ending, GridState};
 use protocol::Client;
 
-use summary::{Basis, Quality, Schedule};
-use tokio::sync::{oneshot, watch};
+use summary::Schedule;
+use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::inputs::InputReader;
+use crate::clock::SOLVES_IN_TIME;
 use crate::metrics::Metrics;
 use crate::plan::Failed;
-use crate::sets::Cache;
+use crate::solver::{Solved, Solver};
 use crate::time::Time;
 use crate::{Clock, Inputs, outputs, plan};
 
 /// How long a standby waits for an active scheduler that is alive but has published nothing.
 const STANDBY_PATIENCE: Duration = Duration::from_secs(10);
-/// The optimiser's time when no clock sets a deadline.
-const UNCLOCKED_SOLVE: Duration = Duration::from_secs(60);
-const PREFETCH_PAUSE: Duration = Duration::from_millis(200);
-const RETRY_PAUSE: Duration = Duration::from_millis(500);
+pub const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// Only new input or a quieter machine can mend a solve that failed.
 const PAUSE_AFTER_FAILING: Duration = Duration::from_secs(3);
 
 pub struct Gate {
     pub client: Client,
-    pub inbox: Arc<Inbox<InputReader>>,
+    pub solver: Arc<Solver>,
     pub clock: Option<Clock>,
     pub time: Time,
     pub outputs: Option<PathBuf>,
     pub is_active: watch::Receiver<bool>,
     pub metrics: Metrics,
-    pub cache: Cache,
-    pub threads: usize,
     /// Held while a cycle's outputs are written.
     pub writing: Arc<tokio::sync::Mutex<()>>,
 }
@@ -92,30 +85,8 @@ impl Gate {
             }
             overview = tokio::select! {
                 changed = self.client.watch_gate(&overview) => changed?,
-                failed = self.prefetch() => match failed? {},
                 failed = self.keep_time(&overview.cycle) => match failed? {},
             };
-        }
-    }
-
-    /// A coarse summary is left until the gate, because a full one usually replaces it.
-    /// The standby does this too, or taking over would have to fetch the whole fleet first.
-    async fn prefetch(&self) -> anyhow::Result<Infallible> {
-        let (mut revision, mut bases) = (0, HashMap::new());
-        loop {
-            let changes = self.client.watch_changes(revision).await?;
-            revision = changes.revision;
-            bases.extend(changes.areas.into_iter().map(|it| (it.area, it.basis)));
-            let full = bases.values().filter_map(|&basis| match basis {
-                Basis::Summary {
-                    digest,
-                    quality: Quality::Full,
-                    ..
-                } => Some(digest),
-                _ => None,
-            });
-            self.cache.load(&self.client, full.collect()).await?;
-            sleep(PREFETCH_PAUSE).await;
         }
     }
 
@@ -137,12 +108,11 @@ impl Gate {
     ) -> anyhow::Result<Option<Made>> {
         let cycle = &overview.cycle;
         let Some(clock) = &self.clock else {
-            return Ok(self.keep_trying(overview, UNCLOCKED_SOLVE).await);
+            return Ok(self.keep_trying(overview, Clock::solve_time(None)).await);
         };
         let deadline = clock.deadline(cycle, self.time.correct(closed_at).await);
         let left = deadline.duration_since(self.time.now().await);
-        // A quarter of the time leaves room to solve again after each refreeze.
-        let solve_time = Duration::try_from(left / 4).unwrap_or_default();
+        let solve_time = Duration::try_from(left / SOLVES_IN_TIME).unwrap_or_default();
         tokio::select! {
             // After a pause both may be ready, and the deadline must win.
             biased;
@@ -193,18 +163,26 @@ impl Gate {
                 () = sleep_until(seen + STANDBY_PATIENCE.min(solve_time)) => {}
             }
             let frozen = Arc::new(self.client.frozen(overview.cycle.number).await?);
-            anyhow::Ok((self.make(frozen.clone(), solve_time).await?, frozen))
+            anyhow::Ok((self.solver.solve(&frozen, solve_time).await?, frozen))
         };
-        let ((inputs, schedule, outcome), frozen) = tokio::select! {
+        let (solved, frozen) = tokio::select! {
             made = make => made?,
             ended = self.client.watch_gate(overview) => return ended.map(|_| None).map_err(Into::into),
         };
+        let Solved {
+            inputs,
+            parts,
+            outcome,
+            began_ahead,
+        } = solved;
+        let schedule = plan::schedule(&inputs, &frozen, parts, &outcome);
         let made_s = seen.elapsed().as_secs_f64();
         self.client.publish(&frozen, &schedule).await?;
         let published_s = seen.elapsed().as_secs_f64();
-        self.metrics.record(&schedule, published_s);
+        self.metrics.record(&schedule, &outcome, published_s);
+        self.metrics.solved_ahead.inc_by(began_ahead.into());
         let (cycle, id) = (frozen.cycle.number, schedule.id());
-        tracing::info!(cycle, %id, made_s, published_s, outcome.steps, ?outcome.costs, "published");
+        tracing::info!(cycle, %id, made_s, published_s, began_ahead, outcome.steps, outcome.active_areas, outcome.stored_energy_spent, ?outcome.costs, "published");
         if !outcome.violations.is_none() || outcome.ending != Ending::Optimal {
             tracing::warn!(cycle, ?outcome.ending, ?outcome.violations, "the schedule falls short");
         }
@@ -215,43 +193,16 @@ impl Gate {
         }))
     }
 
-    async fn make(
-        &self,
-        frozen: Arc<Frozen>,
-        solve_time: Duration,
-    ) -> anyhow::Result<(Arc<Inputs>, Schedule, Outcome)> {
-        let deadline = Instant::now() + solve_time;
-        let digests = frozen.areas.values().filter_map(|area| match area.basis {
-            Basis::Summary { digest, .. } => Some(digest),
-            Basis::Fallback(_) => None,
-        });
-        let sets = self.cache.load(&self.client, digests.collect()).await?;
-        let (inputs, threads) = (self.inputs()?, self.threads);
-        let (sender, receiver) = oneshot::channel();
-        spawn_blocking(move || {
-            // The receiver is dropped once another scheduler has published.
-            let should_stop = || sender.is_closed() || Instant::now() >= deadline;
-            let planned = plan::plan(&inputs, &frozen, &sets, threads, &should_stop);
-            let planned = planned.map(|(schedule, outcome)| (inputs, schedule, outcome));
-            sender.send(planned).ok();
-        });
-        receiver.await.context("the optimiser failed")?
-    }
-
-    fn inputs(&self) -> anyhow::Result<Arc<Inputs>> {
-        self.inbox
-            .snapshot()
-            .value
-            .clone()
-            .map_err(anyhow::Error::msg)
-    }
-
     /// Works in the background. A schedule made elsewhere, or before a restart, is read back.
     fn write_outputs(&self, cycle: u64, made: Option<Made>) {
         let Some(folder) = self.outputs.clone() else {
             return;
         };
-        let (client, inputs, threads) = (self.client.clone(), self.inputs(), self.threads);
+        let (client, inputs, threads) = (
+            self.client.clone(),
+            self.solver.inputs(),
+            self.solver.threads,
+        );
         let write = async move {
             let made = match made.filter(|made| made.schedule.header().cycle == cycle) {
                 Some(made) => made,

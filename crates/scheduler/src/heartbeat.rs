@@ -54,7 +54,8 @@ impl Heartbeat {
         let answers = latest.iter().map(|(at, it)| (at.clone(), Ok(it.0.clone())));
         if let Some(first) = Survey(answers.collect()).schedulers().first() {
             let active = *first == self.name;
-            if self.is_active.send_replace(active) != active {
+            if *self.is_active.borrow() != active {
+                self.is_active.send_replace(active);
                 tracing::info!(active, "its role changed");
             }
             self.metrics.active.set(active.into());

@@ -8,11 +8,13 @@ mod config;
 mod gate;
 mod heartbeat;
 mod inputs;
+mod lookout;
 mod memory;
 mod metrics;
 mod outputs;
 mod plan;
 mod sets;
+mod solver;
 mod time;
 
 use std::sync::Arc;
@@ -31,8 +33,10 @@ pub use memory::grow_heaps_in_large_steps;
 use gate::Gate;
 use heartbeat::Heartbeat;
 use inputs::InputReader;
+use lookout::Lookout;
 use metrics::Metrics;
 use sets::Cache;
+use solver::Solver;
 use time::Time;
 
 /// Runs until the process is stopped. It fails only while starting.
@@ -67,16 +71,34 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         metrics: metrics.clone(),
     };
     tokio::spawn(heartbeat.run(client.clone(), config.registry.replicas.clone()));
+    let solver = Arc::new(Solver::new(
+        inbox,
+        Cache::new(client.clone(), threads)?,
+        threads,
+    ));
+    let lookout = Lookout {
+        client: client.clone(),
+        solver: solver.clone(),
+        clock: config.clock.clone(),
+        time: time.clone(),
+        metrics: metrics.clone(),
+        is_active: is_active.clone(),
+    };
+    tokio::spawn(async move {
+        loop {
+            let Err(error) = lookout.follow().await;
+            tracing::error!("can't follow the fleet: {error:#}");
+            tokio::time::sleep(gate::RETRY_PAUSE).await;
+        }
+    });
     let gate = Gate {
         client,
-        inbox,
+        solver,
         clock: config.clock,
         time,
         outputs: config.outputs,
         is_active,
         metrics,
-        cache: Cache::new(threads)?,
-        threads,
         writing: Default::default(),
     };
     match gate.run().await {}

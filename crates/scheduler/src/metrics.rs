@@ -2,6 +2,7 @@
 
 use std::sync::atomic::AtomicU64;
 
+use optimiser::Outcome;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use prometheus_client::registry::Registry;
 use summary::Schedule;
@@ -14,6 +15,8 @@ pub struct Metrics {
     pub inputs_refused: Gauge,
     pub skipped: Counter,
     pub failed_solves: Counter,
+    pub solving_ahead: Gauge,
+    pub solved_ahead: Counter,
     published: Counter,
     cycle: Gauge,
     on_fallback: Gauge,
@@ -21,6 +24,7 @@ pub struct Metrics {
     cost: Real,
     cost_on_plan: Real,
     cost_lower_bound: Real,
+    stored_energy_spent: Real,
     overload_mw: Real,
     voltage_excess_pu: Real,
 }
@@ -41,6 +45,16 @@ impl Metrics {
             "Solves too poor to publish",
             all.failed_solves,
         );
+        registry.register(
+            "solving_ahead",
+            "1 while an open gate's solve has begun",
+            all.solving_ahead,
+        );
+        registry.register(
+            "solved_ahead",
+            "Schedules whose solve began before the gate",
+            all.solved_ahead,
+        );
         registry.register("published", "Schedules that it published", all.published);
         registry.register("cycle", "The cycle that it last published", all.cycle);
         registry.register(
@@ -60,6 +74,11 @@ impl Metrics {
             all.cost_on_plan,
         );
         registry.register("cost_lower_bound", "The proven bound", all.cost_lower_bound);
+        registry.register(
+            "stored_energy_spent",
+            "The worth of the stored energy that it uses up, which its cost includes",
+            all.stored_energy_spent,
+        );
         registry.register("overload_mw", "The worst overload left", all.overload_mw);
         registry.register(
             "voltage_excess_pu",
@@ -69,7 +88,7 @@ impl Metrics {
         registry
     }
 
-    pub fn record(&self, schedule: &Schedule, seconds: f64) {
+    pub fn record(&self, schedule: &Schedule, outcome: &Outcome, seconds: f64) {
         let (header, parts) = (schedule.header(), schedule.parts().iter());
         self.published.inc();
         self.cycle.set(header.cycle as i64);
@@ -79,6 +98,7 @@ impl Metrics {
         self.cost.set(header.costs.cost);
         self.cost_on_plan.set(header.costs.cost_on_plan);
         self.cost_lower_bound.set(header.costs.cost_lower_bound);
+        self.stored_energy_spent.set(outcome.stored_energy_spent);
         self.overload_mw.set(header.costs.overload_mw);
         self.voltage_excess_pu.set(header.costs.voltage_excess_pu);
     }

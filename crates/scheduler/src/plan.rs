@@ -27,7 +27,7 @@ pub fn plan(
     sets: &Sets,
     threads: usize,
     should_stop: &dyn Fn() -> bool,
-) -> anyhow::Result<(Schedule, Outcome)> {
+) -> anyhow::Result<(Vec<Part>, Outcome)> {
     let periods = frozen.cycle.periods as usize;
     let outlooks = inputs.outlooks(frozen.cycle.start, periods)?;
     let (mut parts, mut usable) = (Vec::new(), Vec::new());
@@ -69,13 +69,17 @@ pub fn plan(
         }
     };
     anyhow::ensure!(outcome.ending != Ending::Failed, Failed(outcome.violations));
+    Ok((parts, outcome))
+}
+
+pub fn schedule(inputs: &Inputs, frozen: &Frozen, parts: Vec<Part>, outcome: &Outcome) -> Schedule {
     let header = Header {
         cycle: frozen.cycle.number,
         start: frozen.cycle.start,
         costs: outcome.costs,
         congested: congested(inputs.grid.case(), &outcome.periods),
     };
-    Ok((Schedule::new(header, parts), outcome))
+    Schedule::new(header, parts)
 }
 
 fn drop_summary(part: &mut Part, cause: &str) {

@@ -1,100 +1,100 @@
 //! Fetches summaries and prepares them for the optimiser, mostly before the gate closes.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use optimiser::AreaSet;
+use optimiser::{AreaSet, Shape, grouped};
 use protocol::calls::MAX_FETCH;
 use protocol::{Client, Error};
+use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use summary::{Digest, Summary};
-use tokio::sync::oneshot;
+use tokio::sync::{Mutex, oneshot};
 
-const BATCHES_AT_ONCE: usize = 24;
+const FETCHES_AT_ONCE: usize = 24;
 
 /// Each summary's set, or why it can't be used.
 pub type Sets = HashMap<Digest, Result<Arc<AreaSet>, String>>;
 
 #[derive(Clone)]
 pub struct Cache {
+    client: Client,
+    /// Held through a whole load, so that no summary is prepared twice.
     sets: Arc<Mutex<Sets>>,
     pool: Arc<ThreadPool>,
 }
 
 impl Cache {
-    pub fn new(threads: usize) -> anyhow::Result<Self> {
+    pub fn new(client: Client, threads: usize) -> anyhow::Result<Self> {
         Ok(Self {
+            client,
             sets: Arc::default(),
             pool: Arc::new(ThreadPoolBuilder::new().num_threads(threads).build()?),
         })
     }
 
-    /// Prepares these summaries, and forgets all others. If it is dropped, the work done is kept.
-    pub async fn load(&self, client: &Client, digests: HashSet<Digest>) -> anyhow::Result<Sets> {
-        let missing: Vec<Digest> = {
-            let mut sets = self.sets();
-            sets.retain(|digest, _| digests.contains(digest));
-            digests
-                .into_iter()
-                .filter(|digest| !sets.contains_key(digest))
-                .collect()
-        };
+    /// Prepares these summaries, and forgets all others.
+    pub async fn load(&self, digests: impl IntoIterator<Item = Digest>) -> anyhow::Result<Sets> {
+        let digests: HashSet<_> = digests.into_iter().collect();
+        let mut sets = self.sets.lock().await;
+        sets.retain(|digest, _| digests.contains(digest));
+        let missing: Vec<_> = digests
+            .into_iter()
+            .filter(|it| !sets.contains_key(it))
+            .collect();
         let batches: Vec<_> = missing
             .chunks(MAX_FETCH)
-            .map(|batch| self.load_batch(client, batch))
+            .map(|it| self.shapes(it))
             .collect();
-        stream::iter(batches)
-            .buffer_unordered(BATCHES_AT_ONCE)
-            .try_collect::<()>()
-            .await?;
-        Ok(self.sets().clone())
+        let found = stream::iter(batches).buffer_unordered(FETCHES_AT_ONCE);
+        let mut shapes = Vec::new();
+        for (digest, shape) in found.try_concat().await? {
+            match shape {
+                Ok(shape) => shapes.push((digest, shape)),
+                Err(cause) => drop(sets.insert(digest, Err(format!("{cause:#}")))),
+            }
+        }
+        let prepare = || {
+            let groups = grouped(shapes, |it| &it.1).into_par_iter();
+            groups.flat_map_iter(AreaSet::of_group).collect::<Vec<_>>()
+        };
+        for (digest, set) in self.compute(prepare).await? {
+            sets.insert(digest, set.map(Arc::new).map_err(|cause| cause.to_string()));
+        }
+        Ok(sets.clone())
     }
 
-    async fn load_batch(&self, client: &Client, batch: &[Digest]) -> anyhow::Result<()> {
-        let payloads = match client.fetch(batch).await {
+    async fn shapes(
+        &self,
+        batch: &[Digest],
+    ) -> anyhow::Result<Vec<(Digest, anyhow::Result<Shape>)>> {
+        let payloads = match self.client.fetch(batch).await {
             Err(Error::NotFound(_)) => {
                 // One lost payload must not take the others with it.
-                let each = batch.chunks(1).map(|digest| client.fetch(digest));
+                let each = batch.chunks(1).map(|digest| self.client.fetch(digest));
                 let each = join_all(each).await.into_iter();
                 each.map(|fetched| fetched.map(|mut one| one.remove(0)))
                     .collect()
             }
             fetched => fetched?.into_iter().map(Ok).collect::<Vec<_>>(),
         };
-        let fetched: Vec<_> = batch.iter().copied().zip(payloads).collect();
-        let (cache, (sender, done)) = (self.clone(), oneshot::channel());
-        self.pool.spawn(move || {
-            let sets = prepare(fetched);
-            cache.sets().extend(sets);
-            sender.send(()).ok();
-        });
-        done.await?;
-        Ok(())
+        let digests = batch.to_vec();
+        self.compute(move || {
+            let payloads = payloads.into_par_iter();
+            let shapes = payloads.map(|payload| Ok(Shape::new(&Summary::decode(&payload?)?)?));
+            digests.into_par_iter().zip(shapes).collect()
+        })
+        .await
     }
 
-    fn sets(&self) -> MutexGuard<'_, Sets> {
-        self.sets.lock().expect("no holder panics")
+    async fn compute<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> anyhow::Result<T> {
+        let (sender, done) = oneshot::channel();
+        self.pool.spawn(move || drop(sender.send(work())));
+        Ok(done.await?)
     }
-}
-
-fn prepare<P: AsRef<[u8]>>(fetched: Vec<(Digest, Result<P, Error>)>) -> Sets {
-    let (mut sets, mut digests, mut summaries) = (Sets::new(), Vec::new(), Vec::new());
-    let decode = |payload: Result<P, Error>| anyhow::Ok(Summary::decode(payload?.as_ref())?);
-    for (digest, payload) in fetched {
-        match decode(payload) {
-            Ok(summary) => {
-                digests.push(digest);
-                summaries.push(summary);
-            }
-            Err(error) => {
-                sets.insert(digest, Err(error.to_string()));
-            }
-        }
-    }
-    let prepared = AreaSet::prepare(&summaries).into_iter();
-    let prepared = prepared.map(|set| set.map(Arc::new).map_err(|cause| cause.to_string()));
-    sets.extend(digests.into_iter().zip(prepared));
-    sets
 }

@@ -72,7 +72,11 @@ impl Transmission {
         let mut refuse = |place: String, cause: &str| {
             problems.push(Problem::new(file, place, cause));
         };
-        for (field, contents) in &case.unread {
+        let others = case
+            .other_tables
+            .iter()
+            .map(|it| (&**it, "equipment or limits"));
+        for (field, contents) in case.unread.iter().copied().chain(others) {
             let cause = format!("it holds {contents}, which the scheduler doesn't model");
             refuse(format!("mpc.{field}"), &cause);
         }

@@ -173,6 +173,7 @@ fn what_is_not_modelled_is_refused_by_name() {
             "mpc.if.map = [1 1]; mpc.if.lims = [1 -9 9];",
             "interface limits",
         ),
+        ("mpc.branch_currents = [90];", "mpc.branch_currents"),
         ("mpc.reserves.req = 30;", "reserve requirements"),
         ("mpc.A = [1 0 0 0 0 0 0 0];", "linear constraints"),
         ("mpc.N = [1 0 0 0 0 0 0 0];", "user's costs"),

@@ -143,6 +143,37 @@ async fn a_scheduler_that_starts_after_the_deadline_skips_the_cycle() {
 }
 
 #[tokio::test]
+async fn a_solve_ahead_of_the_gate_is_used_only_for_what_the_gate_freezes() {
+    for is_withdrawn in [false, true] {
+        let (rig, metrics) = (Rig::new().await, free_address());
+        let mut sessions = Vec::new();
+        for area in AREAS {
+            sessions.push(rig.submit(&stand_in(area)).await);
+        }
+        rig.scheduler("one", |config| config.metrics = Some(metrics));
+        let reads = async |line: &str| {
+            let has = async || {
+                http(metrics, "GET /metrics", "", "")
+                    .await
+                    .contains(line)
+                    .then_some(())
+            };
+            eventually(has).await;
+        };
+        reads("flexgate_scheduler_solving_ahead 1").await;
+        if is_withdrawn {
+            sessions[1].withdraw(false, "a cloud").await.unwrap();
+        }
+        let admin = rig.client("admin:admin");
+        admin.close(1).await.unwrap();
+        reads("flexgate_scheduler_published_total 1").await;
+        reads(&format!("solved_ahead_total {}", u8::from(!is_withdrawn))).await;
+        let schedule = admin.schedule(1).await.unwrap();
+        assert_eq!(schedule.parts()[1].basis.version().is_none(), is_withdrawn);
+    }
+}
+
+#[tokio::test]
 async fn outages_sent_to_the_api_reach_the_next_schedule() {
     let rig = Rig::new().await;
     let (api, metrics) = (free_address(), free_address());

@@ -1,0 +1,168 @@
+//! Runs the optimiser, at the gate or ahead of it. A solve that began ahead is used only if the
+//! gate froze the very problem that it was given, so it never changes the schedule.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use inbox::Inbox;
+use ledger::{Frozen, FrozenArea};
+use optimiser::Outcome;
+use summary::{Basis, Part};
+use tokio::sync::oneshot;
+use tokio::task::spawn_blocking;
+
+use crate::inputs::InputReader;
+use crate::sets::Cache;
+use crate::{Inputs, plan};
+
+pub struct Solver {
+    inbox: Arc<Inbox<InputReader>>,
+    pub cache: Cache,
+    pub threads: usize,
+    ahead: Mutex<Ahead>,
+}
+
+#[derive(Default)]
+struct Ahead {
+    job: Option<Job>,
+    /// The last cycle that was asked for at its gate.
+    closed: u64,
+}
+
+/// A solve, which stops when this is dropped.
+struct Job {
+    inputs: Arc<Inputs>,
+    frozen: Arc<Frozen>,
+    result: oneshot::Receiver<anyhow::Result<(Vec<Part>, Outcome)>>,
+}
+
+pub struct Solved {
+    pub inputs: Arc<Inputs>,
+    pub parts: Vec<Part>,
+    pub outcome: Outcome,
+    pub began_ahead: bool,
+}
+
+impl Solver {
+    pub fn new(inbox: Arc<Inbox<InputReader>>, cache: Cache, threads: usize) -> Self {
+        let ahead = Mutex::default();
+        Self {
+            inbox,
+            cache,
+            threads,
+            ahead,
+        }
+    }
+
+    pub fn inputs(&self) -> anyhow::Result<Arc<Inputs>> {
+        let inputs = self.inbox.snapshot().value.clone();
+        inputs.map_err(anyhow::Error::msg)
+    }
+
+    /// Takes what an open gate would freeze now. It stops a solve of anything else, and with a
+    /// time for it, begins this one.
+    pub fn expect(&self, frozen: Frozen, time: Option<Duration>) -> anyhow::Result<()> {
+        let (inputs, mut ahead) = (self.inputs()?, self.ahead());
+        ahead.job.take_if(|job| !job.is_for(&inputs, &frozen));
+        if let Some(time) =
+            time.filter(|_| ahead.job.is_none() && frozen.cycle.number != ahead.closed)
+        {
+            ahead.job = Some(self.begin(inputs, frozen.into(), time));
+        }
+        Ok(())
+    }
+
+    pub async fn solve(&self, frozen: &Arc<Frozen>, time: Duration) -> anyhow::Result<Solved> {
+        let (inputs, job) = (self.inputs()?, self.close(frozen.cycle.number));
+        if let Some(job) = job.filter(|job| job.is_for(&inputs, frozen)) {
+            // Only the solve shows which summaries are unusable, and so which fallbacks count.
+            let holds = |(part, area): (&Part, &FrozenArea)| {
+                part.basis.version().is_some()
+                    || part.setpoints.iter().all(|it| *it == area.fallback)
+            };
+            if let Ok(solved) = job.finish(frozen, true).await
+                && solved.parts.iter().zip(frozen.areas.values()).all(holds)
+            {
+                return Ok(solved);
+            }
+        }
+        self.begin(inputs, frozen.clone(), time)
+            .finish(frozen, false)
+            .await
+    }
+
+    fn close(&self, cycle: u64) -> Option<Job> {
+        let mut ahead = self.ahead();
+        ahead.closed = cycle;
+        ahead.job.take()
+    }
+
+    fn begin(&self, inputs: Arc<Inputs>, frozen: Arc<Frozen>, time: Duration) -> Job {
+        let (sender, result) = oneshot::channel();
+        let (cache, threads, deadline) = (self.cache.clone(), self.threads, Instant::now() + time);
+        let job = Job {
+            inputs: inputs.clone(),
+            frozen: frozen.clone(),
+            result,
+        };
+        tokio::spawn(async move {
+            let sets = cache
+                .load(frozen.areas.values().filter_map(|it| digest(it.basis)))
+                .await;
+            spawn_blocking(move || {
+                let should_stop = || sender.is_closed() || Instant::now() >= deadline;
+                if !sender.is_closed() {
+                    let plan = |sets| plan::plan(&inputs, &frozen, &sets, threads, &should_stop);
+                    let planned = sets.and_then(plan);
+                    sender.send(planned).ok();
+                }
+            });
+        });
+        job
+    }
+
+    fn ahead(&self) -> MutexGuard<'_, Ahead> {
+        self.ahead.lock().expect("no holder panics")
+    }
+}
+
+pub fn digest(basis: Basis) -> Option<summary::Digest> {
+    match basis {
+        Basis::Summary { digest, .. } => Some(digest),
+        Basis::Fallback(_) => None,
+    }
+}
+
+impl Job {
+    fn is_for(&self, inputs: &Arc<Inputs>, frozen: &Frozen) -> bool {
+        let span = |it: &Frozen| (it.cycle.number, it.cycle.start, it.cycle.periods);
+        let is_same = |(a, b): (&FrozenArea, &FrozenArea)| {
+            (a.basis, &a.terms) == (b.basis, &b.terms)
+                && (a.basis.version().is_some() || a.fallback == b.fallback)
+        };
+        Arc::ptr_eq(&self.inputs, inputs)
+            && span(&self.frozen) == span(frozen)
+            && self.frozen.areas.keys().eq(frozen.areas.keys())
+            && self
+                .frozen
+                .areas
+                .values()
+                .zip(frozen.areas.values())
+                .all(is_same)
+    }
+
+    async fn finish(self, frozen: &Frozen, began_ahead: bool) -> anyhow::Result<Solved> {
+        let (mut parts, outcome) = self.result.await.context("the optimiser crashed")??;
+        for (part, area) in parts.iter_mut().zip(frozen.areas.values()) {
+            part.ties.clone_from(&area.ties);
+        }
+        let inputs = self.inputs;
+        Ok(Solved {
+            inputs,
+            parts,
+            outcome,
+            began_ahead,
+        })
+    }
+}
