@@ -11,7 +11,7 @@ use crate::{
 
 /// Loads and limits are kept as ratings and profiles, which are small, and [`Day::period`]
 /// multiplies them out.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug)]
 pub struct Day {
     pub area: String,
     pub start: Timestamp,
@@ -21,7 +21,6 @@ pub struct Day {
     /// Unlike the rest, in MW and Mvar.
     pub exchange: ExchangeLimits,
     pub network: Network,
-    #[serde(skip)]
     pub flow: PowerFlow,
     /// The devices that are on and can be controlled, in file order.
     pub devices: Vec<Flexible>,
@@ -30,8 +29,10 @@ pub struct Day {
     /// Zero where the area states none.
     pub forecast_error: ForecastError,
     pub(crate) loads: Vec<Load>,
-    /// One row a period. Column 0 is all ones.
+    /// One row a period.
     pub(crate) profiles: Vec<Vec<f64>>,
+    /// A hash of the network, the exchange's limits, the loads and the devices.
+    pub(crate) wiring: [u8; 32],
 }
 
 /// A device that can be controlled. Its plan and its range of active power are in [`Period`].
@@ -101,7 +102,14 @@ impl Flexible {
             .clamp(self.q_min, self.q_max)
     }
 
+    /// A store's least and greatest active power, when it may draw this share of its rating.
+    #[inline]
+    pub(crate) fn store_range(&self, share: f64) -> (f64, f64) {
+        (self.p_min * share, self.p_max)
+    }
+
     /// Its least and greatest active power, given one row of the profiles.
+    #[inline]
     pub(crate) fn range(&self, profiles: &[f64]) -> (f64, f64) {
         match self.kind {
             Kind::Solar | Kind::Wind => {
@@ -113,7 +121,7 @@ impl Flexible {
                 self.p_min,
                 self.p_min.max(self.p_max * profiles[self.limit_profile]),
             ),
-            _ => (self.p_min * profiles[self.limit_profile], self.p_max),
+            _ => self.store_range(profiles[self.limit_profile]),
         }
     }
 }
@@ -238,14 +246,15 @@ impl Day {
         self.stores.iter().map(state).collect()
     }
 
-    /// A hash of everything here. Input that changes nothing in these periods leaves it the same.
+    /// A hash of the day as it was made. Input that changes nothing in these periods leaves it the same.
     pub fn digest(&self) -> [u8; 32] {
-        let hasher = std::io::BufWriter::with_capacity(1 << 16, blake3::Hasher::new());
-        let hasher = postcard::to_io(self, hasher).expect("a hasher accepts any bytes");
-        hasher
-            .into_inner()
-            .expect("a hasher accepts any bytes")
-            .finalize()
-            .into()
+        let settings = (&self.area, self.band, self.forecast_error);
+        let times = (self.start, self.periods);
+        digest_of(&(self.wiring, settings, times, &self.stores, &self.profiles))
     }
+}
+
+pub(crate) fn digest_of(value: &impl Serialize) -> [u8; 32] {
+    let bytes = postcard::to_extend(value, Vec::with_capacity(1 << 16));
+    blake3::hash(&bytes.expect("a vector accepts any bytes")).into()
 }

@@ -38,19 +38,18 @@ pub(crate) struct EnergyLimits {
 }
 
 impl Store {
-    /// The store of `device`, which is at `index` in its day. `profiles` has one row a period.
+    /// The store of `device`, which is at `index` in its day. `series` has each profile's values.
     pub(crate) fn new(
         (index, device): (usize, &Flexible),
         efficiency: f64,
         energy: f64,
         limits: EnergyLimits,
-        profiles: &[Vec<f64>],
+        series: &[Vec<f64>],
     ) -> Self {
-        let periods = profiles.len();
-        let ranges: Vec<(f64, f64)> = profiles.iter().map(|row| device.range(row)).collect();
-        let plan = profiles
-            .iter()
-            .map(|row| device.power.re * row[device.profile]);
+        let shares = series[device.limit_profile].iter();
+        let ranges: Vec<(f64, f64)> = shares.map(|&it| device.store_range(it)).collect();
+        let plan = series[device.profile].iter().map(|it| device.power.re * it);
+        let periods = ranges.len();
         let mut store = Self {
             device: index,
             efficiency,
@@ -64,8 +63,17 @@ impl Store {
         if device.kind == Kind::Charger {
             store.follow_plan(&ranges);
         }
-        store.fit_bounds(&ranges);
-        store.fit_plan(&ranges);
+        // A battery that may stand idle all day reaches its bounds, and needs no more if that is its plan.
+        let may_idle = device.kind == Kind::Battery
+            && limits.least_at_end == limits.least
+            && (device.p_min..=device.p_max).contains(&0.0)
+            && (limits.least..=limits.most).contains(&energy);
+        if !may_idle {
+            store.fit_bounds(&ranges);
+        }
+        if !may_idle || device.power.re != 0.0 {
+            store.fit_plan(&ranges);
+        }
         store
     }
 

@@ -6,6 +6,7 @@ mod interface;
 mod settings;
 mod shares;
 mod survey;
+mod wiring;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -100,6 +101,7 @@ pub struct Area {
     pub warnings: Vec<Problem>,
     circuit: Arc<Circuit>,
     uses: Arc<Uses>,
+    wirings: wiring::Wirings,
 }
 
 /// What is true of an area in one cycle, beyond its files.
@@ -171,6 +173,7 @@ impl Area {
             warnings: circuit.warnings.clone(),
             circuit: Arc::new(circuit),
             uses: Arc::new(uses),
+ wirings: Arc::default(),
         })
     }
 

@@ -1,0 +1,152 @@
+//! All of a day that only switching and outages change, which a new forecast therefore reuses.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::sync::{Arc, Mutex};
+
+use super::shares::Role;
+use super::{Area, Conditions, DEVICES};
+use crate::day::{Load, digest_of};
+use crate::error::quoted;
+use crate::{
+    Complex, Device, Error, ExchangeLimits, Flexible, Kind, Network, PowerFlow, Profile, Result,
+};
+
+/// An area tries out its switching file alone, and then works with its ties too.
+const KEPT: usize = 2;
+
+#[derive(Debug)]
+pub(super) struct Wiring {
+    branches: BTreeMap<usize, bool>,
+    out_of_service: BTreeSet<String>,
+    pub network: Network,
+    pub flow: PowerFlow,
+    pub exchange: ExchangeLimits,
+    pub loads: Vec<Load>,
+    pub devices: Vec<Flexible>,
+    /// For each store, its place among `devices` and among the area's own.
+    pub stores: Vec<(usize, usize)>,
+    /// What each column of a day's profiles holds. Leaving out the rest of the forecast keeps it
+    /// out of the day's digest.
+    pub columns: Vec<(Profile, Role)>,
+    pub digest: [u8; 32],
+}
+
+/// The wirings that were used last, the newest first.
+pub(super) type Wirings = Arc<Mutex<Vec<Arc<Wiring>>>>;
+
+impl Area {
+    pub(super) fn wiring(&self, conditions: &Conditions) -> Result<Arc<Wiring>> {
+        let mut kept = self.wirings.lock().unwrap_or_else(|it| it.into_inner());
+        let fits = |it: &Arc<Wiring>| {
+            it.branches == conditions.branches && it.out_of_service == conditions.out_of_service
+        };
+        let wiring = match kept.iter().position(fits) {
+            Some(at) => kept.remove(at),
+            None => Arc::new(self.wire(conditions)?),
+        };
+        kept.insert(0, wiring.clone());
+        kept.truncate(KEPT);
+        Ok(wiring)
+    }
+
+    fn wire(&self, conditions: &Conditions) -> Result<Wiring> {
+        self.check_outages(&conditions.out_of_service)?;
+        let energised = self.energise(&conditions.branches)?;
+        let (network, exchange) = (energised.network, self.exchange_limits(&energised.infeeds)?);
+        let flow = PowerFlow::new(&network).map_err(|bus| {
+            let cause = "the admittances that meet here cancel, so there is no power flow";
+            Error::new(&self.circuit.file, &network.buses[bus].name, cause)
+        })?;
+        let (mut loads, mut devices, mut stores) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut columns, base) = (Columns::default(), network.base_mva);
+        for (index, device) in self.devices.iter().enumerate() {
+            let is_on = |_: &usize| !conditions.out_of_service.contains(&device.id);
+            let Some(bus) = energised.positions[device.node].filter(is_on) else {
+                continue;
+            };
+            if device.kind == Kind::Load {
+                let reactive = device.q_profile.as_ref().unwrap_or(&device.profile);
+                loads.push(Load {
+                    bus,
+                    power: device.power / base,
+                    profiles: [&device.profile, reactive].map(|it| columns.of(it, Role::Load)),
+                });
+                continue;
+            }
+            let mut flexible = per_unit(device, bus, base, &mut columns);
+            if device.kind.is_store() {
+                flexible.store = Some(stores.len());
+                stores.push((devices.len(), index));
+            }
+            devices.push(flexible);
+        }
+        Ok(Wiring {
+            branches: conditions.branches.clone(),
+            out_of_service: conditions.out_of_service.clone(),
+            digest: digest_of(&(&network, &exchange, &loads, &devices)),
+            network,
+            flow,
+            exchange,
+            loads,
+            devices,
+            stores,
+            columns: columns.listed,
+        })
+    }
+
+    fn check_outages(&self, ids: &BTreeSet<String>) -> Result<()> {
+        if ids.is_empty() {
+            return Ok(());
+        }
+        let known: HashSet<&String> = self.devices.iter().map(|device| &device.id).collect();
+        let cause = "it is said to be out of service, but there is no such device";
+        match ids.iter().find(|id| !known.contains(id)) {
+            Some(id) => Err(Error::new(DEVICES, format!("device {}", quoted(id)), cause)),
+            None => Ok(()),
+        }
+    }
+}
+
+/// A flexible device with its ranges narrowed to what its apparent power allows.
+fn per_unit<'a>(
+    device: &'a Device,
+    bus: usize,
+    base: f64,
+    columns: &mut Columns<'a>,
+) -> Flexible {
+    let within = |value: f64, most: f64| value.clamp(-most, most) / base;
+    let least_reactive = device.q_min.max(-device.q_max).max(0.0);
+    let active = (device.s_max.powi(2) - least_reactive.powi(2))
+        .max(0.0)
+        .sqrt();
+    let [plan, limit] = Role::of(device.kind);
+    Flexible {
+        id: device.id.clone(),
+        kind: device.kind,
+        bus,
+        q_min: within(device.q_min, device.s_max),
+        q_max: within(device.q_max, device.s_max),
+        s_max: device.s_max / base,
+        store: None,
+        power: Complex::new(device.power.re / base, device.power.im / base),
+        profile: columns.of(&device.profile, plan),
+        limit_profile: columns.of(&device.limit_profile, limit),
+        p_min: within(device.p_min, active),
+        p_max: within(device.p_max, active),
+    }
+}
+
+#[derive(Default)]
+struct Columns<'a> {
+    listed: Vec<(Profile, Role)>,
+    places: HashMap<(&'a Profile, Role), usize>,
+}
+
+impl<'a> Columns<'a> {
+    fn of(&mut self, profile: &'a Profile, role: Role) -> usize {
+        *self.places.entry((profile, role)).or_insert_with(|| {
+            self.listed.push((profile.clone(), role));
+            self.listed.len() - 1
+        })
+    }
+}
