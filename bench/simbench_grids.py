@@ -60,11 +60,12 @@ class Verdict:
 class Grid:
     """The grid as SimBench ships it."""
 
-    def __init__(self, code: str, file: Path) -> None:
+    def __init__(self, code: str, file: Path, derating: float) -> None:
         net = self.net = simbench.get_simbench_net(code)
+        self.regulators = net.trafo.index[net.trafo.autoTap == 1]
+        net.trafo.loc[self.regulators, "max_loading_percent"] *= derating
         pandapower.to_json(net, str(file))
         self.series = simbench.get_absolute_values(net, profiles_instead_of_study_cases=True)
-        self.regulators = net.trafo.index[net.trafo.autoTap == 1]
         net.trafo.loc[self.regulators, "tap_changer_type"] = "Ratio"
 
     def load(self, time: str) -> None:
@@ -168,10 +169,10 @@ def is_confirmed(folder: Path, grid: Grid, refusal: str) -> bool:
     return all(verdict.breaks_a_limit() for verdict in verdicts)
 
 
-def study(flexgate: Flexgate, folder: Path, code: str, start: str, stride: int) -> bool:
-    grid = Grid(code, folder / "grid.json")
+def study(flexgate: Flexgate, folder: Path, code: str, args: argparse.Namespace) -> bool:
+    grid = Grid(code, folder / "grid.json", args.derating)
     row = f"| `{code}` | {len(grid.net.bus):,} |"
-    run(flexgate, folder, f"import grid.json --out area --flexible --start {start}")
+    run(flexgate, folder, f"import grid.json --out area --flexible --start {args.start}")
     try:
         run(flexgate, folder, "summarize area --out summary --threads 4")
     except subprocess.CalledProcessError as refused:
@@ -182,7 +183,7 @@ def study(flexgate: Flexgate, folder: Path, code: str, start: str, stride: int) 
     flexgate.drill(folder / "fleet", folder / "drill", "--replicas=3")
     part = json.loads((folder / "drill/final.json").read_text())["schedules"][0]["areas"]["area"]
     result = part["result"] if part["version"] is not None else "on fallback"
-    found = judge_dispatches(flexgate, folder, grid, stride)
+    found = judge_dispatches(flexgate, folder, grid, args.stride)
     print(
         f"{row} {result} | {1000 * found.miss_mva:.2f} | {-found.past_voltage_pu:.5f} | "
         f"{found.loading:.2%} | {found.substation_loading:.1%} | {found.tap:.1f} |",
@@ -199,13 +200,14 @@ def main() -> None:
     parser.add_argument("--flexgate", type=Path, help="the program; if none, it is built")
     parser.add_argument("--start", default="2016-06-01T00:00:00Z", help="a time in 2016")
     parser.add_argument("--stride", type=int, default=6, help="judges one period in so many")
+    parser.add_argument("--derating", type=float, default=1, help="scales the substation's limits")
     args = parser.parse_args()
     flexgate, failed = Flexgate(args.flexgate), []
     print("| grid | buses | schedule | miss, kVA | voltage left, pu | loading | substation | tap |")
     print("| --- " * 8 + "|")
     for code in args.codes:
         with tempfile.TemporaryDirectory() as scratch:
-            if not study(flexgate, Path(scratch), code, args.start, args.stride):
+            if not study(flexgate, Path(scratch), code, args):
                 failed.append(code)
     if failed:
         raise SystemExit(f"these failed: {', '.join(failed)}")

@@ -14,7 +14,10 @@ impl Area {
         self.check(conditions)?;
         let rows = self.forecast.rows(conditions.start, conditions.periods)?;
         let wiring = self.wiring(conditions)?;
-        let series = wiring.columns.iter().map(|it| self.series(it, rows.clone()));
+        let series = wiring
+            .columns
+            .iter()
+            .map(|it| self.series(it, rows.clone()));
         let series = series.collect::<Result<Vec<_>>>()?;
         let mut devices = wiring.devices.clone();
         // A range of reactive power holds all day, and a machine that stands still has none.
@@ -29,7 +32,13 @@ impl Area {
             let state = conditions.stores.get(&device.id).unwrap_or(&device.energy);
             let energy = (state / base).clamp(device.energy_min / base, device.energy_max / base);
             let limits = self.energy_limits(device, energy, base);
-            Store::new((place, &devices[place]), device.efficiency, energy, limits, &series)
+            Store::new(
+                (place, &devices[place]),
+                device.efficiency,
+                energy,
+                limits,
+                &series,
+            )
         };
         let row = |period: usize| series.iter().map(|column| column[period]).collect();
         Ok(Day {
@@ -70,7 +79,11 @@ impl Area {
             return Err(Error::new(PROFILES, "", cause));
         }
         let cause = "its state of charge isn't a number";
-        match conditions.stores.iter().find(|(_, state)| !state.is_finite()) {
+        match conditions
+            .stores
+            .iter()
+            .find(|(_, state)| !state.is_finite())
+        {
             Some((id, _)) => Err(Error::new(DEVICES, format!("device {}", quoted(id)), cause)),
             None => Ok(()),
         }

@@ -173,7 +173,7 @@ impl Area {
             warnings: circuit.warnings.clone(),
             circuit: Arc::new(circuit),
             uses: Arc::new(uses),
- wirings: Arc::default(),
+            wirings: Arc::default(),
         })
     }
 

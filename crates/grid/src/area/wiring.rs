@@ -108,12 +108,7 @@ impl Area {
 }
 
 /// A flexible device with its ranges narrowed to what its apparent power allows.
-fn per_unit<'a>(
-    device: &'a Device,
-    bus: usize,
-    base: f64,
-    columns: &mut Columns<'a>,
-) -> Flexible {
+fn per_unit<'a>(device: &'a Device, bus: usize, base: f64, columns: &mut Columns<'a>) -> Flexible {
     let within = |value: f64, most: f64| value.clamp(-most, most) / base;
     let least_reactive = device.q_min.max(-device.q_max).max(0.0);
     let active = (device.s_max.powi(2) - least_reactive.powi(2))

@@ -47,12 +47,16 @@ pub(super) fn rounded(value: f64) -> f64 {
 /// What a generator's `type` or the name of its profile says that it is.
 fn plant_kind(row: Row) -> Option<Kind> {
     let words = ["type", "profile"].map(|column| row.text(column).to_lowercase());
-    let says = |starts: [&str; 2]| {
+    let says = |starts: &[&str]| {
         words
             .iter()
             .any(|it| starts.iter().any(|start| it.starts_with(start)))
     };
-    let kinds = [(Kind::Wind, ["wind", "wp"]), (Kind::Solar, ["pv", "solar"])];
+    // SimBench's `lv_RES` is the rooftops of a low-voltage grid.
+    let kinds: [(Kind, &[&str]); 2] = [
+        (Kind::Wind, &["wind", "wp"]),
+        (Kind::Solar, &["pv", "solar", "lv_res"]),
+    ];
     kinds.into_iter().find(|it| says(it.1)).map(|it| it.0)
 }
 
