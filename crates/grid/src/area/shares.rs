@@ -79,6 +79,10 @@ impl Uses {
     /// Each must exist, and hold numbers that suit its role.
     pub fn check(&self, forecast: &Forecast, edition: Edition) -> Result<()> {
         let mut problems = Problems::default();
+        // A column that also scales loads is a factor, however large, so it is only clipped.
+        let of_loads = self.0.iter().filter(|it| it.1 == Role::Load);
+        let factors = of_loads.filter_map(|it| forecast.profile(&it.0).ok()?);
+        let factors: HashSet<_> = factors.map(std::ptr::from_ref).collect();
         for (profile, role, device) in &self.0 {
             match (forecast.profile(profile), profile, role.accepted()) {
                 (Err(error), ..) => problems.add(error),
@@ -87,7 +91,10 @@ impl Uses {
                     let place = format!("device {}", quoted(&device.id));
                     problems.add(Error::new(DEVICES, place, cause));
                 }
-                (Ok(Some(column)), _, Some(range)) if edition == Edition::Current => {
+                (Ok(Some(column)), _, Some(range))
+                    if edition == Edition::Current
+                        && !factors.contains(&std::ptr::from_ref(column)) =>
+                {
                     problems.keep(forecast.check_share(column, range, device));
                 }
                 _ => {}

@@ -148,6 +148,8 @@ fn no_profile_takes_a_device_past_its_rating() {
     ] {
         first(row).is_refused(&["profiles.csv, row 2", name, "percent"]);
     }
+    let shared = first("30,1,0,0,1").with(",sun,\n", ",load,\n").day();
+    assert_near(&[shared.period(0).p_max[0]], &[0.2], 1e-12);
     assert_near(
         &[first("80,1,0,0,1").day().period(0).fixed[3].re],
         &[-8.0],
