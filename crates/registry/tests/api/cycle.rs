@@ -201,11 +201,17 @@ async fn the_longest_alive_scheduler_is_the_active_one() {
     let service = exchange.service();
     tokio::time::pause();
     let mut alive = Vec::new();
-    for name in ["2", "1", "2", "1", "1", "1", "2"] {
+    // Scheduler 2 falls quiet after its second ping, and then counts as dead.
+    let pauses_ms = [100, 100, 100, 200, 100, 1000, 100, 100, 100];
+    for (name, ms) in ["2", "1", "2", "1", "1", "1", "1", "1", "2"]
+        .into_iter()
+        .zip(pauses_ms)
+    {
         alive.push(ping(&service, name).await.join(" "));
-        tokio::time::advance(std::time::Duration::from_millis(500)).await;
+        tokio::time::advance(std::time::Duration::from_millis(ms)).await;
     }
-    assert_eq!(alive, ["2", "2 1", "2 1", "2 1", "2 1", "1", "1 2"]);
+    let expected = ["2", "2 1", "2 1", "2 1", "2 1", "1 2", "1 2", "1", "1 2"];
+    assert_eq!(alive, expected);
 }
 
 #[tokio::test]
