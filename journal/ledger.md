@@ -84,8 +84,8 @@ carries the new fields and old terms keep their bytes.
 | Add four facets in the scheduler | Exact, but every honest area pays in every solve, and nobody is told |
 | **Test the slice with no energy at the submit, and the setpoints at the publish** | Chosen. A mistake is refused with an alarm, and a sly set costs one more solve |
 
-None of these was built but the last. The limits of a fleet folder are four times its devices, not its reference generator's:
-a drill's first fallback is the plan, which may break those.
+None of these was built but the last. The limits of a fleet folder come from its devices, not its reference generator:
+a drill's first fallback is the plan, which may break that one's. Four times their sum was tried first, and gave ±183 MW to an area whose set reached 18.
 
 **Two quotas.** The ledger's is exact but counts only what it accepts. A refused or abandoned upload also takes disk, so each
 replica keeps an allowance in memory too. It runs up no debt, since a withdrawal must never wait long.

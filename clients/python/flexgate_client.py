@@ -85,6 +85,12 @@ class Client:
         """The cycle, and every area that this identity may read."""
         return self.call("WatchFleet", calls.WatchFleetRequest(), records.Overview)
 
+    def alarms(self) -> dict[str, list[str]]:
+        """Each area in alarm, with what it says is wrong and then what the registry finds."""
+        areas = (it for it in self.overview().areas if it.standing != records.STANDING_RETIRED)
+        found = {it.area: [*it.alarms.values(), *it.findings] for it in areas}
+        return {area: texts for area, texts in found.items() if texts}
+
     def watch(self, area: str) -> Iterator[records.AreaView]:
         """An area's view now, and again whenever its records or the gate change."""
         request = calls.WatchRequest(area=area, wait_ms=WATCH_MS)

@@ -66,6 +66,24 @@ def test_an_order_reaches_the_schedule(admin):
     assert len({(it.p_mw, it.q_mvar) for it in setpoints.periods}) == 1
 
 
+def test_an_area_beyond_its_limits_is_in_alarm_until_it_is_enrolled_again(admin):
+    status = admin.overview().areas[0]
+    roomy = calls.EnrolRequest(area="a001", operator=status.operator, terms=status.terms)
+    roomy.fallback.base.SetInParent()
+    roomy.fallback.metered_at = status.metered_at
+    tight = calls.EnrolRequest.FromString(roomy.SerializeToString())
+    tight.terms.limits.p_mw.CopyFrom(records.Range(low=-0.001, high=0.001))
+
+    def is_refused():
+        return "its summary was refused: its set reaches" in str(admin.alarms().get("a001"))
+
+    admin.call("Enrol", tight, calls.Done)
+    next(view for view in admin.watch("a001") if is_refused())
+    admin.call("Enrol", roomy, calls.Done)
+    assert not is_refused()
+    next(view for view in admin.watch("a001") if view.status.basis.HasField("summary"))
+
+
 def test_failures_are_typed(admin, cluster):
     with pytest.raises(RegistryError) as refused:
         admin.call("Close", calls.CloseRequest(cycle=1), records.Frozen)

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::Context;
-use grid::{Area, Conditions};
+use grid::{Area, Conditions, Kind};
 use jiff::Timestamp;
 use ledger::{Fallback, ForecastError, Limits, Terms};
 
@@ -23,10 +23,11 @@ pub fn terms(area: &Area) -> Terms {
     }
 }
 
-/// Limits for an operator that states none: several times what all its devices and shunts could
-/// draw at once, which leaves room for other seasons and stops a meter in kW.
+/// Limits for an operator that states none: all its devices and shunts at once, with room for losses,
+/// and for loads to grow with the season.
 pub fn limits(area: &Area) -> anyhow::Result<Limits> {
-    const ROOM: f64 = 4.0;
+    const LOSSES: f64 = 1.5;
+    const GROWTH: f64 = 2.0;
     let network = area.day(&Conditions::new(area.forecast.start, 1))?.network;
     let of_branches = network.branches.iter().flat_map(|branch| branch.shunts);
     let shunts = network.buses.iter().map(|bus| bus.shunt).chain(of_branches);
@@ -38,9 +39,14 @@ pub fn limits(area: &Area) -> anyhow::Result<Limits> {
         let ends = [device.p_min, device.p_max, device.q_min, device.q_max];
         let ratings = ends.into_iter().map(|end| end.abs().min(device.s_max));
         let ratings = ratings.filter(|rating| rating.is_finite());
-        mva += ratings.fold(device.power.norm() * peak.max(1.0), f64::max);
+        let growth = if device.kind == Kind::Load {
+            GROWTH
+        } else {
+            1.0
+        };
+        mva += growth * ratings.fold(device.power.norm() * peak.max(1.0), f64::max);
     }
-    Ok(Limits::either_way((ROOM * mva).ceil().max(1.0)))
+    Ok(Limits::either_way((LOSSES * mva).ceil().max(1.0)))
 }
 
 /// The fallback to enrol with: the plan in the period that begins at `start`. `fed` names the ties

@@ -37,7 +37,7 @@ function address(query, changes) {
 }
 
 function caption(query, { state, fallback, version, scheduled }) {
-  const named = scheduled ? "which its schedule named" : "which no schedule has named, so there is no setpoint";
+  const named = scheduled ? "which its schedule named" : "with no setpoints";
   const pinned = query.has("version") || query.has("cycle");
   return [
     fallback && `The schedule of cycle ${fallback.cycle} holds it on fallback at ${pair(fallback.exchange)}, as ${fallback.reason}. `,

@@ -72,18 +72,20 @@ impl Chart {
             let [low, high] = ranges[axis];
             LEAST[axis] + (MOST[axis] - LEAST[axis]) * (value - low) / (high - low)
         };
+        // The usual height has room for two rows of the legend.
+        let height = HEIGHT + 18.0 * self.series.len().div_ceil(3).saturating_sub(2) as f64;
         let mut svg = Document::new()
-            .set("viewBox", (0, 0, WIDTH, HEIGHT))
+            .set("viewBox", (0, 0, WIDTH, height))
             .set("width", WIDTH)
-            .set("height", HEIGHT)
+            .set("height", height)
             .set("font-family", "system-ui, sans-serif")
             .set("font-size", 14)
             .add(Title::new(&self.title))
             .add(polygon(&[
                 [0.0, 0.0],
                 [WIDTH, 0.0],
-                [WIDTH, HEIGHT],
-                [0.0, HEIGHT],
+                [WIDTH, height],
+                [0.0, height],
             ]))
             .add(text(&self.title, [LEAST[0], 20.0], "start").set("font-weight", 600))
             .add(text(self.axes[0], [WIDTH / 2.0, LEAST[1] + 34.0], "middle"))

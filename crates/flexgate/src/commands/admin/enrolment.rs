@@ -25,7 +25,7 @@ pub enum Command {
         /// A tie section's load, once for each tie
         #[arg(long, value_name = "TIE=MW,MVAR", value_parser = section)]
         section: Vec<(String, [f64; 2])>,
-        /// The least and most MW that the connection allows [default: four times all its devices]
+        /// The least and most MW that the connection allows [default: from all its devices]
         #[arg(long, value_name = "LOW,HIGH", value_parser = exchange, allow_hyphen_values = true)]
         p_mw: Option<[f64; 2]>,
         /// The same for Mvar
