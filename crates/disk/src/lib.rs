@@ -48,6 +48,10 @@ pub trait Disk: Send + Sync + 'static {
     /// Turns part of a file to zeros, and gives its space back. The file keeps its length.
     fn erase(&self, path: &str, span: Range<u64>) -> io::Result<()>;
 
+    /// Says that part of a file won't be read soon. What is unwritten starts on its way to the
+    /// disk, and the rest leaves the page cache.
+    fn evict(&self, _path: &str, _span: Range<u64>) {}
+
     /// Makes everything written to the file so far durable.
     fn sync(&self, path: &str) -> io::Result<()>;
 

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use rustix::fs::FallocateFlags;
+use rustix::fs::{Advice, FallocateFlags};
 
 use crate::Disk;
 
@@ -75,6 +75,18 @@ impl Disk for RealDisk {
             rustix::fs::fallocate(file, hole | FallocateFlags::KEEP_SIZE, span.start, length)?;
             Ok(())
         })
+    }
+
+    fn evict(&self, path: &str, span: Range<u64>) {
+        let length = (span.end - span.start).try_into().ok();
+        _ = self.at(path, |path| {
+            Ok(rustix::fs::fadvise(
+                File::open(path)?,
+                span.start,
+                length,
+                Advice::DontNeed,
+            )?)
+        });
     }
 
     fn sync(&self, path: &str) -> io::Result<()> {

@@ -1,5 +1,6 @@
 //! Copies a replica's state, even while it runs. The copy is itself a state folder.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -11,7 +12,7 @@ use summary::Digest;
 use crate::Tuning;
 use crate::archive::Page;
 use crate::consensus::{Image, LOG_FILE};
-use crate::store::{Holding, Packs, Payload};
+use crate::store::{Holding, Packs, Payload, Source};
 
 /// How long a running replica gets to fetch a payload that its log already names.
 const ARRIVAL_LIMIT: Duration = Duration::from_secs(5);
@@ -77,7 +78,7 @@ impl Copier<'_> {
     }
 
     fn copy_payloads(&mut self, mut digests: Vec<Digest>) -> Result<()> {
-        let mut seen = std::collections::BTreeSet::new();
+        let mut seen = BTreeSet::new();
         digests.retain(|&digest| seen.insert(digest));
         let (mut batch, mut bytes) = (Vec::new(), 0);
         for digest in self.target.1.absent(self.target.0, digests) {
@@ -112,7 +113,7 @@ impl Copier<'_> {
 
     fn write(&self, payloads: &[Payload]) -> Result<()> {
         let (disk, packs) = &self.target;
-        packs.add(*disk, payloads, true, Timestamp::now())?;
+        packs.add(*disk, payloads, Source::History, Timestamp::now())?;
         Ok(packs.index(*disk)?)
     }
 }

@@ -4,25 +4,22 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledger::Command;
 use openraft::async_runtime::WatchReceiver;
-use openraft::errors::{ClientWriteError, RaftError};
+use openraft::errors::RaftError;
 use openraft::{BasicNode, ChangeMembers, ReadPolicy};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::Unavailable;
+use crate::appender::{Appender, Written};
 use crate::barrier::{Barrier, Barriers, PATIENCE};
-use crate::consensus::{Node, Proposal, Types, replaced};
-use crate::pacer::Pacer;
+use crate::consensus::{Node, Raft, replaced};
 use crate::peers::{Peers, call};
 use crate::rule::{Fingerprint, ReplicaId};
 
 const RETRY: Duration = Duration::from_millis(20);
-/// The least time between appends of areas' writes. Each costs five syncs and sixteen messages.
-const WRITE_GAP: Duration = Duration::from_millis(15);
-/// The least time between the rounds of heartbeats that confirm reads.
-const READ_GAP: Duration = Duration::from_millis(3);
+/// The least time between two requests to confirm reads. Each costs a round of heartbeats.
+const READ_GAP: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Task {
@@ -44,10 +41,7 @@ pub enum Change {
 
 #[derive(Serialize, Deserialize)]
 pub enum Done {
-    /// With the length of the log up to the entry.
-    Written(Box<ledger::Outcome>, u64),
-    /// A replica has started since the payload was stored, and its copy may have gone with its disk.
-    StoreAgain,
+    Written(Written),
     MustSee(u64),
     Changed,
 }
@@ -57,16 +51,14 @@ pub struct Leader {
     node: Arc<Node>,
     peers: Arc<Peers>,
     barriers: Barriers,
-    writes: Pacer,
-    reads: Pacer,
+    appender: Appender,
 }
 
 impl Leader {
     pub fn new(node: Arc<Node>, peers: Arc<Peers>) -> Self {
         Self {
             barriers: Barriers::new(node.id, node.machine.progress()),
-            writes: Pacer::new(WRITE_GAP),
-            reads: Pacer::new(READ_GAP),
+            appender: Appender::new(peers.clone()),
             node,
             peers,
         }
@@ -79,8 +71,8 @@ impl Leader {
         stored_under: Option<Fingerprint>,
     ) -> Result<ledger::Outcome, Unavailable> {
         match self.ask(Task::Write(Box::new(entry), stored_under)).await? {
-            Done::Written(outcome, _) => Ok(*outcome),
-            Done::StoreAgain => Err(Unavailable::because(
+            Done::Written(Written::Applied(outcome, _)) => Ok(*outcome),
+            Done::Written(Written::StoreAgain) => Err(Unavailable::because(
                 "a replica started while the payload was being stored",
             )),
             _ => Err(Unavailable::in_doubt("the leader did some other task")),
@@ -101,12 +93,18 @@ impl Leader {
         self.barrier()?.pass().await
     }
 
-    /// Asks the leader to vouch for the reads that no write has, for ever.
-    pub async fn serve_barriers(&self) {
-        loop {
-            self.barriers.until_one_must_ask().await;
-            _ = self.ask(Task::Read).await;
-        }
+    /// Runs for ever: appends while this replica leads, and asks the leader to vouch for the reads
+    /// that no write has.
+    pub async fn run(&self, raft: &Raft) {
+        let vouching = async {
+            loop {
+                self.barriers.until_one_must_ask().await;
+                let next = Instant::now() + READ_GAP;
+                _ = self.ask(Task::Read).await;
+                sleep_until(next).await;
+            }
+        };
+        tokio::join!(self.appender.run(raft), vouching);
     }
 
     /// Has the leader do a task, and if that one is lost meanwhile, the next.
@@ -129,7 +127,8 @@ impl Leader {
                     }
                 },
             };
-            if let Ok(Done::Written(_, entries) | Done::MustSee(entries)) = result {
+            if let Ok(Done::Written(Written::Applied(_, entries)) | Done::MustSee(entries)) = result
+            {
                 vouch(entries);
             }
             let failure = match result {
@@ -167,42 +166,29 @@ impl Leader {
         let raft = self.node.raft()?;
         match task {
             Task::Write(entry, boots) => {
-                if comes_in_storms(&entry.command) {
-                    self.writes.wait().await;
-                }
-                // A starting replica fetches what the log names, which must then include this entry.
-                if boots.is_some_and(|boots| boots != self.peers.fingerprint()) {
-                    return Ok(Done::StoreAgain);
-                }
-                let written = raft.client_write(Proposal(*entry)).await?;
-                let outcome = (written.data).ok_or_else(|| Unavailable::in_doubt("no outcome"))?;
-                Ok(Done::Written(Box::new(outcome), written.log_id.index + 1))
+                self.appender.write(*entry, boots).await.map(Done::Written)
             }
             Task::Read => {
-                self.reads.wait().await;
                 let read = raft.get_read_linearizer(ReadPolicy::ReadIndex).await;
                 let read = read.map_err(|_| Unavailable::no_leader())?;
                 Ok(Done::MustSee(read.read_log_id().index() + 1))
             }
             Task::ChangeMembers(change) => {
-                raft.change_membership(change.into_raft(), false).await?;
-                Ok(Done::Changed)
+                match raft.change_membership(change.into_raft(), false).await {
+                    Ok(_) => Ok(Done::Changed),
+                    Err(RaftError::APIError(error)) => Err(error.into()),
+                    Err(stopped) => Err(Unavailable::in_doubt(stopped)),
+                }
             }
         }
     }
 }
 
-/// The whole fleet sends these together. A gate or a schedule waits for no group.
-fn comes_in_storms(command: &Command) -> bool {
-    use Command::*;
-    matches!(command, Declare(_) | Withdraw(_) | Submit(_) | Report(_))
-}
-
 impl Done {
     fn is_refusal(&self) -> bool {
         match self {
-            Self::Written(outcome, _) => outcome.is_err(),
-            other => matches!(other, Self::StoreAgain),
+            Self::Written(Written::Applied(outcome, _)) => outcome.is_err(),
+            other => matches!(other, Self::Written(Written::StoreAgain)),
         }
     }
 }
@@ -214,15 +200,6 @@ impl Change {
             Self::Promote(id) => ChangeMembers::AddVoterIds([id].into()),
             Self::Demote(id) => ChangeMembers::RemoveVoters([id].into()),
             Self::Forget(id) => ChangeMembers::RemoveNodes([id].into()),
-        }
-    }
-}
-
-impl From<RaftError<Types, ClientWriteError<Types>>> for Unavailable {
-    fn from(error: RaftError<Types, ClientWriteError<Types>>) -> Self {
-        match error {
-            RaftError::APIError(ClientWriteError::ForwardToLeader(_)) => Self::no_leader(),
-            other => Self::in_doubt(other),
         }
     }
 }

@@ -5,6 +5,7 @@
 //! reaches the world only through [`Surroundings`] and tokio's clock, so it can be simulated whole.
 
 pub mod api;
+mod appender;
 mod archive;
 mod backup;
 mod barrier;
@@ -15,7 +16,6 @@ mod containment;
 mod health;
 mod leader;
 mod membership;
-mod pacer;
 mod payloads;
 mod peers;
 mod recovery;
@@ -29,12 +29,12 @@ mod unavailable;
 pub use backup::{Backup, back_up, copy_state};
 pub use clock::WallClock;
 pub use config::{Config, Peer, Tuning};
-pub use consensus::LOG_FILE;
+pub use consensus::{Image, LOG_FILE, State};
 pub use payloads::Missing;
 pub use peers::Lanes;
 pub use replica::{Replica, Surroundings};
 pub use router::Front;
 pub use rule::ReplicaId;
 pub use server::run;
-pub use store::{Holding, INDEX_FOLDER, PAYLOAD_FOLDER, Packs, Payload};
+pub use store::{Holding, INDEX_FOLDER, PAYLOAD_FOLDER, Packs, Payload, Source};
 pub use unavailable::Unavailable;

@@ -143,8 +143,8 @@ impl Replica {
         self.recovery.recover().await?;
         self.clock.compare(&self.peers).await;
         let raft = self.node.join(seed, tuning).await?;
-        let own = self.clone();
-        tokio::spawn(async move { own.leader.serve_barriers().await });
+        let (leader, own) = (self.leader.clone(), raft.clone());
+        tokio::spawn(async move { leader.run(&own).await });
         let own = self.clone();
         tokio::spawn(async move { own.clock.keep_comparing(&own.peers).await });
         let own = self.clone();

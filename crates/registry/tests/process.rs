@@ -5,15 +5,21 @@ use std::net::{SocketAddr, TcpStream};
 use std::path::Path;
 use std::time::Duration;
 
-use flexgate_registry::{Config, LOG_FILE, Peer, run};
-use protocol::calls::Form;
+use flexgate_registry::{Config, Image, LOG_FILE, Peer, State, run};
+use ledger::{Event, EventKind, Record};
+use protocol::calls::{Form, MAX_MESSAGE_BYTES};
 use protocol::pki::Authority;
 use protocol::{Client, Connection, Member};
 use tokio::net::TcpSocket;
 
 fn config(folder: &Path) -> (Config, Authority) {
     let authority = Authority::create(&folder.join("authority")).unwrap();
-    let identity = authority.issue(&"replica:1".parse().unwrap(), &folder.join("keys"));
+    (replica(&authority, folder, 1), authority)
+}
+
+fn replica(authority: &Authority, folder: &Path, id: u64) -> Config {
+    let keys = folder.join(format!("keys-{id}"));
+    let identity = authority.issue(&format!("replica:{id}").parse().unwrap(), &keys);
     // Bound for good but not listening, these keep their ports for the replica.
     let held = Box::leak(Box::new([(); 2].map(|()| TcpSocket::new_v4().unwrap())));
     let [listen, metrics] = held.each_ref().map(|socket| {
@@ -21,16 +27,15 @@ fn config(folder: &Path) -> (Config, Authority) {
         socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
         socket.local_addr().unwrap()
     });
-    let config = Config {
-        id: 1,
+    Config {
+        id,
         listen,
-        state: folder.join("state"),
+        state: folder.join(format!("state-{id}")),
         metrics: Some(metrics),
         reserve_mb: Some(1),
         identity: identity.unwrap(),
         replicas: Vec::new(),
-    };
-    (config, authority)
+    }
 }
 
 fn refusal(config: Config) -> String {
@@ -83,6 +88,37 @@ async fn a_replica_is_healthy_only_once_formed_and_keeps_its_folder_to_itself() 
 
     let twin = std::thread::spawn(|| refusal(config)).join().unwrap();
     assert!(twin.contains("another replica is using"), "{twin}");
+}
+
+#[test]
+fn an_empty_replica_recovers_a_log_larger_than_any_message_of_a_client() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut full, authority) = config(folder.path());
+    let mut empty = replica(&authority, folder.path(), 2);
+    let members = [&full, &empty].map(|it| (it.id, it.listen.to_string()));
+    full.replicas = (members.clone().map(|(id, address)| Peer { id, address })).into();
+    empty.replicas = full.replicas.clone();
+
+    let mut state = State::default();
+    let event = Record::Event(Event {
+        revision: 0,
+        at: jiff::Timestamp::UNIX_EPOCH,
+        cycle: 0,
+        area: None,
+        kind: EventKind::Enrolled,
+        detail: "x".repeat(MAX_MESSAGE_BYTES + 1),
+    });
+    state.archive.push(event, usize::MAX).unwrap();
+    let image = Image::founding(members.into()).unwrap().with_state(&state);
+    let disk = disk::RealDisk::open(&full.state).unwrap();
+    image.unwrap().save(&disk).unwrap();
+
+    let (metrics, log) = (empty.metrics.unwrap(), empty.state.join(LOG_FILE));
+    for config in [full, empty] {
+        std::thread::spawn(|| run(config));
+    }
+    wait_for(metrics, "/health", "200 OK");
+    assert!(log.metadata().unwrap().len() > MAX_MESSAGE_BYTES as u64);
 }
 
 #[test]

@@ -16,7 +16,7 @@ use bytes::{Buf, BufMut, Bytes};
 use jiff::Timestamp;
 use tokio::io::BufReader;
 use tokio::net::TcpStream;
-use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
+use tonic::codec::{BufferSettings, Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
 use tonic::{Code, Status};
 
 pub use listen::serve;
@@ -78,6 +78,10 @@ impl Encoder for Raw {
         out.put(message);
         Ok(())
     }
+
+    fn buffer_settings(&self) -> BufferSettings {
+        small_buffers()
+    }
 }
 
 impl Decoder for Raw {
@@ -87,6 +91,15 @@ impl Decoder for Raw {
     fn decode(&mut self, message: &mut DecodeBuf<'_>) -> Result<Option<Bytes>, Status> {
         Ok(Some(message.copy_to_bytes(message.remaining())))
     }
+
+    fn buffer_settings(&self) -> BufferSettings {
+        small_buffers()
+    }
+}
+
+/// Most messages are tiny, and tonic's 8 kB for each would miss the allocator's fast path.
+fn small_buffers() -> BufferSettings {
+    BufferSettings::new(512, 32 << 10)
 }
 
 fn to_status(error: Error) -> Status {

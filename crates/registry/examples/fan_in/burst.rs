@@ -12,6 +12,7 @@ use tokio::task::JoinHandle;
 use crate::Figures;
 
 pub const SMALL_WRITE_EVERY: Duration = Duration::from_millis(10);
+const STORM: usize = 380;
 
 /// Runs the small writes and their connections. They come from other processes in real life, so
 /// they mustn't queue behind this one's own work on the uploads.
@@ -33,10 +34,15 @@ impl<F: Future<Output = Result<()>> + Send + 'static> Call for F {}
 pub struct Times {
     pub uploads: Vec<f64>,
     pub small_writes: Vec<f64>,
+    /// When each upload began, if they went on steadily.
+    pub starts: Vec<f64>,
 }
 
 impl Times {
     pub fn figures(mut self) -> Figures {
+        if !self.starts.is_empty() {
+            return self.steady_figures();
+        }
         let mut upload = |share| quantile(&mut self.uploads, share);
         let mut small = |share| quantile(&mut self.small_writes, share);
         vec![
@@ -44,6 +50,22 @@ impl Times {
             ("one upload, p50, ms", upload(0.5)),
             ("a small write meanwhile, p50, ms", small(0.5)),
             ("a small write meanwhile, p99, ms", small(0.99)),
+        ]
+    }
+
+    /// A fault shows in the p99 of the storm that it strikes, and hardly in that of a whole run.
+    fn steady_figures(mut self) -> Figures {
+        let mut timed: Vec<_> = self.starts.iter().zip(self.uploads.clone()).collect();
+        timed.sort_by(|one, other| one.0.total_cmp(other.0));
+        let in_order: Vec<_> = timed.iter().map(|it| it.1).collect();
+        let storms = in_order.windows(STORM.min(in_order.len()));
+        let worst = storms
+            .map(|it| quantile(&mut it.to_vec(), 0.99))
+            .fold(0.0, f64::max);
+        vec![
+            ("one upload, p50, ms", quantile(&mut self.uploads, 0.5)),
+            ("the worst p99 of 380 in a row, ms", worst),
+            ("the slowest, ms", quantile(&mut self.uploads, 1.0)),
         ]
     }
 }
@@ -84,6 +106,7 @@ pub async fn run_paced<W: Call>(
     Ok(Times {
         uploads,
         small_writes: all(small_writes).await?,
+        starts: Vec::new(),
     })
 }
 

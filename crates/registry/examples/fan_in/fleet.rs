@@ -6,20 +6,17 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use flexgate_registry::{Config, Peer};
 use futures::{StreamExt, TryStreamExt, stream};
 use jiff::Timestamp;
 use ledger::{Begin, Enrol, Frozen, Terms, Verdict, Verification};
 use protocol::calls::Form;
-use protocol::pki::Authority;
-use protocol::{Client, Connection, Identity, Member, Role, Session, Submission};
+use protocol::{Client, Member, Role, Session, Submission};
 use rand::Rng;
 use summary::{Facets, Header, PERIOD, Part, Period, Quality, Schedule, Summary};
-use tokio::process::Command;
 
 use crate::Figures;
 use crate::burst::{self, all, millis, timed};
-use crate::servers::{Servers, reserve_addresses};
+use crate::servers::{Servers, Site};
 
 pub const START: Timestamp = Timestamp::UNIX_EPOCH;
 const PERIODS: usize = 96;
@@ -87,40 +84,15 @@ pub async fn start(
     areas: usize,
     start: Timestamp,
 ) -> Result<Fleet> {
-    let authority = Authority::create(&folder.join("authority"))?;
-    let issue = |role, name: &str| authority.issue(&Identity::new(role, name), &folder.join(name));
-    let (_held, addresses) = reserve_addresses(replicas)?;
-    let peers = (1..).zip(&addresses).map(|(id, at)| Peer {
-        id,
-        address: at.to_string(),
-    });
-    let mut servers = Servers::default();
-    for (id, &listen) in (1..).zip(&addresses) {
-        let config = serde_json::to_string(&Config {
-            id,
-            listen,
-            state: folder.join(format!("state-{id}")),
-            metrics: None,
-            reserve_mb: None,
-            identity: issue(Role::Replica, &format!("registry-{id}"))?,
-            replicas: peers.clone().collect(),
-        })?;
-        servers.start(Command::new(std::env::current_exe()?).args(["--serve", &config]))?;
-    }
-    let connect = |role, name: &str| {
-        Client::connect(&Connection {
-            replicas: peers.clone().map(|peer| peer.address).collect(),
-            identity: issue(role, name)?,
-            history: None,
-        })
-    };
+    let mut site = Site::new(folder, replicas)?;
+    (1..=replicas).try_for_each(|id| site.start(id))?;
+    let connect = |role, name: &str| site.connect(role, name);
     let (admin, scheduler) = (
         connect(Role::Admin, "admin")?,
         connect(Role::Scheduler, "scheduler")?,
     );
-    let members = peers
-        .clone()
-        .map(|Peer { id, address }| Member { id, address });
+    let members = (1..).zip(site.addresses());
+    let members = members.map(|(id, address)| Member { id, address });
     admin
         .call(Form {
             members: members.collect(),
@@ -143,8 +115,8 @@ pub async fn start(
     let joined = stream::iter(0..areas + WITHDRAWERS).map(join).buffered(16);
     let areas = joined.try_collect().await?;
     Ok(Fleet {
-        servers,
-        addresses: peers.map(|peer| peer.address).collect(),
+        addresses: site.addresses(),
+        servers: site.servers,
         scheduler,
         areas,
     })

@@ -8,6 +8,7 @@ mod clients;
 mod cycles;
 mod etcd;
 mod fleet;
+mod history;
 mod remote;
 mod replay;
 mod servers;
@@ -55,6 +56,8 @@ enum Mode {
     Replay(replay::Replay),
     /// Run whole cycles, and time the replicas' own part of them
     Cycles(cycles::Cycles),
+    /// Time a restart on a long history, and a wiped replica that copies it
+    History(history::History),
     /// Send one machine's share of the burst to a registry elsewhere, and print its times as JSON
     Share(remote::Share),
     /// Give the figures of a whole burst, from what each machine printed
@@ -86,6 +89,12 @@ fn main() -> Result<()> {
         Some(Mode::Cycles(cycles)) => args.report("cycles", |folder| {
             runtime.block_on(cycles.run(folder, replicas, args.areas, bytes))
         }),
+        Some(Mode::History(history)) => match &history.write {
+            Some(state) => history.invent(state, replicas),
+            None => args.report("history", |folder| {
+                runtime.block_on(history.run(folder, replicas))
+            }),
+        },
         Some(Mode::Share(share)) => {
             let times = runtime.block_on(share.run(bytes))?;
             println!("{}", serde_json::to_string(&times)?);

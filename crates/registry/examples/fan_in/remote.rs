@@ -10,8 +10,10 @@ use futures::future::try_join_all;
 use jiff::Timestamp;
 use ledger::{Declare, Rule, Stamp};
 use protocol::{Client, Connection, Credentials, Session, Submission};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep_until};
 
-use crate::burst::{self, APART, Call, SMALL_WRITE_EVERY, Times};
+use crate::burst::{self, APART, Call, SMALL_WRITE_EVERY, Times, millis};
 use crate::fleet;
 
 #[derive(clap::Args)]
@@ -27,6 +29,12 @@ pub struct Share {
     /// When every machine starts, in RFC 3339
     #[arg(long)]
     at: Timestamp,
+    /// In place of one burst, each area sends this many summaries, and the areas take turns
+    #[arg(long)]
+    rounds: Option<u32>,
+    /// The time between one area's summaries
+    #[arg(long, default_value_t = 2.0)]
+    round_s: f64,
 }
 
 /// An area with its connections open and its summary ready.
@@ -36,6 +44,7 @@ struct Sender {
     /// A second connection, for the small writes.
     apart: Client,
     name: String,
+    start: Timestamp,
     ties_revision: u64,
 }
 
@@ -63,6 +72,9 @@ impl Share {
 
         let wait = Duration::try_from(self.at.duration_since(Timestamp::now())).ok();
         tokio::time::sleep(wait.with_context(|| format!("{} has passed", self.at))?).await;
+        if let Some(rounds) = self.rounds {
+            return self.steadily(senders, rounds, summary_bytes).await;
+        }
         let uploads = senders.iter().map(|sender| {
             let (session, submission) = (sender.session.clone(), sender.submission.clone());
             async move { Ok(session.submit(submission).await?) }
@@ -70,6 +82,31 @@ impl Share {
         let first = SMALL_WRITE_EVERY * self.machine as u32;
         let declare = |turn: usize| senders[turn % senders.len()].declare(turn as u64 + 1);
         burst::run_paced(uploads, declare, first, SMALL_WRITE_EVERY * self.machines).await
+    }
+
+    async fn steadily(&self, senders: Vec<Sender>, rounds: u32, bytes: usize) -> Result<Times> {
+        let (began, round) = (Instant::now(), Duration::from_secs_f64(self.round_s));
+        let send = async move |mut sender: Sender| {
+            let (offset, mut times) = (round.mul_f64(rand::random()), Vec::new());
+            for number in 0..rounds {
+                sleep_until(began + offset + round * number).await;
+                let sent = Instant::now();
+                sender.session.submit(sender.submission.clone()).await?;
+                times.push((millis(sent - began), millis(sent.elapsed())));
+                let (name, start) = (sender.name.clone(), sender.start);
+                let next = spawn_blocking(move || fleet::summary(&name, start, bytes));
+                sender.submission.payload = next.await?;
+                sender.submission.version += 1;
+            }
+            anyhow::Ok(times)
+        };
+        let times = try_join_all(senders.into_iter().map(|it| send(it))).await?;
+        let (starts, uploads) = times.into_iter().flatten().unzip();
+        Ok(Times {
+            starts,
+            uploads,
+            ..Times::default()
+        })
     }
 }
 
@@ -93,6 +130,7 @@ impl Sender {
             submission,
             apart,
             name,
+            start: view.cycle.start,
             ties_revision: view.ties_revision,
         })
     }
@@ -126,6 +164,7 @@ pub fn total(files: &[PathBuf]) -> Result<Times> {
     for file in files {
         let times: Times = read(file).with_context(|| file.display().to_string())?;
         total.uploads.extend(times.uploads);
+        total.starts.extend(times.starts);
         total.small_writes.extend(times.small_writes);
     }
     Ok(total)

@@ -1,8 +1,12 @@
 //! The server processes of one run.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use flexgate_registry::{Config, Peer};
+use protocol::pki::Authority;
+use protocol::{Client, Connection, Credentials, Identity, Role};
 use tokio::net::TcpSocket;
 use tokio::process::{Child, Command};
 
@@ -41,11 +45,75 @@ impl Servers {
         Ok(("peak memory of a server, MB", peak))
     }
 
+    pub async fn kill_last(&mut self) -> Result<()> {
+        Ok(self.0.pop().context("none is running")?.kill().await?)
+    }
+
     pub async fn stop(self) -> Result<()> {
         for mut server in self.0 {
             server.kill().await?;
         }
         Ok(())
+    }
+}
+
+/// The keys, folders and addresses of a cluster on this machine.
+pub struct Site {
+    pub servers: Servers,
+    folder: PathBuf,
+    authority: Authority,
+    addresses: Vec<SocketAddr>,
+    _held: Vec<TcpSocket>,
+}
+
+impl Site {
+    pub fn new(folder: &Path, replicas: usize) -> Result<Self> {
+        let (_held, addresses) = reserve_addresses(replicas)?;
+        Ok(Self {
+            servers: Servers::default(),
+            folder: folder.to_owned(),
+            authority: Authority::create(&folder.join("authority"))?,
+            addresses,
+            _held,
+        })
+    }
+
+    pub fn addresses(&self) -> Vec<String> {
+        self.addresses.iter().map(SocketAddr::to_string).collect()
+    }
+
+    pub fn state(&self, id: usize) -> PathBuf {
+        self.folder.join(format!("state-{id}"))
+    }
+
+    pub fn start(&mut self, id: usize) -> Result<()> {
+        let peers = (1..).zip(self.addresses());
+        let config = serde_json::to_string(&Config {
+            id: id as u64,
+            listen: self.addresses[id - 1],
+            state: self.state(id),
+            metrics: None,
+            reserve_mb: None,
+            identity: self.issue(Role::Replica, &format!("registry-{id}"))?,
+            replicas: peers.map(|(id, address)| Peer { id, address }).collect(),
+        })?;
+        (self.servers).start(Command::new(std::env::current_exe()?).args(["--serve", &config]))
+    }
+
+    pub fn connect(&self, role: Role, name: &str) -> Result<Client> {
+        Client::connect(&Connection {
+            replicas: self.addresses(),
+            identity: self.issue(role, name)?,
+            history: None,
+        })
+    }
+
+    fn issue(&self, role: Role, name: &str) -> Result<Credentials> {
+        let folder = self.folder.join(name);
+        match folder.exists() {
+            true => Ok(Credentials(folder)),
+            false => self.authority.issue(&Identity::new(role, name), &folder),
+        }
     }
 }
 

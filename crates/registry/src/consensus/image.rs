@@ -7,7 +7,7 @@ use bytes::Bytes;
 use disk::{Disk, Format, Log};
 use ledger::Record;
 use openraft::alias::{SnapshotMetaOf, SnapshotOf};
-use openraft::{BasicNode, EntryPayload};
+use openraft::{BasicNode, EntryPayload, StoredMembership};
 use serde::{Deserialize, Serialize};
 use summary::Digest;
 
@@ -97,6 +97,21 @@ impl Image {
         Ok(Self {
             entries: vec![entry],
             ..Self::default()
+        })
+    }
+
+    /// This log's membership, with a snapshot of `state` in place of its entries.
+    pub fn with_state(self, state: &State) -> io::Result<Self> {
+        let (last_log_id, membership) = (self.last_log_id(), self.membership().cloned());
+        let meta = SnapshotMetaOf::<Types> {
+            last_log_id,
+            last_membership: StoredMembership::new(last_log_id, membership.unwrap_or_default()),
+        };
+        let state = state.encode()?.into();
+        Ok(Self {
+            snapshot: Some(Snapshot { meta, state }),
+            entries: Vec::new(),
+            ..self
         })
     }
 

@@ -1,6 +1,5 @@
 //! The replicated state: the ledger, and the archive of what it has recorded.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
@@ -13,7 +12,7 @@ use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder};
 use protocol::Revoked;
 use tokio::sync::watch;
 
-use super::waiters::Waiters;
+use super::waiters::{Changes, Topic, Waiters};
 use super::{Entry, LogId, LogStore, Snapshot, Types};
 use crate::archive::Archive;
 use crate::store::Store;
@@ -32,7 +31,7 @@ impl State {
         Ok(Self { ledger, archive })
     }
 
-    fn encode(&self) -> io::Result<Vec<u8>> {
+    pub(super) fn encode(&self) -> io::Result<Vec<u8>> {
         postcard::to_extend(&self.archive, self.ledger.encode()).map_err(io::Error::other)
     }
 
@@ -92,15 +91,21 @@ impl Machine {
         self.progress.subscribe()
     }
 
+    /// Returns once the topic's revision is above `after`.
+    pub async fn wait(&self, topic: Topic<'_>, after: u64) {
+        let has_changed = || topic.revision(&self.applied().state.ledger) > after;
+        self.waiters.wait(topic, has_changed).await;
+    }
+
     fn applied_mut(&self) -> RwLockWriteGuard<'_, Applied> {
         self.applied.write().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Adds to `changed` the area of each event.
+    /// Adds each event to `changed`.
     fn apply_entry(
         &self,
         entry: Entry,
-        changed: &mut BTreeSet<Option<String>>,
+        changed: &mut Changes,
     ) -> io::Result<Option<ledger::Outcome>> {
         let Applied { meta, state } = &mut *self.applied_mut();
         meta.last_log_id = Some(entry.log_id);
@@ -120,7 +125,7 @@ impl Machine {
                 }
                 for record in records {
                     if let Record::Event(event) = &record {
-                        changed.insert(event.area.clone());
+                        changed.add(event);
                     }
                     for page in state.archive.push(record, self.page_bytes)? {
                         self.store.keep_page(page);
@@ -131,12 +136,10 @@ impl Machine {
         }
     }
 
-    fn announce(&self, changed: impl IntoIterator<Item = Option<String>>) {
+    fn announce(&self, changed: Changes) {
         let count = self.applied().meta.last_log_id.next_index();
         self.progress.send_replace(count);
-        for area in changed {
-            self.waiters.wake(area.as_deref());
-        }
+        self.waiters.wake(changed);
     }
 }
 
@@ -153,7 +156,7 @@ impl RaftStateMachine<Types> for Machine {
     where
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
-        let mut changed = BTreeSet::new();
+        let mut changed = Changes::default();
         while let Some((entry, responder)) = entries.try_next().await? {
             let outcome = self.apply_entry(entry, &mut changed)?;
             if let Some(responder) = responder {
@@ -182,7 +185,7 @@ impl RaftStateMachine<Types> for Machine {
         }
         state.tell_revocations(&self.revoked);
         *self.applied_mut() = Applied { meta, state };
-        self.announce([None]);
+        self.announce(Changes::everything());
         Ok(())
     }
 

@@ -2,11 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
-use ledger::Ledger;
+use ledger::{Event, EventKind, Ledger};
 use tokio::sync::watch;
+use tokio::time::timeout;
 
-use super::Machine;
+/// How long an area's poll is left waiting after one of that area's own writes. The area knows of
+/// those already, and answering each would cost as many calls as the writes themselves.
+const ECHO_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub enum Topic<'a> {
@@ -16,7 +20,7 @@ pub enum Topic<'a> {
 }
 
 impl Topic<'_> {
-    fn revision(self, ledger: &Ledger) -> u64 {
+    pub(super) fn revision(self, ledger: &Ledger) -> u64 {
         match self {
             Self::Area(id) => ledger.area_revision(id),
             Self::Gate => ledger.cycle_revision(),
@@ -25,49 +29,69 @@ impl Topic<'_> {
     }
 }
 
+/// The areas that some entries changed, and whether that is news to each. `None` stands for all.
+#[derive(Default)]
+pub(super) struct Changes(BTreeMap<Option<String>, bool>);
+
+impl Changes {
+    pub fn everything() -> Self {
+        Self([(None, true)].into())
+    }
+
+    pub fn add(&mut self, event: &Event) {
+        use EventKind::*;
+        let is_echo = matches!(event.kind, Declared | Withdrew | Submitted | Reported);
+        *self.0.entry(event.area.clone()).or_default() |= !is_echo;
+    }
+}
+
+/// Each channel signals every change, and counts those that are news.
 #[derive(Default)]
 pub struct Waiters {
     /// Each area that has been waited on. Only enrolled ones get here.
-    areas: Mutex<BTreeMap<String, watch::Sender<()>>>,
-    exchange: watch::Sender<()>,
-    anything: watch::Sender<()>,
+    areas: Mutex<BTreeMap<String, watch::Sender<u64>>>,
+    exchange: watch::Sender<u64>,
+    anything: watch::Sender<u64>,
 }
 
 impl Waiters {
     /// Changes with each event of the whole exchange.
-    pub fn exchange(&self) -> watch::Receiver<()> {
+    pub fn exchange(&self) -> watch::Receiver<u64> {
         self.exchange.subscribe()
     }
 
-    /// Tells of an event in one area, or with `None` one that may concern them all.
-    pub(super) fn wake(&self, area: Option<&str>) {
+    pub(super) fn wake(&self, Changes(changes): Changes) {
         let areas = self.areas();
-        match area {
-            Some(area) => _ = areas.get(area).map(|it| it.send(())),
-            None => (areas.values().chain([&self.exchange])).for_each(|it| _ = it.send(())),
+        let tell = |channel: &watch::Sender<u64>, is_news: bool| {
+            channel.send_modify(|news| *news += u64::from(is_news));
+        };
+        for (area, &is_news) in &changes {
+            match area {
+                Some(area) => areas.get(area).into_iter().for_each(|it| tell(it, is_news)),
+                None => (areas.values().chain([&self.exchange])).for_each(|it| tell(it, true)),
+            }
         }
-        _ = self.anything.send(());
+        if !changes.is_empty() {
+            tell(&self.anything, true);
+        }
     }
 
-    fn subscribe(&self, topic: Topic) -> watch::Receiver<()> {
-        match topic {
+    /// Returns once the topic `has_changed`.
+    pub(super) async fn wait(&self, topic: Topic<'_>, has_changed: impl Fn() -> bool) {
+        let mut changes = match topic {
             Topic::Area(id) => self.areas().entry(id.into()).or_default().subscribe(),
             Topic::Gate => self.exchange(),
             Topic::Anything => self.anything.subscribe(),
-        }
-    }
-
-    fn areas(&self) -> MutexGuard<'_, BTreeMap<String, watch::Sender<()>>> {
-        self.areas.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
-impl Machine {
-    /// Returns once the topic's revision is above `after`.
-    pub async fn wait(&self, topic: Topic<'_>, after: u64) {
-        let mut changes = self.waiters.subscribe(topic);
-        while topic.revision(&self.applied().state.ledger) <= after {
+        };
+        let mut seen = *changes.borrow_and_update();
+        while !has_changed() {
             _ = changes.changed().await;
+            let news = timeout(ECHO_AFTER, changes.wait_for(|&news| news != seen)).await;
+            seen = news.ok().and_then(Result::ok).map_or(seen, |news| *news);
         }
+    }
+
+    fn areas(&self) -> MutexGuard<'_, BTreeMap<String, watch::Sender<u64>>> {
+        self.areas.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

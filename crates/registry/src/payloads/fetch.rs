@@ -145,12 +145,16 @@ impl Fetcher {
             calls.extend(others.next());
             match timeout(patience, calls.next()).await {
                 Ok(Some((id, Ok(holdings)))) => {
-                    let found = intact(digests, &holdings);
+                    let nothing = holdings.iter().map(|it| *it == Holding::Nothing).collect();
+                    // A task of its own, so that the hashing of many answers can overlap.
+                    let asked: Vec<_> = digests.iter().copied().zip(holdings).collect();
+                    let found = tokio::spawn(async { intact(asked) })
+                        .await
+                        .unwrap_or_default();
                     if !found.is_empty() {
                         return Ok(found);
                     }
-                    let nothing = holdings.iter().map(|it| *it == Holding::Nothing);
-                    never_had.insert(id, nothing.collect());
+                    never_had.insert(id, nothing);
                 }
                 Ok(None) => break,
                 _ => {}
@@ -167,12 +171,10 @@ impl Fetcher {
     }
 }
 
-fn intact(digests: &[Digest], holdings: &[Holding]) -> Vec<Payload> {
-    let check = |(&digest, holding): (&Digest, &Holding)| match holding {
-        Holding::Intact(bytes) => {
-            Some(Payload::new(bytes.clone())).filter(|it| it.digest() == digest)
-        }
+fn intact(answers: Vec<(Digest, Holding)>) -> Vec<Payload> {
+    let check = |(digest, holding)| match holding {
+        Holding::Intact(bytes) => Some(Payload::new(bytes)).filter(|it| it.digest() == digest),
         _ => None,
     };
-    digests.iter().zip(holdings).filter_map(check).collect()
+    answers.into_iter().filter_map(check).collect()
 }

@@ -26,7 +26,7 @@ const WHOLE_FORMAT: Format = Format {
     version: 1,
 };
 /// How many answers may be on their way, or waiting for the disk.
-const FETCHES: usize = 16;
+const FETCHES: usize = 24;
 const DIGESTS_A_CALL: usize = 256;
 /// Of those that one page links to.
 const PAGES_AT_ONCE: usize = 6;

@@ -1,6 +1,8 @@
 //! Calls to other replicas, and what this one knows of their addresses and boots.
 
 mod call;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;

@@ -24,7 +24,7 @@ use summary::Digest;
 use tokio::time::sleep;
 
 pub use index::INDEX_FOLDER;
-pub use packs::Packs;
+pub use packs::{Packs, Source};
 pub use uploads::Destination;
 
 use crate::{Tuning, WallClock};

@@ -12,9 +12,10 @@ use std::ops::Range;
 use bytes::{BufMut, Bytes};
 use disk::{Disk, Format};
 use jiff::Timestamp;
+use planted::Bug;
 use summary::Digest;
 
-use super::{Holding, PAYLOAD_FOLDER, Payload};
+use super::{Holding, PAYLOAD_FOLDER, Payload, Source};
 
 const FORMAT: Format = Format {
     name: "payload pack",
@@ -22,6 +23,8 @@ const FORMAT: Format = Format {
 };
 const MARK: &[u8; 4] = b"FGPL";
 const HEAD_BYTES: usize = 52;
+/// Records are written in pieces of about this size, which stay in the processor's cache.
+const PIECE_BYTES: usize = 1 << 20;
 
 /// Where a record is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,8 +48,70 @@ pub fn create(disk: &dyn Disk, pack: u32) -> io::Result<u32> {
     Ok(title.len() as u32)
 }
 
+/// Where the next record goes.
+pub struct End {
+    pub pack: u32,
+    /// `None` until the pack has been created. No pack is added to after a start or a failed write,
+    /// since its end may be torn.
+    pub length: Option<u32>,
+    piece: Vec<u8>,
+}
+
+impl End {
+    pub fn at(pack: u32) -> Self {
+        let (length, piece) = (None, Vec::new());
+        Self {
+            pack,
+            length,
+            piece,
+        }
+    }
+
+    pub fn close(&mut self) {
+        self.pack += u32::from(self.length.take().is_some());
+    }
+
+    /// Writes records from `start` on, and syncs them.
+    pub fn append<'a>(
+        &mut self,
+        disk: &dyn Disk,
+        start: u32,
+        payloads: impl Iterator<Item = &'a Payload>,
+        source: Source,
+        now: Timestamp,
+    ) -> io::Result<Vec<Entry>> {
+        let (path, mut payloads) = (path(self.pack), payloads.peekable());
+        let (mut entries, mut end) = (Vec::new(), start);
+        let evict = |span| (source == Source::History).then(|| disk.evict(&path, span));
+        while payloads.peek().is_some() {
+            let written = u64::from(end);
+            self.piece.clear();
+            while let Some(payload) = payloads.next_if(|_| self.piece.len() < PIECE_BYTES) {
+                let (pack, offset, length) = (self.pack, end, payload.bytes.len() as u32);
+                let place = Place {
+                    pack,
+                    offset,
+                    length,
+                };
+                push(&mut self.piece, offset, payload, now);
+                entries.push((payload.digest, place));
+                end = place.span().end.try_into().map_err(io::Error::other)?;
+            }
+            disk.write(&path, written, &self.piece)?;
+            // The disk then works on this piece while the next is being copied.
+            evict(written..end.into());
+        }
+        if !Bug::PayloadAcknowledgedBeforeSync.is_planted() {
+            disk.sync(&path)?;
+        }
+        evict(0..end.into());
+        self.length = Some(end);
+        Ok(entries)
+    }
+}
+
 /// Adds the record that belongs at `offset` to `out`.
-pub fn push(out: &mut Vec<u8>, offset: u32, payload: &Payload, now: Timestamp) {
+fn push(out: &mut Vec<u8>, offset: u32, payload: &Payload, now: Timestamp) {
     out.put_slice(MARK);
     out.put_u32_le(offset);
     out.put_u32_le(payload.bytes.len() as u32);

@@ -8,11 +8,10 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use disk::Disk;
 use jiff::Timestamp;
-use planted::Bug;
 use summary::Digest;
 
 use super::catalogue::{Catalogue, Found, lock};
-use super::pack::{self, Place};
+use super::pack::{self, End};
 use super::{Holding, Payload, loose};
 
 /// The payloads in a replica's state folder or in a backup.
@@ -24,19 +23,15 @@ pub struct Packs {
     has_loose: AtomicBool,
 }
 
-/// Where the next record goes.
-struct End {
-    pack: u32,
-    /// `None` until the pack has been created. No pack is added to after a start or a failed write,
-    /// since its end may be torn.
-    length: Option<u32>,
-    buffer: Vec<u8>,
-}
-
-impl End {
-    fn close(&mut self) {
-        self.pack += u32::from(self.length.take().is_some());
-    }
+/// Where some payloads come from.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Source {
+    /// Any pack may have them already.
+    Unknown,
+    /// They were just found to be absent, so only the latest packs can have them.
+    Repair,
+    /// The same, and they are so many that they are best kept out of the page cache.
+    History,
 }
 
 impl Packs {
@@ -45,14 +40,9 @@ impl Packs {
         // A loose file goes only once a pack has its payload, so they are looked for first.
         let has_loose = AtomicBool::new(loose::any(disk)?);
         let (catalogue, pack) = Catalogue::read(disk)?;
-        let (length, buffer) = (None, Vec::new());
         Ok(Self {
             catalogue,
-            end: Mutex::new(End {
-                pack,
-                length,
-                buffer,
-            }),
+            end: Mutex::new(End::at(pack)),
             pack_bytes: 0,
             has_loose,
         })
@@ -118,20 +108,18 @@ impl Packs {
     }
 
     /// Saves payloads durably, with one sync for all, apart from those that it has.
-    ///
-    /// If the caller knows them to be `new`, only the latest packs are searched for them.
     pub fn add(
         &self,
         disk: &dyn Disk,
         payloads: &[Payload],
-        new: bool,
+        source: Source,
         now: Timestamp,
     ) -> io::Result<()> {
         let end = &mut *lock(&self.end);
         let digests: Vec<_> = payloads.iter().map(|it| it.digest).collect();
-        let found = match new {
-            true => self.catalogue.find_recent(&digests),
-            false => self.catalogue.find(disk, &digests),
+        let found = match source {
+            Source::Unknown => self.catalogue.find(disk, &digests),
+            _ => self.catalogue.find_recent(&digests),
         };
         let mut seen = BTreeSet::new();
         let is_needed = |(payload, found): &(&Payload, Found)| {
@@ -143,32 +131,16 @@ impl Packs {
             return Ok(());
         }
         let start = self.make_room(disk, end)?;
-        let mut entries = Vec::new();
-        end.buffer.clear();
-        for (payload, _) in needed {
-            let place = Place {
-                pack: end.pack,
-                offset: u32::try_from(start as usize + end.buffer.len())
-                    .map_err(io::Error::other)?,
-                length: payload.bytes.len() as u32,
-            };
-            pack::push(&mut end.buffer, place.offset, payload, now);
-            entries.push((payload.digest, place));
+        let payloads = needed.into_iter().map(|it| it.0);
+        match end.append(disk, start, payloads, source, now) {
+            Ok(entries) => self.catalogue.add(end.pack, entries),
+            Err(error) => {
+                // After a failed sync they could be read back, and yet not be on the disk.
+                _ = disk.erase(&pack::path(end.pack), start.into()..u32::MAX.into());
+                end.close();
+                return Err(error);
+            }
         }
-        let path = pack::path(end.pack);
-        let mut written = disk.write(&path, start.into(), &end.buffer);
-        if !Bug::PayloadAcknowledgedBeforeSync.is_planted() {
-            written = written.and_then(|()| disk.sync(&path));
-        }
-        if let Err(error) = written {
-            // After a failed sync they could be read back, and yet not be on the disk.
-            let start = u64::from(start);
-            _ = disk.erase(&path, start..start + end.buffer.len() as u64);
-            end.close();
-            return Err(error);
-        }
-        self.catalogue.add(end.pack, entries);
-        end.length = Some(start.saturating_add(end.buffer.len() as u32));
         if end.length >= Some(self.pack_bytes) {
             end.close();
         }
@@ -222,7 +194,7 @@ impl Packs {
             _ => None,
         };
         let payloads: Vec<_> = digests.iter().filter_map(read).collect();
-        self.add(disk, &payloads, false, now)?;
+        self.add(disk, &payloads, Source::Unknown, now)?;
         (payloads.iter()).try_for_each(|it| disk.remove(&loose::path(it.digest)))
     }
 

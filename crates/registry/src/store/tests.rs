@@ -11,7 +11,7 @@ fn payloads(numbers: std::ops::Range<u32>) -> Vec<Payload> {
 }
 
 fn add(packs: &Packs, disk: &dyn Disk, payloads: &[Payload]) -> io::Result<()> {
-    packs.add(disk, payloads, false, Timestamp::UNIX_EPOCH)?;
+    packs.add(disk, payloads, Source::Unknown, Timestamp::UNIX_EPOCH)?;
     packs.index(disk)
 }
 
@@ -127,7 +127,9 @@ fn a_damaged_or_missing_index_is_made_again_and_denies_no_payload_meanwhile() {
     flip(&disk, &oldest(), 1500);
     let more = payloads(500..2000);
     for lot in more.chunks(7) {
-        packs.add(&disk, lot, true, Timestamp::UNIX_EPOCH).unwrap();
+        packs
+            .add(&disk, lot, Source::Repair, Timestamp::UNIX_EPOCH)
+            .unwrap();
     }
     packs.index(&disk).unwrap();
     assert_eq!(lacking(&packs, &disk, &all), 0);

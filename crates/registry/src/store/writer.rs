@@ -9,15 +9,17 @@ use jiff::Timestamp;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{Destination, Packs, Payload, Purpose};
+use super::{Destination, Packs, Payload, Purpose, Source};
 use crate::WallClock;
 
 /// How many bytes of summaries may wait or be written at once. A sync of the log waits behind them.
 const WRITING_BYTES: usize = 8 << 20;
 /// A sync takes no further writes once it has this many bytes.
-const BATCH_BYTES: usize = 8 << 20;
+const BATCH_BYTES: usize = 24 << 20;
+/// Only a replica that recovers fetches this much at once, for entries that may take the reserve.
+const HISTORY_BYTES: usize = 1 << 20;
 /// The least time between syncs that have only a few summaries to save.
-const GAP: Duration = Duration::from_millis(10);
+const GAP: Duration = Duration::from_millis(20);
 const FEW_BYTES: usize = 512 << 10;
 const INDEX_EVERY: Duration = Duration::from_millis(200);
 
@@ -146,8 +148,14 @@ impl Writer {
             Ok(())
         };
         let admitted: Vec<io::Result<()>> = batch.iter().map(admit).collect();
-        let new = batch.iter().all(|write| write.destination.is_none());
-        let added = packs.add(disk, &payloads, new, self.now());
+        let source = |write: &Write| match (write.destination, write.purpose) {
+            (Some(_), _) => Source::Unknown,
+            _ if bytes < HISTORY_BYTES => Source::Repair,
+            (None, Purpose::Summary) => Source::Repair,
+            (None, Purpose::Schedule) => Source::History,
+        };
+        let source = batch.iter().map(source).min().unwrap_or(Source::Unknown);
+        let added = packs.add(disk, &payloads, source, self.now());
         let outcome =
             |admitted: io::Result<()>| admitted.and(added.as_ref().copied().map_err(copy));
         admitted.into_iter().map(outcome).collect()

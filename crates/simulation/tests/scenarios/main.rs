@@ -3,6 +3,7 @@
 mod clocks;
 mod elections;
 mod payloads;
+mod polls;
 mod slow_disks;
 
 use std::time::Duration;

@@ -1,0 +1,40 @@
+use futures::future::{BoxFuture, join_all};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use super::*;
+
+#[derive(Serialize, Deserialize)]
+struct Send(Bytes);
+call!(Send -> (), Bulk, 2);
+
+/// Carries one message at a time at 4 Mbit/s, and never answers an empty one.
+#[derive(Default)]
+struct SlowLink(tokio::sync::Mutex<()>);
+
+impl Transport for SlowLink {
+    fn call<'a>(&'a self, _: &str, _: &str, body: Bytes) -> BoxFuture<'a, Result<Bytes, Error>> {
+        Box::pin(async move {
+            if body.len() < 100 {
+                std::future::pending::<()>().await;
+            }
+            let _turn = self.0.lock().await;
+            sleep(Duration::from_micros(2 * body.len() as u64)).await;
+            Ok(encode(&Response::Reply(())).unwrap())
+        })
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_timeout_allows_for_the_message_and_for_those_before_it() {
+    let link = Arc::new(SlowLink::default());
+    let (control, bulk) = (link.clone(), link);
+    let peers = Peers::new(1, 1, [(2, String::new())].into(), Lanes { control, bulk });
+    let send = |bytes| peers.call(2, Send(vec![0; bytes].into()));
+    let sent = join_all([20 << 20, 4 << 20, 1000].map(send)).await;
+    assert!(sent.iter().all(Result::is_ok));
+
+    let began = Instant::now();
+    assert!(send(0).await.is_err());
+    assert_eq!(began.elapsed().as_secs(), 2);
+}
