@@ -38,7 +38,12 @@ pub fn holds(day: &Day, outputs: &[Complex], exchange: [f64; 2]) -> Result<(), F
     let Some((made, voltages)) = day.solve(&figures, outputs, day.middle_voltage()) else {
         return fail("voltage collapse".into(), 0.0);
     };
-    let miss = (made * day.network.base_mva - Complex::new(exchange[0], exchange[1])).norm();
+    let made = made * day.network.base_mva;
+    let miss = (made - Complex::new(exchange[0], exchange[1])).norm();
+    let (beyond, side) = day.exchange.worst(made);
+    if beyond > ALLOWED_MISS {
+        return fail(day.exchange.describe(side), beyond.max(miss));
+    }
     let worst = day.network.worst_limit(&voltages);
     match (worst.amount <= ROUNDING, miss <= ALLOWED_MISS) {
         (true, true) => Ok(()),
