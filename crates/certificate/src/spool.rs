@@ -5,15 +5,22 @@
 //! it can't verify.
 
 use std::borrow::Cow;
+use std::cell::RefCell;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+
+thread_local! {
+    /// A day's pages are in a few packs. With a descriptor for each page, the process's table of
+    /// them must grow, and the kernel stops the thread for many milliseconds each time.
+    static LAST_OPENED: RefCell<Weak<Pack>> = const { RefCell::new(Weak::new()) };
+}
 
 /// Takes one run's pages. The default holds them in memory.
 #[derive(Clone, Debug, Default)]
@@ -140,8 +147,13 @@ impl Saved {
             Self::Whole(bytes) => Some(Blob::Held(bytes.into_vec().into())),
             Self::At(place) => {
                 let path = folder?.join(&place.file);
-                let file = File::open(&path).ok()?;
-                Some(Blob::Spooled(Pack::new(path, file, true), place))
+                let last = LAST_OPENED.with_borrow(Weak::upgrade);
+                let pack = match last.filter(|pack| pack.path == path) {
+                    Some(pack) => pack,
+                    None => Pack::new(path.clone(), File::open(path).ok()?, true),
+                };
+                LAST_OPENED.set(Arc::downgrade(&pack));
+                Some(Blob::Spooled(pack, place))
             }
         }
     }

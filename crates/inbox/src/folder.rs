@@ -1,6 +1,6 @@
 //! Watching a folder, and accepting or refusing what appears in it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::Metadata;
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
@@ -64,6 +64,9 @@ fn delivered(file: &Metadata) -> std::io::Result<SystemTime> {
 
 /// How often every file is looked at regardless, in case one was written in place.
 const LOOKS_PER_SCAN: usize = 10;
+
+/// Until some set has been valid every file counts as changed, so the search must stop somewhere.
+const MOST_REFUSED_AT_FIRST: u32 = 3;
 
 pub struct Inbox<R: Reader> {
     folder: PathBuf,
@@ -179,52 +182,56 @@ impl<R: Reader> Inbox<R> {
         self.snapshots.send_replace(Arc::new(snapshot));
     }
 
-    /// Accepts as many of the files as are valid together, so one bad file doesn't block the rest.
+    /// Accepts as many of the files as are valid together, so bad files don't block the rest. It tries
+    /// leaving out none of those that changed, then each, then each two, and so on.
     fn accept(
         &self,
         found: &Files,
         fresh: &[String],
         old: &Snapshot<R::Value>,
     ) -> Snapshot<R::Value> {
-        let attempt = |refused: BTreeMap<String, String>| {
-            let mut files = found.clone();
-            for name in refused.keys() {
-                files.remove(name);
-                files.extend(old.files.get(name).map(|file| (name.clone(), file.clone())));
-            }
-            let value = Ok(Arc::new(self.parse(&files, old)?));
-            Ok::<_, String>(Snapshot {
-                files,
-                value,
-                refused,
-            })
+        let none = Files::new();
+        let (before, most) = match old.value {
+            Ok(_) => (&old.files, u32::MAX),
+            Err(_) => (&none, MOST_REFUSED_AT_FIRST),
         };
-        let mut refused = old.refused.clone();
-        refused.retain(|name, _| !fresh.contains(name) && old.value.is_ok());
-        let mut result = attempt(BTreeMap::new());
-        if !refused.is_empty() {
-            result = result.or_else(|_| attempt(refused.clone()));
+        // Those that were refused before are the first to be left out again.
+        let names = BTreeSet::from_iter(found.keys().chain(before.keys()));
+        let mut changed = Vec::from_iter(
+            names
+                .into_iter()
+                .filter(|it| found.get(*it) != before.get(*it)),
+        );
+        changed.sort_by_key(|name| fresh.contains(name));
+        let left_out = |mask: u32| (0..changed.len()).filter(move |bit| mask >> bit & 1 == 1);
+        let mut masks =
+            Vec::from_iter((0..1_u32 << changed.len()).filter(|it| it.count_ones() <= most));
+        masks.sort_by_key(|mask| mask.count_ones());
+        let mut causes = BTreeMap::<u32, String>::new();
+        for mask in masks {
+            let mut files = found.clone();
+            for name in left_out(mask).map(|bit| changed[bit]) {
+                files.remove(name);
+                files.extend(before.get(name).map(|file| (name.clone(), file.clone())));
+            }
+            match self.parse(&files, old) {
+                Err(cause) => drop(causes.insert(mask, cause)),
+                Ok(value) => {
+                    let refusal =
+                        |bit: usize| (changed[bit].clone(), causes[&(mask ^ 1 << bit)].clone());
+                    return Snapshot {
+                        files,
+                        value: Ok(value.into()),
+                        refused: left_out(mask).map(refusal).collect(),
+                    };
+                }
+            }
         }
-        result.unwrap_or_else(|cause| {
-            let refusing = |names: &[String]| {
-                let mut refused = refused.clone();
-                refused.extend(names.iter().map(|name| (name.clone(), cause.clone())));
-                refused
-            };
-            let all_but_one = fresh.chunks(1).find_map(|one| attempt(refusing(one)).ok());
-            all_but_one.unwrap_or_else(|| match &old.value {
-                Ok(value) => Snapshot {
-                    files: old.files.clone(),
-                    value: Ok(value.clone()),
-                    refused: refusing(fresh),
-                },
-                Err(_) => Snapshot {
-                    files: found.clone(),
-                    value: Err(cause.clone()),
-                    refused: BTreeMap::new(),
-                },
-            })
-        })
+        Snapshot {
+            files: found.clone(),
+            value: Err(causes.remove(&0).unwrap_or_default()),
+            refused: BTreeMap::new(),
+        }
     }
 
     fn parse(&self, files: &Files, old: &Snapshot<R::Value>) -> Result<R::Value, String> {

@@ -1,6 +1,8 @@
 //! What the stores were told to do in recent periods, to project their charge forwards.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Iter;
+use std::iter::Peekable;
 
 use disk::{Disk, Format};
 use grid::PERIOD;
@@ -68,12 +70,28 @@ impl Followed {
         }
     }
 
-    /// What a store gains between two times. It is wound back if `from` is the later.
-    pub fn gain(&self, id: &str, from: Timestamp, to: Timestamp) -> f64 {
-        let gains = self.0.iter().filter_map(|(&start, gains)| {
-            let elapsed = |at: Timestamp| at.duration_since(start).div_duration_f64(PERIOD);
-            let share = elapsed(to).clamp(0.0, 1.0) - elapsed(from).clamp(0.0, 1.0);
-            (share != 0.0).then(|| Some(share * gains.get(id)?))?
+    pub fn towards(&self, time: Timestamp) -> Projection<'_> {
+        let periods = self
+            .0
+            .iter()
+            .map(|(&start, gains)| (start, gains.iter().peekable()));
+        Projection(time, periods.collect())
+    }
+}
+
+/// Carries stores to one time. It must be asked about them in order of id.
+pub struct Projection<'a>(Timestamp, Vec<(Timestamp, Peekable<Iter<'a, String, f64>>)>);
+
+impl Projection<'_> {
+    /// What a store gains after it was read. A reading from later is wound back.
+    pub fn gain(&mut self, id: &String, read_at: Timestamp) -> f64 {
+        let gains = self.1.iter_mut().filter_map(|(start, gains)| {
+            let elapsed = |at: Timestamp| at.duration_since(*start).div_duration_f64(PERIOD);
+            let share = elapsed(self.0).clamp(0.0, 1.0) - elapsed(read_at).clamp(0.0, 1.0);
+            (share != 0.0).then(|| {
+                while gains.next_if(|(other, _)| *other < id).is_some() {}
+                Some(share * gains.next_if(|(other, _)| *other == id)?.1)
+            })?
         });
         gains.sum()
     }
@@ -102,7 +120,8 @@ mod tests {
         let mut followed = Followed::default();
         followed.set(at("10:00"), &gain(0.75), None);
         followed.set(at("10:15"), &gain(-0.125), None);
-        let project = |read_at, time| 1.0 + followed.gain("b", at(read_at), at(time));
+        let project =
+            |read_at, time| 1.0 + followed.towards(at(time)).gain(&"b".into(), at(read_at));
         assert_eq!(project("10:10", "10:30"), 1.125);
         assert_eq!(project("09:00", "11:00"), 1.625);
         assert_eq!(project("10:30", "10:30"), 1.0);
@@ -116,9 +135,17 @@ mod tests {
             followed.set(at("00:00") + PERIOD * period, &gain(0.25), None);
         }
         assert!(followed.0.len() < 12);
-        assert_eq!(followed.gain("b", Timestamp::MIN, at("10:00")), 10.0);
+        assert_eq!(
+            followed
+                .towards(at("10:00"))
+                .gain(&"b".into(), Timestamp::MIN),
+            10.0
+        );
         // Withdrawn with a quarter of the last period left.
         followed.set(at("09:45"), &Energies::new(), Some((0.75, &gain(0.25))));
-        assert_eq!(followed.gain("b", at("09:45"), at("10:00")), 0.1875);
+        assert_eq!(
+            followed.towards(at("10:00")).gain(&"b".into(), at("09:45")),
+            0.1875
+        );
     }
 }

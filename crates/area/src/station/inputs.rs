@@ -1,6 +1,7 @@
 //! The files in an area's folder: its model, its forecast and its live readings.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -35,7 +36,7 @@ pub struct Inputs {
     /// The [`AreaFiles::digest`] of the files that `area` was read from.
     pub files: Digest,
     pub meter: BTreeMap<Timestamp, [f64; 2]>,
-    pub charges: Charges,
+    pub charges: Arc<Charges>,
     pub branches: BTreeMap<usize, bool>,
     pub outages: BTreeSet<String>,
     /// Ties to switch in the registry, each with when it switched and its new feeder.
@@ -81,33 +82,37 @@ impl Reader {
             );
             return Err(Error::new(AreaFiles::SETTINGS, "", cause));
         }
-        let devices: HashMap<_, _> = area.devices.iter().map(|d| (d.id.as_str(), d)).collect();
-        let device = |row: Row| {
-            let found = devices.get(row.text("id")).copied();
-            found.ok_or_else(|| row.bad_cell("id", "which is not a device of this area"))
-        };
         let meter = keyed(files, METER, &["time", "p_mw", "q_mvar"], |row| {
             Ok((
                 row.time("time")?,
                 [row.number("p_mw")?, row.number("q_mvar")?],
             ))
         })?;
+        let ids = LazyCell::new(|| HashSet::<_>::from_iter(area.devices.iter().map(|it| &*it.id)));
         let outages = keyed(files, OUTAGES, &["id"], |row| {
-            Ok((device(row)?.id.clone(), ()))
+            match ids.contains(row.text("id")) {
+                true => Ok((row.text("id").to_owned(), ())),
+                false => Err(row.bad_cell("id", "which is not a device of this area")),
+            }
         })?;
+        drop(ids);
         let switches = |name| {
             keyed(files, name, &["time", "tie", "feeder"], |row| {
                 self.switch(row)
             })
         };
         let (saved, new) = (switches(SAVED_SWITCHES)?, switches(TIE_SWITCHES)?);
-        let charges = files
-            .get(CHARGE)
-            .map(|it| Charges::parse(&it.bytes, &devices));
+        let same_charges = previous.filter(|(before, inputs)| {
+            is_same(files, before, CHARGE) && Arc::ptr_eq(&inputs.area.devices, &area.devices)
+        });
+        let charges = match same_charges {
+            Some((_, inputs)) => inputs.charges.clone(),
+            None => Charges::parse(files.get(CHARGE).map(|it| &*it.bytes), &area.devices)?.into(),
+        };
         let inputs = Inputs {
             files: digest,
             meter,
-            charges: charges.transpose()?.unwrap_or_default(),
+            charges,
             branches: keyed(files, SWITCHING, &["branch", "closed"], |row| {
                 self.branch(row)
             })?,

@@ -16,8 +16,13 @@ use crate::agent::Setting;
 /// When it was taken, and the exchange.
 pub type Reading = (Timestamp, [f64; 2]);
 
-/// The last reading that was used, with the ties' revision and what came of them.
-pub type Declared = ((Reading, u64), Fallback);
+#[derive(Default)]
+pub struct Meter {
+    /// The last reading that was used, with the ties' revision and what came of them.
+    last: Option<((Reading, u64), Fallback)>,
+    /// The most that the area could exchange, when that was last worked out.
+    most_mw: f64,
+}
 
 impl Station {
     /// Gives the same answer until the reading or a tie changes. It blocks.
@@ -45,8 +50,8 @@ impl Station {
         setting: &Setting,
         reading: Reading,
     ) -> Result<Fallback, String> {
-        let (mut declared, key) = (lock(&self.declared), (reading, setting.ties_revision));
-        if let Some((_, fallback)) = declared.as_ref().filter(|it| it.0 == key) {
+        let (mut meter, key) = (lock(&self.meter), (reading, setting.ties_revision));
+        if let Some((_, fallback)) = meter.last.as_ref().filter(|it| it.0 == key) {
             return Ok(fallback.clone());
         }
         let (time, [p, q]) = reading;
@@ -57,14 +62,17 @@ impl Station {
         }
         let mut conditions = self.network(inputs, setting)?;
         conditions.periods = 1;
-        let limits = crate::limits(&inputs.area).map_err(|error| format!("{error:#}"))?;
-        if p.abs().max(q.abs()) > limits.p_mw[1] {
+        if p.abs().max(q.abs()) > meter.most_mw {
+            let limits = crate::limits(&inputs.area).map_err(|error| format!("{error:#}"))?;
+            meter.most_mw = limits.p_mw[1];
+        }
+        if p.abs().max(q.abs()) > meter.most_mw {
             return Err(format!(
                 "{METER}: {p} MW and {q} Mvar is far beyond this area's devices: is it in kW?"
             ));
         }
         let split = crate::enrolment::split(&inputs.area, &conditions, &self.config.ties, reading);
         let fallback = split.map_err(|error| format!("{error:#}"))?;
-        Ok(declared.insert((key, fallback)).1.clone())
+        Ok(meter.last.insert((key, fallback)).1.clone())
     }
 }

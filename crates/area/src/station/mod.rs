@@ -52,7 +52,7 @@ pub struct Station {
     /// The setting that the agent gave last, for its ties.
     ties: Mutex<Option<Setting>>,
     switches: Mutex<switches::Switches>,
-    declared: Mutex<Option<meter::Declared>>,
+    meter: Mutex<meter::Meter>,
     /// Why each file that the inbox accepted is still not acted on.
     unused: Mutex<BTreeMap<&'static str, Option<String>>>,
     last_case: Mutex<Option<Case>>,
@@ -92,7 +92,7 @@ impl Station {
             stir: Notify::new(),
             ties: Mutex::default(),
             switches: Mutex::default(),
-            declared: Mutex::default(),
+            meter: Mutex::default(),
             unused: Mutex::default(),
             last_case: Mutex::default(),
             steering: Mutex::default(),
@@ -209,6 +209,8 @@ impl Site for Arc<Station> {
             station.take_orders(orders, aim);
             // The guard meets any error again, and reports it.
             station.steer().ok();
+            // The next cycle's work starts from here, and must not slow the others' verification.
+            station.await_turn(Urgency::FirstSummary);
         })
         .await;
         self.stir.notify_one();

@@ -169,22 +169,32 @@ fn render(
 }
 
 fn push_number(mw: f64, text: &mut Vec<u8>) {
-    let steps = (mw.abs() * STEPS_PER_MW as f64 + 0.5) as u64;
+    let steps = (mw.abs() * STEPS_PER_MW as f64 + 0.5) as i64 as u64;
     if steps == 0 {
         return text.push(b'0');
     }
-    if mw < 0.0 {
-        text.push(b'-');
+    let (whole, fraction) = (steps / STEPS_PER_MW, steps % STEPS_PER_MW);
+    text.extend((mw < 0.0).then_some(b'-'));
+    if whole >= 10 {
+        text.extend((whole / 10).to_string().bytes());
     }
-    let mut digits = itoa::Buffer::new();
-    text.extend_from_slice(digits.format(steps / STEPS_PER_MW).as_bytes());
-    // The leading 1 keeps the fraction's own leading zeros.
-    let fraction = digits.format(STEPS_PER_MW + steps % STEPS_PER_MW);
-    let fraction = &fraction.trim_end_matches('0').as_bytes()[1..];
-    if !fraction.is_empty() {
-        text.push(b'.');
-        text.extend_from_slice(fraction);
-    }
+    let digits = u128::from(whole % 10)
+        | u128::from(fraction / 100_000_000) << 16
+        | u128::from(eight_digits(fraction % 100_000_000)) << 24;
+    // A copy of fixed size, less the zeros at its end, and the point if nothing follows it.
+    let length = text.len() + (16 - digits.leading_zeros() as usize / 8).max(1);
+    text.extend_from_slice(&(digits | u128::from_le_bytes(*b"0.00000000000000")).to_le_bytes());
+    text.truncate(length);
+}
+
+/// A number's decimal digits, one to a byte, with the first in the lowest. It splits all parts of
+/// the word at once: in fours, in pairs, then singly.
+fn eight_digits(number: u64) -> u64 {
+    let fours = (number / 10_000) | ((number % 10_000) << 32);
+    let hundreds = ((fours * 10_486) >> 20) & 0x7f_0000_007f;
+    let pairs = hundreds | ((fours - 100 * hundreds) << 16);
+    let tens = ((pairs * 103) >> 10) & 0x000f_000f_000f_000f;
+    tens | ((pairs - 10 * tens) << 8)
 }
 
 /// A file that takes its name once it is whole. It is not synced: an area that starts writes its
@@ -231,6 +241,23 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+
+    #[test]
+    fn numbers_are_written_as_the_library_would() {
+        for index in 1..200_000_i64 {
+            let mw = (index.pow(3) % 10_i64.pow(1 + index as u32 % 13)) as f64 / -1e9 - 1e-9;
+            let mut text = Vec::new();
+            push_number(mw, &mut text);
+            let expected = format!("{mw:.9}");
+            assert_eq!(
+                text,
+                expected
+                    .trim_end_matches('0')
+                    .trim_end_matches('.')
+                    .as_bytes()
+            );
+        }
+    }
 
     #[test]
     fn all_files_give_the_same_outputs_and_ids_stay_text() {

@@ -30,7 +30,7 @@ const LONG_RUN: Duration = Duration::from_secs(1);
 /// which is judged this often,
 const LOOK: Duration = Duration::from_millis(200);
 /// or first of all, after this long a wait for a core.
-const LONG_WAIT: Duration = Duration::from_secs(2);
+const LONG_WAIT: Duration = Duration::from_secs(3);
 
 pub struct Solver {
     /// The folder that evidence is spooled to.
@@ -223,7 +223,7 @@ impl Solver {
         let holder = tokio::task::spawn_blocking(move || {
             let _warm = lock(&solver.warm);
             locked.send(()).unwrap();
-            std::thread::sleep(2 * LONG_WAIT);
+            std::thread::sleep(LONG_WAIT + LONG_RUN);
         });
         is_locked.recv().unwrap();
         async { holder.await.unwrap() }

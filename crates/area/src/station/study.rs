@@ -1,13 +1,13 @@
 //! From the inputs in force to the day that is certified or verified.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use grid::{Area, Conditions, Day, Kind};
 use inbox::Snapshot;
 use summary::Digest;
 
-use super::charge::{Charges, Stores};
+use super::charge::Stores;
 use super::inputs::{CHARGE, FORECAST, Inputs, METER};
 use super::{Station, lock};
 use crate::agent::{Files, Input, Setting, Study};
@@ -26,19 +26,24 @@ pub struct Case {
     pub day: Arc<Day>,
     /// The batteries that are on, but left out of the day because their charge is unknown.
     pub idle: Vec<String>,
+    /// The stores that have a state, but are not in the day.
+    off: Arc<BTreeSet<String>>,
     pub digest: Digest,
 }
 
 impl Case {
-    /// Whether it has this model and these conditions, with each store within `mwh`.
-    fn is_like(&self, area: &Arc<Area>, other: &Conditions, mwh: f64) -> bool {
+    /// Whether it has this model, the periods and network of `other`, and these stores. Those that
+    /// are off, behind a tie that a neighbour feeds, may hold anything.
+    fn is_like(&self, area: &Arc<Area>, other: &Conditions, stores: &Stores) -> bool {
         let own = &*self.conditions;
-        let mut stores = own.stores.values().zip(other.stores.values());
+        let is_same = |((id, own), (other_id, other)): ((&String, &f64), &(&String, f64))| {
+            id == *other_id && ((own - other).abs() <= SAME_MWH || self.off.contains(id))
+        };
         Arc::ptr_eq(&self.area, area)
             && (own.start, own.periods) == (other.start, other.periods)
             && (&own.branches, &own.out_of_service) == (&other.branches, &other.out_of_service)
-            && own.stores.keys().eq(other.stores.keys())
-            && stores.all(|(own, other)| (own - other).abs() <= mwh)
+            && own.stores.len() == stores.states.len()
+            && own.stores.iter().zip(&stores.states).all(is_same)
     }
 }
 
@@ -119,15 +124,14 @@ impl Station {
         let inputs = snapshot.value.clone()?;
         let stores = self.stores(snapshot, &inputs, setting.start);
         let mut conditions = self.network(&inputs, setting)?;
-        conditions.stores = stores.states;
         conditions
             .out_of_service
-            .extend(stores.unknown.keys().cloned());
+            .extend(stores.unknown.keys().map(|&id| id.clone()));
         let same_outages = |case: &Case| {
             (case.snapshot.value.as_ref()).is_ok_and(|it| it.outages == inputs.outages)
         };
         if let Some(case) =
-            like.filter(|it| it.is_like(&area, &conditions, SAME_MWH) && same_outages(it))
+            like.filter(|it| it.is_like(&area, &conditions, &stores) && same_outages(it))
         {
             return Ok(case.clone());
         }
@@ -144,10 +148,15 @@ impl Station {
                 .map(|it| it.id);
             idle.extend(ids.filter(|id| stores.unknown.contains_key(id)));
         }
+        let states = stores.states.iter();
+        conditions.stores = states.map(|&(id, state)| (id.clone(), state)).collect();
         let day = day(&conditions)?;
+        let on = HashSet::<_>::from_iter(day.stores.iter().map(|it| &day.devices[it.device].id));
+        let off = conditions.stores.keys().filter(|id| !on.contains(id));
         Ok(Case {
             snapshot: snapshot.clone(),
             area,
+            off: Arc::new(off.cloned().collect()),
             conditions: conditions.into(),
             idle,
             digest: Digest(day.digest()),
@@ -155,17 +164,14 @@ impl Station {
         })
     }
 
-    fn stores(
+    fn stores<'a>(
         &self,
         snapshot: &Snapshot<Inputs>,
-        inputs: &Inputs,
+        inputs: &'a Inputs,
         start: jiff::Timestamp,
-    ) -> Stores {
-        let charges = match self.check_age(snapshot, CHARGE) {
-            Ok(()) => &inputs.charges,
-            Err(_) => &Charges::default(),
-        };
-        charges.at(&inputs.area, &lock(&self.followed), start)
+    ) -> Stores<'a> {
+        let is_too_old = self.check_age(snapshot, CHARGE).is_err();
+        inputs.charges.at(&lock(&self.followed), start, is_too_old)
     }
 
     /// What is amiss with the stores' readings.
@@ -174,7 +180,7 @@ impl Station {
         if !case.idle.is_empty() {
             let unknown = self.stores(snapshot, inputs, case.day.start).unknown;
             let idle = BTreeSet::from_iter(&case.idle);
-            let causes = unknown.iter().filter(|(id, _)| idle.contains(id));
+            let causes = unknown.iter().filter(|(id, _)| idle.contains(**id));
             remarks.extend(causes.map(|(id, cause)| format!("battery {id} stays idle: {cause}")));
         }
         remarks.extend_from_slice(&inputs.charges.remarks);

@@ -11,9 +11,12 @@ use tokio::time::{sleep, timeout};
 
 use super::inputs::{CHARGE, FORECAST, METER};
 use super::{Station, lock};
+use crate::Status;
 
 /// How often ages are checked, and a failed write or call is tried again.
 pub const TICK: Duration = Duration::from_secs(1);
+/// How long the status file may lag while a summary is being worked on.
+const PASSING: Duration = Duration::from_millis(500);
 /// Time enough to ask an administrator for a new certificate.
 const CERTIFICATE_NOTICE: SignedDuration = SignedDuration::from_hours(30 * 24);
 
@@ -147,6 +150,9 @@ impl Station {
                 written = Some(status);
             }
             statuses.changed().await.ok();
+            // A state of work seldom lasts, and replacing a file costs more than a call does.
+            let is_settled = |it: &Status| it.saved.is_some() || it.uncertified.is_some();
+            _ = timeout(PASSING, statuses.wait_for(is_settled)).await;
         }
     }
 }

@@ -154,6 +154,32 @@ async fn a_certificate_that_is_near_its_end_is_warned_of() {
 }
 
 #[test]
+fn two_bad_files_do_not_take_a_good_one_with_them() {
+    let mut rig = Rig::with_readings();
+    let before = rig.digest().unwrap();
+    let files = [
+        ("meter.csv", "time,p"),
+        ("charge.csv", "time,i"),
+        ("profiles.csv", &forecast([0.5; 4])),
+    ];
+    let (folder, aside) = (rig.folder.path(), tempfile::tempdir().unwrap());
+    for (name, text) in files {
+        fs::write(aside.path().join(name), text).unwrap();
+    }
+    for (name, _) in files {
+        fs::rename(aside.path().join(name), folder.join(name)).unwrap();
+    }
+    rig.station.inbox.scan();
+    assert_ne!(rig.digest().unwrap(), before);
+    for _ in 0..2 {
+        let refused = rig.station.inbox.snapshot().refused.clone();
+        assert_eq!(Vec::from_iter(refused.keys()), ["charge.csv", "meter.csv"]);
+        assert!(refused.iter().all(|(name, cause)| cause.starts_with(name)));
+        rig.restart();
+    }
+}
+
+#[test]
 fn a_file_stamped_in_the_future_ages_from_its_arrival() {
     let rig = Rig::with_readings();
     let meter = fs::File::open(rig.folder.path().join("meter.csv")).unwrap();
