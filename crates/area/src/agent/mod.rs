@@ -13,6 +13,7 @@ use std::time::Duration;
 use disk::Disk;
 use ledger::{AreaView, Fallback, Rule};
 use protocol::{Client, Error, Session};
+use summary::Delivery;
 use tokio::sync::{Mutex, watch};
 
 pub use site::{Files, Input, Pass, Progress, Proof, Rejection, Setting, Site, Study};
@@ -32,6 +33,8 @@ struct Agent<'a, S> {
     /// The latest cycle whose predecessor has been verified and followed. Only then is it known
     /// what the stores will hold when it starts.
     settled: watch::Sender<u64>,
+    /// The last cycle whose gate it saw closed and, once that wait is over, any schedule that came.
+    awaited: watch::Sender<(u64, Option<Option<Delivery>>)>,
     /// The last fallback that the registry answered. Locked while it declares another.
     declared: Mutex<Option<Fallback>>,
 }
@@ -56,10 +59,12 @@ pub async fn run<S: Site>(
         declared: Mutex::default(),
         views: watch::Sender::new(view),
         settled: watch::Sender::new(0),
+        awaited: watch::Sender::new((0, None)),
     };
     tokio::select! {
         biased;
         stop = agent.watch_registry() => stop,
+        never = agent.await_schedules() => match never {},
         stop = agent.report_results() => stop,
         stop = agent.publish_summaries() => stop,
         stop = agent.declare_fallbacks() => stop,

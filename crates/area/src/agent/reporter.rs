@@ -108,7 +108,34 @@ impl<S: Site> Agent<'_, S> {
             .map(drop)
     }
 
+    /// Asks for each schedule when its gate closes, so that it comes with the news of it.
+    pub(super) async fn await_schedules(&self) -> Infallible {
+        let mut views = self.views.subscribe();
+        loop {
+            let cycle = views.borrow_and_update().cycle.clone();
+            if cycle.closed_at.is_some() && cycle.number != self.awaited.borrow().0 {
+                self.awaited.send_replace((cycle.number, None));
+                let delivery = self.client.await_delivery(self.area, cycle.number).await;
+                self.awaited
+                    .send_replace((cycle.number, Some(delivery.ok())));
+            } else {
+                views.changed().await.ok();
+            }
+        }
+    }
+
     async fn receive(&self, cycle: u64) -> Result<Delivery, Error> {
+        let mut awaited = self.awaited.subscribe();
+        _ = timeout(
+            RETRY,
+            awaited.wait_for(|it| it.0 != cycle || it.1.is_some()),
+        )
+        .await;
+        if let (number, Some(Some(delivery))) = awaited.borrow().clone()
+            && number == cycle
+        {
+            return Ok(delivery);
+        }
         persist(|| self.client.receive(self.area, cycle)).await
     }
 
