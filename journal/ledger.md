@@ -88,7 +88,8 @@ None of these was built but the last. The limits of a fleet folder come from its
 a drill's first fallback is the plan, which may break that one's. Four times their sum was tried first, and gave ±183 MW to an area whose set reached 18.
 
 **Two quotas.** The ledger's is exact but counts only what it accepts. A refused or abandoned upload also takes disk, so each
-replica keeps an allowance in memory too. It runs up no debt, since a withdrawal must never wait long.
+replica keeps an allowance in memory too. It runs up no debt, since a withdrawal must never wait long. The ledger's began
+at 32 MB a cycle, which an honest feed with new input every 3 s would have reached just before the gate, so it was doubled.
 
 **Versions** may jump to 2⁵², so that a client can use microseconds, and then rise by 1,000 at most.
 

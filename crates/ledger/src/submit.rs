@@ -10,8 +10,8 @@ use crate::{
     EventKind, Ledger, Limits, Outcome, Record, Refusal, Reply, Rule, Stamp, Submit, Version,
 };
 
-/// How much one area may save in one cycle: about 300 ordinary updates.
-pub const MAX_BYTES_PER_CYCLE: u64 = 32_000_000;
+/// How much one area may save in one cycle: an ordinary update every two seconds.
+pub const MAX_BYTES_PER_CYCLE: u64 = 64_000_000;
 /// The highest that JSON readers hold exactly.
 pub(crate) const MAX_VERSION: u64 = 1 << 53;
 /// Past this, a version may rise only by a step, so there is always room for the next.

@@ -19,7 +19,7 @@ const BURST_TOKENS: f64 = 2000.0;
 
 // What one identity may put on the disks through one replica. Every cycle fills it up again.
 const WRITES_A_SECOND: f64 = 1.0;
-const BURST_WRITES: f64 = 2000.0;
+const BURST_WRITES: f64 = 4000.0;
 
 /// Bytes that every replica would have to store.
 pub enum Write {

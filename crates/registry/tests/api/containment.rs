@@ -111,9 +111,9 @@ async fn refused_writes_use_up_an_allowance_that_each_cycle_renews() {
     let mut logged = 0;
     while is_logged("a").await {
         logged += 1;
-        assert!(logged < 1000);
+        assert!(logged < 2000);
     }
-    assert!(logged > 600 && is_logged("b").await);
+    assert!(logged > 1200 && is_logged("b").await);
     close_and_publish(&exchange.client("scheduler:1"), 1).await;
     assert!(is_logged("a").await);
 }
