@@ -7,7 +7,13 @@ use grid::{Day, PERIOD_HOURS, Period, Store};
 use serde::{Deserialize, Serialize};
 
 use crate::Role;
+use crate::energy::{Gains, MOST_CLASSES};
 use crate::witness::power_range;
+
+/// For each class, the energy that the poles cycle through each store, per unit.
+pub type Patterns = Arc<[Vec<f32>]>;
+/// For each class, the share of its pattern that a pole gains. A negative share is released.
+pub type Rates = [f32; MOST_CLASSES];
 
 /// What the stores may do in one period. Each list has one entry a store, per unit.
 /// Copies share their lists.
@@ -19,11 +25,38 @@ pub struct Frame {
     pub up: Arc<[f32]>,
     /// The energy that a whole share may put into it.
     pub down: Arc<[f32]>,
-    /// The energy that the poles cycle through it. It is the same in every period.
-    pub pattern: Arc<[f32]>,
+    /// They are the same in every period, so the evidence stores them once.
+    #[serde(skip)]
+    pub patterns: Patterns,
 }
 
 impl Frame {
+    /// What a whole share may take from each store's stock on side 0, and from its room on side 1.
+    pub fn allowances(&self, side: usize) -> &[f32] {
+        [&self.up, &self.down][side]
+    }
+
+    /// Whether it has an anchor, allowances and patterns for so many stores.
+    pub(crate) fn is_for(&self, stores: usize) -> bool {
+        let is_whole = |list: &[f32]| {
+            list.len() == stores && list.iter().all(|energy| (0.0..f32::MAX).contains(energy))
+        };
+        (self.anchor.len() == stores && is_whole(&self.up) && is_whole(&self.down))
+            && self.patterns.len() <= MOST_CLASSES
+            && self.patterns.iter().all(|pattern| is_whole(pattern))
+    }
+
+    /// The energy that each store is to gain at a pole.
+    fn cycled(&self, rates: Rates) -> Vec<f64> {
+        let mut energies = vec![0.0; self.anchor.len()];
+        for (pattern, rate) in self.patterns.iter().zip(rates).filter(|it| it.1 != 0.0) {
+            for (energy, &own) in energies.iter_mut().zip(pattern) {
+                *energy += f64::from(rate) * f64::from(own);
+            }
+        }
+        energies
+    }
+
     pub fn leeway(&self, day: &Day, period: &Period) -> Leeway<'_> {
         let own = |store: &Store| power_range(day, period, store.device);
         Leeway {
@@ -49,26 +82,14 @@ pub struct Leeway<'a> {
 impl Leeway<'_> {
     /// Whether its frame has a lawful anchor and allowances for each of the day's stores.
     pub(crate) fn is_lawful(&self) -> bool {
-        let frame = self.frame;
-        let is_allowance = |list: &Arc<[f32]>| {
-            list.len() == self.own.len()
-                && list.iter().all(|energy| (0.0..f32::MAX).contains(energy))
-        };
         let is_within = |(&[low, high], anchor): (&[f64; 2], &f64)| (low..=high).contains(anchor);
-        [&frame.up, &frame.down, &frame.pattern]
-            .into_iter()
-            .all(is_allowance)
-            && frame.anchor.len() == self.own.len()
-            && self.own.iter().zip(&*frame.anchor).all(is_within)
+        self.frame.is_for(self.own.len()) && self.own.iter().zip(&*self.frame.anchor).all(is_within)
     }
 
     /// Every store's range of power under a role, within its own range.
     pub fn powers(&self, role: Role) -> Vec<[f64; 2]> {
         let Frame {
-            anchor,
-            up,
-            down,
-            pattern,
+            anchor, up, down, ..
         } = self.frame;
         let mut powers = self.own.clone();
         let stores = (powers.iter_mut()).zip(anchor.iter().zip(&self.efficiencies));
@@ -82,45 +103,62 @@ impl Leeway<'_> {
                     *own = [within(*own, low), within(*own, high)];
                 }
             }
-            Role::Pole(share) => {
-                for ((own, (&anchor, &efficiency)), &pattern) in stores.zip(&**pattern) {
-                    *own = [within(*own, after(efficiency, anchor, -times(share, pattern))); 2];
+            Role::Pole(rates) => {
+                for ((own, (&anchor, &efficiency)), gain) in stores.zip(self.frame.cycled(rates)) {
+                    *own = [within(*own, after(efficiency, anchor, -gain)); 2];
                 }
             }
         });
         powers
     }
 
-    /// The largest shares of the pattern that every store can gain, and release, in one period.
-    pub fn fastest_cycle(&self) -> [f64; 2] {
-        let mut rates = [1.0_f64; 2];
-        for (index, (&efficiency, own)) in self.efficiencies.iter().zip(&self.own).enumerate() {
-            let (anchor, pattern) = (self.frame.anchor[index], self.frame.pattern[index]);
-            let drain = |output: f64| slope(efficiency, output) * output;
-            for (rate, &limit) in rates.iter_mut().zip(own).filter(|_| pattern > 0.0) {
-                *rate = rate.min((drain(limit) - drain(anchor)).abs() / f64::from(pattern));
+    /// How many times a pole's rates every store could follow: from its anchor, and from standing idle.
+    pub fn paces(&self, rates: Rates) -> [f64; 2] {
+        let mut paces = [f64::INFINITY; 2];
+        for (index, gain) in self.frame.cycled(rates).into_iter().enumerate() {
+            if gain != 0.0 {
+                let drain = |output: f64| slope(self.efficiencies[index], output) * output;
+                let limit = drain(self.own[index][usize::from(gain < 0.0)]);
+                paces[0] = paces[0].min((drain(self.frame.anchor[index]) - limit) / gain);
+                paces[1] = paces[1].min(-limit / gain);
             }
         }
-        [rates[0], -rates[1]]
+        paces
     }
 
-    /// The least and the most of its pattern that any store gains at a pole, under any blending.
-    pub(crate) fn gains(&self, pole: Role) -> [f64; 2] {
-        let (mut least, mut most) = (f64::INFINITY, f64::NEG_INFINITY);
-        for (index, [power, _]) in self.powers(pole).into_iter().enumerate() {
-            let (efficiency, anchor) = (self.efficiencies[index], self.frame.anchor[index]);
-            let pattern = f64::from(self.frame.pattern[index]);
-            if pattern > 0.0 {
-                let [at_anchor, at_pole] = [anchor, power].map(|p| slope(efficiency, p));
-                least = least.min((at_anchor * anchor - at_pole * power) / pattern);
-                most = most.max(at_anchor * (anchor - power) / pattern);
+    /// What a pole adds to every store's stock and room, under any blending.
+    ///
+    /// A store that gains some multiple of what the rates ask counts as gaining that multiple in each class.
+    pub(crate) fn gains(&self, rates: Rates) -> Gains {
+        let Frame {
+            anchor, patterns, ..
+        } = self.frame;
+        let powers = self.powers(Role::Pole(rates));
+        let multiples = |(index, asked): (usize, f64)| {
+            let (anchor, power) = (anchor[index], powers[index][0]);
+            let [at_anchor, at_pole] = [anchor, power].map(|p| slope(self.efficiencies[index], p));
+            let gains = [
+                at_anchor * anchor - at_pole * power,
+                at_anchor * (power - anchor),
+            ];
+            if asked == 0.0 {
+                [1.0, -1.0]
+            } else {
+                gains.map(|gain| gain / asked)
             }
+        };
+        let asked = self.frame.cycled(rates).into_iter().enumerate();
+        let multiples: Vec<[f64; 2]> = asked.map(multiples).collect();
+        let mut gains = Gains::default();
+        for (class, pattern) in patterns.iter().enumerate().filter(|it| rates[it.0] != 0.0) {
+            let mut least = [f64::MAX; 2];
+            for (multiples, _) in multiples.iter().zip(pattern).filter(|it| *it.1 > 0.0) {
+                least =
+                    [0, 1].map(|side| least[side].min(f64::from(rates[class]) * multiples[side]));
+            }
+            [gains[0][class], gains[1][class]] = least;
         }
-        if least.is_finite() {
-            [least, most]
-        } else {
-            [0.0; 2]
-        }
+        gains
     }
 }
 

@@ -27,13 +27,15 @@ pub use checker::{
     Checker, Draft, FREE_NUDGE_MVA, Planned, ProvenPeriod, ProvenSheet, Stage, least_use,
 };
 pub use dispatch::{ALLOWED_MISS, Failure, Refusal, complete, dispatch, verify, verify_while};
-pub use energy::{Weights, headroom};
+pub use energy::{
+    Accounts, Classes, Headroom, MOST_CLASSES, MOST_POLES, PerClass, PerPole, covers,
+};
 pub use evidence::Evidence;
 pub use fallback::holds;
 pub use fit::fit_stores;
-pub use frame::{Frame, Leeway};
+pub use frame::{Frame, Leeway, Patterns, Rates};
 pub use recheck::check;
-pub use sheet::{Cell, Corner, Edge, Facet, Planes, Sheet};
+pub use sheet::{Cell, Corner, Edge, Facet, Planes, PoleView, Sheet};
 pub use spool::Spool;
 pub use summary::polygon;
 use witness::Decoder;

@@ -238,7 +238,7 @@ mod tests {
                 column[slot] & [!0, !0xff, 0xff][*width as usize]
             };
             let witness = |slot| Witness {
-                role: Role::Pole(0.5),
+                role: Role::Pole([0.5; 4]),
                 ends: [picks.iter().map(|pick| position(pick, slot)).collect()].into(),
                 nudge: [0.0; 2],
             };

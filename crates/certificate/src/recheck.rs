@@ -8,10 +8,10 @@ use std::thread::{available_parallelism, scope};
 use grid::Day;
 use summary::{Digest, Summary};
 
+use crate::energy::{Accounts, upgraded};
 use crate::evidence::Page;
 use crate::physics::Prover;
 use crate::polygon::length;
-use crate::spool::Blob;
 use crate::{Certified, Checker, Corner, Draft, Evidence, Facet, ProvenPeriod, Rejected, Sheet};
 
 /// Each thread needs a prover's working space. With more, reading the files takes most of the time.
@@ -28,16 +28,13 @@ pub fn check(day: &Day, summary: Summary, evidence: Evidence) -> Result<Certifie
     }
     let checker = Checker::new(day)?;
     let threads = available_parallelism().map_or(1, |cores| cores.get().min(MOST_THREADS));
-    let claims: Vec<_> = summary
-        .periods
-        .iter()
-        .zip(&evidence.pages)
-        .enumerate()
-        .collect();
-    let prove_all = |claims: &[(usize, (&summary::Period, &Blob))]| {
+    let claims: Vec<_> = summary.periods.iter().enumerate().collect();
+    let prove_all = |claims: &[(usize, &summary::Period)]| {
         let mut prover = Prover::new(checker.model());
-        let prove =
-            |&(index, (claimed, page)): &_| prove(day, &checker, &mut prover, index, claimed, page);
+        let prove = |&(index, claimed): &_| {
+            let page = (evidence.page(index, true)).ok_or(Rejected::Unreadable("it is damaged"))?;
+            prove(day, &checker, &mut prover, index, claimed, page)
+        };
         claims.iter().map(prove).collect::<Result<Vec<_>, _>>()
     };
     let runs: Result<Vec<_>, _> = scope(|scope| {
@@ -48,8 +45,13 @@ pub fn check(day: &Day, summary: Summary, evidence: Evidence) -> Result<Certifie
             .collect()
     });
     let periods: Vec<ProvenPeriod> = runs?.into_iter().flatten().collect();
-    let proven = checker.certify(summary.quality, &periods)?;
-    compare(&summary, proven.summary)?;
+    let frames: Vec<_> = periods.iter().map(ProvenPeriod::frame).collect();
+    let upgraded = upgraded(day, &frames, &summary);
+    let claimed = upgraded.as_ref().unwrap_or(&summary);
+    let links = Accounts::read(claimed)
+        .ok_or(Rejected::Differs("its links or columns are not flexgate's"))?;
+    let proven = checker.certify_with(summary.quality, &periods, Some(links))?;
+    compare(claimed, proven.summary)?;
     if (evidence.summary, &evidence.devices)
         != (Digest::of(&summary.encode()), &proven.evidence.devices)
     {
@@ -62,11 +64,6 @@ pub fn check(day: &Day, summary: Summary, evidence: Evidence) -> Result<Certifie
 
 /// Whether a summary claims no more than the one that was proved from its facets and outer bounds.
 fn compare(claimed: &Summary, mut proven: Summary) -> Result<(), Rejected> {
-    if proven.links != claimed.links {
-        return Err(Rejected::Differs(
-            "its links are not those that the stores need",
-        ));
-    }
     for (proven, claimed) in proven.periods.iter_mut().zip(&claimed.periods) {
         let is_near = |(one, other): (&f64, &f64)| (one - other).abs() <= SLACK_MVA;
         if proven.plan.iter().zip(&claimed.plan).all(is_near) {
@@ -87,9 +84,8 @@ fn prove(
     prover: &mut Prover,
     index: usize,
     claimed: &summary::Period,
-    page: &Blob,
+    page: Page,
 ) -> Result<ProvenPeriod, Rejected> {
-    let page = Page::load(page).ok_or(Rejected::Unreadable("it is damaged"))?;
     let draft = Draft {
         witnesses: page
             .witnesses
@@ -115,7 +111,9 @@ fn prove(
     if !agree(&page.sheet, proven.sheet()) {
         return Err(Rejected::period(index, CHANGED));
     }
-    let facets = claimed.facets.iter().filter_map(Facet::from_row).collect();
+    let facets = (claimed.facets.iter())
+        .filter_map(|row| Facet::from_row(row, page.sheet.poles.len()))
+        .collect();
     (checker
         .bound(proven, facets)?
         .with_outer(&claimed.outer, SLACK_MVA))
@@ -132,6 +130,6 @@ fn agree(stored: &Sheet, fresh: &Sheet) -> bool {
                 .iter()
                 .all(|&gap| gap <= one.error + other.error)
     };
-    (stored.corners.len(), stored.cells().count()) == (fresh.corners.len(), fresh.triangles.len())
-        && stored.corners.iter().zip(&fresh.corners).all(corners_agree)
+    let sizes = |it: &Sheet| (it.corners.len(), it.cells().count(), it.to_poles.len());
+    sizes(stored) == sizes(fresh) && stored.corners.iter().zip(&fresh.corners).all(corners_agree)
 }

@@ -10,7 +10,7 @@ use grid::{Complex, Day, Period};
 use num_complex::Complex32;
 use serde::{Deserialize, Serialize};
 
-use crate::{Frame, Leeway};
+use crate::{Frame, Leeway, Rates};
 
 /// The position at the top of a range. Its low bits are zero, so coarse positions compress well.
 const TOP: f32 = 31.0 * 1024.0;
@@ -21,11 +21,39 @@ const CIRCLE_SHARE: f64 = 1.0 - 1e-6;
 
 /// What a witness may do with the stores.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(from = "StoredRole", into = "StoredRole")]
 pub enum Role {
     /// Each store may leave its anchor by this share of its allowance, either way.
     Share(f32),
-    /// Each store gains this share of its pattern. A negative share releases it.
-    Pole(f32),
+    /// Each store gains these shares of its patterns.
+    Pole(Rates),
+}
+
+#[derive(Serialize, Deserialize)]
+enum StoredRole {
+    Share(f32),
+    /// As evidence 4 has it.
+    OneClass(f32),
+    Pole(Rates),
+}
+
+impl From<StoredRole> for Role {
+    fn from(stored: StoredRole) -> Self {
+        match stored {
+            StoredRole::Share(share) => Self::Share(share),
+            StoredRole::OneClass(rate) => Self::Pole([rate, 0.0, 0.0, 0.0]),
+            StoredRole::Pole(rates) => Self::Pole(rates),
+        }
+    }
+}
+
+impl From<Role> for StoredRole {
+    fn from(role: Role) -> Self {
+        match role {
+            Role::Share(share) => Self::Share(share),
+            Role::Pole(rates) => Self::Pole(rates),
+        }
+    }
 }
 
 impl Role {

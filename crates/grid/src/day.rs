@@ -81,6 +81,8 @@ pub struct Period {
     /// For each bus, the radius of the disc within which its loads' error may move its injection.
     /// Empty when the area states none.
     pub uncertainty: Vec<f64>,
+    /// For each bus, the most by which its plants may give less than they are asked. Empty if none may.
+    pub shortfall: Vec<f64>,
     /// For each flexible device. The plan is within all of the device's limits.
     pub plan: Vec<Complex>,
     /// For each flexible device. Both are finite and within `s_max`, and they may be equal.
@@ -90,6 +92,26 @@ pub struct Period {
 }
 
 impl Flexible {
+    /// About the most apparent power that it gives or takes.
+    pub fn size(&self) -> f64 {
+        let p = match self.kind.is_store() {
+            true => self.p_max.max(-self.p_min),
+            false => self.p_max.min(self.power.re.abs()),
+        };
+        let corner = Complex::new(p, self.q_max.max(-self.q_min));
+        corner.norm_sqr().sqrt().min(self.s_max)
+    }
+
+    /// The most active power that it draws in any period.
+    pub fn most_draw(&self) -> f64 {
+        -self.p_min
+    }
+
+    /// Equal for two devices whose plans, and whose limits, follow the same profiles.
+    pub fn profiles(&self) -> [usize; 2] {
+        [self.profile, self.limit_profile]
+    }
+
     /// Its planned reactive power, less whatever its rating leaves no room for beside `p`.
     fn planned_reactive(&self, p: f64) -> f64 {
         if self.power.im == 0.0 {
@@ -162,6 +184,7 @@ impl Day {
         Period {
             fixed,
             uncertainty,
+            shortfall: Vec::new(),
             plan,
             p_min,
             p_max,

@@ -78,10 +78,10 @@ fn time_cycle(area: &Area) -> Result<(), Box<dyn Error>> {
 
 /// The periods' areas in MVA², when each may spend a share of the stores' headroom.
 fn total_area(summary: &Summary, share: f64) -> f64 {
-    let weights = summary.links[0].terms.iter().zip(&summary.links[1].terms);
-    let area = |(period, (stock, room)): (&summary::Period, (&(_, _, f64), &(_, _, f64)))| {
-        let energy_use = (share / stock.2.max(room.2)).min(1.0);
+    let accounts = certificate::Accounts::read(summary).expect("the links are flexgate's");
+    let area = |(index, period): (usize, &summary::Period)| {
+        let energy_use = (share / accounts.price(index)).min(1.0);
         period.facets.slice(&[energy_use], 0.0).area()
     };
-    summary.periods.iter().zip(weights).map(area).sum()
+    summary.periods.iter().enumerate().map(area).sum()
 }

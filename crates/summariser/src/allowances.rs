@@ -1,23 +1,26 @@
-//! Shares out the stores' headroom: what `energy_use` may move, what the poles cycle, and the
-//! levels of energy use at which rings are traced.
+//! Shares out the stores' headroom: what `energy_use` may move, and the levels
+//! of energy use at which rings are traced.
 
 use std::sync::Arc;
 
-use certificate::{Frame, Role, headroom};
-use grid::{Day, Kind};
+use certificate::{Classes, Frame, Headroom, PerClass, Role};
+use grid::Day;
 
-/// The share of its room that `energy_use` may fill. The rest covers the losses of a full cycle.
-const FILL_SHARE: f64 = 0.9;
-/// A store's pattern takes at most this many periods to release.
-const RELEASE_PERIODS: f64 = 8.0;
-/// The share of all patterns that must be left once some are cut for the sake of lending.
-const KEPT_PATTERN: f32 = 0.985;
+use crate::classes::Fleet;
+
+/// The share of a class's full pace at which the poles are taken to refill it, or to make room.
+const SURE_PACE: f64 = 0.5;
+/// The level of `energy_use` by which chargers reach their whole power, if they have the energy.
+const CHARGERS_LEVEL: f64 = 0.2;
 /// Headroom below this share of one period at full power isn't worth offering.
 const NEGLIGIBLE: f64 = 1e-3;
 /// No allowance need exceed what a store's whole range of power moves in this many days.
 const AMPLE_DAYS: f64 = 1.2;
 /// The share of the stores' joint range of power that the outermost ring must reach.
 const REACH: f64 = 0.998;
+/// With poles, a few short stores would set a level at which all others are booked far more than they give.
+const REACH_WITH_POLES: f64 = 0.97;
+/// Poles take the place of one ring.
 const MOST_RINGS: usize = 4;
 /// The levels to choose from are this many quarter octaves, from 1 down.
 const LEVEL_STEPS: usize = 48;
@@ -31,73 +34,94 @@ const BLOCK_IMPORTANCE: f64 = 12.0;
 const SPACING_PRICE: f64 = 0.03;
 
 /// Each period's frame, given each period's anchor.
-pub fn frames(day: &Day, anchors: Vec<Vec<f64>>) -> Vec<Frame> {
+///
+/// A store in no class may use all the headroom that it has for the rest of the day.
+pub fn frames(day: &Day, fleet: &Fleet, anchors: Vec<Vec<f64>>) -> Vec<Frame> {
+    let mut headroom = Headroom::new(day, &anchors.iter().map(|it| &it[..]).collect::<Vec<_>>());
+    let classes = Classes::new(&fleet.patterns);
+    let mut shares = class_shares(fleet, &classes, &headroom);
+    for (period, shares) in shares.iter_mut().enumerate() {
+        trim_chargers(day, fleet, period, &anchors[period], shares);
+    }
+    headroom.make_lasting();
     let first = day.period(0);
-    let mut least = first.p_min.clone();
-    for figures in (1..day.periods).map(|period| day.period(period)) {
-        for (least, own) in least.iter_mut().zip(figures.p_min) {
-            *least = least.min(own);
-        }
-    }
-    let (mut stocks, mut patterns) = (Vec::new(), Vec::new());
-    let mut allowances =
-        vec![[vec![0.0; day.stores.len()], vec![0.0; day.stores.len()]]; day.periods];
-    for (index, store) in day.stores.iter().enumerate() {
-        let anchor = || anchors.iter().map(|anchor| anchor[index]);
-        let (headroom, highest) = (headroom(store, anchor()), anchor().fold(0.0, f64::max));
-        let (least, most) = (least[store.device], first.p_max[store.device]);
-        let least_worthwhile = NEGLIGIBLE * store.drain(most - least);
-        let ample = AMPLE_DAYS * day.periods as f64 * store.drain(most - least);
-        let allowance = |energy: f64| {
-            if energy > least_worthwhile.max(1e-12) {
-                shorten(energy)
-            } else {
-                0.0
-            }
-        };
-        let pattern = match day.devices[store.device].kind {
-            Kind::Battery => headroom[0][1].min(RELEASE_PERIODS * store.drain(most - highest)),
-            _ => 0.0,
-        };
-        stocks.push(headroom[0][0]);
-        patterns.push(allowance(pattern));
-        for ([up, down], [stock, room]) in allowances.iter_mut().zip(headroom) {
-            up[index] = allowance(stock.min(ample));
-            down[index] = allowance((FILL_SHARE * room).min(ample));
-        }
-    }
-    let pattern: Arc<[f32]> = lendable(&patterns, &stocks).into();
-    let frame = |(anchor, [up, down]): (Vec<f64>, [Vec<f32>; 2])| Frame {
-        anchor: anchor.into(),
-        up: up.into(),
-        down: down.into(),
-        pattern: pattern.clone(),
+    let span = |store: &grid::Store| {
+        store.drain(first.p_max[store.device] + day.devices[store.device].most_draw())
     };
-    anchors.into_iter().zip(allowances).map(frame).collect()
+    let spans: Vec<f64> = day.stores.iter().map(span).collect();
+    let in_class: Vec<bool> = (0..spans.len()).map(|it| fleet.energy(it) > 0.0).collect();
+    let allowances = |period: usize, side: usize| {
+        let own = headroom.0[side][period].iter().zip(&in_class);
+        let mut energies: Vec<f64> = own
+            .map(|(&own, &in_class)| if in_class { 0.0 } else { own })
+            .collect();
+        classes.take(&mut energies, shares[period][side].map(|share| -share));
+        let allowance = |(energy, span): (f64, &f64)| match energy > (NEGLIGIBLE * span).max(1e-12)
+        {
+            true => shorten(energy.min(AMPLE_DAYS * day.periods as f64 * span)),
+            false => 0.0,
+        };
+        energies.into_iter().zip(&spans).map(allowance).collect()
+    };
+    let frame = |(period, anchor): (usize, Vec<f64>)| Frame {
+        anchor: anchor.into(),
+        up: allowances(period, 0),
+        down: allowances(period, 1),
+        patterns: fleet.patterns.clone(),
+    };
+    anchors.into_iter().enumerate().map(frame).collect()
 }
 
-/// A series may release before it has charged, as far as the store with least stock for its pattern
-/// allows. Cutting a few such stores' patterns lets all the others lend much more.
-fn lendable(pattern: &[f32], stocks: &[f64]) -> Vec<f32> {
-    let cut = |loan: f64| -> Vec<f32> {
-        let most = stocks
-            .iter()
-            .map(|stock| shorten((stock / loan).max(0.0)).max(0.0));
-        pattern
-            .iter()
-            .zip(most)
-            .map(|(own, most)| own.min(most))
-            .collect()
-    };
-    let total = |pattern: &[f32]| pattern.iter().sum::<f32>();
-    let mut cuts = (0..16).map(|step| cut(2.0 * 0.8_f64.powi(step)));
-    cuts.find(|cut| total(cut) >= KEPT_PATTERN * total(pattern))
-        .unwrap_or_else(|| pattern.to_vec())
+/// Chargers can often move far less than their pattern in one period, and are booked no more than they need.
+fn trim_chargers(
+    day: &Day,
+    fleet: &Fleet,
+    period: usize,
+    anchor: &[f64],
+    shares: &mut [PerClass; 2],
+) {
+    if fleet.chargers().is_empty() {
+        return;
+    }
+    let figures = day.period(period);
+    for class in fleet.chargers() {
+        let mut needed = [0.0_f64; 2];
+        let members = day.stores.iter().zip(anchor).zip(&fleet.patterns[class]);
+        for ((store, anchor), &energy) in members.filter(|it| *it.1 > 0.0) {
+            let ways = [
+                figures.p_max[store.device] - anchor,
+                anchor - figures.p_min[store.device],
+            ];
+            needed =
+                [0, 1].map(|side| needed[side].max(store.drain(ways[side]) / f64::from(energy)));
+        }
+        for (shares, needed) in shares.iter_mut().zip(needed) {
+            shares[class] = shares[class].min(needed / CHARGERS_LEVEL);
+        }
+    }
+}
+
+/// For each period and side, the share of each pattern that a unit of `energy_use` may move. That is
+/// half of the class's span, as soon as the poles could have brought it to the middle.
+fn class_shares(fleet: &Fleet, classes: &Classes, headroom: &Headroom) -> Vec<[PerClass; 2]> {
+    let held = |period: usize| [0, 1].map(|side| classes.fit(&headroom.0[side][period], 1.0));
+    let mut shares: Vec<[PerClass; 2]> = (0..headroom.0[0].len()).map(held).collect();
+    let mut spans = [1.0_f64; certificate::MOST_CLASSES];
+    for (period, shares) in shares.iter_mut().enumerate().rev() {
+        for (class, span) in spans.iter_mut().enumerate() {
+            *span = span.min(shares[0][class] + shares[1][class]);
+            let gained = SURE_PACE * fleet.paces[class] * period as f64;
+            for side in &mut *shares {
+                side[class] = (side[class] + gained).min(*span / 2.0).max(0.0);
+            }
+        }
+    }
+    shares
 }
 
 /// Rounds down to a few bits, which compress well and are precise enough.
-fn shorten(energy: f64) -> f32 {
-    f32::from_bits((energy as f32).next_down().to_bits() & !0xfff)
+pub fn shorten(energy: f64) -> f32 {
+    f32::from_bits((energy as f32).next_down().max(0.0).to_bits() & !0xfff)
 }
 
 /// The levels of energy use at which to trace rings, from 0 upwards.
@@ -126,9 +150,13 @@ pub fn levels(day: &Day, frames: &[Frame]) -> Vec<f32> {
         }
     }
     let whole = ranges[LEVEL_STEPS];
+    let (reach, most_rings) = match frames[0].patterns.is_empty() {
+        true => (REACH, MOST_RINGS),
+        false => (REACH_WITH_POLES, MOST_RINGS - 1),
+    };
     let top = ranges
         .iter()
-        .position(|range| *range >= REACH * whole)
+        .position(|range| *range >= reach * whole)
         .unwrap_or(0);
     let importance = |share: f32| match share {
         0.25 => HOUR_IMPORTANCE,
@@ -150,7 +178,7 @@ pub fn levels(day: &Day, frames: &[Frame]) -> Vec<f32> {
     let mut best = vec![(f64::INFINITY, vec![0.0]); top + 1];
     best[0].0 = 0.0;
     let rings = 2 + (8.0 * whole / of_all) as usize;
-    for _ in 1..rings.min(MOST_RINGS) {
+    for _ in 1..rings.min(most_rings) {
         for high in (1..=top).rev() {
             let ways = (0..high).map(|low| (best[low].0 + cost(low, high), low));
             let (total, low) = ways

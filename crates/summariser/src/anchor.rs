@@ -1,17 +1,18 @@
 //! Finds the anchor: a day of store outputs under which every period has a dispatch with slack.
 //!
-//! It is the plan wherever the network allows. Otherwise it alternates two projections: each
+//! It keeps to `level`'s day wherever the network allows. Otherwise it alternates two projections: each
 //! troubled period moves its stores as little as the network needs, and each store then changes its
 //! day as little as its energy needs, by preference in the untroubled periods.
 
 use certificate::{Checker, fit_stores};
-use grid::{Day, Limit};
+use grid::Limit;
 use tracer::{Goal, Pull, Status, Task};
 
-use crate::Error;
 use crate::across::{Across, Traced};
 use crate::centres::{self, AMPLE_SLACK, LEAST_SLACK, margin_for};
+use crate::classes::Fleet;
 use crate::interface::Interface;
+use crate::{Error, level};
 
 /// The slack that troubled periods aim for. Each is tried until it stops helping.
 const AIMS: [f64; 3] = [0.04, 0.012, 0.003];
@@ -27,17 +28,11 @@ pub struct Anchor {
     firm_aims: &'static [f64],
 }
 
-fn plan(day: &Day) -> Vec<Vec<f64>> {
-    (0..day.periods)
-        .map(|period| day.stores.iter().map(|store| store.plan[period]).collect())
-        .collect()
-}
-
 /// A centre's limits are soft, and it can stall beyond them. Firm margins are a second opinion
 /// before a day is refused, but no more, since their dispatches make poorer centres.
-pub fn find(checker: &Checker, across: &mut Across) -> Result<Anchor, Error> {
-    match search(checker, across, &[]) {
-        Err(Error::Infeasible { .. }) => search(checker, across, &AIMS),
+pub fn find(checker: &Checker, across: &mut Across, fleet: &Fleet) -> Result<Anchor, Error> {
+    match search(checker, across, fleet, &[]) {
+        Err(Error::Infeasible { .. }) => search(checker, across, fleet, &AIMS),
         outcome => outcome,
     }
 }
@@ -45,10 +40,11 @@ pub fn find(checker: &Checker, across: &mut Across) -> Result<Anchor, Error> {
 fn search(
     checker: &Checker,
     across: &mut Across,
+    fleet: &Fleet,
     firm_aims: &'static [f64],
 ) -> Result<Anchor, Error> {
     let day = checker.day();
-    let outputs = plan(day);
+    let outputs = level::outputs(day, fleet);
     let periods: Vec<usize> = (0..day.periods).collect();
     let mut anchor = Anchor {
         centres: centres::held(checker, across, &periods, &outputs, firm_aims)?,
@@ -72,7 +68,7 @@ fn search(
             if before == 0.0 {
                 return Ok(anchor);
             }
-            anchor.relieve(checker, across, [enough, aim], &mut troubled)?;
+            anchor.relieve(checker, across, fleet, [enough, aim], &mut troubled)?;
             if anchor.shortfall(enough) > 0.98 * before {
                 break;
             }
@@ -104,6 +100,7 @@ impl Anchor {
         &mut self,
         checker: &Checker,
         across: &mut Across,
+        fleet: &Fleet,
         [enough, aim]: [f64; 2],
         troubled: &mut [bool],
     ) -> Result<(), Error> {
@@ -138,6 +135,7 @@ impl Anchor {
                 }
             }
         }
+        level::resume(day, fleet, &mut wanted, troubled);
         let give = |period: usize| if troubled[period] { 1.0 } else { GIVE };
         fit_stores(day, &mut wanted, give);
         let changed: Vec<usize> = (0..day.periods)

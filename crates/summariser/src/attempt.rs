@@ -3,11 +3,11 @@
 use std::cell::OnceCell;
 
 use certificate::physics::Prover;
-use certificate::polygon::Polygon;
 use certificate::{
-    FREE_NUDGE_MVA, Facet, Frame, ProvenPeriod, ProvenSheet, Rejected, Sheet, Weights,
+    Accounts, FREE_NUDGE_MVA, Facet, Frame, ProvenPeriod, ProvenSheet, Rejected, Sheet,
 };
 
+use crate::facets::Chosen;
 use crate::point::Scribe;
 use crate::sketch::Sketch;
 use crate::thin::{LEAST_WIDTH, Thin};
@@ -36,7 +36,7 @@ pub struct Drafts<'a> {
     run: &'a Run<'a>,
     frames: &'a [Frame],
     /// Few periods need them. Frames that overrun a store have none, and the checker will say so.
-    weights: OnceCell<Option<Weights>>,
+    accounts: OnceCell<Option<Accounts>>,
     prover: Prover<'a>,
     /// The share of the day's energy that each period may need, even on plan.
     own_use: f64,
@@ -79,7 +79,7 @@ impl<'a> Attempts<'a> {
         let drafts = Drafts {
             run,
             frames,
-            weights: OnceCell::new(),
+            accounts: OnceCell::new(),
             prover: Prover::new(run.checker.model()),
             own_use: standing_use / run.day.periods as f64,
             spare_use: SPARE_USE * periods as f64 / run.day.periods as f64,
@@ -136,9 +136,9 @@ impl<'a> Attempts<'a> {
 impl Drafts<'_> {
     /// The share of the day's energy that a unit of a period's `energy_use` takes.
     pub fn price(&self, period: usize) -> f64 {
-        let weigh = || Weights::new(self.run.day, &self.frames.iter().collect::<Vec<_>>()).ok();
-        let weights = self.weights.get_or_init(weigh).as_ref();
-        weights.map_or(1.0, |it| it.shares[period][0].max(it.shares[period][1]))
+        let open = || Accounts::open(self.run.day, &self.frames.iter().collect::<Vec<_>>()).ok();
+        let accounts = self.accounts.get_or_init(open).as_ref();
+        accounts.map_or(1.0, |it| it.price(period))
     }
 
     pub fn attempt(
@@ -165,7 +165,11 @@ impl Drafts<'_> {
         // Each period has its share of the standing use, and a few may draw on the spare.
         let own_use = self.own_use;
         let most_use = (own_use + self.spare_use).min(own_use.max(MOST_STANDING_USE));
-        let (facets, least) = facets::choose(sheet, own_use).ok_or_else(setback)?;
+        let Chosen {
+            facets,
+            least_use: least,
+            reach,
+        } = facets::choose(sheet, own_use).ok_or_else(setback)?;
         let least = if least > 0.0 {
             least * self.price(period)
         } else {
@@ -174,7 +178,6 @@ impl Drafts<'_> {
         if least > most_use {
             return Err(setback());
         }
-        let reach = Polygon::within(facets.iter().map(|facet| facet.side(1.0)));
         Ok(Attempt {
             proven,
             facets,

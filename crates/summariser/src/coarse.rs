@@ -51,6 +51,10 @@ struct Stance {
 impl Run<'_> {
     /// A smaller set than the full summary's, proved in the same way.
     pub fn coarse(&self) -> Result<Certified, Error> {
+        // It has no poles, and without them only an anchor on the plan has the plan at no cost.
+        if let Some(run) = self.without_classes() {
+            return run?.coarse();
+        }
         let day = self.day;
         let mut keys: Vec<usize> = (0..day.periods).map(|period| self.key(period)).collect();
         keys.sort_unstable();

@@ -1,6 +1,6 @@
 //! The full summary: the periods that an earlier run left valid, and a walk along the rest.
 
-use certificate::{Certified, Frame, ProvenPeriod};
+use certificate::{Certified, Frame, ProvenPeriod, Rejected};
 use summary::Quality;
 
 use crate::walk::{Job, Walked, gather, join};
@@ -65,7 +65,16 @@ impl Pending<'_> {
             warm.outlines[fresh.period] = Some(fresh.outline);
         }
         let periods: Vec<ProvenPeriod> = warm.periods.iter().flatten().cloned().collect();
-        Ok(run.checker.certify(Quality::Full, &periods)?)
+        let certified = run.checker.certify(Quality::Full, &periods);
+        // Allowances that count on the poles fail where the network lets no pole refill the stores.
+        if certified
+            .as_ref()
+            .is_err_and(|it| *it == Rejected::Overdrawn)
+            && let Some(run) = run.without_classes()
+        {
+            return run?.full(&self.settings, &mut WarmStart::default());
+        }
+        Ok(certified?)
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! Nothing here is trusted: the checker proves whatever this crate drafts. The steps are
 //!
-//! 1. a day of store outputs that the network can carry (`anchor`);
+//! 1. classes of store (`classes`), and a day of their outputs that the network can carry (`level`, `anchor`);
 //! 2. how far the stores may leave it (`allowances`), and cycle around it (`poles`);
 //! 3. in each period, rings of witnesses placed by error (`layout`), joined into a sheet
 //!    (`sketch`), proved (`walk`), and wrapped in facets (`facets`). A set with no inside is nudged (`thin`).
@@ -12,6 +12,7 @@ mod allowances;
 mod anchor;
 mod attempt;
 mod centres;
+mod classes;
 mod coarse;
 mod error;
 mod facets;
@@ -21,7 +22,9 @@ mod hub;
 mod interface;
 mod join;
 mod layout;
+mod level;
 mod outer;
+mod pace;
 mod point;
 mod poles;
 mod progress;
@@ -70,9 +73,8 @@ pub fn summarise(
     warm: &mut WarmStart,
     progress: &dyn Progress,
 ) -> Result<Certified, Error> {
-    let run = Run::new(day, Spool::default(), progress)?;
     match settings.quality {
-        Quality::Coarse => run.coarse(),
-        Quality::Full => run.full(settings, warm),
+        Quality::Coarse => Run::new(day, Spool::default(), progress)?.coarse(),
+        Quality::Full => Run::resuming(day, Spool::default(), progress, warm)?.full(settings, warm),
     }
 }

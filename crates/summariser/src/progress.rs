@@ -50,7 +50,7 @@ impl<'a> Meter<'a> {
         if self.stopped.load(Relaxed)
             || self
                 .progress
-                .step(self.done.load(Relaxed), self.periods)
+                .step(self.done.load(Relaxed).min(self.periods), self.periods)
                 .is_break()
         {
             self.stop();

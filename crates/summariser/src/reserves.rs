@@ -9,6 +9,7 @@ use num_complex::Complex32;
 use crate::Error;
 use crate::across::{Across, Traced};
 use crate::anchor::{self, Anchor};
+use crate::classes::Fleet;
 use crate::progress::Meter;
 
 /// A centre with more slack than this has room for any estimate's error.
@@ -16,29 +17,43 @@ const SURE_SLACK: f64 = 0.1;
 /// The estimate is raised by each of these in turn, in the periods for which it was too low.
 const RAISES: [f64; 3] = [1.3, 1.7, 2.5];
 
+/// A model of the day in which the tracer leaves the estimated room.
+pub fn model(checker: &Checker) -> tracer::Model {
+    let mut model = tracer::Model::new(checker.day());
+    leave(checker, &mut model, 0..checker.day().periods, 1.0);
+    model
+}
+
+fn leave(
+    checker: &Checker,
+    model: &mut tracer::Model,
+    periods: impl IntoIterator<Item = usize>,
+    raise: f64,
+) {
+    for period in periods {
+        if let Some(reserves) = checker.model().reserves(period) {
+            model.reserve(period, |limit| raise * reserves.at(limit));
+        }
+    }
+}
+
 /// Finds an anchor whose centres can carry a proof, and leaves in `model` the reserves that it took.
 pub fn anchor(
     checker: &Checker,
     model: &mut tracer::Model,
     meter: &Meter,
+    fleet: &Fleet,
 ) -> Result<Anchor, Error> {
-    let mut reserve = |periods: &[usize], raise: f64| {
-        for &period in periods {
-            if let Some(reserves) = checker.model().reserves(period) {
-                model.reserve(period, |limit| raise * reserves.at(limit));
-            }
-        }
-        anchor::find(checker, &mut Across::new(model, meter))
-    };
-    let periods: Vec<usize> = (0..checker.day().periods).collect();
-    let (mut anchor, mut prover) = (reserve(&periods, 1.0)?, Prover::new(checker.model()));
+    let find = |model: &tracer::Model| anchor::find(checker, &mut Across::new(model, meter), fleet);
+    let (mut anchor, mut prover) = (find(model)?, Prover::new(checker.model()));
     for raise in RAISES {
-        let mut short = periods.clone();
+        let mut short = Vec::from_iter(0..checker.day().periods);
         short.retain(|&period| !has_room(checker, &mut prover, period, &anchor.centres[period]));
         if short.is_empty() {
             break;
         }
-        anchor = reserve(&short, raise)?;
+        leave(checker, model, short, raise);
+        anchor = find(model)?;
     }
     Ok(anchor)
 }

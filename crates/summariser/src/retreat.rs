@@ -24,7 +24,7 @@ pub fn draw_in(sketch: &mut Sketch, scribe: &mut Scribe, hub: &Point, keep: f32)
         let (before, ends) = (point.witness.role, &point.witness.ends);
         let role = match before {
             Role::Share(level) => Role::Share(hubs_level + (level - hubs_level) * keep),
-            Role::Pole(share) => Role::Pole(share * keep),
+            Role::Pole(rates) => Role::Pole(rates.map(|rate| rate * keep)),
         };
         let drawn = |end: usize| {
             let own = scribe.stage.ranges(before).decode(&ends[end % ends.len()]);

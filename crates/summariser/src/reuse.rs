@@ -4,28 +4,48 @@
 //! works those out afresh. So when the window moves on, most periods need no work at all.
 
 use certificate::{Checker, Frame, ProvenPeriod};
-use grid::{Day, PERIOD};
-use jiff::Timestamp;
+use grid::{Day, Flexible, PERIOD};
+use jiff::{SignedDuration, Timestamp};
 
+use crate::Error;
 use crate::layout::Outline;
 use crate::walk::LONGEST_STEP;
 
 /// An old period is kept while it offers this share of the energy that a fresh one would.
 const ENOUGH: f64 = 0.88;
+/// The same for its patterns, which set the value of every period.
+const ALIKE: f64 = 0.97;
+const CLASSES_LAST: SignedDuration = SignedDuration::from_hours(24);
 
 /// What one run leaves to speed up the next.
 #[derive(Clone, Debug, Default)]
 pub struct WarmStart {
     start: Timestamp,
     tolerance: f64,
+    /// When the stores' usual shares of their power were found, for which devices, and those shares.
+    usual: (Timestamp, Vec<Flexible>, Vec<f64>),
     pub(crate) periods: Vec<Option<ProvenPeriod>>,
     /// Where each period's probes stood, which still helps once its forecast has changed.
     pub(crate) outlines: Vec<Option<Outline>>,
 }
 
 impl WarmStart {
+    /// The stores' usual shares of their power. They last for a while, since they set the classes,
+    /// and new classes would call for a new proof of every period.
+    pub(crate) fn usual_shares(
+        &mut self,
+        day: &Day,
+        find: impl FnOnce() -> Result<Vec<f64>, Error>,
+    ) -> Result<Vec<f64>, Error> {
+        let (found, devices, _) = &self.usual;
+        if *devices != day.devices || day.start.duration_since(*found).abs() >= CLASSES_LAST {
+            self.usual = (day.start, day.devices.clone(), find()?);
+        }
+        Ok(self.usual.2.clone())
+    }
+
     /// Moves to a day, and forgets each period that doesn't hold there or would waste energy.
-    /// Where any is left, `frames` get its pattern, which all periods must share.
+    /// Where any is left, `frames` get its patterns, which all periods must share.
     pub(crate) fn carry(
         &mut self,
         day: &Day,
@@ -42,7 +62,7 @@ impl WarmStart {
         let periods: Vec<_> = frames.iter().enumerate().map(keep).collect();
         if let Some(kept) = periods.iter().flatten().next() {
             for frame in frames {
-                frame.pattern.clone_from(&kept.frame().pattern);
+                frame.patterns.clone_from(&kept.frame().patterns);
             }
         }
         let outline = |period: usize| {
@@ -66,15 +86,13 @@ impl WarmStart {
 }
 
 fn is_as_good(old: &Frame, fresh: &Frame) -> bool {
-    let pairs = [
-        (&old.up, &fresh.up),
-        (&old.down, &fresh.down),
-        (&old.pattern, &fresh.pattern),
-    ];
+    let patterns = old.patterns.iter().zip(&*fresh.patterns);
     old.anchor == fresh.anchor
-        && pairs
+        && (0..2).all(|side| offered(old.allowances(side), fresh.allowances(side)) >= ENOUGH)
+        && old.patterns.len() == fresh.patterns.len()
+        && patterns
             .into_iter()
-            .all(|(old, fresh)| offered(old, fresh) >= ENOUGH)
+            .all(|(old, fresh)| old == fresh || offered(old, fresh) >= ALIKE)
 }
 
 /// The share of the fresh allowances that the old ones offer, once the links have scaled them to

@@ -1,12 +1,15 @@
 //! What a day's coarse and full summaries both need, worked out once.
 
+use std::sync::Arc;
+
 use certificate::{Checker, Frame, Role, Spool};
 use grid::Day;
 
 use crate::across::{Across, Traced};
+use crate::classes::Fleet;
 use crate::point::{self, Point, Scribe};
 use crate::progress::Meter;
-use crate::{Error, Progress, allowances, centres, reserves};
+use crate::{Error, Progress, WarmStart, allowances, centres, pace, reserves};
 
 /// A centre with less slack could lose it all when its positions are rounded.
 const ROUNDED_SLACK: f64 = 0.1;
@@ -14,9 +17,10 @@ const ROUNDED_SLACK: f64 = 0.1;
 /// A day that is ready for [`Run::coarse`], [`Run::full`], or one and then the other.
 pub struct Run<'a> {
     pub(crate) day: &'a Day,
-    pub(crate) checker: Checker<'a>,
+    pub(crate) checker: Arc<Checker<'a>>,
     pub(crate) model: tracer::Model,
-    pub(crate) meter: Meter<'a>,
+    pub(crate) meter: Arc<Meter<'a>>,
+    pub(crate) fleet: Fleet,
     /// For each period, the dispatch with most slack.
     pub(crate) centres: Vec<Traced>,
     /// The centres that the proof uses, where there is room for them.
@@ -30,10 +34,52 @@ pub struct Run<'a> {
 impl<'a> Run<'a> {
     /// Fails if some period has no feasible dispatch. Both summaries' evidence goes to `spool`.
     pub fn new(day: &'a Day, spool: Spool, progress: &'a dyn Progress) -> Result<Self, Error> {
-        let checker = Checker::new(day)?.spooling_to(spool);
-        let mut model = tracer::Model::new(day);
-        let meter = Meter::new(progress, day.periods);
-        let anchor = reserves::anchor(&checker, &mut model, &meter)?;
+        Self::resuming(day, spool, progress, &mut WarmStart::default())
+    }
+
+    /// The same with the last run's classes of store, so that its periods can be kept.
+    pub fn resuming(
+        day: &'a Day,
+        spool: Spool,
+        progress: &'a dyn Progress,
+        warm: &mut WarmStart,
+    ) -> Result<Self, Error> {
+        let checker = Arc::new(Checker::new(day)?.spooling_to(spool));
+        let meter = Arc::new(Meter::new(progress, day.periods));
+        let model = reserves::model(&checker);
+        let find = || pace::usual_shares(day, &mut Across::new(&model, &meter));
+        let fleet = Fleet::new(day, warm.usual_shares(day, find)?);
+        let has_classes = !fleet.patterns.is_empty();
+        match Self::with(fleet, model, checker.clone(), meter.clone()) {
+            Err(Error::Infeasible { .. }) if has_classes => {
+                Self::with(Fleet::default(), reserves::model(&checker), checker, meter)
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// The same day with no classes, so that the stores keep to their plans and only `energy_use`
+    /// moves them. `None` if it has none already.
+    pub(crate) fn without_classes(&self) -> Option<Result<Self, Error>> {
+        let again = || {
+            Self::with(
+                Fleet::default(),
+                reserves::model(&self.checker),
+                self.checker.clone(),
+                self.meter.clone(),
+            )
+        };
+        (!self.fleet.patterns.is_empty()).then(again)
+    }
+
+    fn with(
+        fleet: Fleet,
+        mut model: tracer::Model,
+        checker: Arc<Checker<'a>>,
+        meter: Arc<Meter<'a>>,
+    ) -> Result<Self, Error> {
+        let day = checker.day();
+        let anchor = reserves::anchor(&checker, &mut model, &meter, &fleet)?;
         let mut low = centres::low(&mut Across::new(&model, &meter), &anchor.outputs)?;
         reserves::sift(&checker, &mut low);
         Ok(Self {
@@ -43,7 +89,8 @@ impl<'a> Run<'a> {
             model,
             meter,
             centres: anchor.centres,
-            frames: allowances::frames(day, anchor.outputs),
+            frames: allowances::frames(day, &fleet, anchor.outputs),
+            fleet,
             steps: point::steps(day),
         })
     }

@@ -97,11 +97,8 @@ impl Job<'_> {
     /// Proves some periods.
     pub fn walk(&self, periods: Vec<usize>) -> Result<Vec<Walked>, Error> {
         let mut walker = self.walker(periods.len());
-        let has_poles = self.frames[0].pattern.iter().any(|energy| *energy > 0.0);
-        let poled = if has_poles { &periods[..] } else { &[] };
-        let poles = poles::trace(self.run.day, self.frames, poled, &mut walker.across)?;
-        let mut poles = poles.into_iter();
-        walker.walk(periods.into_iter().map(|it| (it, poles.next())).collect())
+        let poles = poles::trace(self.run, self.frames, &periods, &mut walker.across)?;
+        walker.walk(periods.into_iter().zip(poles).collect())
     }
 
     fn walker(&self, periods: usize) -> Walker<'_> {
@@ -134,10 +131,7 @@ pub fn join<T>(thread: ScopedJoinHandle<T>) -> T {
 
 impl Walker<'_> {
     /// Whenever a core is spare, a new thread takes as much of the rest as lets both end together.
-    fn walk(
-        mut self,
-        mut steps: VecDeque<(usize, Option<[Pole; 2]>)>,
-    ) -> Result<Vec<Walked>, Error> {
+    fn walk(mut self, mut steps: VecDeque<(usize, Vec<Pole>)>) -> Result<Vec<Walked>, Error> {
         let (job, meter) = (self.job, &self.job.run.meter);
         std::thread::scope(|scope| {
             let mut others = Vec::new();
@@ -186,21 +180,21 @@ impl Walker<'_> {
     /// the layout adapted to it. Each leaves more margin where the last proof pulled the rim in.
     /// Where losses can be made large, cold lanes also need several such goes to agree on which
     /// feeders import and which export.
-    fn prove(&mut self, period: usize, poles: Option<[Pole; 2]>) -> Result<ProvenPeriod, Error> {
+    fn prove(&mut self, period: usize, poles: Vec<Pole>) -> Result<ProvenPeriod, Error> {
         let (run, tolerance, is_first) = (self.job.run, self.job.tolerance, self.is_first);
         let scribe = &mut run.scribe(period, &self.job.frames[period]);
         let centre = run.centre(scribe);
         let load = -scribe.stage.figures().fixed.iter().sum::<Complex>();
         let idle = || {
             Point::new(
-                Role::Pole(0.0),
+                Role::Pole(Default::default()),
                 centre.witness.ends.clone(),
                 centre.exchange,
             )
         };
         let pole = |pole: Pole| pole.map_or_else(idle, |(role, it)| scribe.point(role, &it));
         let sketch = &mut Sketch {
-            poles: poles.into_iter().flatten().map(pole).collect(),
+            poles: poles.into_iter().map(pole).collect(),
             centre,
             points: Vec::new(),
             rings: Vec::new(),

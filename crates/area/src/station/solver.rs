@@ -161,7 +161,12 @@ impl Solver {
         // A failure stops its run, but a coarse summary may still be found.
         if coarse.is_some() && full.as_ref().is_err_and(|it| *it != Error::Cancelled) {
             drop(run);
-            self.send_coarse(&Run::new(&case.day, spool, pace)?, case, pace, &mut coarse);
+            self.send_coarse(
+                &Run::resuming(&case.day, spool, pace, &mut warm)?,
+                case,
+                pace,
+                &mut coarse,
+            );
         }
         Ok(full?)
     }

@@ -4,7 +4,7 @@ use grid::Complex;
 use summary::{Digest, Facets, JsonFormat, Quality, Summary};
 
 use super::{Checker, FREE_NUDGE_MVA, ProvenPeriod};
-use crate::energy::{BANKED, CHARGE, COLUMNS, FILLED, MOST_LOAN, RELEASE, USE, Weights};
+use crate::energy::{self, Accounts, Gains, Layout, Offer};
 use crate::polygon::{Polygon, dot};
 use crate::{Certified, Evidence, Facet, Frame, Rejected, Sheet};
 
@@ -17,6 +17,16 @@ impl Checker<'_> {
         &self,
         quality: Quality,
         periods: &[ProvenPeriod],
+    ) -> Result<Certified, Rejected> {
+        self.certify_with(quality, periods, None)
+    }
+
+    /// The same with the `claimed` links, if there are any.
+    pub(crate) fn certify_with(
+        &self,
+        quality: Quality,
+        periods: &[ProvenPeriod],
+        claimed: Option<Accounts>,
     ) -> Result<Certified, Rejected> {
         let day = self.day;
         if periods.len() != day.periods {
@@ -31,83 +41,48 @@ impl Checker<'_> {
             }
         }
         let frames: Vec<&Frame> = periods.iter().map(ProvenPeriod::frame).collect();
-        let weights = Weights::new(day, &frames)?;
-        let least: Vec<f64> = periods.iter().map(|proven| proven.least_use).collect();
-        let publish = |(index, proven): (usize, &ProvenPeriod)| {
-            let most_use = weights.most_use(index, &least).ok_or(Rejected::Overdrawn)?;
-            Ok(self.publish(index, proven, most_use))
+        let gains: Vec<&[Gains]> = periods.iter().map(|proven| &proven.gains[..]).collect();
+        let accounts = match claimed {
+            Some(accounts) => accounts.verify(day, &frames, &gains).map(|()| accounts)?,
+            None => Accounts::open(day, &frames)?.booking(day, frames[0], &gains),
         };
-        let poles: Vec<_> = periods
-            .iter()
-            .filter_map(|proven| proven.gains[..].try_into().ok())
-            .collect();
+        let offers: Vec<Offer> = periods.iter().map(ProvenPeriod::offer).collect();
+        let errors = energy::errors(&accounts, &offers).ok_or(Rejected::Overdrawn)?;
+        let publish = |(index, (proven, error_mva))| {
+            self.publish(index, proven, accounts.layout(), error_mva)
+        };
         let summary = Summary {
             format: JsonFormat,
             area: day.area.clone(),
             quality,
             interface_voltage_pu: day.band,
-            periods: periods
-                .iter()
-                .enumerate()
-                .map(publish)
-                .collect::<Result<_, Rejected>>()?,
-            links: weights.links(&poles),
+            periods: (periods.iter().zip(errors).enumerate().map(publish)).collect(),
+            links: accounts.links(),
         };
         summary.validate()?;
-        let evidence = Evidence {
-            summary: Digest::of(&summary.encode()),
-            devices: day
-                .devices
-                .iter()
-                .map(|device| (device.id.clone(), device.store))
-                .collect(),
-            pages: periods.iter().map(|proven| proven.page.clone()).collect(),
-        };
+        let pages = periods.iter().map(|proven| proven.page.clone()).collect();
+        let evidence = Evidence::new(day, Digest::of(&summary.encode()), frames[0], pages);
         Ok(Certified { summary, evidence })
     }
 
-    fn publish(&self, index: usize, proven: &ProvenPeriod, most_use: f64) -> summary::Period {
-        let columns = if proven.gains.is_empty() {
-            &COLUMNS[..=USE]
-        } else {
-            &COLUMNS
-        };
-        let mut facets = Facets::new(columns.len());
+    fn publish(
+        &self,
+        index: usize,
+        proven: &ProvenPeriod,
+        layout: Layout,
+        error_mva: f64,
+    ) -> summary::Period {
+        let (mut facets, mut row) = (Facets::new(layout.width()), vec![0.0; layout.width()]);
         for facet in proven.facets.iter().chain([&Facet::GROUND]) {
-            facets.push(&facet.row()[..columns.len()], facet.bound);
+            facet.write(&mut row, layout);
+            facets.push(&row, facet.bound);
         }
-        let mut limit = |terms: &[usize], sign: f64, bound: f64| {
-            let mut row = [0.0; COLUMNS.len()];
-            terms.iter().for_each(|&column| row[column] = sign);
-            if terms[0] < columns.len() {
-                facets.push(&row[..columns.len()], bound);
-            }
-        };
-        limit(&[USE, CHARGE, RELEASE], 1.0, 1.0);
-        limit(&[FILLED], 1.0, 1.0);
-        limit(&[FILLED], -1.0, MOST_LOAN);
-        limit(&[BANKED], -1.0, 0.0);
-        // A pole's weight moves the exchange by tens of MVA, so these rows are scaled down like the facets.
-        limit(&[CHARGE], -0.25, 0.0);
-        limit(&[RELEASE], -0.25, 0.0);
-
-        let reach = slice(&proven.facets, most_use);
-        let outer = Polygon::within(
-            proven
-                .outer
-                .iter()
-                .map(|&[p, q, bound]| (Complex::new(p, q), bound)),
-        );
-        let error_mva = outer
-            .0
-            .iter()
-            .map(|&corner| reach.distance(corner))
-            .fold(0.0, f64::max);
+        energy::push_limits(&mut facets, layout);
         let plan = self.plans[index].exchange;
         summary::Period {
             start: self.day.time(index),
             plan: [plan.re, plan.im].map(|part| (part as f32).into()),
-            columns: columns.iter().map(|&name| name.into()).collect(),
+            columns: layout.names(),
             facets,
             outer: Facets::from_values(2, proven.outer.concat()),
             error_mva: (error_mva as f32).next_up().into(),
@@ -116,7 +91,18 @@ impl Checker<'_> {
     }
 }
 
-/// The exchanges that the facets allow at one `energy_use`, with neither pole in play.
+impl ProvenPeriod {
+    fn offer(&self) -> Offer<'_> {
+        let sides = (self.outer.iter()).map(|&[p, q, bound]| (Complex::new(p, q), bound));
+        Offer {
+            facets: &self.facets,
+            least_use: self.least_use,
+            outer: Polygon::within(sides),
+        }
+    }
+}
+
+/// The exchanges that the facets allow at one `energy_use`, with no pole in play.
 fn slice(facets: &[Facet], energy_use: f64) -> Polygon {
     Polygon::within(facets.iter().map(|facet| facet.side(energy_use)))
 }

@@ -3,7 +3,7 @@
 use grid::Day;
 
 use crate::outer::Hint;
-use crate::{Role, Witness};
+use crate::{MOST_POLES, Role, Witness};
 
 /// One period's witnesses and how they join.
 #[derive(Clone, Debug)]
@@ -43,7 +43,11 @@ impl Draft {
             let is_corner = |k| matches!(role(&k), Some(Role::Share(0.0..=1.0)));
             a != b && b != c && c != a && [a, b, c].into_iter().all(is_corner)
         };
-        let poles: Vec<_> = self.poles.iter().map(role).collect();
+        let is_pole = |(place, slot): (usize, &u8)| {
+            let is_rate = |rate: &f32| (-1.0..=1.0).contains(rate);
+            !self.poles[..place].contains(slot)
+                && matches!(role(slot), Some(Role::Pole(rates)) if rates.iter().all(is_rate))
+        };
         role(&0) == Some(Role::Share(0.0))
             && self.witnesses.iter().all(is_whole)
             && self.triangles.iter().all(is_triangle)
@@ -51,11 +55,7 @@ impl Draft {
                 .hints
                 .iter()
                 .all(|(slot, hint)| role(slot).is_some() && hint.end < 2)
-            && match poles[..] {
-                [Some(Role::Pole(0.0..=1.0)), Some(Role::Pole(-1.0..=0.0))] => {
-                    self.poles[0] != self.poles[1]
-                }
-                _ => poles.is_empty(),
-            }
+            && self.poles.len() <= MOST_POLES
+            && self.poles.iter().enumerate().all(is_pole)
     }
 }

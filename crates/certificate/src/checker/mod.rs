@@ -11,6 +11,7 @@ mod stage;
 use grid::{Complex, Day};
 use summary::{Digest, Facets};
 
+use crate::energy::Gains;
 use crate::evidence::Page;
 use crate::flows::{Flows, LANES};
 use crate::outer::Bounder;
@@ -38,8 +39,8 @@ pub struct ProvenPeriod {
     outer: Vec<[f64; 3]>,
     /// The corners of the proven polygon that `outer` holds.
     hull: Vec<Complex>,
-    /// The least and most share of the pattern gained at each pole.
-    gains: Vec<[f64; 2]>,
+    /// For each pole.
+    gains: Vec<Gains>,
     least_use: f64,
     nudge_mva: f64,
 }
@@ -225,7 +226,12 @@ fn fingerprint(lasting: Digest, period: &grid::Period) -> Digest {
             .flat_map(|power| [power.re, power.im])
             .flat_map(f64::to_le_bytes),
     );
-    for numbers in [&period.uncertainty, &period.p_min, &period.p_max] {
+    for numbers in [
+        &period.uncertainty,
+        &period.shortfall,
+        &period.p_min,
+        &period.p_max,
+    ] {
         bytes.extend(numbers.iter().flat_map(|number| number.to_le_bytes()));
     }
     Digest::of(&bytes)

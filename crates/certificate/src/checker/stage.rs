@@ -7,6 +7,7 @@ use num_complex::Complex32;
 use summary::Digest;
 
 use super::{Checker, Draft, firm_powers};
+use crate::energy::Gains;
 use crate::physics::{Proof, Prover};
 use crate::{Corner, Decoder, Edge, Frame, Leeway, Ranges, Rejected, Role, Sheet, Witness};
 
@@ -28,8 +29,8 @@ pub struct ProvenSheet {
     pub(super) frame: Frame,
     pub(super) draft: Draft,
     pub(super) sheet: Sheet,
-    /// The least and most share of the pattern gained at each pole.
-    pub(super) gains: Vec<[f64; 2]>,
+    /// For each pole.
+    pub(super) gains: Vec<Gains>,
     /// The outputs at which each hint was found.
     pub(super) hinted: Vec<Vec<Complex32>>,
 }
@@ -117,8 +118,11 @@ impl<'a> Stage<'a> {
             &proof.map_err(|cause| Rejected::period(period, cause))?,
         );
         let gains = poles.iter().map(|&pole| {
-            let gains = self.leeway().gains(draft.witnesses[pole].role);
-            gains.map(|gain| gain * (1.0 - sheet.corners[pole].pull))
+            let Role::Pole(rates) = draft.witnesses[pole].role else {
+                unreachable!("the draft is well formed");
+            };
+            let kept = 1.0 - sheet.corners[pole].pull;
+            (self.leeway().gains(rates)).map(|side| side.map(|gain| gain * kept))
         });
         Ok(ProvenSheet {
             period,
@@ -140,6 +144,7 @@ fn sheet(draft: &Draft, proof: &Proof) -> Sheet {
         Edge::new(edge.bend, edge.error_mva)
     };
     let mut corners = vec![Corner::default(); draft.witnesses.len()];
+    let mut to_poles = vec![Edge::default(); corners.len() * draft.poles.len()];
     for slot in draft.used() {
         let (witness, vertex) = (&draft.witnesses[slot], proof.vertex(slot));
         corners[slot] = Corner {
@@ -147,17 +152,22 @@ fn sheet(draft: &Draft, proof: &Proof) -> Sheet {
             error: vertex.error_mva,
             share: (1.0 - vertex.pull) * witness.role.energy_use(),
             pull: vertex.pull,
-            to_poles: [0, 1].map(|side| match draft.poles.get(side) {
-                Some(&pole) if pole != slot as u8 => edge(slot as u8, pole),
-                _ => Edge::default(),
-            }),
         };
+        for (place, &pole) in draft
+            .poles
+            .iter()
+            .enumerate()
+            .filter(|it| *it.1 != slot as u8)
+        {
+            to_poles[slot * draft.poles.len() + place] = edge(slot as u8, pole);
+        }
     }
     let sides = |&[a, b, c]: &[u8; 3]| [edge(b, c), edge(c, a), edge(a, b)];
     Sheet {
         corners,
         triangles: draft.triangles.clone(),
         poles: draft.poles.clone(),
+        to_poles,
         sides: draft.triangles.iter().map(sides).collect(),
     }
 }

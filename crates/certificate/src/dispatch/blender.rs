@@ -7,27 +7,23 @@ use grid::{Complex, Day, Period};
 use num_complex::Complex32;
 
 use super::search::Spot;
-use crate::evidence::Page;
 use crate::packed::Unpacked;
-use crate::{Decoder, Evidence, Frame, Sheet, Witness};
+use crate::{Decoder, Evidence, Frame, PerPole, Sheet, Witness};
 
 /// Where a device stood at the proof: among the devices, and among the stores.
 type Place = (usize, Option<usize>);
 
 /// Each of the day's devices' place in the evidence, or `None` if the devices are unchanged.
 pub fn places(day: &Day, evidence: &Evidence) -> Option<Vec<Option<Place>>> {
-    let now = day.devices.iter().map(|device| (&device.id, &device.store));
-    if now
-        .clone()
-        .eq(evidence.devices.iter().map(|(id, store)| (id, store)))
-    {
+    if evidence.is_for(day) {
         return None;
     }
     let before = evidence.devices.iter().enumerate();
     let before: HashMap<_, _> = before
         .map(|(index, (id, store))| (id, (index, *store)))
         .collect();
-    Some(now.map(|(id, _)| before.get(id).copied()).collect())
+    let now = day.devices.iter();
+    Some(now.map(|it| before.get(&it.id).copied()).collect())
 }
 
 /// The witnesses of one period, read against the devices and the forecast as they are now.
@@ -47,7 +43,7 @@ impl<'a> Opened<'a> {
         places: Option<&'a [Option<Place>]>,
         period: usize,
     ) -> Option<Self> {
-        let page = Page::load_without_hints(&evidence.pages[period])?;
+        let page = evidence.page(period, false)?;
         let mut opened = Self {
             figures: day.period(period),
             sheet: page.sheet,
@@ -100,21 +96,21 @@ impl<'a> Opened<'a> {
             || (day.stores.iter()).map(|it| (it, places[it.device].and_then(|place| place.1)));
         let anchor =
             stores().map(|(it, index)| index.map_or(plan[it.device].re, |at| old.anchor[at]));
-        let allowances = |list: &[f32]| {
+        let allowances = |list: &[f32]| -> Vec<f32> {
             stores()
                 .map(|(_, index)| index.map_or(0.0, |at| list[at]))
                 .collect()
         };
         self.frame = Frame {
             anchor: anchor.collect(),
-            up: allowances(&old.up),
-            down: allowances(&old.down),
-            pattern: allowances(&old.pattern),
+            up: allowances(&old.up).into(),
+            down: allowances(&old.down).into(),
+            patterns: old.patterns.iter().map(|it| allowances(it)).collect(),
         };
     }
 }
 
-/// Blends at one voltage and one pair of pole weights, decoding each witness when first needed.
+/// Blends at one voltage and one set of pole weights, decoding each witness when first needed.
 pub struct Blender<'a> {
     sheet: &'a Sheet,
     opened: &'a Opened<'a>,
@@ -124,11 +120,11 @@ pub struct Blender<'a> {
     /// Whether a witness that a blend needed could not be read.
     pub is_damaged: bool,
     along_band: f64,
-    poles: [f64; 2],
+    poles: PerPole,
 }
 
 impl<'a> Blender<'a> {
-    pub fn new(day: &'a Day, opened: &'a Opened, along_band: f64, poles: [f64; 2]) -> Self {
+    pub fn new(day: &'a Day, opened: &'a Opened, along_band: f64, poles: PerPole) -> Self {
         Self {
             sheet: &opened.sheet,
             opened,
@@ -142,7 +138,7 @@ impl<'a> Blender<'a> {
 
     /// The outputs at a spot, per unit, and what the imaginary device adds, in MVA.
     pub fn at(&mut self, spot: Spot) -> (Vec<Complex>, Complex) {
-        let own = 1.0 - self.poles[0] - self.poles[1];
+        let own = 1.0 - self.poles.iter().sum::<f64>();
         let corners = self.sheet.triangles[spot.triangle]
             .iter()
             .zip(spot.weights.map(|weight| own * weight));

@@ -4,46 +4,34 @@ use clarabel::algebra::CscMatrix;
 use clarabel::solver::{DefaultSettings, DefaultSolver, IPSolver, NonnegativeConeT};
 use summary::Summary;
 
-use crate::energy::{BANKED, USE};
+use crate::energy::{POLES, USE};
 
 /// Among equally near series, prefer the one that moves the stores least.
-const THRIFT: f64 = 1e-7;
+const THRIFT: f64 = 1e-6;
+/// Before that, prefer the one that leaves them most energy, so that no plant is curtailed in their place.
+const PER_MWH_LEFT: f64 = 1e-4;
 
 /// The series of setpoints in the set whose exchanges are nearest to `exchanges`.
 /// `None` if the search fails.
 pub fn complete(summary: &Summary, exchanges: &[[f64; 2]]) -> Option<Vec<Vec<f64>>> {
-    let simple = without_poles(summary, exchanges);
-    if summary.contains(&simple).is_ok() {
-        return Some(simple);
-    }
-    nearest(summary, exchanges)
+    let has_poles = summary.periods[0].columns.len() > POLES;
+    let simple = (!has_poles).then(|| least_use(summary, exchanges));
+    (simple.filter(|it| summary.contains(it).is_ok())).or_else(|| nearest(summary, exchanges))
 }
 
-/// Each period at its least energy use, with neither pole in play.
-fn without_poles(summary: &Summary, exchanges: &[[f64; 2]]) -> Vec<Vec<f64>> {
+/// Each period at its least energy use.
+fn least_use(summary: &Summary, exchanges: &[[f64; 2]]) -> Vec<Vec<f64>> {
     let setpoint = |(period, &[p, q]): (&summary::Period, &[f64; 2])| {
         let floors = period.facets.iter().filter(|(row, _)| row[USE] < 0.0);
         let needs = floors.map(|(row, bound)| (bound - row[0] * p - row[1] * q) / row[USE]);
-        let mut setpoint = vec![p, q, needs.fold(0.0, f64::max)];
-        setpoint.resize(period.columns.len(), 0.0);
-        setpoint
+        vec![p, q, needs.fold(0.0, f64::max)]
     };
-    let mut setpoints: Vec<_> = summary
+    summary
         .periods
         .iter()
         .zip(exchanges)
         .map(setpoint)
-        .collect();
-    // Each chain link leads with the running total that it sets.
-    for link in &summary.links {
-        if let [(period, column @ BANKED.., sign), ref others @ ..] = link.terms[..] {
-            let terms = others
-                .iter()
-                .map(|&(period, column, weight)| weight * setpoints[period][column]);
-            setpoints[period][column] = sign * (link.max - terms.sum::<f64>());
-        }
-    }
-    setpoints
+        .collect()
 }
 
 /// A linear program in the changes to P and Q, the further columns, and the largest change.
@@ -70,7 +58,13 @@ fn nearest(summary: &Summary, exchanges: &[[f64; 2]]) -> Option<Vec<Vec<f64>>> {
             .map(|&(period, column, weight)| (width * period + column, weight));
         rows.push(terms, link.max);
     }
-    let costs = (0..largest).map(|column| if column % width < USE { 0.0 } else { THRIFT });
+    let names = &summary.periods[0].columns;
+    let cost = |place: usize| match &names[place % width] {
+        name if name.ends_with("stored_mwh") && place + width >= largest => -PER_MWH_LEFT,
+        name if name.ends_with("_mwh") || place % width < USE => 0.0,
+        _ => THRIFT,
+    };
+    let costs = (0..largest).map(cost);
     let solution = rows.minimise(&costs.chain([1.0]).collect::<Vec<_>>())?;
     let setpoint = |(changes, [p, q]): (&[f64], &[f64; 2])| {
         [&[p + changes[0], q + changes[1]], &changes[USE..]].concat()

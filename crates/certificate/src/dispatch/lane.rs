@@ -5,7 +5,7 @@ use grid::{Complex, Day, Period};
 use super::blender::{Blender, Opened};
 use super::search::{self, Spot, Surface};
 use crate::FREE_NUDGE_MVA;
-use crate::energy::{CHARGE, RELEASE};
+use crate::energy::{POLES, PerPole};
 use crate::flows::{Case, Flows, LANES};
 
 /// The search stops at this miss, in MVA.
@@ -73,8 +73,7 @@ impl<'a> Lane<'a> {
         } else {
             0.0
         };
-        let has_poles = !opened.sheet.poles.is_empty();
-        let poles = pole_weights(if has_poles { setpoint } else { &[] });
+        let poles = pole_weights(setpoint, opened.sheet.poles.len());
         Self {
             day,
             voltage,
@@ -158,8 +157,14 @@ impl<'a> Lane<'a> {
     }
 }
 
-fn pole_weights(setpoint: &[f64]) -> [f64; 2] {
-    let weights =
-        [CHARGE, RELEASE].map(|column| setpoint.get(column).map_or(0.0, |weight| weight.max(0.0)));
-    weights.map(|weight| weight / (weights[0] + weights[1]).max(1.0))
+fn pole_weights(setpoint: &[f64], poles: usize) -> PerPole {
+    let mut weights = PerPole::default();
+    for (weight, given) in weights
+        .iter_mut()
+        .zip(setpoint.iter().skip(POLES).take(poles))
+    {
+        *weight = given.max(0.0);
+    }
+    let total = weights.iter().sum::<f64>().max(1.0);
+    weights.map(|weight| weight / total)
 }

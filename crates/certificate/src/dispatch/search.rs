@@ -3,7 +3,7 @@
 use grid::Complex;
 
 use crate::polygon::{cross, nearest_along};
-use crate::{Cell, Sheet};
+use crate::{Cell, PerPole, Sheet};
 
 /// Weights on one triangle's corners.
 pub type Weights = [f64; 3];
@@ -94,28 +94,27 @@ fn first_found<T>(mut best: (T, f64), mut others: impl Iterator<Item = (T, f64)>
     best
 }
 
-/// The model of a whole sheet, at one voltage and one pair of pole weights.
+/// The model of a whole sheet, at one voltage and one set of pole weights.
 pub struct Surface(Vec<Patch>);
 
 impl Surface {
     /// `along_band` runs from 0 at the band's low end to 1 at its high end.
-    pub fn new(sheet: &Sheet, along_band: f64, poles: [f64; 2]) -> Self {
+    pub fn new(sheet: &Sheet, along_band: f64, poles: PerPole) -> Self {
         let exchange = |corner: u8| {
             let [low, high] = sheet.corners[usize::from(corner)].exchange;
             low + (high - low) * along_band
         };
-        let own = 1.0 - poles[0] - poles[1];
-        let joined = |corner: u8| {
-            let mut joined = exchange(corner) * own;
-            let edges = sheet.corner(corner).to_poles;
-            for ((&pole, weight), edge) in sheet.poles.iter().zip(poles).zip(edges) {
-                joined += (exchange(pole) + edge.bend() * own) * weight;
-            }
-            if let [charge, _] = sheet.poles[..] {
-                joined += sheet.corner(charge).to_poles[1].bend() * (poles[0] * poles[1]);
-            }
-            joined
+        let own = 1.0 - poles.iter().sum::<f64>();
+        let bends = |corner: u8| {
+            let edges = sheet.to_poles(corner).iter().zip(poles);
+            edges
+                .map(|(edge, weight)| edge.bend() * weight)
+                .sum::<Complex>()
         };
+        // Each edge between two poles is met from both its ends.
+        let of_pole = |(&pole, weight): (&u8, f64)| (exchange(pole) + bends(pole) / 2.0) * weight;
+        let of_poles: Complex = sheet.poles.iter().zip(poles).map(of_pole).sum();
+        let joined = |corner: u8| (exchange(corner) + bends(corner)) * own + of_poles;
         let mut known = vec![None; sheet.corners.len()];
         let mut joined =
             |corner: u8| *known[usize::from(corner)].get_or_insert_with(|| joined(corner));

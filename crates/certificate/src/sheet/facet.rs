@@ -2,14 +2,14 @@
 
 use grid::Complex;
 
-use crate::energy::{CHARGE, COLUMNS, RELEASE, USE};
+use crate::energy::{Layout, MOST_POLES, POLES, PerPole, USE};
 
-/// `normal · (P, Q) - slope × energy_use + poles · (charge, release) <= bound`.
+/// `normal · (P, Q) - slope × energy_use + poles · (the poles' weights) <= bound`.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Facet {
     pub normal: Complex,
     pub slope: f64,
-    pub poles: [f64; 2],
+    pub poles: PerPole,
     pub bound: f64,
 }
 
@@ -18,34 +18,21 @@ impl Facet {
     pub const GROUND: Self = Self {
         normal: Complex::ZERO,
         slope: 1.0,
-        poles: [0.0; 2],
+        poles: [0.0; MOST_POLES],
         bound: 0.0,
     };
 
     /// Its coefficients, in the order of a summary's columns.
-    pub(crate) fn row(&self) -> [f64; COLUMNS.len()] {
-        let Self {
-            normal,
-            slope,
-            poles,
-            ..
-        } = *self;
-        [
-            normal.re,
-            normal.im,
-            0.0 - slope,
-            poles[0],
-            poles[1],
-            0.0,
-            0.0,
-        ]
+    pub(crate) fn write(&self, row: &mut [f64], layout: Layout) {
+        row[..=USE].copy_from_slice(&[self.normal.re, self.normal.im, 0.0 - self.slope]);
+        row[layout.pole_columns()].copy_from_slice(&self.poles[..layout.poles]);
     }
 
     /// `None` for a row that only limits the further columns.
-    pub(crate) fn from_row((row, bound): (&[f64], f64)) -> Option<Self> {
+    pub(crate) fn from_row((row, bound): (&[f64], f64), poles: usize) -> Option<Self> {
         let at = |column: usize| row.get(column).copied().unwrap_or(0.0);
         let normal = Complex::new(at(0), at(1));
-        let poles = [at(CHARGE), at(RELEASE)];
+        let poles = std::array::from_fn(|pole| if pole < poles { at(POLES + pole) } else { 0.0 });
         (normal != Complex::ZERO).then_some(Self {
             normal,
             slope: -at(USE),
@@ -62,8 +49,19 @@ impl Facet {
         }
     }
 
-    /// Its side of the polygon at one `energy_use`, with neither pole in play.
+    /// Its side of the polygon at one `energy_use`, with no pole in play.
     pub fn side(&self, energy_use: f64) -> (Complex, f64) {
         (self.normal, self.bound + self.slope * energy_use)
+    }
+
+    /// The same with the poles at some weights.
+    pub fn side_with(&self, energy_use: f64, weights: &PerPole) -> (Complex, f64) {
+        let (normal, bound) = self.side(energy_use);
+        let taken = self
+            .poles
+            .iter()
+            .zip(weights)
+            .map(|(own, weight)| own * weight);
+        (normal, bound - taken.sum::<f64>())
     }
 }

@@ -1,11 +1,12 @@
 //! One period's proven cells. `support` says which facets they allow.
 //!
 //! The witnesses are the corners of a sheet of triangles. A dispatch blends one triangle's corners
-//! with weight 1 - y - x, and the two poles with weights y and x. The physics has proved that every
+//! with the poles, at weights y, and leaves it 1 - sum y. The physics has proved that every
 //! such blend keeps the network's limits, and that with weights m its exchange is within
 //! `sum m_k error_k + sum m_j m_k error_jk` of `sum m_k exchange_k + sum m_j m_k bend_jk`.
 
 mod facet;
+mod poles;
 mod support;
 
 use grid::Complex;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::polygon::dot;
 pub use facet::Facet;
+pub use poles::PoleView;
 
 /// Covers the rounding of this file's arithmetic, for each MVA of exchange.
 const ROUNDING: f64 = 1e-10;
@@ -28,8 +30,6 @@ pub struct Corner {
     pub share: f64,
     /// The centre's weight in its dispatch.
     pub pull: f64,
-    /// Its edges to the charging and the releasing pole.
-    pub to_poles: [Edge; 2],
 }
 
 impl Corner {
@@ -104,14 +104,21 @@ pub struct Sheet {
     pub triangles: Vec<[u8; 3]>,
     /// For each triangle, the side that faces each corner.
     pub(crate) sides: Vec<[Edge; 3]>,
-    /// The charging and the releasing pole, or neither.
     pub poles: Vec<u8>,
+    /// For each corner in turn, its edge to each pole.
+    pub(crate) to_poles: Vec<Edge>,
 }
 
 impl Sheet {
     #[inline]
     pub fn corner(&self, slot: u8) -> &Corner {
         &self.corners[usize::from(slot)]
+    }
+
+    /// A corner's edge to each pole.
+    #[inline]
+    pub fn to_poles(&self, slot: u8) -> &[Edge] {
+        &self.to_poles[usize::from(slot) * self.poles.len()..][..self.poles.len()]
     }
 
     /// The triangles.
@@ -146,27 +153,12 @@ impl Sheet {
         rim
     }
 
-    /// The least height over a cell, with neither pole in play.
+    /// The least height over a cell, with no pole in play.
     pub fn height(&self, cell: &Cell, normal: Complex, slope: f64) -> f64 {
         least_on_triangle(
             cell.corners.map(|k| self.corner(k).height(normal, slope)),
             cell.sides.map(|side| side.sag(normal, normal.l1_norm())),
         )
-    }
-
-    /// Each pole's height when it is joined to a cell. Over their blends, the height is at least
-    /// the blend of these two and the cell's own.
-    pub fn pole_heights(&self, cell: &Cell, normal: Complex) -> [f64; 2] {
-        let [charge, release] = self.poles[..] else {
-            return [f64::INFINITY; 2];
-        };
-        let sag =
-            |corner, side: usize| self.corner(corner).to_poles[side].sag(normal, normal.l1_norm());
-        let between = sag(charge, 1) / 2.0;
-        [(charge, 0), (release, 1)].map(|(pole, side)| {
-            let sags = cell.corners.map(|corner| sag(corner, side));
-            self.corner(pole).height(normal, 0.0) - sags.into_iter().fold(between, f64::max)
-        })
     }
 
     /// For each corner in turn, its height for every plane.

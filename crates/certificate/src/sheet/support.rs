@@ -1,13 +1,13 @@
 //! Proves that a sheet's blends reach every point within some facets.
 //!
 //! A cell *clears* a facet if none of its blends lies strictly inside that facet. A facet's *wall*
-//! is where it stands when `energy_use` has its greatest value, 1 - y - x. The facets are safe if
+//! is where it stands when `energy_use` has its greatest value, 1 - sum y. The facets are safe if
 //!
 //! 1. every edge of the sheet's rim clears a wall;
 //! 2. those walls' normals turn through a nonzero angle on the way round the rim; and
 //! 3. every triangle clears a facet.
 //!
-//! Take a point inside all facets, and fix its y, x and interface voltage. More `energy_use` only
+//! Take a point inside all facets, and fix its poles' weights and interface voltage. More `energy_use` only
 //! relaxes a facet, so the point is inside all walls too. By 1, the vector from the point to the
 //! rim's exchange is always within a right angle of the local wall's normal, so by 2 it winds round
 //! the point. The exchange is continuous on the sheet, so some blend makes exactly that point. By 3,
@@ -25,13 +25,16 @@ impl Sheet {
     /// Whether a cell clears a facet, or with `is_wall` its wall.
     fn clears(&self, cell: &Cell, facet: &Facet, is_wall: bool) -> bool {
         let (slope, least) = facet.slope_and_least(is_wall);
+        let spare = self.height(cell, facet.normal, slope) - least;
+        let poles_clear = |has_places: bool| {
+            let heights = self
+                .pole_view(facet.normal, has_places)
+                .heights(cell, if has_places { spare } else { 0.0 });
+            (heights.iter().zip(facet.poles)).all(|(height, weight)| height + weight >= facet.bound)
+        };
         facet.slope >= 0.0
-            && self.height(cell, facet.normal, slope) >= least
-            && (self
-                .pole_heights(cell, facet.normal)
-                .iter()
-                .zip(facet.poles))
-            .all(|(height, weight)| height + weight >= facet.bound)
+            && spare >= 0.0
+            && (self.poles.is_empty() || poles_clear(true) || poles_clear(false))
     }
 
     /// Finds the first of some facets that a cell clears. Nearly all fail at a corner, which a table shows.
@@ -103,14 +106,13 @@ fn first_hopeful([a, b, c]: [&[f64]; 3], leasts: &[f64], first: usize) -> Option
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Corner, Edge};
+    use crate::{Corner, Edge, MOST_POLES};
 
     /// A square at half of all energy use round a centre at none, and two poles that sag by 0.1.
     fn pyramid() -> Sheet {
         let corner = |(p, q, share)| Corner {
             exchange: [Complex::new(p, q); 2],
             share,
-            to_poles: [Edge::new(Complex::ZERO, 0.05); 2],
             ..Corner::default()
         };
         let rim = [(1.0, 0.0), (0.0, 1.0), (-1.0, 0.0), (0.0, -1.0)].map(|(p, q)| (p, q, 0.5));
@@ -121,6 +123,7 @@ mod tests {
             triangles: vec![[0, 1, 2], [0, 2, 3], [0, 3, 4], [0, 4, 1]],
             sides: vec![[Edge::default(); 3]; 4],
             poles: vec![5, 6],
+            to_poles: vec![Edge::new(Complex::ZERO, 0.05); 14],
         }
     }
 
@@ -130,7 +133,7 @@ mod tests {
             let facet = |(p, q)| Facet {
                 normal: Complex::new(p, q),
                 slope,
-                poles: [pole; 2],
+                poles: [pole; MOST_POLES],
                 bound,
             };
             let facets = [(1.0, 1.0), (-1.0, 1.0), (-1.0, -1.0), (1.0, -1.0)].map(facet);
@@ -139,7 +142,7 @@ mod tests {
         assert!(supports(1.0, 0.1, -0.01));
         assert!(!supports(1.02, 0.1, -0.01), "it passes the rim");
         assert!(!supports(0.9, 0.2, 0.01), "it passes the centre");
-        assert!(!supports(1.0, 0.08, -0.01), "it ignores the poles' sag");
+        assert!(!supports(1.0, 0.035, -0.01), "it ignores the poles' sag");
         assert!(!supports(-1.0, 0.1, -0.01), "it is widest at no energy use");
     }
 
@@ -148,7 +151,7 @@ mod tests {
         let facet = |(p, q), bound| Facet {
             normal: Complex::new(p, q),
             slope: 1.0,
-            poles: [0.1; 2],
+            poles: [0.1; MOST_POLES],
             bound,
         };
         let sides = [(1.0, 1.0), (-1.0, 1.0), (-1.0, -1.0), (1.0, -1.0)];

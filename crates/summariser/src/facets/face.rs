@@ -1,7 +1,7 @@
 //! A plane on its way to becoming a facet.
 
 use certificate::polygon::{cross, dot, length};
-use certificate::{Cell, Facet, Sheet};
+use certificate::{Cell, Facet, MOST_POLES, Sheet};
 use grid::Complex;
 
 use super::lattice::Lattice;
@@ -9,6 +9,10 @@ use super::lattice::Lattice;
 /// A wall is turned by ever smaller angles between these, in radians.
 const FIRST_TURN: f64 = 0.016;
 const LAST_TURN: f64 = 0.0015;
+/// A facet moves in by this share of its worst sag to a pole, which lets the poles' weights come
+/// much nearer to 1. That is at most this share of its distance from the centre.
+const GIVEN_SAG: f64 = 0.06;
+const GIVEN_DEPTH: f64 = 0.1;
 
 pub struct Face {
     pub normal: Complex,
@@ -71,18 +75,31 @@ impl Face {
         (slope, at(high) - at(low) - slope * (high - low))
     }
 
-    pub fn facet(&self, sheet: &Sheet, lattice: Lattice) -> Facet {
+    /// Its facet, and how far that has moved in for the poles' sake.
+    pub fn facet(&self, sheet: &Sheet, lattice: Lattice) -> (Facet, f64) {
         let Self { normal, slope, .. } = *self;
-        let (mut height, mut poles) = (f64::INFINITY, [f64::INFINITY; 2]);
-        for cell in &self.cells {
-            let is_edge = cell.corners[1] == cell.corners[2];
-            height = height.min(match is_edge {
-                true => sheet.height(cell, normal, 0.0) - slope,
-                false => sheet.height(cell, normal, slope),
-            });
-            let own = sheet.pole_heights(cell, normal);
-            poles = [poles[0].min(own[0]), poles[1].min(own[1])];
-        }
-        lattice.facet(normal, slope, height, poles)
+        let height = |cell: &Cell| match cell.corners[1] == cell.corners[2] {
+            true => sheet.height(cell, normal, 0.0) - slope,
+            false => sheet.height(cell, normal, slope),
+        };
+        let heights: Vec<f64> = self.cells.iter().map(height).collect();
+        let least = heights.iter().copied().fold(f64::INFINITY, f64::min);
+        let view = sheet.pole_view(normal, true);
+        let poles = |bound: f64| {
+            let mut poles = [f64::INFINITY; MOST_POLES];
+            for (cell, height) in self.cells.iter().zip(&heights) {
+                let own = view.heights(cell, height - bound);
+                poles = std::array::from_fn(|pole| poles[pole].min(own[pole]));
+            }
+            poles
+        };
+        let corners = self.cells.iter().flat_map(|cell| cell.corners);
+        let edges = corners.flat_map(|corner| sheet.to_poles(corner));
+        let sag = edges
+            .map(|edge| edge.sag(normal, normal.l1_norm()))
+            .fold(0.0, f64::max);
+        let depth = (least - sheet.corners[0].height(normal, 0.0)).max(0.0);
+        let given = (GIVEN_SAG * sag).min(GIVEN_DEPTH * depth);
+        (lattice.facet(normal, slope, least - given, poles), given)
     }
 }

@@ -3,7 +3,7 @@
 //! Two facets on a lattice are either parallel or clearly not, which spares a simplex solver tiny
 //! pivots. They also pack into few bits. Every step is a power of two, so all is exact in `f32`.
 
-use certificate::Facet;
+use certificate::{Facet, PerPole};
 use grid::Complex;
 
 /// The steps of a normal's smaller part, and then the others as shares of the set's radius.
@@ -11,7 +11,7 @@ const NORMAL_STEP: f64 = 1.0 / 2048.0;
 const SLOPE_STEP: f64 = 1.0 / 2048.0;
 /// The poles' weights are close to a sum of the other columns, so on a fine lattice they would make
 /// nearly singular bases.
-const POLE_STEP: f64 = 1.0 / 256.0;
+const POLE_STEP: f64 = 1.0 / 1024.0;
 const BOUND_STEP: f64 = 1.0 / 16384.0;
 /// A solver's tolerances are for rows of about unit size. But 1e-6 in a row must stay a small part of 1 kVA.
 const MOST_DIVISOR: f64 = 16.0;
@@ -49,8 +49,14 @@ impl Lattice {
         below(slope, self.slope)
     }
 
-    /// The facet that lies just within a height, and within those of the poles.
-    pub fn facet(self, normal: Complex, slope: f64, height: f64, poles: [f64; 2]) -> Facet {
+    /// The facet that lies just within a height, and within those that the poles have for its bound.
+    pub fn facet(
+        self,
+        normal: Complex,
+        slope: f64,
+        height: f64,
+        poles: impl Fn(f64) -> PerPole,
+    ) -> Facet {
         let bound = below(height, self.bound);
         let weight = |height: f64| match height.is_finite() {
             true => 0.0 - below(height - bound, self.pole),
@@ -59,7 +65,7 @@ impl Lattice {
         Facet {
             normal,
             slope,
-            poles: poles.map(weight),
+            poles: poles(bound).map(weight),
             bound,
         }
     }
@@ -83,7 +89,7 @@ fn below(value: f64, step: f64) -> f64 {
 pub fn balance(facets: &mut [Facet]) {
     let coefficients = facets
         .iter()
-        .flat_map(|facet| [facet.slope, facet.poles[0], facet.poles[1]]);
+        .flat_map(|facet| facet.poles.into_iter().chain([facet.slope]));
     let largest = coefficients.map(f64::abs).fold(1.0, f64::max);
     let divisor = largest.log2().ceil().exp2().min(MOST_DIVISOR);
     for facet in facets {

@@ -9,7 +9,7 @@ mod face;
 mod lattice;
 mod shape;
 
-use certificate::polygon::dot;
+use certificate::polygon::{Polygon, dot};
 use certificate::{Cell, Facet, Sheet, least_use};
 use grid::Complex;
 
@@ -52,18 +52,31 @@ enum Care {
     Winding,
 }
 
-/// Facets that the sheet supports, with the least energy use at which they leave any exchange. It
-/// tries harder while that is over `enough`. `None` if the sheet is flat, or surrounds nothing.
-pub fn choose(sheet: &Sheet, enough: f64) -> Option<(Vec<Facet>, f64)> {
+pub struct Chosen {
+    pub facets: Vec<Facet>,
+    /// The least energy use at which they leave any exchange.
+    pub least_use: f64,
+    /// What their walls held before they moved in for the poles.
+    pub reach: Polygon,
+}
+
+/// Facets that the sheet supports. It tries harder while their least use is over `enough`.
+/// `None` if the sheet is flat, or surrounds nothing.
+pub fn choose(sheet: &Sheet, enough: f64) -> Option<Chosen> {
     let shape = Shape::new(sheet)?;
-    let mut best: Option<(Vec<Facet>, f64)> = None;
+    let mut best: Option<Chosen> = None;
     for care in [Care::Reach, Care::Ground, Care::Winding] {
-        let facets = assign(sheet, &shape, care).filter(|facets| sheet.supports(facets).is_ok());
-        if let Some(facets) = facets
+        let facets =
+            assign(sheet, &shape, care).filter(|(facets, _)| sheet.supports(facets).is_ok());
+        if let Some((facets, reach)) = facets
             && let Some(least) = least_use(sheet, &facets)
-            && best.as_ref().is_none_or(|best| least < best.1)
+            && best.as_ref().is_none_or(|best| least < best.least_use)
         {
-            best = Some((facets, least));
+            best = Some(Chosen {
+                facets,
+                least_use: least,
+                reach,
+            });
             if least <= enough {
                 break;
             }
@@ -72,7 +85,7 @@ pub fn choose(sheet: &Sheet, enough: f64) -> Option<(Vec<Facet>, f64)> {
     best
 }
 
-fn assign(sheet: &Sheet, shape: &Shape, care: Care) -> Option<Vec<Facet>> {
+fn assign(sheet: &Sheet, shape: &Shape, care: Care) -> Option<(Vec<Facet>, Polygon)> {
     let (fineness, ground) = match care {
         Care::Reach => (shape.fullness, 0.0),
         Care::Ground => (0.1 * shape.fullness, GROUND_WEIGHT),
@@ -106,11 +119,14 @@ fn assign(sheet: &Sheet, shape: &Shape, care: Care) -> Option<Vec<Facet>> {
     let faces = charge(sheet, shape, faces, weights, &triangles, |_, _| true)?;
 
     let faces = lean(sheet, shape, lattice, faces);
-    let mut facets: Vec<Facet> = faces.iter().map(|it| it.facet(sheet, lattice)).collect();
+    let (mut facets, given): (Vec<Facet>, Vec<f64>) =
+        faces.iter().map(|it| it.facet(sheet, lattice)).unzip();
+    let wall = |(facet, given): (&Facet, f64)| (facet.normal, facet.side(1.0).1 + given);
+    let reach = Polygon::within(facets.iter().zip(given).map(wall));
     // Facets that face alike have like coefficients, which pack into fewer bits.
     facets.sort_by_cached_key(|facet| bearing(facet.normal * Complex::new(1.0, 1.0)));
     lattice::balance(&mut facets);
-    Some(facets)
+    Some((facets, reach))
 }
 
 /// The sloping candidates. One on a level edge of the rim is made parallel to that edge's wall, so

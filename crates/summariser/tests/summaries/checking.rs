@@ -3,6 +3,7 @@
 use certificate::physics::Prover;
 use certificate::{Checker, Draft, Evidence, Facet, Frame, Rejected, Role, Witness, check};
 use grid::{Complex, Day};
+use summary::columns::{POLES, USE};
 use summary::{Facets, Quality, Summary};
 
 use crate::feeder::{self, BATTERY, CHARGER, SOLAR};
@@ -30,8 +31,8 @@ fn a_summary_with_any_claim_widened_is_refused() {
         tamper(&mut tampered);
         check(&day, tampered, evidence.clone()).unwrap_err()
     };
-    // The first facet is a wall. Its bound, then its weight on the charging pole.
-    for (index, by) in [(7, 0.05), (3, -0.05)] {
+    // The first facet is a wall. Its bound, then its weight on the first pole.
+    for (index, by) in [(summary.periods[8].columns.len(), 0.05), (POLES, -0.05)] {
         let refusal = refusal(&|summary| {
             summary.periods[8].facets = changed(&summary.periods[8].facets, index, by)
         });
@@ -51,6 +52,29 @@ fn a_summary_with_any_claim_widened_is_refused() {
     ];
     for tamper in tampers {
         assert!(matches!(refusal(tamper), Rejected::Differs(_)));
+    }
+
+    // Links are judged by what they allow, so the refusal must not rest on the evidence's digest.
+    let is_about_links = |refusal| match refusal {
+        Rejected::Differs(cause) => cause.contains("links"),
+        other => matches!(other, Rejected::Energy(_)),
+    };
+    for (index, link) in summary.links.iter().enumerate().skip(2).step_by(7) {
+        assert!(
+            is_about_links(refusal(&|it| it.links[index].max += 0.05)),
+            "link {index}"
+        );
+        for (term, &(_, column, weight)) in link.terms.iter().enumerate() {
+            let less = if column == USE {
+                weight / 2.0
+            } else {
+                weight - 0.05
+            };
+            if less != weight {
+                let refusal = refusal(&|it| it.links[index].terms[term].2 = less);
+                assert!(is_about_links(refusal), "link {index}, term {term}");
+            }
+        }
     }
 }
 
@@ -87,7 +111,7 @@ fn frame() -> Frame {
         anchor: [0.0].into(),
         up: [0.1].into(),
         down: [0.1].into(),
-        pattern: [0.0].into(),
+        patterns: Default::default(),
     }
 }
 
@@ -113,13 +137,13 @@ fn square(day: &Day, period: usize, least_use: f64) -> Vec<Facet> {
     let wall = |normal: Complex| Facet {
         normal,
         slope: 0.0,
-        poles: [0.0; 2],
+        poles: Default::default(),
         bound: normal.re * p + normal.im * q + 0.08,
     };
     let floor = Facet {
         normal: Complex::new(1e-9, 0.0),
         slope: 1.0,
-        poles: [0.0; 2],
+        poles: Default::default(),
         bound: -least_use,
     };
     let walls =

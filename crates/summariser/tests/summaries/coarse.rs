@@ -46,10 +46,9 @@ fn areas_with_thin_sets_or_a_peak_get_one() {
 
 /// The day's total area when every period has an even share of the stores' headroom.
 fn even_area(summary: &Summary) -> f64 {
+    let accounts = certificate::Accounts::read(summary).unwrap();
     let area = |(index, period): (usize, &summary::Period)| {
-        let weight = summary.links[0].terms[index]
-            .2
-            .max(summary.links[1].terms[index].2);
+        let weight = accounts.price(index);
         slice(period, &[(weight * summary.periods.len() as f64).recip()]).area()
     };
     summary.periods.iter().enumerate().map(area).sum()

@@ -33,7 +33,7 @@ fn periods_kept(extra_mw: f64) -> usize {
         ..Conditions::new(day.time(1), PERIODS)
     };
     let next: Day = area.day(&conditions).unwrap();
-    let run = Run::new(&next, Spool::default(), &()).unwrap();
+    let run = Run::resuming(&next, Spool::default(), &(), &mut warm).unwrap();
     let open = run.begin_full(&settings, &mut warm).open_periods();
     let second = run.full(&settings, &mut warm).unwrap();
     assert_safe(&next, &second, 6);
@@ -47,10 +47,23 @@ fn periods_kept(extra_mw: f64) -> usize {
 }
 
 #[test]
-fn the_next_cycle_keeps_its_periods_unless_the_stores_have_moved_far() {
+fn the_next_cycle_keeps_its_periods_however_the_stores_have_moved() {
     assert_eq!(periods_kept(0.0), PERIODS - 1);
     assert_eq!(periods_kept(-0.1), PERIODS - 1);
-    assert_eq!(periods_kept(-0.9), 0);
+    assert_eq!(periods_kept(-0.9), PERIODS - 1);
+}
+
+#[test]
+fn a_summary_covers_a_reading_only_if_its_links_still_keep_every_store() {
+    let day = |soc: &str| feeder::day(&[&BATTERY.replace(",0.5,", soc), CHARGER]);
+    let certified = full(&day(",0.5,")).unwrap();
+    let covers = |day: &Day| certificate::covers(day, certified.summary(), certified.evidence());
+    for soc in [",0.4985,", ",0.5,", ",0.5015,"] {
+        assert!(covers(&day(soc)), "{soc}");
+        assert_safe(&day(soc), &certified, 6);
+    }
+    assert!(!covers(&day(",0.49,")) && !covers(&day(",0.51,")));
+    assert!(!covers(&feeder::day(&[BATTERY])));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use certificate::{complete, verify};
 use grid::{Area, Conditions};
-use summary::columns::{BANKED, RELEASE};
+use summary::columns::Layout;
 use synthetic::{Fleet, Options};
 
 use crate::feeder;
@@ -19,11 +19,12 @@ fn a_solvers_tolerance_does_not_add_up_to_a_failure() {
     let certified = full(&day).unwrap();
     let plans = certified.summary().periods.iter().map(|period| period.plan);
     let mut setpoints = complete(certified.summary(), &plans.collect::<Vec<_>>()).unwrap();
-    // Each period releases what its link's tolerance allows, from a battery that has nothing to spare.
+    // Each period releases what a solver's tolerance allows, and the day has nothing to spare.
+    let layout = Layout::of(&certified.summary().periods[0].columns).unwrap();
+    assert!(setpoints[day.periods - 1][layout.balance(0, 0)] < 1e-3);
     for setpoint in &mut setpoints {
-        setpoint[RELEASE] += 3e-6;
+        setpoint[layout.pole_columns().end - 1] += 3e-6;
         setpoint[0] -= 3e-6 * 150.0;
-        assert!(setpoint[BANKED] < 1e-3);
     }
     verify(&day, certified.evidence(), &setpoints).unwrap();
 }

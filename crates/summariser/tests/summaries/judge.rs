@@ -1,12 +1,14 @@
 //! Draws series from the edge of a summary's set, and replays their dispatches against every limit.
 
 use certificate::polygon::Polygon;
-use certificate::{Certified, dispatch};
+use certificate::{Certified, complete, dispatch};
 use flexgate_summariser::{Error, Settings, WarmStart, summarise};
 use grid::testing::newton;
 use grid::{Complex, Day};
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use summary::columns::{Layout, USE};
 use summary::{Period, Summary};
 
 pub fn full(day: &Day) -> Result<Certified, Error> {
@@ -18,92 +20,72 @@ pub fn slice(period: &Period, further: &[f64]) -> Polygon {
     period.facets.slice(further, 0.0)
 }
 
-/// Setpoints on the boundary of each period's slice, for further columns that nearly fill a link.
+/// Setpoints on the boundary of each period's slice, for further columns that nearly fill the links.
+///
+/// From the series nearest to the plan, each period in a random order moves as far towards a wish
+/// as all links allow. The day's first half leans one way and its second half another.
 pub fn on_the_edge(summary: &Summary, random: &mut ChaCha8Rng) -> Vec<Vec<f64>> {
-    let count = summary.periods.len();
-    let mut draw = |chance: f64| {
-        if random.random_bool(chance) {
-            random.random::<f64>()
+    let layout = Layout::of(&summary.periods[0].columns).unwrap();
+    let weights = USE..layout.balance(0, 0);
+    let plans: Vec<_> = summary.periods.iter().map(|period| period.plan).collect();
+    let mut setpoints = complete(summary, &plans).expect("the set is not empty");
+    let favourites = [0; 2].map(|_| random.random_range(weights.clone()));
+    let mut order: Vec<usize> = (0..plans.len()).collect();
+    order.shuffle(random);
+    for index in order {
+        let mut wish = vec![0.0; layout.width()];
+        let mut left = 1.0;
+        let favourite = favourites[2 * index / plans.len()];
+        for column in [favourite, random.random_range(weights.clone()), USE] {
+            let share = if random.random_bool(0.6) {
+                left * random.random::<f64>()
+            } else {
+                0.0
+            };
+            (wish[column], left) = (wish[column] + share, left - share);
+        }
+        let own = setpoints[index].clone();
+        let corners = (0..30).map(|step| 0.8_f64.powi(step)).find_map(|share| {
+            for column in weights.clone() {
+                setpoints[index][column] = own[column] + share * (wish[column] - own[column]);
+            }
+            let corners = slice(&summary.periods[index], &setpoints[index][USE..weights.end]).0;
+            (!corners.is_empty() && settle(summary, &mut setpoints)).then_some(corners)
+        });
+        let Some(corners) = corners else {
+            setpoints[index] = own;
+            continue;
+        };
+        let place = random.random_range(0..corners.len());
+        let along = if random.random_bool(0.5) {
+            random.random()
         } else {
             0.0
-        }
-    };
-    let wishes: Vec<[f64; 5]> = (0..count)
-        .map(|period| {
-            let lateness = period as f64 / count as f64;
-            [
-                draw(0.3),
-                draw(1.0 - lateness) / 2.0,
-                draw(lateness) / 2.0,
-                draw(1.0),
-                draw(0.5),
-            ]
-        })
-        .collect();
-    let mut scales = (0..200).map(|step| 0.93_f64.powi(step));
-    let attempt = |scale: f64| {
-        let mut setpoints: Vec<Vec<f64>> = Vec::new();
-        for (index, wish) in wishes.iter().enumerate() {
-            setpoints.push(setpoint(summary, &setpoints, index, wish, scale)?);
-        }
-        summary.contains(&setpoints).ok().map(|()| setpoints)
-    };
-    scales.find_map(attempt).expect("the set is not empty")
+        };
+        let exchange =
+            corners[place] + (corners[(place + 1) % corners.len()] - corners[place]) * along;
+        setpoints[index][..USE].copy_from_slice(&[exchange.re, exchange.im]);
+    }
+    settle(summary, &mut setpoints);
+    summary.contains(&setpoints).unwrap();
+    setpoints
 }
 
-/// One period's wish, scaled, releasing no more than is banked, and using the energy that it must.
-fn setpoint(
-    summary: &Summary,
-    earlier: &[Vec<f64>],
-    index: usize,
-    wish: &[f64; 5],
-    scale: f64,
-) -> Option<Vec<f64>> {
-    let period = &summary.periods[index];
-    let mut row = vec![
-        0.0,
-        0.0,
-        scale * wish[0],
-        scale * wish[1],
-        scale * wish[2],
-        0.0,
-        0.0,
-    ];
-    row.truncate(period.columns.len());
-    let state = |row: &[f64], link: usize| {
-        let summary::Link { terms, max } = &summary.links[2 + 2 * index + link];
-        let value = |at: usize, column: usize| {
-            if at == index {
-                row[column]
-            } else {
-                earlier[at][column]
-            }
-        };
-        terms[0].2
-            * (max
-                - terms[1..]
-                    .iter()
-                    .map(|&(at, column, weight)| weight * value(at, column))
-                    .sum::<f64>())
-    };
-    if row.len() > 3 && state(&row, 0) < 0.0 {
-        row[4] = 0.0;
-    }
-    let corners = (0..80).find_map(|_| {
-        let corners = slice(period, &row[2..]).0;
-        if corners.is_empty() {
-            row[2] = 1.2 * row[2] + 1e-6;
+/// Sets each balance as high as its link allows, and says whether all links can then hold.
+fn settle(summary: &Summary, setpoints: &mut [Vec<f64>]) -> bool {
+    let mut holds = true;
+    for (index, link) in summary.links.iter().enumerate() {
+        let terms = link.terms.iter().skip(usize::from(index >= 2));
+        let left = link.max
+            - terms
+                .map(|&(at, column, weight)| weight * setpoints[at][column])
+                .sum::<f64>();
+        holds &= left >= -1e-8;
+        if let (2.., &(at, balance, _)) = (index, &link.terms[0]) {
+            setpoints[at][balance] = left;
         }
-        Some(corners).filter(|corners| !corners.is_empty())
-    })?;
-    if row.len() > 3 {
-        (row[5], row[6]) = (state(&row, 0), state(&row, 1));
     }
-    let place = (wish[3] * corners.len() as f64) as usize;
-    let exchange =
-        corners[place] + (corners[(place + 1) % corners.len()] - corners[place]) * wish[4];
-    (row[0], row[1]) = (exchange.re, exchange.im);
-    Some(row)
+    holds
 }
 
 /// Dispatches some series at both ends of the band and within it, and replays each.

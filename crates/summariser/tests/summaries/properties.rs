@@ -80,13 +80,17 @@ fn a_plan_that_the_network_carries_is_in_the_set_and_uses_almost_no_energy() {
         setpoints
             .iter()
             .zip(&plans)
-            .all(|(setpoint, plan)| setpoint[..2] == *plan)
+            .all(|(setpoint, plan)| (setpoint[0] - plan[0]).hypot(setpoint[1] - plan[1]) < 1e-6)
     );
-    let of_stock = certified.summary().links[0].terms.iter();
-    let used: f64 = of_stock
-        .map(|&(period, column, weight)| weight * setpoints[period][column])
-        .sum();
-    assert!(used < 0.03, "{used}");
+    let outputs = certificate::verify(&day, certified.evidence(), &setpoints).unwrap();
+    for store in &day.stores {
+        let off_plan = |(outputs, &plan): (&Vec<grid::Complex>, _)| {
+            store.drain(outputs[store.device].re) - store.drain(plan)
+        };
+        let used: f64 = outputs.iter().zip(&store.plan).map(off_plan).sum();
+        let headroom = (store.energy_max[0] - store.energy_min[0]) / 2.0;
+        assert!(used.abs() < 0.03 * headroom, "{used} of {headroom}");
+    }
 }
 
 /// The battery holds 1 of its 2 MWh.

@@ -33,7 +33,7 @@ fn compare(seed: u64, is_new: impl Fn(usize, &str) -> bool) -> Vec<(f64, bool)> 
     let (settings, mut warm) = (Settings::default(), WarmStart::default());
     let before = summarise(&updated(&spec, |_, _| false), &settings, &mut warm, &()).unwrap();
     let day = updated(&spec, is_new);
-    let run = Run::new(&day, Spool::default(), &()).unwrap();
+    let run = Run::resuming(&day, Spool::default(), &(), &mut warm).unwrap();
     let pending = run.begin_full(&settings, &mut warm);
     let open = pending.open_periods();
     let after = pending.finish().unwrap();

@@ -1,17 +1,20 @@
 //! What an area keeps to itself, and its stored form.
 
+mod fourth;
+
 use std::path::Path;
 
+use grid::Day;
 use serde::{Deserialize, Serialize};
 use summary::Digest;
 
 use crate::outer::Hint;
 use crate::packed::Packed;
 use crate::spool::{Blob, Saved};
-use crate::{Frame, Rejected, Sheet, Spool};
+use crate::{Frame, Patterns, Rejected, Sheet, Spool};
 
 const MAGIC: &[u8; 4] = b"FGEV";
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 const DAMAGED: Rejected = Rejected::Unreadable("it is damaged");
 
 /// What an area needs to prove its summary again, and to follow setpoints within it.
@@ -20,9 +23,12 @@ pub struct Evidence {
     pub(crate) summary: Digest,
     /// The id of each flexible device, and its index among the stores.
     pub(crate) devices: Vec<(String, Option<usize>)>,
+    /// `None` if its pages are of version 4, and each has its own.
+    patterns: Option<Patterns>,
     pub(crate) pages: Vec<Blob>,
 }
 
+/// From version 5 on, the patterns follow.
 type Stored = (Digest, Vec<(String, Option<usize>)>, Vec<Saved>);
 
 /// One period's evidence.
@@ -44,19 +50,53 @@ impl Page {
         let bytes = postcard::to_extend(&(self, &self.hints), room);
         spool.put(bytes.expect("a vector accepts any bytes"))
     }
-
-    /// `None` if it is lost or damaged.
-    pub fn load(blob: &Blob) -> Option<Self> {
-        let (page, hints) = postcard::from_bytes(&blob.read()?).ok()?;
-        Some(Self { hints, ..page })
-    }
-
-    pub fn load_without_hints(blob: &Blob) -> Option<Self> {
-        postcard::from_bytes(&blob.read()?).ok()
-    }
 }
 
 impl Evidence {
+    pub(crate) fn new(day: &Day, summary: Digest, frame: &Frame, pages: Vec<Blob>) -> Self {
+        Self {
+            summary,
+            devices: day
+                .devices
+                .iter()
+                .map(|it| (it.id.clone(), it.store))
+                .collect(),
+            patterns: Some(frame.patterns.clone()),
+            pages,
+        }
+    }
+
+    /// Whether the day has the proof's devices, and as many periods.
+    pub(crate) fn is_for(&self, day: &Day) -> bool {
+        let now = day.devices.iter().map(|device| (&device.id, &device.store));
+        self.pages.len() == day.periods
+            && now.eq(self.devices.iter().map(|(id, store)| (id, store)))
+    }
+
+    /// `None` if it is lost or damaged.
+    pub(crate) fn page(&self, period: usize, with_hints: bool) -> Option<Page> {
+        let bytes = self.pages[period].read()?;
+        let (mut page, rest) = match &self.patterns {
+            None => fourth::page(&bytes)?,
+            Some(patterns) => {
+                let (mut page, rest): (Page, _) = postcard::take_from_bytes(&bytes).ok()?;
+                page.frame.patterns = patterns.clone();
+                (page, rest)
+            }
+        };
+        if with_hints {
+            page.hints = postcard::from_bytes(rest).ok()?;
+        }
+        Some(page)
+    }
+
+    /// Each period's frame, unless a page is lost or doesn't fit the day.
+    pub(crate) fn frames(&self, day: &Day) -> Option<Vec<Frame>> {
+        let frame =
+            |period| Some(self.page(period, false)?.frame).filter(|it| it.is_for(day.stores.len()));
+        (0..self.pages.len()).map(frame).collect()
+    }
+
     /// The spool files that its pages are in.
     pub fn files(&self) -> impl Iterator<Item = &Path> {
         self.pages.iter().filter_map(Blob::file)
@@ -81,31 +121,38 @@ impl Evidence {
     fn encode(&self, save: fn(&Blob) -> Option<Saved>) -> Result<Vec<u8>, Rejected> {
         let pages: Option<_> = self.pages.iter().map(save).collect();
         let stored: Stored = (self.summary, self.devices.clone(), pages.ok_or(DAMAGED)?);
-        let header = [&MAGIC[..], &[VERSION]].concat();
-        let mut bytes = postcard::to_extend(&stored, header).expect("a vector accepts any bytes");
+        let bytes = match &self.patterns {
+            Some(patterns) => {
+                postcard::to_extend(&(stored, patterns), [&MAGIC[..], &[VERSION]].concat())
+            }
+            None => postcard::to_extend(&stored, [&MAGIC[..], &[fourth::VERSION]].concat()),
+        };
+        let mut bytes = bytes.expect("a vector accepts any bytes");
         bytes.extend(Digest::of(&bytes).0);
         Ok(bytes)
     }
 
     /// Reads either form. An index needs the `folder` that its pages were spooled to.
     pub fn from_bytes(bytes: &[u8], folder: Option<&Path>) -> Result<Self, Rejected> {
-        let body = match bytes.strip_prefix(MAGIC) {
-            Some([VERSION, body @ ..]) => body,
+        let (version, body) = match bytes.strip_prefix(MAGIC) {
+            Some([version @ (fourth::VERSION | VERSION), body @ ..]) => (*version, body),
             Some([_, ..]) => {
                 return Err(Rejected::Unreadable("it needs another version of flexgate"));
             }
             _ => return Err(Rejected::Unreadable("it is another kind of file")),
         };
-        let (summary, devices, pages): Stored = match bytes.split_last_chunk() {
+        let ((summary, devices, pages), rest): (Stored, _) = match bytes.split_last_chunk() {
             Some((content, checksum)) if Digest::of(content).0 == *checksum => {
-                postcard::from_bytes(body).map_err(|_| DAMAGED)?
+                postcard::take_from_bytes(body).map_err(|_| DAMAGED)?
             }
             _ => return Err(DAMAGED),
         };
+        let patterns = (version == VERSION).then(|| postcard::from_bytes(rest));
         let pages: Option<_> = pages.into_iter().map(|page| page.open(folder)).collect();
         Ok(Self {
             summary,
             devices,
+            patterns: patterns.transpose().map_err(|_| DAMAGED)?,
             pages: pages.ok_or(Rejected::Unreadable("its pages are lost"))?,
         })
     }

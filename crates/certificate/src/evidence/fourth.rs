@@ -1,0 +1,43 @@
+//! Reads the pages of evidence 4, which had one pattern and two poles or none.
+
+use super::Page;
+use crate::packed::Packed;
+use crate::{Corner, Edge, Frame, Sheet};
+
+pub const VERSION: u8 = 4;
+
+/// Each corner was followed by its edges to both poles.
+type StoredSheet = (
+    Vec<(Corner, [Edge; 2])>,
+    Vec<[u8; 3]>,
+    Vec<[Edge; 3]>,
+    Vec<u8>,
+);
+
+/// A page without its hints, and the bytes that hold those.
+pub fn page(bytes: &[u8]) -> Option<(Page, &[u8])> {
+    let (stored, hints): ((Frame, Vec<f32>, Packed, StoredSheet, Vec<f32>), _) =
+        postcard::take_from_bytes(bytes).ok()?;
+    let (mut frame, pattern, witnesses, (corners, triangles, sides, poles), firm_powers) = stored;
+    if !poles.is_empty() {
+        frame.patterns = [pattern].into();
+    }
+    let to_poles = corners
+        .iter()
+        .flat_map(|it| it.1.into_iter().take(poles.len()));
+    let sheet = Sheet {
+        to_poles: to_poles.collect(),
+        corners: corners.into_iter().map(|it| it.0).collect(),
+        triangles,
+        sides,
+        poles,
+    };
+    let page = Page {
+        frame,
+        witnesses,
+        sheet,
+        hints: Vec::new(),
+        firm_powers,
+    };
+    Some((page, hints))
+}

@@ -1,0 +1,195 @@
+//! Sorts the stores into classes, each of which the poles move as one.
+//!
+//! A battery is split between a long and a short class, so that its energy and its power are both
+//! used whole. Chargers that share their profiles form a class. None of this depends on what the
+//! stores hold, so a period's proof outlives a new reading.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use certificate::{MOST_CLASSES, Patterns, PerClass};
+use grid::{Day, Kind, Store};
+
+use crate::allowances::shorten;
+
+/// A store that would last this many days at full power needs no class: `energy_use` serves it whole.
+const AMPLE_DAYS: f64 = 4.0;
+/// Nor does one whose limits close in to this share of their span, as an end charge near 1 makes them.
+const NARROW: f64 = 0.05;
+/// Blocks that markets trade, in periods, and their weights in choosing the classes' durations.
+const BLOCKS: [(f64, f64); 5] = [
+    (4.0, 1.0),
+    (8.0, 1.0),
+    (12.0, 1.0),
+    (16.0, 1.0),
+    (24.0, 1.0),
+];
+/// The batteries are judged by this many of them, evenly spread by power.
+const SAMPLES: usize = 24;
+/// A second class of battery must add this share to the blocks.
+const SECOND_CLASS_WORTH: f64 = 0.02;
+/// A class of chargers must be able to shift this share of what all stores can.
+const CHARGERS_WORTH: f64 = 0.04;
+/// A battery's part in a class is at least this share of it.
+const LEAST_PART: f64 = 0.03;
+
+/// An area's classes: the batteries', longest first, and then the chargers'.
+#[derive(Clone, Debug, Default)]
+pub struct Fleet {
+    pub patterns: Patterns,
+    /// The share of each pattern that full power gains in a period.
+    pub paces: PerClass,
+    pub batteries: Range<usize>,
+    /// For each store, the share of its power that the network usually carries.
+    pub usual: Vec<f64>,
+}
+
+/// One store's energy from limit to limit, and what it gains in a period at full power.
+#[derive(Clone, Copy)]
+struct Size {
+    store: usize,
+    energy: f64,
+    power: f64,
+}
+
+impl Size {
+    fn periods(&self) -> f64 {
+        self.energy / self.power
+    }
+
+    /// Its energy in a long and a short class of these durations.
+    fn split(&self, [long, short]: [f64; 2]) -> [f64; 2] {
+        let part = match long > short {
+            true => ((self.periods() - short) / (long - short)).clamp(0.0, 1.0),
+            false => 1.0,
+        };
+        let part = if (LEAST_PART..1.0 - LEAST_PART).contains(&part) {
+            part
+        } else {
+            part.round()
+        };
+        let energies = [part * long, (1.0 - part) * short].map(|it| it * self.power);
+        let fits = (self.energy / (energies[0] + energies[1])).min(1.0);
+        energies.map(|energy| fits * energy)
+    }
+}
+
+impl Fleet {
+    pub fn new(day: &Day, usual: Vec<f64>) -> Self {
+        let (mut batteries, mut chargers) = (Vec::new(), BTreeMap::<_, Vec<Size>>::new());
+        for (index, store) in day.stores.iter().enumerate() {
+            let device = &day.devices[store.device];
+            match (size(day, index, store, usual[index]), device.kind) {
+                (None, _) => {}
+                (Some(size), Kind::Battery) => batteries.push(size),
+                (Some(size), _) => chargers.entry(device.profiles()).or_default().push(size),
+            }
+        }
+        let mut classes: Vec<(Vec<f32>, f64)> = Vec::new();
+        let mut add = |sizes: &[Size], durations: [f64; 2], part: usize| {
+            let mut pattern = vec![0.0; day.stores.len()];
+            for size in sizes {
+                pattern[size.store] = shorten(size.split(durations)[part]);
+            }
+            if pattern.iter().any(|energy| *energy > 0.0) {
+                classes.push((pattern, durations[part]));
+            }
+            classes.len()
+        };
+        // A charger's plan lies midway between its limits.
+        let shift = |sizes: &Vec<Size>| sizes.iter().map(|it| it.energy).sum::<f64>() / 2.0;
+        let total = 2.0 * shift(&batteries) + chargers.values().map(shift).sum::<f64>();
+        let mut count = 0;
+        if !batteries.is_empty() {
+            let durations = durations(&samples(&mut batteries));
+            add(&batteries, durations, 0);
+            count = add(&batteries, durations, 1);
+        }
+        let mut chargers: Vec<Vec<Size>> = chargers.into_values().collect();
+        chargers.retain(|sizes| shift(sizes) >= CHARGERS_WORTH * total);
+        chargers.sort_by(|a, b| shift(b).total_cmp(&shift(a)));
+        for sizes in chargers.iter_mut().take(MOST_CLASSES - count) {
+            let usual = samples(sizes)[SAMPLES / 2];
+            add(sizes, [usual; 2], 0);
+        }
+        Self {
+            paces: std::array::from_fn(|class| classes.get(class).map_or(0.0, |it| it.1.recip())),
+            patterns: classes.into_iter().map(|it| it.0).collect(),
+            batteries: 0..count,
+            usual,
+        }
+    }
+
+    pub fn chargers(&self) -> Range<usize> {
+        self.batteries.end..self.patterns.len()
+    }
+
+    /// A store's energy in all classes.
+    pub fn energy(&self, store: usize) -> f64 {
+        self.patterns.iter().map(|it| f64::from(it[store])).sum()
+    }
+}
+
+/// `None` for a store that is better left out of every class.
+fn size(day: &Day, index: usize, store: &Store, usual: f64) -> Option<Size> {
+    let spans = store.energy_max.iter().zip(&store.energy_min);
+    let spans = spans.map(|(most, least)| most - least);
+    let (narrowest, energy) = spans.fold((f64::MAX, 0.0_f64), |it, span| {
+        (it.0.min(span), it.1.max(span))
+    });
+    let power = -store.drain(-day.devices[store.device].most_draw());
+    let is_worthwhile =
+        narrowest > NARROW * energy && energy < AMPLE_DAYS * day.periods as f64 * power;
+    is_worthwhile.then_some(Size {
+        store: index,
+        energy,
+        power: usual * power,
+    })
+}
+
+/// Durations in periods, from the shortest up, that each stand for the same power.
+fn samples(sizes: &mut [Size]) -> Vec<f64> {
+    sizes.sort_by(|a, b| a.periods().total_cmp(&b.periods()));
+    let step = sizes.iter().map(|it| it.power).sum::<f64>() / SAMPLES as f64;
+    let (mut samples, mut passed) = (Vec::new(), 0.0);
+    for size in sizes {
+        passed += size.power;
+        samples.resize((passed / step).round() as usize, size.periods());
+    }
+    samples
+}
+
+/// The long and the short duration that keep most of what the batteries can give in each block.
+/// They are equal if one class does nearly as well.
+fn durations(samples: &[f64]) -> [f64; 2] {
+    let kept = |durations: [f64; 2]| {
+        let mut energies = [0.0; 2];
+        for &energy in samples {
+            let [long, short] = Size {
+                store: 0,
+                energy,
+                power: 1.0,
+            }
+            .split(durations);
+            energies = [energies[0] + long, energies[1] + short];
+        }
+        let of_block = |(periods, weight): (f64, f64)| {
+            let given = [0, 1].map(|it| energies[it] * (periods / durations[it]).min(1.0));
+            weight * (given[0] + given[1]) / samples.iter().map(|it| it.min(periods)).sum::<f64>()
+        };
+        let worth = if durations[0] > durations[1] {
+            SECOND_CLASS_WORTH
+        } else {
+            0.0
+        };
+        BLOCKS.into_iter().map(of_block).sum::<f64>() * (1.0 - worth)
+    };
+    let mut distinct = samples.to_vec();
+    distinct.dedup();
+    let pairs = (0..distinct.len()).flat_map(|long| (0..=long).map(move |short| [long, short]));
+    let pairs = pairs.map(|pair| pair.map(|it| distinct[it]));
+    let best = pairs
+        .map(|pair| (kept(pair), pair))
+        .max_by(|a, b| a.0.total_cmp(&b.0));
+    best.expect("there is a battery").1
+}

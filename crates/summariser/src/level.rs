@@ -1,0 +1,154 @@
+//! The day from which the anchor starts: each class's stores brought level, and then at rest.
+//!
+//! A class can only go as far as its fullest and its emptiest store allow. So in the first periods
+//! its stores trade energy until they hold like shares of their patterns. After that batteries stand
+//! idle and chargers keep to their plan, whatever they hold, and the poles do the rest.
+
+use std::cell::OnceCell;
+
+use certificate::{PerClass, power_range};
+use grid::{Day, Kind};
+
+use crate::classes::Fleet;
+
+/// A store within this share of its patterns is level enough, so a reading's noise moves no anchor.
+const LEVEL: f64 = 0.01;
+/// The share of its power at which a battery makes up an end charge, as late as it can.
+const END_PACE: f64 = 0.5;
+/// Levelling takes this share of the slowest store's power from the poles, unless it would then
+/// last longer than this.
+const LEVELLING_PACE: f64 = 0.25;
+const MOST_PERIODS: f64 = 16.0;
+/// A battery that is nearer to a limit than so many periods of its power leaves at once.
+const CLEAR: f64 = 2.0;
+const FITTING_ROUNDS: usize = 24;
+
+/// For each period, each store's output. One that is in no class follows its plan.
+pub fn outputs(day: &Day, fleet: &Fleet) -> Vec<Vec<f64>> {
+    let planned = |period: usize| day.stores.iter().map(|store| store.plan[period]).collect();
+    let mut outputs: Vec<Vec<f64>> = (0..day.periods).map(planned).collect();
+    resume(day, fleet, &mut outputs, &vec![false; day.periods]);
+    outputs
+}
+
+/// Sets the classes' outputs in all but the `fixed` periods, making up for what those leave undone.
+pub fn resume(day: &Day, fleet: &Fleet, outputs: &mut [Vec<f64>], fixed: &[bool]) {
+    let at_rest = |index: usize, period: usize| {
+        let store = &day.stores[index];
+        if day.devices[store.device].kind == Kind::Battery {
+            0.0
+        } else {
+            store.plan[period]
+        }
+    };
+    let stores = 0..day.stores.len();
+    let members: Vec<Member> = (stores.filter(|&index| fleet.energy(index) > 0.0))
+        .map(|index| Member::new(day, fleet, index, at_rest(index, 0)))
+        .collect();
+    let (shares, figures) = (level(&members), vec![OnceCell::new(); day.periods]);
+    let surplus = |member: &Member| {
+        let surplus = Some(member.surplus(&shares));
+        surplus
+            .filter(|it| it.abs() > LEVEL * member.total)
+            .unwrap_or(0.0)
+    };
+    let slowest = members
+        .iter()
+        .map(|it| surplus(it).abs() / it.power)
+        .fold(0.0, f64::max);
+    let periods = (slowest / LEVELLING_PACE).ceil().clamp(1.0, MOST_PERIODS);
+    for member in &members {
+        let (index, store) = (member.store, &day.stores[member.store]);
+        let (mut energy, device) = (store.energy, &day.devices[store.device]);
+        let mut surplus = surplus(member);
+        let even = surplus.abs() / periods;
+        for (period, outputs) in outputs.iter_mut().enumerate() {
+            let (output, resting) = (&mut outputs[index], store.drain(at_rest(index, period)));
+            if !fixed[period] {
+                let mut least = store.energy_min[period];
+                if device.kind == Kind::Battery {
+                    let later = (day.periods - 1 - period) as f64;
+                    least = least
+                        .max(store.energy_min[day.periods - 1] - END_PACE * member.power * later);
+                }
+                // Until it is clear of its limit, it leaves its class no `energy_use`.
+                let headroom = match surplus < 0.0 {
+                    true => energy - resting - store.energy_min[0],
+                    false => store.energy_max[0] - energy + resting,
+                };
+                let clear = if device.kind == Kind::Battery {
+                    CLEAR * member.power - headroom
+                } else {
+                    0.0
+                };
+                let fastest = even.max(clear).min(member.power);
+                let after = energy - resting - surplus.clamp(-fastest, fastest);
+                let drain = energy - after.max(least).min(store.energy_max[period]);
+                *output = at_rest(index, period);
+                if (drain - resting).abs() > 1e-12 {
+                    let figures = figures[period].get_or_init(|| day.period(period));
+                    let [low, high] = power_range(day, figures, store.device);
+                    *output = store.output_for(drain).clamp(low, high);
+                }
+            }
+            let drain = store.drain(*output);
+            surplus -= (drain - resting).clamp(surplus.min(0.0), surplus.max(0.0));
+            energy -= drain;
+        }
+    }
+}
+
+/// A store of some class.
+struct Member {
+    store: usize,
+    patterns: PerClass,
+    total: f64,
+    /// What it usually can gain in a period.
+    power: f64,
+    stock: f64,
+    /// The span of its limits that its patterns leave unused.
+    spare: f64,
+}
+
+impl Member {
+    fn new(day: &Day, fleet: &Fleet, index: usize, at_rest: f64) -> Self {
+        let (store, total) = (&day.stores[index], fleet.energy(index));
+        let pattern = |class| {
+            fleet
+                .patterns
+                .get(class)
+                .map_or(0.0, |it: &Vec<f32>| it[index].into())
+        };
+        Self {
+            store: index,
+            patterns: std::array::from_fn(pattern),
+            total,
+            power: -fleet.usual[index] * store.drain(-day.devices[store.device].most_draw()),
+            stock: store.energy - store.drain(at_rest) - store.energy_min[0],
+            spare: (store.energy_max[0] - store.energy_min[0] - total).max(0.0),
+        }
+    }
+
+    /// How much more it holds than these shares of its patterns call for. Negative if less.
+    fn surplus(&self, shares: &PerClass) -> f64 {
+        let level: f64 = self.patterns.iter().zip(shares).map(|(a, b)| a * b).sum();
+        self.stock - self.stock.clamp(level, level + self.spare)
+    }
+}
+
+/// The share of each pattern that is nearest to what the stores hold, by least squares.
+fn level(members: &[Member]) -> PerClass {
+    let mut shares = [0.5; certificate::MOST_CLASSES];
+    for _ in 0..FITTING_ROUNDS {
+        for class in 0..shares.len() {
+            let (mut pull, mut stiffness) = (0.0, f64::MIN_POSITIVE);
+            for member in members.iter().filter(|it| it.patterns[class] > 0.0) {
+                let part = member.patterns[class] / member.total;
+                pull += part * member.surplus(&shares);
+                stiffness += part * member.patterns[class];
+            }
+            shares[class] = (shares[class] + pull / stiffness).clamp(0.0, 1.0);
+        }
+    }
+    shares
+}
