@@ -14,10 +14,12 @@ type StoredSheet = (
     Vec<u8>,
 );
 
+/// The frame was followed by its pattern.
+type StoredPage = (Frame, Vec<f32>, Packed, StoredSheet, Vec<f32>);
+
 /// A page without its hints, and the bytes that hold those.
 pub fn page(bytes: &[u8]) -> Option<(Page, &[u8])> {
-    let (stored, hints): ((Frame, Vec<f32>, Packed, StoredSheet, Vec<f32>), _) =
-        postcard::take_from_bytes(bytes).ok()?;
+    let (stored, hints): (StoredPage, _) = postcard::take_from_bytes(bytes).ok()?;
     let (mut frame, pattern, witnesses, (corners, triangles, sides, poles), firm_powers) = stored;
     if !poles.is_empty() {
         frame.patterns = [pattern].into();
