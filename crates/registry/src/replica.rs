@@ -55,7 +55,7 @@ pub struct Parts {
     pub(crate) node: Arc<Node>,
     pub(crate) leader: Arc<Leader>,
     pub(crate) fetcher: Arc<Fetcher>,
-    pub(crate) payloads: Arc<Spreader>,
+    pub(crate) spreader: Arc<Spreader>,
     pub(crate) repair: Arc<Repair>,
     pub(crate) containment: Containment,
     pub(crate) recovery: Arc<Recovery>,
@@ -122,7 +122,7 @@ impl Replica {
             node,
             leader,
             fetcher,
-            payloads: spreader,
+            spreader,
             repair,
             recovery,
         }));
@@ -211,7 +211,7 @@ impl Replica {
         cycle: &Cycle,
     ) -> Result<Stored, Unavailable> {
         let membership = self.node.membership()?;
-        let stored = (self.payloads).spread(membership.get_joint_config(), bytes, purpose, cycle);
+        let stored = (self.spreader).spread(membership.get_joint_config(), bytes, purpose, cycle);
         stored.await.map_err(Unavailable::because)
     }
 

@@ -82,7 +82,7 @@ fn route<'a>(own: &'a Replica, method: &str, body: Bytes) -> BoxFuture<'a, Resul
         _call: Recover => own.recovery.answer()?,
         _call: CopyLog => own.node.log.image(),
         task: Task => own.leader.lead(task).await,
-        upload: Upload => own.payloads.keep(upload).await?,
+        upload: Upload => own.spreader.keep(upload).await?,
         call: Fetch => own.fetcher.answer(call).await?,
         call: Check => own.containment.check_share(call.0).await?,
         _call: IsWhole => own.repair.missing() == Some(0),

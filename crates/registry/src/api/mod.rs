@@ -51,7 +51,7 @@ impl Service {
 impl Handler for Service {
     fn admit(&self, caller: &Caller, path: &str) -> Result<Admission, Error> {
         let method = permitted(caller, path)?;
-        let turn = || self.replica.payloads.clone().turn_to_upload().boxed();
+        let turn = || self.replica.spreader.clone().turn_to_upload().boxed();
         Ok(Admission {
             turn: (method == Method::Submit).then(turn),
             ..self.limits.admit(&caller.identity, method)?

@@ -10,12 +10,12 @@ use tokio::time::Instant;
 
 use super::{LEASE, Vote, ballot_of};
 
-/// Long enough for TCP to send a lost heartbeat again.
-const LEAST_PATIENCE: Duration = Duration::from_millis(250);
+/// Long enough for TCP's timer to send a lost heartbeat again.
+const LEAST_PATIENCE: Duration = Duration::from_millis(320);
 /// Patience is twice the longest gap, and this.
 const MARGIN: Duration = Duration::from_millis(100);
 /// A gap counts for half as much after this long.
-const HALF_LIFE: Duration = Duration::from_secs(10);
+const HALF_LIFE: Duration = Duration::from_mins(2);
 
 pub struct Contact(Mutex<Heard>);
 
@@ -37,8 +37,9 @@ impl Heard {
         let gap = now - std::mem::replace(&mut self.at, now);
         let fading = 0.5_f64.powf(gap.div_duration_f64(HALF_LIFE));
         self.longest = self.longest.mul_f64(fading);
-        if counts {
-            self.longest = self.longest.max(gap.min(LEASE / 2));
+        // A longer one is an outage, which says nothing of the next gap.
+        if counts && gap < LEASE {
+            self.longest = self.longest.max(gap);
         }
     }
 }

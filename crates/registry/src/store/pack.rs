@@ -9,7 +9,7 @@
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 
-use bytes::{BufMut, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 use disk::{Disk, Format};
 use jiff::Timestamp;
 use planted::Bug;
@@ -128,33 +128,43 @@ pub fn scan(disk: &dyn Disk, pack: u32) -> io::Result<Vec<Entry>> {
         _ => {}
     }
     let (mut entries, mut at) = (Vec::new(), 0);
-    while at < bytes.len() {
-        let Some((digest, mut place)) = parse_head(&bytes[at..], pack, at as u32) else {
+    while let Some(head) = bytes.get(at..at + HEAD_BYTES) {
+        let offset = at as u32;
+        let signs = signs_of_a_record(head, offset);
+        if signs == 0 {
             at += 1;
             continue;
-        };
-        at += HEAD_BYTES;
-        match bytes.get(at..at + place.length as usize) {
-            Some(body) if Digest::of(body) == digest => at += body.len(),
-            _ => place.length = 0,
         }
-        entries.push((digest, place));
+        let (digest, place) = parse_head(head, pack, offset);
+        let body = bytes.get(at + HEAD_BYTES..place.span().end as usize);
+        let actual = body.filter(|_| signs == 2).map(Digest::of);
+        if actual == Some(digest) {
+            entries.push((digest, place));
+            at = place.span().end as usize;
+        } else {
+            // The damage may be in the digest itself. Either way, the replica mustn't deny it.
+            let damaged = Place { length: 0, ..place };
+            entries.extend(actual.into_iter().chain([digest]).map(|it| (it, damaged)));
+            at += 1;
+        }
     }
     Ok(entries)
 }
 
-/// The offset keeps a payload's own bytes from passing for a record.
-fn parse_head(bytes: &[u8], pack: u32, offset: u32) -> Option<Entry> {
-    let rest = bytes.strip_prefix(MARK)?;
-    let rest = rest.strip_prefix(&offset.to_le_bytes())?;
-    let length = u32::from_le_bytes(*rest.first_chunk()?);
-    let digest = Digest(*rest.get(12..)?.first_chunk()?);
+/// A sound record has both. The offset keeps a payload's own bytes from passing for one.
+fn signs_of_a_record(head: &[u8], offset: u32) -> u8 {
+    u8::from(head[..4] == *MARK) + u8::from(head[4..8] == offset.to_le_bytes())
+}
+
+fn parse_head(head: &[u8], pack: u32, offset: u32) -> Entry {
+    let mut digest = Digest([0; 32]);
+    digest.0.copy_from_slice(&head[20..HEAD_BYTES]);
     let place = Place {
         pack,
         offset,
-        length,
+        length: (&head[8..]).get_u32_le(),
     };
-    Some((digest, place))
+    (digest, place)
 }
 
 impl Place {
@@ -184,6 +194,8 @@ impl Place {
     }
 
     fn heads(self, record: &[u8], digest: Digest) -> bool {
-        parse_head(record, self.pack, self.offset) == Some((digest, self))
+        record.len() >= HEAD_BYTES
+            && signs_of_a_record(record, self.offset) == 2
+            && parse_head(record, self.pack, self.offset) == (digest, self)
     }
 }

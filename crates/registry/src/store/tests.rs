@@ -104,6 +104,8 @@ fn damage_to_any_byte_of_a_pack_costs_at_most_one_payload_and_can_be_repaired() 
         flip(&disk, &path, at);
         let packs = Packs::open(&disk, PACK_BYTES).unwrap();
         assert!(lacking(&packs, &disk, &all) <= 1, "byte {at}");
+        let is_denied = |it: &Payload| packs.holding(&disk, it.digest) == Holding::Nothing;
+        assert!(!all.iter().any(is_denied), "byte {at}");
         add(&packs, &disk, &all).unwrap();
         assert_eq!(lacking(&Packs::read(&disk).unwrap(), &disk, &all), 0);
     }
