@@ -126,7 +126,7 @@ impl Fetcher {
     /// Some of the payloads, or else why each can't be had. This replica `never_had` them if it
     /// can vouch for that.
     ///
-    /// It asks the others in turn, from one that depends on the first payload, and gives each this
+    /// It asks the others in turn, the least busy first, so that a quick link carries more, and gives each this
     /// `patience` before it asks the next as well.
     pub(super) async fn fetch_some(
         &self,
@@ -137,7 +137,7 @@ impl Fetcher {
         let mut others = self.peers.others();
         let first = usize::from(digests[0].0[0]) % others.len().max(1);
         others.rotate_left(first);
-        others.sort_by_key(|&id| !self.peers.is_in_touch(id));
+        others.sort_by_key(|&id| (!self.peers.is_in_touch(id), self.peers.load(id)));
         let ask = async |id| (id, self.peers.call(id, Fetch(digests.to_vec())).await);
         let (mut others, mut calls) = (others.into_iter().map(ask), FuturesUnordered::new());
         let mut never_had = BTreeMap::from([(self.me, vec![never_had; digests.len()])]);

@@ -95,6 +95,12 @@ impl Peers {
         !self.known().out_of_touch.contains(&id)
     }
 
+    /// How many bytes of large messages are under way to or from a replica.
+    pub fn load(&self, id: ReplicaId) -> usize {
+        let known = self.known();
+        known.under_way.get(&(id, Lane::Bulk)).copied().unwrap_or(0)
+    }
+
     pub fn fingerprint(&self) -> Fingerprint {
         self.known().boots.fingerprint()
     }
