@@ -133,7 +133,10 @@ impl Catalogue {
                 pair[0].last + 1 == pair[1].first && pair[0].buckets < 2 * pair[1].buckets
             };
             let due = indexes.windows(2).filter(is_due);
-            let Some(pair) = due.min_by_key(|pair| pair[0].buckets + pair[1].buckets) else {
+            let bytes = |pair: &&[Index]| pair[0].bytes() + pair[1].bytes();
+            // A merge can wait, and must never take the space that the log needs.
+            let free = disk.free_bytes()?;
+            let Some(pair) = due.min_by_key(bytes).filter(|it| 2 * bytes(it) < free) else {
                 return Ok(());
             };
             match pair[0].merge(disk, pair[1]).map_err(io::Error::downcast) {

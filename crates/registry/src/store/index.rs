@@ -68,6 +68,11 @@ impl Index {
         )
     }
 
+    /// About how large the file is.
+    pub fn bytes(self) -> u64 {
+        span(0..self.buckets).end
+    }
+
     /// Indexes one pack.
     pub fn create(disk: &dyn Disk, pack: u32, mut entries: Vec<Entry>) -> io::Result<Self> {
         entries.sort_unstable();

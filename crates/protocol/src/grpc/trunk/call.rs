@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::io::AsyncRead;
 use tokio::sync::{Notify, mpsc, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Frame, Head, Kind, QUEUE, write_frames};
 use crate::Error;
@@ -18,8 +18,8 @@ use crate::grpc::dial::{Carrier, Stream};
 /// A pulse is sent this often while a call waits in silence. It also shows TCP that an earlier
 /// packet is missing, which it would otherwise take 200 ms or more to send again.
 const PULSE: Duration = Duration::from_millis(30);
-/// The same with no call waiting, so that the far end keeps the connection.
-const IDLE_PULSE: Duration = Duration::from_secs(10);
+/// One is sent this often in any case, so that the far end keeps the connection.
+const KEEP_ALIVE: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub struct Frames {
@@ -45,14 +45,7 @@ impl Carrier for Frames {
 
     async fn open(stream: Stream, silence: Duration) -> anyhow::Result<Self> {
         let (frames, queue) = mpsc::channel(QUEUE);
-        let calls = Arc::new(Calls {
-            state: Mutex::new(State {
-                last_call: 0,
-                waiting: Some(HashMap::new()),
-                arrivals: 0,
-            }),
-            begun: Notify::new(),
-        });
+        let calls = Arc::new(Calls::new());
         let (own, pulses) = (calls.clone(), frames.downgrade());
         tokio::spawn(async move {
             let (from, to) = tokio::io::split(stream);
@@ -100,6 +93,18 @@ impl Drop for Waiting<'_> {
 }
 
 impl Calls {
+    fn new() -> Self {
+        let state = State {
+            last_call: 0,
+            waiting: Some(HashMap::new()),
+            arrivals: 0,
+        };
+        Self {
+            state: Mutex::new(state),
+            begun: Notify::new(),
+        }
+    }
+
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("no holder panics")
     }
@@ -140,12 +145,16 @@ impl Calls {
     async fn until_silent(&self, silence: Duration, pulses: mpsc::WeakSender<Frame>) {
         let pulse = || pulses.upgrade().map(|it| it.try_send(Frame::pulse()));
         let is_idle = || self.state().waiting.as_ref().is_none_or(HashMap::is_empty);
-        let (mut quiet_for, mut heard) = (Duration::ZERO, 0);
+        let (mut quiet_for, mut heard, mut due) = (Duration::ZERO, 0, Instant::now() + KEEP_ALIVE);
         loop {
-            while is_idle() {
-                if timeout(IDLE_PULSE, self.begun.notified()).await.is_err() {
-                    pulse();
-                }
+            // A long reply keeps this end from silence, and must not leave the far end in it.
+            if Instant::now() >= due {
+                due = Instant::now() + KEEP_ALIVE;
+                pulse();
+            }
+            if is_idle() {
+                _ = timeout_at(due, self.begun.notified()).await;
+                continue;
             }
             sleep(PULSE).await;
             let arrivals = self.state().arrivals;
@@ -158,5 +167,27 @@ impl Calls {
                 pulse();
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn pulses_go_on_while_a_reply_takes_minutes_to_arrive() {
+        let (calls, (frames, mut sent)) = (Calls::new(), mpsc::channel(QUEUE));
+        let _call = calls.begin();
+        let arriving = async {
+            for _ in 0..12_500 {
+                calls.state().arrivals += 1;
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::select! {
+            () = calls.until_silent(Duration::from_secs(1), frames.downgrade()) => panic!("dropped"),
+            () = arriving => {}
+        }
+        assert!(std::iter::from_fn(|| sent.try_recv().ok()).count() >= 12);
     }
 }
