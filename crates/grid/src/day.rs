@@ -52,8 +52,8 @@ pub struct Flexible {
     pub(crate) power: Complex,
     pub(crate) profile: usize,
     pub(crate) limit_profile: usize,
-    pub(crate) p_min: f64,
-    pub(crate) p_max: f64,
+    pub p_min: f64,
+    pub p_max: f64,
 }
 
 /// A fixed injection.

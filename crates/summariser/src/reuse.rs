@@ -56,8 +56,7 @@ impl WarmStart {
         let shift = self.shift(day, tolerance);
         let keep = |(period, fresh): (usize, &Frame)| {
             let old = self.periods.get(period + shift?)?.as_ref()?;
-            (checker.still_holds(period, old) && is_as_good(old.frame(), fresh))
-                .then(|| old.clone())
+            is_as_good(old.frame(), fresh).then(|| checker.carry(period, old))?
         };
         let periods: Vec<_> = frames.iter().enumerate().map(keep).collect();
         if let Some(kept) = periods.iter().flatten().next() {

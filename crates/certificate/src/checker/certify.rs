@@ -33,7 +33,10 @@ impl Checker<'_> {
             return Err(Rejected::Differs("it covers other periods"));
         }
         for (index, proven) in periods.iter().enumerate() {
-            if !self.still_holds(index, proven) || proven.gains.len() != periods[0].gains.len() {
+            if !self.proof_holds(index, proven)
+                || proven.outer.curbed != self.curbed[index]
+                || proven.gains.len() != periods[0].gains.len()
+            {
                 return Err(Rejected::period(
                     index,
                     "it was proved for other inputs, or its tolerance is too large",
@@ -84,7 +87,7 @@ impl Checker<'_> {
             plan: [plan.re, plan.im].map(|part| (part as f32).into()),
             columns: layout.names(),
             facets,
-            outer: Facets::from_values(2, proven.outer.concat()),
+            outer: Facets::from_values(2, proven.outer.facets.concat()),
             error_mva: (error_mva as f32).next_up().into(),
             tolerance_mva: Some(proven.nudge_mva - FREE_NUDGE_MVA).filter(|mva| *mva > 0.0),
         }
@@ -93,7 +96,7 @@ impl Checker<'_> {
 
 impl ProvenPeriod {
     fn offer(&self) -> Offer<'_> {
-        let sides = (self.outer.iter()).map(|&[p, q, bound]| (Complex::new(p, q), bound));
+        let sides = (self.outer.facets.iter()).map(|&[p, q, bound]| (Complex::new(p, q), bound));
         Offer {
             facets: &self.facets,
             least_use: self.least_use,

@@ -6,22 +6,23 @@
 mod certify;
 mod draft;
 mod interface;
+mod outer;
 mod stage;
 
 use grid::{Complex, Day};
-use summary::{Digest, Facets};
+use summary::Digest;
 
 use crate::energy::Gains;
 use crate::evidence::Page;
 use crate::flows::{Flows, LANES};
-use crate::outer::Bounder;
+use crate::outer::{Bounder, Curbed, curbed};
 use crate::packed::Packed;
 use crate::physics::Model;
-use crate::polygon::{dot, length};
 use crate::spool::Blob;
 use crate::{Facet, Frame, Rejected, Spool};
 pub use certify::least_use;
 pub use draft::Draft;
+use outer::Outer;
 pub use stage::{ProvenSheet, Stage};
 
 /// A nudge up to this size, in MVA, fits within the 1 kVA by which any exchange may miss.
@@ -29,16 +30,14 @@ pub const FREE_NUDGE_MVA: f64 = 8e-4;
 /// A tolerance may be this share of the largest planned exchange at most.
 const MOST_TOLERANCE: f64 = 0.01;
 
-/// A proven period. It stays valid for any period of any day that has the same inputs.
+/// A proven period. [`Checker::carry`] takes it to any period of any day that has the same inputs.
 #[derive(Clone, Debug)]
 pub struct ProvenPeriod {
     inputs: Digest,
     frame: Frame,
     page: Blob,
     facets: Vec<Facet>,
-    outer: Vec<[f64; 3]>,
-    /// The corners of the proven polygon that `outer` holds.
-    hull: Vec<Complex>,
+    outer: Outer,
     /// For each pole.
     gains: Vec<Gains>,
     least_use: f64,
@@ -58,6 +57,8 @@ pub struct Checker<'a> {
     day: &'a Day,
     model: Model<'a>,
     bounder: Bounder<'a>,
+    /// By period.
+    curbed: Vec<Vec<Curbed>>,
     plans: Vec<Planned>,
     /// For each period, a hash of all that its proof depends on.
     inputs: Vec<Digest>,
@@ -67,16 +68,6 @@ pub struct Checker<'a> {
 impl ProvenPeriod {
     pub fn frame(&self) -> &Frame {
         &self.frame
-    }
-
-    /// Swaps its outer bound for a `claimed` one, if that holds all of it to within `slack_mva`.
-    pub(crate) fn with_outer(self, claimed: &Facets, slack_mva: f64) -> Option<Self> {
-        let outer = claimed.values().as_chunks().0.to_vec();
-        let holds = |&[p, q, bound]: &[f64; 3]| {
-            let normal = Complex::new(p, q);
-            (self.hull.iter()).all(|&it| dot(normal, it) <= bound + slack_mva * length(normal))
-        };
-        outer.iter().all(holds).then_some(Self { outer, ..self })
     }
 }
 
@@ -116,6 +107,7 @@ impl<'a> Checker<'a> {
             day,
             model,
             bounder,
+            curbed: curbed(day),
             plans,
             inputs,
             spool: Spool::default(),
@@ -149,8 +141,8 @@ impl<'a> Checker<'a> {
         FREE_NUDGE_MVA + MOST_TOLERANCE * peak
     }
 
-    /// Whether a period proved earlier holds for this period too.
-    pub fn still_holds(&self, period: usize, proven: &ProvenPeriod) -> bool {
+    /// Whether the proof of an earlier period holds for this period too.
+    fn proof_holds(&self, period: usize, proven: &ProvenPeriod) -> bool {
         proven.inputs == self.inputs[period] && proven.nudge_mva <= self.most_nudge_mva()
     }
 
@@ -185,10 +177,7 @@ impl<'a> Checker<'a> {
         interface::cut(&mut facets, &self.day.exchange, tolerance_mva);
         let least_use =
             least_use(&sheet, &facets).ok_or(Rejected::period(period, "its set is empty"))?;
-        let hints = draft.hints.iter().zip(&hinted);
-        let hinted = hints.map(|((_, hint), outputs)| (hint, &outputs[..]));
-        let (outer, hull) =
-            (self.bounder).enclose(&figures, &hinted.collect::<Vec<_>>(), nudge_mva);
+        let outer = self.outer(period, &figures, (&draft.hints, &hinted), nudge_mva);
         let witnesses = Packed::new(&draft.witnesses);
         let page = Page {
             firm_powers: firm_powers(self.day, &figures),
@@ -203,7 +192,6 @@ impl<'a> Checker<'a> {
             frame: page.frame,
             facets,
             outer,
-            hull,
             gains,
             least_use,
             nudge_mva,

@@ -45,6 +45,12 @@ pub(crate) struct Page {
 }
 
 impl Page {
+    /// One that [`Self::store`] wrote, with no patterns in its frame. `None` if it is lost or damaged.
+    pub fn load(blob: &Blob) -> Option<Self> {
+        let (page, hints) = postcard::from_bytes(&blob.read()?).ok()?;
+        Some(Self { hints, ..page })
+    }
+
     pub fn store(&self, spool: &Spool) -> Blob {
         let room = Vec::with_capacity(self.witnesses.size() * 3 / 2);
         let bytes = postcard::to_extend(&(self, &self.hints), room);

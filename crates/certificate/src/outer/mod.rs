@@ -1,6 +1,6 @@
 //! Proves an outer bound: no exchange that the area could carry in a period lies outside it.
 //!
-//! It allows every store its full power, so it holds whatever the stores did before.
+//! It holds whatever the `stores` lawfully did before.
 //! `flows` and `mesh` enclose the flow in each of the `lines`, which gives a loose polygon.
 //! `lagrangian` proves a tight bound from any `prices`, and `search` derives good ones from a
 //! [`Hint`]. `docs/internals/outer-bound.md` has the theorem.
@@ -13,6 +13,7 @@ mod polygon;
 mod prices;
 mod reach;
 mod search;
+mod stores;
 
 use std::sync::Mutex;
 
@@ -29,6 +30,7 @@ use lines::Lines;
 use polygon::{Curve, Side};
 use reach::Range;
 use search::{LANES, Search};
+pub(crate) use stores::{Curbed, curbed};
 
 /// What a search for the boundary learnt at one point. A wrong hint only loosens the bound.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -84,27 +86,33 @@ impl<'a> Bounder<'a> {
 
     /// Facets `[a, b, c]`, which mean `a P + b Q <= c` in MVA, anticlockwise and with normals of about unit length.
     /// Each hint tightens them near its own point. Sixteen hints cost the same as one.
-    /// An exchange counts as carried if the area comes within `tolerance_mva` of it.
+    /// An exchange counts as carried if the area comes within `tolerance_mva` of it. Every store has its full power.
     ///
     /// # Panics
     /// If a hint comes with fewer outputs than there are devices.
     pub fn facets(&self, period: &Period, hints: &[Hinted], tolerance_mva: f64) -> Vec<[f64; 3]> {
-        self.enclose(period, hints, tolerance_mva).0
+        self.enclose(period, &[], hints, tolerance_mva).0
     }
 
     /// The facets, and in MVA the corners of the tighter polygon that they are rounded out from.
     pub(crate) fn enclose(
         &self,
         period: &Period,
+        curbed: &[Curbed],
         hints: &[Hinted],
         tolerance_mva: f64,
     ) -> (Vec<[f64; 3]>, Vec<Complex>) {
-        let ranges = Range::of_all(self.day, period);
+        let mut ranges = Range::of_all(self.day, period);
+        let flows = dispatch!(simd => self.lines.flows(simd, period, &ranges, !hints.is_empty()));
+        // The flows set the prices, so with those unchanged a curb can only shrink the polygon.
+        for store in curbed {
+            ranges[store.device].curb(store.powers);
+        }
         let problem = Problem {
             lines: &self.lines,
             band: self.day.band,
             tolerance: tolerance_mva / self.day.network.base_mva,
-            flows: dispatch!(simd => self.lines.flows(simd, period, &ranges, !hints.is_empty())),
+            flows,
             period,
             ranges,
         };

@@ -38,6 +38,11 @@ impl Range {
         day.devices.iter().enumerate().map(range).collect()
     }
 
+    /// Keeps its P within `powers`, as far as its own limits let it.
+    pub fn curb(&mut self, powers: [f32; 2]) {
+        self.p = powers.map(|power| power.max(self.p[0]).min(self.p[1]));
+    }
+
     /// The most of `direction · output`, but for the rounding of that last product.
     ///
     /// On the circle of apparent power, the best point lies along the direction. Where the box cuts

@@ -1,9 +1,11 @@
 //! The outer bound of generated areas: it holds the certified set, and stays close to it.
 
+use certificate::check;
 use flexgate_summariser::{Settings, WarmStart, summarise};
 use grid::{Area, Conditions};
 use synthetic::AreaSpec;
 
+use crate::feeder;
 use crate::judge::slice;
 
 #[test]
@@ -26,5 +28,46 @@ fn every_period_leaves_out_little_on_radial_and_meshed_networks() {
             let share = period.error_mva / spans.fold(0.0, f64::max);
             assert!(share < 0.06, "seed {seed}: {share} of the diameter");
         }
+    }
+}
+
+/// A battery of 2 MW at the interface, and how much further it takes `outer` towards export in each period.
+fn further_exports(e_mwh: f64, soc: f64, warm: &mut WarmStart) -> Vec<f64> {
+    let exports = |devices: &[&str], warm: &mut WarmStart| {
+        let day = feeder::day(devices);
+        let certified = summarise(&day, &Settings::default(), warm, &()).unwrap();
+        let (summary, evidence) = certified.into_parts();
+        check(&day, summary.clone(), evidence).unwrap();
+        let most_export = |period: &summary::Period| {
+            let corners = period.outer.slice(&[], 0.0).0;
+            corners.iter().map(|it| -it.re).fold(f64::MIN, f64::max)
+        };
+        // Before sunrise no limit of the network binds.
+        let periods = summary.periods[..4].iter();
+        periods.map(most_export).collect::<Vec<_>>()
+    };
+    let depot = format!("depot,2,battery,2,,,{e_mwh},{soc},1,,");
+    let with = exports(&[feeder::SOLAR, feeder::BATTERY, &depot], warm);
+    let without = exports(&[feeder::SOLAR, feeder::BATTERY], &mut WarmStart::default());
+    with.iter().zip(without).map(|(a, b)| a - b).collect()
+}
+
+#[test]
+fn a_store_counts_only_for_the_power_that_its_energy_allows() {
+    let is_near = |further: &[f64], mw: f64| further.iter().all(|it| (it - mw).abs() < 0.1);
+    let small = further_exports(0.25, 0.4, &mut WarmStart::default());
+    assert!(
+        is_near(&small[..1], 0.4) && is_near(&small[1..], 1.0),
+        "{small:?}"
+    );
+
+    // The same proofs serve each reading, but not the same first outer bound.
+    let warm = &mut WarmStart::default();
+    for soc in [0.03, 0.06, 0.0] {
+        let large = further_exports(8.0, soc, warm);
+        assert!(
+            is_near(&large[..1], 32.0 * soc) && is_near(&large[1..], 2.0),
+            "{large:?}"
+        );
     }
 }

@@ -1,0 +1,74 @@
+//! A proven period's outer bound, which unlike its proof depends on what the stores can hold.
+
+use grid::{Complex, Period};
+use num_complex::Complex32;
+use summary::Facets;
+
+use super::{Checker, ProvenPeriod};
+use crate::Decoder;
+use crate::evidence::Page;
+use crate::outer::{Curbed, Hint};
+use crate::polygon::{dot, length};
+
+#[derive(Clone, Debug)]
+pub(super) struct Outer {
+    pub facets: Vec<[f64; 3]>,
+    /// The corners of the proven polygon that the facets hold.
+    hull: Vec<Complex>,
+    /// The stores that it takes to have less than their power.
+    pub curbed: Vec<Curbed>,
+}
+
+impl ProvenPeriod {
+    /// Swaps its outer bound for a `claimed` one, if that holds all of it to within `slack_mva`.
+    pub(crate) fn with_outer(mut self, claimed: &Facets, slack_mva: f64) -> Option<Self> {
+        self.outer.facets = claimed.values().as_chunks().0.to_vec();
+        let holds = |&[p, q, bound]: &[f64; 3]| {
+            let normal = Complex::new(p, q);
+            (self.outer.hull.iter())
+                .all(|&it| dot(normal, it) <= bound + slack_mva * length(normal))
+        };
+        self.outer.facets.iter().all(holds).then_some(self)
+    }
+}
+
+impl Checker<'_> {
+    /// A period that was proved earlier, as one of this day's, if its proof holds there.
+    pub fn carry(&self, period: usize, proven: &ProvenPeriod) -> Option<ProvenPeriod> {
+        let mut proven = self.proof_holds(period, proven).then(|| proven.clone())?;
+        if proven.outer.curbed != self.curbed[period] {
+            let (page, figures) = (Page::load(&proven.page)?, self.day.period(period));
+            let mut decoder = Decoder::new(self.day, &figures, &proven.frame);
+            let witnesses = page.witnesses.unpack(self.day.devices.len());
+            let outputs = |(slot, hint): &(u8, Hint)| {
+                let witness = witnesses.witness((*slot).into())?;
+                let positions = witness.ends.get(hint.end).or(witness.ends.first())?;
+                Some(decoder.ranges(witness.role).decode(positions))
+            };
+            let hinted: Vec<_> = page.hints.iter().map(outputs).collect::<Option<_>>()?;
+            proven.outer = self.outer(period, &figures, (&page.hints, &hinted), proven.nudge_mva);
+        }
+        Some(proven)
+    }
+
+    /// From some hints, and the outputs at which they were found.
+    pub(super) fn outer(
+        &self,
+        period: usize,
+        figures: &Period,
+        (hints, outputs): (&[(u8, Hint)], &[Vec<Complex32>]),
+        nudge_mva: f64,
+    ) -> Outer {
+        let hinted = hints.iter().zip(outputs);
+        let hinted: Vec<_> = hinted
+            .map(|((_, hint), outputs)| (hint, &outputs[..]))
+            .collect();
+        let curbed = self.curbed[period].clone();
+        let (facets, hull) = self.bounder.enclose(figures, &curbed, &hinted, nudge_mva);
+        Outer {
+            facets,
+            hull,
+            curbed,
+        }
+    }
+}
