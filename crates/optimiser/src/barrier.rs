@@ -181,9 +181,30 @@ impl Gap {
         }
     }
 
+    /// The same proportions from another gap.
+    pub fn starting_at(self, now: f64) -> Self {
+        let after = now * self.after / self.now;
+        Self { now, after, ..self }
+    }
+
+    /// Of the products after the step.
+    pub fn mean(&self) -> f64 {
+        self.after / self.limits.max(1) as f64
+    }
+
     /// Mehrotra's rule: the further the predictor got, the lower the corrector aims.
     pub fn target(&self, wanted_gap: f64) -> f64 {
-        let centring = (self.after / self.now).clamp(0.2, 1.0).powi(2);
+        self.target_within(1.0, wanted_gap)
+    }
+
+    /// The same, but never above the share of the gap that a step of the whole day aims at.
+    /// Among thousands of limits the predictor is always short, and the corrector seldom is.
+    pub fn bold_target(&self, wanted_gap: f64) -> f64 {
+        self.target_within(0.25, wanted_gap)
+    }
+
+    fn target_within(&self, most_share: f64, wanted_gap: f64) -> f64 {
+        let centring = (self.after / self.now).max(0.2).powi(2).min(most_share);
         (centring * self.now).max(0.3 * wanted_gap) / self.limits as f64
     }
 }

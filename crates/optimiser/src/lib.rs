@@ -4,7 +4,7 @@
 //! by an interior-point method that follows the problem's shape: areas join periods, and periods
 //! join areas. `docs/internals/optimiser.md` has the equations.
 //!
-//! From the top down: `search` decides when to stop, the `roster` says which areas take part,
+//! From the top down: `search` decides when to stop, the `roster` puts the areas in teams,
 //! `joint` takes a step of the whole `day`, and `area` and `network` are its two halves. `barrier` and `limit` hold the formulas that they share.
 
 mod area;

@@ -73,8 +73,6 @@ pub struct Outcome {
     /// Newton steps of the whole day, and conjugate-gradient rounds within them.
     pub steps: usize,
     pub rounds: usize,
-    /// How many areas were not proven beforehand to do best on plan.
-    pub active_areas: usize,
 }
 
 impl fmt::Display for Outcome {
@@ -84,7 +82,6 @@ impl fmt::Display for Outcome {
             violations,
             steps,
             rounds,
-            active_areas,
             ..
         } = self;
         let Costs {
@@ -101,7 +98,7 @@ impl fmt::Display for Outcome {
         writeln!(out, "{violations:?}")?;
         write!(
             out,
-            "{ending:?} after {steps} steps and {rounds} rounds over {active_areas} areas: savings kept {kept:.5}"
+            "{ending:?} after {steps} steps and {rounds} rounds: savings kept {kept:.5}"
         )
     }
 }

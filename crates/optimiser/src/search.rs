@@ -5,9 +5,9 @@ use summary::Costs;
 
 use crate::crew::Crew;
 use crate::day::{Candidate, Day};
-use crate::joint::{Bound, Coupling, Joint};
+use crate::joint::{Coupling, Joint};
 use crate::lanes::LANES;
-use crate::roster::{Roster, worths};
+use crate::roster::Roster;
 use crate::standing::Standing;
 use crate::strictness::{Excess, least_violating};
 use crate::{Area, GridState, Outcome, Outlook, Transmission, Violations};
@@ -33,8 +33,6 @@ const GAP_MULTIPLES: [f64; 2] = [1.3, 0.7];
 /// The first proof is tried at these multiples of that gap, where the coupling is loose and where
 /// it is tight. A proof that fails costs as much as two steps.
 const FIRST_PROOF_MULTIPLES: [f64; 2] = [2.2, 0.5];
-/// After resting areas have had to be woken this often, none rests.
-const MOST_WAKINGS: usize = 2;
 
 /// Minimises the cost of generation, each area's prices for leaving its plan, and the worth of the
 /// stored energy that is used up.
@@ -51,7 +49,16 @@ pub fn optimise(
     Crew::with(useful_threads(grid, areas).min(most_threads), |crew| {
         least_violating(|strictness| {
             let day = Day::new(crew, grid, outlooks, areas, strictness);
-            Search::solve(&day, should_stop).outcome(&day, areas)
+            let (on_plan, starts) = day.on_plan(Joint::warmth(&day));
+            let roster = Roster::new(&day, &on_plan);
+            let mut joint = Joint::new(&roster, starts);
+            let mut search = Search {
+                standing: Standing::new(on_plan, joint.floor()),
+                wanted_gap: 0.0,
+                areas: day.flexible.len(),
+            };
+            search.run(&mut joint, should_stop);
+            search.outcome(&roster, &joint, areas)
         })
     })
 }
@@ -81,11 +88,8 @@ fn useful_threads(grid: &Transmission, areas: &[Area]) -> usize {
 struct Search {
     standing: Standing,
     wanted_gap: f64,
-    steps: usize,
-    rounds: usize,
-    active_areas: usize,
-    /// What a MWh left in store is worth at each site.
-    worths: Vec<f64>,
+    /// How many are flexible.
+    areas: usize,
 }
 
 #[derive(PartialEq)]
@@ -97,47 +101,7 @@ enum Halt {
 }
 
 impl Search {
-    fn solve(day: &Day, should_stop: &dyn Fn() -> bool) -> Self {
-        let (on_plan, mut starts) = day.on_plan(Joint::warmth(day));
-        let prices = on_plan.periods.iter().map(|it| it.site_prices.clone());
-        let mut forecasts = vec![prices.collect::<Vec<_>>()];
-        let mut search = Self {
-            standing: Standing::new(&on_plan),
-            wanted_gap: 0.0,
-            steps: 0,
-            rounds: 0,
-            active_areas: 0,
-            worths: worths(day, &on_plan),
-        };
-        loop {
-            let roster = Roster::new(
-                day,
-                &search.worths,
-                &forecasts,
-                forecasts.len() <= MOST_WAKINGS,
-            );
-            search.active_areas = roster.active().count();
-            if roster.teams.is_empty() {
-                search.standing.bound = Bound::at_rest(&roster, &on_plan, &forecasts[0]);
-                if search.standing.is_optimal() {
-                    return search;
-                }
-            }
-            let mut joint = Joint::new(&roster, starts);
-            search.standing.bound = joint.floor();
-            let must_wake = search.run(&mut joint, should_stop);
-            search.steps += joint.steps;
-            search.rounds += joint.rounds;
-            if !must_wake || should_stop() {
-                return search;
-            }
-            forecasts.push(joint.prices());
-            starts = day.on_plan(Joint::warmth(day)).1;
-        }
-    }
-
-    /// Returns whether it stopped because resting areas could do much better.
-    fn run(&mut self, joint: &mut Joint, should_stop: &dyn Fn() -> bool) -> bool {
+    fn run(&mut self, joint: &mut Joint, should_stop: &dyn Fn() -> bool) {
         let [mut multiple, least_multiple] = GAP_MULTIPLES;
         self.wanted_gap = multiple * self.standing.allowance(self.standing.cost_on_plan);
         for proofs in 0..STEPS_BEFORE_PROOFS.len() {
@@ -150,13 +114,9 @@ impl Search {
             if is_done || halt == Halt::OutOfTime {
                 break;
             }
-            if self.standing.is_held_back() {
-                return true;
-            }
             joint.tighten();
             multiple = least_multiple.max(0.7 * multiple);
         }
-        false
     }
 
     /// Steps until another proof is worth trying, after this many that failed.
@@ -174,7 +134,7 @@ impl Search {
                 return Halt::Broken;
             }
             let (steps, taken) = (joint.steps, joint.steps - before);
-            if steps >= LATE_STEPS && steps * self.active_areas >= LATE_AREA_STEPS {
+            if steps >= LATE_STEPS && steps * self.areas >= LATE_AREA_STEPS {
                 self.standing.ask_for_less();
             }
             self.wanted_gap = gap_multiple * self.standing.allowance(joint.cost);
@@ -191,7 +151,8 @@ impl Search {
         Halt::OutOfTime
     }
 
-    fn outcome(self, day: &Day, areas: &[Area]) -> (Outcome, Excess) {
+    fn outcome(self, roster: &Roster, joint: &Joint, areas: &[Area]) -> (Outcome, Excess) {
+        let day = roster.day;
         let cost_on_plan = self.standing.cost_on_plan;
         let (ending, best, bound) = self.standing.finish();
         let excess = Excess::of(&best, day.model.strictness, ending != crate::Ending::Failed);
@@ -201,8 +162,8 @@ impl Search {
         let violations = periods.iter().map(|state| state.violations);
         let violations = violations.fold(Violations::default(), Violations::worst);
         let mut stored_energy_prices = vec![0.0; areas.len()];
-        for area in &day.flexible {
-            stored_energy_prices[area.index] = self.worths[area.site];
+        for area in roster.members() {
+            stored_energy_prices[area.index] = area.tariff.stored * PERIOD_HOURS;
         }
         let outcome = Outcome {
             stored_energy_prices,
@@ -220,9 +181,8 @@ impl Search {
             bound_voltages: bound.voltages,
             periods,
             violations,
-            steps: self.steps,
-            rounds: self.rounds,
-            active_areas: self.active_areas,
+            steps: joint.steps,
+            rounds: joint.rounds,
         };
         (outcome, excess)
     }

@@ -13,25 +13,23 @@ const LEAST_PROGRESS: f64 = 0.05;
 const PENALTY_LEFT: f64 = 0.1;
 /// Below this share of the whole cost, differences are rounding.
 const COST_RESOLUTION: f64 = 2e-7;
-/// Resting areas are woken if they could gain more than this share of what may be left.
-const MOST_REGRET: f64 = 0.6;
 
 pub struct Standing {
     pub cost_on_plan: f64,
     best: Candidate,
     /// The cheapest that has no violation, if `best` has one.
     lawful: Option<Candidate>,
-    pub bound: Bound,
+    bound: Bound,
     savings_left: f64,
 }
 
 impl Standing {
-    pub fn new(on_plan: &Candidate) -> Self {
+    pub fn new(on_plan: Candidate, bound: Bound) -> Self {
         Self {
             cost_on_plan: on_plan.cost,
-            best: on_plan.clone(),
+            best: on_plan,
             lawful: None,
-            bound: Bound::default(),
+            bound,
             savings_left: SAVINGS_LEFT[0],
         }
     }
@@ -64,20 +62,10 @@ impl Standing {
         let savings = self.cost_on_plan - cost;
         // Penalties on plan inflate the savings, which must not excuse wasting real money.
         let at_stake = savings.min(cost.abs() + 1e-4 * savings);
-        let rounding = COST_RESOLUTION * cost.abs().max(1e3) + 2.0 * self.bound.resting.rounding;
-        (self.savings_left * at_stake).max(rounding)
+        (self.savings_left * at_stake).max(COST_RESOLUTION * cost.abs().max(1e3))
     }
 
-    /// Whether resting areas could do so much better that no proof will succeed without them.
-    pub fn is_held_back(&self) -> bool {
-        let (regret, gap) = (
-            self.bound.resting.regret,
-            self.best.cost - self.bound.trusting,
-        );
-        regret > MOST_REGRET * self.allowance(self.best.cost) && regret > 0.3 * gap
-    }
-
-    pub fn is_optimal(&self) -> bool {
+    fn is_optimal(&self) -> bool {
         self.is_solved() && self.best.cost - self.bound.cost <= self.allowance(self.best.cost)
     }
 

@@ -182,7 +182,7 @@ impl Gate {
         self.metrics.record(&schedule, &outcome, published_s);
         self.metrics.solved_ahead.inc_by(began_ahead.into());
         let (cycle, id) = (frozen.cycle.number, schedule.id());
-        tracing::info!(cycle, %id, made_s, published_s, began_ahead, outcome.steps, outcome.active_areas, outcome.stored_energy_spent, ?outcome.costs, "published");
+        tracing::info!(cycle, %id, made_s, published_s, began_ahead, outcome.steps, outcome.stored_energy_spent, ?outcome.costs, "published");
         if !outcome.violations.is_none() || outcome.ending != Ending::Optimal {
             tracing::warn!(cycle, ?outcome.ending, ?outcome.violations, "the schedule falls short");
         }

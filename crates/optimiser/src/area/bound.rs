@@ -1,7 +1,5 @@
 //! The areas' part of the lower bound: the least that each could pay at given prices.
 
-use grid::Complex;
-
 use super::iterate::{Direction, GroupIterate};
 use super::table::Table;
 use super::triangle::{add_exchange, exchange};
@@ -15,28 +13,17 @@ const PROMISING_STEP: f64 = 0.5;
 /// A bound is tight once what is left of the gradient takes no more off it than this many barriers.
 const DOUBT_IN_BARRIERS: f64 = 300.0;
 
-/// Over the whole set, `Σ (price · exchange + slope · (exchange − plan)) − worth · stored ≥ cost`.
-/// No slope passes the tariff for leaving the plan, so nothing in the set costs less.
-#[derive(Clone)]
+/// Nothing in an area's set costs less.
+#[derive(Clone, Copy)]
 pub struct Least {
     pub cost: f64,
-    /// For each period.
-    pub slopes: Vec<Complex>,
     pub is_tight: bool,
-}
-
-impl Least {
-    pub const UNKNOWN: Self = Self {
-        cost: f64::NEG_INFINITY,
-        slopes: Vec::new(),
-        is_tight: false,
-    };
 }
 
 impl GroupIterate<'_> {
     /// Raises the bound of each area that has a barrier to reach. It centres the area until a full
     /// step would keep all of its multipliers in range, since such a step leaves no gradient.
-    pub fn raise_bounds(mut self, barriers: &[Option<f64>], bounds: &mut [Least]) {
+    fn raise_bounds(mut self, barriers: &[Option<f64>], bounds: &mut [Least]) {
         let mut aims: Vec<_> = barriers.iter().map(|it| it.map(Aim::centre)).collect();
         let (mut bends, mut last_steps) = (self.bends(), F64s::ZERO);
         for left in (0..MOST_CENTRING_STEPS).rev() {
@@ -50,13 +37,10 @@ impl GroupIterate<'_> {
             };
             let lanes: Vec<_> = (0..aims.len()).filter(is_worth_a_look).collect();
             if !lanes.is_empty() {
-                let ([values, doubts], slopes) = self.lagrangians(&lanes, &direction);
+                let [values, doubts] = self.lagrangians(&lanes, &direction);
                 for lane in lanes {
                     let (bound, doubt) = (&mut bounds[lane], doubts.0[lane]);
-                    if values.0[lane] - doubt > bound.cost {
-                        bound.cost = values.0[lane] - doubt;
-                        bound.slopes = slopes.iter().map(|slope| slope.lane(lane)).collect();
-                    }
+                    bound.cost = bound.cost.max(values.0[lane] - doubt);
                     let done = aims[lane].take_if(|aim| doubt <= DOUBT_IN_BARRIERS * aim.target);
                     bound.is_tight = done.is_some();
                 }
@@ -72,8 +56,8 @@ impl GroupIterate<'_> {
 
     /// For the areas in these lanes: the Lagrangian with the multipliers that a full step would
     /// give, held to their ranges, and the most that its gradient could take off that. By weak
-    /// duality, no point of the set costs less than their difference. Also returns the slopes.
-    fn lagrangians(&self, lanes: &[usize], direction: &Direction) -> ([F64s; 2], Vec<C64s>) {
+    /// duality, no point of the set costs less than their difference.
+    fn lagrangians(&self, lanes: &[usize], direction: &Direction) -> [F64s; 2] {
         let (group, columns) = (self.group, &self.group.layout.columns);
         let (mut of_facets, mut of_areas) = (F64s::ZERO, vec![Table::default(); LANES]);
         for &lane in lanes {
@@ -83,10 +67,9 @@ impl GroupIterate<'_> {
         let mut gradients = Table::zero(group.periods(), columns.width);
         gradients.read_areas(&of_areas, 0..columns.joined);
         let extents: Vec<_> = group.shapes.iter().map(|shape| &shape.extents).collect();
-        let mut slopes = vec![C64s::ZERO; group.periods()];
         let most = [0, 1].map(|axis| of_each(&self.tariffs, |tariff| tariff.off_plan[axis]));
         let worth = of_each(&self.tariffs, |tariff| tariff.stored);
-        let sums = dispatch!(simd => {
+        dispatch!(simd => {
             let (mut value, mut doubt) = (of_facets.load(simd), zero(simd));
             let mut against = Vec::with_capacity(self.links.len());
             for link in &self.links {
@@ -102,9 +85,8 @@ impl GroupIterate<'_> {
                 }
                 let (slope, price) = (C64::new(slope[0], slope[1]), self.prices[period].load(simd));
                 value += price.dot(exchange(simd, &self.point[period]));
-                slopes[period].store(slope);
                 add_exchange(price + slope, gradient);
-                group.subtract(simd, (&group.slots, period), &against, gradient);
+                group.subtract(simd, (period, columns.joined), &against, gradient);
                 let sides = self.sides[period].iter().zip(&group.side_signs[period]);
                 for ((side, sign), &(column, _)) in sides.zip(&columns.sides) {
                     let dual = side.next_dual(simd).max(0.0);
@@ -121,30 +103,18 @@ impl GroupIterate<'_> {
                 doubt += slope.load(simd).abs() * extent.load(simd);
             }
             [value.into(), doubt.into()]
-        });
-        (sums, slopes)
-    }
-}
-
-impl<'a> GroupIterate<'a> {
-    /// Solves each area that has a barrier to reach from its centre, and raises its bound.
-    pub fn bound_afresh(
-        group: &'a super::Group<'a>,
-        (sets, prices): (&[(&AreaSet, Tariff)], Vec<C64s>),
-        barriers: &[Option<f64>],
-        bounds: &mut [Least],
-    ) {
-        let mut fresh = Self::at_centres(group, sets, prices, 0.0);
-        let wanted_gap = |(barrier, (set, _)): (&Option<f64>, &(&AreaSet, Tariff))| {
-            barrier.map(|barrier| 2.0 * barrier * set.shape.facets.count() as f64)
-        };
-        fresh.solve(barriers.iter().zip(sets).map(wanted_gap).collect());
-        fresh.raise_bounds(barriers, bounds);
+        })
     }
 
     /// Each area's bound at this iterate's prices, as tight as its barrier allows.
     pub fn least_costs(&self, sets: &[(&AreaSet, Tariff)], barriers: &[Option<f64>]) -> Vec<Least> {
-        let mut bounds = vec![Least::UNKNOWN; sets.len()];
+        let mut bounds = vec![
+            Least {
+                cost: f64::NEG_INFINITY,
+                is_tight: false
+            };
+            sets.len()
+        ];
         self.clone().raise_bounds(barriers, &mut bounds);
         let loose = barriers.iter().zip(&bounds);
         let loose: Vec<_> = loose
@@ -152,7 +122,12 @@ impl<'a> GroupIterate<'a> {
             .collect();
         if loose.iter().any(Option::is_some) {
             // An area that is far from its best answer jams at so low a barrier, so it starts again.
-            Self::bound_afresh(self.group, (sets, self.prices.clone()), &loose, &mut bounds);
+            let mut fresh = Self::at_centres(self.group, sets, self.prices.clone(), 0.0);
+            let wanted_gap = |(barrier, (set, _)): (&Option<f64>, &(&AreaSet, Tariff))| {
+                barrier.map(|barrier| 2.0 * barrier * set.shape.facets.count() as f64)
+            };
+            fresh.solve(loose.iter().zip(sets).map(wanted_gap).collect());
+            fresh.raise_bounds(&loose, &mut bounds);
         }
         bounds
     }
@@ -160,6 +135,8 @@ impl<'a> GroupIterate<'a> {
 
 #[cfg(test)]
 mod tests {
+    use grid::Complex;
+
     use super::*;
     use crate::area::Group;
 

@@ -6,7 +6,7 @@
 
 use super::facets::{Block, Facets, ROWS, add_products};
 use super::table::Table;
-use super::triangle::{add_multiple, place};
+use super::triangle::{add_multiple, place, sized};
 use crate::barrier::{Aim, Reach, Step, Tally};
 use crate::lanes::*;
 
@@ -52,7 +52,7 @@ impl<'a> FacetIterate<'a> {
                 }
             }
         });
-        let predictor = self::zeros(facets);
+        let predictor = zeros(facets);
         Self {
             facets,
             point,
@@ -69,12 +69,13 @@ impl<'a> FacetIterate<'a> {
         let mut bends = Table::zero(facets.batches.len(), place(joined, joined));
         let mut scaled = vec![[F64s::ZERO]; joined];
         let mut normals = vec![[F64s::ZERO; ROWS]; joined];
-        dispatch!(simd => {
+        sized!(joined, simd => {
+            let (scaled, normals) = (&mut scaled[..joined], &mut normals[..joined]);
             for (batch, blocks) in facets.batches.iter().enumerate() {
                 let (curvature, push) = bends[batch].split_at_mut(place(joined, 0));
-                facets.scale(simd, batch, [&self.point], &mut scaled);
+                facets.scale(simd, batch, [&self.point], scaled);
                 for block in blocks.clone() {
-                    let (per_slacks, weights) = self.weights(simd, block, &scaled);
+                    let (per_slacks, weights) = self.weights(simd, block, scaled);
                     let columns = normals.iter_mut().zip(&mut *push);
                     facets.each_column(simd, block, columns, #[inline(always)] |(kept, push), a| {
                         add_products(a, per_slacks, push);
@@ -82,7 +83,7 @@ impl<'a> FacetIterate<'a> {
                             kept.store(a);
                         }
                     });
-                    add_squares(weights, &normals, curvature);
+                    add_squares(weights, normals, curvature);
                 }
                 facets.unscale(simd, batch, push);
                 let units = &facets.units[batch];
@@ -99,10 +100,10 @@ impl<'a> FacetIterate<'a> {
     /// Takes the direction that aims at zero. Returns its reach, and the push for each unit of the
     /// next aim's correction.
     pub fn predict(&mut self, direction: Table) -> (Reach, Table) {
-        let mut pushes = zeros(self.facets);
-        let reach = dispatch!(simd => {
+        let (mut pushes, joined) = (zeros(self.facets), self.facets.joined);
+        let reach = sized!(joined, simd => {
             let mut tally = Tally::new(simd);
-            let (vectors, aim) = ([&self.point, &direction], Aim::default());
+            let (vectors, aim) = (([&self.point, &direction], joined), Aim::default());
             self.sweep(simd, vectors, aim, Some(&mut pushes), #[inline(always)] |_, change| {
                 tally.include(change.now, [change.d_slack, change.d_dual]);
                 -change.d_slack * change.d_dual * change.per_slack
@@ -116,9 +117,10 @@ impl<'a> FacetIterate<'a> {
     /// Also returns the changes in the multipliers.
     pub fn respond(&self, direction: &Table, aim: Aim) -> (Reach, Duals) {
         let mut d_duals = vec![[Singles::default(); ROWS]; self.duals.len()];
-        let reach = dispatch!(simd => {
+        let joined = self.facets.joined;
+        let reach = sized!(joined, simd => {
             let mut tally = Tally::new(simd);
-            let vectors = [&self.point, direction, &self.predictor];
+            let vectors = ([&self.point, direction, &self.predictor], joined);
             self.sweep(simd, vectors, aim, None, #[inline(always)] |(block, row), change| {
                 tally.include(change.now, [change.d_slack, change.d_dual]);
                 d_duals[block][row] = singles(change.d_dual);
@@ -145,7 +147,7 @@ impl<'a> FacetIterate<'a> {
     pub fn lagrangian(&self, direction: &Table, aim: Aim) -> (f64, Table) {
         let mut gradients = zeros(self.facets);
         let value = dispatch!(simd => {
-            let (mut value, vectors) = (zero(simd), [&self.point, direction]);
+            let (mut value, vectors) = (zero(simd), ([&self.point, direction], self.facets.joined));
             self.sweep(simd, vectors, aim, Some(&mut gradients), #[inline(always)] |_, change| {
                 let [slack, dual] = change.now;
                 let dual = (dual + change.d_dual).max(0.0);
@@ -161,7 +163,7 @@ impl<'a> FacetIterate<'a> {
     pub fn tightening(&self) -> Table {
         let mut pushes = zeros(self.facets);
         if self.relaxation > 0.0 {
-            let (vectors, aim) = ([&self.point], Aim::default());
+            let (vectors, aim) = (([&self.point], self.facets.joined), Aim::default());
             dispatch!(simd => {
                 self.sweep(simd, vectors, aim, Some(&mut pushes), #[inline(always)] |_, change| {
                     change.now[1] * change.per_slack * self.relaxation
@@ -189,17 +191,17 @@ impl<'a> FacetIterate<'a> {
     fn sweep<S: Simd, const K: usize>(
         &self,
         simd: S,
-        vectors: [&Table; K],
+        (vectors, joined): ([&Table; K], usize),
         aim: Aim,
         mut sums: Option<&mut Table>,
         mut visit: impl FnMut((usize, usize), Change<S>) -> F64<S>,
     ) {
         let (facets, relaxation) = (self.facets, self.relaxation);
-        let mut scaled = vec![[F64s::ZERO; K]; facets.joined];
+        let scaled = &mut vec![[F64s::ZERO; K]; joined][..joined];
         for (batch, blocks) in facets.batches.iter().enumerate() {
-            facets.scale(simd, batch, vectors, &mut scaled);
+            facets.scale(simd, batch, vectors, scaled);
             for block in blocks.clone() {
-                let products = facets.products(simd, block, &scaled);
+                let products = facets.products(simd, block, scaled);
                 let mut multiples = widen_all(simd, &self.duals[block]);
                 for (row, multiple) in multiples.iter_mut().enumerate() {
                     let now @ [slack, dual] = [slack(products[0][row], relaxation), *multiple];
@@ -222,7 +224,7 @@ impl<'a> FacetIterate<'a> {
                     *multiple = visit((block, row), change);
                 }
                 if let Some(sums) = &mut sums {
-                    facets.add_normals(block, multiples, &mut sums[batch]);
+                    facets.add_normals(block, multiples, &mut sums[batch][..joined]);
                 }
             }
             if let Some(sums) = &mut sums {

@@ -33,7 +33,7 @@ enum Normals {
 }
 
 impl Facets {
-    /// Leaves out the facets that have a part in any further column.
+    /// Leaves out the facets that have a part in any further column, and those that say nothing.
     pub fn new(periods: &[summary::Period], joined: usize) -> Self {
         let (mut normals, mut bounds, mut batches) = (Vec::new(), Vec::new(), Vec::new());
         let mut units = Table::zero(periods.len().div_ceil(LANES), joined);
@@ -41,8 +41,10 @@ impl Facets {
         for (batch, periods) in periods.chunks(LANES).enumerate() {
             let first = bounds.len();
             for (lane, period) in periods.iter().enumerate() {
-                let belongs =
-                    |facet: &(&[f64], f64)| facet.0.iter().skip(joined).all(|a| *a == 0.0);
+                let belongs = |&(normal, bound): &(&[f64], f64)| {
+                    let last = normal.iter().rposition(|a| *a != 0.0);
+                    last.map_or(bound < 0.0, |last| last < joined)
+                };
                 for (row, (normal, bound)) in period.facets.iter().filter(belongs).enumerate() {
                     let (block, row) = (first + row / ROWS, row % ROWS);
                     if block == bounds.len() {
@@ -160,18 +162,19 @@ impl Facets {
         &self,
         simd: S,
         block: usize,
-        items: impl IntoIterator<Item = T>,
+        items: impl IntoIterator<Item = T, IntoIter: ExactSizeIterator>,
         mut visit: impl FnMut(T, Block<S>),
     ) {
-        let columns = block * self.joined..(block + 1) * self.joined;
+        let items = items.into_iter();
+        let columns = block * self.joined..block * self.joined + items.len();
         match &self.normals {
             Normals::Lattice(all) => {
-                for (item, a) in items.into_iter().zip(&all[columns]) {
+                for (item, a) in items.zip(&all[columns]) {
                     visit(item, widen_all(simd, a));
                 }
             }
             Normals::Double(all) => {
-                for (item, a) in items.into_iter().zip(&all[columns]) {
+                for (item, a) in items.zip(&all[columns]) {
                     visit(item, widen_all(simd, a));
                 }
             }

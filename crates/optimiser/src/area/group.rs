@@ -75,17 +75,21 @@ impl<'a> Group<'a> {
         terms.map(|(&[column, link], a)| (column as usize, link as usize, a))
     }
 
-    /// Subtracts one period's part of `Aᵀ y`, where `A` has the rows `slots` and the lone terms.
+    /// Subtracts one period's part of `Aᵀ y`, where `A` holds the links' coefficients.
     #[inline(always)]
     pub(super) fn subtract<S: Simd>(
         &self,
         simd: S,
-        (slots, period): (&Table, usize),
+        (period, joined): (usize, usize),
         y: &[F64s],
         sum: &mut [F64s],
     ) {
         for (slot, link) in self.slots_in(period) {
-            add_multiple(-y[link].load(simd), &slots[slot], sum);
+            add_multiple(
+                -y[link].load(simd),
+                &self.slots[slot][..joined],
+                &mut sum[..joined],
+            );
         }
         for (column, link, a) in self.terms_in(period) {
             sum[column].accumulate(-y[link].load(simd) * a.load(simd));
@@ -97,12 +101,12 @@ impl<'a> Group<'a> {
     pub(super) fn add_values<S: Simd>(
         &self,
         simd: S,
-        (slots, period): (&Table, usize),
+        (period, joined): (usize, usize),
         x: &[F64s],
         values: &mut [F64s],
     ) {
         for (slot, link) in self.slots_in(period) {
-            values[link].accumulate(dot(simd, &slots[slot], x));
+            values[link].accumulate(dot(simd, &self.slots[slot][..joined], &x[..joined]));
         }
         for (column, link, a) in self.terms_in(period) {
             values[link].accumulate(x[column].load(simd) * a.load(simd));

@@ -6,7 +6,7 @@ use super::facet_iterate::FacetIterate;
 use super::group::Group;
 use super::system::System;
 use super::table::Table;
-use super::triangle::{add_exchange, exchange, place};
+use super::triangle::{add_exchange, add_multiple, copy, exchange, place, sized};
 use super::{Point, Tariff};
 use crate::barrier::{Aim, Reach, Step, Tally};
 use crate::lanes::*;
@@ -157,8 +157,10 @@ impl<'a> GroupIterate<'a> {
         self.pushes[0].read_areas(bends, triangle..triangle + columns.joined);
         system.matrix.entries.fill(F64s::ZERO);
         let duals: Vec<_> = self.links.iter().map(|link| link.dual).collect();
-        let mut scratch = vec![F64s::ZERO; columns.width];
-        dispatch!(simd => {
+        let (joined, slots) = (columns.joined, &group.layout.slots);
+        let most = (0..group.periods()).map(|period| slots[period].len()).max();
+        let mut scratch = vec![F64s::ZERO; joined * (most.unwrap_or(0) + 1)];
+        sized!(joined, simd => {
             for (entry, link) in system.matrix.entries.iter_mut().zip(&self.links) {
                 entry.store(link.slack.load(simd) / link.dual.load(simd));
             }
@@ -172,16 +174,16 @@ impl<'a> GroupIterate<'a> {
                 system.curvatures[period][triangle..].fill(F64s::ZERO);
                 let sides = self.sides[period].iter().zip(&group.side_signs[period]);
                 for ((side, sign), &(column, _)) in sides.zip(&columns.sides) {
-                    let at = system.lone_place(column);
+                    let at = triangle + column - joined;
                     system.curvatures[period][at].accumulate(side.weight(simd) * sign.load(simd).abs());
                 }
-                system.eliminate(simd, period, &mut scratch);
+                system.eliminate(simd, (period, joined), &mut scratch);
 
                 let pull = &mut self.steady_pulls[period];
                 pull.fill(F64s::ZERO);
                 let slopes = C64::new(deviations[0].signed_dual(simd), deviations[1].signed_dual(simd));
                 add_exchange(-self.prices[period].load(simd) - slopes, pull);
-                group.subtract(simd, (&group.slots, period), &duals, pull);
+                group.subtract(simd, (period, joined), &duals, pull);
             }
             let worth = of_each(&self.tariffs, |tariff| tariff.stored).load(simd);
             for &column in &columns.stored {
@@ -202,8 +204,8 @@ impl<'a> GroupIterate<'a> {
             periods.read_areas(&pushes, 0..columns.joined);
             periods
         });
-        let (system, mut scratch) = (&mut self.system, vec![F64s::ZERO; columns.width]);
-        dispatch!(simd => {
+        let (system, joined) = (&mut self.system, columns.joined);
+        sized!(joined, simd => {
             let (target, correction) = (aim.target.load(simd), aim.correction.load(simd));
             let relaxation = relaxation.load(simd);
             for (strain, link) in system.strains.iter_mut().zip(&self.links) {
@@ -211,13 +213,13 @@ impl<'a> GroupIterate<'a> {
             }
             for (period, deviations) in self.deviations.iter().enumerate() {
                 let pull = &mut system.pulls[period];
-                pull.copy_from_slice(&self.steady_pulls[period]);
-                let pushes = self.pushes[0][period].iter().zip(&self.pushes[1][period]);
+                copy(simd, &self.steady_pulls[period], pull);
+                let pushes = self.pushes[0][period][..joined].iter().zip(&self.pushes[1][period]);
                 for (pull, (first, second)) in pull.iter_mut().zip(pushes) {
                     pull.accumulate(-first.load(simd).mul_add(target, second.load(simd) * correction));
                 }
                 if let Some(pushes) = &tightening {
-                    super::triangle::add_multiple(F64::splat(simd, -1.0), &pushes[period], pull);
+                    add_multiple(F64::splat(simd, -1.0), &pushes[period], pull);
                 }
                 for (pull, deviation) in pull.iter_mut().zip(deviations) {
                     pull.accumulate(-deviation.shift(simd, Some(aim)));
@@ -226,7 +228,7 @@ impl<'a> GroupIterate<'a> {
                 for ((side, sign), &(column, _)) in sides.zip(&columns.sides) {
                     pull[column].accumulate(-side.force_after(relaxation, aim) * sign.load(simd));
                 }
-                system.take_pull(simd, period, &mut scratch);
+                system.take_pull(simd, (period, joined));
             }
         });
     }
@@ -300,14 +302,15 @@ impl<'a> GroupIterate<'a> {
         let (aim, relaxation) = (self.aim(), self.relaxation());
         let mut changes = vec![relaxation; self.links.len()];
         let mut periods = Table::zero(group.periods(), columns.width);
-        let reaches = dispatch!(simd => {
+        let joined = columns.joined;
+        let reaches = sized!(joined, simd => {
             self.system.raise_prices(simd, rises);
             let link_rises = self.system.link_rises(simd);
             let mut tally = Tally::new(simd);
             for (period, deviations) in self.deviations.iter_mut().enumerate() {
                 let direction = &mut periods[period];
-                self.system.direction(simd, period, &link_rises, direction);
-                group.add_values(simd, (&group.slots, period), direction, &mut changes);
+                self.system.direction(simd, (period, joined), &link_rises, direction);
+                group.add_values(simd, (period, joined), direction, &mut changes);
                 for (deviation, change) in deviations.iter_mut().zip(&*direction) {
                     deviation.respond(change.load(simd), aim, &mut tally);
                 }

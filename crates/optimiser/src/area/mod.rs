@@ -7,7 +7,6 @@ mod group;
 mod iterate;
 mod layout;
 mod response;
-mod rest;
 mod shape;
 mod start;
 mod system;
@@ -17,7 +16,6 @@ mod triangle;
 use grid::Complex;
 use summary::Summary;
 
-pub(crate) use bound::Least;
 pub(crate) use group::Group;
 pub use group::grouped;
 pub(crate) use iterate::{Bends, GroupIterate};
@@ -117,15 +115,6 @@ impl AreaSet {
     ) -> f64 {
         let power = (0..point.rows()).map(|t| along(price(t), exchange_in(point, t)));
         self.payment(point, tariff) + power.sum::<f64>()
-    }
-
-    /// The least bill, if the area is [proven](rest) to do best on plan with this share of its tariff.
-    pub(crate) fn bill_at_rest(
-        &self,
-        tariff: (Tariff, f64),
-        price: impl Fn(usize) -> Complex,
-    ) -> Option<f64> {
-        (self.points.rest.as_ref())?.least_bill(&self.shape, tariff, price)
     }
 
     pub(crate) fn setpoints(&self, point: &Point) -> Vec<Vec<f64>> {

@@ -5,7 +5,7 @@
 
 use super::layout::Layout;
 use super::system::System;
-use super::triangle::{Corner, exchange};
+use super::triangle::Corner;
 use crate::lanes::*;
 use crate::sparse::Matrix;
 
@@ -43,7 +43,7 @@ impl<'a> Response<'a> {
                 let corner = Corner::of(simd, &system.curvatures[period]);
                 leverage.clear();
                 for slot in layout.slots.range(period) {
-                    let found = corner.expand(exchange(simd, &system.reduced[slot]));
+                    let found = system.leverage[slot].load(simd);
                     leverage.push(found);
                     response.leverage.push([singles(found.re), singles(found.im)]);
                 }

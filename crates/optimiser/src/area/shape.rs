@@ -63,6 +63,7 @@ impl Shape {
             |t: usize, column: usize| reaches[t][column].iter().sum::<f64>().min(MOST_EXTENT);
 
         let mut links: Vec<_> = summary.links.iter().collect();
+        links.retain(|link| link.max < 0.0 || link.terms.iter().any(|term| term.2 != 0.0));
         links.sort_by_cached_key(|it| (it.terms.iter().map(|term| term.0).max(), it.terms.len()));
         let (slots, terms) = by_period(&links, periods.len(), joined);
         let layout = Layout::new(

@@ -1,9 +1,9 @@
 //! Where areas start: a point well inside each set, and the point nearest its plan.
 
-use super::bound::Least;
+use grid::PERIOD_HOURS;
+
 use super::group::Group;
 use super::iterate::{GroupIterate, Start};
-use super::rest::{self, Rest};
 use super::shape::Shape;
 use super::{AreaSet, Point, Tariff};
 use crate::barrier::{Aim, BOUNDARY_SHARE};
@@ -15,14 +15,19 @@ const CENTRING_BARRIER: f64 = 0.05;
 /// A first barrier is at least this share of what the area's whole size would cost.
 const FIRST_BARRIER_SHARE: f64 = 1e-3;
 /// How far the nearest point may be from the truly nearest, as a share of the area's size.
-const NEARNESS: f64 = 2e-7;
+const NEARNESS: f64 = 1e-6;
+/// The search for it prices power and stored energy alike, and too low to draw an area off its plan.
+const FLAT_PRICE: f64 = 0.5;
+const TARIFF: Tariff = Tariff {
+    off_plan: [1.0, 0.1],
+    stored: FLAT_PRICE / PERIOD_HOURS,
+};
 
 pub struct Points {
     /// Well inside the set.
     pub centre: Point,
     /// As near the plan as the set allows, with as much energy stored as that leaves.
     pub nearest: Point,
-    pub rest: Option<Rest>,
 }
 
 /// For each area that has an inside.
@@ -32,46 +37,16 @@ pub fn points(group: &Group) -> Vec<Option<Points>> {
         let gap = NEARNESS * shape.size * group.periods() as f64;
         centre.as_ref().map(|_| gap)
     };
-    let gaps: Vec<_> = group.shapes.iter().zip(&centres).map(wanted_gap).collect();
-    iterate.prices.fill(C64s::splat(rest::PRICE));
-    iterate.tariffs.fill(rest::TARIFF);
-    iterate.solve(gaps.clone());
-    let found = group.shapes.iter().zip(centres).enumerate();
-    let mut found: Vec<_> = (found.map(|(lane, (shape, centre))| {
+    iterate.prices.fill(C64s::splat(FLAT_PRICE.into()));
+    iterate.tariffs.fill(TARIFF);
+    iterate.solve(group.shapes.iter().zip(&centres).map(wanted_gap).collect());
+    let points = |(lane, centre): (usize, Option<Point>)| {
         let centre = centre?;
-        let nearest = Some(iterate.point(lane)).filter(|point| shape.contains(point));
+        let nearest = Some(iterate.point(lane)).filter(|it| group.shapes[lane].contains(it));
         let nearest = nearest.unwrap_or_else(|| centre.clone());
-        Some(Points {
-            centre,
-            nearest,
-            rest: None,
-        })
-    }))
-    .collect();
-
-    let barrier = |((shape, points), gap): ((&&Shape, &Option<Points>), Option<f64>)| {
-        let gap = gap.filter(|_| {
-            points
-                .as_ref()
-                .is_some_and(|it| rest::is_on_plan(shape, &it.nearest))
-        });
-        gap.map(|gap| 0.3 * gap / shape.facets.count().max(1) as f64)
+        Some(Points { centre, nearest })
     };
-    let barriers: Vec<_> = group
-        .shapes
-        .iter()
-        .zip(&found)
-        .zip(gaps)
-        .map(barrier)
-        .collect();
-    let mut bounds = vec![Least::UNKNOWN; barriers.len()];
-    iterate.raise_bounds(&barriers, &mut bounds);
-    for ((shape, points), least) in group.shapes.iter().zip(&mut found).zip(bounds) {
-        if let Some(points) = points {
-            points.rest = Rest::new(shape, least);
-        }
-    }
-    found
+    centres.into_iter().enumerate().map(points).collect()
 }
 
 /// Starts on the plan, in a set relaxed until it holds the plan, and centres as the set tightens.
@@ -92,7 +67,7 @@ fn find_inside<'a>(group: &'a Group) -> (GroupIterate<'a>, Vec<Option<Point>>) {
             barrier,
             tariff: Tariff {
                 stored: 0.0,
-                ..rest::TARIFF
+                ..TARIFF
             },
         }
     });

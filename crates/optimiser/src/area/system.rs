@@ -2,10 +2,12 @@
 //!
 //! Each period has a small curvature matrix `H`. With the links' coefficients `A` and weights `W`,
 //! the step solves `(H + AᵀWA) Δx = pull` through the links' own matrix `W⁻¹ + A H⁻¹ Aᵀ`.
+//!
+//! Methods for one period take the number of joined columns, so that callers can make it a constant.
 
 use super::group::Group;
 use super::table::Table;
-use super::triangle::{self, Corner, LEAST_CURVATURE, add_exchange, dot, exchange, place};
+use super::triangle::{self, Corner, LEAST_CURVATURE, add_exchange, copy, dot, exchange, place};
 use crate::lanes::*;
 use crate::sparse::Matrix;
 
@@ -14,12 +16,15 @@ pub struct System<'a> {
     pub group: &'a Group<'a>,
     /// For each period, `H` over the joined columns, and then its diagonal over the lone ones.
     pub curvatures: Table,
-    /// Each slot's coefficients, [reduced](triangle::reduce).
-    pub reduced: Table,
+    /// For each slot, the P and Q entries of `H⁻¹ a`.
+    pub leverage: Vec<C64s>,
     pub matrix: Matrix<F64s>,
-    /// The right-hand side: for each period, and for each link.
+    /// For each period, the pull, and once it is taken, `H⁻¹ pull`.
     pub pulls: Table,
+    /// The right-hand side of the links' matrix.
     pub strains: Vec<F64s>,
+    /// For each period, the change in prices that the direction allows for.
+    price_rises: Vec<C64s>,
 }
 
 impl<'a> System<'a> {
@@ -29,44 +34,45 @@ impl<'a> System<'a> {
         Self {
             group,
             curvatures: Table::zero(layout.periods, place(columns.joined, lone)),
-            reduced: Table::zero(layout.slots.items.len(), columns.joined),
+            leverage: vec![C64s::ZERO; layout.slots.items.len()],
             matrix: Matrix::zero(&layout.pattern),
             pulls: Table::zero(layout.periods, columns.width),
             strains: vec![F64s::ZERO; layout.pattern.size()],
+            price_rises: vec![C64s::ZERO; layout.periods],
         }
     }
 
-    /// Where a period keeps a lone column's curvature.
-    #[inline(always)]
-    pub fn lone_place(&self, column: usize) -> usize {
-        let joined = self.group.layout.columns.joined;
-        place(joined, column - joined)
-    }
-
     /// Factors a period's curvature once it is complete, and adds its part to the links' matrix.
+    /// `scratch` must have room for the period's slots and one more.
     #[inline(always)]
-    pub fn eliminate<S: Simd>(&mut self, simd: S, period: usize, scratch: &mut [F64s]) {
-        let (group, layout, first_lone) = (
-            self.group,
-            self.group.layout,
-            self.lone_place(self.group.layout.columns.joined),
-        );
-        let (joined, entries) = (layout.columns.joined, &mut self.matrix.entries);
-        let (curvature, lone) = self.curvatures[period].split_at_mut(first_lone);
+    pub fn eliminate<S: Simd>(
+        &mut self,
+        simd: S,
+        (period, joined): (usize, usize),
+        scratch: &mut [F64s],
+    ) {
+        let (group, layout, entries) = (self.group, self.group.layout, &mut self.matrix.entries);
+        let (curvature, lone) = self.curvatures[period].split_at_mut(place(joined, 0));
         triangle::factor(simd, joined, curvature);
         for entry in &mut *lone {
             entry.store((entry.load(simd) + LEAST_CURVATURE).recip());
         }
-        let slots = layout.slots.range(period);
-        for slot in slots.clone() {
-            self.reduced[slot].copy_from_slice(&group.slots[slot]);
-            triangle::reduce(simd, curvature, &mut self.reduced[slot]);
+        let (slots, corner) = (layout.slots.range(period), Corner::of(simd, curvature));
+        let (divided, reduced) = scratch.split_at_mut(joined);
+        let reduced = &mut reduced[..slots.len() * joined];
+        for (slot, row) in slots.zip(reduced.chunks_exact_mut(joined)) {
+            copy(simd, &group.slots[slot][..joined], row);
+            triangle::reduce(simd, curvature, row);
+            self.leverage[slot].store(corner.expand(exchange(simd, row)));
         }
         let mut pairs = layout.slot_pairs[period].iter();
-        for first in slots.clone() {
-            triangle::divide(simd, curvature, &self.reduced[first], scratch);
-            for (second, &pair) in (first..slots.end).zip(&mut pairs) {
-                entries[pair as usize].accumulate(dot(simd, &self.reduced[second], scratch));
+        for (index, first) in reduced.chunks_exact(joined).enumerate() {
+            triangle::divide(simd, curvature, first, divided);
+            for (second, &pair) in reduced[index * joined..]
+                .chunks_exact(joined)
+                .zip(&mut pairs)
+            {
+                entries[pair as usize].accumulate(dot(simd, second, divided));
             }
         }
         for &[first, second, pair] in &layout.term_pairs[period] {
@@ -76,32 +82,22 @@ impl<'a> System<'a> {
         }
     }
 
-    /// Reduces a period's pull once it is complete, and adds its part to the links' strains.
+    /// Takes a period's pull once it is complete, and adds its part to the links' strains.
     #[inline(always)]
-    pub fn take_pull<S: Simd>(&mut self, simd: S, period: usize, scratch: &mut [F64s]) {
-        let (joined, curvature) = (self.group.layout.columns.joined, &self.curvatures[period]);
-        let (pull, lone) = self.pulls[period].split_at_mut(joined);
-        triangle::reduce(simd, curvature, pull);
-        triangle::divide(simd, curvature, pull, scratch);
-        let inverses = &curvature[place(joined, 0)..];
-        for ((free, pull), inverse) in scratch[joined..].iter_mut().zip(lone).zip(inverses) {
-            free.store(pull.load(simd) * inverse.load(simd));
-        }
-        let rows = (&self.reduced, period);
-        self.group
-            .add_values(simd, rows, scratch, &mut self.strains);
+    pub fn take_pull<S: Simd>(&mut self, simd: S, at @ (period, joined): (usize, usize)) {
+        let pull = &mut self.pulls[period];
+        solve(simd, joined, &self.curvatures[period], pull);
+        self.group.add_values(simd, at, pull, &mut self.strains);
+        self.price_rises[period] = C64s::ZERO;
     }
 
-    /// Changes the right-hand side for a rise in each period's prices.
+    /// Allows for a rise in each period's prices.
     #[inline(always)]
     pub fn raise_prices<S: Simd>(&mut self, simd: S, rises: &[C64s]) {
         for (period, rise) in rises.iter().enumerate() {
-            let corner = Corner::of(simd, &self.curvatures[period]);
-            let pull = corner.reduce(-rise.load(simd));
-            add_exchange(pull, &mut self.pulls[period]);
-            let free = corner.divide(pull);
+            self.price_rises[period] = *rise;
             for (slot, link) in self.group.slots_in(period) {
-                self.strains[link].accumulate(exchange(simd, &self.reduced[slot]).dot(free));
+                self.strains[link].accumulate(-self.leverage[slot].load(simd).dot(rise.load(simd)));
             }
         }
     }
@@ -115,17 +111,20 @@ impl<'a> System<'a> {
         rises
     }
 
-    /// Sets `change` to a period's part of the direction.
+    /// Turns `change` from zero into a period's part of the direction.
     #[inline(always)]
-    pub fn direction<S: Simd>(&self, simd: S, period: usize, rises: &[F64s], change: &mut [F64s]) {
-        let (joined, curvature) = (self.group.layout.columns.joined, &self.curvatures[period]);
-        change.copy_from_slice(&self.pulls[period]);
-        self.group
-            .subtract(simd, (&self.reduced, period), rises, change);
-        let (change, lone) = change.split_at_mut(joined);
-        triangle::expand(simd, curvature, change);
-        for (change, inverse) in lone.iter_mut().zip(&curvature[place(joined, 0)..]) {
-            change.store(change.load(simd) * inverse.load(simd));
+    pub fn direction<S: Simd>(
+        &self,
+        simd: S,
+        at @ (period, joined): (usize, usize),
+        rises: &[F64s],
+        change: &mut [F64s],
+    ) {
+        add_exchange(-self.price_rises[period].load(simd), change);
+        self.group.subtract(simd, at, rises, change);
+        solve(simd, joined, &self.curvatures[period], change);
+        for (change, free) in change.iter_mut().zip(&self.pulls[period]) {
+            change.accumulate(free.load(simd));
         }
     }
 
@@ -134,13 +133,24 @@ impl<'a> System<'a> {
         dispatch!(simd => {
             let rises = self.link_rises(simd);
             for (period, drift) in drifts.iter_mut().enumerate() {
-                let mut pull = exchange(simd, &self.pulls[period]);
+                let mut change = exchange(simd, &self.pulls[period]);
                 for (slot, link) in self.group.slots_in(period) {
-                    pull -= exchange(simd, &self.reduced[slot]) * rises[link].load(simd);
+                    change -= self.leverage[slot].load(simd) * rises[link].load(simd);
                 }
-                let change = Corner::of(simd, &self.curvatures[period]).expand(pull);
                 drift.store(C64::new(finite(change.re), finite(change.im)));
             }
         });
+    }
+}
+
+/// Multiplies by `H⁻¹`.
+#[inline(always)]
+fn solve<S: Simd>(simd: S, joined: usize, curvature: &[F64s], x: &mut [F64s]) {
+    let (x, lone) = x.split_at_mut(joined);
+    let (curvature, inverses) = curvature.split_at(place(joined, 0));
+    triangle::reduce(simd, curvature, x);
+    triangle::expand(simd, curvature, x);
+    for (x, inverse) in lone.iter_mut().zip(inverses) {
+        x.store(x.load(simd) * inverse.load(simd));
     }
 }

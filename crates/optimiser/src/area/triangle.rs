@@ -129,3 +129,25 @@ pub fn add_multiple<S: Simd>(multiple: F64<S>, a: &[F64s], sums: &mut [F64s]) {
         );
     }
 }
+
+#[inline(always)]
+pub fn copy<S: Simd>(simd: S, from: &[F64s], to: &mut [F64s]) {
+    for (to, from) in to.iter_mut().zip(from) {
+        to.store(from.load(simd));
+    }
+}
+
+/// Runs a kernel with `$joined` as a constant if it is what flexgate's own summaries nearly always
+/// have, so that its loops unroll.
+macro_rules! sized {
+    ($joined:ident, $simd:ident => $kernel:expr) => {
+        match $joined {
+            9 => dispatch!($simd => {
+                let $joined = 9;
+                $kernel
+            }),
+            _ => dispatch!($simd => $kernel),
+        }
+    };
+}
+pub(super) use sized;

@@ -22,18 +22,19 @@ pub struct Changes<'a> {
 
 impl<'a> Changes<'a> {
     pub fn new(roster: &'a Roster<'a>) -> Self {
-        let values = vec![C64s::ZERO; roster.held.len() * roster.teams.len()];
+        let values = vec![C64s::ZERO; roster.day.outlooks.len() * roster.teams.len()];
         Self { roster, values }
     }
 
     pub fn of_each_team(&mut self) -> impl Iterator<Item = &mut [C64s]> {
-        self.values.chunks_mut(self.roster.held.len().max(1))
+        self.values
+            .chunks_mut(self.roster.day.outlooks.len().max(1))
     }
 
     pub fn by_site(&self, period: usize) -> Vec<Complex> {
         let teams = self.values.iter().skip(period);
         self.roster
-            .by_site(teams.step_by(self.roster.held.len()).copied())
+            .by_site(teams.step_by(self.roster.day.outlooks.len()).copied())
     }
 }
 

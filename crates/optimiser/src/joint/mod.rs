@@ -16,15 +16,13 @@ pub use proof::Bound;
 use team::TeamIterate;
 
 use crate::barrier::{Aim, Gap, Reach};
-use crate::day::{Day, Flexible};
+use crate::day::Day;
 use crate::network::GridIterate;
 use crate::roster::Roster;
 
 /// The areas' first barrier, in MW at the dearest price.
 const FIRST_BARRIER_MW: f64 = 0.1;
 const MOST_GRID_WEIGHT: f64 = 10.0;
-/// After a shorter step than this, an area or a period is too far from the centre to go on as it is.
-const SHORT_STEP: f64 = 0.55;
 
 pub struct Joint<'a> {
     roster: &'a Roster<'a>,
@@ -34,6 +32,9 @@ pub struct Joint<'a> {
     changes: Changes<'a>,
     /// The last step's target for each of the areas' products.
     barrier: f64,
+    /// What the next predictor will do, if it gets as far as the last. Aiming by this lets a team
+    /// go from its predictor to its corrector while its numbers are in the cache.
+    forecast: Option<Gap>,
     grid_weight: f64,
     pub pace: Pace,
     /// The cost of an hour of each period, as if the grid were in balance.
@@ -46,7 +47,7 @@ pub struct Joint<'a> {
 impl<'a> Joint<'a> {
     /// The barrier that the periods should start with, in MW at their prices.
     pub fn warmth(day: &Day) -> f64 {
-        FIRST_BARRIER_MW * grid_weight(day, day.flexible.iter())
+        FIRST_BARRIER_MW * grid_weight(day)
     }
 
     pub fn new(roster: &'a Roster<'a>, starts: Vec<GridIterate<'a>>) -> Self {
@@ -66,7 +67,8 @@ impl<'a> Joint<'a> {
             periods: starts.into_iter().enumerate().map(period).collect(),
             changes,
             barrier,
-            grid_weight: grid_weight(day, roster.active()),
+            forecast: None,
+            grid_weight: grid_weight(day),
             pace,
             cost: f64::INFINITY,
             steps: 0,
@@ -83,14 +85,10 @@ impl<'a> Joint<'a> {
         });
         let predicting = self.reconcile(self.pace.predictor_error());
         let of_periods = crew.map(&mut self.periods, Period::respond);
-        let rises = rises(&self.periods);
-        let of_teams = crew.map(&mut self.teams, |team| team.predict(&rises));
-
-        let mut of_grid = total(&of_periods);
-        of_grid.limits = (self.grid_weight * of_grid.limits as f64) as usize;
-        let of_areas = total(of_teams.iter().flatten());
-        self.barrier = of_areas.plus(of_grid).target(wanted_gap);
-        self.aim_corrector(&of_teams, &of_periods);
+        if let Some(forecast) = self.forecast {
+            self.barrier = forecast.bold_target(wanted_gap);
+        }
+        let predicted = self.aim_corrector(&of_periods);
         let correcting = self.reconcile(self.pace.corrector_error());
 
         let is_concave = self.periods.iter().any(|period| period.grid.is_concave());
@@ -98,6 +96,7 @@ impl<'a> Joint<'a> {
         self.rounds += predicting + correcting;
         self.steps += 1;
         let gap = self.advance().after;
+        self.forecast = Some(predicted.starting_at(gap));
         self.pace.approach(gap / wanted_gap);
         gap
     }
@@ -110,18 +109,21 @@ impl<'a> Joint<'a> {
         }
     }
 
-    /// Aims at the barrier, given each area's and period's predictor.
-    fn aim_corrector(&mut self, of_teams: &[Vec<Reach>], of_periods: &[Reach]) {
-        let crew = self.roster.day.crew;
+    /// Completes the areas' predictor, and aims all at the barrier. Returns the predictor's gap.
+    fn aim_corrector(&mut self, of_periods: &[Reach]) -> Gap {
+        let (crew, rises) = (self.roster.day.crew, rises(&self.periods));
         let teams = self.teams.iter_mut().zip(self.changes.of_each_team());
-        crew.map(teams.zip(of_teams), |((team, drifts), reaches)| {
-            team.aim_corrector(reaches, self.barrier, drifts);
+        let of_teams = crew.map(teams, |(team, drifts)| {
+            team.aim_corrector(&rises, self.barrier, drifts)
         });
         let periods = self.periods.iter_mut().zip(of_periods);
         crew.map(periods, |(period, reach)| {
             let barrier = period.relief() * self.grid_weight * self.barrier;
             period.take_aim(corrector(reach, barrier), &self.changes);
         });
+        let mut of_grid = total(of_periods);
+        of_grid.limits = (self.grid_weight * of_grid.limits as f64) as usize;
+        total(of_teams.iter().flatten()).plus(of_grid)
     }
 
     /// Steps along the corrector.
@@ -138,7 +140,7 @@ impl<'a> Joint<'a> {
         });
         let (reaches, costs): (Vec<_>, Vec<f64>) =
             areas.into_iter().flatten().chain(periods).unzip();
-        self.cost = self.roster.resting_cost + costs.iter().sum::<f64>();
+        self.cost = costs.iter().sum();
         total(&reaches)
     }
 
@@ -151,13 +153,16 @@ impl<'a> Joint<'a> {
 
 /// Aims at the barrier, or for one that lags, as low as its own predictor suggests.
 fn corrector(predictor: &Reach, barrier: f64) -> Aim {
-    predictor.corrector(predictor.gap().target(0.0).max(barrier))
+    predictor.corrector(predictor.gap().bold_target(0.0).max(barrier))
 }
 
 /// How much higher the grid's barrier is than the areas'. Giving each side about half of the gap
 /// keeps a small grid's few limits from turning sharp while the areas still have far to go.
-fn grid_weight<'f>(day: &Day, areas: impl Iterator<Item = &'f Flexible<'f>>) -> f64 {
-    let facets = areas.map(|area| area.set.shape.facets.count());
+fn grid_weight(day: &Day) -> f64 {
+    let facets = day
+        .flexible
+        .iter()
+        .map(|area| area.set.shape.facets.count());
     let limits = day.model.limits() * day.outlooks.len();
     (facets.sum::<usize>() as f64 / limits as f64).clamp(1.0, MOST_GRID_WEIGHT)
 }

@@ -2,7 +2,6 @@
 
 use grid::Complex;
 
-use super::SHORT_STEP;
 use super::coupling::Changes;
 use super::team::TeamIterate;
 use crate::barrier::{Aim, Reach};
@@ -15,7 +14,8 @@ use crate::roster::Roster;
 const SITE_GIVE: f64 = 1e-3;
 /// How much of the way to a boundary a period's step may go.
 const BOUNDARY_SHARE: f64 = 0.97;
-/// After a short step, the next barrier is this many times higher.
+/// After a shorter step than this, the next barrier is this many times higher.
+const SHORT_STEP: f64 = 0.55;
 const JAM_RELIEF: f64 = 3.0;
 
 /// Its lists are by site.
@@ -60,7 +60,7 @@ impl<'a> Period<'a> {
     pub fn factor(&mut self, roster: &Roster, teams: &[TeamIterate]) {
         let (index, grid) = (self.index, &mut self.grid);
         let mut exchanges = roster.by_site(teams.iter().map(|team| team.areas.exchange(index)));
-        for (exchange, fixed) in exchanges.iter_mut().zip(&roster.held[index]) {
+        for (exchange, fixed) in exchanges.iter_mut().zip(&roster.day.fixed[index]) {
             *exchange += fixed;
         }
         grid.set_exchanges(exchanges);

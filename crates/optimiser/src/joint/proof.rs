@@ -5,36 +5,17 @@ use grid::Complex;
 use super::Joint;
 use super::period::Period;
 use crate::day::Candidate;
-use crate::roster::{RestingBound, Roster};
 
 /// The areas' part of the lower bound has this share of the barrier. A lower one is slower to reach.
 const BARRIER_SHARE: f64 = 0.5;
 
 /// A lower bound on the cost of an hour of each period.
-#[derive(Default)]
 pub struct Bound {
     pub cost: f64,
     /// What it would be if each area whose own part won't tighten were taken at its word.
     pub trusting: f64,
     /// For each period, where the AC equations were linearised.
     pub voltages: Vec<Vec<Complex>>,
-    pub resting: RestingBound,
-}
-
-impl Bound {
-    /// From the grid's prices with every area on plan. It is of use only if all of them rest.
-    pub fn at_rest(roster: &Roster, on_plan: &Candidate, prices: &[Vec<Complex>]) -> Self {
-        let resting = roster.resting_bound(prices, 0.0);
-        let periods = on_plan.periods.iter();
-        let of_grid: f64 = periods.clone().map(|period| period.lower_bound).sum();
-        let cost = of_grid + roster.resting_cost - resting.rounding;
-        Self {
-            cost,
-            trusting: cost,
-            voltages: periods.map(|it| it.state.voltages.clone()).collect(),
-            resting,
-        }
-    }
 }
 
 impl Joint<'_> {
@@ -53,9 +34,8 @@ impl Joint<'_> {
         });
         let (costs, points): (Vec<f64>, Vec<_>) = teams.into_iter().flatten().unzip();
         let settle = |Period { index, grid, .. }: &Period| {
-            let active = roster.active().map(|it| it.site).zip(&points);
-            let resting = roster.resting.iter().map(|it| (it.site, it.set.nearest()));
-            let exchanges = day.exchanges(*index, active.chain(resting));
+            let sites = roster.members().map(|it| it.site);
+            let exchanges = day.exchanges(*index, sites.zip(&points));
             let settled = grid.settle(&exchanges, self.grid_weight * self.barrier);
             let mut dispatch = settled
                 .unwrap_or_else(|| day.model.dispatch(&day.outlooks[*index], &exchanges, 0.0).0);
@@ -64,15 +44,15 @@ impl Joint<'_> {
             dispatch
         };
         let periods = day.crew.map(&self.periods, settle);
-        let mut found = Candidate::new(periods, roster.resting_cost + costs.iter().sum::<f64>());
-        for (area, point) in roster.active().zip(points) {
+        let mut found = Candidate::new(periods, costs.iter().sum());
+        for (area, point) in roster.members().zip(points) {
             found.spent += area.worth_on_plan() - area.tariff.stored * area.set.stored_mwh(&point);
             found.moved.push((area.index, point));
         }
         found
     }
 
-    pub fn prices(&self) -> Vec<Vec<Complex>> {
+    fn prices(&self) -> Vec<Vec<Complex>> {
         self.periods
             .iter()
             .map(|it| it.grid.site_prices())
@@ -89,15 +69,13 @@ impl Joint<'_> {
         let periods = day.crew.map(&self.periods, |period| {
             period.grid.lower_bound_with(&day.fixed[period.index])
         });
-        let resting = self.roster.resting_bound(&prices, barrier);
-        let others = resting.cost + periods.iter().sum::<f64>();
+        let others = periods.iter().sum::<f64>();
         let floor = self.floor();
         let [cost, trusting] =
             [0, 1].map(|kind| others + teams.iter().map(|it| it[kind]).sum::<f64>());
         Bound {
             cost: floor.cost.max(cost),
             trusting: floor.cost.max(trusting),
-            resting,
             ..floor
         }
     }
@@ -108,14 +86,13 @@ impl Joint<'_> {
             (grid.least_generation_cost(), grid.voltages())
         });
         let (costs, voltages): (Vec<f64>, _) = periods.into_iter().unzip();
-        let areas = self.roster.active().chain(&self.roster.resting);
+        let areas = self.roster.members();
         let gains = areas.map(|it| it.tariff.stored * it.set.most_gain_mwh());
         let cost = costs.iter().sum::<f64>() - gains.sum::<f64>();
         Bound {
             cost,
             trusting: cost,
             voltages,
-            ..Bound::default()
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use grid::Complex;
 
-use super::{SHORT_STEP, corrector};
+use super::corrector;
 use crate::area::{Bends, GroupIterate, Response};
 use crate::barrier::{Aim, Reach};
 use crate::lanes::C64s;
@@ -10,7 +10,9 @@ use crate::roster::Team;
 
 /// How much of the way to a boundary an area's step may go. With thousands of limits, one that is
 /// all but met would cut the next step short.
-const BOUNDARY_SHARE: f64 = 0.85;
+const BOUNDARY_SHARE: f64 = 0.92;
+/// After a shorter step than this, an area is too far from the centre to go on as it is.
+const OFF_CENTRE_STEP: f64 = 0.45;
 /// Holds an area's exchanges while it centres itself.
 const HOLDING_DAMPING: f64 = 1.0;
 /// After this many proofs have left an area's bound loose, no more time is spent on it.
@@ -45,18 +47,21 @@ impl<'a> TeamIterate<'a> {
         }
     }
 
-    /// Completes the predictor, and returns each area's reach.
-    pub fn predict(&mut self, rises: &[&[Complex]]) -> Vec<Reach> {
+    /// Completes the predictor and aims at the barrier. Returns each area's reach along the first.
+    pub fn aim_corrector(
+        &mut self,
+        rises: &[&[Complex]],
+        barrier: f64,
+        drifts: &mut [C64s],
+    ) -> Vec<Reach> {
         let reaches = self.areas.predict(&self.team.series(rises)).into_iter();
-        reaches
+        let reaches: Vec<_> = reaches
             .map(|reach| whole(reach).within(BOUNDARY_SHARE))
-            .collect()
-    }
-
-    pub fn aim_corrector(&mut self, predictors: &[Reach], barrier: f64, drifts: &mut [C64s]) {
-        let aims = predictors.iter().map(|reach| corrector(reach, barrier));
+            .collect();
+        let aims = reaches.iter().map(|reach| corrector(reach, barrier));
         self.areas.take_aim(aims.map(Some).collect());
         self.areas.system.drift(drifts);
+        reaches
     }
 
     /// Steps along the corrector. Returns each area's reach, and what it is then paid.
@@ -104,8 +109,8 @@ impl<'a> TeamIterate<'a> {
     /// its facets are in the cache, and with no work for the grid.
     fn recentre(&mut self, reaches: &[Reach], bends: &mut Bends) {
         let aim = |reach: &Reach| {
-            let (gap, is_short) = (reach.gap(), reach.step().shorter() < SHORT_STEP);
-            is_short.then(|| Aim::centre(gap.after / gap.limits as f64))
+            let (gap, is_short) = (reach.gap(), reach.step().shorter() < OFF_CENTRE_STEP);
+            is_short.then(|| Aim::centre(gap.mean()))
         };
         let aims: Vec<_> = reaches.iter().map(aim).collect();
         if aims.iter().any(Option::is_some) {

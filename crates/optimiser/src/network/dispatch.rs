@@ -34,8 +34,6 @@ pub struct Dispatch {
     pub penalty: f64,
     pub is_balanced: bool,
     pub site_prices: Vec<Complex>,
-    /// With the exchanges as they are.
-    pub lower_bound: f64,
 }
 
 impl Model<'_> {
@@ -143,7 +141,6 @@ impl GridIterate<'_> {
             cost: self.cost() + leftover,
             is_balanced,
             site_prices: self.site_prices(),
-            lower_bound: self.lower_bound(),
         }
     }
 }
