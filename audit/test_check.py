@@ -146,8 +146,8 @@ def hold_after_a_restart_with_no_new_input(record):
     at_ns = record.calls("report", "n003", schedule_id=id_)[-1].done
     add_call(record, at_ns + 1, {"schedule_id": id_}, op="receive", area="n003")
     add_call(record, at_ns + 3, {"result": "passed"}, op="report", area="n003", schedule_id=id_)
-    plan = record.summary("n003", part(record, 1, "n003")["version"])["periods"][0]["plan"]
-    part(record, 2, "n003").update(version=None, setpoints=[plan] * 96)
+    p_mw, q_mvar = part(record, 1, "n003")["setpoints"][0][:2]
+    part(record, 2, "n003").update(version=None, setpoints=[[p_mw + 0.02, q_mvar]] * 96)
     record.schedules[2:] = []
 
 

@@ -58,7 +58,8 @@ The drill now does a control system's work through the same files.
 | choice | why |
 | --- | --- |
 | One inotify queue, not polling | Polling 380 folders every 10 ms costs a twentieth of a core, and adds that wait twice a cycle. |
-| Stores move when `schedule.json` appears | It comes last, so a `ready` gate includes writing every output, as the earlier release's did. |
+| Stores move when `now.csv` appears | They first moved at `schedule.json`, which a busy area may skip when gates come close together. |
+| A `ready` gate still waits for `schedule.json` | The timing then includes writing every output, as the earlier release's did. |
 | Its own arithmetic for stores | The area's `stores_after` needs a factored network, and would agree with the area's mistakes. |
 | Time comes from the outputs, not the registry | `spread` then needs nothing more. A silent area's period passes once any other has followed the next. |
 | Switches are dated, and made by the administrator | Undated, a reading from before a switch was split as if after it. Under an area's keys, a switch would replace that area's last report. |

@@ -99,7 +99,7 @@ impl Readiness {
     /// What an area's status says of its last input, if it has got as far as that.
     fn claim(&self, area: usize, seen: &Seen, cycle: &Cycle) -> Option<State> {
         let status = seen.status.as_ref()?;
-        let has_readings = seen.time >= cycle.start && status.readings == seen.charges;
+        let has_readings = seen.written_until >= cycle.start && status.readings == seen.charges;
         let state = match (&status.uncertified, &status.saved) {
             (Some(cause), _) => State::Uncertified(cause.clone()),
             (_, Some(saved))

@@ -6,7 +6,7 @@ use promises::{Op, Outcome, Record};
 use serde::{Deserialize, Serialize};
 
 /// How far a file's time may lag behind the clock.
-const FILE_CLOCK_TICK_NS: u64 = 4_000_000;
+const FILE_CLOCK_TICK_NS: u64 = 10_000_000;
 
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Timing {
@@ -134,10 +134,10 @@ pub fn time_cycles(
             ))
         });
         let writes = results.iter().filter_map(|(&area, &result_ns)| {
-            let mut times = written.get(area)?.iter();
+            let (mut times, sent_ns) = (written.get(area)?.iter(), marks.reported[&(id, area)]);
             Some(seconds(
                 result_ns,
-                *times.find(|&&ns| ns + FILE_CLOCK_TICK_NS >= result_ns)?,
+                *times.find(|&&ns| ns + FILE_CLOCK_TICK_NS >= sent_ns)?,
             ))
         });
 

@@ -34,6 +34,7 @@ mod news {
     pub const STATUS: u8 = 1;
     pub const FIRST_OUTPUTS: u8 = 2;
     pub const ALL_OUTPUTS: u8 = 4;
+    pub const ANY_OUTPUTS: u8 = FIRST_OUTPUTS | ALL_OUTPUTS;
     pub const MODEL: u8 = 8;
     pub const SLOWNESS: u8 = 16;
     /// A neighbour has moved a section's stores, time has passed, or a flaw has begun or ended.
@@ -79,6 +80,8 @@ pub struct Seen {
     pub status: Option<area::Status>,
     /// The end of the last period that has passed.
     pub time: Timestamp,
+    /// The same, when the area last wrote a whole set of output files.
+    pub written_until: Timestamp,
     pub metered_at: Timestamp,
     /// Of `charge.csv`.
     pub charges: Option<Digest>,

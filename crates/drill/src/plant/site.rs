@@ -174,11 +174,15 @@ impl Site {
         {
             (self.stores, self.seen.charges) = (stores, None);
         }
-        if news & news::ALL_OUTPUTS != 0 {
-            self.follow(plant)?;
+        let (has_any, has_all) = (news & news::ANY_OUTPUTS != 0, news & news::ALL_OUTPUTS != 0);
+        if has_any {
+            self.follow(plant, has_all)?;
         }
-        if news & (news::ALL_OUTPUTS | news::MODEL | news::READINGS) != 0 {
+        if has_any || news & (news::MODEL | news::READINGS) != 0 {
             self.deliver(plant)?;
+        }
+        if has_all {
+            self.seen.written_until = self.seen.time;
         }
         Ok(())
     }
@@ -203,8 +207,8 @@ impl Site {
         Ok(())
     }
 
-    /// Lets the period that the outputs are for pass.
-    fn follow(&mut self, plant: &Plant) -> Result<()> {
+    /// Lets the period that the outputs are for pass. Only the last file says which a hold is for.
+    fn follow(&mut self, plant: &Plant, has_all: bool) -> Result<()> {
         let folder = self.home.join(OUTPUTS);
         let setpoints = read_table(&folder.join("setpoints.csv"), &["time"], |row| {
             Ok((
@@ -217,6 +221,7 @@ impl Site {
         };
         let time = match setpoints.first() {
             Some((time, _)) => *time,
+            None if !has_all => return Ok(()),
             None => {
                 #[derive(Deserialize)]
                 struct Hold {
@@ -232,12 +237,14 @@ impl Site {
         if lock(&self.own).time > time {
             return Ok(());
         }
+        let outputs = Outputs::read(&folder.join("now.csv"))?.pop();
+        // The next cycle's setpoints have come, and its outputs are about to.
+        if outputs.as_ref().is_some_and(|it| it.time != time) {
+            return Ok(());
+        }
         self.exchange = setpoints
             .first()
             .map_or(self.exchange, |(_, exchange)| *exchange);
-        let outputs = Outputs::read(&folder.join("now.csv"))?
-            .pop()
-            .filter(|it| it.time == time);
         self.move_stores(plant, &outputs.map(|it| it.by_id).unwrap_or_default(), time);
         Ok(())
     }

@@ -46,7 +46,10 @@ impl Replay {
         overview: &Overview,
     ) -> Result<()> {
         let (layout, open) = (&control.host.layout, &overview.cycle);
-        let passed = control.plant.seen(area).map(|seen| seen.borrow().time);
+        let passed = control
+            .plant
+            .seen(area)
+            .map(|seen| seen.borrow().written_until);
         ensure!(
             passed >= Some(open.start),
             "there are none for cycle {}",
