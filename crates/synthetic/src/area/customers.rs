@@ -151,10 +151,11 @@ impl<R: Rng> Customers<'_, R> {
 
     /// Wind and solar far beyond the demand nearby, and perhaps a battery.
     pub fn park(&mut self, node: usize) {
-        let mw = self.random.random_range(0.5..2.2);
+        let size = self.traits.plant_size;
+        let mw = size * self.random.random_range(0.5..2.2);
         self.add(node, Kind::Wind, mw, &WINDS);
-        self.maybe(0.9, node, Kind::Solar, 0.6);
-        self.maybe(0.3, node, Kind::Battery, 0.7);
+        self.maybe(0.9, node, Kind::Solar, size * 0.6);
+        self.maybe(0.3, node, Kind::Battery, size * 0.7);
     }
 
     /// A business, or a village taken as a whole, on a medium-voltage feeder.
@@ -166,14 +167,14 @@ impl<R: Rng> Customers<'_, R> {
             &HOMES
         };
         self.add(node, Kind::Load, mw, profiles);
-        self.maybe(0.7, node, Kind::Solar, 1.7 * mw);
+        self.maybe(0.7, node, Kind::Solar, self.traits.plant_size * 1.7 * mw);
         self.maybe(0.6, node, Kind::Battery, 2.0 * mw);
         self.maybe(0.55, node, Kind::Charger, 0.9 * mw);
     }
 
     /// A wind turbine with a battery beside it.
     pub fn plant(&mut self, node: usize) {
-        let mw = self.random.random_range(1.5..3.5);
+        let mw = self.traits.plant_size * self.random.random_range(1.5..3.5);
         self.add(node, Kind::Wind, mw, &WINDS);
         self.add(node, Kind::Battery, 0.6 * mw, &[]);
     }

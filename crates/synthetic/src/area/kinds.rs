@@ -50,7 +50,8 @@ impl AreaKind {
         KINDS[self as usize].3
     }
 
-    pub(super) fn traits(self) -> Traits {
+    /// Within a hard kind, more `congestion` makes an area harder still.
+    pub(super) fn traits(self, congestion: f64) -> Traits {
         let usual = Traits {
             stores: Stores::Varied,
             ..PLAIN
@@ -68,7 +69,8 @@ impl AreaKind {
                 medium_limits: [0.92, 1.07],
                 medium_drop: 0.07,
                 least_medium_mva: 5.0,
-                substation: 3.0,
+                substation: 3.0 + 4.0 * congestion,
+                plant_size: 1.0 + 3.0 * congestion,
                 ..usual
             },
             Self::LongLv => Traits {
@@ -85,12 +87,14 @@ impl AreaKind {
             },
             Self::WideBand => Traits {
                 band: [0.99, 1.05],
-                medium_limits: [0.93, 1.075],
-                medium_drop: 0.035,
+                medium_limits: [0.92, 1.075],
+                medium_drop: 0.055,
+                longest_medium_km: 6.0,
                 street_drop: 0.04,
                 line_regulators: 2,
+                plant_size: 1.0 + 4.0 * congestion,
                 home_solar: 1.6,
-                substation: 1.3,
+                substation: 1.6,
                 ..usual
             },
             Self::MixedStores => Traits {
@@ -106,6 +110,7 @@ impl AreaKind {
                 least_street_mva: 0.18,
                 least_transformer_mva: 0.63,
                 home_size: 2.6,
+                longest_street_km: 0.03 + 0.08 * congestion,
                 substation: 0.7,
                 base_mva: 1.0,
                 ..usual
@@ -210,6 +215,8 @@ pub(super) struct Traits {
     /// Against the usual: the size of a building's devices, and its chance of solar.
     pub home_size: f64,
     pub home_solar: f64,
+    /// And the size of a plant on a medium-voltage feeder.
+    pub plant_size: f64,
     pub base_mva: f64,
 }
 
@@ -231,5 +238,6 @@ pub(super) const PLAIN: Traits = Traits {
     substation: 1.0,
     home_size: 1.0,
     home_solar: 1.0,
+    plant_size: 1.0,
     base_mva: 10.0,
 };

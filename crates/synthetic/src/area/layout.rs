@@ -57,7 +57,7 @@ impl Layout {
             loops: Vec::new(),
             devices: Vec::new(),
             sections: Vec::new(),
-            traits: spec.kind.traits(),
+            traits: spec.traits(),
             uptake: 0.9 + 0.6 * spec.congestion,
         };
         layout.add(0, Level::High, None, 1.0);

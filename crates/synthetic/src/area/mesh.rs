@@ -11,7 +11,6 @@ use super::layout::{Layout, Level};
 /// A crossing and the houses on two of its streets.
 const BUSES_PER_CROSSING: usize = 11;
 const BUSES_PER_TRANSFORMER: usize = 64;
-const HOUSE_KM: std::ops::Range<f64> = 0.01..0.03;
 
 impl Layout {
     /// Adds a mesh of at least 8 `buses`. Each crossing's parent is on its shortest way to a
@@ -27,6 +26,7 @@ impl Layout {
             houses[random.random_range(0..streets.len())] += 1;
         }
 
+        let spacing = self.traits.longest_street_km / 3.0..self.traits.longest_street_km;
         let mut nodes = vec![None; crossings];
         let transformers = (buses / BUSES_PER_TRANSFORMER).max(2);
         let mut reached: VecDeque<usize> = index::sample(random, crossings, transformers)
@@ -40,14 +40,14 @@ impl Layout {
             for [a, b] in streets.extract_if(.., |ends| ends.contains(&crossing)) {
                 let mut last = nodes[crossing].expect("it was reached");
                 for _ in 0..houses.pop().expect("each street has houses") {
-                    last = self.add(last, Level::Low, None, random.random_range(HOUSE_KM));
+                    last = self.add(last, Level::Low, None, random.random_range(spacing.clone()));
                     self.customers(random, "", 0).household(last);
                 }
                 let other = a + b - crossing;
                 if let Some(node) = nodes[other] {
                     self.loops.push([node, last]);
                 } else {
-                    nodes[other] = Some(self.add(last, Level::Low, None, HOUSE_KM.start));
+                    nodes[other] = Some(self.add(last, Level::Low, None, spacing.start));
                     reached.push_back(other);
                 }
             }

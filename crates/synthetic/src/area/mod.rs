@@ -104,7 +104,7 @@ impl AreaSpec {
 
     /// A `profiles.csv`. Update 0 is the one in the area's folder.
     pub fn forecast(&self, update: u64, periods: usize) -> Vec<u8> {
-        let bold = self.kind.traits().stores == Stores::Unlike;
+        let bold = self.traits().stores == Stores::Unlike;
         weather::forecast(self.seed, update, periods, bold)
     }
 
@@ -152,9 +152,13 @@ impl AreaSpec {
         }
     }
 
+    fn traits(&self) -> kinds::Traits {
+        self.kind.traits(self.congestion)
+    }
+
     fn settings(&self) -> String {
         let Self { id, operator, .. } = self;
-        let [low, high] = self.kind.traits().band;
+        let [low, high] = self.traits().band;
         let comment = match self.kind {
             AreaKind::Plain => String::new(),
             kind => format!("# kind: {} ({})\n", kind.name(), kind.description()),
