@@ -34,4 +34,28 @@ A test now requires all four to bind in most periods. Some single areas still re
 Planned battery cycles first overran the smallest stores within a day, so that the plan in the files
 differed from the clipped one. They are now 40% smaller.
 
-380 areas take about 9 CPU seconds and 128 MB.
+## The realistic mix
+
+Those areas, now the kind `plain`, all kept 98% while other ordinary networks kept a quarter. So there are
+eight more kinds, each a row of figures on one layout, apart from the farms and the street meshes. A fleet
+has each kind's exact share. Drawn freely, 380 areas would have 4 to 12 meshes, and those set the cycle time.
+
+Bold battery plans are left out of the two extremes, since sizing the network for them would stop it
+from binding. The safe dispatch then has batteries idle.
+
+This is the first release's set over its outer bound, in the worst period with ample energy, on three
+areas of 900 buses. The column beside it is its coverage of the hand-built network that the kind imitates.
+
+| kind | generated | imitated |
+| --- | --- | --- |
+| `weak-feeders` | 0.24, 0.26, 0.71 | 0.24 |
+| `city-mesh` | 0.11, 0.60, 0.81 | 0.38 |
+| `long-lv` | 0.73, 0.77, 0.87 | 0.80 |
+| `wide-band` | 0.92, 0.93, 0.93 | 0.57 |
+
+- The first weak feeders and meshes looked right in `validate`, but kept 0.82 and 0.70 at 1,500 buses. Larger
+  plants and longer streets, drawn for each area, gave the range above.
+- **`wide-band` is still too mild.** A lower ceiling changed nothing. Longer overhead lines gave 0.90, and areas that
+  no shrinking of their customers could make feasible.
+- Small cities failed at first: long cables charged a tiny substation past its limits. Tie sections, which
+  can't shrink, also stand on a city's busbar, so that their load isn't driven through the streets.
