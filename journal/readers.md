@@ -38,7 +38,7 @@ The bounds satisfy both readings as long as the clipped energy is within `e_mwh`
 
 ## Equipment and limits that were passed over
 
-Public bug reports of other tools showed 14 kinds of file that we misread too, most in silence.
+Public bug reports of other tools showed 14 kinds of area file that we misread or wrongly refused too.
 
 **Further MATPOWER tables are refused unless known to be harmless.** A list of PowerModels' tables would miss the
 next extension. The message gives the line that empties the table.
@@ -66,17 +66,18 @@ Wrong guesses:
 
 ## What a new forecast costs
 
-An area's whole cycle has about 250 ms of CPU. These are medians in ms on three areas of 1,500 buses, over three
+An area's whole cycle has about 250 ms of CPU. These are medians in ms on three areas of 1,500 buses, over seven
 alternating runs of the `reading` example on a busy machine.
 
 | step | before | after | floor | how |
 | --- | --- | --- | --- | --- |
-| parsing the forecast | FORE0 | FORE1 | 0.06, for 2,000 numbers | unchanged |
-| `Area::day` | DAY0 | DAY1 | 0.15, to write 1 MB of stores' series | The network, its factors and the devices are kept for each switching. A battery that may idle skips its fitting |
-| `Day::digest` | DIG0 | DIG1 | 0.01 | The kept part is hashed once |
-| 96 periods | PER0 | PER1 | 0.25, to write 5 MB | unchanged |
+| parsing the forecast | 0.25 to 0.32 | 0.27 to 0.34 | 0.06, for 2,000 numbers | unchanged |
+| `Area::day` | 1.8 to 3.1 | 0.58 to 0.76 | 0.15, to write 1 MB of stores' series | The network, its factors and the devices are kept for each switching. A battery that may idle skips its fitting |
+| `Day::digest` | 0.23 to 0.26 | 0.01 | 0.01 | The kept part is hashed once |
+| 96 periods | 0.77 to 0.80 | 0.75 to 0.79 | 0.25, to write 5 MB | unchanged |
 
-The floors are estimates. What is left is 0.3% of the cycle, and 0.2% for each pass over the periods. Sharing the
+The floors are estimates. The worst run of `Area::day` took 3.8 ms before and 1.3 after. What is left is 0.4% of the cycle, and 0.3%
+for each pass over the periods. Sharing the
 network between days would save its 3,000 names' copies, about 0.1 ms, but many tests change a day's network in place.
 One loop in place of `Day::period`'s three gained nothing beyond noise.
 

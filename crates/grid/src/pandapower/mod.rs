@@ -7,6 +7,7 @@ mod devices;
 mod import;
 mod json;
 mod options;
+mod row;
 mod series;
 mod transformers;
 

@@ -52,7 +52,7 @@ fn time_of(row: Row) -> Option<Timestamp> {
         Some(count @ LEAST_MILLISECONDS..) => Timestamp::from_millisecond(count).ok(),
         _ => value.as_str()?.parse().ok(),
     };
-    stamp(row.cell("time")).or_else(|| stamp(row.label()))
+    stamp(row.cell("time")).or_else(|| stamp(row.index))
 }
 
 /// A frame's first time and its step, if it has times.
