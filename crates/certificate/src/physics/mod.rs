@@ -1,99 +1,51 @@
 //! Proves that every blend of some dispatches has an AC solution within the network's limits.
 //!
-//! `docs/internals/certificate.md` has the theorem and its proof. In short:
+//! `docs/internals/certificate.md` has the theorem and its proof. The modules follow its steps, and
+//! each uses only those above it:
 //!
-//! 1. In flows and squared voltages, the network is linear but for one quadratic equation in each
-//!    row, and every limit is linear (`circuit`, `layout`, `row`, `mesh`, `gauge`, `model`).
-//! 2. Each *witness* is a dispatch and its voltages at both ends of the band (`injections`, `flows`,
-//!    `witness`).
-//! 3. One pass up the rows, a block at a time, then bounds how far the true solution is from any
-//!    blend of those (`ascent`):
-//!    - It finds the witnesses' whole states from their voltages (`replay`, `block`).
-//!    - In a wide tube round their blends, the equations contract (`tube`).
-//!    - A blend misses the equations by one term for each vertex and edge (`terms`).
-//!    - Within the tube, a linear sweep bounds what each term does (`spread`, `sum`, `loops`, `reach`).
-//! 4. So each limit is bounded by a quadratic in the weights (`stretch`, `limits`). Where that isn't
-//!    enough, witnesses are pulled towards the centre until it is (`pull`).
+//! | steps | module | |
+//! | --- | --- | --- |
+//! | 1, 2 | `model` | In flows and squared voltages, the network is linear but for one equation at each bus |
+//! | 3 | `states` | Each *witness* is a dispatch, and has a state at each end of the voltage band |
+//! | 4 | `terms` | A blend of those misses the equations by one term for each vertex and edge |
+//! | 5 | `tube` | In a tube round the blends, the equations' slopes are bounded |
+//! | 6 | `deviations` | So a linear sweep bounds what each term does |
+//! | 7, 8 | `limits` | Each limit is then a quadratic in the weights. Witnesses are pulled until it holds |
+//! | 9 | `proof` | The exchange is such a quadratic too |
 //!
 //! The arithmetic is `f32`, and a bound on its rounding is part of every radius. Every processor
-//! gets the same bits.
+//! gets the same bits. `reference` is the same proof in plain `f64`, and the place to start reading.
 
-mod ascent;
-mod block;
-pub(crate) mod circuit;
-pub(crate) mod disc;
-mod flows;
-mod gather;
-mod gauge;
-mod injections;
-mod layout;
+mod deviations;
+mod enclosure;
+mod error;
+mod lanes;
 mod limits;
-mod loops;
-mod mesh;
 mod model;
 mod proof;
-mod pull;
-mod reach;
-mod replay;
-mod reserve;
-mod response;
-mod row;
-mod running;
-mod scene;
+#[cfg(test)]
+mod reference;
 mod skeleton;
-mod spread;
-mod stretch;
-mod sum;
-pub(crate) mod sweep;
+mod states;
 mod terms;
 #[cfg(test)]
 mod tests;
-mod tile;
 mod tube;
-mod witness;
 
-use grid::lanes::{F32s, dispatch};
-use grid::{Limit, Period, narrow, widen};
+use grid::{Period, narrow, widen};
 use num_complex::Complex32;
 
-use ascent::Ascent;
-use limits::Judge;
-pub use model::Model;
+use enclosure::{Claim, Enclosure};
+pub use error::Unproven;
+pub use model::{Model, Reserves};
+pub(crate) use model::{circuit, disc, sweep};
 pub use proof::{EdgeProof, Proof, VertexProof};
-use pull::Quadratics;
-use reach::Reach;
-pub use reserve::Reserves;
-use scene::{Lanes, Scene};
+pub use skeleton::CENTRE;
 use skeleton::Skeleton;
-use tube::Widths;
-use witness::Witnesses;
+pub use states::Outputs;
 
 /// The pulls that every witness gets in turn, for as long as no tube holds their blends.
-const LEAST_PULLS: [f32; 8] = [0.0, 0.125, 0.25, 0.375, 0.5, 0.75, 0.875, 1.0];
-/// A tube that proves too narrow is tried again at this many times the width that it called for.
-const WIDENING: f32 = 1.25;
-const MOST_WIDTHS: usize = 4;
-
-/// The slot of the witness that the others are pulled towards. It needs room at every limit.
-pub const CENTRE: usize = 0;
-
-/// Writes every flexible device's output, per unit, given a witness and an end of the band (0 or 1).
-pub type Outputs<'a> = &'a mut dyn FnMut(usize, usize, &mut [Complex32]);
-
-/// Why there is no proof.
-#[derive(Clone, Debug, PartialEq, thiserror::Error)]
-pub enum Unproven {
-    #[error("the network is too ill-conditioned to bound its rounding errors")]
-    IllConditioned,
-    #[error("witness {0} has no power flow solution")]
-    NoPowerFlow(usize),
-    #[error("the network is too near voltage collapse")]
-    NearCollapse,
-    #[error("the central dispatch leaves no room at {name}")]
-    Centre { limit: Limit, name: String },
-    #[error("witness {0} is not pulled far enough towards the centre")]
-    Unpulled(usize),
-}
+const LEAST_PULLS: [f64; 8] = [0.0, 0.125, 0.25, 0.375, 0.5, 0.75, 0.875, 1.0];
 
 /// Proves one period at a time. Keep one for each thread, since it holds the working space.
 ///
@@ -101,51 +53,22 @@ pub enum Unproven {
 #[derive(Clone, Debug)]
 pub struct Prover<'a> {
     model: &'a Model<'a>,
-    witnesses: Witnesses,
-    ascent: Ascent,
-    paths: [Vec<F32s>; 2],
-    quadratics: Quadratics,
+    space: Enclosure,
+    /// The model in full and its own space, once [`Self::confirm`] has needed them.
+    in_full: Option<Box<(Model<'a>, Enclosure)>>,
 }
 
 impl<'a> Prover<'a> {
     pub fn new(model: &'a Model<'a>) -> Self {
         Self {
             model,
-            witnesses: Witnesses::default(),
-            ascent: Ascent::default(),
-            paths: Default::default(),
-            quadratics: Quadratics::default(),
+            space: Enclosure::default(),
+            in_full: None,
         }
     }
 
     pub(crate) fn is_for(&self, model: &Model) -> bool {
         std::ptr::eq(self.model, model)
-    }
-
-    /// Like [`Self::prove`], but for the given pull of each slot. It spares no effort, so that it
-    /// confirms what any sound proof has found.
-    pub fn confirm(
-        &mut self,
-        period: &Period,
-        outputs: Outputs,
-        (faces, poles): (&[impl AsRef<[usize]>], &[usize]),
-        pulls: &[f64],
-    ) -> Result<Proof, Unproven> {
-        let pull = |slot: usize| {
-            pulls
-                .get(slot)
-                .copied()
-                .filter(|it| (0.0..=1.0).contains(it))
-                .unwrap_or(0.0)
-        };
-        let mut central = Vec::new();
-        let mut pulled = |slot: usize, end: usize, own: &mut [Complex32]| {
-            pull_outputs(outputs, (slot, end), pull(slot), own, &mut central);
-        };
-        self.witnesses.is_thorough = true;
-        let proof = self.prove(period, &mut pulled, faces, poles);
-        self.witnesses.is_thorough = false;
-        proof?.with_pulls(pull)
     }
 
     /// Proves the cells that join each face with the centre and all of the poles.
@@ -159,109 +82,87 @@ impl<'a> Prover<'a> {
         faces: &[impl AsRef<[usize]>],
         poles: &[usize],
     ) -> Result<Proof, Unproven> {
-        let skeleton = Skeleton::new(faces, poles);
-        let lanes = Lanes::new(&skeleton);
-        let (least_pull, reach) = self.enclose(period, (&skeleton, &lanes), outputs)?;
-
-        let scene = Scene {
-            model: self.model,
+        let (model, skeleton) = (self.model, &Skeleton::new(faces, poles));
+        let claim = Claim {
+            model,
             period,
-            witnesses: &self.witnesses,
-            lanes: &lanes,
+            skeleton,
+            is_thorough: false,
         };
-        let judge = Judge::new(&lanes, &skeleton.edges, &reach, &mut self.quadratics);
-        let found = (scene, &self.ascent.spread);
-        dispatch!(simd => judge.run(simd, found, &mut self.paths)).map_err(|limit| {
-            let name = self.model.day.network.describe(limit);
-            Unproven::Centre { limit, name }
-        })?;
-        let odds = self.quadratics.odds(&skeleton.edges)?;
-        Ok(Proof::new(
-            scene,
-            (&skeleton, &self.ascent.arriving),
-            &reach,
-            &odds,
-            least_pull.into(),
-        ))
-    }
-
-    /// Solves the witnesses and finds a tube round their blends, after the least pull that needs.
-    fn enclose(
-        &mut self,
-        period: &Period,
-        (skeleton, lanes): (&Skeleton, &Lanes),
-        outputs: Outputs,
-    ) -> Result<(f32, Reach), Unproven> {
-        let mut central = Vec::new();
         for pull in LEAST_PULLS {
-            let mut pulled = |place: usize, end: usize, own: &mut [Complex32]| {
-                let witness = (skeleton.vertices[place], end);
-                pull_outputs(outputs, witness, pull.into(), own, &mut central);
-            };
-            let dispatches = (skeleton.vertices.len(), &mut pulled as Outputs);
-            self.witnesses
-                .solve(self.model, period, dispatches)
-                .map_err(|place| Unproven::NoPowerFlow(skeleton.vertices[place]))?;
-            let widths = first_widths(self.model, pull);
-            if let Some(reach) = self.find_tube(period, lanes, widths) {
-                return Ok((pull, reach));
+            if let Some(proof) = attempt(&mut self.space, claim, outputs, &|_| pull)? {
+                return Ok(proof.with_pulls(|_| pull));
             }
         }
         Err(Unproven::NearCollapse)
     }
 
-    /// Widens the tube until it holds the deviations that its own gains allow.
-    fn find_tube(&mut self, period: &Period, lanes: &Lanes, mut widths: Widths) -> Option<Reach> {
-        let scene = Scene {
-            model: self.model,
-            period,
-            witnesses: &self.witnesses,
-            lanes,
+    /// Like [`Self::prove`], but for the given pull of each slot. It spares no effort, so that it
+    /// confirms what a looser proof has found.
+    pub fn confirm(
+        &mut self,
+        period: &Period,
+        outputs: Outputs,
+        (faces, poles): (&[impl AsRef<[usize]>], &[usize]),
+        pulls: &[f64],
+    ) -> Result<Proof, Unproven> {
+        let (model, space) = &mut **match &mut self.in_full {
+            Some(built) => built,
+            none => none.insert(Box::new((self.model.in_full()?, Enclosure::default()))),
         };
-        for _ in 0..MOST_WIDTHS {
-            let reach = self.ascent.run(scene, widths)?;
-            let [fall, rise] = [0, 1].map(|way| reach.most(lanes, &reach.strays(way)));
-            let mesh = reach.most(lanes, &self.ascent.rises);
-            if fall < widths.fall && rise < widths.rise && mesh < widths.mesh {
-                return Some(reach);
-            }
-            widths = Widths {
-                fall: widths.fall.max(WIDENING * fall),
-                rise: widths.rise.max(WIDENING * rise),
-                mesh: widths.mesh.max(WIDENING * mesh),
-            };
+        let skeleton = &Skeleton::new(faces, poles);
+        let claim = Claim {
+            model,
+            period,
+            skeleton,
+            is_thorough: true,
+        };
+        let pull = |slot: usize| {
+            pulls
+                .get(slot)
+                .copied()
+                .filter(|it| (0.0..=1.0).contains(it))
+                .unwrap_or(0.0)
+        };
+        let proof = attempt(space, claim, outputs, &pull)?.ok_or(Unproven::NearCollapse)?;
+        match skeleton
+            .vertices
+            .iter()
+            .find(|&&slot| proof.vertex(slot).pull != 0.0)
+        {
+            Some(&slot) => Err(Unproven::Unpulled(slot)),
+            None => Ok(proof.with_pulls(pull)),
         }
-        None
     }
 }
 
-/// Writes a pulled witness's outputs to `own`. `central` is working space.
-fn pull_outputs(
+/// Proves witnesses that have each slot's `pull` already. Gives `None` if no tube holds their blends.
+fn attempt(
+    space: &mut Enclosure,
+    claim: Claim,
     outputs: Outputs,
-    (slot, end): (usize, usize),
-    pull: f64,
-    own: &mut [Complex32],
-    central: &mut Vec<Complex32>,
-) {
-    outputs(slot, end, own);
-    if pull > 0.0 {
-        central.resize(own.len(), Complex32::ZERO);
-        outputs(CENTRE, end, central);
-        for (own, &central) in own.iter_mut().zip(&*central) {
-            *own = narrow(widen(*own) * (1.0 - pull) + widen(central) * pull);
+    pull: &dyn Fn(usize) -> f64,
+) -> Result<Option<Proof>, Unproven> {
+    let mut central = Vec::new();
+    let mut pulled = |place: usize, end: usize, own: &mut [Complex32]| {
+        let slot = claim.skeleton.vertices[place];
+        outputs(slot, end, own);
+        if let pull @ f64::MIN_POSITIVE.. = pull(slot) {
+            central.resize(own.len(), Complex32::ZERO);
+            outputs(CENTRE, end, &mut central);
+            for (own, &central) in own.iter_mut().zip(&central) {
+                *own = narrow(widen(*own) * (1.0 - pull) + widen(central) * pull);
+            }
         }
-    }
-}
-
-/// Few networks need a wider tube, and a narrower one would gain little.
-fn first_widths(model: &Model, pull: f32) -> Widths {
-    let doubt = 0.5 * model.day.forecast_error.load as f32;
-    // In a tree, less loss hardly lowers any voltage.
-    let fall = if model.mesh.buses.is_empty() {
-        0.005
-    } else {
-        0.015
     };
-    let [fall, rise, mesh] = [fall, 0.1, 0.025].map(|width| (width + doubt) * (1.01 - pull));
-    Widths { fall, rise, mesh }
+    if space.find(claim, &mut pulled)?.is_none() {
+        return Ok(None);
+    }
+    let (odds, exchanges) = (space.odds(claim)?, space.exchanges(claim.skeleton));
+    Ok(Some(Proof::new(
+        claim.model,
+        claim.skeleton,
+        &exchanges,
+        &odds,
+    )))
 }

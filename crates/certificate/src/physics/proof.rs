@@ -1,13 +1,22 @@
-//! What a proof says about the exchange.
+//! Step 9: what a proof says about the exchange.
 
-use grid::{Complex, widen};
+use grid::Complex;
 
-use super::disc::abs;
-use super::reach::Reach;
-use super::scene::Scene;
-use super::skeleton::{Edge, Skeleton};
-use super::tile::{Ends, LANES, at};
-use super::{CENTRE, Unproven};
+use super::lanes::Ends;
+use super::model::Model;
+use super::model::disc::abs;
+use super::skeleton::{CENTRE, Edge, Skeleton};
+
+/// The flow at the interface, per unit. All but the first are discs, as a centre and a radius.
+pub struct Exchanges {
+    /// For each vertex: its own, and what its term adds in the middle of the band.
+    pub arriving: Vec<Ends<Complex>>,
+    pub vertices: Vec<(Complex, f64)>,
+    /// What each edge's term adds, and what rounding and forecast error do.
+    pub edges: Vec<(Complex, f64)>,
+    pub noise: (Complex, f64),
+    pub doubt: (Complex, f64),
+}
 
 /// The cells of the *pulled* witnesses are safe.
 ///
@@ -56,17 +65,19 @@ impl Proof {
         self.edges[self.pairs[pair] as usize]
     }
 
-    /// Records that its witnesses were pulled beforehand. Fails if any needed more.
-    pub(super) fn with_pulls(mut self, pull: impl Fn(usize) -> f64) -> Result<Self, Unproven> {
-        for (slot, place) in self.places.iter().enumerate() {
+    /// Records that its witnesses had each slot's `earlier` pull already.
+    pub(super) fn with_pulls(mut self, earlier: impl Fn(usize) -> f64) -> Self {
+        for (slot, place) in self
+            .places
+            .iter()
+            .enumerate()
+            .filter(|&(slot, _)| slot != CENTRE)
+        {
             if let Some(vertex) = place.map(|place| &mut self.vertices[place]) {
-                if vertex.pull != 0.0 {
-                    return Err(Unproven::Unpulled(slot));
-                }
-                vertex.pull = pull(slot);
+                vertex.pull += (1.0 - vertex.pull) * earlier(slot);
             }
         }
-        Ok(self)
+        self
     }
 
     fn place(&self, slot: usize) -> usize {
@@ -75,30 +86,20 @@ impl Proof {
 
     /// The exchange and its error are quadratics in the weights, and so they are again in the
     /// weights of the pulled witnesses.
-    pub(super) fn new(
-        scene: Scene,
-        (skeleton, arriving): (&Skeleton, &[Ends<Complex>]),
-        Reach { tops, terms, .. }: &Reach,
-        odds: &[f64],
-        least_pull: f64,
-    ) -> Self {
-        let (day, idle) = (scene.model.day, scene.model.idle_current);
-        let (base, lanes) = (day.network.base_mva, scene.lanes);
-        let untwist = scene.model.untwist;
-        let radius =
-            |lane: usize| abs(untwist) * f64::from(tops[lane / LANES].radius.0[lane % LANES]);
-        let term = |lane: usize| EdgeProof {
-            bend: -base * (untwist * widen(tops[lane / LANES].centre.lane(lane % LANES))).conj(),
-            error_mva: base * (radius(lane) + f64::from(at(terms, lane)) * radius(lanes.unit)),
+    pub(super) fn new(model: &Model, skeleton: &Skeleton, found: &Exchanges, odds: &[f64]) -> Self {
+        let (day, idle, base) = (model.day, model.idle_current, model.day.network.base_mva);
+        let term = |(centre, radius): (Complex, f64)| EdgeProof {
+            bend: -base * centre.conj(),
+            error_mva: base * radius,
         };
-        let plain_edge = |index: usize| term(lanes.first_edge + index);
+        let plain_edge = |index: usize| term(found.edges[index]);
         let half_band = 0.5 * (day.band[1] - day.band[0]);
         let idling = abs(idle.centre) * half_band.powi(2) + idle.radius * day.band[1].powi(2);
         let plain_vertex = |k: usize| {
-            let (arriving, EdgeProof { bend, error_mva }) = (arriving[k], term(k));
-            let drawn = |end: usize| idle.centre * day.band[end].powi(2) - untwist * arriving[end];
-            let exchange = [0, 1].map(|end| base * drawn(end).conj() + bend);
-            (exchange, error_mva + base * idling)
+            let (own, noise) = (term(with_zero(found.vertices[k])), term(found.noise));
+            let drawn = |end: usize| idle.centre * day.band[end].powi(2) - found.arriving[k][end];
+            let exchange = [0, 1].map(|end| base * drawn(end).conj() + own.bend + noise.bend);
+            (exchange, own.error_mva + noise.error_mva + base * idling)
         };
         let others = (0..odds.len() - 1).map(plain_edge);
         let spokes: Vec<EdgeProof> = [EdgeProof::default()].into_iter().chain(others).collect();
@@ -109,7 +110,7 @@ impl Proof {
             let (t, (own, error)) = (pull(k), plain_vertex(k));
             let (rest, both) = (1.0 - t, t * (1.0 - t));
             VertexProof {
-                pull: t + rest * least_pull * f64::from(k != CENTRE),
+                pull: t,
                 exchange: [0, 1]
                     .map(|end| t * central[end] + rest * own[end] + both * spokes[k].bend),
                 error_mva: t * central_error + rest * error + both * spokes[k].error_mva,
@@ -141,7 +142,16 @@ impl Proof {
             pairs,
             vertices: vertices.collect(),
             edges: edges.collect(),
-            drift_mva: term(lanes.doubt).error_mva,
+            drift_mva: base * (abs(found.doubt.0) + found.doubt.1),
         }
+    }
+}
+
+/// The least disc that holds another, and 0.
+fn with_zero((centre, radius): (Complex, f64)) -> (Complex, f64) {
+    let half = 0.5 * (abs(centre) + radius);
+    match half > radius {
+        true => (centre * (half / abs(centre)), half),
+        false => (centre, radius),
     }
 }

@@ -4,7 +4,8 @@
 //! vertex. The rim sets the region's size, and the faces its shape. So an edge between two ranks
 //! pulls its higher end.
 
-use super::CENTRE;
+/// The slot of the witness that the others are pulled towards. It needs room at every limit.
+pub const CENTRE: usize = 0;
 
 /// Ranks change how tight a proof is, but any ranks give a valid one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

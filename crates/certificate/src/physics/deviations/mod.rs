@@ -1,0 +1,158 @@
+//! Step 6: how far the true solution is from a blend.
+//!
+//! Inside the tube, the deviation obeys linear equations whose coefficients are known to within the
+//! gains. So it is the sum of one deviation for each term, one for rounding and one for forecast
+//! error. A sweep carries each as a signed centre and a radius.
+
+mod feedback;
+mod mesh;
+mod sources;
+mod sum;
+mod sweep;
+
+use grid::lanes::{F32s, dispatch};
+
+use super::lanes::LANES;
+use super::terms::Terms;
+use super::tube::{RISE, Scene, Tube, Widths};
+pub use feedback::Single;
+use feedback::Unit;
+use sources::{DOUBT, Group, NOISE, Sources, only};
+pub use sum::Discs;
+use sum::Span;
+pub use sweep::Deviations;
+use sweep::Sweeper;
+
+/// The lane of the unit, beside [`NOISE`] and [`DOUBT`].
+const UNIT: usize = 0;
+/// With a stronger unit, the edges get a second sweep that has each node's own voltages.
+const STRONG_UNIT: f32 = 0.04;
+
+/// Call `begin`, `follow` for each group, and `strays`.
+#[derive(Clone, Debug, Default)]
+pub struct Follower {
+    /// What rounding and the misfits do to every blend, and what forecast error does.
+    pub noise: Single,
+    pub doubt: Single,
+    /// The most that two states' squared voltages differ by, if those that move l differ by 1.
+    pub contraction: f32,
+    /// The group at hand.
+    pub found: Deviations,
+    unit: Unit,
+    sweeper: Sweeper,
+    given: Vec<Span>,
+    /// Over the vertices, and over the edges: the most of [`Deviations::strays`].
+    most: [Vec<F32s>; 2],
+    /// The same for rounding and forecast error together.
+    steady: Vec<f32>,
+}
+
+impl Follower {
+    /// Finds what all blends have alike. `None` unless the equations contract in the tube.
+    pub fn begin(&mut self, scene: Scene, tube: &Tube) -> Option<()> {
+        let (model, noise) = (scene.model, |size: f32| {
+            F32s(only(NOISE).0.map(|it| it * size))
+        });
+        let mut sweep = |kind, given: Span, found: &mut Deviations| {
+            self.given.clear();
+            self.given.resize(model.nodes(), given);
+            let (group, given, top) = (None, Some(&self.given[..]), [noise(tube.rounded); 2]);
+            self.sweeper.run(
+                &Sources {
+                    model,
+                    tube,
+                    kind,
+                    group,
+                    given,
+                    top,
+                },
+                found,
+            );
+            found.top.lane(NOISE).1.is_finite()
+        };
+        // Two solutions differ by less than their own greatest difference, so there is only one.
+        // The noise makes up for the leaks.
+        let is_finite = sweep(1, [only(NOISE); 2], &mut self.found);
+        self.contraction =
+            self.found.reach[0].0[NOISE].max(self.found.reach[1].0[NOISE]) * model.round_up();
+        (is_finite && self.contraction < 1.0).then_some(())?;
+
+        sweep(0, [F32s::ZERO, only(UNIT)], &mut self.found);
+        self.unit.take(&self.found, UNIT, model.round_up())?;
+        let misfits = scene
+            .witnesses
+            .misfits
+            .map(|it| noise(it * model.round_up()));
+        dispatch!(simd => self.unit.close(simd, &mut self.found, &misfits));
+        self.noise.take(&self.found, NOISE);
+        self.doubt.take(&self.found, DOUBT);
+        // A root's fall is against the voltage that the states took as given.
+        let both = |strays: &F32s| strays.0[NOISE] + strays.0[DOUBT] + scene.witnesses.misfits[0];
+        self.steady = self.found.strays(model).map(both).collect();
+        self.most = [(); 2].map(|()| vec![F32s::ZERO; self.steady.len()]);
+        self.is_finite().then_some(())
+    }
+
+    /// Leaves a group's deviations in [`Self::found`]. `None` if they overflow.
+    pub fn follow(
+        &mut self,
+        (scene, tube): (Scene, &Tube),
+        terms: &Terms,
+        group: usize,
+        is_thorough: bool,
+    ) -> Option<()> {
+        let (model, of_edges) = (scene.model, group >= scene.witnesses.batches());
+        // In the middle of the band, the interface's squared voltage is below its blend.
+        let dip = if of_edges {
+            0.0
+        } else {
+            (0.25 * (model.day.band[1] - model.day.band[0]).powi(2)) as f32
+        };
+        let sources = Sources {
+            model,
+            tube,
+            kind: 0,
+            group: Some(Group::new(terms, group)),
+            given: None,
+            top: [dip * model.round_up(), -dip / model.round_up()].map(F32s::splat),
+        };
+        self.sweeper.run(&sources, &mut self.found);
+        dispatch!(simd => self.unit.close(simd, &mut self.found, &[F32s::ZERO; 2]));
+        if is_thorough || of_edges && self.unit.strength() > STRONG_UNIT {
+            std::mem::swap(&mut self.given, &mut self.found.voltages);
+            let given = Some(&self.given[..]);
+            self.sweeper
+                .run(&Sources { given, ..sources }, &mut self.found);
+        }
+
+        let found = self.found.strays(model);
+        for (most, found) in self.most[usize::from(of_edges)].iter_mut().zip(found) {
+            *most = F32s(std::array::from_fn(|lane| most.0[lane].max(found.0[lane])));
+        }
+        self.is_finite().then_some(())
+    }
+
+    /// Any flow that isn't finite reaches the interface.
+    fn is_finite(&self) -> bool {
+        let top = (0..LANES).map(|lane| self.found.top.lane(lane));
+        top.map(|(centre, radius)| centre.l1_norm() + radius)
+            .sum::<f32>()
+            .is_finite()
+    }
+
+    /// How far any blend strays, once every group is followed. `None` if that is above every tube.
+    pub fn strays(&self) -> Option<Widths> {
+        let most =
+            |kind: usize, place: usize| self.most[kind][place].0.into_iter().fold(0.0, f32::max);
+        // The vertices' weights sum to 1, and the edges' to less than a half.
+        let total =
+            |place: usize| 1.001 * (self.steady[place] + most(0, place) + 0.5 * most(1, place));
+        (total(1) < RISE).then(|| Widths {
+            fall: total(0),
+            meshes: (2..self.steady.len())
+                .step_by(2)
+                .map(|it| [total(it), total(it + 1)])
+                .collect(),
+        })
+    }
+}

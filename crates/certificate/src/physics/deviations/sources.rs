@@ -1,0 +1,224 @@
+//! What one sweep follows through the network, in each of its lanes.
+
+use grid::lanes::{C32, F32, F32s, Simd, prelude::*};
+
+use super::sum::{Discs, Interval, Span, Sum, interval};
+use crate::physics::lanes::{fused, size};
+use crate::physics::model::Model;
+use crate::physics::terms::{Terms, unpack};
+use crate::physics::tube::{Doubt, Gain, Tube};
+
+/// The lanes that follow rounding, and forecast error, if the sweep has them.
+pub const NOISE: usize = 1;
+pub const DOUBT: usize = 2;
+
+/// 1 in one lane, and 0 in the others.
+pub const fn only(lane: usize) -> F32s {
+    let mut lanes = F32s::ZERO;
+    lanes.0[lane] = 1.0;
+    lanes
+}
+
+/// One group's terms, for the trunk's rows, the laterals and the meshes' buses.
+#[derive(Clone, Copy)]
+pub struct Group<'a> {
+    rows: &'a [[F32s; 1]],
+    laterals: &'a [[F32s; 3]],
+    meshes: &'a [[F32s; 3]],
+}
+
+impl<'a> Group<'a> {
+    pub fn new(terms: &'a Terms, group: usize) -> Self {
+        Self {
+            rows: terms.rows.of(group),
+            laterals: terms.laterals.of(group),
+            meshes: terms.meshes.of(group),
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Sources<'a> {
+    pub model: &'a Model<'a>,
+    pub tube: &'a Tube,
+    /// Which gains apply: 0 from a blend to a state of the tube, and 1 between two such states.
+    pub kind: usize,
+    /// With no group, the sweep has the lanes [`NOISE`] and [`DOUBT`].
+    pub group: Option<Group<'a>>,
+    /// For each node, how far its squared voltages deviate where they move l. With none, they don't.
+    pub given: Option<&'a [Span]>,
+    /// How far the interface's squared voltage deviates.
+    pub top: Span,
+}
+
+/// What a lateral's sources come to, before its own gains.
+struct Lost<S: Simd> {
+    active: Interval<S>,
+    reactive: Interval<S>,
+    /// The most of the sum of |z| times the change in l: by the terms, and by the given voltages.
+    sizes: [F32<S>; 2],
+    /// The most of the third weighted sum, where l rises and where it falls.
+    steps: [F32<S>; 2],
+}
+
+impl Sources<'_> {
+    #[inline(always)]
+    pub fn gain(&self, row: usize) -> &Gain {
+        &self.tube.gains[self.kind][row]
+    }
+
+    /// What joins a row's l.
+    #[inline(always)]
+    pub fn loss<S: Simd>(&self, simd: S, index: usize, divisor: usize) -> Interval<S> {
+        let (mut centre, mut radius) = match self.group {
+            Some(group) => unpack(simd, &group.rows[index][0]),
+            None => (
+                F32::splat(simd, 0.0),
+                only(NOISE).load(simd) * self.tube.steady[index].noise[1],
+            ),
+        };
+        if let Some(given) = self.given {
+            let (moved, gain) = (
+                interval(simd, &given[divisor], self.model.round_up()),
+                self.gain(index).per_square,
+            );
+            (centre, radius) = (fused(moved.0, gain, centre), fused(moved.1, gain, radius));
+        }
+        (-centre, radius)
+    }
+
+    /// What joins a row's F from its bus's injection, if anything does.
+    #[inline(always)]
+    pub fn injected<S: Simd>(&self, simd: S, index: usize) -> Option<Sum> {
+        match self.group {
+            Some(_) => None,
+            None => Some(steady_flow(
+                simd,
+                self.tube.steady[index].noise[0],
+                self.tube.steady[index].doubt,
+            )),
+        }
+    }
+
+    /// What a lateral passes on, and how far its squared voltages move against its parent's.
+    #[inline(always)]
+    pub fn lateral<S: Simd>(&self, simd: S, lateral: usize) -> (Sum, Span) {
+        let (gain, lost) = (&self.tube.laterals[lateral], self.lost(simd, lateral));
+        let fed_back = (lost.sizes[0] + lost.sizes[1]) * (gain.growth - 1.0);
+        let radii = C32::new(lost.active.1, lost.reactive.1);
+        let centre = C32::new(lost.active.0, -lost.reactive.0);
+        let mut sum = Sum::new(
+            centre,
+            size(radii) + fed_back,
+            [radii.re + fed_back, radii.im + fed_back],
+        );
+        let mut steps = Span::default();
+        for (way, step) in steps.iter_mut().enumerate() {
+            step.store(fused(
+                lost.steps[way],
+                gain.growth,
+                lost.steps[1 - way] * gain.backlash,
+            ));
+        }
+        if self.group.is_none() {
+            sum.add(simd, &steady_flow(simd, gain.noise[0], gain.doubt));
+            for (step, doubt) in steps.iter_mut().zip(gain.doubt_steps) {
+                step.accumulate(
+                    only(NOISE).load(simd) * gain.noise[1] + only(DOUBT).load(simd) * doubt,
+                );
+            }
+        }
+        (sum, steps)
+    }
+
+    #[inline(always)]
+    fn lost<S: Simd>(&self, simd: S, lateral: usize) -> Lost<S> {
+        let (zero, slant) = (F32::splat(simd, 0.0), self.model.laterals[lateral].slant);
+        let round_up = self.model.round_up();
+        let mut lost = Lost {
+            active: (zero, zero),
+            reactive: (zero, zero),
+            sizes: [zero; 2],
+            steps: [zero; 2],
+        };
+        if let Some(group) = self.group {
+            let [active, reactive, rise] = &group.laterals[lateral];
+            (lost.active, lost.reactive) = (unpack(simd, active), unpack(simd, reactive));
+            lost.sizes[0] =
+                ((lost.active.0 + lost.active.1) + (lost.reactive.0 + lost.reactive.1)) * slant;
+            lost.steps[1] = rise.load(simd) * round_up;
+        }
+        if let Some(given) = self.given {
+            let [active, reactive, rise] = self.tube.laterals[lateral].per_square;
+            let (centre, radius) =
+                interval(simd, &given[self.model.rows.len() + lateral], round_up);
+            lost.active = (
+                fused(centre, active, lost.active.0),
+                fused(radius, active, lost.active.1),
+            );
+            lost.reactive = (
+                fused(centre, reactive, lost.reactive.0),
+                fused(radius, reactive, lost.reactive.1),
+            );
+            lost.sizes[1] = (centre.abs() + radius) * ((active + reactive) * slant);
+            lost.steps = [
+                (radius - centre) * rise,
+                fused(radius + centre, rise, lost.steps[1]),
+            ];
+        }
+        lost
+    }
+
+    /// How far a flow inside a lateral deviates. `most_loss` and `doubt` are its row's own.
+    #[inline(always)]
+    pub fn in_lateral<S: Simd>(
+        &self,
+        simd: S,
+        lateral: usize,
+        most_loss: f32,
+        doubt: Doubt,
+    ) -> Discs {
+        let (gain, [own, given]) = (&self.tube.laterals[lateral], self.lost(simd, lateral).sizes);
+        let mut found = match self.group {
+            Some(_) => Discs::default(),
+            None => steady_flow(simd, gain.noise[0], doubt).disc,
+        };
+        found
+            .radius
+            .accumulate((own.min(most_loss) + given) * gain.growth);
+        found
+    }
+
+    /// What a term adds to the F of a mesh's bus.
+    #[inline(always)]
+    pub fn residual(&self, place: usize) -> Discs {
+        let mut found = Discs::default();
+        if let Some(group) = self.group {
+            [found.centre.re, found.centre.im, found.radius] = group.meshes[place];
+        }
+        found
+    }
+
+    /// The most that a row's squared voltage deviates either way, where that moves currents.
+    #[inline(always)]
+    pub fn swing<S: Simd>(&self, simd: S, row: usize) -> F32<S> {
+        match self.given {
+            Some(given) => given[row][0]
+                .load(simd)
+                .max(given[row][1].load(simd))
+                .max(0.0),
+            None => F32::splat(simd, 0.0),
+        }
+    }
+}
+
+#[inline(always)]
+fn steady_flow<S: Simd>(simd: S, noise: f32, doubt: Doubt) -> Sum {
+    let radius = only(NOISE).load(simd) * noise + only(DOUBT).load(simd) * doubt.radius;
+    let half = only(DOUBT).load(simd) * (0.5 * doubt.shortfall);
+    Sum::new(
+        C32::new(-half, F32::splat(simd, 0.0)),
+        radius + half,
+        [radius + half, radius],
+    )
+}

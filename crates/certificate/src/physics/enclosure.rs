@@ -1,0 +1,184 @@
+//! Runs the steps of the proof in turn, for one set of witnesses and one guess at the tube.
+
+use grid::lanes::dispatch;
+use grid::{Limit, Period, widen};
+
+use super::deviations::{Discs, Follower};
+use super::error::Unproven;
+use super::lanes::LANES;
+use super::limits::{Judge, Judged};
+use super::model::Model;
+use super::proof::Exchanges;
+use super::skeleton::Skeleton;
+use super::states::{Outputs, Witnesses};
+use super::terms::Terms;
+use super::tube::{Scene, Tube, Widths};
+
+const MOST_WIDTHS: usize = 3;
+
+/// What is to be proved. The outputs are by each witness's place among the skeleton's vertices.
+#[derive(Clone, Copy)]
+pub struct Claim<'a> {
+    pub model: &'a Model<'a>,
+    pub period: &'a Period,
+    pub skeleton: &'a Skeleton,
+    /// Whether to spare no effort.
+    pub is_thorough: bool,
+}
+
+/// Each step's results and working space. It serves one model.
+#[derive(Clone, Debug, Default)]
+pub struct Enclosure {
+    pub witnesses: Witnesses,
+    pub terms: Terms,
+    pub tube: Tube,
+    pub follower: Follower,
+    judge: Judge,
+    /// For each group, the flow that its terms add at the interface.
+    tops: Vec<Discs>,
+}
+
+impl Enclosure {
+    /// The widths of a tube that holds the solutions of all blends. Only with one do the other methods apply.
+    pub fn find(&mut self, claim: Claim, outputs: Outputs) -> Result<Option<Widths>, Unproven> {
+        let (Claim { model, period, .. }, mut widths) = (claim, None);
+        for _ in 0..MOST_WIDTHS {
+            self.witnesses
+                .begin(model, period, (claim.skeleton.vertices.len(), outputs));
+            let witnesses = &self.witnesses;
+            let widths = widths.get_or_insert_with(|| {
+                Widths::guess(Scene {
+                    model,
+                    period,
+                    witnesses,
+                })
+            });
+            self.solve(claim, widths)?;
+            let Some(strays) = self.follow(claim, widths) else {
+                break;
+            };
+            if widths.hold(&strays) {
+                return Ok(Some(widths.clone()));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Finds the states and the terms, and the tube in the laterals.
+    fn solve(
+        &mut self,
+        Claim {
+            model,
+            period,
+            skeleton,
+            is_thorough,
+        }: Claim,
+        widths: &Widths,
+    ) -> Result<(), Unproven> {
+        self.terms.begin(model, skeleton);
+        self.tube.begin();
+        // A bundle's states go through all that needs them while they are in the cache.
+        for bundle in 0..model.bundles.len() {
+            self.witnesses.solve_bundle(model, bundle);
+            let witnesses = &self.witnesses;
+            self.terms.of_bundle(model, witnesses, bundle);
+            self.tube.fit_bundle(
+                Scene {
+                    model,
+                    period,
+                    witnesses,
+                },
+                &self.terms,
+                bundle,
+                widths,
+            );
+        }
+        let solved = self.witnesses.finish(model, is_thorough);
+        solved.map_err(|place| Unproven::NoPowerFlow(skeleton.vertices[place]))?;
+        self.terms.of_trunk(model, &self.witnesses);
+        Ok(())
+    }
+
+    /// Bounds how far any blend's solution strays, supposing that it is within `widths`. `None` if
+    /// the equations don't contract there.
+    fn follow(
+        &mut self,
+        Claim {
+            model,
+            period,
+            skeleton,
+            is_thorough,
+        }: Claim,
+        widths: &Widths,
+    ) -> Option<Widths> {
+        let (witnesses, batches) = (&self.witnesses, self.witnesses.batches());
+        let scene = Scene {
+            model,
+            period,
+            witnesses,
+        };
+        self.tube.fit_trunk(scene, &self.terms, widths)?;
+        let (follower, judge, watchlist) =
+            (&mut self.follower, &mut self.judge, &self.tube.watchlist);
+        follower.begin(scene, &self.tube)?;
+        judge.begin(scene, watchlist);
+        self.tops.clear();
+        for group in 0..self.terms.groups() {
+            follower.follow((scene, &self.tube), &self.terms, group, is_thorough)?;
+            self.tops.push(follower.found.top);
+            match group.checked_sub(batches) {
+                None => {
+                    dispatch!(simd => judge.vertices(simd, (scene, watchlist), follower, group))
+                }
+                Some(index) => {
+                    dispatch!(simd => judge.edges(simd, (skeleton, watchlist), follower, index))
+                }
+            }
+            if group + 1 == batches {
+                dispatch!(simd => judge.survey(simd, skeleton));
+            }
+        }
+        follower.strays()
+    }
+
+    /// Each vertex's odds of the centre that make every cell safe.
+    pub fn odds(
+        &mut self,
+        Claim {
+            model, skeleton, ..
+        }: Claim,
+    ) -> Result<Vec<f64>, Unproven> {
+        let limit = match self.judge.quadratics(skeleton, &self.tube.watchlist) {
+            Ok(quadratics) => return quadratics.odds(&skeleton.edges),
+            Err(Judged::Current(place)) => {
+                Limit::Current(self.tube.watchlist.ratings[place].rating.branch)
+            }
+            Err(Judged::Voltage { node, side }) => {
+                let bus = self.witnesses.tightest(model, node, side);
+                [Limit::LowVoltage(bus), Limit::HighVoltage(bus)][side]
+            }
+        };
+        let name = model.day.network.describe(limit);
+        Err(Unproven::Centre { limit, name })
+    }
+
+    pub fn exchanges(&self, skeleton: &Skeleton) -> Exchanges {
+        let disc = |(centre, radius): (_, f32)| (widen(centre), f64::from(radius));
+        let term = |lane: usize| disc(self.tops[lane / LANES].lane(lane % LANES));
+        let arriving = |place: usize| {
+            let flows = &self.witnesses.batches[place / LANES].trunk.arriving;
+            flows.each_ref().map(|flow| widen(flow.lane(place % LANES)))
+        };
+        let (vertices, first_edge) = (0..skeleton.vertices.len(), self.witnesses.batches() * LANES);
+        Exchanges {
+            arriving: vertices.clone().map(arriving).collect(),
+            vertices: vertices.map(term).collect(),
+            edges: (first_edge..)
+                .take(skeleton.edges.len())
+                .map(term)
+                .collect(),
+            noise: disc(self.follower.noise.top),
+            doubt: disc(self.follower.doubt.top),
+        }
+    }
+}

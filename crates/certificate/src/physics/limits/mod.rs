@@ -1,0 +1,256 @@
+//! Step 7: bounds each limit over the cells by a quadratic in the weights.
+//!
+//! Let g_k be the most that witness k is beyond a limit, with its term's deviation, and c_jk the most
+//! that an edge's term adds. At weights m, the limit holds if
+//!
+//! ```text
+//! sum of m_k² g_k  +  sum over j < k of m_j m_k (g_j + g_k + c_jk)  <=  0
+//! ```
+//!
+//! Where that fails, witnesses are pulled towards the centre until it holds (`pull`, step 8).
+
+mod currents;
+mod edges;
+mod gather;
+mod pull;
+
+use grid::lanes::{F32, F32s, Simd, prelude::*};
+
+use super::deviations::Follower;
+use super::lanes::{Ends, LANES, at, fit};
+use super::skeleton::{CENTRE, Rank, Skeleton};
+use super::tube::{Scene, Watchlist};
+use currents::Meter;
+use edges::Group;
+pub use pull::Quadratics;
+
+/// The limits that are judged.
+#[derive(Clone, Copy, Debug)]
+pub enum Judged {
+    /// A node's lower voltage limits (side 0) or its upper ones (1).
+    Voltage { node: usize, side: usize },
+    /// A place in the watchlist.
+    Current(usize),
+}
+
+/// Call `begin`, `vertices` for each batch, `survey`, `edges` for each group of those, and `quadratics`.
+#[derive(Clone, Debug, Default)]
+pub struct Judge {
+    nodes: usize,
+    batches: usize,
+    meters: Vec<Meter>,
+    /// For each limit and batch, each vertex's g.
+    excesses: Vec<F32s>,
+    /// For each limit, the most of g_j + g_k: over all pairs, and over those with the centre or a pole.
+    highest: Vec<[f32; 2]>,
+    /// For each limit, c in the first groups of edges. The skeleton's first edges are the spokes.
+    spokes: Vec<F32s>,
+    /// The entries that fail, doubled, with their limit and their edge.
+    failing: Vec<(u32, u32, f32)>,
+    quadratics: Quadratics,
+}
+
+impl Judge {
+    pub fn begin(&mut self, scene: Scene, watchlist: &Watchlist) {
+        (self.nodes, self.batches) = (scene.model.nodes(), scene.witnesses.batches());
+        self.meters.clear();
+        let meter = |watched| Meter::new(watched, scene.model.round_up());
+        self.meters.extend(watchlist.ratings.iter().map(meter));
+        // A little room to spare saves growing these over and over.
+        let room = self.limits().next_multiple_of(64) * self.batches;
+        fit(&mut self.excesses, room);
+        fit(&mut self.spokes, room);
+        self.failing.clear();
+    }
+
+    fn limits(&self) -> usize {
+        2 * self.nodes + self.meters.len()
+    }
+
+    fn judged(&self, limit: usize) -> Judged {
+        match limit.checked_sub(2 * self.nodes) {
+            Some(place) => Judged::Current(place),
+            None => Judged::Voltage {
+                node: limit / 2,
+                side: limit % 2,
+            },
+        }
+    }
+
+    /// Takes the batch whose terms have just been followed.
+    #[inline(always)]
+    pub fn vertices<S: Simd>(
+        &mut self,
+        simd: S,
+        (scene, watchlist): (Scene, &Watchlist),
+        follower: &Follower,
+        batch: usize,
+    ) {
+        let Follower {
+            noise,
+            doubt,
+            found,
+            ..
+        } = follower;
+        let steady =
+            |node: usize, way: usize| noise.voltages[node][way] + doubt.voltages[node][way];
+        let mut excesses = self.excesses[batch..].iter_mut().step_by(self.batches);
+        for (node, spans) in found.voltages.iter().enumerate() {
+            let own = scene.witnesses.batches[batch].excesses(simd, scene.model, node);
+            for (side, excess) in (0..2).zip(&mut excesses) {
+                excess.store(peak(own[side], spans[side].load(simd)) + steady(node, side));
+            }
+        }
+        for ((place, watched), excess) in watchlist.ratings.iter().enumerate().zip(excesses) {
+            let (meter, spans) = (self.meters[place], &found.voltages[watched.node]);
+            let own = currents::excesses(
+                simd,
+                watched,
+                &watchlist.states[place * self.batches + batch],
+                doubt.flows[place],
+            );
+            let added = meter.added(
+                found.flows[place].most(simd),
+                [spans[0].load(simd), spans[1].load(simd)],
+            );
+            // A current is against the voltage that the states took as given.
+            let fall = F32::splat(simd, steady(watched.node, 0) + scene.witnesses.misfits[0]);
+            let rise = F32::splat(simd, steady(watched.node, 1) + scene.witnesses.misfits[1]);
+            let flow = F32::splat(simd, noise.flows[place].0.l1_norm() + noise.flows[place].1);
+            excess.store(peak(own, added) + meter.added(flow, [fall, rise]));
+        }
+    }
+
+    /// Finds each limit's highest g, once it has all of them.
+    #[inline(always)]
+    pub fn survey<S: Simd>(&mut self, simd: S, skeleton: &Skeleton) {
+        let mut masks = vec![[F32s::splat(f32::MIN); 2]; self.batches];
+        let mut admit =
+            |kind: usize, vertex: usize| masks[vertex / LANES][kind].0[vertex % LANES] = 0.0;
+        (0..skeleton.vertices.len()).for_each(|vertex| admit(0, vertex));
+        let poles = skeleton
+            .edges
+            .iter()
+            .filter(|it| it.ranks == [Rank::Centre, Rank::Pole]);
+        poles
+            .map(|edge| edge.ends[1])
+            .chain([CENTRE])
+            .for_each(|hub| admit(1, hub));
+        self.highest.clear();
+        for excesses in self.excesses.chunks_exact(self.batches).take(self.limits()) {
+            let mut most = [F32::splat(simd, f32::MIN); 2];
+            for (excess, masks) in excesses.iter().zip(&masks) {
+                for kind in 0..2 {
+                    most[kind] = most[kind].max(excess.load(simd) + masks[kind].load(simd));
+                }
+            }
+            let (highest, of_hubs) = (most[0].reduce_max(), most[1].reduce_max());
+            self.highest.push([2.0 * highest, highest + of_hubs]);
+        }
+    }
+
+    /// Takes the group of edges whose terms have just been followed.
+    #[inline(always)]
+    pub fn edges<S: Simd>(
+        &mut self,
+        simd: S,
+        (skeleton, watchlist): (&Skeleton, &Watchlist),
+        follower: &Follower,
+        index: usize,
+    ) {
+        let (found, first) = (&follower.found, index * LANES);
+        let group = Group::new(&skeleton.edges[first..skeleton.edges.len().min(first + LANES)]);
+        for (limit, added) in found.voltages.as_flattened().iter().enumerate() {
+            self.judge(simd, (&group, index), limit, added.load(simd));
+        }
+        for (place, watched) in watchlist.ratings.iter().enumerate() {
+            let spans = &found.voltages[watched.node];
+            let added = self.meters[place].added(
+                found.flows[place].most(simd),
+                [spans[0].load(simd), spans[1].load(simd)],
+            );
+            self.judge(simd, (&group, index), 2 * self.nodes + place, added);
+        }
+    }
+
+    #[inline(always)]
+    fn judge<S: Simd>(
+        &mut self,
+        simd: S,
+        (group, index): (&Group, usize),
+        limit: usize,
+        added: F32<S>,
+    ) {
+        if index < self.batches {
+            self.spokes[limit * self.batches + index].store(added);
+        }
+        if !group.is_clear(added, self.highest[limit]) {
+            let (lanes, twice) = group.failing(simd, added, &self.excesses[limit * self.batches..]);
+            for lane in lanes {
+                self.failing
+                    .push((limit as u32, (index * LANES + lane) as u32, twice.0[lane]));
+            }
+        }
+    }
+
+    /// The parts of the quadratics that may call for a pull. Fails with the limit that the centre is
+    /// furthest beyond, if it lacks room at any.
+    pub fn quadratics(
+        &mut self,
+        skeleton: &Skeleton,
+        watchlist: &Watchlist,
+    ) -> Result<&Quadratics, Judged> {
+        let central = (0..self.limits())
+            .map(|limit| (at(&self.excesses[limit * self.batches..], CENTRE), limit));
+        let broken = central.filter(|(excess, _)| !(*excess < 0.0 && excess.is_normal()));
+        if let Some((_, limit)) = broken.max_by(|one, other| one.0.total_cmp(&other.0)) {
+            return Err(self.judged(limit));
+        }
+        let vertices = skeleton.vertices.len();
+        self.quadratics.clear(vertices);
+        self.failing.sort_by_key(|&(limit, ..)| limit);
+        let mut failing = self.failing.iter().peekable();
+        for limit in 0..self.limits() {
+            // Few of a rating's entries fail without its variance, so only those are given it.
+            let judged = self.judged(limit);
+            let variance = |edge: usize| match judged {
+                Judged::Current(place) => {
+                    let states = &watchlist.states[place * self.batches..];
+                    currents::variance(&watchlist.ratings[place], states, skeleton.edges[edge].ends)
+                }
+                Judged::Voltage { .. } => 0.0,
+            };
+            let mut is_kept = self.highest[limit][0] > 0.0;
+            while let Some(&(_, edge, twice)) = failing.next_if(|it| it.0 as usize == limit) {
+                let twice = twice - variance(edge as usize);
+                if twice > 0.0 {
+                    self.quadratics.enter(edge as usize, twice);
+                    is_kept = true;
+                }
+            }
+            if is_kept {
+                let [excesses, spokes] =
+                    [&self.excesses, &self.spokes].map(|it| &it[limit * self.batches..]);
+                let added = |k: usize| {
+                    k.checked_sub(1)
+                        .map_or(0.0, |edge| at(spokes, edge) - variance(edge))
+                };
+                let entry = |k: usize| {
+                    [
+                        at(excesses, k),
+                        at(excesses, CENTRE) + at(excesses, k) + added(k),
+                    ]
+                };
+                self.quadratics.keep((0..vertices).map(entry));
+            }
+        }
+        Ok(&self.quadratics)
+    }
+}
+
+/// The most of `(1 - t) low + t high + 4 t (1 - t) middle`, for t from 0 to 1 across the band.
+#[inline(always)]
+fn peak<S: Simd>([low, high]: Ends<F32<S>>, middle: F32<S>) -> F32<S> {
+    let over = (middle * 4.0 - (high - low).abs()).max(0.0);
+    low.max(high) + over * (over / (middle * 16.0).max(f32::MIN_POSITIVE))
+}

@@ -1,0 +1,318 @@
+//! Steps 1 and 2: what the prover knows about a network, whatever the period.
+
+pub mod circuit;
+pub mod disc;
+mod laterals;
+pub mod layout;
+mod mesh;
+mod rating;
+mod reserve;
+mod row;
+pub mod sweep;
+mod trunk;
+
+use std::ops::Range;
+
+use grid::lanes::C32s;
+use grid::{Complex, Day, narrow};
+use num_complex::Complex32;
+
+use super::error::Unproven;
+use super::lanes::LANES;
+use circuit::Circuit;
+use disc::{Disc, abs};
+use laterals::Estimate;
+pub use laterals::{Bundle, Lateral};
+use layout::Layout;
+pub use mesh::Mesh;
+use rating::Rated;
+pub use rating::Rating;
+pub use reserve::Reserves;
+pub use row::{Factor, Outlet, Row};
+use sweep::{FORMULA_ROUNDING, UNIT};
+pub use trunk::Part;
+
+/// A network whose sweeps may round by more than this share is refused.
+const MOST_ROUNDING: f32 = 0.1;
+
+/// A day's network, ready for proofs. Build it once and share it between threads.
+#[derive(Clone, Debug)]
+pub struct Model<'a> {
+    pub(super) day: &'a Day,
+    /// The trunk's. The first is the interface's.
+    pub(super) rows: Vec<Row>,
+    /// For every 16 of those, their axes.
+    pub(super) axes: Vec<C32s>,
+    /// In order of their rows.
+    pub(super) meshes: Vec<Mesh>,
+    /// A sweep up the trunk.
+    pub(super) parts: Vec<Part>,
+    /// In order of their bundles.
+    pub(super) laterals: Vec<Lateral>,
+    pub(super) bundles: Vec<Bundle>,
+    pub(super) feeds: Vec<Feed>,
+    /// Those of the branches outside the meshes come first.
+    pub(super) ratings: Vec<Rating>,
+    /// The most running sums that any sweep needs.
+    pub(super) slots: usize,
+    /// For each bus, and then for no bus.
+    pub(super) sources: Vec<Source>,
+    /// For each device: where its output is summed, and its twist.
+    pub(super) device_sources: Vec<Source>,
+    /// The number of places where injections are summed. The first stays zero.
+    pub(super) sites: usize,
+    /// The current that the network draws with no injections, at an interface voltage of 1.
+    pub(super) idle_current: Disc,
+    /// The most that rounding changes a sweep up and down, as a share of that sweep on magnitudes.
+    pub(super) rounding: f32,
+}
+
+/// How a bus's injection joins its flow.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Source {
+    /// Where all but its loads is summed.
+    pub site: u32,
+    pub twist: Factor,
+    /// The size of its leak, twisted.
+    pub leak: f32,
+}
+
+/// A row of the trunk that has laterals. Its bus's site sums their flows, and its devices' own site.
+#[derive(Clone, Copy, Debug)]
+pub struct Feed {
+    pub row: usize,
+    pub site: usize,
+    pub devices: usize,
+}
+
+impl<'a> Model<'a> {
+    pub fn new(day: &'a Day) -> Result<Self, Unproven> {
+        Self::build(day, true)
+    }
+
+    /// The same network with every bus in the trunk. Its proofs are slower, and a little tighter.
+    pub(super) fn in_full(&self) -> Result<Self, Unproven> {
+        Self::build(self.day, false)
+    }
+
+    fn build(day: &'a Day, has_laterals: bool) -> Result<Self, Unproven> {
+        let (buses, circuit) = (day.network.buses.len(), Circuit::new(day));
+        let layout = Layout::new(buses, &circuit.links);
+        let rated = Rated::new(&day.network, &circuit.no_load, &layout)?;
+        let most_flows =
+            Vec::from_iter((0..buses).map(|bus| f64::from(rated.screen(bus)[0]).recip()));
+        let estimates = laterals::estimates(day, &layout, &most_flows, has_laterals);
+        let of_buses = rows_of_buses(day, (&circuit, &layout), &rated, &estimates)?;
+
+        let order = trunk::order(&layout, |bus| estimates[bus].is_lateral);
+        let mut row_of = vec![usize::MAX; buses];
+        for (row, &bus) in order.iter().enumerate() {
+            row_of[bus] = row;
+        }
+        let under = |&bus: &usize| {
+            let root = layout.mesh_of[bus].map(|mesh| layout.meshes[mesh][0]);
+            Row {
+                parent: row_of[root.unwrap_or(layout.parents[bus])] as u32,
+                ..of_buses[bus].clone()
+            }
+        };
+        let mut rows: Vec<Row> = order.iter().map(under).collect();
+        let mut meshes = meshes((&circuit, &layout), &rated, &row_of)?;
+        let parts = trunk::parts(rows.len(), &meshes);
+        let mut model = Self {
+            day,
+            slots: trunk::allocate(&parts, &mut rows, &mut meshes),
+            rounding: trunk::rounding(&rows, &meshes) + FORMULA_ROUNDING,
+            axes: rows.chunks(LANES).map(axes).collect(),
+            rows,
+            meshes,
+            parts,
+            laterals: Vec::new(),
+            bundles: Vec::new(),
+            feeds: Vec::new(),
+            ratings: rated.ratings,
+            sources: Vec::new(),
+            device_sources: Vec::new(),
+            sites: 1,
+            idle_current: circuit.leaks[0],
+        };
+        let members = laterals::members(&layout, &estimates);
+        model.attach(&members, &layout, (&of_buses, &row_of));
+        model.find_sources(&circuit, &layout)?;
+        (model.rounding <= MOST_ROUNDING)
+            .then_some(model)
+            .ok_or(Unproven::IllConditioned)
+    }
+
+    /// Bundles the laterals, given each one's buses, and hangs them from the trunk.
+    fn attach(
+        &mut self,
+        members: &[Vec<usize>],
+        layout: &Layout,
+        (of_buses, row_of): (&[Row], &[usize]),
+    ) {
+        let idle = Row {
+            bus: of_buses.len() as u32,
+            limits: [f32::MIN, f32::MAX],
+            ..Row::default()
+        };
+        while self.laterals.len() < members.len() {
+            let (bundle, slots) =
+                Bundle::new((members, self.laterals.len()), layout, (of_buses, &idle));
+            let counts = members[bundle.laterals.clone()].iter().map(Vec::len);
+            self.laterals.extend(bundle.describe(counts));
+            self.bundles.push(bundle);
+            self.slots = self.slots.max(slots);
+        }
+        for (lateral, buses) in self.laterals.iter_mut().zip(members) {
+            let row = row_of[layout.parents[buses[0]]];
+            let feed = *self.rows[row].feed.get_or_insert_with(|| {
+                self.feeds.push(Feed {
+                    row,
+                    site: 0,
+                    devices: 0,
+                });
+                self.feeds.len() as u32 - 1
+            });
+            (lateral.parent, lateral.feed) = (row, feed as usize);
+        }
+        // A lateral's sums take one rounding for each row, and its weights another.
+        let tallest = members.first().map_or(0, Vec::len);
+        self.rounding += 4.0 * tallest as f32 * UNIT as f32;
+    }
+
+    /// Gives out the sites, in the order that the sweeps read them.
+    fn find_sources(&mut self, circuit: &Circuit, layout: &Layout) -> Result<(), Unproven> {
+        self.sources = vec![Source::default(); layout.twists.len() + 1];
+        for (bus, &twist) in layout.twists.iter().enumerate() {
+            self.sources[bus].twist = Factor::new(twist)?;
+            self.sources[bus].leak =
+                ((circuit.leaks[bus] * twist).most() * f64::from(bus > 0)) as f32;
+        }
+        let mut has_devices = vec![false; self.sources.len()];
+        for device in &self.day.devices {
+            has_devices[device.bus] = true;
+        }
+        let lists = self.bundles.iter().map(|it| &it.rows).chain([&self.rows]);
+        for row in lists.flat_map(|rows| rows.iter().rev()) {
+            if has_devices[row.bus as usize] {
+                self.sources[row.bus as usize].site = self.sites as u32;
+                self.sites += 1;
+            }
+        }
+        self.device_sources = (self.day.devices.iter().map(|it| self.sources[it.bus])).collect();
+        for feed in &mut self.feeds {
+            let source = &mut self.sources[self.rows[feed.row].bus as usize];
+            (feed.devices, feed.site) = (source.site as usize, self.sites);
+            (source.site, self.sites) = (self.sites as u32, self.sites + 1);
+        }
+        Ok(())
+    }
+
+    /// Makes a sweep on magnitudes an upper bound, whatever its rounding.
+    #[inline(always)]
+    pub(super) fn round_up(&self) -> f32 {
+        1.0 + 2.0 * self.rounding
+    }
+
+    /// The trunk's rows and then the laterals: all that has a bound of its own on voltages.
+    #[inline(always)]
+    pub(super) fn nodes(&self) -> usize {
+        self.rows.len() + self.laterals.len()
+    }
+
+    /// The number of the meshes' buses, but for their roots.
+    pub(super) fn meshed(&self) -> usize {
+        self.meshes.last().map_or(0, |mesh| mesh.places.end)
+    }
+
+    /// The place of the meshes' first terminal among the ratings.
+    pub(super) fn first_terminal(&self) -> usize {
+        let firsts = self.meshes.iter().map(|mesh| mesh.ratings.start);
+        firsts.min().unwrap_or(self.ratings.len())
+    }
+}
+
+#[inline(always)]
+pub fn places(range: &Range<u32>) -> Range<usize> {
+    range.start as usize..range.end as usize
+}
+
+/// Each bus's row, with no place in a list yet.
+fn rows_of_buses(
+    day: &Day,
+    (circuit, layout): (&Circuit, &Layout),
+    rated: &Rated,
+    estimates: &[Estimate],
+) -> Result<Vec<Row>, Unproven> {
+    let mut below = vec![Complex::ZERO; estimates.len()];
+    for &bus in &layout.order[1..] {
+        below[layout.parents[bus]] += estimates[bus].loss;
+    }
+    let row = |bus: usize| {
+        let (z, parent) = (layout.impedances[bus], layout.parents[bus]);
+        let axis = Some(narrow(below[bus] / abs(below[bus])))
+            .filter(|axis| (axis.norm_sqr() - 1.0).abs() < 1e-6);
+        let (z, bow, axis) = match layout.mesh_of[bus] {
+            Some(_) => (Disc::ONE, 1.0, None),
+            None => (z, -z.centre.norm_sqr() as f32, axis),
+        };
+        // The sum of a bus's laterals goes through two more additions.
+        let sums = 1 + layout.children[parent] + 2 * usize::from(estimates[bus].is_lateral);
+        Ok(Row {
+            bus: bus as u32,
+            z: Factor::new(z)?,
+            bow,
+            slack: sums as f32 * UNIT as f32,
+            limits: circuit.voltage_limits(day, bus).map(|it| (it * it) as f32),
+            axis: axis.unwrap_or(Complex32::ONE),
+            ratings: rated.of_buses[bus].clone(),
+            screen: rated.screen(bus),
+            ..Row::default()
+        })
+    };
+    (0..estimates.len()).map(row).collect()
+}
+
+/// The meshes in order of their rows, with no slots yet.
+fn meshes(
+    (circuit, layout): (&Circuit, &Layout),
+    rated: &Rated,
+    row_of: &[usize],
+) -> Result<Vec<Mesh>, Unproven> {
+    let mut links = vec![Vec::new(); layout.meshes.len()];
+    for link in &circuit.links {
+        if let Some(mesh) = layout.mesh_of[layout.lower([link.high, link.low])] {
+            links[mesh].push(*link);
+        }
+    }
+    let mut indices = Vec::from_iter(0..layout.meshes.len());
+    indices.sort_by_key(|&index| row_of[layout.meshes[index][1]]);
+    let mut meshed = 0;
+    let mesh = |index: usize| {
+        let (buses, ratings) = (&layout.meshes[index], rated.of_meshes[index].clone());
+        let terminals = rated.terminals[ratings.clone()].iter().copied();
+        let [sweep, bare_sweep] =
+            mesh::sweeps((buses, &links[index]), layout.twists[buses[0]], terminals)?;
+        let (first, count) = (row_of[buses[1]], buses.len() - 1);
+        meshed += count;
+        Ok(Mesh {
+            root: row_of[buses[0]],
+            rows: first..first + count,
+            outlet: Outlet::default(),
+            places: meshed - count..meshed,
+            ratings,
+            sweep,
+            bare_sweep,
+        })
+    };
+    indices.into_iter().map(mesh).collect()
+}
+
+fn axes(rows: &[Row]) -> C32s {
+    let mut axes = C32s::ZERO;
+    for (lane, row) in rows.iter().enumerate() {
+        axes.set_lane(lane, row.axis);
+    }
+    axes
+}

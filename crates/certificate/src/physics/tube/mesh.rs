@@ -1,0 +1,221 @@
+//! The tube in a mesh. With ν = 1 + e/w, a bus's current is F/ν*. So from a blend, exactly,
+//!
+//! ```text
+//! y_i = y_F / ν*  -  q / (w ν*)  -  F (ν - ν_blend)* / (ν ν_blend)*
+//! ```
+//!
+//! where the middle term and F are the blend's, and |ν - ν_blend| <= (|y_e| + |e/w| |y_w|) / w.
+//! Between two states of the tube the same holds without q, with one of them for the blend.
+
+use std::ops::Range;
+
+use grid::lanes::{F32, F32s, Simd, dispatch, prelude::*};
+use num_complex::Complex32;
+
+use super::gain::{Bounds, RISE};
+use super::steady::Scene;
+use super::watch::{Place, Watched, Watchlist};
+use crate::physics::lanes::{LANES, UNDERFLOW, dot, fit};
+use crate::physics::model::Mesh;
+use crate::physics::model::sweep::UNIT;
+use crate::physics::states::{Batch, state};
+use crate::physics::terms::Terms;
+
+/// The most that rounding moves a blend's q, as a share of the most of its two products.
+const FORM_ROUNDING: f32 = 128.0 * UNIT as f32;
+
+/// For one bus of a mesh. Where there are two values, the first is over the blends and the second
+/// over the tube.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct BusGain {
+    /// Discs that hold 1/ν*, and the most of its size.
+    pub turn: Complex32,
+    pub turn_radii: [f32; 2],
+    pub stretches: [f32; 2],
+    /// The most of |e|/w.
+    pub ratios: [f32; 2],
+    /// From a blend, the most that its current moves for each unit of |y_e| + |e/w| |y_w|.
+    pub per_rise: f32,
+    /// The most that its e then moves, if that is 1 at every bus.
+    pub feedback: f32,
+    /// The most that rounding and the witnesses' own q add to its F.
+    pub noise: f32,
+    /// The most that its F, and its current, stray from a blend's.
+    strays: [f32; 2],
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct MeshGain {
+    /// The greatest of its buses' `feedback`.
+    pub contraction: f32,
+    /// The factor on those, and on each `per_rise`: from a blend, and between two states.
+    pub scales: [f32; 2],
+    /// Its terminals' places in the watchlist.
+    pub watched: Range<usize>,
+}
+
+impl BusGain {
+    /// Its F strays by `flow` before its own noise, and its e by `width`. `None` if ν may come near zero.
+    pub fn new(
+        scene: Scene,
+        (terms, bounds): (&Terms, Bounds),
+        (mesh, [index, place]): (&Mesh, [usize; 2]),
+        [flow, width]: [f32; 2],
+    ) -> Option<Self> {
+        let (model, round_up) = (scene.model, scene.model.round_up());
+        let range = &terms.mesh_ranges[place / LANES];
+        let [current, rest, residual] = [&range.current, &range.rest, &range.residual]
+            .map(|most| most.0[place % LANES] * round_up + UNDERFLOW);
+        let ([least, most], ratios) =
+            (bounds.squares, [0.0, width].map(|it| bounds.most_ratio(it)));
+
+        // A disc that holds ν if y_e is 0. Its image under 1/ν* is a disc too.
+        let [middle, half_widths] = bounds.ratio_box(&terms.ranges[index / LANES], index % LANES);
+        let boxed = (half_widths[0].powi(2) + half_widths[1].powi(2)).sqrt() * round_up;
+        let (centre, radius) = match boxed < ratios[0] {
+            true => (Complex32::new(1.0 + middle[0], middle[1]), boxed),
+            false => (Complex32::ONE, ratios[0]),
+        };
+        let (inverse, size) = (
+            1.0 / (centre.norm_sqr() - radius * radius),
+            centre.norm_sqr().sqrt(),
+        );
+        let (nearest, added) = (
+            (size - radius).max(1.0 + middle[0] - half_widths[0]),
+            width * bounds.inverse,
+        );
+        let stretches =
+            [nearest, nearest - added].map(|it| (1.0 / it).max(size * inverse) * round_up);
+        let turn_radius = radius * inverse + 2.0 * model.rounding * stretches[1];
+
+        let products = (rest + current * bounds.ratio) * most / least;
+        let rounded =
+            (mesh.rounding() + 4.0 * UNIT as f32) * (current + rest) + FORM_ROUNDING * products;
+        let noise =
+            (scene.noise(model.rows[index].bus as usize) + rounded + residual / least) * round_up;
+        let flow = flow + noise;
+        // A blend's q/w is a covariance of e/w and i, and ν moves with y_e and with w.
+        let covariance = current * bounds.ratio * (most / least).sqrt();
+        let moved = added + bounds.ratio * (RISE / (least + RISE)).max(bounds.growth - 1.0);
+        let stray = stretches[1] * (flow + (current + rest) * stretches[0] * moved)
+            + stretches[0] * covariance;
+        let gain = Self {
+            turn: centre * inverse,
+            turn_radii: [0.0, added * stretches[0] * stretches[1]]
+                .map(|it| (turn_radius + it) * round_up),
+            stretches,
+            ratios,
+            per_rise: 0.0,
+            feedback: 0.0,
+            noise,
+            strays: [flow, stray * round_up],
+        };
+        (radius < 0.7 * size && nearest - added > 0.3 && stray.is_finite()).then_some(gain)
+    }
+}
+
+/// Finds the buses' `per_rise` and `feedback`. Its root's w has the given bounds.
+///
+/// A blend's |F|/w is at most a mean of its witnesses', so each witness is bounded by itself. That
+/// is far less than with every bus at its own largest flow.
+pub fn feedback(
+    scene: Scene,
+    (mesh, root): (&Mesh, Bounds),
+    gains: &mut [BusGain],
+    slots: &mut Vec<F32s>,
+) -> MeshGain {
+    let (batches, round_up) = (
+        &scene.witnesses.batches[..scene.witnesses.batches()],
+        scene.model.round_up(),
+    );
+    let (sweep, mut most) = (&mesh.bare_sweep, vec![[F32s::ZERO; 2]; gains.len()]);
+    fit(slots, sweep.slots);
+    dispatch!(simd => {
+        for batch in batches {
+            [slots[0], slots[sweep.zero]] = [F32s::ZERO; 2];
+            let flows = batch.trunk.mesh_flows[mesh.places.clone()].iter().zip(&*gains);
+            for ((slot, most), (flow, gain)) in slots[1..].iter_mut().zip(&mut most).zip(flows) {
+                let ratio = flow.load(simd) * root.growth + (gain.strays[0] * root.inverse + UNDERFLOW);
+                slot.store(ratio * (gain.stretches[0] * gain.stretches[1]));
+                most[0].store(most[0].load(simd).max(slot.load(simd)));
+            }
+            sweep.bound(simd, slots);
+            for (most, slot) in most.iter_mut().zip(&slots[1..]) {
+                most[1].store(most[1].load(simd).max(slot.load(simd)));
+            }
+        }
+        for (gain, [own, summed]) in gains.iter_mut().zip(&most) {
+            gain.per_rise = own.load(simd).reduce_max() * round_up;
+            gain.feedback = summed.load(simd).reduce_max() * round_up;
+        }
+    });
+    let greatest = |value: fn(&BusGain) -> f32| gains.iter().map(value).fold(0.0, f32::max);
+    MeshGain {
+        contraction: greatest(|gain| gain.feedback),
+        scales: [
+            1.0,
+            greatest(|gain| gain.stretches[1] / gain.stretches[0]) * round_up,
+        ],
+        watched: 0..0,
+    }
+}
+
+/// Watches the terminals that could bind. Returns how far the flow that reaches the root strays.
+pub fn terminals(
+    scene: Scene,
+    (mesh, gains): (&Mesh, &[BusGain]),
+    bounds: Bounds,
+    watchlist: &mut Watchlist,
+) -> f32 {
+    let (model, batches) = (
+        scene.model,
+        &scene.witnesses.batches[..scene.witnesses.batches()],
+    );
+    let (strays, first) = (
+        mesh.bound(gains.iter().map(|gain| gain.strays[1])),
+        model.first_terminal(),
+    );
+    for (index, slot) in mesh.ratings.clone().zip(mesh.sweep.first_terminal..) {
+        let loss = dispatch!(simd => most_loss(simd, batches, mesh, index - first));
+        let (rating, squares) = (model.ratings[index], bounds.squares);
+        if bounds
+            .with_flow(0.0, loss.sqrt())
+            .could_bind(rating.screen(), strays[slot] * model.round_up())
+        {
+            let of = |batch: &Batch| {
+                dispatch!(simd => {
+                    let (squares, flows) = (&batch.trunk.squares[mesh.root], &batch.trunk.terminals[index - first]);
+                    let one = F32::splat(simd, 1.0);
+                    let low = flows[0].load(simd) * (one / squares[0].load(simd));
+                    state([low, flows[1].load(simd) * (one / squares[1].load(simd))], squares)
+                })
+            };
+            let (place, node) = (Place::Terminal(slot), mesh.root);
+            watchlist.push(
+                Watched {
+                    rating,
+                    place,
+                    node,
+                    squares,
+                },
+                batches.iter().map(of),
+            );
+        }
+    }
+    strays[mesh.sweep.interface] * model.round_up()
+}
+
+/// A terminal's greatest l.
+#[inline(always)]
+fn most_loss<S: Simd>(simd: S, batches: &[Batch], mesh: &Mesh, terminal: usize) -> f32 {
+    let mut most = F32::splat(simd, 0.0);
+    for Batch { trunk, .. } in batches {
+        for (flow, square) in trunk.terminals[terminal]
+            .iter()
+            .zip(&trunk.squares[mesh.root])
+        {
+            most = most.max(dot(flow.load(simd), flow.load(simd)) / square.load(simd));
+        }
+    }
+    most.reduce_max()
+}

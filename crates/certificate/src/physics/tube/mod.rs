@@ -1,0 +1,206 @@
+//! Step 5: a tube round the blends, and how steep the power flow can be inside it.
+//!
+//! Suppose that squared voltages, and the meshes' e, stay within some [`Widths`] of their blends. One
+//! sweep on magnitudes then bounds how far each flow can stray. That gives the *gains*, the slopes
+//! of the nonlinear equations. Whether the widths hold is seen afterwards.
+
+mod gain;
+mod laterals;
+mod mesh;
+mod steady;
+mod watch;
+mod widths;
+
+use std::ops::Range;
+
+use grid::lanes::F32s;
+
+use super::lanes::{LANES, refill};
+use super::model::sweep::UNIT;
+use super::model::{Part, places};
+use super::terms::Terms;
+use gain::Bounds;
+pub use gain::{Gain, RISE};
+use laterals::Below;
+pub use laterals::LateralGain;
+pub use mesh::{BusGain, MeshGain};
+pub use steady::{Doubt, Scene};
+pub use watch::{Place, Watched, Watchlist};
+pub use widths::Widths;
+
+/// Keeps every sum far from overflow.
+const MOST_LOSS: f32 = 1e16;
+
+/// What every blend has alike in one row of the trunk.
+#[derive(Clone, Debug, Default)]
+pub struct Steady {
+    /// The most that rounding adds to its F, and to its l.
+    pub noise: [f32; 2],
+    /// What forecast error adds to its bus's injection.
+    pub doubt: Doubt,
+    /// Its ratings' places in the watchlist.
+    pub watched: Range<usize>,
+}
+
+/// Call `begin`, `fit_bundle` for each bundle, and `fit_trunk`.
+#[derive(Clone, Debug, Default)]
+pub struct Tube {
+    /// For each row of the trunk: from a blend to a state of the tube, and between two such states.
+    pub gains: [Vec<Gain>; 2],
+    pub steady: Vec<Steady>,
+    pub laterals: Vec<LateralGain>,
+    pub meshes: Vec<MeshGain>,
+    /// For each bus of a mesh.
+    pub buses: Vec<BusGain>,
+    /// The laterals' come first.
+    pub watchlist: Watchlist,
+    /// The most that rounding has moved a witness's squared voltage in the trunk, or its excess.
+    pub rounded: f32,
+    /// For each row, the most that what its children pass on strays from a blend's.
+    strays: Vec<f32>,
+    below: Vec<Below>,
+    slots: Vec<F32s>,
+}
+
+impl Tube {
+    pub fn begin(&mut self) {
+        self.laterals.clear();
+        self.watchlist.clear();
+    }
+
+    /// Takes the bundle whose terms have just been found.
+    pub fn fit_bundle(&mut self, scene: Scene, terms: &Terms, index: usize, widths: &Widths) {
+        let (given, bundle) = ((scene, widths.fall), (index, &terms.bundle_range));
+        let gains = laterals::fit(given, bundle, &mut self.below, &mut self.watchlist);
+        self.laterals.extend(gains);
+    }
+
+    /// `None` unless every gain is finite, and every mesh contracts.
+    pub fn fit_trunk(&mut self, scene: Scene, terms: &Terms, widths: &Widths) -> Option<()> {
+        let (model, rows) = (scene.model, scene.model.rows.len());
+        self.gains.iter_mut().for_each(|gains| refill(gains, rows));
+        refill(&mut self.steady, rows);
+        refill(&mut self.strays, rows);
+        refill(&mut self.meshes, model.meshes.len());
+        refill(&mut self.buses, model.meshed());
+        for (lateral, gain) in model.laterals.iter().zip(&self.laterals) {
+            (gain.growth + gain.stray < MOST_LOSS).then_some(())?;
+            self.strays[lateral.parent] += gain.stray;
+        }
+        let bounds = |row: usize| bounds_of(scene, terms, row, widths.fall);
+        for part in &model.parts {
+            match part {
+                Part::Branches(rows) => {
+                    for index in rows.clone().rev() {
+                        self.fit_branch(scene, terms, (index, bounds(index)))?;
+                    }
+                }
+                &Part::Mesh(mesh) => self.fit_mesh(scene, terms, mesh, widths.meshes[mesh])?,
+            }
+        }
+
+        // Each step of a squared voltage is off by 12 units, and each sum by one. Judging takes the rest.
+        let highest = scene.witnesses.highest + scene.witnesses.misfits[1];
+        let mut paths = vec![0.0; rows];
+        for (index, row) in model.rows.iter().enumerate() {
+            let bounds = bounds(index);
+            let step = 2.0 * row.z.size * bounds.most_flow() + row.bow.abs() * bounds.loss();
+            paths[index] = paths[row.parent as usize] + 12.0 * step + highest;
+        }
+        self.rounded = UNIT as f32
+            * (paths.into_iter().fold(0.0, f32::max) + 16.0 * highest)
+            * model.round_up();
+        Some(())
+    }
+
+    fn fit_branch(
+        &mut self,
+        scene: Scene,
+        terms: &Terms,
+        (index, bounds): (usize, Bounds),
+    ) -> Option<()> {
+        let (model, row) = (scene.model, &scene.model.rows[index]);
+        let (noise, doubt) = (scene.row_noise(row, bounds), scene.doubt(row.bus as usize));
+        let stray = (self.strays[index] + noise + doubt.most()) * model.round_up();
+        // Its l is never negative, so it strays by no more than its greatest value.
+        let loss = bounds.most_current(stray).powi(2);
+        self.strays[row.parent as usize] += stray + row.z.size * loss;
+
+        let (first, squares) = (self.watchlist.len(), bounds.squares);
+        if bounds.could_bind(row.screen, stray) {
+            for &rating in &model.ratings[places(&row.ratings)] {
+                let batches = scene.witnesses.batches[..scene.witnesses.batches()].iter();
+                let watched = Watched {
+                    rating,
+                    place: Place::Row,
+                    node: index,
+                    squares,
+                };
+                self.watchlist
+                    .push(watched, batches.map(|it| it.trunk.states[index]));
+            }
+        }
+        self.steady[index].watched = first..self.watchlist.len();
+        self.fit_row(terms, (index, bounds), (noise, doubt), stray);
+        (loss < MOST_LOSS).then_some(())
+    }
+
+    fn fit_row(
+        &mut self,
+        terms: &Terms,
+        (index, bounds): (usize, Bounds),
+        (noise, doubt): (f32, Doubt),
+        stray: f32,
+    ) {
+        [self.gains[0][index], self.gains[1][index]] =
+            bounds.gains(&terms.ranges[index / LANES], index % LANES, stray);
+        let steady = &mut self.steady[index];
+        steady.noise = [noise, bounds.loss_noise()];
+        steady.doubt = doubt;
+    }
+
+    fn fit_mesh(
+        &mut self,
+        scene: Scene,
+        terms: &Terms,
+        index: usize,
+        [width, fall]: [f32; 2],
+    ) -> Option<()> {
+        let (mesh, bounds) = (&scene.model.meshes[index], |row: usize| {
+            bounds_of(scene, terms, row, fall)
+        });
+        for (row, place) in mesh.rows.clone().zip(mesh.places.clone()) {
+            let (bounds, doubt) = (bounds(row), scene.doubt(scene.model.rows[row].bus as usize));
+            let strays = [
+                (self.strays[row] + doubt.most()) * scene.model.round_up(),
+                width,
+            ];
+            self.buses[place] = BusGain::new(scene, (terms, bounds), (mesh, [row, place]), strays)?;
+            self.fit_row(
+                terms,
+                (row, bounds),
+                (self.buses[place].noise, doubt),
+                width,
+            );
+        }
+        let (gains, first) = (&mut self.buses[mesh.places.clone()], self.watchlist.len());
+        let gain = mesh::feedback(scene, (mesh, bounds(mesh.root)), gains, &mut self.slots);
+        let stray = mesh::terminals(scene, (mesh, gains), bounds(mesh.root), &mut self.watchlist);
+        self.strays[mesh.root] += stray;
+        let (watched, contraction) = (
+            first..self.watchlist.len(),
+            gain.contraction * gain.scales[1],
+        );
+        self.meshes[index] = MeshGain { watched, ..gain };
+        (contraction < 0.95).then_some(())
+    }
+}
+
+fn bounds_of(scene: Scene, terms: &Terms, row: usize, fall: f32) -> Bounds {
+    Bounds::of_lane(
+        &terms.ranges[row / LANES],
+        row % LANES,
+        fall,
+        scene.model.round_up(),
+    )
+}

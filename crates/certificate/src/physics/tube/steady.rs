@@ -1,0 +1,67 @@
+//! What moves a flow by the same amount in every blend: rounding, and forecast error.
+
+use grid::Period;
+use num_complex::Complex32;
+
+use super::gain::Bounds;
+use crate::physics::model::sweep::UNIT;
+use crate::physics::model::{Model, Row};
+use crate::physics::states::Witnesses;
+
+/// All that the tube is fitted round.
+#[derive(Clone, Copy)]
+pub struct Scene<'a> {
+    pub model: &'a Model<'a>,
+    pub period: &'a Period,
+    pub witnesses: &'a Witnesses,
+}
+
+/// Forecast error takes from 0 to `shortfall` off a flow's real part, and adds up to `radius` in any direction.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Doubt {
+    pub shortfall: f32,
+    pub radius: f32,
+}
+
+impl Doubt {
+    #[inline(always)]
+    pub fn most(self) -> f32 {
+        self.shortfall + self.radius
+    }
+}
+
+impl Scene<'_> {
+    pub fn has_doubt(self) -> bool {
+        !(self.period.uncertainty.is_empty() && self.period.shortfall.is_empty())
+    }
+
+    /// How far a bus's injection may be off by rounding and its leak.
+    #[inline(always)]
+    pub fn noise(self, bus: usize) -> f32 {
+        self.witnesses.injections.rounding[bus]
+    }
+
+    /// The same for all that a branch's row adds.
+    #[inline(always)]
+    pub fn row_noise(self, row: &Row, bounds: Bounds) -> f32 {
+        let (flow, lost) = (bounds.most_flow(), row.z.size * bounds.loss());
+        let rounded = row.slack * (flow + lost) + 8.0 * UNIT as f32 * lost;
+        (self.noise(row.bus as usize) + rounded) * self.model.round_up()
+    }
+
+    #[inline(always)]
+    pub fn doubt(self, bus: usize) -> Doubt {
+        if !self.has_doubt() {
+            return Doubt::default();
+        }
+        let at = |list: &[f64]| {
+            list.get(bus)
+                .map_or(0.0, |&it| it.abs() as f32 * self.model.round_up())
+        };
+        let (twist, shortfall) = (self.model.sources[bus].twist, at(&self.period.shortfall));
+        // The twist turns a shortfall a little, and the sweeps round it.
+        let turned = (twist.value - Complex32::ONE).l1_norm() + 2.0 * self.model.rounding;
+        let radius = at(&self.period.uncertainty) * twist.size + shortfall * turned;
+        Doubt { shortfall, radius }
+    }
+}

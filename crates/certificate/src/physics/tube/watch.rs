@@ -1,0 +1,50 @@
+//! The current limits that the tube alone doesn't clear.
+
+use super::steady::Doubt;
+use crate::physics::model::Rating;
+use crate::physics::states::State;
+
+/// Where a rating's F is.
+#[derive(Clone, Copy, Debug)]
+pub enum Place {
+    Row,
+    /// A slot of its mesh's sweep.
+    Terminal(usize),
+    /// No term loses more than `most_loss` below it, before the gains.
+    Lateral {
+        most_loss: f32,
+        doubt: Doubt,
+    },
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Watched {
+    pub rating: Rating,
+    pub place: Place,
+    /// The node that bounds its w, and the least and the most w of any blend.
+    pub node: usize,
+    pub squares: [f32; 2],
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Watchlist {
+    pub ratings: Vec<Watched>,
+    /// For each of those, and each batch.
+    pub states: Vec<State>,
+}
+
+impl Watchlist {
+    pub fn len(&self) -> usize {
+        self.ratings.len()
+    }
+
+    pub fn clear(&mut self) {
+        self.ratings.clear();
+        self.states.clear();
+    }
+
+    pub fn push(&mut self, watched: Watched, states: impl Iterator<Item = State>) {
+        self.ratings.push(watched);
+        self.states.extend(states);
+    }
+}

@@ -1,0 +1,68 @@
+//! How far the tube reaches from a blend. Any widths are sound, since they are checked afterwards.
+
+use super::steady::Scene;
+
+/// A tube that proves too narrow is tried again at this many times the width that it called for.
+const WIDENING: f32 = 1.3;
+/// The wider tube has greater gains, so the widths that held get this many times what they called for.
+const SPARE: f32 = 1.15;
+
+#[derive(Clone, Debug, Default)]
+pub struct Widths {
+    /// Below, in any squared voltage.
+    pub fall: f32,
+    /// For each mesh: in any e, and below in its root's squared voltage.
+    pub meshes: Vec<[f32; 2]>,
+}
+
+impl Widths {
+    /// Few networks need a wider tube, and a narrower one would gain little.
+    pub fn guess(
+        Scene {
+            model,
+            period,
+            witnesses,
+        }: Scene,
+    ) -> Self {
+        let error = model.day.forecast_error;
+        let doubt = (error.load
+            + if period.shortfall.is_empty() {
+                0.0
+            } else {
+                error.solar
+            }) as f32;
+        // In a tree, less loss hardly lowers any voltage. In a mesh it moves e by about (e/w)².
+        let in_trees = 0.01 + 0.5 * doubt;
+        let mut widths = Self {
+            fall: in_trees,
+            meshes: Vec::new(),
+        };
+        // Any mesh that another hangs from comes before it.
+        for ratio in model.meshes.iter().map(|mesh| witnesses.mesh_ratio(mesh)) {
+            widths
+                .meshes
+                .push([1e-3 + ratio * (0.1 + doubt + 2.5 * ratio), widths.fall]);
+            widths.fall = widths.fall.max(in_trees + 3.0 * ratio * ratio);
+        }
+        widths
+    }
+
+    /// Whether they hold the deviations that were `found`. If not, they grow to.
+    pub fn hold(&mut self, found: &Self) -> bool {
+        let found = || found.meshes.as_flattened().iter().chain([&found.fall]);
+        let own = self.meshes.as_flattened().iter().chain([&self.fall]);
+        if own.zip(found()).all(|(own, found)| found < own) {
+            return true;
+        }
+        for (own, found) in (self
+            .meshes
+            .as_flattened_mut()
+            .iter_mut()
+            .chain([&mut self.fall]))
+        .zip(found())
+        {
+            *own = own.max(found * if found < own { SPARE } else { WIDENING });
+        }
+        false
+    }
+}
