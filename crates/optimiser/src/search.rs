@@ -3,21 +3,17 @@
 use grid::PERIOD_HOURS;
 use summary::Costs;
 
+use crate::area::grouped;
 use crate::crew::Crew;
 use crate::day::{Candidate, Day};
 use crate::joint::{Coupling, Joint};
-use crate::lanes::LANES;
 use crate::roster::Roster;
 use crate::standing::Standing;
 use crate::strictness::{Excess, least_violating};
-use crate::{Area, GridState, Outcome, Outlook, Transmission, Violations};
+use crate::{Area, GridState, Offer, Outcome, Outlook, Transmission, Violations};
 
-/// Threads with less to do than this would mostly wait.
-const AREAS_A_THREAD: usize = LANES;
-const BUSES_A_THREAD: usize = 40;
-/// Past this, memory is the limit, and each thread is one more that can be set aside in mid-item.
-/// Only a fleet with eight times the work for each gets more.
-const ENOUGH_THREADS: usize = 16;
+/// A thread with fewer buses to work on than this, and no team of areas, would mostly wait.
+const BUSES_A_THREAD: usize = 20;
 const MOST_STEPS: usize = 70;
 /// After this many steps it looks for a proof every few steps, whatever the gap.
 const PATIENT_STEPS: usize = 36;
@@ -81,8 +77,12 @@ pub fn carry(
 }
 
 fn useful_threads(grid: &Transmission, areas: &[Area]) -> usize {
-    let useful = 1 + areas.len() / AREAS_A_THREAD + grid.buses.len() / BUSES_A_THREAD;
-    useful.min(ENOUGH_THREADS.max(useful / 8))
+    let sets = areas.iter().filter_map(|area| match area.offer {
+        Offer::Flexible { set, .. } => Some(set),
+        Offer::Fixed(_) => None,
+    });
+    let teams = grouped(sets.collect(), |set| &set.shape).len();
+    teams.max(2 + grid.buses.len() / BUSES_A_THREAD)
 }
 
 struct Search {

@@ -9,8 +9,9 @@ use crate::joint::Bound;
 const SAVINGS_LEFT: [f64; 2] = [1e-3, 6e-3];
 /// From one proof to the next, less than this share of what may be left is no progress.
 const LEAST_PROGRESS: f64 = 0.05;
-/// The share of the penalties paid that may be left unproven.
-const PENALTY_LEFT: f64 = 0.1;
+/// A violation counts as unavoidable once no more than this share of its penalty is left unproven.
+/// Where generators can't back off far enough, losses pay, and the bound gets little nearer.
+const PENALTY_LEFT: f64 = 0.5;
 /// Below this share of the whole cost, differences are rounding.
 const COST_RESOLUTION: f64 = 2e-7;
 
@@ -69,7 +70,7 @@ impl Standing {
         self.is_solved() && self.best.cost - self.bound.cost <= self.allowance(self.best.cost)
     }
 
-    /// Whether the grid balances, and the bound shows that any violation is nearly the least.
+    /// Whether the grid balances, and the bound shows that any violation is unavoidable.
     fn is_solved(&self) -> bool {
         let (best, gap) = (&self.best, self.best.cost - self.bound.trusting);
         best.is_lawful() || best.is_balanced && gap <= PENALTY_LEFT * best.penalty()

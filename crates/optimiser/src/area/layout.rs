@@ -11,8 +11,8 @@ use super::table::Lists;
 use crate::sparse::Pattern;
 
 /// The most multiplications a period that factoring the links may take. The most elaborate of
-/// flexgate's own summaries takes about a tenth of this.
-const MOST_WORK: usize = 25_000;
+/// flexgate's own summaries takes about a fifth of this.
+const MOST_WORK: usize = 8_000;
 const MOST_LINKS: usize = 21;
 /// A shorter day is allowed as much as one of this many periods.
 const FULL_DAY: usize = 96;

@@ -27,12 +27,17 @@ use crate::lanes::along;
 /// Every facet and link is moved out by this much, so that a flat set has an inside.
 const MARGIN: f64 = 0.25 * summary::CONTAINMENT_TOLERANCE;
 
+/// Far past any real exchange or store. A column that can run off would swamp every other cost.
+const MOST_VALUE: f64 = 1e5;
+
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
 pub enum Unusable {
     #[error("no series of setpoints was found that meets all of its facets and links")]
     Empty,
     #[error("it has too many links, or too many that share a period")]
     TooManyLinks,
+    #[error("one of its columns has no end, or none within {MOST_VALUE}")]
+    Endless,
 }
 
 /// Each period's columns.
@@ -75,9 +80,14 @@ impl AreaSet {
     /// Takes one of the lists that [`grouped`] makes, with a name for each shape.
     pub fn of_group<T>(members: Vec<(T, Shape)>) -> Vec<(T, Result<Self, Unusable>)> {
         let found = start::points(&Group::new(members.iter().map(|it| &it.1).collect()));
-        let set = |((name, shape), points): ((T, Shape), Option<_>)| {
-            let set = points.map(|points| Self { shape, points });
-            (name, set.ok_or(Unusable::Empty))
+        let set = |((name, shape), points): ((T, Shape), Option<start::Points>)| {
+            let is_sane = |point: &Point| point.cells.iter().all(|x| x.abs() <= MOST_VALUE);
+            let set = match points {
+                None => Err(Unusable::Empty),
+                Some(it) if !is_sane(&it.centre) || !is_sane(&it.nearest) => Err(Unusable::Endless),
+                Some(points) => Ok(Self { shape, points }),
+            };
+            (name, set)
         };
         members.into_iter().zip(found).map(set).collect()
     }

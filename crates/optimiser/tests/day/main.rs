@@ -6,4 +6,5 @@ mod equipment;
 mod fleet;
 mod monolithic;
 mod sets;
+mod spoilers;
 mod stress;

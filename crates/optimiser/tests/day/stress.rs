@@ -42,3 +42,14 @@ fn the_answer_does_not_depend_on_the_threads() {
     let [one, three] = [1, 3].map(|threads| fleet.solve_with(threads, &|| false));
     assert_eq!((one.setpoints, one.costs), (three.setpoints, three.costs));
 }
+
+#[test]
+fn generators_that_cannot_back_off_still_get_a_balanced_schedule() {
+    let mut fleet = Fleet::generated(12, 4, 2);
+    for unit in &mut fleet.case.generators {
+        unit.p_min = 0.5 * unit.p_max;
+    }
+    let outcome = fleet.solve();
+    assert_ne!(outcome.ending, Ending::Failed, "{outcome}");
+    assert!(outcome.costs.overload_mw > 10.0, "{outcome}");
+}
