@@ -8,8 +8,7 @@ use grid::{Day, Flexible, PERIOD};
 use jiff::{SignedDuration, Timestamp};
 
 use crate::Error;
-use crate::layout::Outline;
-use crate::walk::LONGEST_STEP;
+use crate::walk::{LONGEST_STEP, Trail};
 
 /// An old period is kept while it offers this share of the energy that a fresh one would.
 const ENOUGH: f64 = 0.88;
@@ -26,7 +25,7 @@ pub struct WarmStart {
     usual: (Timestamp, Vec<Flexible>, Vec<f64>),
     pub(crate) periods: Vec<Option<ProvenPeriod>>,
     /// Where each period's probes stood, which still helps once its forecast has changed.
-    pub(crate) outlines: Vec<Option<Outline>>,
+    pub(crate) outlines: Vec<Option<Trail>>,
 }
 
 impl WarmStart {

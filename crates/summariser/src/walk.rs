@@ -1,5 +1,7 @@
 //! One thread's walk along its periods: trace, draft, prove, and carry the lanes forward.
 
+mod retries;
+
 use std::collections::VecDeque;
 use std::thread::ScopedJoinHandle;
 
@@ -15,6 +17,7 @@ use crate::point::{Point, Scribe};
 use crate::poles::{self, Pole};
 use crate::sketch::Sketch;
 use crate::{Error, Run, outer};
+use retries::{Tries, Usual};
 
 /// A layout is of no use this many periods later.
 pub const LONGEST_STEP: usize = 6;
@@ -24,20 +27,8 @@ const COLD_START: usize = 8;
 const STANDING_USE: f64 = 0.25;
 /// How often a new layout is traced and adapted before its first period counts.
 const SETTLING_ROUNDS: usize = 4;
-/// A period is astray if the proof and its own hollows lose this many tolerances of its outline,
-/// and this many more than is usual.
-const ASTRAY: f64 = 1.0;
-const UNUSUAL: f64 = 0.3;
-/// The most tries at such a period. Few need a second, but each try may set another probe astray.
-const MOST_TRIES: usize = 7;
-/// With each further try it may lose this many tolerances more, so only deep losses get them all.
-const EASING: f64 = 0.1;
-/// A walk's first period is tried this often at most, and until this many tries in a row gain nothing.
-const MOST_FIRST_TRIES: usize = 24;
-const PATIENCE: usize = 9;
-/// The last run's layout has had those tries already, so it gets fewer and may lose more tolerances.
-const RESUMED_PATIENCE: usize = 5;
-const RESUMED_ASTRAY: f64 = 1.5;
+/// Until this many tries, cold lanes are pulled for other reasons than strain.
+const SETTLING_TRIES: usize = 2;
 /// While the first period's layout settles.
 const SETTLING: Pace = Pace {
     turn: 0.2,
@@ -65,6 +56,9 @@ const STRAIN_MARGIN: Margin = Margin {
     current: 0.25,
 };
 
+/// Where a period's probes stood, and what periods kept at about that time.
+pub type Trail = (Outline, Option<Usual>);
+
 /// What all threads share.
 pub struct Job<'a> {
     pub run: &'a Run<'a>,
@@ -72,14 +66,14 @@ pub struct Job<'a> {
     pub frames: &'a [Frame],
     pub levels: Vec<f32>,
     /// For each period, where the last run's probes stood at about that time.
-    pub outlines: &'a [Option<Outline>],
+    pub outlines: &'a [Option<Trail>],
 }
 
 /// A period that is done, and where its probes stood.
 pub struct Walked {
     pub period: usize,
     pub proven: ProvenPeriod,
-    pub outline: Outline,
+    pub outline: Trail,
 }
 
 struct Walker<'a> {
@@ -87,8 +81,7 @@ struct Walker<'a> {
     across: Across<'a>,
     attempts: Attempts<'a>,
     layout: Layout,
-    /// The share of its traced outline that a period has lately kept.
-    usually_kept: f64,
+    usual: Option<Usual>,
     /// Whether it is at the first of a run of periods.
     is_first: bool,
 }
@@ -106,7 +99,7 @@ impl Job<'_> {
             job: self,
             across: Across::new(&self.run.model, &self.run.meter),
             attempts: Attempts::new(self.run, self.frames, STANDING_USE, periods),
-            usually_kept: 1.0,
+            usual: None,
             is_first: true,
             layout: Layout::new(self.levels.len(), self.tolerance),
         }
@@ -156,7 +149,7 @@ impl Walker<'_> {
                     if walked.len().is_multiple_of(STRIDE) {
                         self.layout.adapt(WALKING);
                     }
-                    let outline = self.layout.outline();
+                    let outline = (self.layout.outline(), self.usual);
                     walked.push(Walked {
                         period,
                         proven,
@@ -199,38 +192,29 @@ impl Walker<'_> {
             points: Vec::new(),
             rings: Vec::new(),
         };
-        let mut enough = 1.0 - ASTRAY * tolerance;
-        let (tries, patience) = if !is_first {
-            enough = enough.min(self.usually_kept - UNUSUAL * tolerance);
-            (MOST_TRIES, MOST_TRIES)
-        } else if self.settle(period, load, scribe, sketch)? {
-            enough = 1.0 - RESUMED_ASTRAY * tolerance;
-            (MOST_FIRST_TRIES, RESUMED_PATIENCE)
-        } else {
-            (MOST_FIRST_TRIES, PATIENCE)
-        };
+        if is_first {
+            self.settle(period, load, scribe, sketch)?;
+        }
         self.layout.follow(load);
-        let (mut kept, mut best) = self.go(scribe, sketch)?;
-        let mut in_vain = 0;
-        for _ in 1..tries {
-            if kept >= enough || best.is_nudged || in_vain == patience {
-                break;
-            }
-            if !is_first {
-                enough -= EASING * tolerance;
-            }
+        let (kept, mut best) = self.go(scribe, sketch)?;
+        let mut tries = Tries::new(kept, self.usual, tolerance, is_first);
+        while tries.is_another_due() && !best.is_nudged {
+            self.is_first &= tries.count() < SETTLING_TRIES;
             self.layout.adapt(RETRYING);
             match self.go(scribe, sketch) {
-                Ok(next) if next.1.merit() > best.merit() => ((kept, best), in_vain) = (next, 0),
-                _ => in_vain += 1,
+                Ok((kept, next)) => {
+                    tries.note(kept, next.merit() / best.merit() - 1.0);
+                    best = std::cmp::max_by(next, best, |a, b| a.merit().total_cmp(&b.merit()));
+                }
+                Err(Error::Cancelled) => return Err(Error::Cancelled),
+                Err(_) => tries.note(0.0, 0.0),
             }
         }
-        let weight = if is_first { 1.0 } else { 0.3 };
-        self.usually_kept += weight * (kept.clamp(0.0, 1.0) - self.usually_kept);
+        self.usual = Some(tries.usual());
         self.attempts.accept(best)
     }
 
-    /// Fits the layout to a period, and returns whether it could resume the last run's. A new one
+    /// Fits the layout to a period, starting from the last run's if there is one. A new one
     /// needs proofs to tell it how much blends sag.
     fn settle(
         &mut self,
@@ -238,9 +222,10 @@ impl Walker<'_> {
         load: Complex,
         scribe: &mut Scribe,
         sketch: &mut Sketch,
-    ) -> Result<bool, Error> {
+    ) -> Result<(), Error> {
         let outline = self.job.outlines[period].as_ref();
-        let is_resumed = outline.is_some_and(|outline| self.layout.resume(outline));
+        let is_resumed = outline.is_some_and(|(outline, _)| self.layout.resume(outline));
+        self.usual = outline.filter(|_| is_resumed).and_then(|it| it.1);
         self.layout.follow(load);
         for round in 0..if is_resumed { 1 } else { SETTLING_ROUNDS } {
             self.trace(scribe, sketch)?;
@@ -256,7 +241,7 @@ impl Walker<'_> {
             }
             self.layout.adapt(SETTLING);
         }
-        Ok(is_resumed)
+        Ok(())
     }
 
     /// Traces and proves a period once. Also returns its merit, as a share of its outline.
