@@ -64,6 +64,9 @@ The drill now does a control system's work through the same files.
 | Time comes from the outputs, not the registry | `spread` then needs nothing more. A silent area's period passes once any other has followed the next. |
 | Switches are dated, and made by the administrator | Undated, a reading from before a switch was split as if after it. Under an area's keys, a switch would replace that area's last report. |
 
+The meter was first read afresh in every period. The audit then found a section counted twice: an area that held its
+exchange across a switch repeated the old figure under a new time. A held reading now keeps its time.
+
 One thing is weaker than before. An area may save its next summary just before the new meter reading comes, as
 in service, so a crash in that moment leaves it an older fallback.
 

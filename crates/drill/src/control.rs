@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use grid::table::{Cell, Writer};
-use jiff::SignedDuration;
+use jiff::{SignedDuration, Timestamp};
 use ledger::{AddTie, Begin, Rule, Settings};
 use protocol::calls::Form;
 use protocol::{Client, Member};
@@ -169,31 +169,41 @@ impl Control {
 
     /// Returns once the registry has it.
     pub async fn switch(&self, switch: Switch) -> Result<()> {
-        let (layout, fleet) = (&self.host.layout, &self.host.layout.fleet);
-        let (tie, feeder) = (&fleet.ties[switch.tie].id, &fleet.areas[switch.feeder].id);
-        let mut view = self.client.view(feeder).await?;
-        let now = view.cycle.start + BETWEEN_SWITCHES * self.switches.fetch_add(1, Relaxed);
-        let Some((reporter, ahead_s)) = switch.report else {
-            self.plant.note_switch(now);
-            return Ok(self.client.switch(feeder, tie, feeder, Some(now)).await?);
-        };
-        let at = now + SignedDuration::from_secs_f64(ahead_s);
-        self.plant.note_switch(at);
+        let fleet = &self.host.layout.fleet;
+        let (tie, feeder) = (&fleet.ties[switch.tie], &fleet.areas[switch.feeder].id);
+        let start = self.client.view(feeder).await?.cycle.start;
+        let mut at = start + BETWEEN_SWITCHES * self.switches.fetch_add(1, Relaxed);
+        match switch.report {
+            None => {
+                self.client
+                    .switch(feeder, &tie.id, feeder, Some(at))
+                    .await?
+            }
+            Some((reporter, ahead_s)) => {
+                at += SignedDuration::from_secs_f64(ahead_s);
+                self.report(reporter, &tie.id, feeder, at).await?;
+            }
+        }
+        tie.ends
+            .iter()
+            .for_each(|end| self.plant.note_switch(end.area, at));
+        Ok(())
+    }
+
+    /// Writes a switch in an area's `ties.csv`, and waits until the area has passed it on.
+    async fn report(&self, area: usize, tie: &str, feeder: &str, at: Timestamp) -> Result<()> {
+        let layout = &self.host.layout;
         let mut table = Writer::new(Vec::new(), &["time", "tie", "feeder"])?;
         table.row([Cell::Time(at), Cell::Text(tie), Cell::Text(feeder)])?;
-        let mut file = File::create(
-            layout
-                .folder(Node::Area(reporter))
-                .join(INPUT)
-                .join("ties.csv"),
-        )?;
+        let mut file = File::create(layout.folder(Node::Area(area)).join(INPUT).join("ties.csv"))?;
         for line in table.finish()?.split_inclusive(|&byte| byte == b'\n') {
             file.write_all(line)?;
             sleep(BETWEEN_LINES).await;
         }
-        let reporter = &fleet.areas[reporter].id;
-        while !view.ties[tie].has_report(reporter, feeder, Some(at)) {
-            view = self.client.watch(feeder, view.revision).await?;
+        let area = &layout.fleet.areas[area].id;
+        let mut view = self.client.view(area).await?;
+        while !view.ties[tie].has_report(area, feeder, Some(at)) {
+            view = self.client.watch(area, view.revision).await?;
         }
         Ok(())
     }
@@ -246,7 +256,8 @@ impl Control {
                         time, metered_at, ..
                     } = *seen.borrow();
                     // A reading from before a switch isn't declared.
-                    let is_declared = metered_at <= saved.metered_at.max(self.plant.switched_at());
+                    let is_declared =
+                        metered_at <= saved.metered_at.max(self.plant.switched_at(area));
                     let is_done = time >= overview.cycle.start && is_declared;
                     left += usize::from(!is_done && process.lock().await.is_running());
                 }

@@ -60,8 +60,6 @@ pub struct Plant {
     sections: Vec<Mutex<Bank>>,
     /// The start of the latest period that any area has outputs for.
     now: Mutex<Timestamp>,
-    /// When a tie last switched.
-    switched_at: Mutex<Timestamp>,
     watcher: Watcher,
 }
 
@@ -72,6 +70,8 @@ struct Post {
     bell: Notify,
     seen: watch::Sender<Seen>,
     slowness: watch::Sender<f64>,
+    /// When one of its ties last switched.
+    switched_at: Mutex<Timestamp>,
 }
 
 /// What an area last said, and what it was last given.
@@ -119,6 +119,7 @@ impl Plant {
                 bell: Notify::new(),
                 seen: watch::Sender::default(),
                 slowness: watch::Sender::new(1.0),
+                switched_at: Timestamp::UNIX_EPOCH.into(),
             };
             Ok((area, post))
         });
@@ -127,7 +128,6 @@ impl Plant {
             posts: posts.collect::<Result<_>>()?,
             sections,
             now: start.into(),
-            switched_at: Timestamp::UNIX_EPOCH.into(),
             watcher: Watcher::new(layout, &areas)?,
         };
         let look =
@@ -165,14 +165,17 @@ impl Plant {
         try_join_all(waits).await.ok();
     }
 
-    /// Meter readings from now on are dated after `at`, since they hold the section where it is now.
-    pub fn note_switch(&self, at: Timestamp) {
-        let mut switched_at = lock(&self.switched_at);
-        *switched_at = at.max(*switched_at);
+    /// The area's next setpoint is for a network in which a tie switched `at`.
+    pub fn note_switch(&self, area: usize, at: Timestamp) {
+        if let Some(post) = self.posts.get(&area) {
+            let mut switched_at = lock(&post.switched_at);
+            *switched_at = at.max(*switched_at);
+        }
     }
 
-    pub fn switched_at(&self) -> Timestamp {
-        *lock(&self.switched_at)
+    /// For an area on this machine.
+    pub fn switched_at(&self, area: usize) -> Timestamp {
+        *lock(&self.posts[&area].switched_at)
     }
 
     /// Begins or ends a flaw in what an area is given, with a new delivery.

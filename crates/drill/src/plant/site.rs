@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result};
-use grid::{Area, AreaFiles, Complex, Conditions, Forecast, Kind};
+use grid::{Area, AreaFiles, Complex, Conditions, Forecast, Kind, PERIOD};
 use jiff::{SignedDuration, Timestamp};
 use serde::Deserialize;
 use summary::Digest;
@@ -24,6 +24,8 @@ use crate::outputs::Outputs;
 
 /// Enough to make a reading newer than the last, or than a switch.
 const MOMENT: SignedDuration = SignedDuration::from_micros(1);
+/// While an area holds its exchange, its meter's last reading is repeated until it is this old.
+const OLD_READING: SignedDuration = SignedDuration::from_hours(1);
 /// What rounding may take a battery past its range by.
 const OVERRUN_MWH: f64 = 1e-5;
 
@@ -242,9 +244,10 @@ impl Site {
         if outputs.as_ref().is_some_and(|it| it.time != time) {
             return Ok(());
         }
-        self.exchange = setpoints
-            .first()
-            .map_or(self.exchange, |(_, exchange)| *exchange);
+        if let Some((_, exchange)) = setpoints.first() {
+            self.exchange = *exchange;
+            self.seen.metered_at = (time + PERIOD).max(plant.switched_at(self.area) + MOMENT);
+        }
         self.move_stores(plant, &outputs.map(|it| it.by_id).unwrap_or_default(), time);
         Ok(())
     }
@@ -311,11 +314,13 @@ impl Site {
         {
             return Ok(());
         }
-        if time > self.seen.time {
-            self.seen.time = time;
-            self.seen.metered_at = time
-                .max(plant.switched_at() + MOMENT)
-                .max(self.seen.metered_at);
+        self.seen.time = time;
+        // An exchange that is held from before a switch has the section where it was.
+        let metered_at = &mut self.seen.metered_at;
+        if time.duration_since(*metered_at) > OLD_READING
+            && *metered_at > plant.switched_at(self.area)
+        {
+            *metered_at = time;
         }
         let groups = self
             .stores

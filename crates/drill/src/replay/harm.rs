@@ -56,7 +56,7 @@ impl Replay {
         };
         let (read, declared) = (seen.borrow().metered_at, overview.areas[area].metered_at);
         // A reading from before a switch isn't declared.
-        let is_passed_over = declared < read && read <= control.plant.switched_at();
+        let is_passed_over = declared < read && read <= control.plant.switched_at(area);
         ensure!(
             declared == read || is_passed_over,
             "its meter was last read at {read}, but its fallback is of {declared}"

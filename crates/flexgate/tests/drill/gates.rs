@@ -35,6 +35,35 @@ fn a_section_that_moves_while_its_neighbours_are_paused_is_counted_once() {
 }
 
 #[test]
+fn a_section_that_leaves_an_area_while_it_holds_leaves_its_fallback() {
+    let rig = Rig::playing(&[
+        "0,wipe,a001,600",
+        "0,gate,,",
+        "0,wait,,published",
+        "0,switch,t001,a002",
+        "0,heal,,",
+        "0,wait,,results",
+        "0,pause,a001,600",
+        "0,switch,t001,a002",
+        "0,gate,,",
+        "0,wait,,published",
+        "0,heal,,",
+    ]);
+    let left = rig.drill(1);
+    assert_eq!(left.entry(1, "a001")["result"], "unverifiable");
+    assert!(left.on_fallback(2).contains(&"a001"));
+    let version = &left.entry(1, "a001")["version"];
+    let summary = rig.json(&format!("out/summaries/a001/{version}.json"));
+    let with_section = exchange(&summary["periods"][0]["plan"]);
+    assert!(
+        distance(
+            exchange(&left.entry(2, "a001")["setpoints"][0]),
+            with_section
+        ) > 1e-2
+    );
+}
+
+#[test]
 fn an_area_with_no_feasible_day_falls_back_once_a_ready_gate_has_waited_its_limit() {
     let rig = Rig::playing(&["0,gate,,ready"]);
     rig.write("fleet/areas/a003/network.m", &rig.weak_network("a003"));
