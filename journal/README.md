@@ -8,15 +8,19 @@ the choice was made. Figures are those of the time. The [docs](../README.md) des
 | The whole | [baseline](baseline.md) | What stood in the way of the first fast cycle |
 | | [many-machines](many-machines.md) | What changed on real networks |
 | Inputs | [readers](readers.md) | How files are read, and what is refused |
+| | [substations](substations.md) | Real substations, and limits on the exchange |
 | | [generator](generator.md) | What synthetic areas look like |
 | | [power-flow](power-flow.md) | Which power flow, and its speed |
 | Proofs | [certificate](certificate.md) | How a cell is proved |
+| | [network-proof](network-proof.md) | The proof on weak and meshed networks, in levels |
 | | [proof-review](proof-review.md) | What a review of the proof found |
 | | [energy](energy.md) | How periods are linked |
 | | [outer-bound](outer-bound.md) | How the error is bounded |
 | | [evidence](evidence.md) | How proofs are stored and read back |
 | Summaries | [tracer](tracer.md) | How witnesses are found |
 | | [summaries](summaries.md) | From witnesses to facets |
+| | [strained-networks](strained-networks.md) | The centre, loops in the tracer, and retries |
+| | [levels](levels.md) | How far hierarchy goes, and where an update's time goes |
 | | [coarse](coarse.md) | The quick first summary |
 | | [thin-sets](thin-sets.md) | Sets with no inside |
 | Areas | [area](area.md) | The area process |
