@@ -8,6 +8,10 @@ use num_complex::Complex32;
 
 pub const LANES: usize = F32s::LANES;
 
+/// The relative error of one `f32` operation.
+pub const UNIT: f64 = 0.5 * f32::EPSILON as f64;
+/// Covers the roundings in evaluating any one formula of the proof, relative to its terms.
+pub const FORMULA_ROUNDING: f32 = 32.0 * UNIT as f32;
 /// More than any square or root loses when it underflows.
 pub const UNDERFLOW: f32 = 1e-15;
 

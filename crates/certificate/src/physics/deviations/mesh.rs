@@ -6,7 +6,6 @@ use super::sources::Sources;
 use super::sum::Discs;
 use crate::physics::lanes::{add_product, fit, fused, size};
 use crate::physics::model::Mesh;
-use crate::physics::model::sweep::Sweep;
 use crate::physics::tube::BusGain;
 
 /// The slots of a mesh's sweeps. Call `begin`, `inject` for each bus, and `solve`.
@@ -26,13 +25,13 @@ impl Response {
         fit(&mut self.buses, mesh.rows.len());
     }
 
-    /// Turns a bus's flow and its own residual into a current.
+    /// Turns a bus's flow and its own residual into a current, whose radius gains `rounding` of its size.
     #[inline(always)]
     pub fn inject<S: Simd>(
         &mut self,
         simd: S,
         bus: usize,
-        gain: &BusGain,
+        (gain, rounding): (&BusGain, f32),
         [flow, residual]: [&Discs; 2],
     ) {
         let centres = [residual.centre.load(simd), flow.centre.load(simd)];
@@ -45,7 +44,7 @@ impl Response {
         for (kind, own) in [residual, flow].into_iter().enumerate() {
             radius = fused(
                 size(centres[kind]),
-                gain.turn_radii[kind],
+                gain.turn_radii[kind] + rounding * gain.stretches[1],
                 fused(own.radius.load(simd), gain.stretches[kind], radius),
             );
         }
@@ -60,13 +59,14 @@ impl Response {
         simd: S,
         sources: &Sources,
         index: usize,
-        sweep: &Sweep,
+        has_terminals: bool,
     ) -> F32<S> {
         let (mesh, tube) = (&sources.model.meshes[index], sources.tube);
         let (gains, swing) = (
             &tube.buses[mesh.places.clone()],
             sources.swing(simd, mesh.root),
         );
+        let sweep = mesh.sweep_with(has_terminals);
         let (kind, scale) = (sources.kind, tube.meshes[index].scales[sources.kind]);
         [self.centres[0], self.centres[sweep.zero]] = [C32s::ZERO; 2];
         sweep.solve(simd, &mut self.centres);
@@ -95,7 +95,13 @@ impl Response {
             radius.store(fused(moved, scale * gain.per_rise, bus[0].load(simd)));
         }
         [self.radii[0], self.radii[sweep.zero]] = [F32s::ZERO; 2];
-        sweep.bound(simd, &mut self.radii);
+        // Only the plain bound covers the rounding of the witnesses' own currents.
+        match &mesh.junctions {
+            Some(junctions) if has_terminals && sources.group.is_some() => {
+                junctions.bound(simd, &mut self.radii)
+            }
+            _ => sweep.bound(simd, &mut self.radii),
+        }
 
         let mut most = F32::splat(simd, 0.0);
         for (bus, radius) in self.buses[..gains.len()].iter().zip(&mut self.radii[1..]) {

@@ -64,6 +64,7 @@ impl Follower {
                     kind,
                     group,
                     given,
+                    reads_currents: kind == 0,
                     top,
                 },
                 found,
@@ -108,7 +109,9 @@ impl Follower {
         } else {
             (0.25 * (model.day.band[1] - model.day.band[0]).powi(2)) as f32
         };
+        let is_twice = is_thorough || of_edges && self.unit.strength() > STRONG_UNIT;
         let sources = Sources {
+            reads_currents: !is_twice,
             model,
             tube,
             kind: 0,
@@ -118,11 +121,17 @@ impl Follower {
         };
         self.sweeper.run(&sources, &mut self.found);
         dispatch!(simd => self.unit.close(simd, &mut self.found, &[F32s::ZERO; 2]));
-        if is_thorough || of_edges && self.unit.strength() > STRONG_UNIT {
+        if is_twice {
             std::mem::swap(&mut self.given, &mut self.found.voltages);
             let given = Some(&self.given[..]);
-            self.sweeper
-                .run(&Sources { given, ..sources }, &mut self.found);
+            self.sweeper.run(
+                &Sources {
+                    given,
+                    reads_currents: true,
+                    ..sources
+                },
+                &mut self.found,
+            );
         }
 
         let found = self.found.strays(model);

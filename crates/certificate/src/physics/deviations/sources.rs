@@ -47,6 +47,8 @@ pub struct Sources<'a> {
     pub group: Option<Group<'a>>,
     /// For each node, how far its squared voltages deviate where they move l. With none, they don't.
     pub given: Option<&'a [Span]>,
+    /// Whether the watched ratings' flows are wanted.
+    pub reads_currents: bool,
     /// How far the interface's squared voltage deviates.
     pub top: Span,
 }

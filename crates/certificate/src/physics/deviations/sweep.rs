@@ -73,7 +73,13 @@ impl Sweeper {
                 None => self.feeds.push(sum),
             }
         }
-        for (watched, flow) in sources.tube.watchlist.ratings.iter().zip(&mut found.flows) {
+        let watched = sources
+            .tube
+            .watchlist
+            .ratings
+            .iter()
+            .take_while(|_| sources.reads_currents);
+        for (watched, flow) in watched.zip(&mut found.flows) {
             let Place::Lateral { most_loss, doubt } = watched.place else {
                 break;
             };
@@ -121,22 +127,27 @@ impl Sweeper {
     fn mesh<S: Simd>(&mut self, simd: S, sources: &Sources, index: usize, found: &mut Deviations) {
         let (model, tube) = (sources.model, sources.tube);
         let (mesh, watched) = (&model.meshes[index], tube.meshes[index].watched.clone());
+        let watched = if sources.reads_currents {
+            watched
+        } else {
+            0..0
+        };
+        let rounding = mesh.sharp_rounding();
         self.response.begin(mesh);
         for (bus, (index, place)) in mesh.rows.clone().zip(mesh.places.clone()).enumerate().rev() {
             let sum = self.flow(simd, sources, index);
             self.response.inject(
                 simd,
                 bus,
-                &tube.buses[place],
+                (&tube.buses[place], rounding),
                 [&sum.disc, &sources.residual(place)],
             );
         }
-        let sweep = if watched.is_empty() {
-            &mesh.bare_sweep
-        } else {
-            &mesh.sweep
-        };
-        found.meshes[index] = self.response.solve(simd, sources, index, sweep).into();
+        let (has_terminals, sweep) = (!watched.is_empty(), mesh.sweep_with(!watched.is_empty()));
+        found.meshes[index] = self
+            .response
+            .solve(simd, sources, index, has_terminals)
+            .into();
 
         for (bus, index) in mesh.rows.clone().enumerate().rev() {
             let (row, loss) = (

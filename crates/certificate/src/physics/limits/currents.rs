@@ -11,8 +11,7 @@
 use grid::lanes::{C32, F32, F32s, Simd, prelude::*};
 use num_complex::Complex32;
 
-use crate::physics::lanes::{Ends, LANES, add_product, dot, fused, size};
-use crate::physics::model::sweep::FORMULA_ROUNDING;
+use crate::physics::lanes::{Ends, FORMULA_ROUNDING, LANES, add_product, dot, fused, size};
 use crate::physics::states::{State, ratios};
 use crate::physics::tube::Watched;
 

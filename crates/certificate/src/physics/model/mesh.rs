@@ -16,6 +16,7 @@ use std::ops::Range;
 
 use super::circuit::{Link, Terminal, pivots};
 use super::disc::Disc;
+use super::junctions::{Junctions, LEAST_SHARE};
 use super::row::Outlet;
 use super::sweep::Sweep;
 use crate::physics::error::Unproven;
@@ -33,6 +34,8 @@ pub struct Mesh {
     /// One sweep with the terminals, and a shorter one without.
     pub sweep: Sweep,
     pub bare_sweep: Sweep,
+    /// A sharper bound than the first of those, if there is one.
+    pub junctions: Option<Junctions>,
 }
 
 /// A mesh's two sweeps, for currents that have its `twist`. The first of the buses is the root.
@@ -40,7 +43,7 @@ pub fn sweeps(
     (buses, links): (&[usize], &[Link]),
     twist: Disc,
     terminals: impl Iterator<Item = Terminal>,
-) -> Result<[Sweep; 2], Unproven> {
+) -> Result<([Sweep; 2], Option<Junctions>), Unproven> {
     let places: BTreeMap<usize, usize> = buses.iter().copied().zip(0..).collect();
     let renumbered = |terminal: Terminal| Terminal {
         near: places[&terminal.near],
@@ -53,12 +56,29 @@ pub fn sweeps(
     };
     let pivots = pivots(&Vec::from_iter(links.iter().map(twisted)), buses);
     let terminals: Vec<Terminal> = terminals.map(renumbered).collect();
-    Ok([Sweep::new(&pivots, &terminals)?, Sweep::new(&pivots, &[])?])
+    let sweeps = [Sweep::new(&pivots, &terminals)?, Sweep::new(&pivots, &[])?];
+    let junctions = Junctions::new(&pivots, &terminals, sweeps[0].rounding as f32);
+    Ok((sweeps, junctions))
 }
 
 impl Mesh {
+    pub fn sweep_with(&self, has_terminals: bool) -> &Sweep {
+        if has_terminals {
+            &self.sweep
+        } else {
+            &self.bare_sweep
+        }
+    }
+
     pub fn rounding(&self) -> f32 {
         self.sweep.rounding.max(self.bare_sweep.rounding) as f32
+    }
+
+    /// The share of each current's centre that covers a sweep's rounding, if it passes the junctions' bound.
+    pub fn sharp_rounding(&self) -> f32 {
+        self.junctions
+            .as_ref()
+            .map_or(0.0, |_| 2.0 * self.rounding() / LEAST_SHARE)
     }
 
     /// Takes bounds on the buses' currents, and gives those on every slot of the longer sweep.

@@ -2,14 +2,17 @@
 
 pub mod circuit;
 pub mod disc;
+mod junctions;
 mod laterals;
 pub mod layout;
 mod mesh;
 mod rating;
 mod reserve;
 mod row;
+mod steps;
 pub mod sweep;
 mod trunk;
+mod writer;
 
 use std::ops::Range;
 
@@ -18,7 +21,7 @@ use grid::{Complex, Day, narrow};
 use num_complex::Complex32;
 
 use super::error::Unproven;
-use super::lanes::LANES;
+use super::lanes::{FORMULA_ROUNDING, LANES, UNIT};
 use circuit::Circuit;
 use disc::{Disc, abs};
 use laterals::Estimate;
@@ -29,7 +32,6 @@ use rating::Rated;
 pub use rating::Rating;
 pub use reserve::Reserves;
 pub use row::{Factor, Outlet, Row};
-use sweep::{FORMULA_ROUNDING, UNIT};
 pub use trunk::Part;
 
 /// A network whose sweeps may round by more than this share is refused.
@@ -292,7 +294,7 @@ fn meshes(
     let mesh = |index: usize| {
         let (buses, ratings) = (&layout.meshes[index], rated.of_meshes[index].clone());
         let terminals = rated.terminals[ratings.clone()].iter().copied();
-        let [sweep, bare_sweep] =
+        let ([sweep, bare_sweep], junctions) =
             mesh::sweeps((buses, &links[index]), layout.twists[buses[0]], terminals)?;
         let (first, count) = (row_of[buses[1]], buses.len() - 1);
         meshed += count;
@@ -304,6 +306,7 @@ fn meshes(
             ratings,
             sweep,
             bare_sweep,
+            junctions,
         })
     };
     indices.into_iter().map(mesh).collect()

@@ -9,8 +9,8 @@ use super::circuit::{Terminal, terminals};
 use super::disc::{Disc, abs};
 use super::layout::Layout;
 use super::row::Factor;
-use super::sweep::{FORMULA_ROUNDING, UNIT};
 use crate::physics::error::Unproven;
+use crate::physics::lanes::{FORMULA_ROUNDING, UNIT};
 
 /// A current below this share of a limit is taken off the limit, which saves following it.
 const NEGLIGIBLE: f64 = 1e-4;

@@ -15,8 +15,8 @@ use grid::narrow;
 use num_complex::Complex32;
 
 use super::disc::{Disc, abs};
-use super::sweep::UNIT;
 use crate::physics::error::Unproven;
+use crate::physics::lanes::UNIT;
 
 /// The slot whose sum is always zero.
 pub const ZERO: u32 = 0;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::layout::Layout;
 use super::mesh::Mesh;
 use super::row::{Row, Slots};
-use super::sweep::UNIT;
+use crate::physics::lanes::UNIT;
 
 /// One step of a sweep up the trunk.
 #[derive(Clone, Debug)]

@@ -11,7 +11,8 @@ pub struct Widths {
     /// For each bus: below in its row's w, and in its e if it is in a mesh.
     pub falls: Vec<f64>,
     pub meshes: Vec<f64>,
-    /// Above, in any squared voltage.
+    /// Below and above, in any squared voltage.
+    pub fall: f64,
     pub rise: f64,
 }
 
@@ -35,6 +36,8 @@ pub struct Gains {
     /// then does if that is 1 at every bus.
     pub delta: f64,
     pub feedback: f64,
+    /// What the tube multiplies δ by: from a blend, and between two states.
+    pub growths: [f64; 2],
 }
 
 impl Gains {
@@ -125,15 +128,23 @@ impl Blends<'_> {
             at_root += share.norm()
                 * (own.stretches[1] * (strays[bus] + moved) + own.stretches[0] * covariance);
         }
-        // A blend's |F|/w is at most a mean of its states', so each state is bounded by itself.
+        // δ is |F| over the bus's own squared voltage, but for the tube. Each state is bounded by itself.
+        let mut excesses = Vec::new();
+        for &bus in &mesh.buses {
+            let (own, [least, most_square]) =
+                (&mut gains[bus], range(self.rows(bus).map(|row| row.square)));
+            let [in_tube, blended] =
+                [widths.fall, own.w[1] * own.epsilon.powi(2)].map(|less| least / (least - less));
+            own.growths = [(own.w[0] / own.floor * in_tube * blended).sqrt(), in_tube];
+            let flow = most(self.rows(bus).map(|row| row.injected.norm()));
+            excesses
+                .push(0.25 * flow * (least.recip() - most_square.recip()) + strays[bus] / least);
+        }
         for rows in self.witnesses.iter().flatten() {
-            let delta = |&bus: &usize| {
-                let (own, row) = (&gains[bus], rows[bus]);
-                (row.injected.norm() / row.w * own.w[0] + strays[bus]) / own.floor
-                    * own.stretches[0]
-                    * own.stretches[1]
+            let delta = |(&bus, excess): (&usize, &f64)| {
+                (rows[bus].injected.norm() / rows[bus].square + excess) * gains[bus].growths[0]
             };
-            let deltas: Vec<f64> = mesh.buses.iter().map(delta).collect();
+            let deltas: Vec<f64> = mesh.buses.iter().zip(&excesses).map(delta).collect();
             for ((&bus, z), &delta) in mesh.buses.iter().zip(&mesh.z).zip(&deltas) {
                 let feedback = z
                     .iter()

@@ -4,8 +4,7 @@ use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*, transposed};
 use grid::{Period, narrow, widen};
 use num_complex::Complex32;
 
-use crate::physics::lanes::{Ends, LANES, UNDERFLOW, add_product, fit, grow, refill};
-use crate::physics::model::sweep::UNIT;
+use crate::physics::lanes::{Ends, LANES, UNDERFLOW, UNIT, add_product, fit, grow, refill};
 use crate::physics::model::{Model, Source};
 
 /// Writes every flexible device's output, per unit, given a witness and an end of the band (0 or 1).

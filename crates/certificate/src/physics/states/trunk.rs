@@ -4,7 +4,7 @@ use grid::lanes::{C32, C32s, F32, F32s, Simd, dispatch, prelude::*};
 
 use super::injections::Injected;
 use super::sweeps::{Extremes, Squares, down, up};
-use crate::physics::lanes::{Ends, LANES, conj_times, dot, fit, fused, refill};
+use crate::physics::lanes::{Ends, LANES, conj_times, dot, fit, fused, refill, size};
 use crate::physics::model::{Mesh, Model, Part};
 
 const MOST_ROUNDS: usize = 60;
@@ -26,7 +26,7 @@ pub struct Trunk {
     pub states: Vec<State>,
     /// For each bus of a mesh, and some more to fill a block.
     pub mesh_states: Vec<MeshState>,
-    /// For each bus of a mesh, its |F|/w at the worse end.
+    /// For each bus of a mesh, its |F| over its own squared voltage, at the worse end.
     pub mesh_flows: Vec<F32s>,
     /// For each terminal of a mesh, its F.
     pub terminals: Vec<Ends<C32s>>,
@@ -43,6 +43,8 @@ pub struct Scratch {
     pub steps: Vec<Squares>,
     /// The slots of a mesh's sweep.
     slots: Vec<Ends<C32s>>,
+    /// For each of its buses, |F|.
+    sizes: Vec<Ends<F32s>>,
 }
 
 impl Trunk {
@@ -128,10 +130,16 @@ impl Trunk {
         simd: S,
         (model, injected): (&Model, Injected),
         mesh: &Mesh,
-        Scratch { sums, steps, slots }: &mut Scratch,
+        Scratch {
+            sums,
+            steps,
+            slots,
+            sizes,
+        }: &mut Scratch,
     ) {
-        let sweep = if KEEPS { &mesh.sweep } else { &mesh.bare_sweep };
+        let sweep = mesh.sweep_with(KEEPS);
         fit(slots, sweep.slots);
+        fit(sizes, mesh.rows.len());
         [slots[0], slots[sweep.zero]] = [[C32s::ZERO; 2]; 2];
         let (root, one) = (self.squares[mesh.root], F32::splat(simd, 1.0));
         let squares = [root[0].load(simd), root[1].load(simd)];
@@ -151,11 +159,10 @@ impl Trunk {
                 slots[slot][end].store(currents[end]);
             }
             if KEEPS {
+                sizes[slot - 1] = [size(flows[0]).into(), size(flows[1]).into()];
                 let state = &mut self.mesh_states[place];
                 put(state, 2, currents);
                 put(state, 4, [flows[0] - currents[0], flows[1] - currents[1]]);
-                let (low, high) = (flows[0] * inverses[0], flows[1] * inverses[1]);
-                self.mesh_flows[place].store(dot(low, low).max(dot(high, high)).sqrt());
             }
         }
         sweep.solve_each(simd, slots);
@@ -173,6 +180,13 @@ impl Trunk {
             }
             if KEEPS {
                 self.states[index] = state([rises[0] * inverses[0], rises[1] * inverses[1]], &root);
+                let own = [
+                    squares[0] + steps[index][0].load(simd),
+                    squares[1] + steps[index][1].load(simd),
+                ];
+                let [low, high] = &sizes[slot - 1];
+                self.mesh_flows[place]
+                    .store((low.load(simd) / own[0]).max(high.load(simd) / own[1]));
                 put(&mut self.mesh_states[place], 0, rises);
                 put_part(&mut self.mesh_states[place], 6, squares);
             }

@@ -2,9 +2,8 @@
 
 use grid::lanes::{F32, F32s, Simd, prelude::*};
 
-use crate::physics::lanes::fused;
+use crate::physics::lanes::{FORMULA_ROUNDING, fused};
 use crate::physics::model::Model;
-use crate::physics::model::sweep::FORMULA_ROUNDING;
 
 /// The centre takes 18 of a lane's bits, and the radius 14.
 const CENTRE_BITS: u32 = !0 << 14;

@@ -5,8 +5,7 @@
 use grid::lanes::{C32, F32, F32s, Simd, prelude::*};
 
 use super::table::Term;
-use crate::physics::lanes::{conj_times, dot, fused, size};
-use crate::physics::model::sweep::FORMULA_ROUNDING;
+use crate::physics::lanes::{FORMULA_ROUNDING, conj_times, dot, fused, size};
 use crate::physics::states::MeshState;
 
 /// Bounds over all witnesses, with a bus in each lane.
@@ -16,6 +15,8 @@ pub struct MeshRange {
     pub current: F32s,
     pub rest: F32s,
     pub residual: F32s,
+    /// The least and the most of the bus's own squared voltage.
+    pub squares: [F32s; 2],
     /// The middle of the range of 1/w, and its radius.
     inverse: [F32s; 2],
 }
@@ -25,6 +26,7 @@ impl MeshRange {
     pub fn new<S: Simd>(simd: S, states: &[MeshState]) -> Self {
         let [mut current, mut rest, mut residual, mut most] = [F32::splat(simd, 0.0); 4];
         let (mut least, one) = (F32::splat(simd, f32::MAX), F32::splat(simd, 1.0));
+        let mut squares = [least, most];
         for state in states {
             for sign in [-1.0, 1.0] {
                 let mut end = [one; 7];
@@ -32,7 +34,9 @@ impl MeshRange {
                     *value = fused(state[7 + part].load(simd), sign, state[part].load(simd));
                 }
                 let end = Values::new(&end);
-                let q = end.form(end);
+                let (q, voltage) = (end.form(end), C32::new(end.e.re + end.w, end.e.im));
+                let square = dot(voltage, voltage) / end.w;
+                squares = [squares[0].min(square), squares[1].max(square)];
                 (current, rest) = (
                     current.max(dot(end.i, end.i)),
                     rest.max(dot(end.rest, end.rest)),
@@ -46,6 +50,7 @@ impl MeshRange {
             current: current.sqrt().into(),
             rest: rest.sqrt().into(),
             residual: residual.sqrt().into(),
+            squares: [squares[0].into(), squares[1].into()],
             inverse: [
                 ((most + least) * 0.5).into(),
                 fused(most, FORMULA_ROUNDING, (most - least) * 0.5).into(),

@@ -8,9 +8,8 @@ use grid::lanes::{C32s, F32, F32s, Simd, prelude::*};
 
 use super::interval::Packer;
 use super::table::Term;
-use crate::physics::lanes::{conj_times, dot, fused};
+use crate::physics::lanes::{FORMULA_ROUNDING, conj_times, dot, fused};
 use crate::physics::model::Bundle;
-use crate::physics::model::sweep::FORMULA_ROUNDING;
 use crate::physics::states::{Laterals, State, ratios};
 
 /// Bounds over all witnesses, with a row in each lane.

@@ -124,9 +124,16 @@ pub fn generated(seed: u64) -> Case {
         AreaKind::WeakFeeders,
     ];
     let kind = kinds[seed as usize % kinds.len()];
-    let area = Area::parse(&AreaSpec::of_kind(kind, seed, 150).files(96)).unwrap();
-    let day = area
-        .day(&Conditions::new(area.forecast.start + grid::PERIOD * 48, 1))
-        .unwrap();
+    let day = noon(kind, seed, 150);
     Case::new(format!("{kind:?} {seed}"), day, seed, 0.5)
+}
+
+pub fn street_grid() -> Day {
+    noon(AreaKind::CityMesh, 1, 900)
+}
+
+fn noon(kind: AreaKind, seed: u64, buses: usize) -> Day {
+    let area = Area::parse(&AreaSpec::of_kind(kind, seed, buses).files(96)).unwrap();
+    area.day(&Conditions::new(area.forecast.start + grid::PERIOD * 48, 1))
+        .unwrap()
 }

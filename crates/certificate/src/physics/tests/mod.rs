@@ -4,6 +4,7 @@
 mod cases;
 mod limits;
 
+use grid::lanes::{F32s, dispatch};
 use grid::{Complex, widen};
 use num_complex::Complex32;
 
@@ -65,6 +66,7 @@ fn with_pair<T>(case: &Case, is_thorough: bool, test: impl FnOnce(&mut Pair) -> 
     let mut own = reference::Widths {
         falls: vec![widths.fall.into(); buses],
         meshes: vec![0.0; buses],
+        fall: widths.fall.into(),
         rise: RISE.into(),
     };
     for (mesh, &[width, fall]) in model.meshes.iter().zip(&widths.meshes) {
@@ -320,4 +322,46 @@ fn the_noise_reaches_the_exact_states() {
             }
         }
     });
+}
+
+/// A street grid's junctions must bound each current's response, and by much less than the sweep does.
+#[test]
+fn the_junctions_bound_holds_every_response() {
+    let day = cases::street_grid();
+    let model = Model::new(&day).unwrap();
+    let mesh = model
+        .meshes
+        .iter()
+        .max_by_key(|mesh| mesh.rows.len())
+        .unwrap();
+    let (sweep, mut totals) = (&mesh.sweep, [0.0; 2]);
+    for bus in 1..=mesh.rows.len() {
+        let unit = || (0..=bus).map(|other| f32::from(other == bus));
+        let (exact, loose) = (
+            sweep.solve_one(unit().map(Complex32::from)),
+            sweep.bound_one(unit()),
+        );
+        let mut sharp = vec![F32s::ZERO; sweep.slots];
+        sharp[bus] = F32s::splat(1.0);
+        dispatch!(simd => mesh.junctions.as_ref().unwrap().bound(simd, &mut sharp));
+        let terminals = sweep.first_terminal..sweep.first_terminal + mesh.ratings.len();
+        for slot in (1..=mesh.rows.len())
+            .chain([sweep.interface])
+            .chain(terminals.clone())
+        {
+            let (own, rounded) = (sharp[slot].0[0], mesh.rounding() * loose[slot]);
+            assert!(
+                exact[slot].norm() <= own + 2.0 * rounded,
+                "bus {bus}, slot {slot}"
+            );
+            assert!(
+                rounded <= mesh.sharp_rounding() * own + 1e-30,
+                "bus {bus}, slot {slot}"
+            );
+        }
+        totals = terminals.fold(totals, |[own, plain], it| {
+            [own + sharp[it].0[0], plain + loose[it]]
+        });
+    }
+    assert!(totals[0] < 0.8 * totals[1], "{totals:?}");
 }

@@ -6,8 +6,7 @@
 //!
 //! where F is the blend's. Between two states the same holds, with both their y_F in γ and one in η.
 
-use crate::physics::lanes::UNDERFLOW;
-use crate::physics::model::sweep::FORMULA_ROUNDING;
+use crate::physics::lanes::{FORMULA_ROUNDING, UNDERFLOW};
 use crate::physics::terms::Range;
 
 /// No squared voltage in the tube is further above its blend's. No gain depends much on that.

@@ -3,8 +3,7 @@
 use super::gain::{Bounds, RISE};
 use super::steady::{Doubt, Scene};
 use super::watch::{Place, Watched, Watchlist};
-use crate::physics::lanes::{LANES, refill};
-use crate::physics::model::sweep::UNIT;
+use crate::physics::lanes::{LANES, UNIT, refill};
 use crate::physics::model::{Lateral, places};
 use crate::physics::terms::BundleRange;
 

@@ -15,9 +15,8 @@ use num_complex::Complex32;
 use super::gain::{Bounds, RISE};
 use super::steady::Scene;
 use super::watch::{Place, Watched, Watchlist};
-use crate::physics::lanes::{LANES, UNDERFLOW, dot, fit};
+use crate::physics::lanes::{LANES, UNDERFLOW, UNIT, dot, fit};
 use crate::physics::model::Mesh;
-use crate::physics::model::sweep::UNIT;
 use crate::physics::states::{Batch, state};
 use crate::physics::terms::Terms;
 
@@ -40,8 +39,12 @@ pub struct BusGain {
     pub feedback: f32,
     /// The most that rounding and the witnesses' own q add to its F.
     pub noise: f32,
-    /// The most that its F, and its current, stray from a blend's.
-    strays: [f32; 2],
+    /// The most that its current strays from a blend's.
+    stray: f32,
+    /// What a blend's |F| over its own squared voltage may have beyond the blend of its witnesses'.
+    excess: f32,
+    /// The most of its own blended squared voltage over |ν ν_blend| w, and the same between two states.
+    growths: [f32; 2],
 }
 
 #[derive(Clone, Debug, Default)]
@@ -55,12 +58,13 @@ pub struct MeshGain {
 }
 
 impl BusGain {
-    /// Its F strays by `flow` before its own noise, and its e by `width`. `None` if ν may come near zero.
+    /// Its F strays by `flow` before its own noise, its e by `width`, and its own squared
+    /// voltage falls by `fall`. `None` if ν may come near zero.
     pub fn new(
         scene: Scene,
         (terms, bounds): (&Terms, Bounds),
         (mesh, [index, place]): (&Mesh, [usize; 2]),
-        [flow, width]: [f32; 2],
+        [flow, width, fall]: [f32; 3],
     ) -> Option<Self> {
         let (model, round_up) = (scene.model, scene.model.round_up());
         let range = &terms.mesh_ranges[place / LANES];
@@ -99,6 +103,15 @@ impl BusGain {
         let moved = added + bounds.ratio * (RISE / (least + RISE)).max(bounds.growth - 1.0);
         let stray = stretches[1] * (flow + (current + rest) * stretches[0] * moved)
             + stretches[0] * covariance;
+
+        // |ν|² w is the bus's own squared voltage. In a blend it is less, by the variance of its row.
+        let [lowest, highest] = range.squares.each_ref().map(|it| it.0[place % LANES]);
+        let (lowest, variance) = (lowest / round_up, most * bounds.ratio * bounds.ratio);
+        let [in_tube, blended] = [fall, variance].map(|less| round_up * lowest / (lowest - less));
+        let of_deviation = (bounds.growth * in_tube * blended).sqrt();
+        // The mean of a product differs from the product of the means by their covariance.
+        let excess =
+            0.25 * (current + rest) * (1.0 / lowest - 1.0 / (highest * round_up)) + flow / lowest;
         let gain = Self {
             turn: centre * inverse,
             turn_radii: [0.0, added * stretches[0] * stretches[1]]
@@ -108,19 +121,22 @@ impl BusGain {
             per_rise: 0.0,
             feedback: 0.0,
             noise,
-            strays: [flow, stray * round_up],
+            stray: stray * round_up,
+            excess: excess * round_up + UNDERFLOW,
+            growths: [of_deviation, of_deviation.max(in_tube)],
         };
-        (radius < 0.7 * size && nearest - added > 0.3 && stray.is_finite()).then_some(gain)
+        let is_clear =
+            radius < 0.7 * size && nearest - added > 0.3 && fall.max(variance) < 0.7 * lowest;
+        (is_clear && stray.is_finite()).then_some(gain)
     }
 }
 
-/// Finds the buses' `per_rise` and `feedback`. Its root's w has the given bounds.
+/// Finds the buses' `per_rise` and `feedback`.
 ///
-/// A blend's |F|/w is at most a mean of its witnesses', so each witness is bounded by itself. That
-/// is far less than with every bus at its own largest flow.
+/// Each witness is bounded by itself, which is far less than with every bus at its own largest flow.
 pub fn feedback(
     scene: Scene,
-    (mesh, root): (&Mesh, Bounds),
+    mesh: &Mesh,
     gains: &mut [BusGain],
     slots: &mut Vec<F32s>,
 ) -> MeshGain {
@@ -135,8 +151,7 @@ pub fn feedback(
             [slots[0], slots[sweep.zero]] = [F32s::ZERO; 2];
             let flows = batch.trunk.mesh_flows[mesh.places.clone()].iter().zip(&*gains);
             for ((slot, most), (flow, gain)) in slots[1..].iter_mut().zip(&mut most).zip(flows) {
-                let ratio = flow.load(simd) * root.growth + (gain.strays[0] * root.inverse + UNDERFLOW);
-                slot.store(ratio * (gain.stretches[0] * gain.stretches[1]));
+                slot.store((flow.load(simd) + gain.excess) * (gain.growths[0] * round_up));
                 most[0].store(most[0].load(simd).max(slot.load(simd)));
             }
             sweep.bound(simd, slots);
@@ -154,7 +169,7 @@ pub fn feedback(
         contraction: greatest(|gain| gain.feedback),
         scales: [
             1.0,
-            greatest(|gain| gain.stretches[1] / gain.stretches[0]) * round_up,
+            greatest(|gain| gain.growths[1] / gain.growths[0]) * round_up,
         ],
         watched: 0..0,
     }
@@ -172,7 +187,7 @@ pub fn terminals(
         &scene.witnesses.batches[..scene.witnesses.batches()],
     );
     let (strays, first) = (
-        mesh.bound(gains.iter().map(|gain| gain.strays[1])),
+        mesh.bound(gains.iter().map(|gain| gain.stray)),
         model.first_terminal(),
     );
     for (index, slot) in mesh.ratings.clone().zip(mesh.sweep.first_terminal..) {

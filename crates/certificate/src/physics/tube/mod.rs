@@ -15,8 +15,7 @@ use std::ops::Range;
 
 use grid::lanes::F32s;
 
-use super::lanes::{LANES, refill};
-use super::model::sweep::UNIT;
+use super::lanes::{LANES, UNIT, refill};
 use super::model::{Part, places};
 use super::terms::Terms;
 use gain::Bounds;
@@ -95,7 +94,7 @@ impl Tube {
                         self.fit_branch(scene, terms, (index, bounds(index)))?;
                     }
                 }
-                &Part::Mesh(mesh) => self.fit_mesh(scene, terms, mesh, widths.meshes[mesh])?,
+                &Part::Mesh(mesh) => self.fit_mesh(scene, terms, mesh, widths)?,
             }
         }
 
@@ -164,8 +163,9 @@ impl Tube {
         scene: Scene,
         terms: &Terms,
         index: usize,
-        [width, fall]: [f32; 2],
+        widths: &Widths,
     ) -> Option<()> {
+        let [width, fall] = widths.meshes[index];
         let (mesh, bounds) = (&scene.model.meshes[index], |row: usize| {
             bounds_of(scene, terms, row, fall)
         });
@@ -174,6 +174,7 @@ impl Tube {
             let strays = [
                 (self.strays[row] + doubt.most()) * scene.model.round_up(),
                 width,
+                widths.fall,
             ];
             self.buses[place] = BusGain::new(scene, (terms, bounds), (mesh, [row, place]), strays)?;
             self.fit_row(
@@ -184,7 +185,7 @@ impl Tube {
             );
         }
         let (gains, first) = (&mut self.buses[mesh.places.clone()], self.watchlist.len());
-        let gain = mesh::feedback(scene, (mesh, bounds(mesh.root)), gains, &mut self.slots);
+        let gain = mesh::feedback(scene, mesh, gains, &mut self.slots);
         let stray = mesh::terminals(scene, (mesh, gains), bounds(mesh.root), &mut self.watchlist);
         self.strays[mesh.root] += stray;
         let (watched, contraction) = (

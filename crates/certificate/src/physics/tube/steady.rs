@@ -4,7 +4,7 @@ use grid::Period;
 use num_complex::Complex32;
 
 use super::gain::Bounds;
-use crate::physics::model::sweep::UNIT;
+use crate::physics::lanes::UNIT;
 use crate::physics::model::{Model, Row};
 use crate::physics::states::Witnesses;
 

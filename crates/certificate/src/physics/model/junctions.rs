@@ -1,0 +1,113 @@
+//! A sharper M, for the currents of a street grid.
+//!
+//! Along a chain of buses, elimination on magnitudes loses next to nothing. Among the *junctions* that
+//! are left, it forgets that neighbours pull a voltage difference opposite ways, and about doubles each
+//! current. So there the magnitudes of the response itself are kept, as a dense matrix.
+
+use grid::lanes::{F32, F32s, Simd, prelude::*};
+use num_complex::Complex32;
+
+use super::circuit::{Pivot, Terminal};
+use super::steps::Steps;
+use super::writer::Writer;
+use crate::physics::lanes::fused;
+
+/// No bound is less than this share of M's, so one that is this much larger covers a sweep's rounding.
+pub const LEAST_SHARE: f32 = 1.0 / 16.0;
+/// A larger matrix would take longer than the rest of the proof.
+const MOST_ENTRIES: usize = 1 << 21;
+/// This many of its rows are summed at once.
+const STRIP: usize = 6;
+
+/// Bounds the same slots as the sweep of the same pivots and terminals.
+#[derive(Clone, Debug)]
+pub struct Junctions {
+    /// They are the buses from 1 to this one.
+    count: usize,
+    /// The steps that carry the other buses' currents to them, and all that follow the matrix.
+    before: Steps,
+    after: Steps,
+    /// For each strip of the matrix, the slots that it fills. Then its entries, junction by junction.
+    slots: Vec<[usize; STRIP]>,
+    entries: Vec<[f32; STRIP]>,
+}
+
+impl Junctions {
+    /// `None` if there are no junctions, or too many. The sweep may round by `rounding`.
+    pub fn new(pivots: &[Pivot], terminals: &[Terminal], rounding: f32) -> Option<Self> {
+        let count = pivots
+            .iter()
+            .rposition(|pivot| pivot.neighbours.len() > 2)?;
+        let written = Writer::new(pivots, terminals);
+        let mut is_among = vec![false; written.slots()];
+        for (_, &slot) in written.differences.range(..(count + 1, 0)) {
+            is_among[slot] = true;
+        }
+        let first = pivots[count + 1..]
+            .iter()
+            .map(|it| it.neighbours.len())
+            .sum();
+        let (before, rest) = written.steps.split_at(first);
+        let last = rest.iter().rposition(|step| is_among[step.to as usize])?;
+        let after = Vec::from_iter(
+            rest.iter()
+                .copied()
+                .filter(|step| !is_among[step.to as usize]),
+        );
+        let mut slots = Vec::from_iter(
+            after
+                .iter()
+                .map(|step| step.from as usize)
+                .filter(|&it| is_among[it]),
+        );
+        slots.sort_unstable();
+        slots.dedup();
+        slots.resize(slots.len().next_multiple_of(STRIP), *slots.last()?);
+        (slots.len() * count <= MOST_ENTRIES).then_some(())?;
+
+        let (slots, among) = (
+            slots.as_chunks().0.to_vec(),
+            Steps::new(&rest[..=last], written.slots()),
+        );
+        let mut entries = vec![[0.0; STRIP]; slots.len() * count];
+        for junction in 1..=count {
+            let unit = || (0..=junction).map(|bus| f32::from(bus == junction));
+            let (exact, loose) = (
+                among.solve_one(unit().map(Complex32::from)),
+                among.bound_one(unit()),
+            );
+            for (strip, slots) in slots.iter().enumerate() {
+                entries[strip * count + junction - 1] = slots.map(|slot| {
+                    let size = exact[slot].norm_sqr().sqrt() + 2.0 * rounding * loose[slot];
+                    // Its sum rounds once for each junction.
+                    size.max(LEAST_SHARE * loose[slot]) * 1.001
+                });
+            }
+        }
+        let [before, after] = [before, &after].map(|steps| Steps::new(steps, written.slots()));
+        Some(Self {
+            count,
+            before,
+            after,
+            slots,
+            entries,
+        })
+    }
+
+    #[inline(always)]
+    pub fn bound<S: Simd>(&self, simd: S, x: &mut [F32s]) {
+        self.before.bound(simd, x);
+        for (slots, entries) in self.slots.iter().zip(self.entries.chunks_exact(self.count)) {
+            let mut sums = [F32::splat(simd, 0.0); STRIP];
+            for (current, entries) in x[1..].iter().zip(entries) {
+                for (sum, &entry) in sums.iter_mut().zip(entries) {
+                    *sum = fused(current.load(simd), entry, *sum);
+                }
+            }
+            for (&slot, sum) in slots.iter().zip(sums) {
+                x[slot].store(sum);
+            }
+        }
+        self.after.bound(simd, x);
+    }
+}

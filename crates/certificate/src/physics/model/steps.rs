@@ -1,0 +1,94 @@
+//! Lists of steps `x[to] = x[base] + factor * x[from]`, on complex numbers or on magnitudes.
+
+use grid::lanes::{C32s, F32s, Simd};
+use num_complex::Complex32;
+
+use crate::physics::lanes::{add_product, fused};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Step {
+    pub to: u32,
+    pub base: u32,
+    pub from: u32,
+    pub factor: Complex32,
+    pub size: f32,
+}
+
+#[derive(Clone, Debug)]
+pub struct Steps {
+    list: Vec<Step>,
+    pub slots: usize,
+}
+
+impl Steps {
+    pub fn new(steps: &[Step], slots: usize) -> Self {
+        let list = staggered(steps, slots);
+        Self { list, slots }
+    }
+
+    /// Replaces the currents in the buses' slots by their response. Voltages leave out the
+    /// interface's own, and currents leave out the no-load current.
+    #[inline(always)]
+    pub fn solve<S: Simd>(&self, simd: S, x: &mut [C32s]) {
+        self.solve_each::<S, 1>(simd, x.as_chunks_mut().0);
+    }
+
+    /// [`Self::solve`] for several sets of lanes at once.
+    #[inline(always)]
+    pub fn solve_each<S: Simd, const N: usize>(&self, simd: S, x: &mut [[C32s; N]]) {
+        for step in &self.list {
+            let (from, mut sums) = (x[step.from as usize], x[step.base as usize]);
+            for (sum, from) in sums.iter_mut().zip(&from) {
+                sum.store(add_product(from.load(simd), step.factor, sum.load(simd)));
+            }
+            x[step.to as usize] = sums;
+        }
+    }
+
+    /// Replaces the magnitudes in the buses' slots by M of them, to within their rounding.
+    #[inline(always)]
+    pub fn bound<S: Simd>(&self, simd: S, x: &mut [F32s]) {
+        for step in &self.list {
+            let from = x[step.from as usize].load(simd);
+            let base = x[step.base as usize].load(simd);
+            x[step.to as usize].store(fused(from, step.size, base));
+        }
+    }
+
+    /// [`Self::solve`] for one case.
+    pub fn solve_one(&self, currents: impl IntoIterator<Item = Complex32>) -> Vec<Complex32> {
+        let mut x: Vec<Complex32> = currents.into_iter().collect();
+        x.resize(self.slots, Complex32::ZERO);
+        for step in &self.list {
+            x[step.to as usize] = x[step.base as usize] + step.factor * x[step.from as usize];
+        }
+        x
+    }
+
+    /// [`Self::bound`] for one case.
+    pub fn bound_one(&self, currents: impl IntoIterator<Item = f32>) -> Vec<f32> {
+        let mut x: Vec<f32> = currents.into_iter().collect();
+        x.resize(self.slots, 0.0);
+        for step in &self.list {
+            x[step.to as usize] = x[step.base as usize] + step.size * x[step.from as usize];
+        }
+        x
+    }
+}
+
+/// The same steps with the same results, each as early as it can be. Neighbours then seldom wait
+/// for each other.
+fn staggered(steps: &[Step], slots: usize) -> Vec<Step> {
+    let (mut written, mut read) = (vec![0; slots], vec![0; slots]);
+    let mut timed = Vec::new();
+    for &step in steps {
+        let [to, base, from] = [step.to, step.base, step.from].map(|slot| slot as usize);
+        let time = 1 + written[to]
+            .max(read[to])
+            .max(written[base].max(written[from]));
+        (written[to], read[base], read[from]) = (time, read[base].max(time), read[from].max(time));
+        timed.push((time, step));
+    }
+    timed.sort_by_key(|&(time, _)| time);
+    timed.into_iter().map(|(_, step)| step).collect()
+}
