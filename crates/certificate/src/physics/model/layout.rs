@@ -103,6 +103,11 @@ impl Layout {
         }
     }
 
+    /// The bus that its flow is passed to: its mesh's root, or else its parent.
+    pub fn feeder(&self, bus: usize) -> usize {
+        self.mesh_of[bus].map_or(self.parents[bus], |mesh| self.meshes[mesh][0])
+    }
+
     /// The end of a link that is further from the interface. The link is in that bus's mesh, if it
     /// has one, and otherwise leads to its parent.
     pub fn lower(&self, [one, other]: [usize; 2]) -> usize {

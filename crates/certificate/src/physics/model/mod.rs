@@ -111,12 +111,9 @@ impl<'a> Model<'a> {
         for (row, &bus) in order.iter().enumerate() {
             row_of[bus] = row;
         }
-        let under = |&bus: &usize| {
-            let root = layout.mesh_of[bus].map(|mesh| layout.meshes[mesh][0]);
-            Row {
-                parent: row_of[root.unwrap_or(layout.parents[bus])] as u32,
-                ..of_buses[bus].clone()
-            }
+        let under = |&bus: &usize| Row {
+            parent: row_of[layout.feeder(bus)] as u32,
+            ..of_buses[bus].clone()
         };
         let mut rows: Vec<Row> = order.iter().map(under).collect();
         let mut meshes = meshes((&circuit, &layout), &rated, &row_of)?;
@@ -178,9 +175,13 @@ impl<'a> Model<'a> {
             });
             (lateral.parent, lateral.feed) = (row, feed as usize);
         }
-        // A lateral's sums take one rounding for each row, and its weights another.
+        // A lateral's sums take one rounding for each row, and its weights another. Its feed's follow.
         let tallest = members.first().map_or(0, Vec::len);
-        self.rounding += 4.0 * tallest as f32 * UNIT as f32;
+        let slack = members
+            .iter()
+            .map(|buses| of_buses[buses[0]].slack)
+            .fold(0.0, f32::max);
+        self.rounding += 4.0 * tallest as f32 * UNIT as f32 + 2.0 * slack;
     }
 
     /// Gives out the sites, in the order that the sweeps read them.
@@ -252,7 +253,7 @@ fn rows_of_buses(
         below[layout.parents[bus]] += estimates[bus].loss;
     }
     let row = |bus: usize| {
-        let (z, parent) = (layout.impedances[bus], layout.parents[bus]);
+        let (z, parent) = (layout.impedances[bus], layout.feeder(bus));
         let axis = Some(narrow(below[bus] / abs(below[bus])))
             .filter(|axis| (axis.norm_sqr() - 1.0).abs() < 1e-6);
         let (z, bow, axis) = match layout.mesh_of[bus] {

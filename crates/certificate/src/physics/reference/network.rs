@@ -101,8 +101,7 @@ impl Network {
 
     /// The bus whose squared voltage its own steps from.
     pub fn parent(&self, bus: usize) -> usize {
-        self.layout.mesh_of[bus]
-            .map_or(self.layout.parents[bus], |mesh| self.layout.meshes[mesh][0])
+        self.layout.feeder(bus)
     }
 
     fn mesh(&self, all: &[usize]) -> Mesh {

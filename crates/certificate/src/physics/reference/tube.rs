@@ -133,8 +133,9 @@ impl Blends<'_> {
         for &bus in &mesh.buses {
             let (own, [least, most_square]) =
                 (&mut gains[bus], range(self.rows(bus).map(|row| row.square)));
+            let variance = own.w[1] * own.epsilon.powi(2);
             let [in_tube, blended] =
-                [widths.fall, own.w[1] * own.epsilon.powi(2)].map(|less| least / (least - less));
+                [widths.fall + variance, variance].map(|less| least / (least - less));
             own.growths = [(own.w[0] / own.floor * in_tube * blended).sqrt(), in_tube];
             let flow = most(self.rows(bus).map(|row| row.injected.norm()));
             excesses

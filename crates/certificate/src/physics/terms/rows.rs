@@ -203,6 +203,8 @@ pub struct BundleRange {
     pub rows: Vec<[F32s; 2]>,
     /// With a lateral in each lane: the least and the most w.
     pub squares: [F32s; 2],
+    /// The same: the most that a term can be, for each unit of its row's greatest l.
+    pub per_loss: F32s,
 }
 
 impl BundleRange {
@@ -240,6 +242,10 @@ impl BundleRange {
             most.store(most.load(simd).sqrt());
         }
         self.squares = [squares[0].into(), squares[1].into()];
-        Swing::new(swings)
+        // No |Δu| is more than twice the greatest |u|.
+        let swing = Swing::new(swings);
+        let factor = swing.edge.load(simd).max(swing.vertex.load(simd));
+        self.per_loss.store(factor * 4.0 * squares[1] / squares[0]);
+        swing
     }
 }

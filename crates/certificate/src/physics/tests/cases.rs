@@ -1,7 +1,7 @@
 //! Networks and witnesses of every kind, for the prover and the reference alike.
 
-use grid::testing::random_day;
-use grid::{Area, Complex, Conditions, Day, Period, PowerFlow, narrow, widen};
+use grid::testing::{random_area, random_day};
+use grid::{Area, Complex, Conditions, Day, Period, PowerFlow, matpower, narrow, widen};
 use num_complex::Complex32;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -89,7 +89,10 @@ impl Case {
 
 /// Small networks with every awkward feature, from stiff to weak, and with bands up to a wide one.
 pub fn small(seed: u64) -> Case {
-    let mut day = random_day(seed, 1);
+    let mut day = match seed % 11 {
+        3 => figure_of_eight(seed),
+        _ => random_day(seed, 1),
+    };
     for branch in &mut day.network.branches {
         branch.impedance *= [0.3, 1.0, 2.5][seed as usize % 3];
     }
@@ -111,6 +114,28 @@ pub fn small(seed: u64) -> Case {
         seed,
         [1.0, 0.3][(seed / 4 % 2) as usize],
     )
+}
+
+/// A random area's buses in a row of triangles, so that each mesh's root is a bus of the one before.
+fn figure_of_eight(seed: u64) -> Day {
+    let mut files = random_area(seed);
+    let mut case = matpower::Case::parse("network.m", &files.network).unwrap();
+    let model = matpower::Branch {
+        shift_degrees: 0.0,
+        ..case.branches[0].clone()
+    };
+    let chain = (1..case.buses.len()).map(|bus| (bus - 1, bus));
+    let links = chain.chain((2..case.buses.len()).step_by(2).map(|bus| (bus - 2, bus)));
+    case.branches = links
+        .map(|(from, to)| matpower::Branch {
+            from,
+            to,
+            ..model.clone()
+        })
+        .collect();
+    files.network = case.to_text("network").into();
+    let area = Area::parse(&files).unwrap();
+    area.day(&Conditions::new(area.forecast.start, 1)).unwrap()
 }
 
 /// Generated areas at noon, which have laterals of every size, and meshes within meshes.

@@ -255,6 +255,31 @@ fn the_tube_holds_the_references_blends_and_contracts_no_faster() {
             }
         }
 
+        // A rating is watched unless no state of the tube comes near it.
+        let watched = &pair.space.tube.watchlist.ratings;
+        for rating in &pair.network.ratings {
+            let states = || pair.tube.blends.witnesses.iter().flatten();
+            let own = watched
+                .iter()
+                .filter(|it| it.rating.branch == rating.branch);
+            let is_near = |rows: &Vec<_>| {
+                pair.network.rated_flow(rating, rows).norm_sqr() > rows[rating.frame].square
+            };
+            assert!(
+                own.clone().count() > 0 || !states().any(is_near),
+                "{name}: branch {}",
+                rating.branch
+            );
+            for (watched, rows) in own.flat_map(|it| states().map(move |rows| (it, rows))) {
+                let ([least, most], square) =
+                    (watched.squares.map(f64::from), rows[rating.frame].square);
+                assert!(
+                    (least - 5e-3..most + 5e-3).contains(&square),
+                    "{name}: {watched:?} for {square}"
+                );
+            }
+        }
+
         // The prover's account of how far blends stray must be within its widths, and no less than this.
         let strays = pair.space.follower.strays().unwrap();
         assert!(pair.widths.clone().hold(&strays), "{name}");

@@ -63,9 +63,8 @@ pub fn fit(
                 for &rating in &model.ratings[places(&row.ratings)] {
                     let watched = Watched {
                         rating,
-                        // No w |Δu|² is more than this many times the greatest l.
                         place: Place::Lateral {
-                            most_loss: 4.0 * own.stray * squares[1] * bounds.inverse,
+                            most_loss: own.stray * range.per_loss.0[own_place],
                             doubt: own.doubt,
                         },
                         node: model.rows.len() + lateral,

@@ -93,8 +93,9 @@ impl BusGain {
         let turn_radius = radius * inverse + 2.0 * model.rounding * stretches[1];
 
         let products = (rest + current * bounds.ratio) * most / least;
-        let rounded =
-            (mesh.rounding() + 4.0 * UNIT as f32) * (current + rest) + FORM_ROUNDING * products;
+        let rounded = (mesh.rounding() + model.rows[index].slack + 2.0 * UNIT as f32)
+            * (current + rest)
+            + FORM_ROUNDING * products;
         let noise =
             (scene.noise(model.rows[index].bus as usize) + rounded + residual / least) * round_up;
         let flow = flow + noise;
@@ -104,10 +105,11 @@ impl BusGain {
         let stray = stretches[1] * (flow + (current + rest) * stretches[0] * moved)
             + stretches[0] * covariance;
 
-        // |ν|² w is the bus's own squared voltage. In a blend it is less, by the variance of its row.
+        // |ν|² w is the bus's own squared voltage. It may be less by the variance of its row.
         let [lowest, highest] = range.squares.each_ref().map(|it| it.0[place % LANES]);
         let (lowest, variance) = (lowest / round_up, most * bounds.ratio * bounds.ratio);
-        let [in_tube, blended] = [fall, variance].map(|less| round_up * lowest / (lowest - less));
+        let [in_tube, blended] =
+            [fall + variance, variance].map(|less| round_up * lowest / (lowest - less));
         let of_deviation = (bounds.growth * in_tube * blended).sqrt();
         // The mean of a product differs from the product of the means by their covariance.
         let excess =
@@ -126,7 +128,7 @@ impl BusGain {
             growths: [of_deviation, of_deviation.max(in_tube)],
         };
         let is_clear =
-            radius < 0.7 * size && nearest - added > 0.3 && fall.max(variance) < 0.7 * lowest;
+            radius < 0.7 * size && nearest - added > 0.3 && fall + variance < 0.7 * lowest;
         (is_clear && stray.is_finite()).then_some(gain)
     }
 }
@@ -175,7 +177,8 @@ pub fn feedback(
     }
 }
 
-/// Watches the terminals that could bind. Returns how far the flow that reaches the root strays.
+/// Watches the terminals that could bind, given the `bounds` of any of its rows. Returns how far the
+/// flow that reaches the root strays.
 pub fn terminals(
     scene: Scene,
     (mesh, gains): (&Mesh, &[BusGain]),

@@ -186,7 +186,12 @@ impl Tube {
         }
         let (gains, first) = (&mut self.buses[mesh.places.clone()], self.watchlist.len());
         let gain = mesh::feedback(scene, mesh, gains, &mut self.slots);
-        let stray = mesh::terminals(scene, (mesh, gains), bounds(mesh.root), &mut self.watchlist);
+        let stray = mesh::terminals(
+            scene,
+            (mesh, gains),
+            bounds(mesh.rows.start),
+            &mut self.watchlist,
+        );
         self.strays[mesh.root] += stray;
         let (watched, contraction) = (
             first..self.watchlist.len(),

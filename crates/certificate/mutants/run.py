@@ -1,0 +1,93 @@
+"""Makes each bound of the network proof unsound in turn, and requires a test to fail.
+
+`list.toml` names an expression and what replaces it. One copy of the crate holds them all, and an
+environment variable switches one on. Give some words to run only the mutants that have one.
+"""
+
+import json
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+ROOT = HERE.parents[2]
+COPY = ROOT / "target" / "mutants"
+JOBS = 4
+SWITCH = """
+fn mutant(number: usize) -> bool {
+    static ON: std::sync::LazyLock<Option<usize>> =
+        std::sync::LazyLock::new(|| std::env::var("MUTANT").ok()?.parse().ok());
+    *ON == Some(number)
+}
+"""
+
+
+def plant(mutants: list[tuple[str, list[str]]]) -> None:
+    """Copies the workspace, with each mutant behind its switch."""
+    shutil.copytree(ROOT / "crates", COPY / "crates", dirs_exist_ok=True)
+    for name in ["Cargo.toml", "Cargo.lock"]:
+        shutil.copy(ROOT / name, COPY)
+    source = COPY / "crates" / "certificate" / "src"
+    for number, (name, (file, sound, unsound)) in enumerate(mutants):
+        path = source / "physics" / file
+        # The formatter may break a line anywhere, and end a list with a comma.
+        tokens = (re.escape(token) for token in re.findall(r"\w+|\S", sound))
+        found = re.search(r"\s*,?\s*".join(tokens), text := path.read_text())
+        if found is None:
+            sys.exit(f"{file} no longer has the expression of '{name}'")
+        both = f"(if crate::mutant({number}) {{ {unsound} }} else {{ {found[0]} }})"
+        path.write_text(text[: found.start()] + both + text[found.end() :])
+    with (source / "lib.rs").open("a") as library:
+        library.write(SWITCH)
+
+
+def build() -> list[tuple[str, str]]:
+    """Each test of the proof, with its program. The sharpest come first."""
+    command = "cargo test -p flexgate-certificate --lib --test physics --test exclusion --no-run"
+    command += " --message-format json-render-diagnostics"
+    built = subprocess.run(command.split(), cwd=COPY, stdout=subprocess.PIPE, check=True)
+    programs = [json.loads(line).get("executable") for line in built.stdout.splitlines()]
+    tests = []
+    for program in filter(None, programs):
+        listed = subprocess.check_output([program, "--list"], text=True)
+        names = re.findall(r"^(\S+): test$", listed, re.MULTILINE)
+        tests += [(program, it) for it in names if "::" not in it or it.startswith("physics")]
+    return sorted(tests, key=lambda it: ("::" not in it[1], it[1].count("::"), it[1]))
+
+
+def first_failure(tests: list[tuple[str, str]], mutant: int | None) -> str | None:
+    environment = os.environ | {"MUTANT": str(mutant)}
+    for program, name in tests:
+        if subprocess.run(
+            [program, "--exact", name], env=environment, capture_output=True
+        ).returncode:
+            return name
+    return None
+
+
+def main() -> None:
+    mutants = list(tomllib.loads((HERE / "list.toml").read_text()).items())
+    plant(mutants)
+    tests = build()
+    words = sys.argv[1:] or [""]
+    chosen = [it for it, (name, _) in enumerate(mutants) if any(word in name for word in words)]
+    survivors = 0
+    with ThreadPoolExecutor(JOBS) as pool:
+        unchanged = pool.submit(first_failure, tests, None)
+        failures = pool.map(lambda number: first_failure(tests, number), chosen)
+        for number, failure in zip(chosen, failures, strict=True):
+            print(f"{mutants[number][0]}: {failure or 'SURVIVED'}", flush=True)
+            survivors += failure is None
+        if failure := unchanged.result():
+            sys.exit(f"{failure} fails with no mutant")
+    print(f"{len(chosen) - survivors} of {len(chosen)} were caught")
+    sys.exit(survivors > 0)
+
+
+if __name__ == "__main__":
+    main()
