@@ -26,7 +26,7 @@ use sweep::Sweeper;
 /// The lane of the unit, beside [`NOISE`] and [`DOUBT`].
 const UNIT: usize = 0;
 /// With a stronger unit, the edges get a second sweep that has each node's own voltages.
-const STRONG_UNIT: f32 = 0.04;
+const STRONG_UNIT: f32 = 0.07;
 
 /// Call `begin`, `follow` for each group, and `strays`.
 #[derive(Clone, Debug, Default)]

@@ -5,7 +5,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::cases::{self, Case, POLES};
-use super::{Pair, with_pair};
+use super::pair::{Pair, with_pair};
 use crate::physics::reference::Quadratic;
 use crate::physics::skeleton::Edge;
 use crate::physics::{Model, Proof, Prover, Unproven};
