@@ -163,10 +163,10 @@ impl<'a> Blends<'a> {
                         most * (1.0 + 0.25 * s[1].max(1.0) * rho * (1.0 + rho)),
                     ];
                     // Across the band, q is the blend of its ends', less up to twice `curved`.
-                    let changes = [0, 1].map(|end| change(ends(j)[end], ends(k)[end]));
-                    let curved = q(change(changes[0], changes[1])) / 8.0;
-                    source.residuals[bus] =
-                        over_w(Set::disc(q(changes[end]) - curved, curved.norm()));
+                    let [low, high] = [0, 1].map(|end| change(ends(j)[end], ends(k)[end]));
+                    let (middle, curved) = (0.5 * (q(low) + q(high)), q(change(low, high)) / 8.0);
+                    let radius = 0.5 * (q(high) - q(low)).norm() + curved.norm();
+                    source.residuals[bus] = over_w(Set::disc(middle - curved, radius));
                 }
                 Term::Loads => source.injected[bus] = self.doubts(bus)[0],
                 Term::Shortfall => source.injected[bus] = self.doubts(bus)[1],
