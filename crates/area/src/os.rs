@@ -1,6 +1,13 @@
 //! Asks the allocator and the kernel to suit an area, which works hard for about a second in every
 //! 15 minutes, often beside many others. These are hints: nothing depends on them but speed and size.
 
+use std::fs::File;
+use std::io;
+
+use rustix::mm::{MapFlags, ProtFlags, mmap};
+
+use crate::turns::Slot;
+
 /// How much of the heap is put on huge pages. Until it is used, it takes no memory.
 const HUGE_HEAP_BYTES: usize = 256 << 20;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
@@ -30,6 +37,21 @@ pub fn prepare_heap(threads: usize) {
                 libc::MADV_HUGEPAGE,
             );
         }
+    }
+}
+
+/// The file as `count` slots, in memory that every process that does this shares. It stays mapped.
+#[allow(unsafe_code)]
+pub fn share_slots(file: &File, count: usize) -> io::Result<&'static [Slot]> {
+    let bytes = count * size_of::<Slot>();
+    // Unlike setting its length, this can't leave a page that a full disk would fault on.
+    rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, bytes as u64)?;
+    let access = ProtFlags::READ | ProtFlags::WRITE;
+    // SAFETY: the mapping is new, aligned to a page, as long as the slots and never unmapped. A slot
+    // is only atomic integers, so any bytes are valid and others may change them at any time.
+    unsafe {
+        let start = mmap(std::ptr::null_mut(), bytes, access, MapFlags::SHARED, file, 0)?;
+        Ok(std::slice::from_raw_parts(start.cast(), count))
     }
 }
 

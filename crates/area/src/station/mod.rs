@@ -1,5 +1,6 @@
 //! A real area: its input folder, its solver and its outputs.
 
+mod aim;
 mod charge;
 mod followed;
 mod inputs;

@@ -14,6 +14,7 @@ use serde::Serialize;
 use summary::ScheduleId;
 
 const NOW: &str = "now.csv";
+const RUNNING: &str = "running.csv";
 const SETPOINTS: &str = "setpoints.csv";
 const DEVICES: &str = "devices.csv";
 const JSON: &str = "schedule.json";
@@ -98,7 +99,16 @@ impl Output {
             ])?;
         }
         Draft::new(folder, SETPOINTS, &setpoints.finish()?)?.finish()?;
-        let mut table = Draft::new(folder, NOW, HEADER)?;
+        self.write_first(folder, NOW)
+    }
+
+    /// The first period's outputs, once newer ones are in the other files.
+    pub fn write_running(&self, folder: &Path) -> io::Result<()> {
+        self.write_first(folder, RUNNING)
+    }
+
+    fn write_first(&self, folder: &Path, name: &str) -> io::Result<()> {
+        let mut table = Draft::new(folder, name, HEADER)?;
         if let Some(first) = self.outputs.first() {
             let ids = self.id_cells()?;
             render(self.start, &ids, first, &mut table.buffer, &mut Vec::new());
@@ -228,6 +238,13 @@ impl<'a> Draft<'a> {
         self.file.write_all(&self.buffer)?;
         let draft = self.folder.join(format!("{}.draft", self.name));
         fs::rename(draft, self.folder.join(self.name))
+    }
+}
+
+pub fn remove_running(folder: &Path) -> io::Result<()> {
+    match fs::remove_file(folder.join(RUNNING)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        outcome => outcome,
     }
 }
 

@@ -98,8 +98,8 @@ impl<'a> Pace<'a> {
                     break;
                 }
                 match turn.claim.renew(self.urgency(turn.is_coarse)) {
-                    Some(wait) => std::thread::sleep(wait),
-                    None => turn.resumed = Some(Instant::now()),
+                    true => turn.resumed = Some(Instant::now()),
+                    false => turn.claim.nap(),
                 }
             }
             Err(Error::Cancelled)
@@ -159,7 +159,7 @@ mod tests {
 
     /// Whether a small area could work now.
     fn has_room(board: &Board, urgency: Urgency) -> bool {
-        board.claim(0).renew(urgency).is_none()
+        board.claim(0).renew(urgency)
     }
 
     #[test]

@@ -1,200 +1,97 @@
 //! Keeps the outputs true to the newest input. Whenever it changes, the schedule that passed is
 //! aimed again, and whatever can't be carried is withdrawn. The result in the registry stands.
 
+use std::io;
+use std::path::Path;
 use std::sync::Arc;
 
-use certificate::Failure;
-use grid::{Area, Complex, PERIOD};
+use grid::PERIOD;
+use protocol::clock::now;
 
-use super::followed::Energies;
-use super::orders::{Orders, Schedule};
-use super::outputs::Output;
-use super::study::Case;
-use super::{Station, lock, verify};
+use super::aim::{Aim, Course};
+use super::orders::Orders;
+use super::outputs::{self, Output};
+use super::{Station, lock};
 use crate::Alarm;
 use crate::agent::Setting;
 use crate::turns::Urgency;
 
-/// What the devices are told, for one state of the input.
-pub struct Aim {
-    /// `None` while there are no setpoints, or the input can't be trusted.
-    case: Option<Case>,
-    output: Output,
-    /// How far each store moves in the first period.
-    gains: Energies,
-    /// The first period that can't be carried.
-    shortfall: Option<Alarm>,
-}
-
-impl Aim {
-    fn hold(orders: &Orders, shortfall: Option<Alarm>) -> Self {
-        Self {
-            case: None,
-            output: Output::hold(orders.cycle, orders.start),
-            gains: Energies::new(),
-            shortfall,
-        }
-    }
-
-    /// `outputs` are per unit, for the periods before any `failure`.
-    pub fn new(
-        orders: &Orders,
-        case: Case,
-        outputs: Vec<Vec<Complex>>,
-        failure: Option<Failure>,
-    ) -> Self {
-        let day = &*case.day;
-        let shortfall = failure.map(|failure| Alarm::of(orders.cycle, day, &failure));
-        let mut aim = Self::hold(orders, shortfall);
-        if let (Some(Schedule { delivery, .. }), Some(first)) = (&orders.schedule, outputs.first())
-        {
-            aim.gains = day.stores_after(first);
-            for store in &day.stores {
-                let gain = aim.gains.entry(day.devices[store.device].id.clone());
-                gain.and_modify(|after| *after -= store.energy * day.network.base_mva);
-            }
-            let (name, setpoints) = ((orders.cycle, delivery.id()), &delivery.part.setpoints);
-            aim.output = Output::follow(name, (day, &case.idle), setpoints, outputs);
-        }
-        aim.case = Some(case);
-        aim
-    }
-}
-
 #[derive(Default)]
 pub struct Steering {
-    aim: Option<Arc<Aim>>,
-    /// The newest model whose forecast has the period being followed.
-    model: Option<Arc<Area>>,
-    /// The aim that `now.csv` gives.
-    told: Option<Arc<Aim>>,
+    newest: Option<Course>,
+    /// A gate closes ahead of its period, so the orders before the newest run on for some minutes.
+    running: Option<Course>,
+}
+
+/// How much of their period has passed, if the clock is within it. If it isn't, nothing has moved
+/// yet or the clock is not the plant's.
+fn elapsed(orders: &Orders) -> Option<f64> {
+    let share = now().duration_since(orders.start).div_duration_f64(PERIOD);
+    (0.0..1.0).contains(&share).then_some(share)
 }
 
 impl Station {
     /// Takes new orders, and the aim that their verification found. It blocks.
     pub(super) fn take_orders(&self, orders: Orders, aim: Option<Aim>) {
-        let mut steering = lock(&self.steering);
-        *lock(&self.orders) = Some(orders.into());
-        *steering = Steering {
-            model: aim
-                .as_ref()
-                .and_then(|it| Some(it.case.as_ref()?.area.clone())),
-            aim: aim.map(Arc::new),
-            told: None,
-        };
+        let (mut steering, orders) = (lock(&self.steering), Arc::new(orders));
+        *lock(&self.orders) = Some(orders.clone());
+        let before = steering.newest.replace(Course::new(orders.clone(), aim));
+        let runs_on = |it: &Course| it.orders.start < orders.start && elapsed(&it.orders).is_some();
+        steering.running = before.filter(runs_on);
+        if let Some(running) = &mut steering.running {
+            running.is_moved = true;
+        }
     }
 
-    /// Brings the aim, the alarm and `now.csv` up to date. It blocks.
-    pub(super) fn steer(&self) -> std::io::Result<Option<(Arc<Orders>, Arc<Aim>)>> {
-        let mut steering = lock(&self.steering);
+    pub(super) fn has_running_orders(&self) -> bool {
+        // Whoever holds the lock stirs the guard afterwards.
+        self.steering.try_lock().is_ok_and(|it| it.running.is_some())
+    }
+
+    /// Brings the aims, the alarm and the files of single periods up to date. It blocks.
+    pub(super) fn steer(&self) -> io::Result<Option<(Arc<Orders>, Arc<Aim>)>> {
+        let Steering { newest, running } = &mut *lock(&self.steering);
         let (orders, ties) = (lock(&self.orders).clone(), lock(&self.ties).clone());
         let (Some(orders), Some(ties)) = (orders, ties) else {
             return Ok(None);
         };
-        let aim = self.aim(&orders, ties, &mut steering);
-        steering.aim = Some(aim.clone());
-        let told = steering.told.as_deref();
-        if told.is_none_or(|told| !told.output.starts_like(&aim.output)) {
-            aim.output.write_now(&self.outputs)?;
-            // Outside the period, the clock is not the plant's, or nothing has moved yet.
-            let elapsed = protocol::clock::now().duration_since(orders.start);
-            let elapsed = elapsed.div_duration_f64(PERIOD);
-            let before = told.filter(|_| (0.0..1.0).contains(&elapsed));
-            let change = before.map(|before| (elapsed, &before.gains));
-            lock(&self.followed).set(orders.start, &aim.gains, change);
-            self.changes.send_replace(());
+        let is_first = newest.as_ref().is_none_or(|it| it.told.is_none());
+        if running.take_if(|it| elapsed(&it.orders).is_none()).is_some() || is_first && running.is_none() {
+            outputs::remove_running(&self.outputs)?;
         }
-        self.report_shortfall(&orders, &aim);
-        steering.told = Some(aim.clone());
+        // First, since what it does to the stores is where the newest start.
+        let running = running.as_mut().map(|course| self.tell(course, &ties, Output::write_running));
+        let running = running.transpose()?.and_then(|aim| alarm(&aim));
+        let newest = newest.get_or_insert_with(|| Course::new(orders.clone(), None));
+        let aim = self.tell(newest, &ties, Output::write_now)?;
+        let later = aim.shortfall.as_ref().filter(|it| it.period > orders.start);
+        let later = later.map(|it| format!("the outputs end at {}: {}", it.period, it.limit));
+        self.warn("schedule", later);
+        self.set_alarm(running.or(alarm(&aim)));
         Ok(Some((orders, aim)))
     }
 
-    fn aim(&self, orders: &Orders, ties: Setting, steering: &mut Steering) -> Arc<Aim> {
-        let Some(Schedule { delivery, evidence }) = &orders.schedule else {
-            return (steering.aim.clone()).unwrap_or_else(|| Aim::hold(orders, None).into());
-        };
-        let setpoints = &delivery.part.setpoints;
-        let setting = Setting {
-            start: orders.start,
-            periods: setpoints.len(),
-            ..ties
-        };
-        let last = steering.aim.as_ref();
-        let last = last.and_then(|aim| Some((aim, aim.case.as_ref()?)));
-        let like = last.map(|(_, case)| case);
-        let (case, is_newest) = match self.case_to_follow(&setting, &mut steering.model, like) {
-            Ok(found) => found,
-            Err(cause) => {
-                let alarm = Alarm {
-                    cycle: orders.cycle,
-                    period: orders.start,
-                    limit: cause,
-                    shortfall_mw: 0.0,
-                };
-                return Aim::hold(orders, Some(alarm)).into();
-            }
-        };
-        let most = if is_newest { setpoints.len() } else { 1 };
-        if let Some((aim, last)) = last
-            && (last.digest, &last.idle) == (case.digest, &case.idle)
-            && aim.output.setpoints.len() <= most
-        {
-            return aim.clone();
-        }
-        let _turn = self.await_turn(Urgency::Verification);
-        let (mut outputs, mut failure) = match evidence {
-            Some(evidence) => certificate::verify_while(&case.day, evidence, setpoints),
-            None => (Vec::new(), None),
-        };
-        // The proof's own dispatches are not the only way to make an exchange.
-        if outputs.is_empty() {
-            match verify::hold(&case.day, [setpoints[0][0], setpoints[0][1]]) {
-                Ok(first) => outputs.push(first),
-                Err((cause, _)) => {
-                    failure = failure.filter(|it| it.shortfall_mw > 0.0).or(Some(cause))
-                }
-            }
-            if let Some(failure) = &mut failure {
-                failure.period = outputs.len();
-            }
-        }
-        outputs.truncate(most);
-        Aim::new(orders, case, outputs, failure).into()
-    }
-
-    /// A newer forecast may have dropped the running period. The last that had it then stands in,
-    /// and the second value is false.
-    fn case_to_follow(
+    /// Aims, and has `write` give the first period if that has changed.
+    fn tell(
         &self,
-        setting: &Setting,
-        model: &mut Option<Arc<Area>>,
-        like: Option<&Case>,
-    ) -> Result<(Case, bool), String> {
-        let snapshot = self.inbox.snapshot();
-        let mut area = self.trusted(&snapshot, setting)?.area.clone();
-        let earlier = model.as_ref().filter(|earlier| {
-            area.forecast.start > setting.start && Arc::ptr_eq(&earlier.devices, &area.devices)
-        });
-        let is_newest = earlier.is_none();
-        match earlier {
-            Some(earlier) => area = earlier.clone(),
-            None => *model = Some(area.clone()),
+        course: &mut Course,
+        ties: &Setting,
+        write: fn(&Output, &Path) -> io::Result<()>,
+    ) -> io::Result<Arc<Aim>> {
+        let (aim, told) = (self.aim(course, ties), course.told.as_deref());
+        if course.is_moved || told.is_none_or(|told| !told.output.starts_like(&aim.output)) {
+            write(&aim.output, &self.outputs)?;
+            let change = elapsed(&course.orders).zip(told.map(|told| &told.gains));
+            lock(&self.followed).set(course.orders.start, &aim.gains, change);
+            self.changes.send_replace(());
         }
-        let setting = verify::within_forecast(setting, &area);
-        Ok((self.case_of(area, &snapshot, &setting, like)?, is_newest))
+        (course.told, course.is_moved) = (Some(aim.clone()), false);
+        Ok(aim)
     }
 
-    /// Only the first period is followed. The next schedule replaces the rest, so they raise no alarm.
-    fn report_shortfall(&self, orders: &Orders, aim: &Aim) {
-        let shortfall = aim.shortfall.as_ref();
-        let alarm = shortfall.filter(|it| it.period == orders.start).cloned();
-        let later = shortfall.filter(|_| alarm.is_none());
-        let later = later.map(|it| format!("the outputs end at {}: {}", it.period, it.limit));
-        self.warn("schedule", later);
+    fn set_alarm(&self, alarm: Option<Alarm>) {
         if self.status.borrow().alarm != alarm {
-            if let Some(alarm) = &alarm {
-                tracing::error!("{alarm}");
-            }
+            alarm.iter().for_each(|alarm| tracing::error!("{alarm}"));
             self.status.send_modify(|status| status.alarm = alarm);
             self.changes.send_replace(());
         }
@@ -223,4 +120,10 @@ impl Station {
         }
         Ok(Some(aim))
     }
+}
+
+/// Only the first period is followed. The next schedule replaces the rest, so they raise no alarm.
+fn alarm(aim: &Aim) -> Option<Alarm> {
+    let shortfall = aim.shortfall.clone();
+    shortfall.filter(|it| it.period == aim.output.start)
 }

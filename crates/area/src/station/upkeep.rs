@@ -89,7 +89,10 @@ impl Station {
     async fn guard_outputs(self: &Arc<Self>) -> Infallible {
         let mut written = None;
         loop {
-            self.stir.notified().await;
+            match self.has_running_orders() {
+                true => drop(timeout(TICK, self.stir.notified()).await),
+                false => self.stir.notified().await,
+            }
             let last = written.clone();
             match self.blocking(move |station| station.instruct(last)).await {
                 Ok(aim) => {

@@ -5,8 +5,8 @@ use grid::{Area, Complex, Day, PERIOD};
 use ledger::Verdict;
 use summary::Delivery;
 
+use super::aim::Aim;
 use super::orders::Orders;
-use super::steering::Aim;
 use super::{Station, lock};
 use crate::agent::{Rejection, Setting};
 use crate::archive::{self, Private};

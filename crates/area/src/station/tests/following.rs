@@ -142,6 +142,27 @@ async fn a_forecast_without_the_running_period_leaves_it_guarded() {
 }
 
 #[tokio::test]
+async fn the_running_period_is_still_guarded_once_the_next_has_passed() {
+    START.set(Timestamp::from_second(Timestamp::now().as_second() - 60).unwrap());
+    let rig = Rig::new();
+    rig.put("charge.csv", &format!("time,id,mwh\n{},shed,1.2", start()));
+    rig.fall_back(0, -1.5).await.unwrap();
+    rig.fall_back(1, -1.0).await.unwrap();
+    assert_near(&given(&rig, "running.csv"), &[2.0]);
+
+    rig.put("profiles.csv", &forecast([0.75, 1.0, 1.0, 1.0]));
+    assert_eq!(rig.guard(), None);
+    assert!(rig.told("running.csv", "shed")[0] > 0.49);
+    rig.put("profiles.csv", &forecast([0.0, 1.0, 1.0, 1.0]));
+    assert_eq!(rig.guard().unwrap().period, start());
+    assert!(given(&rig, "running.csv").is_empty());
+    assert_near(&given(&rig, "now.csv"), &[1.5]);
+
+    rig.fall_back(2, -1.0).await.unwrap();
+    assert!(!rig.folder.path().join("state/outputs/running.csv").exists());
+}
+
+#[tokio::test]
 async fn a_fallback_that_cannot_be_held_gives_the_nearest_safe_exchange() {
     let rig = Rig::with_readings();
     let result = rig.fall_back(0, -5.0).await.unwrap_err();

@@ -3,6 +3,7 @@
 mod following;
 mod readings;
 
+use std::cell::Cell;
 use std::fs;
 use std::time::{Duration, SystemTime};
 
@@ -25,8 +26,12 @@ shed,2,battery,1,0.5,,2,0.5,,,";
 const METER: &str = "time,p_mw,q_mvar\n2027-06-01T11:55:00Z,-1.5,0";
 const CHARGE: &str = "time,id,mwh\n2027-06-01T11:55:00Z,shed,1.2";
 
+thread_local! {
+    static START: Cell<Timestamp> = Cell::new("2027-06-01T12:00:00Z".parse().unwrap());
+}
+
 fn start() -> Timestamp {
-    "2027-06-01T12:00:00Z".parse().unwrap()
+    START.get()
 }
 
 fn forecast<const N: usize>(sun: [f64; N]) -> String {
