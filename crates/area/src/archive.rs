@@ -47,7 +47,7 @@ impl Private {
 }
 
 /// What a summary names as its proof: the [`AreaFiles::digest`] and the conditions that it was
-/// proved for, and the index of its evidence, which holds a checksum of each page.
+/// proved for, and the index of its evidence, which holds a digest of each page.
 pub(crate) fn proof_digest(files: Digest, conditions: &Conditions, evidence: &[u8]) -> Digest {
     let parts = postcard::to_stdvec(&(files, conditions, Digest::of(evidence)));
     Digest::of(&parts.expect("these types always encode"))
@@ -97,6 +97,10 @@ pub fn reprove(file: &Path) -> anyhow::Result<(Certified, Edition, Digest)> {
     );
     let evidence = Evidence::from_bytes(&private.evidence, Some(&file.with_file_name(PAGES)))
         .with_context(|| name.clone())?;
+    ensure!(
+        evidence.is_intact(),
+        "{name}: its pages are damaged, or not those that it names"
+    );
     let summary = Summary::decode(&origin.summary)?;
     let (certified, edition) = origin.files.prove_stored(&origin.conditions, |day| {
         anyhow::Ok(certificate::check(day, summary.clone(), evidence.clone())?)

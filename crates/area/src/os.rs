@@ -50,7 +50,14 @@ pub fn share_slots(file: &File, count: usize) -> io::Result<&'static [Slot]> {
     // SAFETY: the mapping is new, aligned to a page, as long as the slots and never unmapped. A slot
     // is only atomic integers, so any bytes are valid and others may change them at any time.
     unsafe {
-        let start = mmap(std::ptr::null_mut(), bytes, access, MapFlags::SHARED, file, 0)?;
+        let start = mmap(
+            std::ptr::null_mut(),
+            bytes,
+            access,
+            MapFlags::SHARED,
+            file,
+            0,
+        )?;
         Ok(std::slice::from_raw_parts(start.cast(), count))
     }
 }

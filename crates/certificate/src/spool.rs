@@ -15,6 +15,7 @@ use std::sync::{Arc, Weak};
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use summary::Digest;
 
 thread_local! {
     /// A day's pages are in a few packs. With a descriptor for each page, the process's table of
@@ -56,7 +57,11 @@ pub(crate) struct Place {
     file: String,
     offset: u64,
     length: u32,
+    /// Quick to check at each read.
     checksum: u32,
+    /// What holds an operator to the page. Older evidence has none.
+    #[serde(skip)]
+    digest: Option<Digest>,
 }
 
 /// A blob in saved evidence.
@@ -64,6 +69,7 @@ pub(crate) struct Place {
 pub(crate) enum Saved {
     Whole(ByteBuf),
     At(Place),
+    Hashed(Place, Digest),
 }
 
 impl Spool {
@@ -88,6 +94,7 @@ impl Spool {
                 offset,
                 length: bytes.len().try_into().ok()?,
                 checksum: crc32fast::hash(&bytes),
+                digest: Some(Digest::of(&bytes)),
             };
             Some(Blob::Spooled(pack.clone(), place))
         });
@@ -119,6 +126,14 @@ impl Blob {
         }
     }
 
+    /// Whether it can be read, and has the bytes that it was saved with. A checksum can be forged.
+    pub fn is_intact(&self) -> bool {
+        self.read().is_some_and(|bytes| match self {
+            Self::Spooled(_, place) => place.digest.is_none_or(|it| it == Digest::of(&bytes)),
+            Self::Held(_) => true,
+        })
+    }
+
     pub fn file(&self) -> Option<&Path> {
         match self {
             Self::Held(_) => None,
@@ -136,7 +151,10 @@ impl Blob {
             return self.copied();
         };
         pack.is_kept.store(true, Relaxed);
-        Some(Saved::At(place.clone()))
+        Some(match place.digest {
+            Some(digest) => Saved::Hashed(place.clone(), digest),
+            None => Saved::At(place.clone()),
+        })
     }
 }
 
@@ -145,6 +163,10 @@ impl Saved {
     pub fn open(self, folder: Option<&Path>) -> Option<Blob> {
         match self {
             Self::Whole(bytes) => Some(Blob::Held(bytes.into_vec().into())),
+            Self::Hashed(place, digest) => {
+                let digest = Some(digest);
+                Self::At(Place { digest, ..place }).open(folder)
+            }
             Self::At(place) => {
                 let path = folder?.join(&place.file);
                 let last = LAST_OPENED.with_borrow(Weak::upgrade);
@@ -156,5 +178,23 @@ impl Saved {
                 Some(Blob::Spooled(pack, place))
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn another_page_with_the_same_checksum_is_found_out() {
+        let [page, forged] = [b"plumless", b"buckeroo"];
+        let folder = tempfile::tempdir().unwrap();
+        let blob = Spool::in_folder(folder.path()).unwrap().put(page.into());
+        let saved = postcard::to_stdvec(&blob.referred_to().unwrap()).unwrap();
+        let saved: Saved = postcard::from_bytes(&saved).unwrap();
+        let opened = saved.open(Some(folder.path())).unwrap();
+        assert!(opened.is_intact());
+        fs::write(blob.file().unwrap(), forged).unwrap();
+        assert!(opened.read().is_some() && !opened.is_intact());
     }
 }

@@ -154,7 +154,10 @@ impl Site for Arc<Station> {
         case: &Case,
         coarse: Option<oneshot::Sender<Proof>>,
     ) -> Result<Proof, String> {
-        self.solver.summarise(case.clone(), coarse).await
+        let proof = self.solver.summarise(case.clone(), coarse).await;
+        // Which readings are covered has changed with it.
+        self.changes.send_replace(());
+        proof
     }
 
     fn progress(&self, files: Files, progress: Progress) {

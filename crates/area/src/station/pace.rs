@@ -40,6 +40,8 @@ pub struct Pace<'a> {
     /// Whether it takes idle cores, and when it may next ask for one.
     may_spread: bool,
     next_spread: Mutex<Option<Instant>>,
+    /// How many threads wait for a core, and how long the others did.
+    naps: Mutex<(usize, Duration)>,
     is_refining: AtomicBool,
     is_over: AtomicBool,
     periods_left: AtomicUsize,
@@ -58,6 +60,7 @@ impl<'a> Pace<'a> {
             is_abandoned,
             may_spread: false,
             next_spread: Mutex::default(),
+            naps: Mutex::default(),
             is_refining: false.into(),
             is_over: false.into(),
             periods_left: usize::MAX.into(),
@@ -99,11 +102,25 @@ impl<'a> Pace<'a> {
                 }
                 match turn.claim.renew(self.urgency(turn.is_coarse)) {
                     true => turn.resumed = Some(Instant::now()),
-                    false => turn.claim.nap(),
+                    false => self.nap(&turn.claim),
                 }
             }
             Err(Error::Cancelled)
         })
+    }
+
+    fn nap(&self, claim: &Claim) {
+        let began = Instant::now();
+        lock(&self.naps).0 += 1;
+        claim.nap();
+        let mut naps = lock(&self.naps);
+        *naps = (naps.0 - 1, naps.1 + began.elapsed());
+    }
+
+    /// How long its threads have waited for a core, or `None` while one does.
+    pub fn waited(&self) -> Option<Duration> {
+        let (napping, waited) = *lock(&self.naps);
+        (napping == 0).then_some(waited)
     }
 
     fn urgency(&self, is_coarse: bool) -> Urgency {

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use certificate::{Certified, Evidence, Spool};
 use summariser::{Error, Run, Settings, WarmStart};
+use summary::Digest;
 use tokio::sync::oneshot;
 
 use super::pace::Pace;
@@ -26,11 +27,12 @@ const SETTLING: Duration = Duration::from_secs(1);
 const SHORT_RUN: usize = 16;
 
 /// A coarse summary is made once the full one looks like taking this much longer,
-const LONG_RUN: Duration = Duration::from_secs(1);
+const LONG_RUN: Duration = Duration::from_secs(2);
 /// which is judged this often,
 const LOOK: Duration = Duration::from_millis(200);
-/// or first of all, after this long a wait for a core.
-const LONG_WAIT: Duration = Duration::from_secs(3);
+/// or first of all, after this long a wait for a core. In a shorter queue, coarse summaries would
+/// only delay every full one.
+const LONG_WAIT: Duration = Duration::from_secs(if cfg!(test) { 1 } else { 15 });
 
 pub struct Solver {
     /// The folder that evidence is spooled to.
@@ -38,6 +40,8 @@ pub struct Solver {
     pub board: Board,
     /// The files that the last full summary needs, until the others have been removed.
     needed: Mutex<Option<BTreeSet<PathBuf>>>,
+    /// The last full summary, until another is begun, and the last other day that it covered.
+    proved: Mutex<Option<(Case, Certified, Digest)>>,
     settings: Settings,
     may_spread: bool,
     archives: bool,
@@ -62,6 +66,7 @@ impl Solver {
             pages: config.state.join(PAGES),
             board: Board::of_this_machine(),
             needed: Mutex::default(),
+            proved: Mutex::default(),
             settings,
             may_spread: config.threads.is_none(),
             archives: config.archive.is_some(),
@@ -92,6 +97,7 @@ impl Solver {
     ) -> Result<Proof, String> {
         let (solver, restless_until) = (self.clone(), self.note_new_run());
         let (sender, receiver) = oneshot::channel();
+        *lock(&self.proved) = None;
         std::thread::spawn(move || {
             crate::os::work_in_background();
             let claim = solver.board.claim(case.day.network.buses.len());
@@ -99,14 +105,30 @@ impl Solver {
             let pace = Pace::new(claim, restless_until, &is_abandoned).spreading(solver.may_spread);
             let outcome = solver
                 .solve(&case, &pace, coarse)
-                .and_then(|full| Ok((page_files(full.evidence()), solver.pack(&full, &case)?)));
+                .and_then(|full| Ok((solver.pack(&full, &case)?, full, case)));
             sender.send(outcome).ok();
         });
         let crashed = |_| Err(anyhow::anyhow!("the summariser stopped unexpectedly"));
         let outcome = receiver.await.unwrap_or_else(crashed);
-        let (files, proof) = outcome.map_err(|error| format!("{error:#}"))?;
-        *lock(&self.needed) = Some(files);
+        let (proof, full, case) = outcome.map_err(|error| format!("{error:#}"))?;
+        *lock(&self.needed) = Some(page_files(full.evidence()));
+        let digest = case.digest;
+        *lock(&self.proved) = Some((case, full, digest));
         Ok(proof)
+    }
+
+    /// The case that the last full summary was proved for, if only the stores' charges have changed
+    /// since and it still holds. It blocks.
+    pub fn covering(&self, case: &Case) -> Option<Case> {
+        let mut proved = lock(&self.proved);
+        let (old, full, covered) = proved.as_mut()?;
+        let covers = old.is_like_but_for_charge(&case.area, &case.conditions)
+            && (*covered == case.digest
+                || certificate::covers(&case.day, full.summary(), full.evidence()));
+        covers.then(|| {
+            *covered = case.digest;
+            old.clone()
+        })
     }
 
     /// Returns the instant from which its input counts as settled.
@@ -131,9 +153,9 @@ impl Solver {
         let asked = Instant::now();
         let mut warm = lock(&self.warm);
         pace.await_turn()?;
-        let began = Instant::now();
+        let (began, queued) = (Instant::now(), pace.waited().unwrap_or_default());
         let spool = Spool::in_folder(&self.pages).unwrap_or_default();
-        let run = Run::new(&case.day, spool.clone(), pace)?;
+        let run = Run::resuming(&case.day, spool.clone(), pace, &mut warm)?;
         let full = run.begin_full(&self.settings, &mut warm);
         let open = full.open_periods();
         coarse.take_if(|_| open <= SHORT_RUN);
@@ -148,7 +170,11 @@ impl Solver {
                     let next_look = |looks| (LOOK * looks).saturating_sub(began.elapsed());
                     let mut looks = (1..).map(|looks| ended.recv_timeout(next_look(looks)));
                     while looks.next() == Some(Err(RecvTimeoutError::Timeout)) {
-                        if is_long(began.elapsed(), pace.periods_left().min(open), open) {
+                        let worked = pace
+                            .waited()
+                            .map(|it| (began.elapsed() + queued).saturating_sub(it));
+                        if worked.is_some_and(|it| is_long(it, pace.periods_left().min(open), open))
+                        {
                             return self.send_coarse(run, case, pace, coarse);
                         }
                     }
@@ -217,7 +243,7 @@ impl Solver {
 
 /// Whether the periods that are `left` will take long, at the pace of the others that were `open`.
 fn is_long(elapsed: Duration, left: usize, open: usize) -> bool {
-    elapsed * left as u32 > LONG_RUN * (open - left) as u32
+    elapsed >= LOOK && elapsed * left as u32 > LONG_RUN * (open - left) as u32
 }
 
 #[cfg(test)]
@@ -238,5 +264,5 @@ impl Solver {
 #[test]
 fn a_run_is_long_by_what_is_left_of_it() {
     assert!(!is_long(LOOK, 60, 96) && !is_long(20 * LOOK, 2, 96));
-    assert!(is_long(LOOK, 96, 96) && is_long(LOOK, 90, 96));
+    assert!(is_long(LOOK, 96, 96) && is_long(LOOK, 92, 96));
 }

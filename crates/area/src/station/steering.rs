@@ -45,7 +45,9 @@ impl Station {
 
     pub(super) fn has_running_orders(&self) -> bool {
         // Whoever holds the lock stirs the guard afterwards.
-        self.steering.try_lock().is_ok_and(|it| it.running.is_some())
+        self.steering
+            .try_lock()
+            .is_ok_and(|it| it.running.is_some())
     }
 
     /// Brings the aims, the alarm and the files of single periods up to date. It blocks.
@@ -56,11 +58,17 @@ impl Station {
             return Ok(None);
         };
         let is_first = newest.as_ref().is_none_or(|it| it.told.is_none());
-        if running.take_if(|it| elapsed(&it.orders).is_none()).is_some() || is_first && running.is_none() {
+        if running
+            .take_if(|it| elapsed(&it.orders).is_none())
+            .is_some()
+            || is_first && running.is_none()
+        {
             outputs::remove_running(&self.outputs)?;
         }
         // First, since what it does to the stores is where the newest start.
-        let running = running.as_mut().map(|course| self.tell(course, &ties, Output::write_running));
+        let running = running
+            .as_mut()
+            .map(|course| self.tell(course, &ties, Output::write_running));
         let running = running.transpose()?.and_then(|aim| alarm(&aim));
         let newest = newest.get_or_insert_with(|| Course::new(orders.clone(), None));
         let aim = self.tell(newest, &ties, Output::write_now)?;

@@ -32,6 +32,13 @@ pub struct Case {
 }
 
 impl Case {
+    pub fn is_like_but_for_charge(&self, area: &Arc<Area>, other: &Conditions) -> bool {
+        let own = &*self.conditions;
+        Arc::ptr_eq(&self.area, area)
+            && (own.start, own.periods) == (other.start, other.periods)
+            && (&own.branches, &own.out_of_service) == (&other.branches, &other.out_of_service)
+    }
+
     /// Whether it has this model, the periods and network of `other`, and these stores. Those that
     /// are off, behind a tie that a neighbour feeds, may hold anything.
     fn is_like(&self, area: &Arc<Area>, other: &Conditions, stores: &Stores) -> bool {
@@ -39,9 +46,7 @@ impl Case {
         let is_same = |((id, own), (other_id, other)): ((&String, &f64), &(&String, f64))| {
             id == *other_id && ((own - other).abs() <= SAME_MWH || self.off.contains(id))
         };
-        Arc::ptr_eq(&self.area, area)
-            && (own.start, own.periods) == (other.start, other.periods)
-            && (&own.branches, &own.out_of_service) == (&other.branches, &other.out_of_service)
+        self.is_like_but_for_charge(area, other)
             && own.stores.len() == stores.states.len()
             && own.stores.iter().zip(&stores.states).all(is_same)
     }
@@ -64,6 +69,7 @@ impl Station {
                 return Err(format!("{CHARGE} has no reading for battery {id}"));
             }
             self.warn(CHARGE, self.remarks(&snapshot, &inputs, &case));
+            let case = self.solver.covering(&case).unwrap_or(case);
             let terms = crate::terms(&case.area);
             let digest = Digest::of(format!("{} {terms:?}", case.digest).as_bytes());
             Ok(Study {

@@ -127,17 +127,25 @@ impl Board {
     }
 
     fn live(self, now: u64) -> impl Iterator<Item = &'static Slot> {
-        self.slots.iter().filter(move |slot| is_live(slot.renewed.load(SeqCst), now))
+        self.slots
+            .iter()
+            .filter(move |slot| is_live(slot.renewed.load(SeqCst), now))
     }
 
     /// Wakes every claim whose turn it is, and returns the last rank that may work.
     fn admit(self, now: u64) -> u64 {
         // A few more than cores, since some will be waiting for a disk or a page.
         let at_once = self.cores + self.cores / 8;
-        let mut claims: Vec<_> = self.live(now).map(|it| (it.rank.load(SeqCst), it)).collect();
+        let mut claims: Vec<_> = self
+            .live(now)
+            .map(|it| (it.rank.load(SeqCst), it))
+            .collect();
         let mut last = u64::MAX;
         if claims.len() >= at_once {
-            last = claims.select_nth_unstable_by_key(at_once - 1, |it| it.0).1.0;
+            last = claims
+                .select_nth_unstable_by_key(at_once - 1, |it| it.0)
+                .1
+                .0;
         }
         for (_, slot) in claims.into_iter().filter(|(rank, _)| *rank <= last) {
             if slot.is_asleep.load(SeqCst) == 1 && slot.is_asleep.swap(0, SeqCst) == 1 {
@@ -170,7 +178,11 @@ pub struct Claim {
 impl Claim {
     fn new(board: Board, made: u64) -> Self {
         let posted = None;
-        Self { board, made, posted }
+        Self {
+            board,
+            made,
+            posted,
+        }
     }
 
     /// Another claim, this many places behind.
@@ -202,13 +214,21 @@ impl Claim {
         futex::wait(is_asleep, futex::Flags::empty(), 1, Some(&NAP)).ok();
     }
 
+    fn own(&self) -> Option<(&'static Slot, u64)> {
+        (self.posted).filter(|(slot, _)| slot.rank.load(SeqCst) << 8 == self.made << 8)
+    }
+
     fn renew_at(&mut self, urgency: Urgency, now: u64) -> bool {
         let take = |(slot, renewed): &(&Slot, u64)| {
             (slot.renewed.compare_exchange(*renewed, now, SeqCst, SeqCst)).is_ok()
         };
-        let slots = self.board.slots.iter().map(|it| (it, it.renewed.load(SeqCst)));
+        let slots = self
+            .board
+            .slots
+            .iter()
+            .map(|it| (it, it.renewed.load(SeqCst)));
         let free = slots.filter(|(_, renewed)| !is_live(*renewed, now));
-        let slot = self.posted.into_iter().chain(free).find(take).map(|it| it.0);
+        let slot = self.own().into_iter().chain(free).find(take).map(|it| it.0);
         self.posted = slot.map(|slot| (slot, now));
         let rank = (urgency as u64) << 56 | self.made;
         if let Some(slot) = slot {
@@ -227,8 +247,10 @@ impl Claim {
 
 impl Drop for Claim {
     fn drop(&mut self) {
-        if let Some((slot, renewed)) = self.posted {
-            slot.renewed.compare_exchange(renewed, 0, SeqCst, SeqCst).ok();
+        if let Some((slot, renewed)) = self.own() {
+            slot.renewed
+                .compare_exchange(renewed, 0, SeqCst, SeqCst)
+                .ok();
             self.board.admit(now());
         }
     }

@@ -110,7 +110,7 @@ impl Evidence {
 
     /// Whether every page can still be read.
     pub fn is_intact(&self) -> bool {
-        self.pages.iter().all(|page| page.read().is_some())
+        self.pages.iter().all(Blob::is_intact)
     }
 
     /// The whole of it.

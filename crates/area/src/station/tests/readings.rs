@@ -106,6 +106,23 @@ async fn the_reading_that_was_expected_changes_nothing() {
     );
 }
 
+#[tokio::test]
+async fn a_reading_that_the_proof_covers_needs_no_new_summary() {
+    let rig = Rig::with_readings();
+    rig.put("profiles.csv", &forecast([1.0; 24]));
+    let setting = Setting {
+        periods: 24,
+        ..setting(0)
+    };
+    let study = || rig.station.study(&setting).study.unwrap();
+    let first = study();
+    rig.station.summarise(&first.day, None).await.unwrap();
+    for (mwh, is_covered) in [("1.199", true), ("1.201", true), ("0.6", false)] {
+        rig.put("charge.csv", &CHARGE.replace("1.2", mwh));
+        assert_eq!(study().digest == first.digest, is_covered, "{mwh}");
+    }
+}
+
 #[test]
 fn a_wrong_meter_row_is_refused_and_the_next_right_one_wins() {
     let rig = Rig::with_readings();
