@@ -18,7 +18,7 @@ preferred to a fresh one. So a full or wiped disk can delay nothing and lose no 
 **Evidence is spooled, and not synced.** The first version held each summary's evidence in memory,
 and synced it before the submit. The guess was 1 to 4 MB. It is 10 to 25 MB, so a storm synced 7 GB,
 and with its copies an area averaged 284 MB. Each period's page now goes to a file as it is proved,
-and only a small index is synced. A kill loses nothing. A power cut within seconds of the submit
+and its small index is no longer synced either, since it is no use without them. A kill loses nothing. A power cut within seconds of the submit
 can lose pages, which their digests show, and the result is then `unverifiable`.
 
 **Polling, not inotify.** Linux allows a user 128 inotify instances by default, and a drill runs 380
@@ -29,22 +29,17 @@ eight files each time took 1% of a storm's processor time, so most looks now rea
 copies in memory, and wrote it all again though a cycle with no new forecast shares all but a few pages with the
 last. The price is that a proof is no longer one file.
 
-**A coarse summary comes first.** Four rules were considered:
+**A coarse summary comes only when the full one is slow.** Five rules were considered:
 
 | rule | why not |
 | --- | --- |
 | Always coarse first | Every cycle pays for it, though a warm start leaves about one period to prove |
 | Coarse only when the gate is near | An area isn't told when a drill's gate closes, and a real gate can't be trusted to be late |
 | Start the full one, and a coarse one beside it after 0.3 s | Used at first. In a storm nearly every area paid for both in full, since the two runs shared nothing, and a slow area split its time between them |
-| Coarse first, on the same set-up, unless little is left to prove | Chosen. [Turns](turns.md) put every area's coarse summary before any full one |
+| Coarse first, on the same set-up, unless little is left to prove | Used next. It was 7% of a storm's processor time, and a further submit for each area |
+| Start the full one, and a coarse one on the same set-up if its pace says over 2 s more | Chosen. A first version also made one after 3 s in the queue, which in a storm of 10 s was nearly every area again. That is now 15 s, so an early gate on a crowded machine finds more areas with nothing |
 
-**A drill's stores live outside the area.** Wiping a disk doesn't empty a battery, and a tie
-section's stores take their charge to the neighbour. Passing charges through the registry would have
-leaked an operator's devices. A shared `plant` folder stands for the hardware instead, and is read
-through the same projection as live readings.
-
-**A tie switch is a file that is consumed.** As a standing input, two neighbours whose files
-disagree would switch the tie back and forth for ever, and a restart would undo the neighbour's switch.
+**An area has no mode for drills.** It once had, and that hid every fault in [live inputs](live-inputs.md).
 
 **A bad network file withdraws, and a bad forecast doesn't.** The last good forecast is still roughly
 true until its age limit. A broken `switching.csv` says that something changed, and not what.
