@@ -1,0 +1,256 @@
+//! Levels two witnesses on one voltage or current, at both ends of the band and under the worst
+//! forecast error. A limit just inside the worst of their blends must then cause a pull.
+
+mod network;
+#[path = "../sampling/mod.rs"]
+mod sampling;
+
+use flexgate_certificate::physics::{CENTRE, Model, Proof, Prover, Unproven};
+use grid::{Complex, Day, Period};
+use num_complex::Complex32;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use sampling::{narrow, random_outputs, solve};
+
+type Outputs = Vec<Complex>;
+
+/// Something with an upper limit.
+#[derive(Clone, Copy, Debug)]
+enum Reading {
+    /// A bus's voltage times a sign.
+    Voltage(usize, f64),
+    /// A branch's, at one end.
+    Current(usize, usize),
+}
+
+impl Reading {
+    fn at(self, day: &Day, period: &Period, outputs: &[Complex], voltage: f64) -> Option<f64> {
+        let voltages = day.solve(period, outputs, voltage)?.1;
+        Some(match self {
+            Self::Voltage(bus, sign) => sign * voltages[bus].norm(),
+            Self::Current(branch, end) => {
+                let branch = &day.network.branches[branch];
+                branch
+                    .two_port()
+                    .currents(voltages[branch.from], voltages[branch.to])[end]
+                    .norm()
+            }
+        })
+    }
+
+    fn limited(self, day: &Day, limit: f64) -> Day {
+        let mut day = day.clone();
+        match self {
+            Self::Voltage(bus, 1.0) => day.network.buses[bus].v_max = limit,
+            Self::Voltage(bus, _) => day.network.buses[bus].v_min = -limit,
+            Self::Current(branch, end) => day.network.branches[branch].limits[end] = limit,
+        }
+        day
+    }
+
+    /// The period as it comes true, with the errors that raise it most at some outputs.
+    fn at_worst(self, day: &Day, period: &Period, outputs: &[Complex]) -> Option<Period> {
+        let (mut worst, own) = (period.clone(), self.at(day, period, outputs, day.band[0])?);
+        for bus in 0..period.uncertainty.len() {
+            let slope = |step: Complex| {
+                let mut moved = period.clone();
+                moved.fixed[bus] += step * 1e-4;
+                Some(self.at(day, &moved, outputs, day.band[0])? - own)
+            };
+            let slope = Complex::new(slope(Complex::ONE)?, slope(Complex::I)?);
+            worst.fixed[bus] += Complex::from_polar(period.uncertainty[bus], slope.arg());
+            worst.fixed[bus] -= period.shortfall[bus] * f64::from(slope.re < 0.0);
+        }
+        Some(worst)
+    }
+}
+
+fn blend(one: &[Complex], other: &[Complex], share: f64) -> Outputs {
+    one.iter()
+        .zip(other)
+        .map(|(a, b)| a + (b - a) * share)
+        .collect()
+}
+
+/// The centre, and two witnesses at each end of the band.
+struct Cell([[Outputs; 2]; 3]);
+
+impl Cell {
+    /// Some blends of the two witnesses, with the weights along their edge and along the band.
+    fn blends(&self) -> impl Iterator<Item = ([f64; 2], Outputs)> {
+        let grid = [0.0, 0.5, 1.0].map(|share| [0.0, 0.5, 1.0].map(|along| [share, along]));
+        grid.into_iter().flatten().map(|weights @ [share, along]| {
+            let [one, other] = [1, 2].map(|slot| blend(&self.0[slot][0], &self.0[slot][1], along));
+            (weights, blend(&one, &other, share))
+        })
+    }
+
+    fn prove(&self, day: &Day, period: &Period, is_thorough: bool) -> Result<Proof, Unproven> {
+        let mut outputs = |slot: usize, end: usize, outputs: &mut [Complex32]| {
+            outputs.copy_from_slice(&narrow(&self.0[slot][end]));
+        };
+        let (model, faces) = (Model::new(day)?, [[CENTRE, 1, 2]]);
+        match is_thorough {
+            true => Prover::new(&model).confirm(period, &mut outputs, (&faces, &[]), &[]),
+            false => Prover::new(&model).prove(period, &mut outputs, &faces, &[]),
+        }
+    }
+
+    /// Whether the proof keeps both witnesses whole.
+    fn is_kept(&self, day: &Day, period: &Period, is_thorough: bool) -> bool {
+        self.prove(day, period, is_thorough)
+            .is_ok_and(|it| it.vertex(1).pull + it.vertex(2).pull == 0.0)
+    }
+
+    /// The largest share of its bound by which a blend's exchange is off, if no witness is pulled.
+    fn share_of_error(&self, day: &Day, period: &Period, is_thorough: bool) -> Option<f64> {
+        let (proof, mut most) = (self.prove(day, period, is_thorough).ok()?, 0.0_f64);
+        for ([share, along], outputs) in self.blends() {
+            let made =
+                solve(day, period, &outputs, in_band(day, along))?.exchange * day.network.base_mva;
+            let (edge, both) = (proof.edge(1, 2), share * (1.0 - share));
+            let (mut exchange, mut error) = (edge.bend * both, edge.error_mva * both);
+            for (vertex, weight) in [(proof.vertex(1), 1.0 - share), (proof.vertex(2), share)] {
+                let [low, high] = vertex.exchange;
+                exchange += (low + (high - low) * along) * weight;
+                error += vertex.error_mva * weight;
+            }
+            most = most.max((made - exchange).norm() / error);
+        }
+        Some(most)
+    }
+}
+
+fn in_band(day: &Day, along: f64) -> f64 {
+    day.band[0] + along * (day.band[1] - day.band[0])
+}
+
+/// Two random witnesses that have about the same reading at both ends of the band, and the period
+/// as it comes true. `None` if none is beyond the centre.
+fn levelled(
+    reading: Reading,
+    (day, period): (&Day, &Period),
+    random: &mut ChaCha8Rng,
+) -> Option<(Cell, Period)> {
+    let centre = vec![Complex::ZERO; day.devices.len()];
+    let mut drawn = [(); 4].map(|()| random_outputs(random, day, period));
+    if random.random_bool(0.3) {
+        drawn = [0, 1, 0, 1].map(|it| drawn[it].clone());
+    }
+    if day.band[0] == day.band[1] || random.random_bool(0.3) {
+        drawn = [0, 0, 2, 2].map(|it| drawn[it].clone());
+    }
+    let value = |period: &Period, outputs: &[Complex], end: usize| {
+        reading.at(day, period, outputs, day.band[end])
+    };
+    for outputs in &mut drawn {
+        if value(period, outputs, 0)? < value(period, &centre, 0)? {
+            *outputs = blend(&centre, outputs, -1.0);
+        }
+    }
+    let real = reading.at_worst(day, period, &drawn[0])?;
+    let central = [value(&real, &centre, 0)?, value(&real, &centre, 1)?];
+    let values: Option<Vec<f64>> = (0..4).map(|it| value(&real, &drawn[it], it % 2)).collect();
+    let values = values?;
+    let floor = central[0].max(central[1]) + 1e-4;
+    let level = values
+        .iter()
+        .copied()
+        .filter(|&it| it > floor)
+        .reduce(f64::min)?;
+    for (place, outputs) in drawn
+        .iter_mut()
+        .enumerate()
+        .filter(|it| values[it.0] > level)
+    {
+        let (mut share, mut found) = (1.0, values[place]);
+        for _ in 0..6 {
+            share *= ((level - central[place % 2]) / (found - central[place % 2])).clamp(0.3, 2.0);
+            found = value(&real, &blend(&centre, outputs, share), place % 2)?;
+        }
+        *outputs = blend(&centre, outputs, share);
+    }
+    let [a, b, c, d] = drawn;
+    Some((Cell([[centre.clone(), centre], [a, b], [c, d]]), real))
+}
+
+struct Trial {
+    /// Whether a blend was worse than the witnesses.
+    is_blend: bool,
+    /// Whether the proof kept them at a limit just outside the worst.
+    is_sharp: bool,
+}
+
+fn try_limit(day: &Day, period: &Period, random: &mut ChaCha8Rng, seed: u64) -> Option<Trial> {
+    let reading = match random.random_range(0..4) {
+        kind @ 0..2 => Reading::Voltage(
+            random.random_range(1..period.fixed.len()),
+            [1.0, -1.0][kind],
+        ),
+        kind => Reading::Current(random.random_range(0..day.network.branches.len()), kind - 2),
+    };
+    let (cell, real) = levelled(reading, (day, period), random)?;
+    let mut worst = (f64::MIN, [0.0; 2]);
+    for (weights, outputs) in cell.blends() {
+        let found = reading.at(day, &real, &outputs, in_band(day, weights[1]))?;
+        worst = if found > worst.0 {
+            (found, weights)
+        } else {
+            worst
+        };
+    }
+    let is_thorough = random.random_bool(0.25);
+    assert!(
+        !cell.is_kept(&reading.limited(day, worst.0 - 1e-8), period, is_thorough),
+        "seed {seed}: the proof keeps a blend that breaks {reading:?} at {worst:?}"
+    );
+    if period.uncertainty.is_empty()
+        && random.random_bool(0.1)
+        && cell.is_kept(day, period, is_thorough)
+    {
+        let used = cell.share_of_error(day, period, is_thorough)?;
+        assert!(
+            used <= 1.0,
+            "seed {seed}: the exchange is {used} times its bound away"
+        );
+    }
+    Some(Trial {
+        is_blend: worst.1.contains(&0.5),
+        is_sharp: cell.is_kept(&reading.limited(day, worst.0 + 1e-3), period, is_thorough),
+    })
+}
+
+fn try_limits(seed: u64) -> Vec<Trial> {
+    let random = &mut ChaCha8Rng::seed_from_u64(seed);
+    let day = network::open_day(random);
+    let mut period = day.period(0);
+    if random.random_bool(0.5) {
+        let (most, rare) = (
+            [0.002, 0.02][random.random_range(0..2)],
+            random.random_range(0.05..0.6),
+        );
+        for list in [&mut period.uncertainty, &mut period.shortfall] {
+            let is_stated = f64::from(random.random_bool(0.7));
+            list.extend(
+                period
+                    .fixed
+                    .iter()
+                    .map(|_| is_stated * most * f64::from(random.random_bool(rare))),
+            );
+        }
+    }
+    (0..16)
+        .filter_map(|_| try_limit(&day, &period, random, seed))
+        .collect()
+}
+
+#[test]
+fn a_limit_just_inside_the_worst_blend_causes_a_pull() {
+    let tried: Vec<Trial> = (0..2000).flat_map(try_limits).collect();
+    let sharp = || tried.iter().filter(|it| it.is_sharp);
+    let counts = [sharp().count(), sharp().filter(|it| it.is_blend).count()];
+    assert!(
+        counts[0] > 15_000 && counts[1] > 2500,
+        "only {counts:?} limits were sharp"
+    );
+}
