@@ -88,3 +88,27 @@ With 48 areas on four cores beside twelve spinning threads, the logs give a new 
 takeover in about 1.5 s, as on an idle machine. The solve varied from 0.4 to 1.7 s. With 380 areas at a load
 of 40 to 75, no fault took 0.5 to 1.2 s, and both killed 2.2 to 2.7 s. At a load of 118, two gates with no
 fault at all took 5.2 and 6.1 s. So the 10 s was most likely a starved solve, and not a slow failover. It did not recur.
+
+## Failing over in a third of a second
+
+A lost leader cost 0.7 s of lease, up to 0.4 s until a follower looked, and then each client's retry. A submit's p99 was 1.6 s.
+
+| option | |
+| --- | --- |
+| A shorter lease in openraft | It also decides when a leader that lacks a majority falls silent, so any hiccup of that length would force an election. Not built |
+| A fixed, short patience of our own | Too short for a busy machine, where the old 0.7 s had held. Not built |
+| **Patience from the gaps seen, up to the lease** | A follower ends the lease early by handing over to no one, on itself alone. No read rests on the lease |
+
+The first version had a least patience of 250 ms, and forgot a gap in about 25 s. On five machines with 3% of packets lost it held under load, and then
+let one election through while idle, in six minutes. We didn't find whether three of TCP's timers ran out together or the leader's virtual machine stood
+still. It is now 320 ms, which covers one such timer, and a gap is remembered for minutes. That cost the p99 nothing, for this reason.
+
+With a new leader after 0.3 s, the p99 belongs to the fifth of the clients who were at the lost replica, leader or not: 0.15 s until
+they ping, 0.17 s of head start, three round trips to dial and ask another, and the upload again on a cold connection. At 30 ms that is 0.55 s.
+The goal of 0.4 s would need a second connection kept warm by every area. That doubles the connections, and was not built.
+
+The other clients no longer hear of the failure at all. Their replica repeats the write at the new leader, since every command may be repeated.
+Before, each got an error, moved on, and had one chance in four of moving to the lost replica.
+
+A trunk sends a pulse every 30 ms while a call waits in silence. TCP then sees a later packet acknowledged, and resends a lost heartbeat at once.
+Under 3% loss the replicas' kernels counted about ten such quick resends for each timeout.

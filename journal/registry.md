@@ -169,3 +169,72 @@ storage engine is needed. The snapshot is that file's first record.
 
 Followers forward writes and ask the leader for a read index, so clients spread over all replicas and
 never look for the leader. Only a fifth of them lose their connection when it dies.
+
+## A roofline, and a second look at the cost
+
+At `fc1ba1d` a cycle of 380 areas with 85 kB summaries cost the five replicas 7 to 9 CPU s. Each step must do this much:
+
+| step | bytes over all five replicas | messages between replicas | syncs, and in a row | far and near round trips |
+| --- | --- | --- | --- | --- |
+| a save | 9 through TLS, 5 hashed and 5 written, each times 85 kB | 8 for the copies, 2 to the leader, and a share of a group's 16 | 5 and a share of 5; 2 | 1, 3 |
+| a close | 50 kB of frozen state | 18 | 5; 1 | 1, 2 |
+| a publish | a schedule of a few MB as a save, and every summary read, hashed and decoded once | 8, 8 for the check, and 18 | 10; 2 | 1, 3 |
+| a delivery | a few kB | a share of 10, for the read | none | 1, 2 |
+| a report | 200 B | 2, and a share of 16 | a share of 5; 1 | 1, 2 |
+
+On the build machine a small message costs about 20 µs to write and as much to wait for and read, and a sync 220 µs of CPU.
+Bytes pass at about 3 GB/s. For one area and cycle that is 0.8 ms for the bytes, two schedulers' fetches included, 0.4 ms to decode twice,
+and 1 ms for 24 messages. With 100 groups of five syncs twice over, the roof is about **1.1 CPU s** a cycle. None of it is vector
+arithmetic but the hash, which is 2%, so AVX2 changes nothing. From gate to last result the roof is 4.5 far round trips and 11 near
+ones, which at 30 and 5 ms is 0.19 s beside the solve and the verification.
+
+The profile had a quarter in creating, naming and syncing files, an eighth in waking threads, and a third in HTTP/2 and the runtime.
+
+| change | CPU s a cycle, storm of 2 s | |
+| --- | --- | --- |
+| `fc1ba1d` | 9.3 to 12.7 | On the busy build machine, as are the next three |
+| Packs, trunks, and writes that wait for a 15 ms beat | 4.9 to 5.9 | Built together, so not timed apart. In the profile, files fell from 27% to 13%, and HTTP/2 from 9% to 5% |
+| A beat of 30 ms | 4.4 | With one thread 3.7. With four, the first writer woke Raft before the rest had queued, and split each group |
+| One call hands Raft the whole group, every 25 ms | 4.8 | 5.7 at 15 ms. Each further millisecond is added to the last result |
+| On a quiet machine: `fc1ba1d`, and the above | 8.9 to 9.7, and 4.9 to 5.3 | |
+| An area's own writes wake its poll together | 3.8 to 4.7 | Polls had been six of an area's eleven calls, and most of the rounds of heartbeats |
+
+That is 2.2 times less, and still nearly four times the roof. Wrong guess: that a trunk and packs would give five times. A
+wake-up costs about 250 µs here with all that it drags through a cold cache, whatever the work, and the profile is flat again: an eighth
+is the virtual machine's first touch of page cache, a sixth futexes and the runtime, and no function of ours reaches 2%.
+
+| not taken | why |
+| --- | --- |
+| One thread (`alternatives/registry-one-thread.patch`) | 21 to 24% less CPU at the same time to publish for 380 areas. But a replica's 0.7 s a cycle would be 7 s on one core for 3,800, and heartbeats would wait behind a schedule's check |
+| Two threads | 9 to 13% less, with half of the same objection |
+| Only a majority's copies at once, always | 4.0 against 3.7 s, since repair then fetched the rest |
+| No append that only carries the commit | It halves Raft's messages only when groups follow closely, and every read at a follower would wait for the next group. Not built |
+| Forwarding a follower's writes in one call | About 7% by the count of messages, for a second wait. Not built |
+
+**Trunks.** A gRPC call between replicas was three frames, a task at each end and header compression, and could hold
+64 MB. Its keep-alive ping also queued behind a large message, so a slow link dropped the connection however long the timeout.
+A streaming gRPC call would have kept the last two faults. Frames of our own are 400 lines, and only replicas may use them.
+
+## Packs after all
+
+One file each was chosen above for needing no index. It came to 27 million files a year, and a wiped replica copied 2,000 a second.
+
+| index | why not |
+| --- | --- |
+| In memory | 1.2 GB for each year, read at every start |
+| One for each pack | A digest says nothing of its pack, so a look-up would read 36,000 of them |
+| redb | As above. It would also have to live on the simulated disk, whose bits flip |
+| A hash table that is changed in place | Each payload dirties a random page, and a crash can tear old entries |
+| **Immutable files of hashed buckets, merged in pairs** | No manifest, since each name gives its packs. Any of them can be made again |
+
+Unused uploads are holes. Copying each cycle's accepted ones out would have written everything twice.
+
+| a wiped replica | |
+| --- | --- |
+| 85 kB payloads, five replicas on one busy machine | 180 to 220 MB/s. Seven tenths of the writer's time was the kernel clearing fresh page cache |
+| Written in 1 MB pieces that start for the disk at once and then leave the cache; answers hashed on several threads | 390 MB/s there, and 607 on a quiet one |
+| Two million of 3 kB, from four other machines whose links carry 363 MB/s together | 146 MB/s. Each had an equal share, and three of the links were slow |
+| Each call to the least busy replica | 228 MB/s |
+
+The simulation, with bad input and seed 1058, found that a flipped bit in a record's head hid the payload from the next start, so the replica
+denied ever having had it. A scan now takes either the mark or the offset as the sign of a damaged record.
