@@ -185,8 +185,8 @@ At `fc1ba1d` a cycle of 380 areas with 85 kB summaries cost the five replicas 7 
 On the build machine a small message costs about 20 µs to write and as much to wait for and read, and a sync 220 µs of CPU.
 Bytes pass at about 3 GB/s. For one area and cycle that is 0.8 ms for the bytes, two schedulers' fetches included, 0.4 ms to decode twice,
 and 1 ms for 24 messages. With 100 groups of five syncs twice over, the roof is about **1.1 CPU s** a cycle. None of it is vector
-arithmetic but the hash, which is 2%, so AVX2 changes nothing. From gate to last result the roof is 4.5 far round trips and 11 near
-ones, which at 30 and 5 ms is 0.19 s beside the solve and the verification.
+arithmetic but the hash, which is 2%, so AVX2 changes nothing. From gate to last result the roof is 5.5 far round trips and 11 near
+ones, which at 30 and 5 ms is 0.22 s beside the solve and the verification.
 
 The profile had a quarter in creating, naming and syncing files, an eighth in waking threads, and a third in HTTP/2 and the runtime.
 
@@ -210,6 +210,8 @@ is the virtual machine's first touch of page cache, a sixth futexes and the runt
 | Only a majority's copies at once, always | 4.0 against 3.7 s, since repair then fetched the rest |
 | No append that only carries the commit | It halves Raft's messages only when groups follow closely, and every read at a follower would wait for the next group. Not built |
 | Forwarding a follower's writes in one call | About 7% by the count of messages, for a second wait. Not built |
+
+A close also made a round of heartbeats to read what it had frozen. Its own write now vouches for that read.
 
 **Trunks.** A gRPC call between replicas was three frames, a task at each end and header compression, and could hold
 64 MB. Its keep-alive ping also queued behind a large message, so a slow link dropped the connection however long the timeout.

@@ -161,8 +161,14 @@ impl Visit<'_> {
     }
 
     pub async fn close(self, close: Close) -> Result<Frozen, Error> {
-        let cycle = close.cycle;
+        // The write vouches for a read that began before it, which saves a round of heartbeats.
+        let (cycle, barrier) = (close.cycle, self.replica.leader.barrier()?);
         self.propose(Command::Close(close), None).await?;
+        if barrier.pass().await.is_ok()
+            && let Ok(frozen) = self.replica.peek(|ledger| ledger.frozen(cycle).cloned())
+        {
+            return Ok(frozen);
+        }
         // The gate has closed, so no failure from here on may read as "nothing happened".
         let frozen = self.frozen(cycle).await;
         frozen.map_err(|error| Error::Unknown(error.to_string()))
