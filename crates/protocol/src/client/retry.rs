@@ -21,8 +21,9 @@ use crate::{Error, Health, Transport};
 
 /// How long a call waits before its replica is pinged, and the time between pings.
 const PING_AFTER: Duration = Duration::from_millis(150);
-/// The same for an area's poll. The whole fleet is always in one, and no schedule waits for it.
-const PING_POLL_AFTER: Duration = Duration::from_secs(2);
+/// The same for an area's poll. The whole fleet is always in one, so these pings add up. But
+/// until one goes unanswered, an area at a silent replica can't hear of its schedule.
+const PING_POLL_AFTER: Duration = Duration::from_secs(1);
 /// The same for an area that waits for a schedule, as the whole fleet does during a solve.
 const PING_RECEIVE_AFTER: Duration = Duration::from_millis(600);
 /// How long a ping waits before other replicas are asked. It doubles with each move of a call.
