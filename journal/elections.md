@@ -110,5 +110,9 @@ The goal of 0.4 s would need a second connection kept warm by every area. That d
 The other clients no longer hear of the failure at all. Their replica repeats the write at the new leader, since every command may be repeated.
 Before, each got an error, moved on, and had one chance in four of moving to the lost replica.
 
+In a drill on those machines the schedule was at most 0.62 s late, but the last result 1.3 s: an area's poll was pinged only every 2 s, so
+those at the paused replica heard nothing. Pinging every second brought that to 0.43 s in nine gates of ten, and 0.79 s in one whose verification was slow.
+It costs 190 more calls a second, which the cycle's CPU time doesn't show above its noise.
+
 A trunk sends a pulse every 30 ms while a call waits in silence. TCP then sees a later packet acknowledged, and resends a lost heartbeat at once.
 Under 3% loss the replicas' kernels counted about ten such quick resends for each timeout.
