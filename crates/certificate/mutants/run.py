@@ -42,8 +42,8 @@ def plant(mutants: list[tuple[str, list[str]]]) -> None:
             sys.exit(f"{file} no longer has the expression of '{name}'")
         both = f"(if crate::mutant({number}) {{ {unsound} }} else {{ {found[0]} }})"
         path.write_text(text[: found.start()] + both + text[found.end() :])
-    with (source / "lib.rs").open("a") as library:
-        library.write(SWITCH)
+    library = source / "lib.rs"
+    library.write_text("#![allow(unused_parens, unused_braces)]\n" + library.read_text() + SWITCH)
 
 
 def build() -> list[tuple[str, str]]:

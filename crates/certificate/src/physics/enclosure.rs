@@ -121,7 +121,7 @@ impl Enclosure {
         let (follower, judge, watchlist) =
             (&mut self.follower, &mut self.judge, &self.tube.watchlist);
         follower.begin(scene, &self.tube)?;
-        judge.begin(scene, watchlist);
+        dispatch!(simd => judge.begin(simd, (scene, watchlist), follower));
         self.tops.clear();
         for group in 0..self.terms.groups() {
             follower.follow((scene, &self.tube), &self.terms, group, is_thorough)?;

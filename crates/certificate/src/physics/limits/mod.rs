@@ -51,11 +51,30 @@ pub struct Judge {
 }
 
 impl Judge {
-    pub fn begin(&mut self, scene: Scene, watchlist: &Watchlist) {
+    #[inline(always)]
+    pub fn begin<S: Simd>(
+        &mut self,
+        simd: S,
+        (scene, watchlist): (Scene, &Watchlist),
+        follower: &Follower,
+    ) {
         (self.nodes, self.batches) = (scene.model.nodes(), scene.witnesses.batches());
         self.meters.clear();
-        let meter = |watched| Meter::new(watched, scene.model.round_up());
-        self.meters.extend(watchlist.ratings.iter().map(meter));
+        let states = watchlist.states.chunks_exact(self.batches);
+        for ((watched, states), &doubt) in watchlist
+            .ratings
+            .iter()
+            .zip(states)
+            .zip(&follower.doubt.flows)
+        {
+            self.meters.push(Meter::new(
+                simd,
+                watched,
+                states,
+                doubt,
+                scene.model.round_up(),
+            ));
+        }
         // A little room to spare saves growing these over and over.
         let room = self.limits().next_multiple_of(64) * self.batches;
         fit(&mut self.excesses, room);
@@ -103,11 +122,10 @@ impl Judge {
         }
         for ((place, watched), excess) in watchlist.ratings.iter().enumerate().zip(excesses) {
             let (meter, spans) = (self.meters[place], &found.voltages[watched.node]);
-            let own = currents::excesses(
+            let own = meter.excesses(
                 simd,
                 watched,
                 &watchlist.states[place * self.batches + batch],
-                doubt.flows[place],
             );
             let added = meter.added(
                 found.flows[place].most(simd),

@@ -32,6 +32,7 @@ impl Deviation {
 pub struct Tube<'a> {
     pub blends: &'a Blends<'a>,
     pub gains: Vec<Gains>,
+    pub rise: f64,
     axes: Vec<Complex>,
     /// What comes of every squared voltage that moves l rising by 0 to 1.
     unit: OnceCell<Deviation>,
@@ -51,6 +52,7 @@ impl<'a> Tube<'a> {
             gains: blends.gains(widths, &axes),
             blends,
             axes,
+            rise: widths.rise,
             unit: OnceCell::new(),
         }
     }

@@ -9,23 +9,25 @@
 //! | 4: terms | [`Blends::source`] |
 //! | 5: the tube | `tube` |
 //! | 6: deviations | `deviation` |
-//! | 7: limits | [`Blends::quadratics`] |
+//! | 7: limits | `limits` |
 //! | 8: pulls | [`Quadratic::at`] judges the prover's |
 //! | 9: the exchange | The first of a [`Deviation`]'s flows |
 
 mod deviation;
+mod limits;
 mod network;
 mod sets;
 mod tube;
 
 use grid::testing::newton;
-use grid::{Complex, Day, Limit, Period};
+use grid::{Complex, Day, Period};
 
 pub use deviation::{Deviation, Tube};
+pub use limits::Quadratic;
 pub use network::Network;
-use network::{Rating, Row};
+use network::Row;
 pub use sets::Set;
-use sets::{Interval, most, range};
+use sets::{Interval, range};
 pub use tube::Widths;
 
 /// What joins the linear equations, for each bus.
@@ -68,28 +70,6 @@ pub struct Blends<'a> {
     network: &'a Network,
     /// For each witness, end of the band and bus.
     pub witnesses: Vec<[Vec<Row>; 2]>,
-}
-
-/// A limit holds wherever Σ λ_k g_k + Σ λ_j λ_k c_jk isn't positive.
-pub struct Quadratic {
-    pub limit: Limit,
-    pub g: Vec<f64>,
-    pub c: Vec<([usize; 2], f64)>,
-}
-
-impl Quadratic {
-    pub fn at(&self, weights: &[f64]) -> f64 {
-        let of_edges = self
-            .c
-            .iter()
-            .map(|&([j, k], c)| weights[j] * weights[k] * c);
-        self.g
-            .iter()
-            .zip(weights)
-            .map(|(g, weight)| g * weight)
-            .chain(of_edges)
-            .sum()
-    }
 }
 
 impl<'a> Blends<'a> {
@@ -174,84 +154,6 @@ impl<'a> Blends<'a> {
         }
         source
     }
-
-    /// Step 7, given the deviation of each vertex's term, of each edge's two, and of forecast error.
-    pub fn quadratics(
-        &self,
-        vertices: &[Deviation],
-        edges: &[([usize; 2], [Deviation; 2])],
-        doubt: &Deviation,
-    ) -> Vec<Quadratic> {
-        let mut quadratics = Vec::new();
-        for (bus, side) in (0..self.day.network.buses.len()).flat_map(|bus| [(bus, 0), (bus, 1)]) {
-            let (limit, sign) = (
-                self.network.circuit.voltage_limits(self.day, bus)[side].powi(2),
-                [-1.0, 1.0][side],
-            );
-            let added = |found: &Deviation| sign * found.voltages[bus][side];
-            let g = |(ends, found): (&[Vec<Row>; 2], _)| {
-                peak(
-                    ends.each_ref()
-                        .map(|rows| sign * (rows[bus].square - limit)),
-                    added(found),
-                ) + added(doubt)
-            };
-            quadratics.push(Quadratic {
-                limit: [Limit::LowVoltage(bus), Limit::HighVoltage(bus)][side],
-                g: self.witnesses.iter().zip(vertices).map(g).collect(),
-                c: edges
-                    .iter()
-                    .map(|(ends, found)| (*ends, added(&found[0]).max(added(&found[1]))))
-                    .collect(),
-            });
-        }
-        let of_rating = |place: usize| self.current_quadratic(place, vertices, edges, doubt);
-        quadratics.extend((0..self.network.ratings.len()).map(of_rating));
-        quadratics
-    }
-
-    fn current_quadratic(
-        &self,
-        place: usize,
-        vertices: &[Deviation],
-        edges: &[([usize; 2], [Deviation; 2])],
-        doubt: &Deviation,
-    ) -> Quadratic {
-        let rating @ &Rating { frame, beta, .. } = &self.network.ratings[place];
-        let least = range(self.rows(frame).map(|row| row.square))[0];
-        let ends = |k: usize| {
-            self.witnesses[k]
-                .each_ref()
-                .map(|rows| (self.network.rated_flow(rating, rows), rows[frame].square))
-        };
-        let added = |found: &Deviation, flow: f64| {
-            let [fall, rise] = found.voltages[frame];
-            2.0 * (flow + beta.norm() * most([-fall, rise].into_iter())) / least.sqrt()
-                + (-fall).max(0.0) / least
-        };
-        let excess = |(flow, w): (Complex, f64)| {
-            let in_error = Set::disc(flow, 0.0).plus(doubt.rated[place]).size();
-            flow.norm_sqr() / w - 1.0 + (in_error.powi(2) - flow.norm_sqr()).max(0.0) / least
-        };
-        let g = |k: usize| {
-            peak(
-                ends(k).map(excess),
-                added(&vertices[k], vertices[k].rated[place].size()),
-            ) + added(doubt, 0.0)
-        };
-        let c = |(own, found): &([usize; 2], [Deviation; 2])| {
-            let at = |end: usize| {
-                added(&found[end], found[end].rated[place].size())
-                    - variance(own.map(|it| ends(it)[end]))[0]
-            };
-            (*own, at(0).max(at(1)))
-        };
-        Quadratic {
-            limit: Limit::Current(rating.branch),
-            g: (0..vertices.len()).map(g).collect(),
-            c: edges.iter().map(c).collect(),
-        }
-    }
 }
 
 /// An edge's term in a row, given the F and w of its two witnesses at one end of the band.
@@ -272,14 +174,4 @@ fn change(from: Row, to: Row) -> Row {
         injected: to.injected - from.injected,
         square: 0.0,
     }
-}
-
-/// The most of (1 - t) low + t high + τ middle, across the band.
-fn peak([low, high]: [f64; 2], middle: f64) -> f64 {
-    let t = if middle > 0.0 {
-        (0.5 + (high - low) / (8.0 * middle)).clamp(0.0, 1.0)
-    } else {
-        0.0
-    };
-    ((1.0 - t) * low + t * high + 4.0 * t * (1.0 - t) * middle).max(high)
 }

@@ -92,11 +92,7 @@ impl Network {
 
     /// The z of a bus's row.
     pub fn z(&self, bus: usize) -> Complex {
-        match (bus, self.layout.mesh_of[bus]) {
-            (0, _) => Complex::ZERO,
-            (_, Some(_)) => Complex::ONE,
-            (_, None) => self.coupling(bus, self.layout.parents[bus]).inv(),
-        }
+        self.layout.mesh_of[bus].map_or(self.layout.impedances[bus].centre, |_| Complex::ONE)
     }
 
     /// The bus whose squared voltage its own steps from.

@@ -32,6 +32,8 @@ pub struct Gains {
     pub turn: Complex,
     pub turn_radii: [f64; 2],
     pub stretches: [f64; 2],
+    /// In a mesh, the most that its current strays.
+    pub current_stray: f64,
     /// In a mesh: the most that its current moves for each unit of |y_e| + ε |y_w|, and that its e
     /// then does if that is 1 at every bus.
     pub delta: f64,
@@ -125,8 +127,9 @@ impl Blends<'_> {
             let by_root = (widths.rise / (own.w[0] + widths.rise)).max(own.w[0] / own.floor - 1.0);
             let moved =
                 greatest(|row| row.injected) * own.stretches[0] * (added + own.epsilon * by_root);
-            at_root += share.norm()
-                * (own.stretches[1] * (strays[bus] + moved) + own.stretches[0] * covariance);
+            own.current_stray =
+                own.stretches[1] * (strays[bus] + moved) + own.stretches[0] * covariance;
+            at_root += share.norm() * own.current_stray;
         }
         // δ is |F| over the bus's own squared voltage, but for the tube. Each state is bounded by itself.
         let mut excesses = Vec::new();

@@ -12,12 +12,13 @@ use crate::physics::{Model, Proof, Prover, Unproven};
 
 /// The reference's.
 fn quadratics(pair: &mut Pair) -> Vec<Quadratic> {
-    let (blends, skeleton) = (pair.tube.blends, pair.claim.skeleton);
+    let skeleton = pair.claim.skeleton;
     let mut found = pair.exact().into_iter().map(|(_, deviation)| deviation);
     let vertices = Vec::from_iter(found.by_ref().take(skeleton.vertices.len()));
     let both = |edge: &Edge| (edge.ends, [(); 2].map(|()| found.next().unwrap()));
     let edges = Vec::from_iter(skeleton.edges.iter().map(both));
-    blends.quadratics(&vertices, &edges, &found.next().unwrap())
+    pair.tube
+        .quadratics(&vertices, &edges, &found.next().unwrap())
 }
 
 fn prove(case: &Case) -> Result<Proof, Unproven> {

@@ -118,8 +118,10 @@ fn the_tube_holds_the_references_blends_and_contracts_no_faster() {
                 rating.branch
             );
             for (watched, rows) in own.flat_map(|it| states().map(move |rows| (it, rows))) {
-                let ([least, most], square) =
-                    (watched.squares.map(f64::from), rows[rating.frame].square);
+                let ([least, most], square) = (
+                    watched.bounds.squares.map(f64::from),
+                    rows[rating.frame].square,
+                );
                 assert!(
                     (least - 5e-3..most + 5e-3).contains(&square),
                     "{name}: {watched:?} for {square}"

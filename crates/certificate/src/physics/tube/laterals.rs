@@ -68,7 +68,8 @@ pub fn fit(
                             doubt: own.doubt,
                         },
                         node: model.rows.len() + lateral,
-                        squares,
+                        bounds,
+                        stray: stray * round_up,
                     };
                     let batches = 0..scene.witnesses.batches();
                     watchlist.push(

@@ -195,10 +195,10 @@ pub fn terminals(
     );
     for (index, slot) in mesh.ratings.clone().zip(mesh.sweep.first_terminal..) {
         let loss = dispatch!(simd => most_loss(simd, batches, mesh, index - first));
-        let (rating, squares) = (model.ratings[index], bounds.squares);
+        let (rating, stray) = (model.ratings[index], strays[slot] * model.round_up());
         if bounds
             .with_flow(0.0, loss.sqrt())
-            .could_bind(rating.screen(), strays[slot] * model.round_up())
+            .could_bind(rating.screen(), stray)
         {
             let of = |batch: &Batch| {
                 dispatch!(simd => {
@@ -214,7 +214,8 @@ pub fn terminals(
                     rating,
                     place,
                     node,
-                    squares,
+                    bounds,
+                    stray,
                 },
                 batches.iter().map(of),
             );

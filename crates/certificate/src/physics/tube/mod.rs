@@ -125,7 +125,7 @@ impl Tube {
         let loss = bounds.most_current(stray).powi(2);
         self.strays[row.parent as usize] += stray + row.z.size * loss;
 
-        let (first, squares) = (self.watchlist.len(), bounds.squares);
+        let first = self.watchlist.len();
         if bounds.could_bind(row.screen, stray) {
             for &rating in &model.ratings[places(&row.ratings)] {
                 let batches = scene.witnesses.batches[..scene.witnesses.batches()].iter();
@@ -133,7 +133,8 @@ impl Tube {
                     rating,
                     place: Place::Row,
                     node: index,
-                    squares,
+                    bounds,
+                    stray,
                 };
                 self.watchlist
                     .push(watched, batches.map(|it| it.trunk.states[index]));

@@ -1,5 +1,6 @@
 //! The current limits that the tube alone doesn't clear.
 
+use super::gain::Bounds;
 use super::steady::Doubt;
 use crate::physics::model::Rating;
 use crate::physics::states::State;
@@ -21,9 +22,11 @@ pub enum Place {
 pub struct Watched {
     pub rating: Rating,
     pub place: Place,
-    /// The node that bounds its w, and the least and the most w of any blend.
+    /// The node that bounds its w, and the range of that w.
     pub node: usize,
-    pub squares: [f32; 2],
+    pub bounds: Bounds,
+    /// The most that its F strays.
+    pub stray: f32,
 }
 
 #[derive(Clone, Debug, Default)]
