@@ -19,7 +19,6 @@ mod network;
 mod sets;
 mod tube;
 
-use grid::testing::newton;
 use grid::{Complex, Day, Period};
 
 pub use deviation::{Deviation, Tube};
@@ -80,8 +79,8 @@ impl<'a> Blends<'a> {
         outputs: &[[Vec<Complex>; 2]],
     ) -> Option<Self> {
         let state = |outputs: &[Complex], voltage: f64| {
-            let solved = newton(&day.network, &day.injections(period, outputs), voltage)?;
-            Some(network.state(&solved.voltages, solved.exchange))
+            let (exchange, voltages) = day.solve(period, outputs, voltage)?;
+            Some(network.state(&voltages, exchange))
         };
         let ends = |[low, high]: &[Vec<Complex>; 2]| {
             Some([state(low, day.band[0])?, state(high, day.band[1])?])
