@@ -26,6 +26,8 @@ pub fn check(day: &Day, summary: Summary, evidence: Evidence) -> Result<Certifie
     if [summary.periods.len(), evidence.pages.len()] != [day.periods; 2] {
         return Err(Rejected::Differs("it covers other periods"));
     }
+    let held_firm = evidence.is_held_firm().then(|| day.held_firm());
+    let day = held_firm.as_ref().unwrap_or(day);
     let checker = Checker::new(day)?;
     let threads = available_parallelism().map_or(1, |cores| cores.get().min(MOST_THREADS));
     let claims: Vec<_> = summary.periods.iter().enumerate().collect();
@@ -97,7 +99,7 @@ fn prove(
         hints: page.hints,
     };
     let mut stage = checker.stage(index, &page.frame);
-    if page.firm_powers != stage.firm_powers() {
+    if page.proved_powers != stage.proved_powers() {
         return Err(Rejected::period(index, CHANGED));
     }
     // The release that made a sheet finds the same one. Another must prove its pulls afresh.

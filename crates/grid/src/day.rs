@@ -28,6 +28,8 @@ pub struct Day {
     pub stores: Vec<Store>,
     /// Zero where the area states none.
     pub forecast_error: ForecastError,
+    /// Whether plants are held below their forecast by its error, and so can't fall short.
+    pub(crate) is_held_firm: bool,
     pub(crate) loads: Vec<Load>,
     /// One row a period.
     pub(crate) profiles: Vec<Vec<f64>>,
@@ -86,7 +88,7 @@ pub struct Period {
     /// For each flexible device. The plan is within all of the device's limits.
     pub plan: Vec<Complex>,
     /// For each flexible device. Both are finite and within `s_max`, and they may be equal.
-    /// A plant's most is its available power, less the area's solar forecast error.
+    /// A plant's most is its available power.
     pub p_min: Vec<f64>,
     pub p_max: Vec<f64>,
 }
@@ -184,7 +186,7 @@ impl Day {
         Period {
             fixed,
             uncertainty,
-            shortfall: Vec::new(),
+            shortfall: self.shortfall(&p_max),
             plan,
             p_min,
             p_max,
@@ -196,10 +198,34 @@ impl Day {
         self.devices[device].range(&self.profiles[period]).1
     }
 
-    /// A plant counts only on the power that forecast error can't take away.
+    /// The day as the first release proved it, with each plant held to the power that forecast error
+    /// can't take away.
+    pub fn held_firm(&self) -> Self {
+        Self {
+            is_held_firm: true,
+            ..self.clone()
+        }
+    }
+
+    fn shortfall(&self, p_max: &[f64]) -> Vec<f64> {
+        if self.forecast_error.solar == 0.0 || self.is_held_firm {
+            return Vec::new();
+        }
+        let mut shortfall = vec![0.0; self.network.buses.len()];
+        for (device, most) in self
+            .devices
+            .iter()
+            .zip(p_max)
+            .filter(|it| it.0.kind.is_weather())
+        {
+            shortfall[device.bus] += self.forecast_error.solar * most.max(0.0);
+        }
+        shortfall
+    }
+
     fn firm_range(&self, device: &Flexible, profiles: &[f64]) -> (f64, f64) {
         let (least, most) = device.range(profiles);
-        if !matches!(device.kind, Kind::Solar | Kind::Wind) {
+        if !(self.is_held_firm && device.kind.is_weather()) {
             return (least, most);
         }
         let firm = most.min(most * (1.0 - self.forecast_error.solar));

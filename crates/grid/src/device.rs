@@ -39,6 +39,11 @@ impl Kind {
         }
     }
 
+    /// Whether the weather decides what it can give.
+    pub fn is_weather(self) -> bool {
+        matches!(self, Self::Solar | Self::Wind)
+    }
+
     pub fn is_store(self) -> bool {
         matches!(self, Self::Battery | Self::Charger)
     }

@@ -39,7 +39,7 @@ fn timed<T>(work: impl FnOnce() -> T) -> (T, f64) {
 fn time_cycle(area: &Area) -> Result<(), Box<dyn Error>> {
     let day = area.day(&Conditions::new(area.forecast.start, PERIODS))?;
     let (settings, mut warm) = (Settings::default(), WarmStart::default());
-    let (run, set_up_s) = timed(|| Run::new(&day, Spool::default(), &()));
+    let (run, set_up_s) = timed(|| Run::resuming(&day, Spool::default(), &(), &mut warm));
     let run = run?;
     let (coarse, coarse_s) = timed(|| run.coarse());
     let (full, full_s) = timed(|| run.full(&settings, &mut warm));

@@ -9,7 +9,7 @@ use grid::Day;
 use crate::classes::Fleet;
 
 /// The share of a class's full pace at which the poles are taken to refill it, or to make room.
-const SURE_PACE: f64 = 0.5;
+const SURE_PACE: f64 = 0.8;
 /// The level of `energy_use` by which chargers reach their whole power, if they have the energy.
 const CHARGERS_LEVEL: f64 = 0.2;
 /// Headroom below this share of one period at full power isn't worth offering.

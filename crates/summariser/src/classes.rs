@@ -1,9 +1,10 @@
 //! Sorts the stores into classes, each of which the poles move as one.
 //!
-//! A battery is split between a long and a short class, so that its energy and its power are both
-//! used whole. Chargers that share their profiles form a class. None of this depends on what the
+//! A battery is split between the two classes nearest to its duration, so that its energy and its
+//! power are both used whole. Chargers that share their profiles form a class. None of this depends on what the
 //! stores hold, so a period's proof outlives a new reading.
 
+use std::array::from_fn;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -25,9 +26,11 @@ const BLOCKS: [(f64, f64); 5] = [
     (24.0, 1.0),
 ];
 /// The batteries are judged by this many of them, evenly spread by power.
-const SAMPLES: usize = 24;
-/// A second class of battery must add this share to the blocks.
-const SECOND_CLASS_WORTH: f64 = 0.02;
+const SAMPLES: usize = 16;
+/// With each further class of battery, the share that it must add to the blocks. Each costs two poles.
+const CLASS_WORTHS: [f64; MOST_BATTERY_CLASSES - 1] = [0.02, 0.04];
+const MOST_BATTERY_CLASSES: usize = 3;
+const MOST_CHARGER_CLASSES: usize = 2;
 /// A class of chargers must be able to shift this share of what all stores can.
 const CHARGERS_WORTH: f64 = 0.04;
 /// A battery's part in a class is at least this share of it.
@@ -57,20 +60,22 @@ impl Size {
         self.energy / self.power
     }
 
-    /// Its energy in a long and a short class of these durations.
-    fn split(&self, [long, short]: [f64; 2]) -> [f64; 2] {
-        let part = match long > short {
-            true => ((self.periods() - short) / (long - short)).clamp(0.0, 1.0),
-            false => 1.0,
-        };
-        let part = if (LEAST_PART..1.0 - LEAST_PART).contains(&part) {
-            part
-        } else {
-            part.round()
-        };
-        let energies = [part * long, (1.0 - part) * short].map(|it| it * self.power);
-        let fits = (self.energy / (energies[0] + energies[1])).min(1.0);
-        energies.map(|energy| fits * energy)
+    /// Its energy in classes of these durations, the longest first.
+    fn split(&self, durations: &[f64]) -> [f64; MOST_BATTERY_CLASSES] {
+        let (own, mut powers) = (self.periods(), [0.0; MOST_BATTERY_CLASSES]);
+        match durations.iter().position(|duration| *duration <= own) {
+            Some(0) => powers[0] = 1.0,
+            None => powers[durations.len() - 1] = 1.0,
+            Some(short) => {
+                let part = (own - durations[short]) / (durations[short - 1] - durations[short]);
+                let is_slight = !(LEAST_PART..1.0 - LEAST_PART).contains(&part);
+                powers[short - 1] = if is_slight { part.round() } else { part };
+                powers[short] = 1.0 - powers[short - 1];
+            }
+        }
+        let energies = from_fn(|class| durations.get(class).map_or(0.0, |it| it * powers[class]));
+        let fits = (own / energies.iter().sum::<f64>()).min(1.0);
+        energies.map(|energy: f64| fits * energy * self.power)
     }
 }
 
@@ -86,7 +91,7 @@ impl Fleet {
             }
         }
         let mut classes: Vec<(Vec<f32>, f64)> = Vec::new();
-        let mut add = |sizes: &[Size], durations: [f64; 2], part: usize| {
+        let mut add = |sizes: &[Size], durations: &[f64], part: usize| {
             let mut pattern = vec![0.0; day.stores.len()];
             for size in sizes {
                 pattern[size.store] = shorten(size.split(durations)[part]);
@@ -99,18 +104,20 @@ impl Fleet {
         // A charger's plan lies midway between its limits.
         let shift = |sizes: &Vec<Size>| sizes.iter().map(|it| it.energy).sum::<f64>() / 2.0;
         let total = 2.0 * shift(&batteries) + chargers.values().map(shift).sum::<f64>();
-        let mut count = 0;
-        if !batteries.is_empty() {
-            let durations = durations(&samples(&mut batteries));
-            add(&batteries, durations, 0);
-            count = add(&batteries, durations, 1);
-        }
         let mut chargers: Vec<Vec<Size>> = chargers.into_values().collect();
         chargers.retain(|sizes| shift(sizes) >= CHARGERS_WORTH * total);
         chargers.sort_by(|a, b| shift(b).total_cmp(&shift(a)));
-        for sizes in chargers.iter_mut().take(MOST_CLASSES - count) {
+        chargers.truncate(MOST_CHARGER_CLASSES);
+        let (durations, mut count) = (
+            durations(&samples(&mut batteries), MOST_CLASSES - chargers.len()),
+            0,
+        );
+        for class in 0..durations.len() {
+            count = add(&batteries, &durations, class);
+        }
+        for sizes in &mut chargers {
             let usual = samples(sizes)[SAMPLES / 2];
-            add(sizes, [usual; 2], 0);
+            add(sizes, &[usual], 0);
         }
         Self {
             paces: std::array::from_fn(|class| classes.get(class).map_or(0.0, |it| it.1.recip())),
@@ -159,37 +166,55 @@ fn samples(sizes: &mut [Size]) -> Vec<f64> {
     samples
 }
 
-/// The long and the short duration that keep most of what the batteries can give in each block.
-/// They are equal if one class does nearly as well.
-fn durations(samples: &[f64]) -> [f64; 2] {
-    let kept = |durations: [f64; 2]| {
-        let mut energies = [0.0; 2];
+/// The classes' durations, longest first, that keep most of what the batteries can give in each block.
+fn durations(samples: &[f64], most: usize) -> Vec<f64> {
+    let wholes = BLOCKS.map(|(periods, _)| samples.iter().map(|it| it.min(periods)).sum::<f64>());
+    let kept = |durations: Vec<f64>| {
+        let mut energies = [0.0; MOST_BATTERY_CLASSES];
         for &energy in samples {
-            let [long, short] = Size {
+            let own = Size {
                 store: 0,
                 energy,
                 power: 1.0,
             }
-            .split(durations);
-            energies = [energies[0] + long, energies[1] + short];
+            .split(&durations);
+            energies = from_fn(|class| energies[class] + own[class]);
         }
-        let of_block = |(periods, weight): (f64, f64)| {
-            let given = [0, 1].map(|it| energies[it] * (periods / durations[it]).min(1.0));
-            weight * (given[0] + given[1]) / samples.iter().map(|it| it.min(periods)).sum::<f64>()
+        let of_block = |((periods, weight), whole): ((f64, f64), f64)| {
+            let given = energies
+                .iter()
+                .zip(&durations)
+                .map(|(energy, own)| energy * (periods / own).min(1.0));
+            weight * given.sum::<f64>() / whole
         };
-        let worth = if durations[0] > durations[1] {
-            SECOND_CLASS_WORTH
-        } else {
-            0.0
-        };
-        BLOCKS.into_iter().map(of_block).sum::<f64>() * (1.0 - worth)
+        (
+            BLOCKS.into_iter().zip(wholes).map(of_block).sum::<f64>(),
+            durations,
+        )
     };
     let mut distinct = samples.to_vec();
     distinct.dedup();
-    let pairs = (0..distinct.len()).flat_map(|long| (0..=long).map(move |short| [long, short]));
-    let pairs = pairs.map(|pair| pair.map(|it| distinct[it]));
-    let best = pairs
-        .map(|pair| (kept(pair), pair))
-        .max_by(|a, b| a.0.total_cmp(&b.0));
-    best.expect("there is a battery").1
+    let mut choices: Vec<Vec<f64>> = vec![Vec::new()];
+    let mut best = (0.0, Vec::new());
+    for worth in [0.0].into_iter().chain(CLASS_WORTHS).take(most) {
+        let extended = |chosen: &Vec<f64>| {
+            let shorter = distinct
+                .iter()
+                .filter(|&it| chosen.last().is_none_or(|last| it < last));
+            shorter
+                .map(|&it| [&chosen[..], &[it]].concat())
+                .collect::<Vec<_>>()
+        };
+        choices = choices.iter().flat_map(extended).collect();
+        match choices
+            .iter()
+            .cloned()
+            .map(kept)
+            .max_by(|a, b| a.0.total_cmp(&b.0))
+        {
+            Some(better) if better.0 > (1.0 + worth) * best.0 => best = better,
+            _ => break,
+        }
+    }
+    best.1
 }

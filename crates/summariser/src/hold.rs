@@ -12,6 +12,8 @@ use crate::centres::flow;
 const HELPER_REACH: f64 = 3e-3;
 const HELPERS: usize = 12;
 const MOST_AIMS: usize = 4;
+/// The shares of the curtailed power to try taking off the stores. The network may need the rest.
+const SWAPS: [f64; 2] = [0.97, 0.5];
 
 /// What an area can do about its fallback in the first period.
 #[derive(Clone, Debug, PartialEq)]
@@ -40,7 +42,7 @@ pub fn hold(day: &Day, exchange: [f64; 2]) -> Result<Held, Error> {
         try_out(day, &figures, figures.plan.clone()).filter(|safe| miss(safe) <= ALLOWED_MISS);
     let best = match on_plan {
         Some(safe) => safe,
-        None => search(day, &figures, day.exchange.nearest(target, 0.0))?,
+        None => thrifty(day, &figures, day.exchange.nearest(target, 0.0))?,
     };
     Ok(Held {
         exact: miss(&best) <= ALLOWED_MISS,
@@ -49,15 +51,50 @@ pub fn hold(day: &Day, exchange: [f64; 2]) -> Result<Held, Error> {
     })
 }
 
-/// Traces the dispatch nearest to the target, and those nearest to some points around it. While no
-/// blend of them makes the target, it aims further by what they miss.
-fn search(day: &Day, figures: &Period, target: Complex) -> Result<Safe, Error> {
+/// Searches again while the stores give what curtailed plants could give instead.
+fn thrifty(day: &Day, figures: &Period, target: Complex) -> Result<Safe, Error> {
     let power = |store: &grid::Store| {
         let [low, high] = power_range(day, figures, store.device);
         [store.energy_max[0], store.energy_min[0]]
             .map(|limit| store.output_for(store.energy - limit).clamp(low, high))
     };
     let powers: Vec<[f64; 2]> = day.stores.iter().map(power).collect();
+    let first = search(day, figures, &powers, target)?;
+    let over_plan = |device: usize| first.outputs[device].re - figures.plan[device].re;
+    let plants = (0..day.devices.len()).filter(|&it| day.devices[it].kind.is_weather());
+    let curtailed: f64 = plants.map(|plant| -over_plan(plant)).sum();
+    let spent: f64 = day
+        .stores
+        .iter()
+        .map(|it| over_plan(it.device).max(0.0))
+        .sum();
+    let is_exact = |safe: &Safe| (safe.exchange - target).norm() <= ALLOWED_MISS;
+    if !is_exact(&first) || curtailed.min(spent) * day.network.base_mva < ALLOWED_MISS {
+        return Ok(first);
+    }
+    for swapped in SWAPS {
+        let spared = (swapped * curtailed / spent).min(1.0);
+        let lowered = |(store, &[low, _]): (&grid::Store, &[f64; 2])| {
+            let most = first.outputs[store.device].re - spared * over_plan(store.device).max(0.0);
+            [low, most.max(low)]
+        };
+        let powers: Vec<_> = day.stores.iter().zip(&powers).map(lowered).collect();
+        match search(day, figures, &powers, target) {
+            Ok(safe) if is_exact(&safe) => return Ok(safe),
+            _ => {}
+        }
+    }
+    Ok(first)
+}
+
+/// Traces the dispatch nearest to the target, and those nearest to some points around it. While no
+/// blend of them makes the target, it aims further by what they miss.
+fn search(
+    day: &Day,
+    figures: &Period,
+    powers: &[[f64; 2]],
+    target: Complex,
+) -> Result<Safe, Error> {
     let planned: Vec<f64> = day.stores.iter().map(|store| store.plan[0]).collect();
     let spans = day
         .devices
@@ -75,7 +112,7 @@ fn search(day: &Day, figures: &Period, target: Complex) -> Result<Safe, Error> {
         };
         let aim = aim / day.network.base_mva + turn * reach;
         Task {
-            store_power: &powers,
+            store_power: powers,
             store_pull: Some(Pull {
                 outputs: &planned,
                 weight: 1e-3,
@@ -88,7 +125,7 @@ fn search(day: &Day, figures: &Period, target: Complex) -> Result<Safe, Error> {
     let (mut aim, mut found, mut best) = (target, Vec::new(), None);
     for _ in 0..MOST_AIMS {
         let tasks: Vec<Task> = (0..=HELPERS).map(|helper| task(aim, helper)).collect();
-        let safe = |witness| try_out(day, figures, lawful(day, figures, &powers, &witness));
+        let safe = |witness| try_out(day, figures, lawful(day, figures, powers, &witness));
         found.extend(tracer.trace(&mut ring, &tasks).into_iter().filter_map(safe));
         let Some(first) = best.or_else(|| found.first().cloned()) else {
             let limit = tracer.tightest(0).unwrap_or(Limit::LowVoltage(0));

@@ -81,7 +81,7 @@ pub fn resume(day: &Day, fleet: &Fleet, outputs: &mut [Vec<f64>], fixed: &[bool]
                 } else {
                     0.0
                 };
-                let fastest = even.max(clear).min(member.power);
+                let fastest = even.min(member.power).max(clear);
                 let after = energy - resting - surplus.clamp(-fastest, fastest);
                 let drain = energy - after.max(least).min(store.energy_max[period]);
                 *output = at_rest(index, period);

@@ -9,9 +9,10 @@ use crate::across::{Across, Traced};
 
 /// A pole is part of every cell, so it needs more room than a ring's witness.
 const MARGIN: Margin = Margin {
-    voltage: 0.012,
+    voltage: 0.014,
     current: 0.03,
 };
+const MOST_OF_ROOM: f64 = 0.25;
 /// A store that gives way by a twentieth costs as much as a plant that is curtailed by as much.
 const FIRMNESS: f64 = 10.0;
 /// Each round slows a battery by at most this share, so that those behind one limit share it.
@@ -30,13 +31,26 @@ pub struct Wish {
     targets: Vec<f64>,
 }
 
+/// The poles' margin, which is less where voltages have little room to rise.
+pub fn margin(day: &Day) -> Margin {
+    let buses = &day.network.buses;
+    let rooms = buses
+        .iter()
+        .map(|bus| (bus.v_max - day.band[1]).clamp(0.0, 0.1));
+    let voltage = MOST_OF_ROOM * rooms.sum::<f64>() / buses.len() as f64;
+    Margin {
+        voltage: voltage.min(MARGIN.voltage),
+        ..MARGIN
+    }
+}
+
 /// A task for a pole, which leaves the stores their whole range.
-pub fn task<'a>(period: usize, goal: Goal) -> Task<'a> {
+pub fn task<'a>(period: usize, goal: Goal, margin: Margin) -> Task<'a> {
     Task {
         one_dispatch: true,
         rough: true,
         hasty: true,
-        margin: MARGIN,
+        margin,
         ..Task::new(period, goal)
     }
 }
@@ -57,14 +71,14 @@ impl Wish {
         }
     }
 
-    pub fn task(&self, period: usize, goal: Goal) -> Task<'_> {
+    pub fn task(&self, period: usize, goal: Goal, margin: Margin) -> Task<'_> {
         Task {
             store_power: &self.ranges,
             store_pull: Some(Pull {
                 outputs: &self.targets,
                 weight: FIRMNESS,
             }),
-            ..task(period, goal)
+            ..task(period, goal, margin)
         }
     }
 
@@ -111,7 +125,7 @@ pub fn usual_shares(day: &Day, across: &mut Across) -> Result<Vec<f64>, Error> {
             ));
         }
     }
-    let mut ring = tracer::Ring::default();
+    let (mut ring, margin) = (tracer::Ring::default(), margin(day));
     for round in 1..=MOST_ROUNDS {
         let wish = |(_, ends, shares): &(usize, Vec<[f64; 2]>, Vec<f64>)| {
             let slowed =
@@ -122,7 +136,7 @@ pub fn usual_shares(day: &Day, across: &mut Across) -> Result<Vec<f64>, Error> {
         let tasks = lanes
             .iter()
             .zip(&wishes)
-            .map(|(lane, wish)| wish.task(lane.0, Goal::Support([-1.0, 0.0])));
+            .map(|(lane, wish)| wish.task(lane.0, Goal::Support([-1.0, 0.0]), margin));
         across.meter.pulse()?;
         let witnesses = across.tracer.trace(&mut ring, &tasks.collect::<Vec<_>>());
         let mut deepest = 0.0_f64;

@@ -180,7 +180,7 @@ impl<'a> Checker<'a> {
         let outer = self.outer(period, &figures, (&draft.hints, &hinted), nudge_mva);
         let witnesses = Packed::new(&draft.witnesses);
         let page = Page {
-            firm_powers: firm_powers(self.day, &figures),
+            proved_powers: proved_powers(self.day, &figures),
             frame,
             witnesses,
             sheet,
@@ -199,9 +199,9 @@ impl<'a> Checker<'a> {
     }
 }
 
-fn firm_powers(day: &Day, figures: &grid::Period) -> Vec<f32> {
-    let is_firm = day.forecast_error.solar > 0.0;
-    let powers = if is_firm { &figures.p_max[..] } else { &[] };
+fn proved_powers(day: &Day, figures: &grid::Period) -> Vec<f32> {
+    let may_err = day.forecast_error.solar > 0.0;
+    let powers = if may_err { &figures.p_max[..] } else { &[] };
     powers.iter().map(|&power| power as f32).collect()
 }
 

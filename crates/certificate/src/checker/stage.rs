@@ -6,7 +6,7 @@ use grid::Period;
 use num_complex::Complex32;
 use summary::Digest;
 
-use super::{Checker, Draft, firm_powers};
+use super::{Checker, Draft, proved_powers};
 use crate::energy::Gains;
 use crate::physics::{Proof, Prover};
 use crate::{Corner, Decoder, Edge, Frame, Leeway, Ranges, Rejected, Role, Sheet, Witness};
@@ -65,8 +65,8 @@ impl<'a> Stage<'a> {
     }
 
     /// Each device's most power, if the proof leaves room for solar forecast error.
-    pub(crate) fn firm_powers(&self) -> Vec<f32> {
-        firm_powers(self.checker.day, &self.figures)
+    pub(crate) fn proved_powers(&self) -> Vec<f32> {
+        proved_powers(self.checker.day, &self.figures)
     }
 
     pub fn leeway(&self) -> &Leeway<'a> {

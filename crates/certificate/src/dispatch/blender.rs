@@ -36,12 +36,14 @@ pub struct Opened<'a> {
 }
 
 impl<'a> Opened<'a> {
-    /// `None` if the page is damaged.
+    /// `None` if the page is damaged. A plant that has lost no more than the `overlooked` share of
+    /// its power is taken to have it all.
     pub fn new(
         day: &Day,
         evidence: &Evidence,
         places: Option<&'a [Option<Place>]>,
         period: usize,
+        overlooked: f64,
     ) -> Option<Self> {
         let page = evidence.page(period, false)?;
         let mut opened = Self {
@@ -54,20 +56,27 @@ impl<'a> Opened<'a> {
         if let Some(places) = places {
             opened.match_stores(day, places);
         }
-        opened.keep_firm_powers(day, period, &page.firm_powers);
+        opened.keep_proved_powers(day, &page.proved_powers, overlooked);
         Some(opened)
     }
 
     /// Plants keep the ranges that were proved, as far as the newest forecast has that much.
-    fn keep_firm_powers(&mut self, day: &Day, period: usize, firm_powers: &[f32]) {
+    fn keep_proved_powers(&mut self, day: &Day, proved_powers: &[f32], overlooked: f64) {
         for index in (0..day.devices.len()).filter(|&index| day.devices[index].store.is_none()) {
             let place = self
                 .places
                 .map_or(Some(index), |places| Some(places[index]?.0));
-            if let Some(&firm) = place.and_then(|place| firm_powers.get(place))
-                && firm != self.figures.p_max[index] as f32
+            if let Some(&proved) = place.and_then(|place| proved_powers.get(place))
+                && proved != self.figures.p_max[index] as f32
             {
-                let most = day.available(period, index).min(firm.into());
+                let (now, proved) = (self.figures.p_max[index], f64::from(proved));
+                let is_overlooked =
+                    day.devices[index].kind.is_weather() && now >= (1.0 - overlooked) * proved;
+                let most = if is_overlooked {
+                    proved
+                } else {
+                    now.min(proved)
+                };
                 self.figures.p_max[index] = most;
                 self.figures.p_min[index] = self.figures.p_min[index].min(most);
             }

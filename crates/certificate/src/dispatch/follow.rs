@@ -12,11 +12,14 @@ use crate::{Evidence, fit_stores};
 const ROUNDING: f64 = 1e-7;
 
 /// A series to follow at one interface voltage.
+#[derive(Clone, Copy)]
 pub struct Course<'a> {
     pub day: &'a Day,
     pub evidence: &'a Evidence,
     pub setpoints: &'a [Vec<f64>],
     pub voltage: f64,
+    /// The share of its proved power that a plant may lack, without the exchange having to make up for it.
+    pub overlooked: f64,
 }
 
 /// How far one try at a series got.
@@ -31,10 +34,30 @@ impl Course<'_> {
     /// Aims at the setpoints, and judges the result by `exchanges`. Returns the outputs up to the
     /// first period that fails.
     ///
+    /// If plants have lost power within the stated error, and nothing can make up for it, the
+    /// exchange may rise by what they lack.
+    pub fn follow(&self, exchanges: &[[f64; 2]]) -> (Outputs, Option<Failure>) {
+        let exact = self.follow_once(exchanges);
+        // The proved powers are rounded.
+        let overlooked = self.day.forecast_error.solar * (1.0 + 1e-5);
+        if exact.1.is_some()
+            && overlooked > 0.0
+            && !self.evidence.is_held_firm()
+            && let passed @ (_, None) = (Self {
+                overlooked,
+                ..*self
+            })
+            .follow_once(exchanges)
+        {
+            return passed;
+        }
+        exact
+    }
+
     /// A setpoint may pass its facets by a solver's tolerance, and a blend may miss it by a little.
     /// A store sums those errors over the day, which can be too much for the period in which it
     /// meets a limit. A second try then spreads them over the periods before.
-    pub fn follow(&self, exchanges: &[[f64; 2]]) -> (Outputs, Option<Failure>) {
+    fn follow_once(&self, exchanges: &[[f64; 2]]) -> (Outputs, Option<Failure>) {
         let (mut first, mut second) = (Try::default(), Try::default());
         let failure = self.judge(exchanges, &[], &mut first).err();
         if failure.is_some()
@@ -58,7 +81,8 @@ impl Course<'_> {
         for first in (0..day.periods).step_by(LANES) {
             let periods = first..day.periods.min(first + LANES);
             let open = |period| {
-                Opened::new(day, evidence, places.as_deref(), period).ok_or_else(|| damaged(period))
+                Opened::new(day, evidence, places.as_deref(), period, self.overlooked)
+                    .ok_or_else(|| damaged(period))
             };
             let opened = periods.map(open).collect::<Result<Vec<_>, _>>()?;
             let lanes = opened.iter().zip(&self.setpoints[first..]);
@@ -107,12 +131,29 @@ impl Course<'_> {
                 }
                 spent.push(keep_limits(day, period, lane, &mut energies));
             }
-            let made = flows.solve(&lanes.iter().map(Lane::case).collect::<Vec<_>>());
-            let results = made.into_iter().zip(flows.worst_limits()).zip(spent);
-            for ((period, mut lane), ((made, worst), spent)) in (first..).zip(lanes).zip(results) {
+            let aimed = flows.solve(&lanes.iter().map(Lane::case).collect::<Vec<_>>());
+            let mut made = aimed;
+            if self.overlooked > 0.0 {
+                for (period, lane) in (first..).zip(&mut lanes) {
+                    for (output, most) in lane.outputs.iter_mut().zip(day.period(period).p_max) {
+                        output.re = output.re.min(most);
+                    }
+                }
+                made = flows.solve(&lanes.iter().map(Lane::case).collect::<Vec<_>>());
+            }
+            let results = aimed
+                .into_iter()
+                .zip(made)
+                .zip(flows.worst_limits())
+                .zip(spent);
+            for ((period, mut lane), (((aimed, made), worst), spent)) in
+                (first..).zip(lanes).zip(results)
+            {
                 done.was_held |= spent != Ok(None);
                 let (spent, [p, q]) = (spent?, exchanges[period]);
-                let miss = made.map(|made| (made - Complex::new(p, q)).norm());
+                let miss = made
+                    .and(aimed)
+                    .map(|aimed| (aimed - Complex::new(p, q)).norm());
                 let (beyond, side) = day.exchange.worst(made.unwrap_or_default());
                 let (limit, shortfall_mw) = match miss {
                     None => ("voltage collapse".into(), lane.retreat()),

@@ -85,6 +85,7 @@ pub fn dispatch(
         evidence,
         setpoints: &setpoints,
         voltage: interface_voltage,
+        overlooked: 0.0,
     };
     match course.follow(exchanges) {
         (outputs, None) => Ok(outputs),
@@ -127,6 +128,7 @@ pub fn verify_while(
         evidence,
         setpoints,
         voltage: day.middle_voltage(),
+        overlooked: 0.0,
     };
     course.follow(&exchanges)
 }

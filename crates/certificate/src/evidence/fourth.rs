@@ -20,7 +20,7 @@ type StoredPage = (Frame, Vec<f32>, Packed, StoredSheet, Vec<f32>);
 /// A page without its hints, and the bytes that hold those.
 pub fn page(bytes: &[u8]) -> Option<(Page, &[u8])> {
     let (stored, hints): (StoredPage, _) = postcard::take_from_bytes(bytes).ok()?;
-    let (mut frame, pattern, witnesses, (corners, triangles, sides, poles), firm_powers) = stored;
+    let (mut frame, pattern, witnesses, (corners, triangles, sides, poles), proved_powers) = stored;
     if !poles.is_empty() {
         frame.patterns = [pattern].into();
     }
@@ -39,7 +39,7 @@ pub fn page(bytes: &[u8]) -> Option<(Page, &[u8])> {
         witnesses,
         sheet,
         hints: Vec::new(),
-        firm_powers,
+        proved_powers,
     };
     Some((page, hints))
 }

@@ -41,7 +41,7 @@ pub(crate) struct Page {
     #[serde(skip)]
     pub hints: Vec<(u8, Hint)>,
     /// Each device's most power in the proof, if that leaves room for solar forecast error.
-    pub firm_powers: Vec<f32>,
+    pub proved_powers: Vec<f32>,
 }
 
 impl Page {
@@ -70,6 +70,11 @@ impl Evidence {
             patterns: Some(frame.patterns.clone()),
             pages,
         }
+    }
+
+    /// Whether its proof held plants below their forecast, as that of version 4 did.
+    pub(crate) fn is_held_firm(&self) -> bool {
+        self.patterns.is_none()
     }
 
     /// Whether the day has the proof's devices, and as many periods.

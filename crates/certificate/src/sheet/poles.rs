@@ -19,6 +19,7 @@ use super::{Cell, Sheet};
 use crate::energy::{MOST_POLES, PerPole};
 
 /// A sheet's poles along one normal.
+#[derive(Clone)]
 pub struct PoleView<'a> {
     sheet: &'a Sheet,
     normal: Complex,

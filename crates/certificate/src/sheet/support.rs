@@ -13,28 +13,35 @@
 //! the point. The exchange is continuous on the sheet, so some blend makes exactly that point. By 3,
 //! that blend uses no more energy than the point declares.
 
+use std::cell::OnceCell;
 use std::iter::successors;
 
 use grid::Complex;
 use grid::lanes::dispatch;
 
-use super::{Cell, Facet, Sheet};
+use super::{Cell, Facet, PoleView, Sheet};
 use crate::polygon::{cross, dot};
 
 impl Sheet {
     /// Whether a cell clears a facet, or with `is_wall` its wall.
-    fn clears(&self, cell: &Cell, facet: &Facet, is_wall: bool) -> bool {
+    fn clears<'a>(
+        &'a self,
+        cell: &Cell,
+        (facet, view): (&Facet, &OnceCell<PoleView<'a>>),
+        is_wall: bool,
+    ) -> bool {
         let (slope, least) = facet.slope_and_least(is_wall);
         let spare = self.height(cell, facet.normal, slope) - least;
-        let poles_clear = |has_places: bool| {
-            let heights = self
-                .pole_view(facet.normal, has_places)
-                .heights(cell, if has_places { spare } else { 0.0 });
+        let poles_clear = |view: &PoleView, spare: f64| {
+            let heights = view.heights(cell, spare);
             (heights.iter().zip(facet.poles)).all(|(height, weight)| height + weight >= facet.bound)
         };
+        let view = || view.get_or_init(|| self.pole_view(facet.normal, true));
         facet.slope >= 0.0
             && spare >= 0.0
-            && (self.poles.is_empty() || poles_clear(true) || poles_clear(false))
+            && (self.poles.is_empty()
+                || poles_clear(view(), spare)
+                || poles_clear(&self.pole_view(facet.normal, false), 0.0))
     }
 
     /// Finds the first of some facets that a cell clears. Nearly all fail at a corner, which a table shows.
@@ -43,13 +50,14 @@ impl Sheet {
         let (slopes, leasts): (Vec<f64>, Vec<f64>) = tests.unzip();
         let planes = facets.iter().map(|facet| facet.normal).zip(slopes);
         let heights = self.corner_heights(&planes.collect());
+        let views = vec![OnceCell::new(); facets.len()];
         move |cell| {
             let rows = (cell.corners).map(|k| &heights[usize::from(k) * facets.len()..]);
             let after = |&last: &usize| first_hopeful(rows, &leasts, last + 1);
             let hopeful = successors(first_hopeful(rows, &leasts, 0), after);
-            hopeful
-                .map(|k| facets[k])
-                .find(|facet| self.clears(cell, facet, is_wall))
+            let mut cleared =
+                hopeful.filter(|&k| self.clears(cell, (&facets[k], &views[k]), is_wall));
+            cleared.next().map(|k| facets[k])
         }
     }
 

@@ -51,6 +51,7 @@ impl Area {
             flow: wiring.flow.clone(),
             stores: wiring.stores.iter().map(store).collect(),
             devices,
+            is_held_firm: false,
             forecast_error: self.settings.forecast_error.unwrap_or_default(),
             loads: wiring.loads.clone(),
             profiles: (0..conditions.periods).map(row).collect(),

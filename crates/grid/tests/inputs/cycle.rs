@@ -69,8 +69,10 @@ fn forecast_error_is_a_share_of_each_load_and_plant() {
             day.available(2, plant),
             period.p_max[plant],
             period.plan[plant].re,
+            period.shortfall[day.devices[plant].bus],
+            day.held_firm().period(2).p_max[plant],
         ],
-        &[1.4, 0.7, 0.7],
+        &[1.4, 1.4, 1.4, 0.7, 0.7],
     );
 }
 

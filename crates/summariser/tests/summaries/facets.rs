@@ -12,8 +12,9 @@ fn facets_are_few_and_either_parallel_or_clearly_not() {
         let day = area.day(&Conditions::new(area.forecast.start, 96)).unwrap();
         let certified = full(&day).unwrap();
         let periods = &certified.summary().periods;
-        let count: usize = periods.iter().map(|period| period.facets.len()).sum();
-        assert!(count < 70 * periods.len(), "seed {seed} has {count} facets");
+        let rows = periods.iter().flat_map(|period| period.facets.iter());
+        let count = rows.filter(|(row, _)| row[..2] != [0.0; 2]).count();
+        assert!(count < 63 * periods.len(), "seed {seed} has {count} facets");
 
         let is_clear = |period: &&summary::Period| {
             let normals = period.facets.iter();

@@ -42,6 +42,67 @@ fn a_cloud_within_the_stated_error_breaks_no_setpoint() {
 }
 
 #[test]
+fn plants_give_their_whole_forecast_on_plan() {
+    let day = feeder::day_of(&stating(
+        "{ load = 0.02, solar = 0.1 }",
+        &["roofs,4,solar,1.5,0.5,,,,,sun,", feeder::BATTERY],
+    ));
+    let certified = full(&day).unwrap();
+    let plans: Vec<_> = certified
+        .summary()
+        .periods
+        .iter()
+        .map(|it| it.plan)
+        .collect();
+    let outputs = dispatch(
+        &day,
+        certified.summary(),
+        certified.evidence(),
+        &plans,
+        1.02,
+    )
+    .unwrap();
+    let given: f64 = outputs.iter().map(|outputs| outputs[0].re).sum();
+    let available: f64 = (0..day.periods)
+        .map(|period| day.available(period, 0))
+        .sum();
+    assert!(given > 0.995 * available, "{given} of {available}");
+}
+
+/// The battery charges from the plant beside it, and the cable can't carry the rest.
+#[test]
+fn limits_hold_while_plants_fall_short_by_the_stated_error() {
+    let survives = |error: &str| {
+        let devices = [
+            "roofs,4,solar,2,0.2,,,,,sun,",
+            "shed,4,battery,5,0.2,,5000,0.5,0.95,,",
+        ];
+        let day = feeder::day_of(&stating(error, &devices));
+        let certified = full(&day).unwrap();
+        let (summary, evidence) = (certified.summary(), certified.evidence());
+        check(&day, summary.clone(), evidence.clone()).unwrap();
+        let most_import = |period: &summary::Period| {
+            let corners = slice(period, &[1.0]).0.into_iter();
+            let corner = corners.max_by(|a, b| a.re.total_cmp(&b.re)).unwrap();
+            [corner.re, corner.im]
+        };
+        let exchanges: Vec<_> = summary.periods.iter().map(most_import).collect();
+        let outputs = dispatch(&day, summary, evidence, &exchanges, day.band[0]).unwrap();
+        outputs
+            .into_iter()
+            .enumerate()
+            .all(|(period, mut outputs)| {
+                outputs[0].re = (outputs[0].re - 0.2 * day.available(period, 0)).max(0.0);
+                let injections = day.injections(&day.period(period), &outputs);
+                newton(&day.network, &injections, day.band[0])
+                    .is_some_and(|it| it.is_within_limits(&day.network))
+            })
+    };
+    assert!(!survives("{ load = 0, solar = 0 }"));
+    assert!(survives("{ load = 0, solar = 0.2 }"));
+}
+
+#[test]
 fn limits_hold_while_loads_stray_by_the_stated_error() {
     let survives = |error: &str| {
         let day = feeder::day_of(&stating(error, &[feeder::SOLAR, feeder::BATTERY]));

@@ -143,3 +143,15 @@ fn a_feasible_day_is_certified_even_where_no_centre_settles() {
 fn a_centre_keeps_current_limits_at_both_ends_of_the_band() {
     assert_certified("charging", 35);
 }
+
+#[test]
+fn a_fallback_takes_the_sun_before_the_battery() {
+    let day = feeder::day(&[
+        "roofs,2,solar,1.5,0.5,,,,,,",
+        &feeder::BATTERY.replace(",4,", ",2,"),
+    ]);
+    let [p, q] = day.plan_exchange(0).unwrap();
+    let held = hold(&day, [p - 0.5, q]).unwrap();
+    let battery_mw = held.outputs[1].re * day.network.base_mva;
+    assert!(held.exact && battery_mw < 0.52, "{held:?}");
+}
