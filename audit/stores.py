@@ -8,7 +8,7 @@ from datetime import datetime
 from pathlib import Path
 
 from feeder import PERIOD
-from inputs import area_ids, read_csv
+from inputs import area_ids, neighbours, read_csv
 from record import Json, Record
 
 LATE_COPY_NS = 2e8
@@ -79,12 +79,17 @@ def payloads_come_before_answers(record: Record) -> Iterator[str]:
             yield f"{replica} served without {len(late)} saved summaries, such as {late[0]}"
 
 
-def output_faults(folder: Path, output: Json, schedule: Json, part: Json) -> Iterator[str]:
+def output_faults(
+    folder: Path, output: Json, schedule: Json, part: Json, input_changed: bool
+) -> Iterator[str]:
+    """After new input, outputs may end before a later period that can no longer be carried."""
     if output["schedule_id"] is None:
         if output["setpoints"] or output["outputs"]:
             yield "hold the exchange, but have setpoints"
         return
     verified = part["setpoints"] if part["version"] is not None else part["setpoints"][:1]
+    if input_changed:
+        verified = verified[: max(len(output["setpoints"]), 1)]
     if part["result"] != "passed" or output["schedule_id"] != schedule["id"]:
         yield "follow a schedule that didn't pass"
     if output["setpoints"] != [point[:2] for point in verified]:
@@ -115,5 +120,9 @@ def outputs_match_schedules(record: Record) -> Iterator[str]:
         schedule = record.schedules[output["cycle"] - 1]
         if output["cycle"] < len(record.schedules) - 1:
             yield f"{area}'s outputs are still those of cycle {output['cycle']}"
-        for fault in output_faults(folder, output, schedule, schedule["areas"][area]):
+        ties = (tie for tie, pair in neighbours(record.fleet).items() if area in pair)
+        news = record.calls("event", event="weather", target=area)
+        news += [call for tie in ties for call in record.calls("switch", tie)]
+        changed = any(call.done > record.closing(output["cycle"]) for call in news)
+        for fault in output_faults(folder, output, schedule, schedule["areas"][area], changed):
             yield f"{area}'s outputs for cycle {output['cycle']} {fault}"

@@ -17,6 +17,17 @@ The generator could cut a replica off from itself, which does nothing, and drew 
 
 The campaign of 100 drills ran at `fc6136e`, with all of these fixed but the outputs, and found nothing more.
 
+## With bad input
+
+| found by | what happened | cause | fix |
+| --- | --- | --- | --- |
+| Seeds 20, 41, 52 and 68 of the first 76 `bad-input` drills | An area passed and followed on an old forecast. One plant was asked for 0.5 MW more than it had. | Two half-written readings came in the same scan as the forecast. Only one bad file could be told apart, so all three were refused. | Only the bad files are refused. |
+| Seed 1058 of the first 600 simulations with bad input | A replica joined without a saved payload. | A flipped bit in a record's head hid the payload. | The replica no longer denies such a payload. |
+| The audit's `ties` and `races` | A section was counted twice, and outputs ended early on an unchanged forecast. | The drill's own readings: see [drill.md](drill.md#the-control-system). | Their times. |
+
+Three tests were changed when Q got a price, or outputs were first aimed again. Two had relied on a setpoint's leaving
+the plan: one now frees Q, and the other falsifies the setpoint by 0.02 MW. The audit now lets outputs end early, but only after new input.
+
 ## A slow failover
 
 With 380 areas, losing the active scheduler at the gate delayed the schedule by about 5 s, against a

@@ -32,6 +32,8 @@ const ENROLMENTS_AT_ONCE: usize = 32;
 const LOOK_ANYWAY: Duration = Duration::from_millis(500);
 /// How long areas get to write their outputs and declare the reading that follows.
 const FOLLOWING_LIMIT: Duration = Duration::from_secs(5);
+/// How long a switch waits for a neighbour to declare a reading that it has just been given.
+const DECLARING_LIMIT: Duration = Duration::from_millis(150);
 /// A report is written in place, a line at a time.
 const BETWEEN_LINES: Duration = Duration::from_millis(150);
 /// Switches are dated this far apart, just after their cycle's first reading.
@@ -171,6 +173,11 @@ impl Control {
     pub async fn switch(&self, switch: Switch) -> Result<()> {
         let fleet = &self.host.layout.fleet;
         let (tie, feeder) = (&fleet.ties[switch.tie], &fleet.areas[switch.feeder].id);
+        for end in &tie.ends {
+            timeout(DECLARING_LIMIT, self.declared(end.area))
+                .await
+                .unwrap_or(Ok(()))?;
+        }
         let start = self.client.view(feeder).await?.cycle.start;
         let mut at = start + BETWEEN_SWITCHES * self.switches.fetch_add(1, Relaxed);
         match switch.report {
@@ -187,6 +194,25 @@ impl Control {
         tie.ends
             .iter()
             .for_each(|end| self.plant.note_switch(end.area, at));
+        Ok(())
+    }
+
+    /// Waits until the registry has a running area's last reading. Once a tie has switched, that
+    /// reading would be passed over, and the area's fallback would not be its last setpoint.
+    async fn declared(&self, area: usize) -> Result<()> {
+        let (Some(process), Some(seen)) =
+            (self.host.process(Node::Area(area)), self.plant.seen(area))
+        else {
+            return Ok(());
+        };
+        let id = &self.host.layout.fleet.areas[area].id;
+        let mut view = self.client.view(id).await?;
+        let is_owed = |declared: Timestamp| {
+            seen.borrow().metered_at > declared.max(self.plant.switched_at(area))
+        };
+        while is_owed(view.status.metered_at) && process.lock().await.is_running() {
+            view = self.client.watch(id, view.revision).await?;
+        }
         Ok(())
     }
 

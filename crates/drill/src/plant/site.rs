@@ -293,20 +293,22 @@ impl Site {
 
     fn deliver(&mut self, plant: &Plant) -> Result<()> {
         let now = *lock(&plant.now);
+        let time = lock(&self.own).time.max(now);
         let read = |(stores, bank): (&'_ [Store], &Mutex<Bank>)| {
             let mut bank = lock(bank);
             bank.time = bank.time.max(now);
+            // A section that nobody has moved yet was idle, as far as this area's period went.
+            let read_at = bank.time.max(time);
             let reading = |store: &Store| {
                 let off = match plant.settings.charge_noise {
                     0.0 => 0.0,
-                    most => most * store.range_mwh() * readings::noise(&store.key, bank.time),
+                    most => most * store.range_mwh() * readings::noise(&store.key, read_at),
                 };
                 store.within_range(bank.state(store) + off)
             };
-            (bank.time, stores.iter().map(reading).collect::<Vec<_>>())
+            (read_at, stores.iter().map(reading).collect::<Vec<_>>())
         };
         let states: Vec<_> = self.banks(&plant.sections).map(read).collect();
-        let time = lock(&self.own).time;
         // A section that is ahead is read again once this area has followed that period too.
         if states.iter().any(|(read_at, _)| *read_at > time)
             && self.seen.time == time

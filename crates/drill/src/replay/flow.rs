@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
-use grid::{Area, Complex, Conditions, Day};
+use grid::{Area, Complex, Conditions, Day, Kind};
 
 use crate::outputs::Outputs;
 
@@ -11,6 +11,9 @@ use crate::outputs::Outputs;
 const ROUNDING: f64 = 1e-6;
 /// How far any exchange may miss its setpoint, in MVA.
 const MISS: f64 = 1e-3;
+
+/// The most that losses, reactive ones included, change for each MW that a plant loses.
+const LOSSES: f64 = 0.5;
 
 /// One period's setpoint, and how much more than [`MISS`] its summary lets it be missed by.
 #[derive(Clone, Copy, Debug)]
@@ -45,7 +48,7 @@ fn carry_period(day: &Day, index: usize, outputs: &Outputs, aim: Aim) -> Result<
     ensure!(outputs.time == day.time(index), "a period is left out");
     let (period, base) = (day.period(index), day.network.base_mva);
     let mut unused = outputs.by_id.clone();
-    let mut given = Vec::new();
+    let (mut given, mut flat_out_mw) = (Vec::new(), 0.0);
     for (place, device) in day.devices.iter().enumerate() {
         let id = &device.id;
         let output = unused
@@ -64,6 +67,9 @@ fn carry_period(day: &Day, index: usize, outputs: &Outputs, aim: Aim) -> Result<
             mva <= ROUNDING,
             "{id} is asked for {mva:.6} MVA more than it can give"
         );
+        if matches!(device.kind, Kind::Solar | Kind::Wind) && excesses[1] * base >= -ROUNDING {
+            flat_out_mw += output.re * base;
+        }
         given.push(output);
     }
     if let Some(id) = unused
@@ -85,8 +91,14 @@ fn carry_period(day: &Day, index: usize, outputs: &Outputs, aim: Aim) -> Result<
         "{} is passed by {beyond:.4}",
         day.exchange.describe(side)
     );
-    let miss = (exchange * base - aim.exchange).norm();
-    let allowed = MISS + aim.tolerance_mva + ROUNDING;
+    // Plants that give all they have may have lost the stated error since the proof. The exchange
+    // may then rise by that, and move by the change in losses.
+    let (error, miss) = (day.forecast_error.solar, exchange * base - aim.exchange);
+    let lost_mw = (flat_out_mw * error / (1.0 - error).max(ROUNDING))
+        .min(miss.re)
+        .max(0.0);
+    let miss = (miss - lost_mw).norm();
+    let allowed = MISS + aim.tolerance_mva + ROUNDING + LOSSES * lost_mw;
     ensure!(
         miss <= allowed,
         "the exchange is {miss:.4} MVA from its setpoint"
@@ -102,13 +114,22 @@ mod tests {
 
     /// A plant of 4 MW and a mill share a line of 2 MVA. It returns what is wrong.
     fn fault(mill_mw: f64, outputs: &[(&str, f64)], setpoint_mw: f64) -> String {
+        fault_under("", mill_mw, outputs, setpoint_mw)
+    }
+
+    fn fault_under(
+        settings: &str,
+        mill_mw: f64,
+        outputs: &[(&str, f64)],
+        setpoint_mw: f64,
+    ) -> String {
         let network = "function mpc = t\nmpc.version = '2'; mpc.baseMVA = 10;\n\
             mpc.bus = [1 3 0 0 0 0 1 1 0 20 1 1.1 0.9; 2 1 0 0 0 0 1 1 0 20 1 1.1 0.9];\n\
             mpc.gen = [1 0 0 99 -99 1 10 1 99 -99];\n\
             mpc.branch = [1 2 0.0001 0.0001 0 2 0 0 0 0 1 -360 360];";
         let devices = format!("id,bus,kind,p_mw\nroof,2,solar,4\nmill,2,load,{mill_mw}\n");
         let area = Area::parse(&AreaFiles {
-            settings: "id = 'a'\noperator = 'o'\nnetwork = 'n.m'".into(),
+            settings: format!("id = 'a'\noperator = 'o'\nnetwork = 'n.m'\n{settings}").into(),
             network: network.into(),
             devices: Some(devices.into()),
             profiles: "time,spare\n2027-06-01T12:00:00Z,1\n".into(),
@@ -130,6 +151,16 @@ mod tests {
             .err()
             .map(|error| error.root_cause().to_string())
             .unwrap_or_default()
+    }
+
+    #[test]
+    fn the_exchange_may_rise_only_by_what_plants_may_have_lost() {
+        let error = "forecast_error = { load = 0, solar = 0.05 }";
+        assert_eq!(fault_under(error, 3.0, &[("roof", 4.0)], -1.2), "");
+        for (roof_mw, setpoint_mw) in [(4.0, -1.4), (4.0, -0.9), (3.9, -1.0)] {
+            let found = fault_under(error, 3.0, &[("roof", roof_mw)], setpoint_mw);
+            assert!(found.contains("from its setpoint"), "{found}");
+        }
     }
 
     #[test]
