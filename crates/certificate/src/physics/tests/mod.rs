@@ -4,6 +4,7 @@
 mod cases;
 mod limits;
 mod pair;
+mod terms;
 
 use grid::lanes::{F32s, dispatch};
 use grid::widen;
