@@ -254,3 +254,86 @@ fn a_case_that_cannot_be_optimised_is_refused_with_its_rows() {
     assert!(message.contains("grid.m, generator 3: Pmin"), "{message}");
     assert!(message.contains("generator 4: its piecewise"), "{message}");
 }
+
+#[test]
+fn q_stays_on_plan_unless_its_losses_cost_more_than_its_price() {
+    let mut fleet = pair(0.0, &[1.0]);
+    fleet.case.branches[0].impedance = Complex::new(0.02, 0.02);
+    fleet.case.buses[1].load.im = 30.0;
+    fleet.members[0].q_price = None;
+    assert_near(fleet.solve().setpoints[0][0][1], 0.0, 0.01);
+    fleet.members[0].q_price = Some(0.01);
+    assert_near(fleet.solve().setpoints[0][0][1], -20.0, 0.1);
+}
+
+/// The area asks 5 for leaving its plan, and has a lossless store of 4 MWh that is half full.
+fn with_store(loads: &[f64]) -> Fleet {
+    let mut fleet = pair(0.0, loads);
+    let rows = [
+        [-1.0, 0.0, 0.0, -32.0],
+        [1.0, 0.0, 0.0, 48.0],
+        [0.0, -1.0, 0.0, 1.0],
+        [0.0, 1.0, 0.0, 1.0],
+        [0.0, 0.0, -1.0, 0.0],
+        [0.0, 0.0, 1.0, 4.0],
+    ];
+    let link = |t: usize| {
+        let before = t.checked_sub(1).map(|before| (before, 2, -1.0));
+        Link {
+            terms: [(t, 2, 1.0), (t, 0, -0.25)]
+                .into_iter()
+                .chain(before)
+                .collect(),
+            max: -10.0 + before.map_or(2.0, |_| 0.0),
+        }
+    };
+    let member = &mut fleet.members[0];
+    member.summary = summary(
+        loads.len(),
+        [40.0, 0.0],
+        &rows,
+        (0..loads.len()).map(link).collect(),
+    );
+    for period in &mut member.summary.periods {
+        period.columns[2] = "battery_stored_mwh".into();
+    }
+    member.price = 5.0;
+    fleet
+}
+
+#[test]
+fn at_one_price_all_day_a_store_is_not_sold_and_nothing_is_saved() {
+    let outcome = with_store(&[1.0; 4]).solve();
+    assert_near(outcome.setpoints[0][3][2], 2.0, 0.01);
+    assert_near(outcome.costs.cost_on_plan - outcome.costs.cost, 0.0, 0.01);
+}
+
+#[test]
+fn a_store_that_is_sold_counts_only_its_margin_as_savings() {
+    // Power costs 20 and then 60, so what is left is worth 40.
+    let mut fleet = with_store(&[1.0, 3.0]);
+    fleet.case.generators = vec![plant(0, 150.0, 20.0), plant(0, 500.0, 60.0)];
+    let outcome = fleet.solve();
+    assert_near(outcome.stored_energy_prices[0], 40.0, 0.01);
+    assert_near(outcome.setpoints[0][0][0], 48.0, 0.05);
+    assert_near(outcome.setpoints[0][1][0], 32.0, 0.05);
+    assert_near(
+        outcome.costs.cost_on_plan - outcome.costs.cost,
+        2.0 * (40.0 - 10.0),
+        0.1,
+    );
+
+    fleet.outlooks[0].load = 3.0;
+    fleet.outlooks[1].load = 1.0;
+    // It can't buy back what it sells, so the sale earns only 60 − 5 − 40 a MWh.
+    fleet.members[0].summary.periods[1]
+        .facets
+        .push(&[1.0, 0.0, 0.0], 40.0);
+    let outcome = fleet.solve();
+    assert_near(outcome.stored_energy_spent, 2.0 * 40.0, 0.2);
+    assert_near(
+        outcome.costs.cost_on_plan - outcome.costs.cost,
+        2.0 * 15.0,
+        0.1,
+    );
+}

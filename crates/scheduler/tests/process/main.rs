@@ -174,6 +174,38 @@ async fn a_solve_ahead_of_the_gate_is_used_only_for_what_the_gate_freezes() {
 }
 
 #[tokio::test]
+async fn a_set_that_reaches_past_its_connection_costs_only_its_own_area() {
+    let rig = Rig::new().await;
+    let mut sly = stand_in("b");
+    for period in &mut sly.periods {
+        // With its further columns at 0 it is a small box, but they must add 500 MW.
+        let mut rows = Vec::new();
+        for sign in [-1.0, 1.0] {
+            rows.extend([sign, 0.0, -500.0 * sign, 1.0]);
+            rows.extend([0.0, sign, 0.0, 1.0]);
+        }
+        period.columns.truncate(3);
+        period.facets = summary::Facets::from_values(3, rows);
+    }
+    let at_least_one = |period| summary::Link {
+        terms: vec![(period, 2, -1.0)],
+        max: -1.0,
+    };
+    sly.links = (0..PERIODS).map(at_least_one).collect();
+    rig.submit(&stand_in("a")).await;
+    rig.submit(&sly).await;
+    let admin = rig.client("admin:admin");
+    admin.close(1).await.unwrap();
+    rig.scheduler("one", |_| {});
+
+    rig.ended(1).await;
+    let schedule = admin.schedule(1).await.unwrap();
+    let reasons = [0, 1].map(|part| schedule.parts()[part].basis.reason());
+    assert_eq!(reasons, [None, Some(FallbackReason::Unusable)]);
+    assert_eq!(schedule.header().costs.overload_mw, 0.0);
+}
+
+#[tokio::test]
 async fn outages_sent_to_the_api_reach_the_next_schedule() {
     let rig = Rig::new().await;
     let (api, metrics) = (free_address(), free_address());
