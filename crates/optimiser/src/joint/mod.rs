@@ -23,6 +23,8 @@ use crate::roster::Roster;
 /// The areas' first barrier, in MW at the dearest price.
 const FIRST_BARRIER_MW: f64 = 0.1;
 const MOST_GRID_WEIGHT: f64 = 10.0;
+/// One that lags aims at this share of what its own predictor suggests.
+const OWN_TARGET_SHARE: f64 = 0.7;
 
 pub struct Joint<'a> {
     roster: &'a Roster<'a>,
@@ -151,9 +153,9 @@ impl<'a> Joint<'a> {
     }
 }
 
-/// Aims at the barrier, or for one that lags, as low as its own predictor suggests.
+/// Aims at the barrier, or higher for one that lags.
 fn corrector(predictor: &Reach, barrier: f64) -> Aim {
-    predictor.corrector(predictor.gap().bold_target(0.0).max(barrier))
+    predictor.corrector((OWN_TARGET_SHARE * predictor.gap().target(0.0)).max(barrier))
 }
 
 /// How much higher the grid's barrier is than the areas'. Giving each side about half of the gap

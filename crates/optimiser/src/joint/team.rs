@@ -11,8 +11,9 @@ use crate::roster::Team;
 /// How much of the way to a boundary an area's step may go. With thousands of limits, one that is
 /// all but met would cut the next step short.
 const BOUNDARY_SHARE: f64 = 0.92;
-/// After a shorter step than this, an area is too far from the centre to go on as it is.
-const OFF_CENTRE_STEP: f64 = 0.45;
+/// After a shorter step than the first, an area is too far from the centre to go on as it is.
+/// Centring it costs its team half a step, so those under the second share in that.
+const OFF_CENTRE_STEPS: [f64; 2] = [0.2, 0.45];
 /// Holds an area's exchanges while it centres itself.
 const HOLDING_DAMPING: f64 = 1.0;
 /// After this many proofs have left an area's bound loose, no more time is spent on it.
@@ -109,13 +110,15 @@ impl<'a> TeamIterate<'a> {
     /// its facets are in the cache, and with no work for the grid.
     fn recentre(&mut self, reaches: &[Reach], bends: &mut Bends) {
         let aim = |reach: &Reach| {
-            let (gap, is_short) = (reach.gap(), reach.step().shorter() < OFF_CENTRE_STEP);
+            let (gap, is_short) = (reach.gap(), reach.step().shorter() < OFF_CENTRE_STEPS[1]);
             is_short.then(|| Aim::centre(gap.mean()))
         };
-        let aims: Vec<_> = reaches.iter().map(aim).collect();
-        if aims.iter().any(Option::is_some) {
+        if reaches
+            .iter()
+            .any(|it| it.step().shorter() < OFF_CENTRE_STEPS[0])
+        {
             self.areas.factor(bends, HOLDING_DAMPING);
-            self.areas.take_aim(aims);
+            self.areas.take_aim(reaches.iter().map(aim).collect());
             self.areas.step(&[], BOUNDARY_SHARE, bends);
         }
     }
