@@ -18,6 +18,8 @@ Matrix: TypeAlias = Any
 Row = dict[str, str]
 HOURS = 0.25
 PERIODS = 96
+# A price for leaving the plan that no area would gain by paying.
+ON_PLAN = 1000.0
 
 
 def read_rows(path: Path) -> list[Row]:
@@ -65,12 +67,22 @@ class Flow:
     q: Matrix
 
 
+@dataclass
+class Answer:
+    cost: float
+    seconds: float
+    multipliers: Matrix
+
+
 class Program:
     def __init__(self) -> None:
         self.variables: list[Matrix] = []
         self.rows: list[Matrix] = []
         self.numbers: dict[str, list[Matrix]] = {k: [] for k in ["lbx", "ubx", "x0", "lbg", "ubg"]}
         self.cost: Matrix = 0
+        self.away: Matrix = 0
+        # What the stores of the area being added hold after the last period.
+        self.stored: Matrix = 0
 
     def variable(self, rows: int, low: Matrix, high: Matrix, start: Matrix = 0) -> Matrix:
         self.variables.append(ca.SX.sym("x", rows, PERIODS))
@@ -85,14 +97,16 @@ class Program:
         for key, values in numbers.items():
             self.numbers[key].append(np.broadcast_to(values, shape).ravel(order="F"))
 
-    def solve(self) -> tuple[float, float]:
-        """Returns the least cost, and the seconds that Ipopt took."""
-        problem = {"x": ca.veccat(*self.variables), "g": ca.veccat(*self.rows), "f": self.cost}
+    def solve(self, on_plan: bool = False) -> Answer:
+        """On plan, every area is first kept as near its plan as it can be."""
+        x, goal = ca.veccat(*self.variables), self.cost + (ON_PLAN * self.away if on_plan else 0)
+        problem = {"x": x, "g": ca.veccat(*self.rows), "f": goal}
         quiet = {"print_level": 0, "sb": "yes", "tol": 1e-6, "mu_strategy": "adaptive"}
         options: dict[str, Any] = {"ipopt": quiet, "print_time": False, "record_time": True}
         solver = ca.nlpsol("day", "ipopt", problem, {**options, "error_on_fail": True})
         answer = solver(**{key: np.concatenate(parts) for key, parts in self.numbers.items()})
-        return float(answer["f"]), float(solver.stats()["t_wall_total"])
+        cost = float(ca.Function("cost", [x], [self.cost])(answer["x"]))
+        return Answer(cost, float(solver.stats()["t_wall_total"]), np.ravel(answer["lam_g"]))
 
     def add_flow(self, case: Case, load: Matrix, ranges: Matrix, limits_current: bool) -> Flow:
         bus, branch = case.bus, case.branch
@@ -165,6 +179,7 @@ class Program:
     def add_store(self, gain: Matrix, first: float, low: float, high: float) -> None:
         held = self.variable(1, low, high, first)
         self.require(0, held - ca.horzcat(first, held[:, :-1]) - HOURS * gain, 0)
+        self.stored += held[:, -1]
 
     def add_summary(self, summary: dict[str, Any]) -> Matrix:
         """An area's certified set. Returns (P, Q)."""
@@ -174,13 +189,17 @@ class Program:
             self.require(-np.inf, ca.sparsify(ca.DM(facets[:, :-1])) @ x[:, t], facets[:, [-1]])
         for link in summary["links"]:
             self.require(-np.inf, sum(a * x[c, t] for t, c, a in link["terms"]), link["max"])
+        names = summary["periods"][-1]["columns"]
+        self.stored += sum(x[c, -1] for c, name in enumerate(names) if name.endswith("stored_mwh"))
         return x[:2, :]
 
     def add_fleet(self, fleet: Path, summaries: dict[str, Any], sees_networks: bool) -> None:
         """The summaries give each area's plan, and unless it sees the networks, its set."""
         case, exchanges = Case(fleet / "transmission.m"), []
         ranges, interfaces = case.bus[:, [12, 11]], read_rows(fleet / "interfaces.csv")
+        plans, stocks = [], []
         for row in interfaces:
+            self.stored = 0
             folder, summary = fleet / "areas" / row["area"], summaries[row["area"]]
             settings = tomllib.loads((folder / "area.toml").read_text())
             bus = case.index[int(row["bus"])]
@@ -188,10 +207,21 @@ class Program:
             exchanges.append(
                 self.add_network(folder, settings) if sees_networks else self.add_summary(summary)
             )
-            plan = np.array([[period["plan"][0] for period in summary["periods"]]])
-            away = self.variable(2, 0, np.inf)
-            self.require(plan, exchanges[-1][0, :] - away[0, :] + away[1, :], plan)
-            self.cost += HOURS * settings["price_per_mwh"] * ca.sum1(ca.sum2(away))
+            plans.append(np.array([period["plan"] for period in summary["periods"]]).T)
+            stocks.append((bus, self.stored))
+            price = settings["price_per_mwh"]
+            prices = ca.DM([price, settings.get("price_per_mvarh", max(0.1 * price, 1))])
+            above, below = self.variable(2, 0, np.inf), self.variable(2, 0, np.inf)
+            self.require(plans[-1], exchanges[-1] - above + below, plans[-1])
+            self.cost += HOURS * ca.dot(prices, ca.sum2(above + below))
+            self.away += HOURS * ca.dot(ca.DM([1, 0.1]), ca.sum2(above + below))
+        self.add_grid(fleet, ranges, exchanges)
+        worths = stored_energy_prices(fleet, ranges, plans)
+        self.cost -= sum(worths[bus] * stock for bus, stock in stocks)
+
+    def add_grid(self, fleet: Path, ranges: Matrix, exchanges: list[Matrix]) -> None:
+        """Its last rows are the buses' balances of P, and then of Q."""
+        case, interfaces = Case(fleet / "transmission.m"), read_rows(fleet / "interfaces.csv")
         flow = self.add_flow(case, read_profiles(fleet)["load"], ranges, False)
         units, costs = case.table("gen"), case.table("gencost")
         p = self.variable(len(units), units[:, [9]], units[:, [8]])
@@ -202,6 +232,15 @@ class Program:
             taken = ca.vertcat(*(exchange[axis, :] for exchange in exchanges))
             at = case.at([row["bus"] for row in interfaces])
             self.require(0, drawn + at @ taken - case.at(units[:, 0]) @ given, 0)
+
+
+def stored_energy_prices(fleet: Path, ranges: Matrix, plans: list[Matrix]) -> Matrix:
+    """For each bus, halfway between a cheap period's price on plan and a dear one's."""
+    program, count = Program(), len(ranges) * PERIODS
+    program.add_grid(fleet, ranges, [ca.DM(plan) for plan in plans])
+    prices = program.solve().multipliers[-2 * count : -count].reshape(PERIODS, -1) / HOURS
+    prices.sort(axis=0)
+    return (prices[PERIODS // 10] + prices[-1 - PERIODS // 10]) / 2
 
 
 def scaled(factors: Matrix, matrix: Matrix) -> Matrix:

@@ -25,8 +25,8 @@ def compare(flexgate: Flexgate, fleet: Path, out: Path) -> str:
     for sees_networks in [False, True]:
         program = Program()
         program.add_fleet(fleet, summaries, sees_networks)
-        cost, seconds = program.solve()
-        best = cycle["cost_on_plan"] - cost
+        answer = program.solve()
+        best, seconds = program.solve(on_plan=True).cost - answer.cost, answer.seconds
         cells += [f"{best:.1f}", f"{savings / best:.2%}", f"{seconds:.0f}"]
     return " | ".join(cells)
 
@@ -41,7 +41,7 @@ def main() -> None:
     for seed in range(args.seed, args.seed + args.fleets):
         with tempfile.TemporaryDirectory() as scratch:
             fleet = Path(scratch, "fleet")
-            flexgate.generate(fleet, areas=args.areas, seed=seed, buses=args.buses)
+            flexgate.generate(fleet, areas=args.areas, seed=seed, buses=args.buses, mix="plain")
             print(f"| {seed} | {compare(flexgate, fleet, Path(scratch, 'out'))} |", flush=True)
 
 

@@ -185,3 +185,8 @@ of 6 to 300 buses, each at an ordinary load and at about twice that, all ended o
 Below about a third of its load, the 1,354-bus case can't absorb its generators' minimum outputs. The
 equations are then strongly concave, and the optimiser ends unbalanced after all of its steps, with
 96% of the savings proven. The schedule is still inside every set, and says what is unserved.
+
+## Later entries
+
+[The transmission grid](transmission.md) covers what a case can hold, and violations. [The solve](solve.md) covers wider
+summaries, the worth of stored energy, and what was tried before the gate.

@@ -72,11 +72,7 @@ impl Lookout {
             let wanted = bases.filter(|basis| is_ripe || !is_open || !is_awaited(*basis));
             let wanted: Vec<_> = wanted.filter_map(digest).collect();
             let pause = sleep((PAUSE_AN_AREA * awaited as u32).clamp(PAUSES[0], PAUSES[1]));
-            let cache = match *is_active.borrow() {
-                true => self.solver.cache.clone(),
-                false => self.solver.cache.in_spare_time(),
-            };
-            tokio::join!(cache.load(wanted), pause).0?;
+            tokio::join!(self.solver.cache.load(wanted), pause).0?;
             tokio::select! {
                 changes = self.client.watch_changes(seen.revision) => seen = changes?,
                 Ok(()) = is_active.changed() => {}

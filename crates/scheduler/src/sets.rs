@@ -24,28 +24,15 @@ pub struct Cache {
     /// Held through a whole load, so that no summary is prepared twice.
     sets: Arc<Mutex<Sets>>,
     pool: Arc<ThreadPool>,
-    /// Its threads give way to all others on the machine.
-    spare_pool: Arc<ThreadPool>,
 }
 
 impl Cache {
     pub fn new(client: Client, threads: usize) -> anyhow::Result<Self> {
-        let spare = ThreadPoolBuilder::new().start_handler(|_| _ = rustix::process::nice(19));
         Ok(Self {
             client,
             sets: Arc::default(),
             pool: Arc::new(ThreadPoolBuilder::new().num_threads(threads).build()?),
-            spare_pool: Arc::new(spare.num_threads(threads).build()?),
         })
-    }
-
-    /// The same cache, for work that nothing waits for yet.
-    pub fn in_spare_time(&self) -> Self {
-        let pool = self.spare_pool.clone();
-        Self {
-            pool,
-            ..self.clone()
-        }
     }
 
     /// Prepares these summaries, and forgets all others.

@@ -155,18 +155,18 @@ async fn a_solve_ahead_of_the_gate_is_used_only_for_what_the_gate_freezes() {
             let has = async || {
                 http(metrics, "GET /metrics", "", "")
                     .await
-                    .contains(line)
+                    .contains(&format!("\nflexgate_scheduler_{line}\n"))
                     .then_some(())
             };
             eventually(has).await;
         };
-        reads("flexgate_scheduler_solving_ahead 1").await;
+        reads("solving_ahead 1").await;
         if is_withdrawn {
             sessions[1].withdraw(false, "a cloud").await.unwrap();
         }
         let admin = rig.client("admin:admin");
         admin.close(1).await.unwrap();
-        reads("flexgate_scheduler_published_total 1").await;
+        reads("published_total 1").await;
         reads(&format!("solved_ahead_total {}", u8::from(!is_withdrawn))).await;
         let schedule = admin.schedule(1).await.unwrap();
         assert_eq!(schedule.parts()[1].basis.version().is_none(), is_withdrawn);

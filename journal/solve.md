@@ -1,0 +1,81 @@
+# The solve, with classes of store
+
+## The problem
+
+Summaries grew from 7 columns and 2 chains of links to 17 and 8. The solver took 8 at most. Q was free, and stored energy had no
+worth at the horizon. The aim was a schedule well within 0.3 s of the gate on eight cores. **That was missed:** it takes 0.6 to 0.7 s.
+
+## The worth of stored energy
+
+| design | verdict |
+| --- | --- |
+| A price on the day's net P | Needs nothing of the summary, but it credits curtailment and losses as though they were stored |
+| A new field in the summary | A new format, for one sum |
+| Columns named `…stored_mwh`, in the last period | Built. No format changes, and charging and releasing at once now costs something |
+
+With an area's price *p*, energy can be bought at the cheap price plus *p*, and sold at the dear one less *p*. Their midpoint doesn't
+depend on *p*. At that worth an area moves its stock only if a whole cycle would pay. The savings of a generated fleet fell
+from 8% of its cost to 2.3%, though its summaries changed too.
+
+## Roofline
+
+For eight areas and one period, with 9 joined columns, 8 chains and 48 rows of facets:
+
+| part | vector operations a step | state | bytes moved a step |
+| --- | --- | --- | --- |
+| facets | 11,000 | 11 kB | 35 kB |
+| links and the periods' matrices | 5,000 | 26 kB | 190 kB |
+
+380 areas are 51 teams, so 22 steps are 1.7 billion operations and 24 GB. At two 512-bit operations a cycle that is 0.3 CPU-s, and with
+AVX2 0.6. At the 5 to 9 GB/s that one core draws, the bytes take 2.7 to 4.8 s. We measured 3.8 CPU-s with AVX2, and 0.45 s on 32
+cores against 0.6 on eight. So bytes are the roof, the solve is on it, and the instruction set hardly matters. Huge pages gained
+nothing. A team's 3.5 MB don't fit a core's cache, so each of a step's ten sweeps goes to memory.
+
+Next: fuse factoring with the predictor's aim, leave out the links' zero coefficients in P and Q, and solve the predictor with the
+single-precision factor. Each would save 5 to 10% of the bytes. The links' cost is about cubic in the chains.
+
+## Steps
+
+Steps repeat exactly, and the machine was too busy to time, so these are counts on real summaries.
+
+| tried | steps, for 96 areas | kept |
+| --- | --- | --- |
+| As before | 23 | |
+| Aim at a quarter of the gap at most. The predictor got 0.3 of the way, but the corrector 0.9 | 22 | yes |
+| Aim by the last predictor, so that a team's two phases become one | the same | yes |
+| No predictor | 30 to 40 | no |
+| A predictor that aims at 0.1 to 0.4 of the gap | 21 to 54 | no |
+| Barriers 4 times higher or lower on links, bounds or deviations | 21 to 25 | no |
+| Starting from part of the way to the nearest point | 21 to 30 | no |
+
+On 380 areas, centring a team only when one of its areas steps under 0.2, and letting laggards aim higher, took 22 steps
+against 21, but 4,245 factorings and directions against 5,578. With no centring at all it was 26 and 5,649.
+
+## Before the gate
+
+**Built: the same solve, begun early.** It starts when the last summary arrives, or in a clock's last 5 s, and stands only if the gate
+freezes the same problem. So it can't change a schedule, and in a storm it wastes nothing.
+
+**Lost: a head start without the slowest areas** (`alternatives/scheduler-head-start.patch`). Twelve steps ran with the late areas on
+fallback, and each late one then caught up alone at those prices.
+
+| late areas | steps after the gate, of 96 areas | of 380 |
+| --- | --- | --- |
+| no head start | 22 | 21 |
+| 0 | 12 | 10 |
+| 1 | 13 | 30 |
+| 4 | 20 | 39 |
+
+A late area moves its pocket by MW where the lines have kW of slack, and every period jams. Holding the barrier, raising the grid's,
+raising the late areas' own, and stopping earlier all gave 24 to 39 steps.
+
+**Lost: leaving out areas that rest on their plans** (`alternatives/scheduler-resting.patch`, which also undoes that commit's other
+changes). The multipliers of the search for the nearest point prove a range of prices at which an area does best on plan. We guessed that
+70% would rest. Of stand-ins 23% did, and of real summaries 2%: in a few periods the marginal worth of power is 0 or 2, not 1.
+
+**Lost: preparing at the lowest priority on the standby.** It would spare a shared machine 3 CPU-s, but the gate can wait behind it.
+
+## One bad summary
+
+Of eight hostile summaries, links with no room added no steps, but their factor took six teams' time. A limit on that work replaced the
+limits on counts. A store with no end gave a cost of −4 × 10¹⁸, ended `Optimal`, and threw every other area. It is refused now.
