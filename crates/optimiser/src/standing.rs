@@ -13,7 +13,9 @@ const LEAST_PROGRESS: f64 = 0.05;
 /// Where generators can't back off far enough, losses pay, and the bound gets little nearer.
 const PENALTY_LEFT: f64 = 0.5;
 /// Below this share of the whole cost, differences are rounding.
-const COST_RESOLUTION: f64 = 2e-7;
+const COST_RESOLUTION: f64 = 1e-9;
+/// The cost on plan is only known to this share, so savings of a few times that are none.
+const PLAN_RESOLUTION: f64 = 2e-7;
 
 pub struct Standing {
     pub cost_on_plan: f64,
@@ -63,7 +65,11 @@ impl Standing {
         let savings = self.cost_on_plan - cost;
         // Penalties on plan inflate the savings, which must not excuse wasting real money.
         let at_stake = savings.min(cost.abs() + 1e-4 * savings);
-        (self.savings_left * at_stake).max(COST_RESOLUTION * cost.abs().max(1e3))
+        let size = cost.abs().max(1e3);
+        if savings < 5.0 * PLAN_RESOLUTION * size {
+            return PLAN_RESOLUTION * size;
+        }
+        (self.savings_left * at_stake).max(COST_RESOLUTION * size)
     }
 
     fn is_optimal(&self) -> bool {

@@ -191,3 +191,64 @@ fn congested(case: &Case, periods: &[GridState]) -> Vec<Congestion> {
     congested.truncate(CONGESTED_LISTED);
     congested
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use ledger::{Cycle, Terms};
+    use summary::{Digest, Quality};
+
+    use super::*;
+
+    #[test]
+    fn a_solve_that_leaves_an_avoidable_overload_gives_no_schedule() {
+        let start = "2027-06-01T18:00:00Z".parse().unwrap();
+        let summary = synthetic::summaries::stand_in("a", 20.0, start, 1, 1);
+        let (folder, rating) = (
+            tempfile::tempdir().unwrap(),
+            summary.periods[0].plan[0] - 0.5,
+        );
+        let case = format!(
+            "mpc.baseMVA = 100;
+            mpc.bus = [1 3 0 0 0 0 1 1 0 220 1 1.05 0.95; 2 1 0 0 0 0 1 1 0 220 1 1.05 0.95];
+            mpc.gen = [1 0 0 99 -99 1 100 1 99 0];
+            mpc.branch = [1 2 0 0.01 0 {rating} 0 0 0 0 1];
+            mpc.gencost = [2 0 0 2 20 0];"
+        );
+        std::fs::write(folder.path().join("transmission.m"), case).unwrap();
+        std::fs::write(folder.path().join("interfaces.csv"), "area,bus\na,2\n").unwrap();
+        let (inputs, digest) = (Inputs::read(folder.path()).unwrap(), Digest::of(b"a"));
+        let set = AreaSet::prepare(&[summary]).remove(0).unwrap();
+        let sets = Sets::from([(digest, Ok(Arc::new(set)))]);
+        let area = FrozenArea {
+            basis: Basis::Summary {
+                version: 1,
+                digest,
+                quality: Quality::Full,
+            },
+            fallback: [0.0; 2],
+            ties: Default::default(),
+            terms: Terms::default(),
+        };
+        let cycle = Cycle {
+            number: 1,
+            start,
+            periods: 1,
+            opened_at: start,
+            closed_at: Some(start),
+            delay_s: 0,
+            bytes_in: 0,
+        };
+        let frozen = Frozen {
+            cycle,
+            refreezes: 0,
+            areas: [("a".into(), area)].into(),
+        };
+
+        let cut_short = plan(&inputs, &frozen, &sets, 1, &|| true);
+        assert!(cut_short.unwrap_err().is::<Failed>());
+        let (_, outcome) = plan(&inputs, &frozen, &sets, 1, &|| false).unwrap();
+        assert!(outcome.violations.is_none(), "{outcome}");
+    }
+}

@@ -1,6 +1,7 @@
 //! The areas' part of the lower bound: the least that each could pay at given prices.
 
-use super::iterate::{Direction, GroupIterate};
+use super::iterate::GroupIterate;
+use super::step::Direction;
 use super::table::Table;
 use super::triangle::{add_exchange, exchange};
 use super::{AreaSet, Tariff};

@@ -8,7 +8,7 @@ use super::system::System;
 use super::table::Table;
 use super::triangle::{add_exchange, add_multiple, copy, exchange, place, sized};
 use super::{Point, Tariff};
-use crate::barrier::{Aim, Reach, Step, Tally};
+use crate::barrier::Aim;
 use crate::lanes::*;
 use crate::limit::{Hard, Soft};
 
@@ -28,7 +28,7 @@ pub struct GroupIterate<'a> {
     pub(super) links: Vec<Hard>,
     pub system: System<'a>,
     /// The facets' push for each unit of an aim's target, and of its correction.
-    pushes: [Table; 2],
+    pub(super) pushes: [Table; 2],
     /// The part of the pull that no aim changes.
     steady_pulls: Table,
     pub(super) aims: Vec<Option<Aim>>,
@@ -48,12 +48,6 @@ pub struct Start<'p> {
 
 /// Each area's [bends](FacetIterate::bends). They are needed only from a step to the next factoring.
 pub type Bends = [Table; LANES];
-
-pub struct Direction {
-    periods: Table,
-    /// Each area's part, and how far all but its facets let it follow that.
-    pub areas: Vec<(Table, Reach)>,
-}
 
 impl<'a> GroupIterate<'a> {
     pub fn new(group: &'a Group<'a>, starts: &[Start]) -> Self {
@@ -233,111 +227,14 @@ impl<'a> GroupIterate<'a> {
         });
     }
 
-    /// Completes a direction that aims at zero, given how prices will change. It readies the
-    /// next aim's correction, and returns each area's reach.
-    pub fn predict(&mut self, rises: &[C64s]) -> Vec<Reach> {
-        let (mut reaches, mut pushes) = (Vec::new(), Vec::new());
-        let directions = self.direction(rises).areas.into_iter().zip(&self.aims);
-        for (area, ((direction, reach), aim)) in self.areas.iter_mut().zip(directions) {
-            let (of_facets, push) = match aim {
-                Some(_) => area.predict(direction),
-                None => (reach, Table::default()),
-            };
-            reaches.push(reach.and(of_facets));
-            pushes.push(push);
-        }
-        self.pushes[1].read_areas(&pushes, 0..self.group.layout.columns.joined);
-        reaches
-    }
-
-    /// Completes the direction, and goes up to `share` of the way to a boundary along it.
-    /// Returns the reach of each area that has an aim. One whose numbers broke keeps its point.
-    pub fn step(&mut self, rises: &[C64s], share: f64, bends: &mut Bends) -> Vec<Option<Reach>> {
-        let direction = self.direction(rises);
-        self.follow(direction, share, bends)
-    }
-
-    /// The second half of a step, after [`direction`](Self::direction).
-    pub(super) fn follow(
-        &mut self,
-        direction: Direction,
-        share: f64,
-        bends: &mut Bends,
-    ) -> Vec<Option<Reach>> {
-        let (mut reaches, mut steps) = (vec![None; self.areas.len()], [Step::default(); LANES]);
-        for (lane, (direction, reach)) in direction.areas.into_iter().enumerate() {
-            let (area, Some(aim)) = (&mut self.areas[lane], self.aims[lane]) else {
-                continue;
-            };
-            let (of_facets, changes) = area.respond(&direction, aim);
-            let reach = reach.and(of_facets).within(share);
-            if reach.gap().after.is_finite() {
-                steps[lane] = reach.step();
-                area.advance(&direction, &changes, steps[lane]);
-                // Its facets are still in the cache.
-                bends[lane] = area.bends();
-            }
-            reaches[lane] = Some(reach);
-        }
-        let step = Step {
-            primal: of_each(&steps, |step| step.primal),
-            dual: of_each(&steps, |step| step.dual),
-        };
-        dispatch!(simd => {
-            for (x, change) in self.point.cells.iter_mut().zip(&direction.periods.cells) {
-                x.store(finite(change.load(simd)).mul_add(step.primal.load(simd), x.load(simd)));
-            }
-            for deviation in self.deviations.as_flattened_mut() {
-                deviation.advance(simd, step);
-            }
-            for limit in self.sides.cells.iter_mut().chain(&mut self.links) {
-                limit.advance(simd, step);
-            }
-        });
-        reaches
-    }
-
-    pub(super) fn direction(&mut self, rises: &[C64s]) -> Direction {
-        let (group, columns) = (self.group, &self.group.layout.columns);
-        let (aim, relaxation) = (self.aim(), self.relaxation());
-        let mut changes = vec![relaxation; self.links.len()];
-        let mut periods = Table::zero(group.periods(), columns.width);
-        let joined = columns.joined;
-        let reaches = sized!(joined, simd => {
-            self.system.raise_prices(simd, rises);
-            let link_rises = self.system.link_rises(simd);
-            let mut tally = Tally::new(simd);
-            for (period, deviations) in self.deviations.iter_mut().enumerate() {
-                let direction = &mut periods[period];
-                self.system.direction(simd, (period, joined), &link_rises, direction);
-                group.add_values(simd, (period, joined), direction, &mut changes);
-                for (deviation, change) in deviations.iter_mut().zip(&*direction) {
-                    deviation.respond(change.load(simd), aim, &mut tally);
-                }
-                let sides = self.sides[period].iter_mut().zip(&group.side_signs[period]);
-                for ((side, sign), &(column, _)) in sides.zip(&columns.sides) {
-                    let change = direction[column].load(simd) * sign.load(simd);
-                    side.respond(change + relaxation.load(simd), aim, &mut tally);
-                }
-            }
-            for ((link, change), rise) in self.links.iter_mut().zip(changes).zip(link_rises) {
-                link.point_along(-change.load(simd), rise.load(simd), &mut tally);
-            }
-            tally.reach_of_each_lane()
-        });
-        let areas = periods.by_area(self.areas.len(), columns.joined);
-        let areas = areas.into_iter().zip(reaches).collect();
-        Direction { periods, areas }
-    }
-
-    fn aim(&self) -> Aim<F64s> {
+    pub(super) fn aim(&self) -> Aim<F64s> {
         Aim {
             target: of_each(&self.aims, |aim| aim.unwrap_or_default().target),
             correction: of_each(&self.aims, |aim| aim.unwrap_or_default().correction),
         }
     }
 
-    fn relaxation(&self) -> F64s {
+    pub(super) fn relaxation(&self) -> F64s {
         of_each(&self.areas, |area| area.relaxation)
     }
 }

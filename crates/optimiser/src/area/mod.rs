@@ -9,6 +9,7 @@ mod layout;
 mod response;
 mod shape;
 mod start;
+mod step;
 mod system;
 mod table;
 mod triangle;

@@ -53,3 +53,17 @@ fn generators_that_cannot_back_off_still_get_a_balanced_schedule() {
     assert_ne!(outcome.ending, Ending::Failed, "{outcome}");
     assert!(outcome.costs.overload_mw > 10.0, "{outcome}");
 }
+
+#[test]
+fn savings_that_are_a_tiny_share_of_the_cost_are_still_kept() {
+    let mut fleet = Fleet::generated(4, 8, 2);
+    let savings = |outcome: &Outcome| outcome.costs.cost_on_plan - outcome.costs.cost;
+    let fixed_cost = savings(&fleet.solve()) / 2.0 * 1e5;
+    if let Some(grid::matpower::Cost::Polynomial(terms)) = &mut fleet.case.generators[0].cost {
+        terms[0] = fixed_cost;
+    }
+    let outcome = fleet.solve();
+    let left = outcome.costs.cost - outcome.costs.cost_lower_bound;
+    assert!(savings(&outcome) < 2e-5 * outcome.costs.cost, "{outcome}");
+    assert!(left <= 1e-3 * savings(&outcome), "{outcome}");
+}
