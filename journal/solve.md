@@ -17,6 +17,9 @@ With an area's price *p*, energy can be bought at the cheap price plus *p*, and 
 depend on *p*. At that worth an area moves its stock only if a whole cycle would pay. The savings of a generated fleet fell
 from 8% of its cost to 2.3%, though its summaries changed too.
 
+On a grid with flat prices, savings can now be millionths of the cost. A floor of 2 × 10⁻⁷ of the cost for rounding let one such day end
+`Optimal` with 96% proven. The floor is 10⁻⁹ again, unless there are no savings to tell from rounding.
+
 ## Roofline
 
 For eight areas and one period, with 9 joined columns, 8 chains and 48 rows of facets:
