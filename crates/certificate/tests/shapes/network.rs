@@ -43,7 +43,7 @@ fn links(random: &mut impl Rng) -> Vec<(usize, usize, Complex)> {
             ends.extend(pairs.filter(|_| random.random_bool(share)));
         }
         for (from, to) in ends {
-            let angle = [0.01, 1.56, random.random_range(-0.1..1.57)][random.random_range(0..3)];
+            let angle = [0.01, 1.56, random.random_range(-1.4..1.57)][random.random_range(0..3)];
             let size = scale * random.random_range(0.3..2.0) * (1.0 + f64::from(is_ring));
             links.push((from, to, Complex::from_polar(size, angle)));
         }
