@@ -108,7 +108,7 @@ impl<'a> Lane<'a> {
     }
 
     fn search_if_needed(&mut self) {
-        for beam in [8, 64, 512] {
+        for beam in [None, Some(8), Some(64), Some(512)] {
             if self.best.1 <= FAIR_MISS {
                 return;
             }
@@ -126,7 +126,10 @@ impl<'a> Lane<'a> {
                     .map(|((_, nudge), made)| nudge + made)
             };
             let exchanges = |spots: &[Spot]| spots.chunks(LANES).flat_map(&mut measure).collect();
-            let found = search::quarter(triangles, self.target, beam, FINE_MISS, exchanges);
+            let found = match beam {
+                None => (self.surface).search_refitting(self.target, FINE_MISS, exchanges),
+                Some(beam) => search::quarter(triangles, self.target, beam, FINE_MISS, exchanges),
+            };
             if found.1 < self.best.1 {
                 self.best = found;
             }

@@ -1,6 +1,9 @@
 //! Finds the spot on a sheet whose blend makes a given exchange.
 
+mod quarter;
+
 use grid::Complex;
+pub use quarter::quarter;
 
 use crate::polygon::{cross, nearest_along};
 use crate::{Cell, PerPole, Sheet};
@@ -9,7 +12,7 @@ use crate::{Cell, PerPole, Sheet};
 pub type Weights = [f64; 3];
 
 const CORNERS: [Weights; 3] = [[1.0, 0.0, 0.0], [0.0, 1.0, 0.0], [0.0, 0.0, 1.0]];
-/// The corners, then the middle of the edge that faces each.
+/// The corners, then the middle of the edge that faces each. They fix a patch.
 const NODES: [Weights; 6] = [
     CORNERS[0],
     CORNERS[1],
@@ -19,6 +22,7 @@ const NODES: [Weights; 6] = [
     [0.5, 0.5, 0.0],
 ];
 const MOST_STEPS: usize = 12;
+const MOST_REFITS: usize = 32;
 /// A miss, in MVA, that is not worth another step.
 const EXACT: f64 = 1e-7;
 /// One that is not worth another triangle.
@@ -41,6 +45,15 @@ impl Patch {
     fn at(&self, [a, b, c]: Weights) -> Complex {
         let [bc, ca, ab] = self.bends;
         blend(self.corners, [a, b, c]) + bc * (b * c) + ca * (c * a) + ab * (a * b)
+    }
+
+    /// The patch through the exchanges at [`NODES`].
+    fn through([a, b, c, bc, ca, ab]: [Complex; 6]) -> Self {
+        let bend = |middle: Complex, ends: Complex| middle * 4.0 - ends * 2.0;
+        Self {
+            corners: [a, b, c],
+            bends: [bend(bc, b + c), bend(ca, c + a), bend(ab, a + b)],
+        }
     }
 
     /// At most the distance from `aim` to any of its points. The bends' weights sum to a third at most.
@@ -139,6 +152,46 @@ impl Surface {
         self.0[spot.triangle].at(spot.weights)
     }
 
+    /// Replaces one triangle's model with one through true exchanges.
+    fn refit(&mut self, triangle: usize, exchanges: impl FnOnce(&[Spot]) -> Vec<Complex>) {
+        let made = exchanges(&NODES.map(|weights| Spot { triangle, weights }));
+        self.0[triangle] = Patch::through(std::array::from_fn(|node| made[node]));
+    }
+
+    /// For where the model's error is wider than its triangles, so that correcting the aim only
+    /// hops between them. It refits them one by one, nearest first, and aims within each.
+    pub fn search_refitting(
+        &mut self,
+        target: Complex,
+        enough: f64,
+        mut exchanges: impl FnMut(&[Spot]) -> Vec<Complex>,
+    ) -> (Spot, f64) {
+        let misses = self.0.iter().map(|patch| patch.nearest_of_all(target).1);
+        let mut nearest: Vec<_> = misses.enumerate().collect();
+        nearest.sort_by(|a, b| a.1.total_cmp(&b.1));
+        let mut best = (Spot::default(), f64::INFINITY);
+        for (triangle, _) in nearest.into_iter().take(MOST_REFITS) {
+            self.refit(triangle, &mut exchanges);
+            let (patch, mut aim, mut last) = (&self.0[triangle], target, f64::INFINITY);
+            for _ in 0..MOST_STEPS {
+                let weights = patch.nearest_of_all(aim).0;
+                let spot = Spot { triangle, weights };
+                let miss = target - exchanges(&[spot])[0];
+                if miss.norm() < best.1 {
+                    best = (spot, miss.norm());
+                }
+                if best.1 <= enough {
+                    return best;
+                }
+                if miss.norm() > 0.9 * std::mem::replace(&mut last, miss.norm()) {
+                    break;
+                }
+                aim = patch.at(weights) + miss;
+            }
+        }
+        best
+    }
+
     /// The spot that the model puts nearest to `aim`. Where the sheet folds, it stays with `last`.
     pub fn locate(&self, aim: Complex, last: Spot) -> Spot {
         let nearest = |triangle: usize| {
@@ -165,85 +218,6 @@ impl Surface {
         }
         best.0
     }
-}
-
-/// A part of a triangle, with the true exchanges at its corners.
-#[derive(Clone, Copy)]
-struct Piece {
-    triangle: usize,
-    corners: [(Weights, Complex); 3],
-}
-
-impl Piece {
-    fn nearest(&self, target: Complex) -> (Spot, f64) {
-        let (local, miss) = nearest_in_flat(self.corners.map(|corner| corner.1), target);
-        let weight = |k: usize| {
-            self.corners
-                .iter()
-                .zip(local)
-                .map(|(corner, share)| corner.0[k] * share)
-                .sum()
-        };
-        (
-            Spot {
-                triangle: self.triangle,
-                weights: [0, 1, 2].map(weight),
-            },
-            miss,
-        )
-    }
-}
-
-/// The slow, sure search for thin or folded sheets: quarters the triangles again and again by true
-/// power flows, keeping the `beam` pieces nearest to the target. Returns the best spot and its miss.
-pub fn quarter(
-    triangles: usize,
-    target: Complex,
-    beam: usize,
-    enough: f64,
-    mut exchanges: impl FnMut(&[Spot]) -> Vec<Complex>,
-) -> (Spot, f64) {
-    let mut measure = |spots: Vec<Spot>| {
-        let made = exchanges(&spots);
-        let piece = |(spots, made): (&[Spot], &[Complex])| Piece {
-            triangle: spots[0].triangle,
-            corners: [0, 1, 2].map(|k| (spots[k].weights, made[k])),
-        };
-        spots
-            .chunks(3)
-            .zip(made.chunks(3))
-            .map(piece)
-            .collect::<Vec<_>>()
-    };
-    let whole = |triangle| CORNERS.map(|weights| Spot { triangle, weights });
-    let mut pieces = measure((0..triangles).flat_map(whole).collect());
-    let mut best = (Spot::default(), f64::INFINITY);
-    for _ in 0..16 {
-        pieces.sort_by(|a, b| a.nearest(target).1.total_cmp(&b.nearest(target).1));
-        pieces.truncate(beam);
-        let guess = pieces[0].nearest(target).0;
-        let middles = pieces.iter().flat_map(|piece| {
-            [[1, 2], [2, 0], [0, 1]].map(|[j, k]| Spot {
-                triangle: piece.triangle,
-                weights: [0, 1, 2].map(|i| piece.corners[j].0[i].midpoint(piece.corners[k].0[i])),
-            })
-        });
-        let middles = measure(middles.chain([guess; 3]).collect());
-        let miss = (middles[pieces.len()].corners[0].1 - target).norm();
-        if miss < best.1 {
-            best = (guess, miss);
-        }
-        if miss <= enough {
-            break;
-        }
-        let quarters = pieces.iter().zip(middles).flat_map(|(piece, middle)| {
-            let ([a, b, c], [bc, ca, ab]) = (piece.corners, middle.corners);
-            [[a, ab, ca], [ab, b, bc], [ca, bc, c], [bc, ca, ab]]
-                .map(|corners| Piece { corners, ..*piece })
-        });
-        pieces = quarters.collect();
-    }
-    best
 }
 
 fn blend(corners: [Complex; 3], weights: Weights) -> Complex {
@@ -286,6 +260,33 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn a_model_that_is_off_by_more_than_its_width_is_refitted_in_a_few_flows() {
+        let patch = |shift: f64, bend: f64| Patch {
+            corners: [(0.0, 0.0), (1.0, 0.0), (0.5, 0.002)]
+                .map(|(p, q)| Complex::new(p, q + shift)),
+            bends: [Complex::new(0.0, bend); 3],
+        };
+        let sheet = |off, bend| {
+            Surface(
+                (0..8)
+                    .map(|k| patch(0.003 * f64::from(k) + off, bend))
+                    .collect(),
+            )
+        };
+        let (mut model, truth) = (sheet(0.0, 0.0), sheet(0.006, 0.001));
+        let target = truth.at(Spot {
+            triangle: 2,
+            weights: [0.3, 0.3, 0.4],
+        });
+        let mut batches = 0;
+        let (spot, _) = model.search_refitting(target, 1e-5, |spots| {
+            batches += 1;
+            spots.iter().map(|&spot| truth.at(spot)).collect()
+        });
+        assert!((truth.at(spot) - target).norm() <= 1e-5 && batches < 25);
+    }
 
     proptest! {
         /// A weak feeder's losses bend a triangle by more than its width.
