@@ -50,5 +50,10 @@ edge. The slow search then ran thousands of power flows. Eight series a network,
 | a long low-voltage grid, 1,197 buses | 556 to 706 | 18 to 22 |
 | mixed stores, 533 buses | 10 to 42 | 9 to 11 |
 
-The cure was shortened steps, six more starts, and a bound that skips triangles too far away. We also wrote the refit of a
-triangle through true flows, and dropped it: on 26 generated areas of the harder kinds, the slow search never ran without it.
+The cure was shortened steps, six more starts, and a bound that skips triangles too far away. We then dropped the refit of a
+triangle through true flows, since the slow search never ran on 26 generated areas of the harder kinds. That was too soon:
+with later proofs the long grid's model was off by more than its triangles' width, and it took 790 to 970 ms again. Refitting
+the nearest triangles made that 110 to 165 ms on a busy machine, which still misses the target of 100.
+
+A drill then found outputs standing for 47 s on a hopeless forecast. The widest searches now run only for a miss of under
+20 kVA, and outputs are withdrawn after 3 s whatever the cause.

@@ -1,9 +1,10 @@
 //! From a schedule that passed, and the newest input, to what the devices can be told.
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
-use certificate::Failure;
-use grid::{Area, Complex};
+use certificate::{Evidence, Failure};
+use grid::{Area, Complex, Day};
 
 use super::followed::Energies;
 use super::orders::{Orders, Schedule};
@@ -13,6 +14,9 @@ use super::{Station, verify};
 use crate::Alarm;
 use crate::agent::Setting;
 use crate::turns::Urgency;
+
+/// How long outputs that new input may have made wrong can stand, while better ones are sought.
+const PATIENCE: Duration = Duration::from_secs(3);
 
 /// What the devices are told, for one state of the input.
 pub struct Aim {
@@ -68,7 +72,7 @@ pub struct Course {
     model: Option<Arc<Area>>,
     /// The aim whose first period is in the outputs.
     pub told: Option<Arc<Aim>>,
-    /// Whether newer orders have taken its file, so that it must be written to another.
+    /// Whether its file has since been given something else, so that it must be written again.
     pub is_moved: bool,
 }
 
@@ -88,12 +92,22 @@ impl Course {
 
 impl Station {
     /// Aims `course` at the newest input. It blocks, unless nothing has changed.
-    pub(super) fn aim(&self, course: &mut Course, ties: &Setting) -> Arc<Aim> {
-        let aim = self.aim_afresh(course, ties.clone());
+    pub(super) fn aim(
+        &self,
+        course: &mut Course,
+        ties: &Setting,
+        if_slow: impl FnOnce() + Send,
+    ) -> Arc<Aim> {
+        let aim = self.aim_afresh(course, ties.clone(), if_slow);
         course.aim.insert(aim).clone()
     }
 
-    fn aim_afresh(&self, course: &mut Course, ties: Setting) -> Arc<Aim> {
+    fn aim_afresh(
+        &self,
+        course: &mut Course,
+        ties: Setting,
+        if_slow: impl FnOnce() + Send,
+    ) -> Arc<Aim> {
         let orders = &*course.orders;
         let Some(Schedule { delivery, evidence }) = &orders.schedule else {
             return (course.aim.clone()).unwrap_or_else(|| Aim::hold(orders, None).into());
@@ -126,23 +140,10 @@ impl Station {
         {
             return aim.clone();
         }
-        let _turn = self.await_turn(Urgency::Verification);
-        let (mut outputs, mut failure) = match evidence {
-            Some(evidence) => certificate::verify_while(&case.day, evidence, setpoints),
-            None => (Vec::new(), None),
-        };
-        // The proof's own dispatches are not the only way to make an exchange.
-        if outputs.is_empty() {
-            match verify::hold(&case.day, [setpoints[0][0], setpoints[0][1]]) {
-                Ok(first) => outputs.push(first),
-                Err((cause, _)) => {
-                    failure = failure.filter(|it| it.shortfall_mw > 0.0).or(Some(cause))
-                }
-            }
-            if let Some(failure) = &mut failure {
-                failure.period = outputs.len();
-            }
-        }
+        let (mut outputs, failure) = with_deadline(PATIENCE, if_slow, || {
+            let _turn = self.await_turn(Urgency::Verification);
+            carry(&case.day, evidence.as_ref(), setpoints)
+        });
         outputs.truncate(most);
         Aim::new(orders, case, outputs, failure).into()
     }
@@ -168,4 +169,48 @@ impl Station {
         let setting = verify::within_forecast(setting, &area);
         Ok((self.case_of(area, &snapshot, &setting, like)?, is_newest))
     }
+}
+
+/// The outputs for as many periods as can be carried, and why the next can't.
+fn carry(
+    day: &Day,
+    evidence: Option<&Evidence>,
+    setpoints: &[Vec<f64>],
+) -> (Vec<Vec<Complex>>, Option<Failure>) {
+    let (mut outputs, mut failure) = match evidence {
+        Some(evidence) => certificate::verify_while(day, evidence, setpoints),
+        None => (Vec::new(), None),
+    };
+    // The proof's own dispatches are not the only way to make an exchange.
+    if outputs.is_empty() {
+        match verify::hold(day, [setpoints[0][0], setpoints[0][1]]) {
+            Ok(first) => outputs.push(first),
+            Err((cause, _)) => failure = failure.filter(|it| it.shortfall_mw > 0.0).or(Some(cause)),
+        }
+        if let Some(failure) = &mut failure {
+            failure.period = outputs.len();
+        }
+    }
+    (outputs, failure)
+}
+
+/// Does `work`, and beside it calls `if_slow` if that takes longer than `limit`.
+fn with_deadline<T>(limit: Duration, if_slow: impl FnOnce() + Send, work: impl FnOnce() -> T) -> T {
+    std::thread::scope(|scope| {
+        let (_working, done) = mpsc::channel::<()>();
+        scope.spawn(move || {
+            if done.recv_timeout(limit) == Err(mpsc::RecvTimeoutError::Timeout) {
+                if_slow();
+            }
+        });
+        work()
+    })
+}
+
+#[test]
+fn only_slow_work_is_cut_in_on() {
+    with_deadline(Duration::from_hours(1), || panic!("it was quick"), || {});
+    let (sender, called) = mpsc::channel();
+    let if_slow = move || sender.send(()).unwrap();
+    with_deadline(Duration::ZERO, if_slow, || called.recv().unwrap());
 }

@@ -19,6 +19,7 @@ mod verify;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use disk::RealDisk;
@@ -59,6 +60,8 @@ pub struct Station {
     last_case: Mutex<Option<Case>>,
     orders: Mutex<Option<Arc<Orders>>>,
     steering: Mutex<steering::Steering>,
+    /// Whether the day's files were emptied while an aim was being sought.
+    is_day_withdrawn: AtomicBool,
     followed: Mutex<Followed>,
 }
 
@@ -97,6 +100,7 @@ impl Station {
             unused: Mutex::default(),
             last_case: Mutex::default(),
             steering: Mutex::default(),
+            is_day_withdrawn: false.into(),
             followed: Mutex::new(Followed::load(&state)),
             state,
         }))

@@ -4,6 +4,7 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use grid::PERIOD;
 use protocol::clock::now;
@@ -86,7 +87,29 @@ impl Station {
         ties: &Setting,
         write: fn(&Output, &Path) -> io::Result<()>,
     ) -> io::Result<Arc<Aim>> {
-        let (aim, told) = (self.aim(course, ties), course.told.as_deref());
+        let (cycle, period, mut is_withdrawn) = (course.orders.cycle, course.orders.start, false);
+        let is_newest = lock(&self.orders)
+            .as_ref()
+            .is_some_and(|it| it.cycle == cycle);
+        let aim = self.aim(course, ties, || {
+            is_withdrawn = true;
+            let hold = Output::hold(cycle, period);
+            write(&hold, &self.outputs).ok();
+            if is_newest {
+                self.is_day_withdrawn.store(true, SeqCst);
+                hold.write_day(&self.outputs).ok();
+                self.instructed.send_replace(());
+            }
+            let limit = "new input is taking long to verify".into();
+            self.set_alarm(Some(Alarm {
+                cycle,
+                period,
+                limit,
+                shortfall_mw: 0.0,
+            }));
+        });
+        course.is_moved |= is_withdrawn;
+        let told = course.told.as_deref();
         if course.is_moved || told.is_none_or(|told| !told.output.starts_like(&aim.output)) {
             write(&aim.output, &self.outputs)?;
             let change = elapsed(&course.orders).zip(told.map(|told| &told.gains));
@@ -111,7 +134,8 @@ impl Station {
         let Some((orders, aim)) = self.steer()? else {
             return Ok(None);
         };
-        let last = last.filter(|last| last.output.cycle == orders.cycle);
+        let is_withdrawn = self.is_day_withdrawn.swap(false, SeqCst);
+        let last = last.filter(|last| last.output.cycle == orders.cycle && !is_withdrawn);
         if !(last.as_ref()).is_some_and(|it| Arc::ptr_eq(it, &aim) || it.output == aim.output) {
             // New orders can wait for other areas' results. Outputs that are now wrong can't.
             let urgency = (last.as_ref()).map_or(Urgency::FirstSummary, |_| Urgency::Verification);

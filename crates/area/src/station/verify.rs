@@ -98,8 +98,8 @@ pub fn hold(day: &Day, exchange: [f64; 2]) -> Result<Vec<Complex>, (Failure, Opt
         limit,
         shortfall_mw,
     };
-    let held =
-        summariser::hold(day, exchange).map_err(|it| (failure(it.to_string(), 0.0), None))?;
+    let held = summariser::hold(day, exchange)
+        .map_err(|it| (failure(format!("its limits: {it}"), 0.0), None))?;
     match certificate::holds(day, &held.outputs, exchange) {
         Ok(()) => Ok(held.outputs),
         Err(refused) if certificate::holds(day, &held.outputs, held.exchange).is_ok() => {

@@ -14,6 +14,8 @@ const FINE_MISS: f64 = 8e-5;
 const ESTIMATE_ERROR: f64 = 2e-5;
 /// A larger miss calls for the slow search.
 const FAIR_MISS: f64 = 1.5e-4;
+/// After the first slow search, a larger miss means that new input has put the setpoint out of reach.
+const HOPELESS_MISS: f64 = 0.02;
 const MOST_AIMS: usize = 10;
 
 /// The search in one period.
@@ -109,7 +111,11 @@ impl<'a> Lane<'a> {
 
     fn search_if_needed(&mut self) {
         for beam in [None, Some(8), Some(64), Some(512)] {
-            if self.best.1 <= FAIR_MISS {
+            let is_hopeless = match beam {
+                None | Some(8) => self.best.1.is_infinite(),
+                Some(_) => self.best.1 > HOPELESS_MISS,
+            };
+            if self.best.1 <= FAIR_MISS || is_hopeless {
                 return;
             }
             let (mut flows, triangles) =
