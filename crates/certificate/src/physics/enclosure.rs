@@ -65,16 +65,8 @@ impl Enclosure {
     }
 
     /// Finds the states and the terms, and the tube in the laterals.
-    fn solve(
-        &mut self,
-        Claim {
-            model,
-            period,
-            skeleton,
-            is_thorough,
-        }: Claim,
-        widths: &Widths,
-    ) -> Result<(), Unproven> {
+    fn solve(&mut self, claim: Claim, widths: &Widths) -> Result<(), Unproven> {
+        let (model, period, skeleton) = (claim.model, claim.period, claim.skeleton);
         self.terms.begin(model, skeleton);
         self.tube.begin();
         // A bundle's states go through all that needs them while they are in the cache.
@@ -93,7 +85,7 @@ impl Enclosure {
                 widths,
             );
         }
-        let solved = self.witnesses.finish(model, is_thorough);
+        let solved = self.witnesses.finish(model, claim.is_thorough);
         solved.map_err(|place| Unproven::NoPowerFlow(skeleton.vertices[place]))?;
         self.terms.of_trunk(model, &self.witnesses);
         Ok(())
