@@ -447,6 +447,15 @@ fn a_witness_with_no_power_flow_is_refused() {
     }
 }
 
+/// It moves no voltage, so only the flow shows it.
+#[test]
+fn an_output_at_the_interface_that_is_not_a_number_is_refused() {
+    let mut case = some_case(0);
+    case.day.devices[0].bus = 0;
+    case.witnesses[4][1][0].re = f64::NAN;
+    assert_eq!(case.prove(&[]), Err(Unproven::NoPowerFlow(4)));
+}
+
 #[test]
 fn a_centre_beyond_a_changed_limit_names_it() {
     let mut case = some_case(0);

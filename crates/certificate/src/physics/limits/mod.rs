@@ -272,3 +272,25 @@ fn peak<S: Simd>([low, high]: Ends<F32<S>>, middle: F32<S>) -> F32<S> {
     let over = (middle * 4.0 - (high - low).abs()).max(0.0);
     low.max(high) + over * (over / (middle * 16.0).max(f32::MIN_POSITIVE))
 }
+
+#[cfg(test)]
+mod tests {
+    use grid::lanes::dispatch;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn the_peak_is_that_of_a_fine_grid(values in prop::array::uniform3(-1.0..1.0_f32)) {
+            let [low, high, middle] = values;
+            let at = |t: f32| (1.0 - t) * low + t * high + 4.0 * t * (1.0 - t) * middle;
+            let sampled = (0..=1000).map(|step| at(step as f32 / 1000.0)).fold(f32::MIN, f32::max);
+            let found = dispatch!(simd => {
+                let [low, high, middle] = values.map(|it| F32::splat(simd, it));
+                peak([low, high], middle).reduce_max()
+            });
+            prop_assert!((found - sampled).abs() < 1e-5);
+        }
+    }
+}

@@ -14,6 +14,7 @@ use super::deviations::Single;
 use super::lanes::LANES;
 use super::model::Model;
 use super::reference::{Deviation, Set, Term};
+use super::tube::Scene;
 use pair::{Pair, with_all_pairs};
 
 impl Pair<'_> {
@@ -197,6 +198,43 @@ fn the_noise_reaches_the_exact_states() {
             }
         }
     });
+}
+
+/// A mesh that has settled leaves too little for the last test to see.
+#[test]
+fn the_noise_covers_a_mesh_that_has_not_settled() {
+    let mut tried = 0;
+    with_all_pairs(
+        40,
+        0,
+        |Pair {
+             claim,
+             space,
+             widths,
+             ..
+         }| {
+            for state in &mut space.witnesses.batches[1].trunk.mesh_states {
+                state[4].0[0] += 1e-3;
+            }
+            let (model, period, witnesses) = (claim.model, claim.period, &space.witnesses);
+            space.terms.of_trunk(model, witnesses);
+            space
+                .tube
+                .fit_trunk(
+                    Scene {
+                        model,
+                        period,
+                        witnesses,
+                    },
+                    &space.terms,
+                    widths,
+                )
+                .unwrap();
+            assert!(space.tube.buses.iter().all(|bus| bus.noise > 0.9e-3));
+            tried += space.tube.buses.len();
+        },
+    );
+    assert!(tried > 100, "only {tried} buses were tried");
 }
 
 /// A street grid's junctions must bound each current's response, and by much less than the sweep does.
