@@ -1,5 +1,7 @@
 # The certificate
 
+[A later entry](network-proof.md) replaces the terms, the gains and the one mesh that are described here.
+
 ## The problem
 
 A summary must be proved under the full AC equations, and must still keep 98% of the true region.

@@ -56,6 +56,11 @@ The first version was **no faster** than the old prover. With every core busy, w
 from memory, and a bundle of 16 tall laterals took 2.5 MB. Folding tall laterals over several lanes, reading their
 table in order, and keeping the ratings' screens in the rows took the prover from 42% of an area's time to 31%.
 
+We aimed at halving the prover's time, and **missed**. With two poles it is about as fast as before, and with six it
+is up to 1.7 times as fast. The witnesses' own sweeps now dominate, and they wait for memory. The street grid's day
+went from 88 s to 13 s, of which two thirds is the proof. Reusing the slots of a mesh's sweep, and running it only once,
+were both tried there. The first gained nothing that we could measure, and the second lost 0.04 of the coverage.
+
 ## Wrong guesses
 
 - One w for both ends of the band makes the algebra simple. But u = F/w differs between the ends by the same ratio,
@@ -72,7 +77,8 @@ table in order, and keeping the ratings' screens in the rows took the prover fro
 `check` used to require the same bits, which barred any change to the proof. Keeping the old prover would have doubled
 the trusted code. It now proves the stored, pulled witnesses with every refinement, and requires that to support the
 stored facets. That works only while the thorough proof is tighter than any released one, so each rounding allowance here
-is smaller than the one it replaced. It isn't a theorem. [The figures](../docs/figures/certificate.md) list what was tried.
+is smaller than the one it replaced. It isn't a theorem: three of 20 summaries with forecast error failed at first,
+because a current limit was charged at the least w of any witness. [The figures](../docs/figures/certificate.md) list what was tried.
 
 ## The reference and the mutants
 
@@ -80,7 +86,10 @@ Sampling blends can't see a fault that another bound's slack hides. So the refer
 axes, and each deviation must hold the reference's to 0.1%. It exposed no fault in the prover. Deriving the proof again
 for its page did: a mesh that hung from another took that one's root voltage. An independent model's review found the same.
 
-The mutants are one build with a switch for each, since a build for each would take an hour.
+The mutants are one build with a switch for each, since a build for each would take an hour. Three of 68 survived at
+first, and each now has a test of its own. The three that survived [the last review](proof-review.md) are among those caught.
+Of 23 more from the independent review, four survive: a lateral's backlash and its voltages' rounding, the reach's cross
+term, and `confirm`'s own test of the pulls, which `check` repeats.
 
 ## What is left
 
