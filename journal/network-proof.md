@@ -60,6 +60,8 @@ We aimed at halving the prover's time, and **missed**. With two poles it is abou
 is up to 1.7 times as fast. The witnesses' own sweeps now dominate, and they wait for memory. The street grid's day
 went from 88 s to 13 s, of which two thirds is the proof. Reusing the slots of a mesh's sweep, and running it only once,
 were both tried there. The first gained nothing that we could measure, and the second lost 0.04 of the coverage.
+Bundles of 18 to 36 blocks instead of 12 changed the prover's time by under 3%, on AVX2 as well. There, three fifths
+of a bundle's terms go to packing and turning tiles that are mostly empty.
 
 ## Wrong guesses
 
