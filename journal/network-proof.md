@@ -90,8 +90,8 @@ for its page did: a mesh that hung from another took that one's root voltage. An
 
 The mutants are one build with a switch for each, since a build for each would take an hour. Three of 68 survived at
 first, and each now has a test of its own. The three that survived [the last review](proof-review.md) are among those caught.
-Of 23 more from the independent review, four survive: a lateral's backlash and its voltages' rounding, the reach's cross
-term, and `confirm`'s own test of the pulls, which `check` repeats.
+Of 23 more from the independent review, four survived: a lateral's backlash and its voltages' rounding, the reach's cross
+term, and `confirm`'s own test of the pulls. Only the last has a test of its own now.
 
 ## What is left
 

@@ -63,9 +63,8 @@ def build() -> list[tuple[str, str]]:
 def first_failure(tests: list[tuple[str, str]], mutant: int | None) -> str | None:
     environment = os.environ | {"MUTANT": str(mutant)}
     for program, name in tests:
-        if subprocess.run(
-            [program, "--exact", name], env=environment, capture_output=True
-        ).returncode:
+        command = [program, "--exact", name]
+        if subprocess.run(command, cwd=COPY, env=environment, capture_output=True).returncode:
             return name
     return None
 

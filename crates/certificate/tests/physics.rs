@@ -447,6 +447,31 @@ fn a_witness_with_no_power_flow_is_refused() {
     }
 }
 
+#[test]
+fn only_pulls_that_are_enough_are_confirmed() {
+    let mut tried = 0;
+    for case in (0..60).map(|seed| some_case(10 * seed)) {
+        let (proof, model) = (case.prove(&POLES).unwrap(), Model::new(&case.day).unwrap());
+        let confirm = |pulls: &[f64]| {
+            let mut outputs = |slot: usize, end: usize, outputs: &mut [Complex32]| {
+                outputs.copy_from_slice(&narrow(&case.witnesses[slot][end]));
+            };
+            Prover::new(&model).confirm(&case.period, &mut outputs, (&case.faces, &POLES), pulls)
+        };
+        let breaks_a_limit = |[low, _]: &[Vec<Complex>; 2]| {
+            let found = solve(&case.day, &case.period, low, case.day.band[0]).unwrap();
+            !found.is_within_limits(&case.day.network)
+        };
+        if case.witnesses.iter().any(breaks_a_limit) {
+            assert!(matches!(confirm(&[]), Err(Unproven::Unpulled(_))));
+            let pulls = Vec::from_iter((0..=POLES[1]).map(|slot| proof.vertex(slot).pull));
+            assert_eq!(confirm(&pulls).unwrap().vertex(1).pull, pulls[1]);
+            tried += 1;
+        }
+    }
+    assert!(tried > 5, "only {tried} cases were tried");
+}
+
 /// It moves no voltage, so only the flow shows it.
 #[test]
 fn an_output_at_the_interface_that_is_not_a_number_is_refused() {
