@@ -10,6 +10,7 @@ use crate::{Evidence, fit_stores};
 
 /// How far rounding may take a voltage, a loading or a store's energy past its limit, per unit.
 const ROUNDING: f64 = 1e-7;
+const REACH: &str = "the reach of its devices";
 
 /// A series to follow at one interface voltage.
 #[derive(Clone, Copy)]
@@ -60,7 +61,8 @@ impl Course<'_> {
     fn follow_once(&self, exchanges: &[[f64; 2]]) -> (Outputs, Option<Failure>) {
         let (mut first, mut second) = (Try::default(), Try::default());
         let failure = self.judge(exchanges, &[], &mut first).err();
-        if failure.is_some()
+        let most_spread = ALLOWED_MISS * self.day.periods as f64;
+        if (failure.as_ref()).is_some_and(|it| it.shortfall_mw <= most_spread)
             && first.was_held
             && let Ok(fitted) = self.fitted_stores()
             && self.judge(exchanges, &fitted, &mut second).is_ok()
@@ -101,7 +103,15 @@ impl Course<'_> {
     /// For each period, the stores' outputs that are nearest to the blends' over the whole day.
     fn fitted_stores(&self) -> Result<Vec<Vec<f64>>, Failure> {
         let (stores, mut outputs) = (&self.day.stores, Vec::new());
-        self.aim(|_, lanes, _| {
+        self.aim(|first, lanes, _| {
+            // No fitting mends a blend that misses, and a day of such searches is slow.
+            if let Some(lane) = lanes.iter().position(|lane| lane.miss() > ALLOWED_MISS) {
+                return Err(Failure {
+                    period: first + lane,
+                    limit: REACH.into(),
+                    shortfall_mw: lanes[lane].miss(),
+                });
+            }
             let own = |lane: &Lane| stores.iter().map(|it| lane.outputs[it.device].re).collect();
             outputs.extend(lanes.iter().map(own));
             Ok(())
@@ -161,10 +171,9 @@ impl Course<'_> {
                         (day.network.describe(worst.limit), lane.retreat())
                     }
                     Some(_) if beyond > ALLOWED_MISS => (day.exchange.describe(side), beyond),
-                    Some(miss) if miss > ALLOWED_MISS + lane.tolerance_mva() => (
-                        spent.unwrap_or_else(|| "the reach of its devices".into()),
-                        miss,
-                    ),
+                    Some(miss) if miss > ALLOWED_MISS + lane.tolerance_mva() => {
+                        (spent.unwrap_or_else(|| REACH.into()), miss)
+                    }
                     Some(_) => {
                         done.outputs.push(lane.outputs);
                         continue;

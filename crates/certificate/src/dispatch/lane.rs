@@ -94,6 +94,11 @@ impl<'a> Lane<'a> {
         (self.figures, &self.outputs)
     }
 
+    /// By how much its best spot misses, in MVA.
+    pub fn miss(&self) -> f64 {
+        self.best.1
+    }
+
     /// Whether a witness that a blend needed could not be read.
     pub fn is_damaged(&self) -> bool {
         self.blender.is_damaged

@@ -1,6 +1,7 @@
 //! Whole summaries, judged from outside by a power flow that shares nothing with the checker.
 
 mod checking;
+mod classes;
 mod coarse;
 mod cycles;
 mod end_charge;
