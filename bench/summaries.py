@@ -6,7 +6,6 @@ reference.json that `referee reference` writes. Every figure is for the worst pe
 """
 
 import argparse
-import dataclasses
 import importlib
 import json
 import subprocess
@@ -23,11 +22,6 @@ from drills import ROOT, Flexgate
 from scipy import optimize, sparse
 
 REFEREE = ROOT / "tools/referee"
-PERIOD_HOURS = 0.25
-# The share of its room that energy_use may fill in a battery or charger.
-FILL_SHARE = 0.9
-SLICES = [1 / 32, 1 / 16, 3 / 32, 1 / 8, 3 / 16, 1 / 4, 1 / 2]
-SLICE_DIRECTIONS = 32
 # A day's prices for each MWh, cheap at night and at noon, and the price of leaving the plan.
 PRICES = np.interp(np.arange(96) / 4, [0, 4, 8, 13, 19, 24], [50, 30, 100, 20, 150, 50])
 MOVE_PRICE = 10.0
@@ -52,41 +46,6 @@ def verdict(args: argparse.Namespace, area: Path, *command: str) -> dict[str, st
         raise RuntimeError(f"{area}: {done.stdout}{done.stderr}")
     pairs = dict(pair.split("=") for pair in done.stdout.splitlines()[-1].split())
     return pairs | {"passed": str(done.returncode == 0)}
-
-
-def with_store_limits(area: Any, share: float) -> Any:  # noqa: ANN401
-    """The area with each store held to a share of its headroom around its plan."""
-    devices = area.devices
-    plan = devices.plan[:96]
-    energy, (least, most) = devices.energy(plan), devices.energy_range()
-    stock = np.minimum.accumulate((energy - least)[::-1])[::-1].clip(0)
-    room = np.minimum.accumulate((most - energy)[::-1])[::-1].clip(0)
-    efficiency, is_store = devices.efficiency, devices.is_battery | devices.is_charger
-    drained = (devices.drain(plan) + share * stock) / PERIOD_HOURS
-    high = np.where(drained > 0, drained * efficiency, drained / efficiency)
-    slope = PERIOD_HOURS * np.where(plan > 0, 1 / efficiency, efficiency)
-    low = plan - share * FILL_SHARE * room / slope
-    p_min, p_max = devices.p_min[:96], devices.p_max[:96]
-    narrowed = dataclasses.replace(
-        devices,
-        p_min=np.where(is_store, np.maximum(p_min, low), p_min),
-        p_max=np.where(is_store, np.minimum(p_max, high), p_max),
-    )
-    return dataclasses.replace(area, devices=narrowed)
-
-
-def slice_kept(area: Any, summary: Any, period: int, share: float) -> float:  # noqa: ANN401
-    """The slice's area over the hull of the AC optima that have the same store limits."""
-    region, polytope = referee_module("region"), referee_module("polytope")
-    optima = region.Region(with_store_limits(area, share), period, area.band)
-    true = shapely.MultiPoint(optima.sweep(region.compass(SLICE_DIRECTIONS))).convex_hull
-    # The first link weighs each period's energy_use by the share of the stock that it takes.
-    first_link = sum(len(each.facets) for each in summary.periods)
-    use = share / summary.rows[first_link, summary.offsets[period] + 2]
-    facets = summary.periods[period].facets
-    sides = facets[facets[:, :2].any(axis=1)]
-    kept = polytope.Polytope("a slice", sides[:, :2], sides[:, -1] - use * sides[:, 2]).shadow(0)
-    return float(kept.intersection(true).area / true.area)
 
 
 def central_cost(area: Any, plan: Any) -> float:  # noqa: ANN401
@@ -140,10 +99,6 @@ def with_real_stores(args: argparse.Namespace, folder: Path) -> dict[str, str]:
         plan = np.array([period["plan"][0] for period in periods])
         kept = summary_cost(summary, plan) / central_cost(area, plan)
         figures["savings"] = f"{kept:.4f}"
-    if args.slices:
-        for share in SLICES:
-            kept = min(slice_kept(area, summary, at, share) for at in args.slices)
-            figures[f"slice_{share:.3f}"] = f"{kept:.4f}"
     return figures
 
 
@@ -168,7 +123,6 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("areas", type=Path, nargs="+", help="folders, each with a reference.json")
     parser.add_argument("--flexgate", type=Path, help="the program; if none, it is built")
-    parser.add_argument("--slices", type=int, nargs="*", default=[], help="periods to slice")
     parser.add_argument("--savings", action="store_true", help="trade a day against fixed prices")
     parser.add_argument("--safety", action="store_true", help="also run the referee's safety")
     parser.add_argument("--jobs", type=int, default=4, help="areas measured at once")
