@@ -11,8 +11,8 @@ use grid::{Day, Kind};
 
 use crate::classes::Fleet;
 
-/// A store within this share of its patterns is level enough, so a reading's noise moves no anchor.
-const LEVEL: f64 = 0.01;
+/// A store within this share of its patterns is level enough, so a slight noise moves no anchor.
+const LEVEL: f64 = 0.004;
 /// The share of its power at which a battery makes up an end charge, as late as it can.
 const END_PACE: f64 = 0.5;
 /// Levelling takes this share of the slowest store's power from the poles, unless it would then
