@@ -79,3 +79,51 @@ time, and a period's proof would no longer stand alone.
 
 Of the gap at a hint, the largest part is devices that the tracer's smoothing leaves short of their best
 response, and the next is the margin at the limits. Ceilings come third.
+
+## Heavy losses: a second, careful pass
+
+On weak feeders, long low-voltage mains and street meshes the error was 5 to 12, and the outer bound alone lay up to 9 beyond the true
+region. Nearly all of it was towards import and Q absorption, where losses help and so need ceilings.
+
+We first solved some relaxations as linear programs. These are gaps at one hint, for an area of weak feeders and for a generated one.
+
+| relaxation | gaps |
+| --- | --- |
+| the first pass | 9.9, 4.7 |
+| its ceilings, with the best prices | 7.3, 3.6 |
+| and with a slope in w | 4.8, 3.3 |
+| and with the polygon's corners in place of its disc | 2.6, 2.9 |
+| tangents everywhere, which proves nothing | 0.4, 0.1 |
+
+No one change was enough, and lower ceilings with the hints' prices gained nothing: 8.9 against 7.2, as a mean over that area's hints.
+So prices and ceilings are fitted together, by primal and dual steps.
+
+| also tried on trees | effect | kept |
+| --- | --- | --- |
+| a secant on each device in place of each line, with tangent prices (Cauchy–Schwarz on the offsets from the hint) | up to 5 worse. We expected it to win, but too many devices have almost no price on one of P and Q | no |
+| narrowing each bus's w from the flows, or the losses in the polygons | under 0.1 | no |
+| 8, 12, 20 and 60 rounds | each gains about 0.3 on the one before | 12, for the time |
+| moving the caps in every second or third round | the same to 0.1 | every third |
+| a device's step of 2 times its size, in place of 0.5 | up to 2 worse | no |
+| a second round of prices before the bound, and proving several rounds' prices | nothing | no |
+
+In a mesh each line's own ceiling was its rating, and those add up to 13 where the true losses are 3. Exact shares would give 4.4 for
+the part that the devices move, and one inequality on the total gives 1.6.
+
+| a generated street mesh of 2,143 buses | error |
+| --- | --- |
+| the first pass | 11.4 |
+| with the totals | 7.3 |
+| loop weights from the hint's currents, in place of the ratings (not kept) | 7.6 |
+| short loops, in place of the tree's. Dropping the areas, which is unsound, gave 5.2 | 5.8 |
+| angles counted from the bus behind the feed | 5.2 |
+
+The ceilings cost 0.1 to 0.2 on ordinary areas and over 1 on strained ones, so that figure starts the pass. The gap to the hints can't:
+with real stores it is large everywhere. The first pass is unchanged, and the second only cuts further, so stored summaries still pass `check`.
+
+Twelve unsound mutants were tried on the pass's tests. Those of the caps, the corners, the totals' spread, turning and voltages,
+the currents' limits and the feed's disc were caught. Three survived: no area on the short loops, a tenth less on the priced total,
+and a tenth less of a cap's slope in w. The tests' networks were then made to leave less slack, and those three were not tried again.
+
+What is left on weak feeders is the relaxation itself. A flow's polygon has corners that the voltage limits rule out, and the cap
+must still clear them. Splitting each feeder's head flow in two, and taking the worse half, is the next thing to try.

@@ -12,6 +12,7 @@ use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 use grid::{Complex, Period, narrow, widen};
 use num_complex::Complex32;
 
+use super::envelope::Corners;
 use super::lines::{Line, Lines, ROUNDING, up};
 use super::polygon::Side;
 use super::reach::Range;
@@ -37,6 +38,10 @@ pub struct Flows {
     pub ceilings: Vec<Ceiling>,
     /// A polygon that holds the exchange.
     pub exchange: Vec<Side>,
+    /// For each bus of the core, a disc that holds what it and its hanging lines inject.
+    pub core_powers: Vec<Disc>,
+    /// For each bus, a polygon that holds the same.
+    injected: Vec<F32s>,
 }
 
 /// The sides' outward normals. A polygon is how far it reaches along each.
@@ -94,7 +99,7 @@ impl Lines {
         is_hinted: bool,
     ) -> Flows {
         let normals = Normals::new(simd);
-        let mut injected = self.injections(simd, normals, period, ranges);
+        let mut injected = self.injections(normals, period, ranges);
         let mut ceilings = vec![Ceiling::default(); self.lines.len()];
         for index in (self.core_lines..self.lines.len()).rev() {
             let line = &self.lines[index];
@@ -130,7 +135,29 @@ impl Lines {
         Flows {
             ceilings,
             exchange: self::normals().into_iter().zip(total).map(side).collect(),
+            core_powers: powers,
+            injected,
         }
+    }
+
+    /// For each hanging line, the points where neighbouring sides of its polygon meet.
+    #[inline(always)]
+    pub fn corners<S: Simd>(&self, simd: S, flows: &Flows) -> Vec<Corners> {
+        let normals = Normals::new(simd).0;
+        let (of_own, of_next) = (Complex::I * TURN / -TURN.im, Complex::I / TURN.im);
+        let (of_own, of_next) = (normals * narrow(of_own), normals * narrow(of_next));
+        let mut corners = Vec::with_capacity(self.lines.len() - self.core_lines);
+        for line in &self.lines[self.core_lines..] {
+            let (flow, power) = self.within_rating(line, flows.injected[line.child].load(simd));
+            let mut next = F32s::from(flow);
+            next.0.rotate_left(1);
+            let points = of_own * flow + of_next * next.load(simd);
+            corners.push(Corners {
+                points: points.into(),
+                power: power.max(radius(points.norm())),
+            });
+        }
+        corners
     }
 
     /// The part of a polygon that a line can carry, and the most `|S|` in it.
@@ -171,7 +198,6 @@ impl Lines {
     #[inline(always)]
     fn injections<S: Simd>(
         &self,
-        simd: S,
         normals: Normals<S>,
         period: &Period,
         ranges: &[Range],
@@ -184,7 +210,7 @@ impl Lines {
         }
         for range in ranges {
             let padding = self.buses[range.bus].rounding * range.size;
-            injected[range.bus].accumulate(range.reach(simd, normals.0) + padding);
+            injected[range.bus].accumulate(range.reach(normals.0) + padding);
         }
         injected
     }

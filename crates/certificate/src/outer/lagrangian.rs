@@ -5,20 +5,21 @@
 //! a known range. Good prices leave next to nothing on the flows and on voltages within their limits.
 
 use grid::lanes::{C32, F32, F32s, Simd, prelude::*};
-use grid::{narrow, widen};
+use grid::{Complex, narrow, widen};
 
 use super::Problem;
 use super::flows::Ceiling;
 use super::lines::ROUNDING;
 use super::polygon::Curve;
 use super::prices::Prices;
+use super::sum::{Sum, taxicab};
+use crate::physics::disc::abs;
 
 const LANES: usize = F32s::LANES;
-/// How many terms are added in `f32` before their sum moves on to `f64`.
-const BLOCK: usize = 32;
 
 impl Problem<'_> {
     /// Each lane's bound at each end of the band. It may be infinite, or not a number.
+    /// With it comes about what the ceilings add at the tangents' flows.
     /// `voltages` is working space, one for each bus.
     #[inline(always)]
     pub fn curves<S: Simd>(
@@ -26,9 +27,9 @@ impl Problem<'_> {
         simd: S,
         prices: &Prices,
         voltages: &mut [F32s],
-    ) -> [[Curve; 2]; LANES] {
+    ) -> ([[Curve; 2]; LANES], F32s) {
         let (lines, mut sum) = (self.lines, Sum::new(simd));
-        let mut feed_losses = F32s::ZERO;
+        let (mut feed_losses, mut slack) = (F32s::ZERO, F32::splat(simd, 0.0));
         voltages.fill(F32s::ZERO);
         for (index, line) in lines.lines.iter().enumerate() {
             let (ceiling, bus) = (self.ceiling(index), &lines.buses[line.child]);
@@ -41,6 +42,8 @@ impl Problem<'_> {
             voltages[line.parent].accumulate(-drop);
             if lines.feed == Some(index) {
                 feed_losses = terms.losses.into();
+            } else {
+                slack += terms.slack;
             }
 
             let (power, loss) = (
@@ -75,19 +78,20 @@ impl Problem<'_> {
         for range in &self.ranges {
             let price = prices.power[range.bus].load(simd);
             sum.add(
-                range.reach(simd, price),
+                range.reach(price),
                 taxicab(price) * (ROUNDING as f32 * range.size),
             );
         }
-        sum.flush();
-        std::array::from_fn(|lane| {
-            let bound = sum.totals[lane] + prices.constant(lane);
+        let totals = sum.totals();
+        let curves = std::array::from_fn(|lane| {
+            let bound = totals[lane] + prices.constant(lane);
             self.band.map(|voltage| {
                 let square = voltage * voltage;
                 let bound = bound + f64::from(voltages[0].0[lane]) * square;
                 self.curve(prices, lane, square, feed_losses.0[lane], bound)
             })
-        })
+        });
+        (curves, slack.into())
     }
 
     /// A line's ceiling. Where one line feeds the whole area, its current follows from the exchange.
@@ -102,6 +106,26 @@ impl Problem<'_> {
             },
             false => self.flows.ceilings[line],
         }
+    }
+
+    /// The feed's rating keeps the exchange within a disc, which is least at the low end of the band.
+    /// These are its tangents towards the corners that lie beyond it.
+    pub fn feed_tangents(&self, corners: &[Complex]) -> Vec<Curve> {
+        let Some(feed) = self.lines.feed else {
+            return Vec::new();
+        };
+        let (line, voltage) = (&self.lines.lines[feed], self.band[0]);
+        let current = f64::from(line.rating * (1.0 + line.rounding)) * abs(widen(line.ratio));
+        let bound = voltage * current + self.tolerance + f64::from(self.lines.buses[0].leak);
+        let origin = self.lines.idle * (voltage * voltage) - self.period.fixed[0];
+        let offsets = corners.iter().map(|corner| corner - origin);
+        let tangent = |offset: Complex| Curve {
+            direction: offset / abs(offset),
+            curvature: 0.0,
+            origin,
+            bound,
+        };
+        offsets.filter(|&it| abs(it) > bound).map(tangent).collect()
     }
 
     /// What a lane's bound says about the exchange.
@@ -121,56 +145,5 @@ impl Problem<'_> {
             origin: self.lines.idle * square - self.period.fixed[0],
             bound: bound + miss * (direction.l1_norm() + 2.0 * curvature * power),
         }
-    }
-}
-
-/// At least the magnitude, with no square root.
-#[inline(always)]
-fn taxicab<S: Simd>(value: C32<S>) -> F32<S> {
-    value.re.abs() + value.im.abs()
-}
-
-/// A sum that is rounded up.
-struct Sum<S: Simd> {
-    totals: [f64; LANES],
-    /// The sum of the latest terms, the sum of their magnitudes, and their number.
-    block: F32<S>,
-    size: F32<S>,
-    count: usize,
-}
-
-impl<S: Simd> Sum<S> {
-    #[inline(always)]
-    fn new(simd: S) -> Self {
-        let zero = F32::splat(simd, 0.0);
-        Self {
-            totals: [0.0; LANES],
-            block: zero,
-            size: zero,
-            count: 0,
-        }
-    }
-
-    #[inline(always)]
-    fn add(&mut self, one: F32<S>, other: F32<S>) {
-        self.block += one + other;
-        self.size += one.abs() + other.abs();
-        self.count += 1;
-        if self.count == BLOCK {
-            self.flush();
-        }
-    }
-
-    /// The allowance also covers the few roundings within each term.
-    #[inline(always)]
-    fn flush(&mut self) {
-        let block = self.size.mul_add(BLOCK as f32 * f32::EPSILON, self.block);
-        for (total, part) in self.totals.iter_mut().zip(block.to_array()) {
-            *total += f64::from(part);
-        }
-        *self = Self {
-            totals: self.totals,
-            ..Self::new(block.simd)
-        };
     }
 }

@@ -11,6 +11,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::sync::OnceLock;
 
 use grid::{Complex, Day, narrow};
 use num_complex::Complex32;
@@ -23,6 +24,9 @@ use crate::physics::sweep::{Sweep, UNIT};
 
 /// More than the relative error of any one term in `f32`, before it is added to others.
 pub const ROUNDING: f64 = 32.0 * UNIT;
+
+/// The lines of a loop: with 1 where it runs from child to parent, else -1.
+pub type Path = Vec<(usize, f32)>;
 
 /// The branches between two buses, taken together.
 #[derive(Clone, Copy, Debug)]
@@ -73,14 +77,16 @@ pub struct Lines {
     /// each line's parent is the interface or an earlier line's child.
     pub lines: Vec<Line>,
     pub buses: Vec<Bus>,
-    /// For each chord, the lines of its loop: with 1 where it runs from child to parent, else -1.
-    pub loops: Vec<Vec<(usize, f32)>>,
+    /// For each chord, its loop through the tree.
+    pub loops: Vec<Path>,
     /// How many lines and buses the core has, and its sweep, whose terminals are those lines.
     pub core_lines: usize,
     pub core_buses: usize,
     pub core: Sweep,
     /// See [`mesh::shares`].
     pub shares: Vec<Vec<f32>>,
+    /// See [`Lines::short_loops`], which only the careful pass needs.
+    pub short_loops: OnceLock<Vec<Path>>,
     /// For each branch, its from end and its to end.
     pub ends: Vec<[End; 2]>,
     /// The line that carries every change of the exchange, if there is one.
@@ -127,6 +133,7 @@ impl Lines {
         Ok(Self {
             loops: loops(&lines[..core_lines], chords),
             shares: mesh::shares(&core, core_buses, core_lines),
+            short_loops: OnceLock::new(),
             core,
             feed: (feeds.len() == 1 && is_bare).then(|| feeds[0]),
             idle: circuit.leaks[0].centre.conj(),
@@ -277,7 +284,7 @@ fn ends(
 }
 
 /// Follows each chord, then the tree from its parent back to its child.
-fn loops(core: &[Line], chords: usize) -> Vec<Vec<(usize, f32)>> {
+fn loops(core: &[Line], chords: usize) -> Vec<Path> {
     let mut line_above = vec![None; core.len() + 1 - chords];
     for (index, line) in core.iter().enumerate().skip(chords) {
         line_above[line.child] = Some(index);

@@ -31,30 +31,19 @@ pub fn shares(core: &Sweep, buses: usize, lines: usize) -> Vec<Vec<f32>> {
 impl Lines {
     /// The ceilings of the core's lines, given a disc for the power that each of its buses injects.
     pub fn core_ceilings(&self, powers: &[Disc]) -> Vec<Ceiling> {
-        let limits = |bus: usize| self.buses[bus].voltages.map(f64::from);
-        let [low, high] = limits(0);
+        let [low, high] = self.buses[0].voltages.map(f64::from);
         let interface = Disc {
             centre: low.midpoint(high).into(),
             radius: 0.5 * (high - low),
         };
-        let around_zero = |(bus, power): (usize, &Disc)| Disc {
-            centre: Complex::ZERO,
-            radius: power.most() / limits(bus)[0],
+        let voltages = |injected: &[Disc]| {
+            let rises = response(&self.core, injected)
+                .into_iter()
+                .take(injected.len());
+            rises.map(|rise| rise + interface).collect()
         };
-        let mut injected: Vec<Disc> = powers.iter().enumerate().map(around_zero).collect();
-        // Discs round zero give the voltages, and those give discs round the currents' own middles.
-        let rough = self.response(&injected);
-        for (bus, (current, power)) in injected.iter_mut().zip(powers).enumerate() {
-            let voltage = rough[bus] + interface;
-            let size = abs(voltage.centre);
-            let least = limits(bus)[0].max(size - voltage.radius);
-            let radius = (power.radius + abs(power.centre) * voltage.radius / size) / least;
-            if radius < current.radius {
-                let centre = (power.centre / voltage.centre).conj();
-                *current = Disc { centre, radius };
-            }
-        }
-        let response = self.response(&injected);
+        let injected = self.core_currents(powers, 1, voltages);
+        let response = response(&self.core, &injected);
         let mut currents = response[self.core.first_terminal..][..self.core_lines].to_vec();
         if !self.shares.is_empty() {
             self.tighten_by_shares(&injected, &mut currents);
@@ -65,23 +54,39 @@ impl Lines {
             .collect()
     }
 
-    /// A disc for each slot of the core's sweep.
-    fn response(&self, injected: &[Disc]) -> Vec<Disc> {
-        let radii = injected
-            .iter()
-            .map(|disc| (disc.radius + self.core_rounding() * disc.most()) as f32);
-        let centres = injected.iter().map(|disc| narrow(disc.centre));
-        let disc = |(centre, radius)| Disc {
-            centre: widen(centre),
-            radius: f64::from(radius),
+    /// A disc for the current that each bus of the core injects, given what such discs say of the voltages.
+    pub fn core_currents(
+        &self,
+        powers: &[Disc],
+        rounds: usize,
+        voltages: impl Fn(&[Disc]) -> Vec<Disc>,
+    ) -> Vec<Disc> {
+        let lowest = |bus: usize| f64::from(self.buses[bus].voltages[0]);
+        let around_zero = |(bus, power): (usize, &Disc)| Disc {
+            centre: Complex::ZERO,
+            radius: power.most() / lowest(bus),
         };
-        let centres = self.core.solve_one(centres).into_iter();
-        centres.zip(self.core.bound_one(radii)).map(disc).collect()
+        let mut injected: Vec<Disc> = powers.iter().enumerate().map(around_zero).collect();
+        // Discs round zero give the voltages, and those give discs round the currents' own middles.
+        for _ in 0..rounds {
+            let rough = voltages(&injected);
+            for (bus, (current, power)) in injected.iter_mut().zip(powers).enumerate() {
+                let voltage = rough[bus];
+                let size = abs(voltage.centre);
+                let least = lowest(bus).max(size - voltage.radius);
+                let radius = (power.radius + abs(power.centre) * voltage.radius / size) / least;
+                if radius < current.radius {
+                    let centre = (power.centre / voltage.centre).conj();
+                    *current = Disc { centre, radius };
+                }
+            }
+        }
+        injected
     }
 
     /// The sweep's rounding is in the shares and in the centres, and M bounds both.
     fn tighten_by_shares(&self, injected: &[Disc], currents: &mut [Disc]) {
-        let rounding = self.core_rounding() + 2.0 * UNIT * injected.len() as f64;
+        let rounding = rounding(&self.core) + 2.0 * UNIT * injected.len() as f64;
         let mut radii =
             (self.core).bound_one(injected.iter().map(|disc| up(rounding * disc.most())));
         let radii = &mut radii[self.core.first_terminal..];
@@ -95,10 +100,25 @@ impl Lines {
             current.radius = current.radius.min(radius.into());
         }
     }
+}
 
-    fn core_rounding(&self) -> f64 {
-        3.0 * self.core.rounding + ROUNDING
-    }
+/// A disc for each slot of a sweep.
+pub fn response(sweep: &Sweep, injected: &[Disc]) -> Vec<Disc> {
+    let radii = injected
+        .iter()
+        .map(|disc| (disc.radius + rounding(sweep) * disc.most()) as f32);
+    let centres = injected.iter().map(|disc| narrow(disc.centre));
+    let disc = |(centre, radius)| Disc {
+        centre: widen(centre),
+        radius: f64::from(radius),
+    };
+    let centres = sweep.solve_one(centres).into_iter();
+    centres.zip(sweep.bound_one(radii)).map(disc).collect()
+}
+
+/// More than a response's error, as a share of M.
+pub fn rounding(sweep: &Sweep) -> f64 {
+    3.0 * sweep.rounding + ROUNDING
 }
 
 /// The current's disc, with its linear term restated in power. That is exact at the voltage's

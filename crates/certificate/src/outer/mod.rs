@@ -3,8 +3,13 @@
 //! It holds whatever the `stores` lawfully did before.
 //! `flows` and `mesh` enclose the flow in each of the `lines`, which gives a loose polygon.
 //! `lagrangian` proves a tight bound from any `prices`, and `search` derives good ones from a
-//! [`Hint`]. `docs/internals/outer-bound.md` has the theorem.
+//! [`Hint`]. Where losses are heavy, a careful pass cuts further: `envelope` and `totals` prove lower
+//! ceilings, and `refine` fits the prices to them.
+//! `docs/internals/outer-bound.md` has the theorem.
 
+mod aims;
+mod cycles;
+mod envelope;
 mod flows;
 mod lagrangian;
 mod lines;
@@ -12,12 +17,19 @@ mod mesh;
 mod polygon;
 mod prices;
 mod reach;
+mod refine;
 mod search;
+mod state;
+mod steps;
 mod stores;
+mod sum;
+#[cfg(test)]
+mod tests;
+mod totals;
 
-use std::sync::Mutex;
+use std::sync::{Mutex, OnceLock};
 
-use grid::lanes::dispatch;
+use grid::lanes::{F32s, dispatch};
 use grid::{Complex, Day, Limit, Period};
 use num_complex::Complex32;
 use serde::{Deserialize, Serialize};
@@ -29,8 +41,14 @@ use flows::Flows;
 use lines::Lines;
 use polygon::{Curve, Side};
 use reach::Range;
+use refine::Refiner;
 use search::{LANES, Search};
 pub(crate) use stores::{Curbed, curbed};
+use totals::Rooted;
+
+/// Ceilings that cost more than this share of the polygon's diameter call for the careful pass, which
+/// takes several times as long. They cost 0.1 to 0.2% on ordinary networks, and 1 to 11% on strained ones.
+const MOST_SLACK: f64 = 0.006;
 
 /// What a search for the boundary learnt at one point. A wrong hint only loosens the bound.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -60,8 +78,25 @@ impl Hint {
 pub struct Bounder<'a> {
     day: &'a Day,
     lines: Lines,
+    /// For the careful pass, once that is needed.
+    rooted: OnceLock<Option<Rooted>>,
     /// Working space that no thread is using.
-    spare: Mutex<Vec<Search>>,
+    searches: Spares<Search>,
+    refiners: Spares<Refiner>,
+}
+
+#[derive(Debug)]
+struct Spares<T>(Mutex<Vec<T>>);
+
+impl<T> Spares<T> {
+    fn lend<R>(&self, new: impl FnOnce() -> T, work: impl FnOnce(&mut T) -> R) -> R {
+        let spares = || self.0.lock().expect("nothing panics under this lock");
+        let spare = spares().pop();
+        let mut spare = spare.unwrap_or_else(new);
+        let result = work(&mut spare);
+        spares().push(spare);
+        result
+    }
 }
 
 /// All that one period's bounds depend on.
@@ -80,7 +115,9 @@ impl<'a> Bounder<'a> {
         Ok(Self {
             day,
             lines: Lines::new(day)?,
-            spare: Mutex::default(),
+            rooted: OnceLock::new(),
+            searches: Spares(Mutex::default()),
+            refiners: Spares(Mutex::default()),
         })
     }
 
@@ -102,23 +139,8 @@ impl<'a> Bounder<'a> {
         hints: &[Hinted],
         tolerance_mva: f64,
     ) -> (Vec<[f64; 3]>, Vec<Complex>) {
-        let mut ranges = Range::of_all(self.day, period);
-        let flows = dispatch!(simd => self.lines.flows(simd, period, &ranges, !hints.is_empty()));
-        // The flows set the prices, so with those unchanged a curb can only shrink the polygon.
-        for store in curbed {
-            ranges[store.device].curb(store.powers);
-        }
-        let problem = Problem {
-            lines: &self.lines,
-            band: self.day.band,
-            tolerance: tolerance_mva / self.day.network.base_mva,
-            flows,
-            period,
-            ranges,
-        };
-        let curves = hints
-            .chunks(LANES)
-            .flat_map(|hints| self.curves(&problem, hints));
+        let problem = self.problem(period, curbed, !hints.is_empty(), tolerance_mva);
+        let (curves, slack) = self.curves(&problem, hints);
         let widen = |&(normal, reach): &Side| (normal, reach + problem.tolerance);
         let mut loose: Vec<Side> = problem.flows.exchange.iter().map(widen).collect();
         let base = self.day.network.base_mva;
@@ -129,7 +151,17 @@ impl<'a> Bounder<'a> {
             .sides()
             .map(|(normal, mva)| widen(&(normal, mva / base)));
         loose.extend(limits.filter(|side| corners.iter().any(|&it| dot(side.0, it) > side.1)));
-        let hull = polygon::hull(&loose, &curves.collect::<Vec<_>>());
+        let mut hull = polygon::cut(Polygon::within(loose.iter().copied()), &curves);
+        // The second cut rounds off the corners of the first.
+        for _ in 0..2 {
+            let tangents = problem.feed_tangents(&hull.0);
+            hull = polygon::cut(hull, &tangents);
+        }
+        if slack > MOST_SLACK * hull.diameter() {
+            let curves = self.refined(&problem, hints, &hull);
+            hull = polygon::cut(hull, &curves);
+        }
+        let Polygon(hull) = hull;
         let facets = polygon::facets(&polygon::sides(&loose, &hull), base);
         (
             facets,
@@ -137,13 +169,71 @@ impl<'a> Bounder<'a> {
         )
     }
 
-    fn curves(&self, problem: &Problem, hints: &[Hinted]) -> impl Iterator<Item = Curve> + use<> {
-        let spare = || self.spare.lock().expect("nothing panics under this lock");
-        let search = spare().pop();
-        let mut search = search.unwrap_or_else(|| Search::new(&self.lines));
-        let curves = dispatch!(simd => search.run(simd, problem, hints));
-        spare().push(search);
-        let curves = curves.into_iter().take(hints.len()).flatten();
-        curves.filter(|curve| curve.bound.is_finite())
+    fn problem<'b>(
+        &'b self,
+        period: &'b Period,
+        curbed: &[Curbed],
+        is_hinted: bool,
+        tolerance_mva: f64,
+    ) -> Problem<'b> {
+        let mut ranges = Range::of_all(self.day, period);
+        let flows = dispatch!(simd => self.lines.flows(simd, period, &ranges, is_hinted));
+        // The flows set the first pass's prices, so with those unchanged a curb can only shrink its polygon.
+        for store in curbed {
+            ranges[store.device].curb(store.powers);
+        }
+        Problem {
+            lines: &self.lines,
+            band: self.day.band,
+            tolerance: tolerance_mva / self.day.network.base_mva,
+            flows,
+            period,
+            ranges,
+        }
+    }
+
+    /// The bounds from the hints' own prices, and about the most that ceilings add to one of them.
+    fn curves(&self, problem: &Problem, hints: &[Hinted]) -> (Vec<Curve>, f64) {
+        let (mut curves, mut slack) = (Vec::new(), 0.0);
+        for hints in hints.chunks(LANES) {
+            let run = |search: &mut Search| dispatch!(simd => search.run(simd, problem, hints));
+            let (found, F32s(slacks)) = self.searches.lend(|| Search::new(&self.lines), run);
+            let found = &found[..hints.len()];
+            curves.extend(found.as_flattened());
+            let proved =
+                (found.iter().zip(slacks)).filter(|(curves, _)| curves[0].bound.is_finite());
+            slack = proved.fold(slack, |most, (_, own)| own.max(most));
+        }
+        (curves, slack.into())
+    }
+
+    /// The careful pass: bounds from better prices and ceilings, where the hull is furthest from the hints.
+    fn refined(&self, problem: &Problem, hints: &[Hinted], hull: &Polygon) -> Vec<Curve> {
+        let mut exchanges = Vec::new();
+        for hints in hints.chunks(LANES) {
+            let run =
+                |search: &mut Search| dispatch!(simd => search.exchanges(simd, problem, hints));
+            let found = self.searches.lend(|| Search::new(&self.lines), run);
+            exchanges.extend((0..hints.len()).map(|lane| grid::widen(found.lane(lane))));
+        }
+        let aims = aims::widest(hints, &exchanges, hull);
+        let aims: Vec<Hinted> = aims
+            .iter()
+            .map(|(hint, outputs)| (hint, *outputs))
+            .collect();
+        self.refine(problem, &aims)
+    }
+
+    fn refine(&self, problem: &Problem, aims: &[Hinted]) -> Vec<Curve> {
+        let rooted = self
+            .rooted
+            .get_or_init(|| Rooted::new(self.day, &self.lines).ok());
+        let Some(rooted) = rooted.as_ref().filter(|_| !aims.is_empty()) else {
+            return Vec::new();
+        };
+        let totals = rooted.totals(&self.lines, &problem.flows);
+        let run =
+            |refiner: &mut Refiner| dispatch!(simd => refiner.run(simd, problem, &totals, aims));
+        self.refiners.lend(|| Refiner::new(&self.lines), run)
     }
 }

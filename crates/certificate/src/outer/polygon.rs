@@ -30,7 +30,7 @@ pub struct Curve {
 }
 
 impl Curve {
-    fn excess(&self, point: Complex) -> f64 {
+    pub fn excess(&self, point: Complex) -> f64 {
         let offset = point - self.origin;
         dot(self.direction, offset) - self.curvature * offset.norm_sqr() - self.bound
     }
@@ -65,18 +65,18 @@ impl Curve {
     }
 }
 
-/// The corners of a polygon that holds every point which is within `loose` and keeps all the curves.
-pub fn hull(loose: &[Side], curves: &[Curve]) -> Vec<Complex> {
-    let mut corners = Polygon::within(loose.iter().copied()).0;
+/// A polygon that holds every point which is within another and keeps all the curves.
+/// A curve that isn't finite counts for nothing.
+pub fn cut(Polygon(mut corners): Polygon, curves: &[Curve]) -> Polygon {
     for curve in curves.iter().cycle().take(PASSES * curves.len()) {
-        if corners.iter().any(|&corner| curve.excess(corner) > 0.0) {
+        if curve.bound.is_finite() && corners.iter().any(|&corner| curve.excess(corner) > 0.0) {
             // With no feasible exchange at all, any polygon will do.
             corners = Some(curve.cut(&corners))
                 .filter(|kept| !kept.is_empty())
                 .unwrap_or(corners);
         }
     }
-    corners
+    Polygon(corners)
 }
 
 /// A few sides, anticlockwise, that hold such a hull.

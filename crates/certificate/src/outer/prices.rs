@@ -7,8 +7,12 @@ use std::f32::consts::PI;
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 use num_complex::Complex32;
 
+use super::Problem;
+use super::envelope::Cap;
 use super::flows::Ceiling;
-use super::lines::{End, Lines, ROUNDING};
+use super::lines::{End, Lines, Path, ROUNDING, up};
+use super::sum::{Sum, taxicab};
+use super::totals::Totals;
 
 /// One set of prices in each lane.
 #[derive(Clone, Debug)]
@@ -19,6 +23,8 @@ pub struct Prices {
     pub drops: Vec<F32s>,
     /// By slot: the `S / w` at which each line's losses are replaced by their tangent.
     pub flows: Vec<C32s>,
+    /// For each hanging line, what stands in for its ceiling. There may be none.
+    pub caps: Vec<Cap>,
     /// The lines' priced limits. The first is all zeros, and serves the lines that have none.
     limits: Vec<Linear>,
     limit_of_line: Vec<u32>,
@@ -46,6 +52,8 @@ pub struct Terms<S: Simd> {
     /// The price of l before it was replaced, and the magnitude of what replaced it.
     pub losses: F32<S>,
     pub size: F32<S>,
+    /// About what a ceiling adds at the tangent's flow.
+    pub slack: F32<S>,
 }
 
 impl Prices {
@@ -54,6 +62,7 @@ impl Prices {
             power: vec![C32s::ZERO; lines.buses.len()],
             drops: vec![F32s::ZERO; lines.slots()],
             flows: vec![C32s::ZERO; lines.slots()],
+            caps: Vec::new(),
             limits: vec![Linear::default()],
             limit_of_line: vec![0; lines.lines.len()],
             loops: vec![[F32s::ZERO; 2]; lines.core_lines],
@@ -87,6 +96,48 @@ impl Prices {
         }
     }
 
+    /// The price that a line's limit puts on its l.
+    #[inline(always)]
+    pub fn of_current<S: Simd>(&self, simd: S, line: usize) -> F32<S> {
+        -self.limits[self.limit_of_line[line] as usize]
+            .current
+            .load(simd)
+    }
+
+    /// Prices each line's greatest l and the core's totals, in place of all other limits.
+    #[inline(always)]
+    pub fn price_currents<S: Simd>(
+        &mut self,
+        problem: &Problem,
+        prices: &[F32s],
+        (totals, of_totals): (&Totals, C32<S>),
+    ) {
+        let (lines, simd) = (problem.lines, of_totals.re.simd);
+        let of_totals = C32::new(of_totals.re.max(0.0), of_totals.im.max(0.0));
+        let mut sum = Sum::new(simd);
+        self.limits.resize(prices.len() + 1, Linear::default());
+        for (index, (line, price)) in lines.lines.iter().zip(prices).enumerate() {
+            let (mut price, mut power) = (price.load(simd).max(0.0), C32::zero(simd));
+            let most = price * problem.flows.ceilings[index].current.powi(2);
+            sum.add(most, most * line.rounding);
+            if let Some(&centre) = totals.centres.get(index) {
+                let own = along(of_totals, lines.weight(index));
+                (price, power) = (price + own, C32::splat(simd, centre * 2.0) * own);
+            }
+            self.limit_of_line[index] = index as u32 + 1;
+            self.limits[index + 1] = Linear {
+                power: power.into(),
+                current: (-price).into(),
+                voltage: F32s::ZERO,
+            };
+        }
+        sum.add(
+            of_totals.re * up(totals.bound.re),
+            of_totals.im * up(totals.bound.im),
+        );
+        self.limit_constant = sum.totals();
+    }
+
     /// Prices each loop's sum of `2 Im(z* S)`.
     ///
     /// That is four times the area that the loop's voltages enclose, so it is at most their path's
@@ -97,11 +148,11 @@ impl Prices {
         simd: S,
         lines: &Lines,
         ceilings: &[Ceiling],
-        prices: &[F32s],
+        (paths, prices): (&[Path], &[F32s]),
     ) {
         self.loops.fill([F32s::ZERO; 2]);
         self.loop_rounding = F32s::ZERO;
-        for (path, price) in lines.loops.iter().zip(prices) {
+        for (path, price) in paths.iter().zip(prices) {
             let (mut drop, mut size) = (0.0, 0.0);
             for &(index, _) in path {
                 let line = &lines.lines[index];
@@ -150,32 +201,48 @@ impl Prices {
         }
         let power = drop.mul_add(z * -2.0, above + limit.power.load(simd));
 
-        let (mut by_tangent, mut by_cut, mut by_rating) = (losses, zero, zero);
-        let Ceiling {
-            centre,
-            bound,
-            current,
-        } = ceiling.copied().unwrap_or_default();
-        if ceiling.is_some() {
-            let is_cut = (along(flow, centre * 2.0) + bound).simd_lt(current * current);
-            by_tangent = losses.min(0.0);
-            by_cut = is_cut.select(losses - by_tangent, zero);
-            by_rating = is_cut.select(zero, losses - by_tangent);
-        }
         let (square, voltage) = (flow.norm_sqr(), lines.buses[line.child].voltages[1]);
-        let of_cut = 2.0 * centre.l1_norm() * current * voltage + bound.abs();
-        Terms {
-            power: power + flow * (by_tangent * 2.0) + C32::splat(simd, centre * 2.0) * by_cut,
+        let current = ceiling.map_or(0.0, |ceiling| ceiling.current);
+        let by_tangent = if ceiling.is_some() {
+            losses.min(0.0)
+        } else {
+            losses
+        };
+        let mut terms = Terms {
+            power: power + flow * (by_tangent * 2.0),
             voltage: limit.voltage.load(simd) - by_tangent * square,
-            constant: by_cut * bound + by_rating * (current * current),
+            constant: zero,
             losses,
-            size: by_cut * of_cut
-                - by_tangent * (square * (3.0 * voltage * voltage) + current * current),
+            size: -by_tangent * (square * (3.0 * voltage * voltage) + current * current),
+            slack: zero,
+        };
+        let Some(&Ceiling { centre, bound, .. }) = ceiling else {
+            return terms;
+        };
+        let by_ceiling = losses - by_tangent;
+        let cap = self.caps.get(index.wrapping_sub(lines.core_lines));
+        if let Some(cap) = cap.filter(|_| lines.feed != Some(index)) {
+            let (slope, bound) = (cap.centre.load(simd) * 2.0, cap.bound.load(simd));
+            let of_voltage = cap.voltage.load(simd);
+            terms.power += slope * by_ceiling;
+            terms.voltage += of_voltage * by_ceiling;
+            terms.constant = bound * by_ceiling;
+            let size = (taxicab(slope) * current + of_voltage.abs() * voltage) * voltage;
+            terms.size += (size + bound.abs()) * by_ceiling;
+        } else {
+            let cut = along(flow, centre * 2.0) + bound;
+            let is_cut = cut.simd_lt(current * current);
+            let by_cut = is_cut.select(by_ceiling, zero);
+            terms.power += C32::splat(simd, centre * 2.0) * by_cut;
+            terms.constant = by_cut * bound + is_cut.select(zero, by_ceiling) * (current * current);
+            terms.size += by_cut * (2.0 * centre.l1_norm() * current * voltage + bound.abs());
+            terms.slack = by_ceiling * (cut.min(current * current) - square);
         }
+        terms
     }
 }
 
 #[inline(always)]
-fn along<S: Simd>(value: C32<S>, other: Complex32) -> F32<S> {
+pub fn along<S: Simd>(value: C32<S>, other: Complex32) -> F32<S> {
     value.re.mul_add(other.re, value.im * other.im)
 }

@@ -43,26 +43,42 @@ impl Range {
         self.p = powers.map(|power| power.max(self.p[0]).min(self.p[1]));
     }
 
+    /// The nearest output to a point.
+    #[inline(always)]
+    pub fn nearest<S: Simd>(&self, point: C32<S>) -> C32<S> {
+        let [p, q] = self.room(point);
+        C32::new(
+            within(point.re.max(-p).min(p), self.p),
+            within(point.im.max(-q).min(q), self.q),
+        )
+    }
+
     /// The most of `direction · output`, but for the rounding of that last product.
+    #[inline(always)]
+    pub fn reach<S: Simd>(&self, direction: C32<S>) -> F32<S> {
+        let [p, q] = self.room(direction);
+        direction.dot(C32::new(
+            within(p.copysign(direction.re), self.p),
+            within(q.copysign(direction.im), self.q),
+        ))
+    }
+
+    /// How large P and Q may be towards a direction.
     ///
     /// On the circle of apparent power, the best point lies along the direction. Where the box cuts
     /// off one of its coordinates, the other takes up the room that this leaves.
     #[inline(always)]
-    pub fn reach<S: Simd>(&self, simd: S, direction: C32<S>) -> F32<S> {
-        let mut room = [F32::splat(simd, f32::INFINITY); 2];
-        if let Some(rating) = self.rating {
-            let along = direction * (direction.norm().max(1e-15).recip() * rating);
-            let (p, q) = (within(along.re, self.p), within(along.im, self.q));
-            let square = rating * rating * (1.0 + ROUNDING as f32);
-            room = [
-                (-q * q + square).max(0.0).sqrt(),
-                (-p * p + square).max(0.0).sqrt(),
-            ];
-        }
-        direction.dot(C32::new(
-            within(room[0].copysign(direction.re), self.p),
-            within(room[1].copysign(direction.im), self.q),
-        ))
+    fn room<S: Simd>(&self, direction: C32<S>) -> [F32<S>; 2] {
+        let Some(rating) = self.rating else {
+            return [F32::splat(direction.re.simd, f32::INFINITY); 2];
+        };
+        let along = direction * (direction.norm().max(1e-15).recip() * rating);
+        let (p, q) = (within(along.re, self.p), within(along.im, self.q));
+        let square = rating * rating * (1.0 + ROUNDING as f32);
+        [
+            (-q * q + square).max(0.0).sqrt(),
+            (-p * p + square).max(0.0).sqrt(),
+        ]
     }
 }
 

@@ -12,6 +12,7 @@ use grid::{Limit, narrow};
 use super::lines::{End, Lines};
 use super::polygon::Curve;
 use super::prices::Prices;
+use super::state::{close, flow};
 use super::{Hint, Hinted, Problem};
 
 pub const LANES: usize = F32s::LANES;
@@ -23,17 +24,19 @@ const CAPPED_ROUNDS: usize = 2;
 /// Working space, with one hint in each lane.
 #[derive(Clone, Debug)]
 pub struct Search {
-    prices: Prices,
+    pub prices: Prices,
     /// What each bus injects.
     powers: Vec<C32s>,
     /// The hints' prices of squared voltages, each with its bus and lane.
-    limited: Vec<(usize, usize, f32)>,
+    pub limited: Vec<(usize, usize, f32)>,
     /// By slot: what the last round's losses and limits add to the price of a squared voltage.
-    sources: Vec<F32s>,
+    pub sources: Vec<F32s>,
     /// The price of each loop.
     loops: Vec<F32s>,
+    /// Whether the short loops are priced in their place.
+    pub is_careful: bool,
     /// The slots of the core's sweep.
-    core: Vec<C32s>,
+    pub core: Vec<C32s>,
 }
 
 impl Search {
@@ -44,38 +47,21 @@ impl Search {
             limited: Vec::new(),
             sources: vec![F32s::ZERO; lines.slots()],
             loops: vec![F32s::ZERO; lines.loops.len()],
+            is_careful: false,
             core: vec![C32s::ZERO; lines.core.slots],
         }
     }
 
-    /// The bounds from up to sixteen hints, in the first lanes.
+    /// The bounds from up to sixteen hints, in the first lanes, and about what their ceilings cost.
     #[inline(always)]
     pub fn run<S: Simd>(
         &mut self,
         simd: S,
         problem: &Problem,
         hints: &[Hinted],
-    ) -> [[Curve; 2]; LANES] {
-        let hint = |lane: usize| hints[lane.min(hints.len() - 1)].0;
-        let ends: [usize; LANES] = from_fn(|lane| hint(lane).end.min(1));
-        self.load(simd, problem, hints);
-        self.find_state(
-            simd,
-            problem.lines,
-            F32s(ends.map(|end| problem.band[end] as f32)),
-        );
-        self.prices.clear();
-        self.limited.clear();
-        for (lane, (hint, _)) in hints.iter().enumerate() {
-            self.enter(problem.lines, lane, hint);
-        }
-        self.prices.drops.fill(F32s::ZERO);
-        self.sources.fill(F32s::ZERO);
-        self.loops.fill(F32s::ZERO);
-        for lane in 0..LANES {
-            self.prices.power[0].set_lane(lane, -narrow(hint(lane).unit()));
-        }
-
+    ) -> ([[Curve; 2]; LANES], F32s) {
+        self.find_state(simd, problem, hints);
+        self.enter_all(problem.lines, hints);
         for _ in 0..TANGENT_ROUNDS {
             self.reprice::<S, false>(simd, problem);
         }
@@ -97,73 +83,70 @@ impl Search {
         for (power, &fixed) in self.powers.iter_mut().zip(&problem.period.fixed) {
             *power = C32s::splat(narrow(fixed));
         }
-        let count = problem.ranges.len();
-        let outputs: [_; LANES] = from_fn(|lane| &hints[lane.min(hints.len() - 1)].1[..count]);
+        let outputs = gathered(hints);
         for (index, range) in problem.ranges.iter().enumerate() {
-            let mut lanes = C32s::ZERO;
-            for (lane, outputs) in outputs.iter().enumerate() {
-                lanes.set_lane(lane, outputs[index]);
-            }
-            self.powers[range.bus].accumulate(lanes.load(simd));
+            self.powers[range.bus].accumulate(outputs(index).load(simd));
         }
     }
 
     /// Leaves each line's `S / w` in the prices' flows, and each bus's voltage in place of its price.
     #[inline(always)]
-    fn find_state<S: Simd>(&mut self, simd: S, lines: &Lines, interface: F32s) {
+    pub fn find_state<S: Simd>(&mut self, simd: S, problem: &Problem, hints: &[Hinted]) {
+        self.load(simd, problem, hints);
         let Prices {
             power: voltages,
             flows: currents,
             ..
         } = &mut self.prices;
-        let (chords, tree) = lines.lines.split_at(lines.loops.len());
+        let interface = |lane| problem.band[of_lane(hints, lane).0.end.min(1)] as f32;
         voltages[0] = C32s {
-            re: interface,
+            re: F32s(from_fn(interface)),
             im: F32s::ZERO,
         };
-        let scale = interface.load(simd).recip();
+        let scale = voltages[0].re.load(simd).recip();
         for (current, power) in currents.iter_mut().zip(&self.powers) {
             current.store(power.load(simd).conj() * scale);
         }
         currents[voltages.len()..].fill(C32s::ZERO);
         for rounds_left in (0..FLOW_ROUNDS).rev() {
-            for line in chords {
-                let current = currents[line.slot].load(simd);
-                currents[line.child].accumulate(-current);
-                currents[line.parent].accumulate(current * line.ratio);
-            }
-            for line in tree.iter().rev() {
-                let current = currents[line.slot].load(simd) * line.ratio;
-                currents[line.parent].accumulate(current);
-            }
-            let mut drops = vec![C32s::ZERO; chords.len()];
-            for (drop, path) in drops.iter_mut().zip(&lines.loops) {
-                for &(index, sign) in path {
-                    let line = &lines.lines[index];
-                    drop.accumulate(currents[line.slot].load(simd) * (line.impedance * sign));
-                }
-            }
-            for (line, change) in lines
-                .lines
-                .iter()
-                .zip(close(simd, lines, &drops, &mut self.core))
-            {
-                currents[line.slot].accumulate(change.load(simd));
-            }
-            for line in tree {
-                let current = currents[line.slot].load(simd);
-                let voltage = current.mul_add(line.impedance, voltages[line.parent].load(simd));
-                voltages[line.child].store(voltage);
-                let next = match rounds_left {
-                    0 => current,
-                    _ => self.powers[line.child].load(simd),
-                };
-                currents[line.slot].store((next / voltage).conj());
-            }
+            let powers = (rounds_left > 0).then_some(&self.powers[..]);
+            flow(
+                simd,
+                problem.lines,
+                (voltages, currents),
+                powers,
+                &mut self.core,
+            );
         }
-        for line in chords {
-            let flow = currents[line.slot].load(simd) / voltages[line.child].load(simd);
-            currents[line.slot].store(flow.conj());
+    }
+
+    /// About the exchange at each of up to sixteen hints.
+    #[inline(always)]
+    pub fn exchanges<S: Simd>(&mut self, simd: S, problem: &Problem, hints: &[Hinted]) -> C32s {
+        self.find_state(simd, problem, hints);
+        let (lines, voltages) = (problem.lines, &self.prices.power);
+        let interface = voltages[0].load(simd);
+        let mut exchange = interface * interface * narrow(lines.idle) - self.powers[0].load(simd);
+        for line in lines.lines.iter().filter(|line| line.parent == 0) {
+            let flow = self.prices.flows[line.slot].load(simd) * line.ratio.conj();
+            exchange -= flow.mul_conj(voltages[line.child].load(simd)) * interface;
+        }
+        exchange.into()
+    }
+
+    /// Starts the prices from the hints' directions and limits.
+    #[inline(always)]
+    pub fn enter_all(&mut self, lines: &Lines, hints: &[Hinted]) {
+        self.prices.clear();
+        self.limited.clear();
+        for (lane, (hint, _)) in hints.iter().enumerate() {
+            self.enter(lines, lane, hint);
+        }
+        self.prices.drops.fill(F32s::ZERO);
+        self.sources.fill(F32s::ZERO);
+        self.loops.fill(F32s::ZERO);
+        for lane in 0..LANES {
+            self.prices.power[0].set_lane(lane, -narrow(of_lane(hints, lane).0.unit()));
         }
     }
 
@@ -197,7 +180,7 @@ impl Search {
 
     /// One round towards stationary prices, with the losses' ceilings or with tangents alone.
     #[inline(always)]
-    fn reprice<S: Simd, const CAPPED: bool>(&mut self, simd: S, problem: &Problem) {
+    pub fn reprice<S: Simd, const CAPPED: bool>(&mut self, simd: S, problem: &Problem) {
         let lines = problem.lines;
         let (buses, chords) = (lines.buses.len(), lines.loops.len());
         std::mem::swap(&mut self.prices.drops, &mut self.sources);
@@ -231,8 +214,14 @@ impl Search {
         for (price, change) in self.loops.iter_mut().zip(changes) {
             price.accumulate(change.im.load(simd));
         }
-        self.prices
-            .price_loops(simd, lines, &problem.flows.ceilings, &self.loops);
+        let loops = match self.is_careful {
+            true => (
+                lines.short_loops(),
+                &lines.short_prices(simd, &self.loops)[..],
+            ),
+            false => (&lines.loops[..], &self.loops[..]),
+        };
+        (self.prices).price_loops(simd, lines, &problem.flows.ceilings, loops);
 
         self.follow::<S, CAPPED>(simd, problem, lines.lines.len());
         for (index, line) in lines.lines[..chords].iter().enumerate() {
@@ -268,19 +257,22 @@ impl Search {
     }
 }
 
-/// The currents in the core's lines that cancel a given drop round each loop.
+/// Gives one device's outputs, with a hint in each lane.
 #[inline(always)]
-fn close<'a, S: Simd>(simd: S, lines: &Lines, drops: &[C32s], slots: &'a mut [C32s]) -> &'a [C32s] {
-    slots.fill(C32s::ZERO);
-    for (line, drop) in lines.lines.iter().zip(drops) {
-        let current = drop.load(simd) * line.impedance.inv();
-        slots[line.child].accumulate(current);
-        slots[line.parent].accumulate(-current * line.ratio);
+pub fn gathered<'a>(hints: &[Hinted<'a>]) -> impl Fn(usize) -> C32s + use<'a> {
+    let outputs: [_; LANES] = from_fn(|lane| of_lane(hints, lane).1);
+    #[inline(always)]
+    move |device| {
+        let mut lanes = C32s::ZERO;
+        for (lane, outputs) in outputs.iter().enumerate() {
+            lanes.set_lane(lane, outputs[device]);
+        }
+        lanes
     }
-    lines.core.solve(simd, slots);
-    let currents = &mut slots[lines.core.first_terminal..][..lines.core_lines];
-    for ((line, drop), current) in lines.lines.iter().zip(drops).zip(&mut *currents) {
-        current.accumulate(-drop.load(simd) * line.impedance.inv());
-    }
-    currents
+}
+
+/// Spare lanes repeat the last hint.
+#[inline(always)]
+fn of_lane<'a>(hints: &[Hinted<'a>], lane: usize) -> Hinted<'a> {
+    hints[lane.min(hints.len() - 1)]
 }

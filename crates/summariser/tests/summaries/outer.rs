@@ -2,8 +2,8 @@
 
 use certificate::check;
 use flexgate_summariser::{Settings, WarmStart, summarise};
-use grid::{Area, Conditions};
-use synthetic::AreaSpec;
+use grid::{Area, Complex, Conditions};
+use synthetic::{AreaKind, AreaSpec};
 
 use crate::feeder;
 use crate::judge::slice;
@@ -28,6 +28,38 @@ fn every_period_leaves_out_little_on_radial_and_meshed_networks() {
             let share = period.error_mva / spans.fold(0.0, f64::max);
             assert!(share < 0.06, "seed {seed}: {share} of the diameter");
         }
+    }
+}
+
+/// The share of `outer` that the certified set fills, in the worst of two periods. `check` must find the same bounds.
+fn filled_share(kind: AreaKind) -> f64 {
+    let area = Area::parse(&AreaSpec::of_kind(kind, 1, 500).files(2)).unwrap();
+    let day = area.day(&Conditions::new(area.forecast.start, 2)).unwrap();
+    let certified = summarise(&day, &Settings::default(), &mut WarmStart::default(), &());
+    let (summary, evidence) = certified.unwrap().into_parts();
+    check(&day, summary.clone(), evidence).unwrap();
+    let share = |period: &summary::Period| {
+        let (inner, outer) = (slice(period, &[1.0]), period.outer.slice(&[], 0.0));
+        for (normal, bound) in period.outer.iter() {
+            let holds = |it: &Complex| normal[0] * it.re + normal[1] * it.im <= bound;
+            assert!(inner.0.iter().all(holds), "{kind:?}");
+        }
+        inner.area() / outer.area()
+    };
+    summary.periods.iter().map(share).fold(1.0, f64::min)
+}
+
+#[test]
+fn heavy_losses_leave_it_close_to_the_certified_set() {
+    // The first pass alone gives 0.81, 0.88 and 0.86.
+    let floors = [
+        (AreaKind::WeakFeeders, 0.8),
+        (AreaKind::LongLv, 0.885),
+        (AreaKind::CityMesh, 0.89),
+    ];
+    for (kind, floor) in floors {
+        let share = filled_share(kind);
+        assert!(share > floor, "{kind:?}: {share}");
     }
 }
 
