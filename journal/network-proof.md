@@ -80,7 +80,9 @@ of a bundle's terms go to packing and turning tiles that are mostly empty.
 the trusted code. It now proves the stored, pulled witnesses with every refinement, and requires that to support the
 stored facets. That works only while the thorough proof is tighter than any released one, so each rounding allowance here
 is smaller than the one it replaced. It isn't a theorem: three of 20 summaries with forecast error failed at first,
-because a current limit was charged at the least w of any witness. [The figures](../docs/figures/certificate.md) list what was tried.
+because a current limit was charged at the least w of any witness. The review then found five of nine small street grids
+refused: a mesh's new δ and its guessed widths could each exceed the old. δ is now the lesser of both bounds, and a
+thorough proof grows its tube from a narrow one. [The figures](../docs/figures/certificate.md) list what was tried.
 
 ## The reference and the mutants
 

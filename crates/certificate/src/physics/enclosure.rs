@@ -14,6 +14,7 @@ use super::states::{Outputs, Witnesses};
 use super::terms::Terms;
 use super::tube::{Scene, Tube, Widths};
 
+/// A thorough proof starts too narrow, and has twice as many.
 const MOST_WIDTHS: usize = 3;
 
 /// What is to be proved. The outputs are by each witness's place among the skeleton's vertices.
@@ -42,16 +43,21 @@ impl Enclosure {
     /// The widths of a tube that holds the solutions of all blends. Only with one do the other methods apply.
     pub fn find(&mut self, claim: Claim, outputs: Outputs) -> Result<Option<Widths>, Unproven> {
         let (Claim { model, period, .. }, mut widths) = (claim, None);
-        for _ in 0..MOST_WIDTHS {
+        for _ in 0..MOST_WIDTHS * (1 + usize::from(claim.is_thorough)) {
             self.witnesses
                 .begin(model, period, (claim.skeleton.vertices.len(), outputs));
             let witnesses = &self.witnesses;
             let widths = widths.get_or_insert_with(|| {
-                Widths::guess(Scene {
+                let guess = Widths::guess(Scene {
                     model,
                     period,
                     witnesses,
-                })
+                });
+                if claim.is_thorough {
+                    guess.narrowed()
+                } else {
+                    guess
+                }
             });
             self.solve(claim, widths)?;
             let Some(strays) = self.follow(claim, widths) else {

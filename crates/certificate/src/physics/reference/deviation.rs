@@ -228,7 +228,10 @@ impl<'a> Tube<'a> {
 
         // Between two states, both ν are in the tube.
         let is_between = slopes == Slopes::Between;
-        let stretched = most(places().map(|it| gains(it).growths[1] / gains(it).growths[0]));
+        let stretched = most(places().map(|it| {
+            (gains(it).growths[1] / gains(it).growths[0])
+                .max(gains(it).stretches[1] / gains(it).stretches[0])
+        }));
         let scale = if is_between { stretched.max(1.0) } else { 1.0 };
         let feedback: Vec<f64> = places().map(|it| scale * gains(it).feedback).collect();
 

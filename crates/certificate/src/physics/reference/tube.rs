@@ -161,6 +161,26 @@ impl Blends<'_> {
                 );
             }
         }
+        // Another bound has every bus at its own largest flow.
+        let plain = |&bus: &usize| {
+            let (own, flow) = (
+                &gains[bus],
+                most(self.rows(bus).map(|row| row.injected.norm())),
+            );
+            (flow + strays[bus]) * own.stretches[0] * own.stretches[1] / own.floor
+        };
+        let plain: Vec<f64> = mesh.buses.iter().map(plain).collect();
+        for ((&bus, z), &delta) in mesh.buses.iter().zip(&mesh.z).zip(&plain) {
+            let feedback: f64 = z
+                .iter()
+                .zip(&plain)
+                .map(|(z, delta)| z.norm() * delta)
+                .sum();
+            (gains[bus].delta, gains[bus].feedback) = (
+                delta.min(gains[bus].delta),
+                feedback.min(gains[bus].feedback),
+            );
+        }
         at_root
     }
 }

@@ -15,6 +15,8 @@ pub struct MeshRange {
     pub current: F32s,
     pub rest: F32s,
     pub residual: F32s,
+    /// The most of |F|.
+    pub flow: F32s,
     /// The least and the most of the bus's own squared voltage.
     pub squares: [F32s; 2],
     /// The middle of the range of 1/w, and its radius.
@@ -26,7 +28,7 @@ impl MeshRange {
     pub fn new<S: Simd>(simd: S, states: &[MeshState]) -> Self {
         let [mut current, mut rest, mut residual, mut most] = [F32::splat(simd, 0.0); 4];
         let (mut least, one) = (F32::splat(simd, f32::MAX), F32::splat(simd, 1.0));
-        let mut squares = [least, most];
+        let (mut squares, mut flow) = ([least, most], most);
         for state in states {
             for sign in [-1.0, 1.0] {
                 let mut end = [one; 7];
@@ -35,6 +37,7 @@ impl MeshRange {
                 }
                 let end = Values::new(&end);
                 let (q, voltage) = (end.form(end), C32::new(end.e.re + end.w, end.e.im));
+                flow = flow.max(dot(end.i + end.rest, end.i + end.rest));
                 let square = dot(voltage, voltage) / end.w;
                 squares = [squares[0].min(square), squares[1].max(square)];
                 (current, rest) = (
@@ -50,6 +53,7 @@ impl MeshRange {
             current: current.sqrt().into(),
             rest: rest.sqrt().into(),
             residual: residual.sqrt().into(),
+            flow: flow.sqrt().into(),
             squares: [squares[0].into(), squares[1].into()],
             inverse: [
                 ((most + least) * 0.5).into(),

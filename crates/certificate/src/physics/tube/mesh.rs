@@ -114,13 +114,15 @@ impl BusGain {
         // The mean of a product differs from the product of the means by their covariance.
         let excess =
             0.25 * (current + rest) * (1.0 / lowest - 1.0 / (highest * round_up)) + flow / lowest;
+        let largest = range.flow.0[place % LANES] * round_up + flow;
         let gain = Self {
             turn: centre * inverse,
             turn_radii: [0.0, added * stretches[0] * stretches[1]]
                 .map(|it| (turn_radius + it) * round_up),
             stretches,
             ratios,
-            per_rise: 0.0,
+            // With every bus at its own largest flow. `feedback` takes the lesser bound.
+            per_rise: largest * stretches[0] * stretches[1] * bounds.inverse,
             feedback: 0.0,
             noise,
             stray: stray * round_up,
@@ -161,9 +163,10 @@ pub fn feedback(
                 most[1].store(most[1].load(simd).max(slot.load(simd)));
             }
         }
-        for (gain, [own, summed]) in gains.iter_mut().zip(&most) {
-            gain.per_rise = own.load(simd).reduce_max() * round_up;
-            gain.feedback = summed.load(simd).reduce_max() * round_up;
+        let plain = sweep.bound_one([0.0].into_iter().chain(gains.iter().map(|it| it.per_rise)));
+        for ((gain, [own, summed]), &plain) in gains.iter_mut().zip(&most).zip(&plain[1..]) {
+            gain.per_rise = own.load(simd).reduce_max().min(gain.per_rise) * round_up;
+            gain.feedback = summed.load(simd).reduce_max().min(plain) * round_up;
         }
     });
     let greatest = |value: fn(&BusGain) -> f32| gains.iter().map(value).fold(0.0, f32::max);
@@ -171,7 +174,9 @@ pub fn feedback(
         contraction: greatest(|gain| gain.feedback),
         scales: [
             1.0,
-            greatest(|gain| gain.growths[1] / gain.growths[0]) * round_up,
+            greatest(|gain| {
+                (gain.growths[1] / gain.growths[0]).max(gain.stretches[1] / gain.stretches[0])
+            }) * round_up,
         ],
         watched: 0..0,
     }

@@ -47,6 +47,14 @@ impl Widths {
         widths
     }
 
+    /// A start from which [`Self::hold`] grows them no further than they need.
+    pub fn narrowed(mut self) -> Self {
+        for width in (self.meshes.as_flattened_mut().iter_mut()).chain([&mut self.fall]) {
+            *width *= 0.1;
+        }
+        self
+    }
+
     /// Whether they hold the deviations that were `found`. If not, they grow to.
     pub fn hold(&mut self, found: &Self) -> bool {
         let found = || found.meshes.as_flattened().iter().chain([&found.fall]);
