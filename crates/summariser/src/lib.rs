@@ -46,6 +46,7 @@ pub use hold::{Held, hold};
 pub use progress::Progress;
 pub use reuse::WarmStart;
 pub use run::Run;
+pub use walk::COLD_START;
 
 /// How much work to spend on a summary.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -22,7 +22,7 @@ use retries::{Tries, Usual};
 /// A layout is of no use this many periods later.
 pub const LONGEST_STEP: usize = 6;
 /// A walk's first period costs about as much as this many others.
-const COLD_START: usize = 8;
+pub const COLD_START: usize = 8;
 /// The share of the day's energy that thin periods may need between them, even on plan.
 const STANDING_USE: f64 = 0.25;
 /// How often a new layout is traced and adapted before its first period counts.

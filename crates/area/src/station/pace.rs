@@ -6,16 +6,18 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use summariser::Error;
+use summariser::{COLD_START, Error};
 
 use super::lock;
 use crate::turns::{Claim, Urgency};
 
 /// How long a thread works between looks at the board.
 const STRETCH: Duration = Duration::from_millis(10);
-/// A summary keeps to one thread this long, since each further one needs as much memory again. By
-/// then the other areas of a storm are on the board too.
-const SPREAD_AFTER: Duration = Duration::from_millis(60);
+/// A summary keeps to one thread until it has had a core this long, which shows its pace.
+const SPREAD_AFTER: Duration = Duration::from_millis(200);
+/// Only one that would take longer than this spreads. Each further thread needs as much memory again,
+/// and starts cold.
+const SLOW_RUN: Duration = Duration::from_secs(2);
 
 thread_local! {
     /// A summary's threads end with it, and that gives up their places.
@@ -30,6 +32,15 @@ struct Turn {
     is_coarse: bool,
 }
 
+/// How things stood when a summary first asked for another core, and when it may next have one.
+struct Spread {
+    began: Instant,
+    waited: Duration,
+    open: usize,
+    is_slow: bool,
+    next: Instant,
+}
+
 pub struct Pace<'a> {
     /// Each thread's place is just behind this one.
     place: Claim,
@@ -37,9 +48,9 @@ pub struct Pace<'a> {
     /// Until then the input is likely to change again.
     restless_until: Instant,
     is_abandoned: &'a (dyn Fn() -> bool + Sync),
-    /// Whether it takes idle cores, and when it may next ask for one.
+    /// Whether it takes idle cores.
     may_spread: bool,
-    next_spread: Mutex<Option<Instant>>,
+    spread: Mutex<Option<Spread>>,
     /// How many threads wait for a core, and how long the others did.
     naps: Mutex<(usize, Duration)>,
     is_refining: AtomicBool,
@@ -59,7 +70,7 @@ impl<'a> Pace<'a> {
             restless_until,
             is_abandoned,
             may_spread: false,
-            next_spread: Mutex::default(),
+            spread: Mutex::default(),
             naps: Mutex::default(),
             is_refining: false.into(),
             is_over: false.into(),
@@ -152,16 +163,26 @@ impl summariser::Progress for Pace<'_> {
     }
 
     fn has_spare_core(&self) -> bool {
-        let mut asked = lock(&self.next_spread);
-        let (Some(first), now) = (*asked, Instant::now()) else {
-            *asked = Some(Instant::now() + SPREAD_AFTER);
-            return false;
-        };
-        if now < first.max(self.restless_until) || !self.may_spread {
+        let (now, waited, left) = (Instant::now(), lock(&self.naps).1, self.periods_left());
+        let mut spread = lock(&self.spread);
+        let spread = spread.get_or_insert(Spread {
+            began: now,
+            waited,
+            open: left,
+            is_slow: false,
+            next: now,
+        });
+        let worked = (now - spread.began).saturating_sub(waited - spread.waited);
+        // The first period costs as much as several others.
+        let [all, done] =
+            [spread.open, spread.open.saturating_sub(left)].map(|it| it as f64 + COLD_START as f64);
+        spread.is_slow |=
+            worked >= SPREAD_AFTER && worked.as_secs_f64() * all / done > SLOW_RUN.as_secs_f64();
+        if !(self.may_spread && spread.is_slow) || now < spread.next.max(self.restless_until) {
             return false;
         }
         // By then a thread that starts now is on the board.
-        *asked = Some(now + STRETCH);
+        spread.next = now + STRETCH;
         self.place.has_spare_core()
     }
 }
@@ -212,6 +233,19 @@ mod tests {
         pace.await_turn().unwrap();
         let mut other = board.claim(0);
         other.await_turn(Urgency::Speculation);
+        assert!(!pace.has_spare_core());
+    }
+
+    #[test]
+    fn a_quick_summary_keeps_to_one_thread() {
+        use summariser::Progress;
+        let folder = tempfile::tempdir().unwrap();
+        let board = Board::in_folder(&folder, 2);
+        let pace = Pace::new(board.claim(0), Instant::now(), &|| false).spreading(true);
+        assert!(pace.step(0, 96).is_continue() && !pace.has_spare_core());
+        // Half done after a fifth of a second.
+        lock(&pace.spread).as_mut().unwrap().began = Instant::now() - SPREAD_AFTER;
+        pace.periods_left.store(48, Relaxed);
         assert!(!pace.has_spare_core());
     }
 

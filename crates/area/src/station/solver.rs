@@ -28,7 +28,9 @@ const SHORT_RUN: usize = 16;
 
 /// A coarse summary is made once the full one looks like taking this much longer,
 const LONG_RUN: Duration = Duration::from_secs(2);
-/// which is judged this often,
+/// which is judged once it has had a core this long, since its first periods are slow,
+const FIRST_LOOK: Duration = Duration::from_secs(1);
+/// and then this often,
 const LOOK: Duration = Duration::from_millis(200);
 /// or first of all, after this long a wait for a core. In a shorter queue, coarse summaries would
 /// only delay every full one.
@@ -243,7 +245,7 @@ impl Solver {
 
 /// Whether the periods that are `left` will take long, at the pace of the others that were `open`.
 fn is_long(elapsed: Duration, left: usize, open: usize) -> bool {
-    elapsed >= LOOK && elapsed * left as u32 > LONG_RUN * (open - left) as u32
+    elapsed >= FIRST_LOOK && elapsed * left as u32 > LONG_RUN * (open - left) as u32
 }
 
 #[cfg(test)]
@@ -263,6 +265,6 @@ impl Solver {
 
 #[test]
 fn a_run_is_long_by_what_is_left_of_it() {
-    assert!(!is_long(LOOK, 60, 96) && !is_long(20 * LOOK, 2, 96));
-    assert!(is_long(LOOK, 96, 96) && is_long(LOOK, 92, 96));
+    assert!(!is_long(LOOK, 96, 96) && !is_long(FIRST_LOOK, 60, 96) && !is_long(20 * LOOK, 2, 96));
+    assert!(is_long(FIRST_LOOK, 96, 96) && is_long(FIRST_LOOK, 70, 96));
 }

@@ -17,6 +17,7 @@ pub struct Args {
     /// The area's id [default: the folder's name]
     #[arg(long)]
     id: Option<String>,
+    /// The area's operator
     #[arg(long, default_value = "op01")]
     operator: String,
     /// The first period [default: the first of the series, if they have times]
