@@ -4,6 +4,7 @@ import math
 from collections.abc import Iterator
 from pathlib import Path
 
+from feeder import PERIOD, START
 from fleet import TIE_LOAD
 from inputs import area_ids, is_own_feeder, lossless_plan, neighbours, read_csv
 from promises import assumed_feeders, feeders_between, possible_feeders, saved_submits
@@ -87,7 +88,8 @@ def fed_loads(record: Record, area: str, schedule: Json) -> list[complex]:
 
 
 def verified_loads(record: Record, area: str, schedule: Json, reported: float) -> list[complex]:
-    """The same, for the states that its tie may have had while the area verified the schedule."""
+    """The same, for the states that its tie may have had until the meter showed the setpoint."""
+    metered = record.metered(area, START + (schedule["cycle"] - 1) * PERIOD) or reported
     receives = record.calls("receive", area)
     received = min(
         (call.sent for call in receives if call.answer.get("schedule_id") == schedule["id"]),
@@ -95,7 +97,7 @@ def verified_loads(record: Record, area: str, schedule: Json, reported: float) -
     )
     for tie, pair in neighbours(record.fleet).items():
         if area in pair:
-            feeders = feeders_between(record, tie, pair[0], received, reported)
+            feeders = feeders_between(record, tie, pair[0], received, metered)
             return [TIE_LOAD * (feeder == area) for feeder in feeders]
     return [0]
 

@@ -4,6 +4,7 @@ import json
 import math
 from collections import defaultdict
 from dataclasses import dataclass, field
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
@@ -85,6 +86,12 @@ class Record:
     def summary(self, area: str, version: int) -> Json:
         summary: Json = json.loads((self.run / "summaries" / area / f"{version}.json").read_text())
         return summary
+
+    def metered(self, area: str, start: datetime) -> int | None:
+        """When the meter of an area with a tie first showed that period's setpoint."""
+        path = self.run / "history" / f"area-{area}.metered"
+        rows = map(str.split, path.read_text().splitlines() if path.exists() else [])
+        return next((int(ns) for time, ns in rows if datetime.fromisoformat(time) == start), None)
 
     def closing(self, cycle: int) -> float:
         """The earliest moment at which that gate can have closed."""

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use grid::table::{Cell, Writer};
 use jiff::{SignedDuration, Timestamp};
@@ -173,11 +174,12 @@ impl Control {
     pub async fn switch(&self, switch: Switch) -> Result<()> {
         let fleet = &self.host.layout.fleet;
         let (tie, feeder) = (&fleet.ties[switch.tie], &fleet.areas[switch.feeder].id);
-        for end in &tie.ends {
-            timeout(DECLARING_LIMIT, self.declared(end.area))
-                .await
-                .unwrap_or(Ok(()))?;
-        }
+        let declared = async || {
+            let ends = try_join_all(tie.ends.iter().map(|end| self.declared(end.area)));
+            let waited = timeout(DECLARING_LIMIT, ends).await;
+            waited.map_or(Ok(()), |it| it.map(drop))
+        };
+        declared().await?;
         let start = self.client.view(feeder).await?.cycle.start;
         let mut at = start + BETWEEN_SWITCHES * self.switches.fetch_add(1, Relaxed);
         match switch.report {
@@ -191,14 +193,18 @@ impl Control {
                 self.report(reporter, &tie.id, feeder, at).await?;
             }
         }
-        tie.ends
-            .iter()
-            .for_each(|end| self.plant.note_switch(end.area, at));
-        Ok(())
+        for end in &tie.ends {
+            let moved = (!switch.is_late_news()).then_some((end.branch, end.area == switch.feeder));
+            self.plant.note_switch(end.area, at, moved);
+        }
+        for end in &tie.ends {
+            let status = self.client.view(&fleet.areas[end.area].id).await?.status;
+            self.plant.read_again(end.area, at, status.metered_at)?;
+        }
+        declared().await
     }
 
-    /// Waits until the registry has a running area's last reading. Once a tie has switched, that
-    /// reading would be passed over, and the area's fallback would not be its last setpoint.
+    /// Waits until the registry has a running area's last reading.
     async fn declared(&self, area: usize) -> Result<()> {
         let (Some(process), Some(seen)) =
             (self.host.process(Node::Area(area)), self.plant.seen(area))

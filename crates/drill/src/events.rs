@@ -126,6 +126,12 @@ pub struct Switch {
     pub report: Option<(usize, f64)>,
 }
 
+impl Switch {
+    pub fn is_late_news(&self) -> bool {
+        self.report.is_some_and(|(_, ahead_s)| ahead_s < 0.0)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum Action {
     Change {

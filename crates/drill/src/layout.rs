@@ -110,6 +110,12 @@ impl Layout {
         output_times(&self.evidence(), &self.fleet.areas[area].id)
     }
 
+    /// Has a line for each setpoint that the meter of an area with a tie has shown: the start of
+    /// its period, and when it was first read, in Unix nanoseconds.
+    pub fn meter_times(&self, area: usize) -> PathBuf {
+        self.output_times(area).with_extension("metered")
+    }
+
     /// Holds the events, and the calls that play them.
     pub fn own_history(&self) -> PathBuf {
         self.history_of("drill")

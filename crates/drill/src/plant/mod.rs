@@ -4,6 +4,7 @@
 //! The plant's time is that of the forecasts. A period passes for an area when it has written that
 //! period's outputs, or else when any area has written the next one's. Its stores were then idle.
 
+mod meter;
 mod readings;
 mod site;
 mod stores;
@@ -165,11 +166,24 @@ impl Plant {
         try_join_all(waits).await.ok();
     }
 
-    /// The area's next setpoint is for a network in which a tie switched `at`.
-    pub fn note_switch(&self, area: usize, at: Timestamp) {
+    /// The area's next setpoint is for a network in which a tie switched `at`. `moved` has its
+    /// branch, and whether that is now closed.
+    pub fn note_switch(&self, area: usize, at: Timestamp, moved: Option<(usize, bool)>) {
         if let Some(post) = self.posts.get(&area) {
+            let mut site = lock(&post.site);
+            site.meter.branches.extend(moved);
             let mut switched_at = lock(&post.switched_at);
             *switched_at = at.max(*switched_at);
+        }
+    }
+
+    /// Reads an area's meter after a switch, unless the registry's fallback is right without that.
+    /// `declared` is the time of the reading that the registry has.
+    pub fn read_again(&self, area: usize, at: Timestamp, declared: Timestamp) -> Result<()> {
+        let is_new = |post: &Post| lock(&post.site).read_again(self, at, declared);
+        match self.posts.get(&area).is_some_and(is_new) {
+            true => self.look(area, news::READINGS),
+            false => Ok(()),
         }
     }
 

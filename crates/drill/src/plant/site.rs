@@ -8,11 +8,12 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result};
-use grid::{Area, AreaFiles, Complex, Conditions, Forecast, Kind, PERIOD};
+use grid::{Area, AreaFiles, Complex, Forecast, Kind, PERIOD};
 use jiff::{SignedDuration, Timestamp};
 use serde::Deserialize;
 use summary::Digest;
 
+use super::meter::{Meter, plan};
 use super::readings::{self, CHARGE, Courier, Flaw, METER};
 use super::stores::{Bank, Store, stores_of};
 use super::{Plant, Seen, Told, lock, news};
@@ -40,10 +41,10 @@ pub struct Site {
     own: Mutex<Bank>,
     /// The last that could be read. Chargers are measured against its plan.
     forecast: Forecast,
-    /// The first period's plan, and then the last setpoint followed.
-    exchange: [f64; 2],
+    pub meter: Meter,
     courier: Courier,
-    meter: Option<Digest>,
+    /// Of `meter.csv`.
+    delivered: Option<Digest>,
     told: Vec<Told>,
     overruns: Vec<String>,
     pub seen: Seen,
@@ -58,18 +59,8 @@ impl Site {
     ) -> Result<Self> {
         let (fleet, home) = (&layout.fleet, layout.folder(Node::Area(area)));
         let model = Area::read(&home.join(INPUT))?;
-        let mut conditions = Conditions::new(start, 1);
-        for (tie, branch) in fleet.ends_of(area) {
-            conditions
-                .branches
-                .insert(branch, fleet.ties[tie].ends[0].area == area);
-        }
-        let plan = || {
-            model
-                .day(&conditions)?
-                .plan_exchange(0)
-                .context("its plan has no power flow")
-        };
+        let is_closed = |(tie, branch): (usize, _)| (branch, fleet.ties[tie].ends[0].area == area);
+        let branches = fleet.ends_of(area).map(is_closed).collect();
         let last = read_table(&home.join(INPUT).join(METER), &["time"], |row| {
             Ok((
                 row.time("time")?,
@@ -78,16 +69,16 @@ impl Site {
         });
         let (metered_at, exchange) = match last?.and_then(|mut rows| rows.pop()) {
             Some(reading) => reading,
-            None => (start, plan()?),
+            None => (start, plan(&model, start, &branches)?),
         };
         let mut site = Self {
             ties: fleet.ends_of(area).map(|(tie, _)| tie).collect(),
             stores: stores_of(&model, fleet.ends_of(area).map(|(_, branch)| branch))?,
             own: Bank::new(start).into(),
             forecast: model.forecast.clone(),
-            exchange,
+            meter: Meter::new(exchange, branches),
             courier: Courier::new(home.join(INPUT)),
-            meter: None,
+            delivered: None,
             told: Vec::new(),
             overruns: Vec::new(),
             seen: Seen {
@@ -147,6 +138,24 @@ impl Site {
         self.seen.metered_at += MOMENT;
         self.seen.charges = None;
         self.courier.set_flaw(flaw, begins)
+    }
+
+    /// Returns whether it took a new reading. The registry moves the sections in one that it has
+    /// from before the switch. Any other would be passed over, or split by the wrong ties.
+    pub fn read_again(&mut self, plant: &Plant, at: Timestamp, declared: Timestamp) -> bool {
+        let read_at = self.seen.metered_at;
+        let is_needed = match read_at > at {
+            true => self.meter.has_switched(),
+            false => declared < read_at,
+        };
+        // With files that can't be read or solved, the area could not split a reading either.
+        let is_read = is_needed
+            && Area::read(&self.home.join(INPUT))
+                .is_ok_and(|model| self.meter.move_sections(&model, self.seen.time).is_ok());
+        if is_read {
+            self.seen.metered_at = read_at.max(plant.switched_at(self.area)) + MOMENT;
+        }
+        is_read
     }
 
     pub fn take_record(&mut self) -> (Vec<Told>, Vec<String>) {
@@ -245,8 +254,12 @@ impl Site {
             return Ok(());
         }
         if let Some((_, exchange)) = setpoints.first() {
-            self.exchange = *exchange;
+            self.meter.show(*exchange);
             self.seen.metered_at = (time + PERIOD).max(plant.switched_at(self.area) + MOMENT);
+            if !self.ties.is_empty() {
+                let mut times = files::append(&self.layout.meter_times(self.area))?;
+                times.write_all(format!("{time} {}\n", crate::unix_ns()).as_bytes())?;
+            }
         }
         self.move_stores(plant, &outputs.map(|it| it.by_id).unwrap_or_default(), time);
         Ok(())
@@ -333,8 +346,10 @@ impl Site {
                 (time, ids.zip(states).collect())
             });
         let charges = self.courier.charges(&groups.collect::<Vec<_>>())?;
-        let meter = self.courier.meter(self.seen.metered_at, self.exchange)?;
-        self.courier.deliver(METER, &meter, &mut self.meter)?;
+        let meter = self
+            .courier
+            .meter(self.seen.metered_at, self.meter.exchange)?;
+        self.courier.deliver(METER, &meter, &mut self.delivered)?;
         self.courier
             .deliver(CHARGE, &charges, &mut self.seen.charges)
     }

@@ -96,7 +96,7 @@ impl Replay {
     pub fn note_switch(&mut self, fleet: &Fleet, switch: Switch) {
         let (feeder, switched) = &mut self.feeders[switch.tie];
         *switched = true;
-        if switch.report.is_none_or(|(_, ahead_s)| ahead_s >= 0.0) {
+        if !switch.is_late_news() {
             *feeder = switch.feeder;
         }
         if switch.report.is_some() {

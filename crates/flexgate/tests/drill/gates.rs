@@ -64,6 +64,37 @@ fn a_section_that_leaves_an_area_while_it_holds_leaves_its_fallback() {
 }
 
 #[test]
+fn a_switch_that_overtakes_a_reading_leaves_the_setpoint_less_the_section() {
+    let rig = Rig::playing(&[
+        "0,meter-in-kw,a001,600",
+        "0,gate,,ready",
+        "0,wait,,results",
+        "0,switch,t001,a002",
+        "0,heal,,",
+        "0,wait,,healed",
+        "0,pause,a001,600",
+        "0,switch,t001,a002",
+        "0,gate,,",
+        "0,wait,,published",
+        "0,heal,,",
+    ]);
+    let left = rig.drill(1);
+    assert!(left.on_fallback(2).contains(&"a001"));
+    let ties = rig.read("fleet/ties.csv");
+    let row = ties.lines().find(|row| row.starts_with("t001,a001,"));
+    let branch = row.unwrap().split(',').nth(2).unwrap().parse().unwrap();
+    let area = grid::Area::read(&rig.path("fleet/areas/a001")).unwrap();
+    let [without, with] = [false, true].map(|feeds| {
+        let mut conditions = grid::Conditions::new(area.forecast.start + grid::PERIOD, 1);
+        conditions.branches.insert(branch, feeds);
+        area.day(&conditions).unwrap().plan_exchange(0).unwrap()
+    });
+    let [setpoint, fallback] = [1, 2].map(|it| exchange(&left.entry(it, "a001")["setpoints"][0]));
+    let expected = [0, 1].map(|axis| setpoint[axis] + without[axis] - with[axis]);
+    assert!(distance(fallback, expected) < 1e-6, "{fallback:?}");
+}
+
+#[test]
 fn an_area_with_no_feasible_day_falls_back_once_a_ready_gate_has_waited_its_limit() {
     let rig = Rig::playing(&["0,gate,,ready"]);
     rig.write("fleet/areas/a003/network.m", &rig.weak_network("a003"));
