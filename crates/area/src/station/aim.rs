@@ -16,7 +16,7 @@ use crate::agent::Setting;
 use crate::turns::Urgency;
 
 /// How long outputs that new input may have made wrong can stand, while better ones are sought.
-const PATIENCE: Duration = Duration::from_secs(3);
+pub const PATIENCE: Duration = Duration::from_secs(3);
 
 /// What the devices are told, for one state of the input.
 pub struct Aim {

@@ -21,6 +21,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Instant;
 
 use disk::RealDisk;
 use inbox::Inbox;
@@ -47,6 +48,7 @@ pub struct Station {
     config: Config,
     state: RealDisk,
     outputs: PathBuf,
+    opened: Instant,
     solver: Arc<Solver>,
     changes: watch::Sender<()>,
     /// Tells the guard of the outputs to look again.
@@ -90,6 +92,7 @@ impl Station {
             instructed: watch::Sender::new(()),
             config: config.clone(),
             outputs,
+            opened: Instant::now(),
             orders: Mutex::new(Orders::load(&state, &solver.pages).map(Arc::new)),
             solver: solver.into(),
             changes: watch::Sender::new(()),

@@ -10,7 +10,7 @@ use std::path::Path;
 use grid::table::{Cell, Writer};
 use grid::{Complex, Day};
 use jiff::Timestamp;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use summary::ScheduleId;
 
 const NOW: &str = "now.csv";
@@ -246,6 +246,22 @@ pub fn remove_running(folder: &Path) -> io::Result<()> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         outcome => outcome,
     }
+}
+
+/// The hold that would withdraw the outputs in `folder`, if there are any.
+pub fn withdrawal(folder: &Path) -> Option<Output> {
+    #[derive(Default, Deserialize)]
+    struct Head {
+        cycle: u64,
+        start: Timestamp,
+    }
+    let has_rows =
+        |name| fs::metadata(folder.join(name)).is_ok_and(|it| it.len() > HEADER.len() as u64);
+    [RUNNING, NOW, DEVICES].into_iter().any(has_rows).then(|| {
+        let head = read(folder).and_then(|json| serde_json::from_str(&json).ok());
+        let Head { cycle, start } = head.unwrap_or_default();
+        Output::hold(cycle, start)
+    })
 }
 
 /// The JSON that was last written, by this process or an earlier one.

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use grid::PERIOD;
 use protocol::clock::now;
 
-use super::aim::{Aim, Course};
+use super::aim::{Aim, Course, PATIENCE};
 use super::orders::Orders;
 use super::outputs::{self, Output};
 use super::{Station, lock};
@@ -56,6 +56,7 @@ impl Station {
         let Steering { newest, running } = &mut *lock(&self.steering);
         let (orders, ties) = (lock(&self.orders).clone(), lock(&self.ties).clone());
         let (Some(orders), Some(ties)) = (orders, ties) else {
+            self.withdraw_unguarded()?;
             return Ok(None);
         };
         let is_first = newest.as_ref().is_none_or(|it| it.told.is_none());
@@ -78,6 +79,26 @@ impl Station {
         self.warn("schedule", later);
         self.set_alarm(running.or(alarm(&aim)));
         Ok(Some((orders, aim)))
+    }
+
+    /// An earlier process's outputs can't be checked until the registry has said how the ties stand
+    /// and which cycle it is, and the input may have changed under them.
+    fn withdraw_unguarded(&self) -> io::Result<()> {
+        if self.opened.elapsed() >= PATIENCE
+            && let Some(hold) = outputs::withdrawal(&self.outputs)
+        {
+            self.set_alarm(Some(Alarm {
+                cycle: hold.cycle,
+                period: hold.start,
+                limit: "the area has restarted, and has yet to verify them again".into(),
+                shortfall_mw: 0.0,
+            }));
+            outputs::remove_running(&self.outputs)?;
+            hold.write_now(&self.outputs)?;
+            hold.write_day(&self.outputs)?;
+            self.instructed.send_replace(());
+        }
+        Ok(())
     }
 
     /// Aims, and has `write` give the first period if that has changed.

@@ -89,7 +89,8 @@ impl Station {
     async fn guard_outputs(self: &Arc<Self>) -> Infallible {
         let mut written = None;
         loop {
-            match self.has_running_orders() {
+            let has_no_ties = lock(&self.ties).is_none();
+            match has_no_ties || self.has_running_orders() {
                 true => drop(timeout(TICK, self.stir.notified()).await),
                 false => self.stir.notified().await,
             }

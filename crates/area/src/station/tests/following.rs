@@ -76,6 +76,31 @@ async fn a_pass_is_followed_archived_and_verified_again() {
 }
 
 #[tokio::test]
+async fn a_restart_that_cannot_reach_the_registry_withdraws_the_outputs_until_it_does() {
+    let mut rig = Rig::with_readings();
+    rig.pass(-2.0).await;
+    rig.restart();
+    tokio::time::sleep(aim::PATIENCE).await;
+    assert_eq!(rig.guard().unwrap().period, start());
+    assert!(given(&rig, "now.csv").is_empty() && given(&rig, "devices.csv").is_empty());
+    rig.station.input(&setting(1)).await;
+    assert_eq!(rig.guard(), None);
+    assert_near(&given(&rig, "now.csv"), &[2.5]);
+    assert_near(&given(&rig, "devices.csv"), &[2.5; 2]);
+}
+
+#[tokio::test]
+async fn a_pass_from_before_a_restart_is_withdrawn_if_it_no_longer_fits() {
+    let rig = Rig::with_readings();
+    let basis = Basis::Fallback(FallbackReason::Missing);
+    let pass = Pass::Earlier(delivery(0, basis, vec![vec![-2.0, 0.0]; 2]).into());
+    rig.put("profiles.csv", &forecast([0.25, 1.0, 1.0, 1.0]));
+    rig.station.follow(1, &setting(0), Some(pass)).await;
+    assert!((0.99..=1.51).contains(&rig.guard().unwrap().shortfall_mw));
+    assert!(given(&rig, "now.csv").is_empty());
+}
+
+#[tokio::test]
 async fn outputs_are_aimed_again_when_a_load_changes() {
     let rig = Rig::with_readings();
     rig.pass(-1.0).await;
