@@ -12,6 +12,7 @@ from inputs import area_ids, neighbours, read_csv
 from record import Json, Record
 
 LATE_COPY_NS = 2e8
+CLOCK_LAG_NS = 1e9
 RECORD = struct.Struct("<4sIIq32s")
 
 
@@ -26,12 +27,26 @@ def packed(pack: Path) -> Iterator[tuple[str, int]]:
         at = data.find(b"FGPL", at + 1)
 
 
-def payloads(record: Record) -> dict[str, dict[str, int]]:
+def true_time(record: Record, replica: str, stamp: int) -> float:
+    """A replica stamps its records by its own clock, which the drill may have set wrong."""
+    jumps = record.calls("event", event="clock", target=replica)
+    offsets = [0.0, *(1e9 * float(call["value"]) for call in jumps)]
+    starts = [0.0, *(call.sent for call in jumps)]
+    ends = [*(call.done + CLOCK_LAG_NS for call in jumps), math.inf]
+    spans = zip(offsets, starts, ends, strict=True)
+    return min(
+        (stamp - by for by, start, end in spans if start <= stamp - by <= end), default=stamp
+    )
+
+
+def payloads(record: Record) -> dict[str, dict[str, float]]:
     """When each replica last wrote each payload, by digest."""
     return {
-        folder.name: dict(
-            entry for pack in sorted(folder.glob("state/payloads/*.pack")) for entry in packed(pack)
-        )
+        folder.name: {
+            digest: true_time(record, folder.name, stamp)
+            for pack in sorted(folder.glob("state/payloads/*.pack"))
+            for digest, stamp in packed(pack)
+        }
         for folder in (record.run / "cluster").glob("registry-*")
     }
 
@@ -82,14 +97,17 @@ def payloads_come_before_answers(record: Record) -> Iterator[str]:
 def output_faults(
     folder: Path, output: Json, schedule: Json, part: Json, input_changed: bool
 ) -> Iterator[str]:
-    """After new input, outputs may end before a later period that can no longer be carried."""
+    """After new input, outputs may end early, with a warning that names the period."""
     if output["schedule_id"] is None:
         if output["setpoints"] or output["outputs"]:
             yield "hold the exchange, but have setpoints"
         return
     verified = part["setpoints"] if part["version"] is not None else part["setpoints"][:1]
-    if input_changed:
-        verified = verified[: max(len(output["setpoints"]), 1)]
+    periods = max(len(output["setpoints"]), 1)
+    end = datetime.fromisoformat(output["start"]) + periods * PERIOD
+    warning = f"the outputs end at {end:%Y-%m-%dT%H:%M:%SZ}"
+    if input_changed and warning in (folder.parent / "log").read_text():
+        verified = verified[:periods]
     if part["result"] != "passed" or output["schedule_id"] != schedule["id"]:
         yield "follow a schedule that didn't pass"
     if output["setpoints"] != [point[:2] for point in verified]:
@@ -124,5 +142,10 @@ def outputs_match_schedules(record: Record) -> Iterator[str]:
         news = record.calls("event", event="weather", target=area)
         news += [call for tie in ties for call in record.calls("switch", tie)]
         changed = any(call.done > record.closing(output["cycle"]) for call in news)
+        gate = record.calls("event", event="gate")[output["cycle"] - 1]
+        later = [c["event"] for c in record.calls("event") if c.sent > gate.sent]
+        is_calm = gate["value"] == "ready" and set(later) <= {"wait"} and not changed
+        if is_calm and schedule["areas"][area]["result"] == "passed" and not output["setpoints"]:
+            yield f"{area} withdrew its outputs for cycle {output['cycle']} on unchanged input"
         for fault in output_faults(folder, output, schedule, schedule["areas"][area], changed):
             yield f"{area}'s outputs for cycle {output['cycle']} {fault}"

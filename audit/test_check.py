@@ -7,7 +7,9 @@ Cycle 3's gate is not ready, and the drill's end may cut any call short.
 Run with `pytest`, after `cargo build`. FLEXGATE names another binary.
 """
 
+import json
 import os
+import shutil
 import subprocess
 from dataclasses import replace
 from pathlib import Path
@@ -237,3 +239,18 @@ def test_a_true_record_passes(record, check):
 def test_a_false_record_is_caught(record, falsify, check):
     falsify(record)
     assert list(check(replace(record)))
+
+
+@pytest.mark.parametrize("periods", [0, 5])
+def test_outputs_that_end_early_for_no_stated_cause_are_caught(record, tmp_path, periods):
+    record.run = shutil.copytree(record.run, tmp_path / "run")
+    path = record.run / "cluster/area-n003/outputs/schedule.json"
+    output = json.loads(path.read_text())
+    output |= {key: output[key][:periods] for key in ("setpoints", "outputs")}
+    if periods:
+        add_call(record, record.closing(5) + 1, op="event", event="weather", target="n003")
+    else:
+        output |= {"schedule_id": None, "cycle": 5}
+    path.write_text(json.dumps(output))
+    cause = "other setpoints" if periods else "on unchanged input"
+    assert any(cause in finding for finding in stores.outputs_match_schedules(record))

@@ -77,6 +77,7 @@ impl<'a> Marks<'a> {
                 Op::Event {
                     event,
                     target: Some(area),
+                    ..
                 } if event == "weather" => marks.weather.push((call.sent_ns, area)),
                 Op::Submit { area, cycle, .. } => {
                     let areas = marks.saved.entry(*cycle).or_default();

@@ -69,6 +69,7 @@ pub enum Op {
     Event {
         event: String,
         target: Option<String>,
+        value: Option<serde_json::Value>,
     },
 }
 

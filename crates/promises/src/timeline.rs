@@ -42,6 +42,10 @@ impl Window {
         self.latest_ns != u64::MAX
     }
 
+    pub fn begins_after(self, at_ns: u64) -> bool {
+        self.earliest_ns >= at_ns
+    }
+
     /// Whether this write surely took effect, and before the other could.
     pub fn precedes(self, other: Self) -> bool {
         self.latest_ns < other.earliest_ns

@@ -4,7 +4,7 @@
 //! too: an area whose summary was surely current is not on fallback.
 
 use crate::timeline::{Submission, Timeline, Window};
-use crate::{Call, Entry, Op, Schedule};
+use crate::{Entry, Op, Schedule};
 
 /// How the reason begins when a scheduler has dropped a summary.
 const DROPPED: &str = "the scheduler ";
@@ -54,6 +54,31 @@ fn malformed(entry: &Entry) -> Option<String> {
     unexplained.then(|| "is on fallback with no reason given".into())
 }
 
+/// Whether it was sent after an `absurd` event for its area, and before the drill next healed.
+fn may_be_absurd(timeline: &Timeline, area: &str, summary: Submission) -> bool {
+    let (mut began_ns, mut healed_ns) = (None, None);
+    for call in &timeline.record.calls {
+        let Op::Event {
+            event,
+            target,
+            value,
+        } = &call.op
+        else {
+            continue;
+        };
+        let heals = event == "heal" || value.as_ref().is_some_and(|it| it == "healed");
+        if heals && summary.window.begins_after(call.answered_ns) {
+            healed_ns = healed_ns.max(Some(call.sent_ns));
+        } else if event == "absurd"
+            && target.as_deref() == Some(area)
+            && summary.window.begins_after(call.sent_ns)
+        {
+            began_ns = began_ns.max(Some(call.sent_ns));
+        }
+    }
+    began_ns > healed_ns
+}
+
 fn needless<'a>(
     timeline: &Timeline<'a>,
     schedule: &'a Schedule,
@@ -63,13 +88,8 @@ fn needless<'a>(
     let saved = timeline.saved(area);
     let last = saved.filter(|saved| saved.cycle == schedule.cycle).last()?;
     // A scheduler may drop a summary that it can't use, but a real one is always usable.
-    let is_rogue = |call: &Call| matches!(&call.op, Op::Event { event, target } if event == "absurd" && target.as_deref() == Some(area));
-    if entry
-        .reason
-        .as_ref()
-        .is_some_and(|it| it.starts_with(DROPPED))
-        && timeline.record.calls.iter().any(is_rogue)
-    {
+    let is_dropped = (entry.reason.as_ref()).is_some_and(|it| it.starts_with(DROPPED));
+    if is_dropped && may_be_absurd(timeline, area, last) {
         return None;
     }
     let published = timeline.publication(schedule);

@@ -59,9 +59,12 @@ fn a_scheduler_may_drop_only_the_summary_of_a_rogue() {
     let mut story = Story::reported();
     story.fall_back("a").entry("a").reason = Some("the scheduler found no series".into());
     let rogue = |area| serde_json::json!({"op": "event", "event": "absurd", "target": area});
-    story.ok(0, rogue("b"));
+    story.ok(0, rogue("b")).ok(20, rogue("a"));
     story.breaks(Fallback, "a is on fallback although version 1 was current");
     story.ok(0, rogue("a")).keeps_every_promise();
+    let healed = serde_json::json!({"op": "event", "event": "wait", "value": "healed"});
+    story.ok(1, healed);
+    story.breaks(Fallback, "a is on fallback although version 1 was current");
 }
 
 #[test]
