@@ -36,6 +36,9 @@ const LOOK: Duration = Duration::from_millis(200);
 /// only delay every full one.
 const LONG_WAIT: Duration = Duration::from_secs(if cfg!(test) { 1 } else { 15 });
 
+/// A bus in a loop costs about this many more than others. The longest work must start first.
+const LOOPED_BUS: usize = 4;
+
 pub struct Solver {
     /// The folder that evidence is spooled to.
     pub pages: PathBuf,
@@ -102,7 +105,8 @@ impl Solver {
         *lock(&self.proved) = None;
         std::thread::spawn(move || {
             crate::os::work_in_background();
-            let claim = solver.board.claim(case.day.network.buses.len());
+            let network = &case.day.network;
+            let claim = (solver.board).claim(network.buses.len() + LOOPED_BUS * network.core);
             let is_abandoned = || sender.is_closed();
             let pace = Pace::new(claim, restless_until, &is_abandoned).spreading(solver.may_spread);
             let outcome = solver
