@@ -47,7 +47,10 @@ async fn status(State(station): State<Arc<Station>>) -> Json<Status> {
 
 async fn schedule(State(station): State<Arc<Station>>) -> impl IntoResponse {
     let latest = station.latest().await;
-    let json = latest.ok_or((StatusCode::NOT_FOUND, "no cycle has ended yet\n"));
+    let json = latest.ok_or((
+        StatusCode::NOT_FOUND,
+        "there are no outputs: no cycle has ended yet, or they can't be written\n",
+    ));
     json.map(|json| ([(header::CONTENT_TYPE, "application/json")], json))
 }
 

@@ -90,6 +90,13 @@ impl Output {
 
     /// The setpoints, then the first period's outputs: all that a control system needs at once.
     pub fn write_now(&self, folder: &Path) -> io::Result<()> {
+        let written = self
+            .write_setpoints(folder)
+            .and_then(|()| self.write_first(folder, NOW));
+        or_remove(written, folder, &[NOW, SETPOINTS, DEVICES, JSON])
+    }
+
+    fn write_setpoints(&self, folder: &Path) -> io::Result<()> {
         let mut setpoints = Writer::new(Vec::new(), &["time", "p_mw", "q_mvar"])?;
         for (period, &[p, q]) in self.setpoints.iter().enumerate() {
             setpoints.row([
@@ -98,13 +105,12 @@ impl Output {
                 Cell::Number(q),
             ])?;
         }
-        Draft::new(folder, SETPOINTS, &setpoints.finish()?)?.finish()?;
-        self.write_first(folder, NOW)
+        Draft::new(folder, SETPOINTS, &setpoints.finish()?)?.finish()
     }
 
     /// The first period's outputs, once newer ones are in the other files.
     pub fn write_running(&self, folder: &Path) -> io::Result<()> {
-        self.write_first(folder, RUNNING)
+        or_remove(self.write_first(folder, RUNNING), folder, &[RUNNING])
     }
 
     fn write_first(&self, folder: &Path, name: &str) -> io::Result<()> {
@@ -118,6 +124,10 @@ impl Output {
 
     /// The other files. The JSON goes last, so whoever sees it finds the rest.
     pub fn write_day(&self, folder: &Path) -> io::Result<()> {
+        or_remove(self.write_periods(folder), folder, &[DEVICES, JSON])
+    }
+
+    fn write_periods(&self, folder: &Path) -> io::Result<()> {
         let mut head = serde_json::to_vec(self)?;
         head.splice(head.len() - 1.., *b",\"outputs\":[");
         let mut json = Draft::new(folder, JSON, &head)?;
@@ -239,6 +249,15 @@ impl<'a> Draft<'a> {
         let draft = self.folder.join(format!("{}.draft", self.name));
         fs::rename(draft, self.folder.join(self.name))
     }
+}
+
+/// Files that could not be replaced may now be wrong. Removing them takes no room on the disk.
+fn or_remove(written: io::Result<()>, folder: &Path, names: &[&str]) -> io::Result<()> {
+    written.inspect_err(|_| {
+        for name in names {
+            fs::remove_file(folder.join(name)).ok();
+        }
+    })
 }
 
 pub fn remove_running(folder: &Path) -> io::Result<()> {

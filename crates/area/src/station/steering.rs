@@ -71,9 +71,9 @@ impl Station {
         let running = running
             .as_mut()
             .map(|course| self.tell(course, &ties, Output::write_running));
-        let running = running.transpose()?.and_then(|aim| alarm(&aim));
         let newest = newest.get_or_insert_with(|| Course::new(orders.clone(), None));
         let aim = self.tell(newest, &ties, Output::write_now)?;
+        let running = running.transpose()?.and_then(|aim| alarm(&aim));
         let later = aim.shortfall.as_ref().filter(|it| it.period > orders.start);
         let later = later.map(|it| format!("the outputs end at {}: {}", it.period, it.limit));
         self.warn("schedule", later);
@@ -132,6 +132,8 @@ impl Station {
         course.is_moved |= is_withdrawn;
         let told = course.told.as_deref();
         if course.is_moved || told.is_none_or(|told| !told.output.starts_like(&aim.output)) {
+            // A write that fails removes the file.
+            course.is_moved = true;
             write(&aim.output, &self.outputs)?;
             let change = elapsed(&course.orders).zip(told.map(|told| &told.gains));
             lock(&self.followed).set(course.orders.start, &aim.gains, change);

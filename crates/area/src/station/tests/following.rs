@@ -101,6 +101,23 @@ async fn a_pass_from_before_a_restart_is_withdrawn_if_it_no_longer_fits() {
 }
 
 #[tokio::test]
+async fn outputs_that_cannot_be_replaced_are_removed_until_they_can() {
+    let rig = Rig::with_readings();
+    rig.pass(-2.0).await;
+    let outputs = rig.folder.path().join("state/outputs");
+    let blocked = outputs.join("setpoints.csv.draft");
+    fs::create_dir(&blocked).unwrap();
+    rig.put("profiles.csv", &forecast([0.25, 1.0, 1.0, 1.0]));
+    assert!(rig.station.instruct(None).is_err());
+    fs::remove_dir(blocked).unwrap();
+    assert_eq!(fs::read_dir(&outputs).unwrap().count(), 0);
+    rig.put("profiles.csv", &forecast([1.0; 20]));
+    assert_eq!(rig.guard(), None);
+    assert_near(&given(&rig, "now.csv"), &[2.5]);
+    assert_near(&given(&rig, "devices.csv"), &[2.5; 2]);
+}
+
+#[tokio::test]
 async fn outputs_are_aimed_again_when_a_load_changes() {
     let rig = Rig::with_readings();
     rig.pass(-1.0).await;
