@@ -83,3 +83,53 @@ wrong batch passed, as did ranges over one batch, a screen that forgot the poles
   does the same once, gives no summary once, and passes once.
 - Twelve of 228 areas were refused as too rigid. The earlier code refuses the two that were compared.
 - Without fused multiply-add, `check` refused six of eight summaries made with it. The earlier code refuses most too.
+
+## A third review, of laterals, meshes and classes
+
+The network proof, the energy links, `check` and the outer bound were all rewritten after `fc1ba1d`. This is a model's
+review too, by one that wrote none of that. It ends at the commit "Keep a mesh's thorough proof within the released one's bounds".
+
+### Derived again from the code
+
+- **Network:** the rows and twists, the split into meshes, an edge's variance and the swings, the signed gains, the unit,
+  laterals, junctions, the tube, both bounds on a current, the shortfall, pulls, and the rounding allowances.
+- **Energy:** the accounts, the poles' gains and sag, the first release's columns, `covers`, and the fallback's check.
+- **`check`:** every facet, link, pull and outer side that it accepts is proved afresh. All else must be equal, but for
+  `quality`, a larger `error_mva`, and 0.1 kVA in figures that don't bear on safety.
+- **Outer bound:** the stores' ranges, caps, the core's totals, short loops and the feed's disc.
+
+### Tested
+
+| test | size | result |
+| --- | --- | --- |
+| `tests/shapes`: two witnesses levelled on one limit, which lies 10⁻⁸ inside their worst blend under the worst forecast error | 39,000 limits before the first fix below, and 840,000 after | 22 networks failed, then none. In four trials of five the proof accepts a limit 0.001 further out |
+| the referee's `safety`, on every generated kind and on 100 small areas with awkward stores | 138 verdicts, 316,000 points. Nine had ample stores | none unsafe. One more set was too ill-conditioned to draw from |
+| dispatches spoilt by the stated errors: loads in eight directions, and all, some or no plants short | 54 areas, 1.6 million power flows | no voltage or current limit broken |
+| reserves, end charges and limits on the exchange, replayed apart | 35 areas | all held |
+| `outer` and `error_mva` against Ipopt | 9 strained areas, two periods each | both held |
+| summaries made with AVX-512 and checked with AVX2 | 18 areas | all accepted |
+| 23 mutants that are not in the project's list | | 19 caught |
+
+### Found
+
+| finding | fate |
+| --- | --- |
+| **Unsafe.** A mesh that hung from another took the outer root's squared voltage. Under forecast error a witness passed a current limit by up to 2%. The reference had the right voltage, and the tests still passed | Fixed. `tests/shapes` fails without the fix |
+| `check` refused 6 of 10 summaries that `fc1ba1d` made of small street grids | Fixed but for one of 108 that were tried afterwards, a street grid with forecast error |
+| The terms were held only against the reference, which shares their formulas | `physics/tests/terms.rs` holds them against their definition |
+| Plants that fall short can take the exchange past its own limit, and verification may then pass with a higher exchange | Left so, and the docs say it |
+| A reading that `covers` accepts leaves `plan`, and `outer` in three periods, as they were for the old charge | Left. It doesn't bear on safety |
+
+The reviewer first blamed the refusals on the disc round a mesh's box. Switching that off changed nothing: the edges' bounds
+were within the old ones, and the corners' were up to 16% beyond.
+
+After a failure, the reference's term for a mesh's edge became one disc in place of one for each end of the band. The new disc
+holds both, and is the one that the derivation gives, so the test is no weaker.
+
+### Not checked
+
+- Four mutants survive: no backlash in a lateral, no rounding of its voltages, no rise from a fall in the unit, and `confirm`
+  ignoring a missing pull. The code is right by derivation, and the last has since been given a test.
+- The rounding allowances were counted by hand, and not by a tool. The energy links have no mutants.
+- The tracer, the summariser and the searches for prices are not trusted, and were not read. Nor were `packed` and `spool`.
+- No network had over 400 buses, and all were MATPOWER cases.
