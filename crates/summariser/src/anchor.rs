@@ -23,6 +23,8 @@ const GIVE: f64 = 200.0;
 pub struct Anchor {
     /// For each period, each store's output.
     pub outputs: Vec<Vec<f64>>,
+    /// Those of the first half of the day, before the network had a say. The rest may hold an end charge.
+    pub levelling: Vec<Vec<f64>>,
     /// For each period, a dispatch with slack.
     pub centres: Vec<Traced>,
     firm_aims: &'static [f64],
@@ -48,6 +50,7 @@ fn search(
     let periods: Vec<usize> = (0..day.periods).collect();
     let mut anchor = Anchor {
         centres: centres::held(checker, across, &periods, &outputs, firm_aims)?,
+        levelling: outputs[..day.periods / 2].to_vec(),
         outputs,
         firm_aims,
     };

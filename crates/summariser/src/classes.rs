@@ -45,6 +45,8 @@ pub struct Fleet {
     pub batteries: Range<usize>,
     /// For each store, the share of its power that the network usually carries.
     pub usual: Vec<f64>,
+    /// For the first periods, the outputs by which the last run levelled the stores.
+    pub begun: Vec<Vec<f64>>,
 }
 
 /// One store's energy from limit to limit, and what it gains in a period at full power.
@@ -124,6 +126,7 @@ impl Fleet {
             patterns: classes.into_iter().map(|it| it.0).collect(),
             batteries: 0..count,
             usual,
+            begun: Vec::new(),
         }
     }
 

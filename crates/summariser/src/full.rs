@@ -31,7 +31,7 @@ impl Run<'_> {
         let mut frames = self.frames.clone();
         let mut levels = allowances::levels(self.day, &frames);
         allowances::rescale(&mut frames, &mut levels);
-        warm.carry(self.day, settings.tolerance, &self.checker, &mut frames);
+        warm.carry(self, settings.tolerance, &mut frames);
         let open = (0..self.day.periods).filter(|&period| warm.periods[period].is_none());
         Pending {
             run: self,

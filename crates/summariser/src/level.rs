@@ -3,6 +3,9 @@
 //! A class can only go as far as its fullest and its emptiest store allow. So in the first periods
 //! its stores trade energy until they hold like shares of their patterns. After that batteries stand
 //! idle and chargers keep to their plan, whatever they hold, and the poles do the rest.
+//!
+//! A new anchor calls for a new proof. So a levelling that an earlier run has begun goes on as it was,
+//! and only what it would leave undone is added, in as few periods as the pace allows.
 
 use std::cell::OnceCell;
 
@@ -41,10 +44,19 @@ pub fn resume(day: &Day, fleet: &Fleet, outputs: &mut [Vec<f64>], fixed: &[bool]
             store.plan[period]
         }
     };
-    let stores = 0..day.stores.len();
-    let members: Vec<Member> = (stores.filter(|&index| fleet.energy(index) > 0.0))
-        .map(|index| Member::new(day, fleet, index, at_rest(index, 0)))
-        .collect();
+    let begun = |index: usize, period: usize| match fleet.begun.get(period) {
+        Some(outputs) => outputs[index],
+        None => at_rest(index, period),
+    };
+    let member = |index: usize| {
+        let drain = |output: f64| day.stores[index].drain(output);
+        let traded = (0..fleet.begun.len())
+            .map(|period| drain(begun(index, period)) - drain(at_rest(index, period)));
+        let drained = drain(at_rest(index, 0)) + traded.sum::<f64>();
+        Member::new(day, fleet, index, drained)
+    };
+    let stores = (0..day.stores.len()).filter(|&index| fleet.energy(index) > 0.0);
+    let members: Vec<Member> = stores.map(member).collect();
     let (shares, figures) = (level(&members), vec![OnceCell::new(); day.periods]);
     let surplus = |member: &Member| {
         let surplus = Some(member.surplus(&shares));
@@ -63,7 +75,7 @@ pub fn resume(day: &Day, fleet: &Fleet, outputs: &mut [Vec<f64>], fixed: &[bool]
         let mut surplus = surplus(member);
         let even = surplus.abs() / periods;
         for (period, outputs) in outputs.iter_mut().enumerate() {
-            let (output, resting) = (&mut outputs[index], store.drain(at_rest(index, period)));
+            let (output, resting) = (&mut outputs[index], store.drain(begun(index, period)));
             if !fixed[period] {
                 let mut least = store.energy_min[period];
                 if device.kind == Kind::Battery {
@@ -84,7 +96,7 @@ pub fn resume(day: &Day, fleet: &Fleet, outputs: &mut [Vec<f64>], fixed: &[bool]
                 let fastest = even.min(member.power).max(clear);
                 let after = energy - resting - surplus.clamp(-fastest, fastest);
                 let drain = energy - after.max(least).min(store.energy_max[period]);
-                *output = at_rest(index, period);
+                *output = begun(index, period);
                 if (drain - resting).abs() > 1e-12 {
                     let figures = figures[period].get_or_init(|| day.period(period));
                     let [low, high] = power_range(day, figures, store.device);
@@ -111,7 +123,7 @@ struct Member {
 }
 
 impl Member {
-    fn new(day: &Day, fleet: &Fleet, index: usize, at_rest: f64) -> Self {
+    fn new(day: &Day, fleet: &Fleet, index: usize, drained: f64) -> Self {
         let (store, total) = (&day.stores[index], fleet.energy(index));
         let pattern = |class| {
             fleet
@@ -124,7 +136,7 @@ impl Member {
             patterns: std::array::from_fn(pattern),
             total,
             power: -fleet.usual[index] * store.drain(-day.devices[store.device].most_draw()),
-            stock: store.energy - store.drain(at_rest) - store.energy_min[0],
+            stock: store.energy - drained - store.energy_min[0],
             spare: (store.energy_max[0] - store.energy_min[0] - total).max(0.0),
         }
     }

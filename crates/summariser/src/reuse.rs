@@ -7,8 +7,8 @@ use certificate::{Checker, Frame, ProvenPeriod};
 use grid::{Day, Flexible, PERIOD};
 use jiff::{SignedDuration, Timestamp};
 
-use crate::Error;
 use crate::walk::{LONGEST_STEP, Trail};
+use crate::{Error, Run};
 
 /// An old period is kept while it offers this share of the energy that a fresh one would.
 const ENOUGH: f64 = 0.88;
@@ -23,6 +23,7 @@ pub struct WarmStart {
     tolerance: f64,
     /// When the stores' usual shares of their power were found, for which devices, and those shares.
     usual: (Timestamp, Vec<Flexible>, Vec<f64>),
+    levelling: Vec<Vec<f64>>,
     pub(crate) periods: Vec<Option<ProvenPeriod>>,
     /// Where each period's probes stood, which still helps once its forecast has changed.
     pub(crate) outlines: Vec<Option<Trail>>,
@@ -43,16 +44,23 @@ impl WarmStart {
         Ok(self.usual.2.clone())
     }
 
+    /// What is left of the last run's levelling. A new forecast for any of its periods voids it all.
+    pub(crate) fn levelling(&self, checker: &Checker) -> Vec<Vec<f64>> {
+        let day = checker.day();
+        let left = self.levelling.iter().zip(&self.periods);
+        let left = left.skip(self.shift(day).unwrap_or(usize::MAX));
+        let keep = |(period, (outputs, proven)): (usize, (&Vec<f64>, &Option<ProvenPeriod>))| {
+            (checker.proof_holds(period, proven.as_ref()?)).then(|| outputs.clone())
+        };
+        let kept: Option<_> = (0..day.periods).zip(left).map(keep).collect();
+        kept.unwrap_or_default()
+    }
+
     /// Moves to a day, and forgets each period that doesn't hold there or would waste energy.
     /// Where any is left, `frames` get its patterns, which all periods must share.
-    pub(crate) fn carry(
-        &mut self,
-        day: &Day,
-        tolerance: f64,
-        checker: &Checker,
-        frames: &mut [Frame],
-    ) {
-        let shift = self.shift(day, tolerance);
+    pub(crate) fn carry(&mut self, run: &Run, tolerance: f64, frames: &mut [Frame]) {
+        let (day, checker) = (run.day, &run.checker);
+        let shift = self.shift(day).filter(|_| tolerance == self.tolerance);
         let keep = |(period, fresh): (usize, &Frame)| {
             let old = self.periods.get(period + shift?)?.as_ref()?;
             is_as_good(old.frame(), fresh).then(|| checker.carry(period, old))?
@@ -71,15 +79,14 @@ impl WarmStart {
                 .filter(|_| old <= last + LONGEST_STEP)
         };
         self.outlines = (0..day.periods).map(outline).collect();
+        self.levelling.clone_from(&run.levelling);
         (self.start, self.tolerance, self.periods) = (day.start, tolerance, periods);
     }
 
     /// How many periods later a day starts, if the last run is of any use to it.
-    fn shift(&self, day: &Day, tolerance: f64) -> Option<usize> {
+    fn shift(&self, day: &Day) -> Option<usize> {
         let shift = day.start.duration_since(self.start).as_secs() / PERIOD.as_secs();
-        usize::try_from(shift)
-            .ok()
-            .filter(|_| tolerance == self.tolerance)
+        usize::try_from(shift).ok()
     }
 }
 

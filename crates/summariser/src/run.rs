@@ -27,6 +27,8 @@ pub struct Run<'a> {
     pub(crate) low: Vec<Option<Traced>>,
     /// What the stores may do in each period.
     pub(crate) frames: Vec<Frame>,
+    /// The stores' outputs while they are brought level.
+    pub(crate) levelling: Vec<Vec<f64>>,
     /// Each device's step between positions.
     pub(crate) steps: Vec<f32>,
 }
@@ -48,7 +50,8 @@ impl<'a> Run<'a> {
         let meter = Arc::new(Meter::new(progress, day.periods));
         let model = reserves::model(&checker);
         let find = || pace::usual_shares(day, &mut Across::new(&model, &meter));
-        let fleet = Fleet::new(day, warm.usual_shares(day, find)?);
+        let mut fleet = Fleet::new(day, warm.usual_shares(day, find)?);
+        fleet.begun = warm.levelling(&checker);
         let has_classes = !fleet.patterns.is_empty();
         match Self::with(fleet, model, checker.clone(), meter.clone()) {
             Err(Error::Infeasible { .. }) if has_classes => {
@@ -91,6 +94,7 @@ impl<'a> Run<'a> {
             centres: anchor.centres,
             frames: allowances::frames(day, &fleet, anchor.outputs),
             fleet,
+            levelling: anchor.levelling,
             steps: point::steps(day),
         })
     }

@@ -142,7 +142,7 @@ impl<'a> Checker<'a> {
     }
 
     /// Whether the proof of an earlier period holds for this period too.
-    fn proof_holds(&self, period: usize, proven: &ProvenPeriod) -> bool {
+    pub fn proof_holds(&self, period: usize, proven: &ProvenPeriod) -> bool {
         proven.inputs == self.inputs[period] && proven.nudge_mva <= self.most_nudge_mva()
     }
 

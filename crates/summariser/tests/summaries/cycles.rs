@@ -20,8 +20,8 @@ fn near_plan(certified: &Certified, extra_mw: f64) -> Vec<Vec<f64>> {
 }
 
 /// Follows the first period, summarises the next day from there, and counts the periods kept.
-fn periods_kept(extra_mw: f64) -> usize {
-    let area = Area::parse(&feeder::files(&[BATTERY, CHARGER])).unwrap();
+fn periods_kept(devices: &[&str], extra_mw: f64) -> usize {
+    let area = Area::parse(&feeder::files(devices)).unwrap();
     let (settings, mut warm) = (Settings::default(), WarmStart::default());
     let day = area
         .day(&Conditions::new(area.forecast.start, PERIODS))
@@ -48,9 +48,21 @@ fn periods_kept(extra_mw: f64) -> usize {
 
 #[test]
 fn the_next_cycle_keeps_its_periods_however_the_stores_have_moved() {
-    assert_eq!(periods_kept(0.0), PERIODS - 1);
-    assert_eq!(periods_kept(-0.1), PERIODS - 1);
-    assert_eq!(periods_kept(-0.9), PERIODS - 1);
+    for extra_mw in [0.0, -0.1, -0.9] {
+        assert_eq!(periods_kept(&[BATTERY, CHARGER], extra_mw), PERIODS - 1);
+    }
+}
+
+#[test]
+fn stores_that_are_still_being_levelled_keep_their_periods() {
+    let low = BATTERY.replace(",0.5,", ",0.25,");
+    let high = BATTERY
+        .replace("shed,4", "barn,2")
+        .replace(",0.5,", ",0.75,");
+    for extra_mw in [0.0, -0.3] {
+        let kept = periods_kept(&[&low, &high], extra_mw);
+        assert!(kept >= PERIODS - 3, "{kept}");
+    }
 }
 
 #[test]
