@@ -263,15 +263,4 @@ impl<'a> Decoder<'a> {
         });
         &self.known[index].1
     }
-
-    /// The outputs at the low and the high end of the band.
-    pub fn outputs(&mut self, witness: &Witness) -> [Vec<Complex32>; 2] {
-        let ranges = self.ranges(witness.role);
-        let low = ranges.decode(&witness.ends[0]);
-        let high = witness
-            .ends
-            .get(1)
-            .map_or_else(|| low.clone(), |end| ranges.decode(end));
-        [low, high]
-    }
 }

@@ -10,6 +10,7 @@ use crate::progress::Meter;
 pub const HOPELESS_SLACK: f64 = -0.3;
 
 /// A witness, and the limit that it keeps worst.
+#[derive(Debug)]
 pub struct Traced {
     pub witness: Witness,
     pub tightest: Option<Limit>,

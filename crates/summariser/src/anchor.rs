@@ -4,12 +4,14 @@
 //! troubled period moves its stores as little as the network needs, and each store then changes its
 //! day as little as its energy needs, by preference in the untroubled periods.
 
+use std::sync::Arc;
+
 use certificate::{Checker, fit_stores};
 use grid::Limit;
 use tracer::{Goal, Pull, Status, Task};
 
 use crate::across::{Across, Traced};
-use crate::centres::{self, AMPLE_SLACK, LEAST_SLACK, margin_for};
+use crate::centres::{self, AMPLE_SLACK, Known, LEAST_SLACK, margin_for};
 use crate::classes::Fleet;
 use crate::interface::Interface;
 use crate::{Error, level};
@@ -26,15 +28,20 @@ pub struct Anchor {
     /// Those of the first half of the day, before the network had a say. The rest may hold an end charge.
     pub levelling: Vec<Vec<f64>>,
     /// For each period, a dispatch with slack.
-    pub centres: Vec<Traced>,
+    pub centres: Vec<Arc<Traced>>,
     firm_aims: &'static [f64],
 }
 
 /// A centre's limits are soft, and it can stall beyond them. Firm margins are a second opinion
 /// before a day is refused, but no more, since their dispatches make poorer centres.
-pub fn find(checker: &Checker, across: &mut Across, fleet: &Fleet) -> Result<Anchor, Error> {
-    match search(checker, across, fleet, &[]) {
-        Err(Error::Infeasible { .. }) => search(checker, across, fleet, &AIMS),
+pub fn find(
+    checker: &Checker,
+    across: &mut Across,
+    fleet: &Fleet,
+    known: &[Option<Known>],
+) -> Result<Anchor, Error> {
+    match search(checker, across, fleet, known, &[]) {
+        Err(Error::Infeasible { .. }) => search(checker, across, fleet, known, &AIMS),
         outcome => outcome,
     }
 }
@@ -43,13 +50,14 @@ fn search(
     checker: &Checker,
     across: &mut Across,
     fleet: &Fleet,
+    known: &[Option<Known>],
     firm_aims: &'static [f64],
 ) -> Result<Anchor, Error> {
     let day = checker.day();
     let outputs = level::outputs(day, fleet);
-    let periods: Vec<usize> = (0..day.periods).collect();
+    let trace = |periods: &[usize]| centres::held(checker, across, periods, &outputs, firm_aims);
     let mut anchor = Anchor {
-        centres: centres::held(checker, across, &periods, &outputs, firm_aims)?,
+        centres: centres::unless_known(known, &outputs, |it| it.held.clone(), trace)?,
         levelling: outputs[..day.periods / 2].to_vec(),
         outputs,
         firm_aims,
@@ -80,7 +88,7 @@ fn search(
             return Ok(anchor);
         }
     }
-    refuse_if_broken(checker, anchor.centres.iter().enumerate())?;
+    refuse_if_broken(checker, anchor.centres.iter().map(Arc::as_ref).enumerate())?;
     Ok(anchor)
 }
 

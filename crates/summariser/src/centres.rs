@@ -1,5 +1,7 @@
 //! Finds each period's centre: a dispatch with slack at every limit, at both ends of the band.
 
+use std::sync::Arc;
+
 use certificate::Checker;
 use grid::{Complex, Day, Excess, Limit, Period};
 use tracer::{Goal, Margin, Status, Task, Witness};
@@ -15,6 +17,33 @@ pub const LEAST_SLACK: f64 = 5e-4;
 /// A low centre with less slack than this is worse than a plain one.
 const LOW_SLACK: f64 = 0.02;
 
+/// The centres that an earlier run found for a period with the same inputs.
+#[derive(Clone, Debug)]
+pub struct Known {
+    /// The stores' outputs at which they hold.
+    pub anchor: Arc<[f64]>,
+    pub held: Arc<Traced>,
+    pub low: Option<Arc<Traced>>,
+}
+
+/// Something of each period: `pick`ed where it is known at these `outputs`, and otherwise `trace`d.
+pub fn unless_known<T>(
+    known: &[Option<Known>],
+    outputs: &[Vec<f64>],
+    pick: impl Fn(&Known) -> T,
+    trace: impl FnOnce(&[usize]) -> Result<Vec<T>, Error>,
+) -> Result<Vec<T>, Error> {
+    let picked = |(period, outputs): (usize, &Vec<f64>)| {
+        let known = known.get(period)?.as_ref()?;
+        (*known.anchor == **outputs).then(|| pick(known))
+    };
+    let picked: Vec<_> = outputs.iter().enumerate().map(picked).collect();
+    let open = (0..outputs.len()).filter(|&period| picked[period].is_none());
+    let mut traced = trace(&Vec::from_iter(open))?.into_iter();
+    let either = |picked: Option<T>| picked.or_else(|| traced.next());
+    Ok(picked.into_iter().filter_map(either).collect())
+}
+
 /// The centres of some periods, with the stores held on `outputs`.
 pub fn held(
     checker: &Checker,
@@ -22,16 +51,23 @@ pub fn held(
     periods: &[usize],
     outputs: &[Vec<f64>],
     firm_aims: &[f64],
-) -> Result<Vec<Traced>, Error> {
+) -> Result<Vec<Arc<Traced>>, Error> {
+    let held = fixed_powers(periods, outputs);
+    let found = roomiest(checker, across, periods, firm_aims, |period| Task {
+        store_power: &held[period],
+        one_dispatch: true,
+        ..Task::new(period, Goal::Centre)
+    })?;
+    Ok(found.into_iter().map(Arc::new).collect())
+}
+
+/// For each of `periods`, ranges that hold the stores on `outputs`.
+fn fixed_powers(periods: &[usize], outputs: &[Vec<f64>]) -> Vec<Vec<[f64; 2]>> {
     let mut held = vec![Vec::new(); outputs.len()];
     for &period in periods {
         held[period] = outputs[period].iter().map(|&power| [power; 2]).collect();
     }
-    roomiest(checker, across, periods, firm_aims, |period| Task {
-        store_power: &held[period],
-        one_dispatch: true,
-        ..Task::new(period, Goal::Centre)
-    })
+    held
 }
 
 /// Traces centres. One with too little slack gives way to a dispatch that holds an aim as a firm margin.
@@ -66,11 +102,14 @@ pub fn roomiest<'t>(
     Ok(found)
 }
 
-/// For each period, the centre that suits the proof best, if it has one with enough slack.
-pub fn low(across: &mut Across, outputs: &[Vec<f64>]) -> Result<Vec<Option<Traced>>, Error> {
-    let held = |outputs: &Vec<f64>| outputs.iter().map(|&power| [power; 2]).collect();
-    let held: Vec<Vec<_>> = outputs.iter().map(held).collect();
-    let found = across.trace(&Vec::from_iter(0..outputs.len()), |period| Task {
+/// For each of `periods`, the centre that suits the proof best, if it has one with enough slack.
+pub fn low(
+    across: &mut Across,
+    periods: &[usize],
+    outputs: &[Vec<f64>],
+) -> Result<Vec<Option<Arc<Traced>>>, Error> {
+    let held = fixed_powers(periods, outputs);
+    let found = across.trace(periods, |period| Task {
         store_power: &held[period],
         one_dispatch: true,
         ..Task::new(period, Goal::LowCentre)
@@ -79,7 +118,7 @@ pub fn low(across: &mut Across, outputs: &[Vec<f64>]) -> Result<Vec<Option<Trace
         |low: &Traced| low.witness.status != Status::Infeasible && low.slack() > LOW_SLACK;
     Ok(found
         .into_iter()
-        .map(|low| Some(low).filter(is_roomy))
+        .map(|low| Some(low).filter(is_roomy).map(Arc::new))
         .collect())
 }
 

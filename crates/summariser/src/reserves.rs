@@ -2,6 +2,8 @@
 //!
 //! The tracer only has an estimate of that room, so the prover judges each centre that has little more.
 
+use std::sync::Arc;
+
 use certificate::Checker;
 use certificate::physics::Prover;
 use num_complex::Complex32;
@@ -9,11 +11,12 @@ use num_complex::Complex32;
 use crate::Error;
 use crate::across::{Across, Traced};
 use crate::anchor::{self, Anchor};
+use crate::centres::Known;
 use crate::classes::Fleet;
 use crate::progress::Meter;
 
 /// A centre with more slack than this has room for any estimate's error.
-const SURE_SLACK: f64 = 0.1;
+pub const SURE_SLACK: f64 = 0.1;
 /// The estimate is raised by each of these in turn, in the periods for which it was too low.
 const RAISES: [f64; 3] = [1.3, 1.7, 2.5];
 
@@ -43,8 +46,10 @@ pub fn anchor(
     model: &mut tracer::Model,
     meter: &Meter,
     fleet: &Fleet,
+    known: &[Option<Known>],
 ) -> Result<Anchor, Error> {
-    let find = |model: &tracer::Model| anchor::find(checker, &mut Across::new(model, meter), fleet);
+    let find =
+        |model: &tracer::Model| anchor::find(checker, &mut Across::new(model, meter), fleet, known);
     let (mut anchor, mut prover) = (find(model)?, Prover::new(checker.model()));
     for raise in RAISES {
         let mut short = Vec::from_iter(0..checker.day().periods);
@@ -59,7 +64,7 @@ pub fn anchor(
 }
 
 /// Drops each period's centre if it has too little room.
-pub fn sift(checker: &Checker, centres: &mut [Option<Traced>]) {
+pub fn sift(checker: &Checker, centres: &mut [Option<Arc<Traced>>]) {
     let mut prover = Prover::new(checker.model());
     for (period, centre) in centres.iter_mut().enumerate() {
         centre.take_if(|centre| !has_room(checker, &mut prover, period, centre));

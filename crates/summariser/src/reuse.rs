@@ -7,6 +7,8 @@ use certificate::{Checker, Frame, ProvenPeriod};
 use grid::{Day, Flexible, PERIOD};
 use jiff::{SignedDuration, Timestamp};
 
+use crate::centres::Known;
+use crate::reserves::SURE_SLACK;
 use crate::walk::{LONGEST_STEP, Trail};
 use crate::{Error, Run};
 
@@ -24,6 +26,7 @@ pub struct WarmStart {
     /// When the stores' usual shares of their power were found, for which devices, and those shares.
     usual: (Timestamp, Vec<Flexible>, Vec<f64>),
     levelling: Vec<Vec<f64>>,
+    centres: Vec<Known>,
     pub(crate) periods: Vec<Option<ProvenPeriod>>,
     /// Where each period's probes stood, which still helps once its forecast has changed.
     pub(crate) outlines: Vec<Option<Trail>>,
@@ -56,6 +59,20 @@ impl WarmStart {
         kept.unwrap_or_default()
     }
 
+    /// The last run's centres, where the inputs are the same and no reserve was in doubt.
+    pub(crate) fn take_centres(&mut self, checker: &Checker) -> Vec<Option<Known>> {
+        let day = checker.day();
+        let left = std::mem::take(&mut self.centres)
+            .into_iter()
+            .zip(&self.periods);
+        let left = left.skip(self.shift(day).unwrap_or(usize::MAX));
+        let keep = |(period, (known, proven)): (usize, (Known, &Option<ProvenPeriod>))| {
+            let holds = checker.proof_holds(period, proven.as_ref()?);
+            (holds && known.held.slack() > SURE_SLACK).then_some(known)
+        };
+        (0..day.periods).zip(left).map(keep).collect()
+    }
+
     /// Moves to a day, and forgets each period that doesn't hold there or would waste energy.
     /// Where any is left, `frames` get its patterns, which all periods must share.
     pub(crate) fn carry(&mut self, run: &Run, tolerance: f64, frames: &mut [Frame]) {
@@ -67,7 +84,7 @@ impl WarmStart {
         };
         let periods: Vec<_> = frames.iter().enumerate().map(keep).collect();
         if let Some(kept) = periods.iter().flatten().next() {
-            for frame in frames {
+            for frame in &mut *frames {
                 frame.patterns.clone_from(&kept.frame().patterns);
             }
         }
@@ -79,6 +96,12 @@ impl WarmStart {
                 .filter(|_| old <= last + LONGEST_STEP)
         };
         self.outlines = (0..day.periods).map(outline).collect();
+        let known = |period: usize| Known {
+            anchor: frames[period].anchor.clone(),
+            held: run.centres[period].clone(),
+            low: run.low[period].clone(),
+        };
+        self.centres = (0..day.periods).map(known).collect();
         self.levelling.clone_from(&run.levelling);
         (self.start, self.tolerance, self.periods) = (day.start, tolerance, periods);
     }

@@ -6,6 +6,7 @@ use certificate::{Checker, Frame, Role, Spool};
 use grid::Day;
 
 use crate::across::{Across, Traced};
+use crate::centres::Known;
 use crate::classes::Fleet;
 use crate::point::{self, Point, Scribe};
 use crate::progress::Meter;
@@ -22,9 +23,9 @@ pub struct Run<'a> {
     pub(crate) meter: Arc<Meter<'a>>,
     pub(crate) fleet: Fleet,
     /// For each period, the dispatch with most slack.
-    pub(crate) centres: Vec<Traced>,
+    pub(crate) centres: Vec<Arc<Traced>>,
     /// The centres that the proof uses, where there is room for them.
-    pub(crate) low: Vec<Option<Traced>>,
+    pub(crate) low: Vec<Option<Arc<Traced>>>,
     /// What the stores may do in each period.
     pub(crate) frames: Vec<Frame>,
     /// The stores' outputs while they are brought level.
@@ -53,10 +54,15 @@ impl<'a> Run<'a> {
         let mut fleet = Fleet::new(day, warm.usual_shares(day, find)?);
         fleet.begun = warm.levelling(&checker);
         let has_classes = !fleet.patterns.is_empty();
-        match Self::with(fleet, model, checker.clone(), meter.clone()) {
-            Err(Error::Infeasible { .. }) if has_classes => {
-                Self::with(Fleet::default(), reserves::model(&checker), checker, meter)
-            }
+        let known = warm.take_centres(&checker);
+        match Self::with(fleet, &known, model, checker.clone(), meter.clone()) {
+            Err(Error::Infeasible { .. }) if has_classes => Self::with(
+                Fleet::default(),
+                &[],
+                reserves::model(&checker),
+                checker,
+                meter,
+            ),
             outcome => outcome,
         }
     }
@@ -67,6 +73,7 @@ impl<'a> Run<'a> {
         let again = || {
             Self::with(
                 Fleet::default(),
+                &[],
                 reserves::model(&self.checker),
                 self.checker.clone(),
                 self.meter.clone(),
@@ -77,13 +84,17 @@ impl<'a> Run<'a> {
 
     fn with(
         fleet: Fleet,
+        known: &[Option<Known>],
         mut model: tracer::Model,
         checker: Arc<Checker<'a>>,
         meter: Arc<Meter<'a>>,
     ) -> Result<Self, Error> {
         let day = checker.day();
-        let anchor = reserves::anchor(&checker, &mut model, &meter, &fleet)?;
-        let mut low = centres::low(&mut Across::new(&model, &meter), &anchor.outputs)?;
+        let anchor = reserves::anchor(&checker, &mut model, &meter, &fleet, known)?;
+        let trace = |periods: &[usize]| {
+            centres::low(&mut Across::new(&model, &meter), periods, &anchor.outputs)
+        };
+        let mut low = centres::unless_known(known, &anchor.outputs, |it| it.low.clone(), trace)?;
         reserves::sift(&checker, &mut low);
         Ok(Self {
             low,

@@ -124,8 +124,8 @@ pub struct Blender<'a> {
     sheet: &'a Sheet,
     opened: &'a Opened<'a>,
     decoder: Decoder<'a>,
-    /// Each witness's outputs at the ends of the band.
-    decoded: Vec<Option<[Vec<Complex32>; 2]>>,
+    /// Each witness's outputs at this voltage.
+    decoded: Vec<Option<Vec<Complex32>>>,
     /// Whether a witness that a blend needed could not be read.
     pub is_damaged: bool,
     along_band: f64,
@@ -168,26 +168,33 @@ impl<'a> Blender<'a> {
         self.blend(&[(0, 1.0)])
     }
 
-    fn decode(&mut self, slot: usize) -> Option<&[Vec<Complex32>; 2]> {
+    fn decode(&mut self, slot: usize) -> Option<&[Complex32]> {
         if self.decoded[slot].is_none() {
             let witness = self.opened.witness(slot);
             self.is_damaged |= witness.is_none();
-            self.decoded[slot] = Some(self.decoder.outputs(&witness?));
+            let Witness { role, ends, .. } = witness?;
+            let (ranges, along_band) = (self.decoder.ranges(role), self.along_band as f32);
+            let mut outputs = ranges.decode(ends.first()?);
+            if let Some(end) = ends.get(1) {
+                for (low, high) in outputs.iter_mut().zip(ranges.decode(end)) {
+                    *low += (high - *low) * along_band;
+                }
+            }
+            self.decoded[slot] = Some(outputs);
         }
-        self.decoded[slot].as_ref()
+        self.decoded[slot].as_deref()
     }
 
     fn blend(&mut self, parts: &[(usize, f64)]) -> Vec<Complex> {
         let mut outputs = vec![Complex::ZERO; self.opened.figures.plan.len()];
         let widen = |output: &Complex32| Complex::new(output.re.into(), output.im.into());
         for &(index, weight) in parts.iter().filter(|(_, weight)| *weight > 0.0) {
-            let (at_low, at_high) = (weight * (1.0 - self.along_band), weight * self.along_band);
-            let Some([lows, highs]) = self.decode(index) else {
+            let Some(own) = self.decode(index) else {
                 continue;
             };
             dispatch!(_simd => {
-                for ((sum, low), high) in outputs.iter_mut().zip(lows).zip(highs) {
-                    *sum += widen(low) * at_low + widen(high) * at_high;
+                for (sum, output) in outputs.iter_mut().zip(own) {
+                    *sum += widen(output) * weight;
                 }
             });
         }
