@@ -25,6 +25,8 @@ the choice was made. Figures are those of the time. The [docs](../README.md) des
 | | [coarse](coarse.md) | The quick first summary |
 | | [thin-sets](thin-sets.md) | Sets with no inside |
 | Areas | [area](area.md) | The area process |
+| | [live-inputs](live-inputs.md) | How outputs are guarded against new and bad input |
+| | [area-speed](area-speed.md) | Where an area's time goes, around its summary |
 | | [turns](turns.md) | Many areas on one machine |
 | | [ties](ties.md) | Ties that switch while an area isn't listening |
 | Registry | [ledger](ledger.md) | The rules of the exchange |
@@ -34,6 +36,8 @@ the choice was made. Figures are those of the time. The [docs](../README.md) des
 | | [client](client.md) | Calls, retries and limits |
 | | [console](console.md) | The console |
 | Scheduler | [scheduler](scheduler.md) | The optimiser |
+| | [transmission](transmission.md) | The transmission grid's model |
+| | [solve](solve.md) | The solve's roofline, and starting before the gate |
 | Testing | [drill](drill.md) | How a drill causes faults and plays the control system |
 | | [fault-tests](fault-tests.md) | What the drills found |
 | | [simulation](simulation.md) | The seeded simulation |
