@@ -21,7 +21,7 @@ mod sheet;
 mod spool;
 mod witness;
 
-use summary::Summary;
+use summary::{Encoded, Summary};
 
 pub use checker::{
     Checker, Draft, FREE_NUDGE_MVA, Planned, ProvenPeriod, ProvenSheet, Stage, least_use,
@@ -45,12 +45,17 @@ pub use witness::{Ranges, Role, Witness, power_range};
 #[derive(Clone, Debug)]
 pub struct Certified {
     summary: Summary,
+    encoded: Encoded,
     evidence: Evidence,
 }
 
 impl Certified {
     pub fn summary(&self) -> &Summary {
         &self.summary
+    }
+
+    pub fn encoded(&self) -> &Encoded {
+        &self.encoded
     }
 
     pub fn evidence(&self) -> &Evidence {

@@ -145,16 +145,16 @@ fn unpack(bytes: &[u8], count: usize) -> Option<Vec<Column>> {
     let (tags, news) = bytes.split_at_checked(count)?;
     let (words, mut read, mut recent) = (news.as_chunks().0, 0, Recent::EMPTY);
     let word = |index: usize| words.get(index).map_or(0, |&it| u64::from_le_bytes(it));
-    let column = |&tag: &u8| {
+    let mut columns = vec![Column::default(); count];
+    for (column, &tag) in columns.iter_mut().zip(tags) {
         let (is_new, is_wide) = (tag >= NARROW, tag == WIDE);
         let new = [word(read), word(read + 1) * u64::from(is_wide)];
         read += usize::from(is_new) + usize::from(is_wide);
         // A known column's write goes to a spare place, which saves a branch.
         let place = Recent::place(new);
         recent.set(select_unpredictable(is_new, place, WIDE), new);
-        recent.get(select_unpredictable(is_new, place, tag))
-    };
-    let columns = tags.iter().map(column).collect();
+        *column = recent.get(select_unpredictable(is_new, place, tag));
+    }
     (BUNDLE * read == news.len()).then_some(columns)
 }
 

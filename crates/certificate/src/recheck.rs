@@ -6,7 +6,7 @@ use std::panic::resume_unwind;
 use std::thread::{available_parallelism, scope};
 
 use grid::Day;
-use summary::{Digest, Summary};
+use summary::{Encoded, Summary};
 
 use crate::energy::{Accounts, upgraded};
 use crate::evidence::Page;
@@ -54,14 +54,17 @@ pub fn check(day: &Day, summary: Summary, evidence: Evidence) -> Result<Certifie
         .ok_or(Rejected::Differs("its links or columns are not flexgate's"))?;
     let proven = checker.certify_with(summary.quality, &periods, Some(links))?;
     compare(claimed, proven.summary)?;
-    if (evidence.summary, &evidence.devices)
-        != (Digest::of(&summary.encode()), &proven.evidence.devices)
-    {
+    let encoded = Encoded::new(&summary);
+    if (evidence.summary, &evidence.devices) != (encoded.digest(), &proven.evidence.devices) {
         return Err(Rejected::Differs(
             "the evidence names another summary or other devices",
         ));
     }
-    Ok(Certified { summary, evidence })
+    Ok(Certified {
+        summary,
+        encoded,
+        evidence,
+    })
 }
 
 /// Whether a summary claims no more than the one that was proved from its facets and outer bounds.

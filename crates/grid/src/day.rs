@@ -133,7 +133,7 @@ impl Flexible {
     }
 
     /// Its least and greatest active power, given one row of the profiles.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn range(&self, profiles: &[f64]) -> (f64, f64) {
         match self.kind {
             Kind::Solar | Kind::Wind => {
@@ -193,6 +193,11 @@ impl Day {
         }
     }
 
+    /// One device's `p_min` and `p_max`, without the rest of its period.
+    pub fn range(&self, period: usize, device: usize) -> (f64, f64) {
+        self.firm_range(&self.devices[device], &self.profiles[period])
+    }
+
     /// The most active power that a device can give if the forecast comes true.
     pub fn available(&self, period: usize, device: usize) -> f64 {
         self.devices[device].range(&self.profiles[period]).1
@@ -223,6 +228,7 @@ impl Day {
         shortfall
     }
 
+    #[inline(always)]
     fn firm_range(&self, device: &Flexible, profiles: &[f64]) -> (f64, f64) {
         let (least, most) = device.range(profiles);
         if !(self.is_held_firm && device.kind.is_weather()) {

@@ -80,18 +80,12 @@ fn trim_chargers(
     anchor: &[f64],
     shares: &mut [PerClass; 2],
 ) {
-    if fleet.chargers().is_empty() {
-        return;
-    }
-    let figures = day.period(period);
     for class in fleet.chargers() {
         let mut needed = [0.0_f64; 2];
         let members = day.stores.iter().zip(anchor).zip(&fleet.patterns[class]);
         for ((store, anchor), &energy) in members.filter(|it| *it.1 > 0.0) {
-            let ways = [
-                figures.p_max[store.device] - anchor,
-                anchor - figures.p_min[store.device],
-            ];
+            let (least, most) = day.range(period, store.device);
+            let ways = [most - anchor, anchor - least];
             needed =
                 [0, 1].map(|side| needed[side].max(store.drain(ways[side]) / f64::from(energy)));
         }

@@ -57,6 +57,27 @@ struct Table {
     columns: Vec<Packed>,
 }
 
+/// A summary that has been packed, for a caller that needs both of its forms.
+#[derive(Clone, Debug)]
+pub struct Encoded(Vec<u8>);
+
+impl Encoded {
+    pub fn new(summary: &Summary) -> Self {
+        Self(summary.encode())
+    }
+
+    /// Of what [`Summary::encode`] gives.
+    pub fn digest(&self) -> Digest {
+        Digest::of(&self.0)
+    }
+
+    /// As [`Summary::encode_naming`].
+    pub fn naming(&self, proof: Digest) -> Vec<u8> {
+        let contents = ENVELOPE.contents(&self.0).expect("it was sealed here");
+        [&NAMING.seal(&proof), contents].concat()
+    }
+}
+
 impl Summary {
     /// Encodes a summary that passes [`Summary::validate`]. Its evidence names these bytes.
     pub fn encode(&self) -> Vec<u8> {
@@ -65,7 +86,7 @@ impl Summary {
 
     /// The form that the registry takes. `proof` is a digest of its evidence and its inputs.
     pub fn encode_naming(&self, proof: Digest) -> Vec<u8> {
-        NAMING.seal(&(proof, self.stored()))
+        Encoded::new(self).naming(proof)
     }
 
     /// The digest that [`Self::encode_naming`] was given, if these bytes are of that form.

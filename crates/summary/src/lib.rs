@@ -17,7 +17,7 @@ mod summary;
 
 pub use containment::{CONTAINMENT_TOLERANCE, Outside};
 pub use digest::Digest;
-pub use encoding::MAX_SUMMARY_BYTES;
+pub use encoding::{Encoded, MAX_SUMMARY_BYTES};
 pub use envelope::DecodeError;
 pub use facets::Facets;
 pub use grid::PERIOD;

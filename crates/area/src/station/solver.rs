@@ -230,7 +230,7 @@ impl Solver {
         let evidence = certified.evidence().to_index()?;
         let inputs = case.snapshot.value.clone().map_err(anyhow::Error::msg)?;
         let proof = archive::proof_digest(inputs.files, &case.conditions, &evidence);
-        let summary = certified.summary().encode_naming(proof);
+        let summary = certified.encoded().naming(proof);
         let origin = self.archives.then(|| {
             anyhow::Ok(Origin {
                 files: inputs::area_files(&case.snapshot.files)?,

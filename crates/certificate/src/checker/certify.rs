@@ -1,7 +1,7 @@
 //! Joins proven periods into a summary.
 
 use grid::Complex;
-use summary::{Digest, Facets, JsonFormat, Quality, Summary};
+use summary::{Encoded, Facets, JsonFormat, Quality, Summary};
 
 use super::{Checker, FREE_NUDGE_MVA, ProvenPeriod};
 use crate::energy::{self, Accounts, Gains, Layout, Offer};
@@ -64,8 +64,13 @@ impl Checker<'_> {
         };
         summary.validate()?;
         let pages = periods.iter().map(|proven| proven.page.clone()).collect();
-        let evidence = Evidence::new(day, Digest::of(&summary.encode()), frames[0], pages);
-        Ok(Certified { summary, evidence })
+        let encoded = Encoded::new(&summary);
+        let evidence = Evidence::new(day, encoded.digest(), frames[0], pages);
+        Ok(Certified {
+            summary,
+            encoded,
+            evidence,
+        })
     }
 
     fn publish(
