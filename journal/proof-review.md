@@ -87,7 +87,7 @@ wrong batch passed, as did ranges over one batch, a screen that forgot the poles
 ## A third review, of laterals, meshes and classes
 
 The network proof, the energy links, `check` and the outer bound were all rewritten after `fc1ba1d`. This is a model's
-review too, by one that wrote none of that. It ends at the commit "Keep a mesh's thorough proof within the released one's bounds".
+review too, by one that wrote none of that. It ends at the commit "Keep a period's centres from one cycle to the next, and blend each witness once".
 
 ### Derived again from the code
 
@@ -115,7 +115,7 @@ review too, by one that wrote none of that. It ends at the commit "Keep a mesh's
 | finding | fate |
 | --- | --- |
 | **Unsafe.** A mesh that hung from another took the outer root's squared voltage. Under forecast error a witness passed a current limit by up to 2%. The reference had the right voltage, and the tests still passed | Fixed. `tests/shapes` fails without the fix |
-| `check` refused 6 of 10 summaries that `fc1ba1d` made of small street grids | Fixed but for one of 108 that were tried afterwards, a street grid with forecast error |
+| `check` refused 6 of 10 summaries that `fc1ba1d` made of small street grids | Fixed. One of 108 that were tried afterwards still failed: the unit counts the swing of a mesh's root twice. The reviewer gave forecast error a second sweep, as the reference has, and all of 115 then passed. The upgrade tests hold both cases |
 | The terms were held only against the reference, which shares their formulas | `physics/tests/terms.rs` holds them against their definition |
 | Plants that fall short can take the exchange past its own limit, and verification may then pass with a higher exchange | Left so, and the docs say it |
 | A reading that `covers` accepts leaves `plan`, and `outer` in three periods, as they were for the old charge | Left. It doesn't bear on safety |
@@ -132,4 +132,5 @@ holds both, and is the one that the derivation gives, so the test is no weaker.
   ignoring a missing pull. The code is right by derivation, and the last has since been given a test.
 - The rounding allowances were counted by hand, and not by a tool. The energy links have no mutants.
 - The tracer, the summariser and the searches for prices are not trusted, and were not read. Nor were `packed` and `spool`.
+- The second sweep for forecast error is the reviewer's own, so it has had the tests and no review.
 - No network had over 400 buses, and all were MATPOWER cases.

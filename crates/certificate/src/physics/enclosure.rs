@@ -119,6 +119,9 @@ impl Enclosure {
         let (follower, judge, watchlist) =
             (&mut self.follower, &mut self.judge, &self.tube.watchlist);
         follower.begin(scene, &self.tube)?;
+        if is_thorough {
+            follower.refine_doubt(model, &self.tube)?;
+        }
         dispatch!(simd => judge.begin(simd, (scene, watchlist), follower));
         self.tops.clear();
         for group in 0..self.terms.groups() {

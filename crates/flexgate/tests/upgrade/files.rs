@@ -11,6 +11,16 @@ fn an_old_summary_folder_is_proved_again() {
     assert!(said.contains("full summary of east: 8 periods"), "{said}");
 }
 
+/// There a fresh proof has least to spare over the old one.
+#[test]
+fn old_summaries_of_street_grids_are_proved_again() {
+    let stored = Stored::street_grids();
+    for area in ["plain", "doubted"] {
+        let said = stored.succeed(&format!("check {area} --summary {area}/summarized"));
+        assert!(said.contains("Proved the full summary"), "{said}");
+    }
+}
+
 #[test]
 fn an_old_summary_folder_is_drawn() {
     let stored = Stored::unpack();

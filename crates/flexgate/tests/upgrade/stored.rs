@@ -9,11 +9,21 @@ use tempfile::TempDir;
 pub struct Stored(TempDir);
 
 impl Stored {
-    /// Every file gets the present time, so no input is past its age limit.
     pub fn unpack() -> Self {
+        Self::of(include_bytes!("fc1ba1d/stored.tar.xz"))
+    }
+
+    /// Two generated areas, `plain` and `doubted`. Each has what that release's `summarize --periods 1`
+    /// wrote, in `summarized`.
+    pub fn street_grids() -> Self {
+        Self::of(include_bytes!("fc1ba1d/street-grids.tar.xz"))
+    }
+
+    /// Every file gets the present time, so no input is past its age limit.
+    fn of(archive: &[u8]) -> Self {
         let stored = Self(TempDir::new().unwrap());
         let packed = stored.path("stored.tar.xz");
-        fs::write(&packed, include_bytes!("fc1ba1d/stored.tar.xz")).unwrap();
+        fs::write(&packed, archive).unwrap();
         let mut tar = Command::new("tar");
         tar.args(["--extract", "--touch", "--no-same-owner", "--file"]);
         let status = tar.arg(packed).current_dir(&stored.0).status();

@@ -13,6 +13,7 @@ mod sweep;
 use grid::lanes::{F32s, dispatch};
 
 use super::lanes::LANES;
+use super::model::Model;
 use super::terms::Terms;
 use super::tube::{RISE, Scene, Tube, Widths};
 pub use feedback::Single;
@@ -91,6 +92,24 @@ impl Follower {
         let both = |strays: &F32s| strays.0[NOISE] + strays.0[DOUBT] + scene.witnesses.misfits[0];
         self.steady = self.found.strays(model).map(both).collect();
         self.most = [(); 2].map(|()| vec![F32s::ZERO; self.steady.len()]);
+        self.is_finite().then_some(())
+    }
+
+    /// After [`Self::begin`], follows forecast error again with each node's own voltages. The unit
+    /// counts a mesh's root's swing once for the fall and once for the rise.
+    pub fn refine_doubt(&mut self, model: &Model, tube: &Tube) -> Option<()> {
+        std::mem::swap(&mut self.given, &mut self.found.voltages);
+        let sources = Sources {
+            model,
+            tube,
+            kind: 0,
+            group: None,
+            given: Some(&self.given),
+            reads_currents: true,
+            top: Span::default(),
+        };
+        self.sweeper.run(&sources, &mut self.found);
+        self.doubt.take(&self.found, DOUBT);
         self.is_finite().then_some(())
     }
 
