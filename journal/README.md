@@ -27,6 +27,7 @@ the choice was made. Figures are those of the time. The [docs](../README.md) des
 | Areas | [area](area.md) | The area process |
 | | [live-inputs](live-inputs.md) | How outputs are guarded against new and bad input |
 | | [area-speed](area-speed.md) | Where an area's time goes, around its summary |
+| | [next-cycle](next-cycle.md) | What is kept when the window moves on |
 | | [turns](turns.md) | Many areas on one machine |
 | | [ties](ties.md) | Ties that switch while an area isn't listening |
 | Registry | [ledger](ledger.md) | The rules of the exchange |
