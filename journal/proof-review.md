@@ -87,7 +87,7 @@ wrong batch passed, as did ranges over one batch, a screen that forgot the poles
 ## A third review, of laterals, meshes and classes
 
 The network proof, the energy links, `check` and the outer bound were all rewritten after `fc1ba1d`. This is a model's
-review too, by one that wrote none of that. It ends at the commit "Keep a period's centres from one cycle to the next, and blend each witness once".
+review too, by one that wrote none of that. It ends at the commit "Pack a summary once, and spare small work in every period".
 
 ### Derived again from the code
 
@@ -102,20 +102,20 @@ review too, by one that wrote none of that. It ends at the commit "Keep a period
 
 | test | size | result |
 | --- | --- | --- |
-| `tests/shapes`: two witnesses levelled on one limit, which lies 10⁻⁸ inside their worst blend under the worst forecast error | 39,000 limits before the first fix below, and 840,000 after | 22 networks failed, then none. In four trials of five the proof accepts a limit 0.001 further out |
-| the referee's `safety`, on every generated kind and on 100 small areas with awkward stores | 138 verdicts, 316,000 points. Nine had ample stores | none unsafe. One more set was too ill-conditioned to draw from |
+| `tests/shapes`: two witnesses levelled on one limit, which lies 10⁻⁸ inside their worst blend under the worst forecast error | 39,000 limits before the first fix below, and 945,000 after | 22 networks failed, then none. In four trials of five the proof accepts a limit 0.001 further out |
+| the referee's `safety`, on every generated kind and on 118 small areas with awkward stores | 162 verdicts, 368,000 points. Nine had ample stores | none unsafe. One more set was too ill-conditioned to draw from |
 | dispatches spoilt by the stated errors: loads in eight directions, and all, some or no plants short | 54 areas, 1.6 million power flows | no voltage or current limit broken |
 | reserves, end charges and limits on the exchange, replayed apart | 35 areas | all held |
 | `outer` and `error_mva` against Ipopt | 9 strained areas, two periods each | both held |
 | summaries made with AVX-512 and checked with AVX2 | 18 areas | all accepted |
-| 23 mutants that are not in the project's list | | 19 caught |
+| mutants that are not in the project's list | 23 | 19 caught, one of them only after `tests/shapes` gained series capacitors |
 
 ### Found
 
 | finding | fate |
 | --- | --- |
 | **Unsafe.** A mesh that hung from another took the outer root's squared voltage. Under forecast error a witness passed a current limit by up to 2%. The reference had the right voltage, and the tests still passed | Fixed. `tests/shapes` fails without the fix |
-| `check` refused 6 of 10 summaries that `fc1ba1d` made of small street grids | Fixed. One of 108 that were tried afterwards still failed: the unit counts the swing of a mesh's root twice. The reviewer gave forecast error a second sweep, as the reference has, and all of 115 then passed. The upgrade tests hold both cases |
+| `check` refused 5 of 13 summaries that `fc1ba1d` made of small street grids | Fixed. One of 108 that were tried afterwards still failed: the unit counts the swing of a mesh's root twice. The reviewer gave forecast error a second sweep, as the reference has, and all of 115 then passed. The upgrade tests hold both cases |
 | The terms were held only against the reference, which shares their formulas | `physics/tests/terms.rs` holds them against their definition |
 | Plants that fall short can take the exchange past its own limit, and verification may then pass with a higher exchange | Left so, and the docs say it |
 | A reading that `covers` accepts leaves `plan`, and `outer` in three periods, as they were for the old charge | Left. It doesn't bear on safety |
