@@ -42,6 +42,8 @@ pub struct Drafts<'a> {
     own_use: f64,
     /// The share of the day's energy that its periods may still need beyond their own shares.
     spare_use: f64,
+    /// Whether a proof has had to pull the poles far in.
+    pub is_weak: bool,
 }
 
 /// A period that is ready for the checker to bound.
@@ -59,6 +61,10 @@ pub struct Attempt {
 }
 
 impl Attempt {
+    pub fn sheet(&self) -> &Sheet {
+        self.proven.sheet()
+    }
+
     /// Its area, marked down by the share of the day's energy that it takes from other periods.
     pub fn merit(&self) -> f64 {
         self.area * (1.0 - self.spare_use)
@@ -83,6 +89,7 @@ impl<'a> Attempts<'a> {
             prover: Prover::new(run.checker.model()),
             own_use: standing_use / run.day.periods as f64,
             spare_use: SPARE_USE * periods as f64 / run.day.periods as f64,
+            is_weak: false,
         };
         let thin = Thin::new(run, frames);
         Self { drafts, thin }
@@ -169,7 +176,7 @@ impl Drafts<'_> {
             facets,
             least_use: least,
             reach,
-        } = facets::choose(sheet, own_use).ok_or_else(setback)?;
+        } = facets::choose(sheet, own_use, self.is_weak).ok_or_else(setback)?;
         let least = if least > 0.0 {
             least * self.price(period)
         } else {

@@ -49,6 +49,8 @@ const TOP_MARGIN: Margin = Margin {
     voltage: 5e-5,
     current: 5e-4,
 };
+/// What an inner ring's voltages keep on a weak network, where they would be pulled too.
+const WEAK_MARGIN: f64 = 0.004;
 /// What a probe adds to its margin for each unit of strain: about what the centre has. Room
 /// at the limits that bind costs less than a pull, which moves every device.
 const STRAIN_MARGIN: Margin = Margin {
@@ -90,8 +92,8 @@ impl Job<'_> {
     /// Proves some periods.
     pub fn walk(&self, periods: Vec<usize>) -> Result<Vec<Walked>, Error> {
         let mut walker = self.walker(periods.len());
-        let poles = poles::trace(self.run, self.frames, &periods, &mut walker.across)?;
-        walker.walk(periods.into_iter().zip(poles).collect())
+        let steps = walker.steps(periods)?;
+        walker.walk(steps)
     }
 
     fn walker(&self, periods: usize) -> Walker<'_> {
@@ -123,6 +125,17 @@ pub fn join<T>(thread: ScopedJoinHandle<T>) -> T {
 }
 
 impl Walker<'_> {
+    fn is_weak(&self) -> bool {
+        self.attempts.drafts.is_weak
+    }
+
+    /// Each period with its poles.
+    fn steps(&mut self, periods: Vec<usize>) -> Result<VecDeque<(usize, Vec<Pole>)>, Error> {
+        let Job { run, frames, .. } = self.job;
+        let poles = poles::trace(run, frames, &periods, self.is_weak(), &mut self.across)?;
+        Ok(periods.into_iter().zip(poles).collect())
+    }
+
     /// Whenever a core is spare, a new thread takes as much of the rest as lets both end together.
     fn walk(mut self, mut steps: VecDeque<(usize, Vec<Pole>)>) -> Result<Vec<Walked>, Error> {
         let (job, meter) = (self.job, &self.job.run.meter);
@@ -137,15 +150,24 @@ impl Walker<'_> {
                         let spare_use =
                             *self.attempts.spare_use() * given.len() as f64 / left as f64;
                         *self.attempts.spare_use() -= spare_use;
+                        let is_weak = self.is_weak();
                         others.push(scope.spawn(move || {
                             let mut other = job.walker(0);
+                            other.attempts.drafts.is_weak = is_weak;
                             *other.attempts.spare_use() = spare_use;
                             other.walk(given)
                         }));
                     }
                     self.is_first =
                         (walked.last()).is_none_or(|last| period > last.period + LONGEST_STEP);
-                    let proven = self.prove(period, poles)?;
+                    let attempt = self.prove(period, poles)?;
+                    if !self.is_weak() && poles::show_weakness(attempt.sheet()) {
+                        self.attempts.drafts.is_weak = true;
+                        let rest = steps.iter().map(|step| step.0);
+                        steps = self.steps([period].into_iter().chain(rest).collect())?;
+                        continue;
+                    }
+                    let proven = self.attempts.accept(attempt)?;
                     if walked.len().is_multiple_of(STRIDE) {
                         self.layout.adapt(WALKING);
                     }
@@ -173,7 +195,7 @@ impl Walker<'_> {
     /// the layout adapted to it. Each leaves more margin where the last proof pulled the rim in.
     /// Where losses can be made large, cold lanes also need several such goes to agree on which
     /// feeders import and which export.
-    fn prove(&mut self, period: usize, poles: Vec<Pole>) -> Result<ProvenPeriod, Error> {
+    fn prove(&mut self, period: usize, poles: Vec<Pole>) -> Result<Attempt, Error> {
         let (run, tolerance, is_first) = (self.job.run, self.job.tolerance, self.is_first);
         let scribe = &mut run.scribe(period, &self.job.frames[period]);
         let centre = run.centre(scribe);
@@ -211,7 +233,7 @@ impl Walker<'_> {
             }
         }
         self.usual = Some(tries.usual());
-        self.attempts.accept(best)
+        Ok(best)
     }
 
     /// Fits the layout to a period, starting from the last run's if there is one. A new one
@@ -270,6 +292,7 @@ impl Walker<'_> {
             .map(|&level| scribe.stage.leeway().powers(Role::Share(level)));
         let powers: Vec<_> = powers.collect();
         sketch.points.clear();
+        let is_weak = self.is_weak();
         let hinted = self.layout.spread(outer::most_hints(day));
         for (batch, probes) in self.layout.batches() {
             meter.pulse()?;
@@ -277,8 +300,8 @@ impl Walker<'_> {
             let is_on_rim = |probe: &Probe| probe.level + 1 == levels.len();
             let tasks = probes.iter().map(|probe| Task {
                 store_power: &powers[probe.level],
-                margin: margin(probe, is_on_rim(probe)),
-                one_dispatch: !is_on_rim(probe),
+                margin: margin(probe, is_on_rim(probe), is_weak),
+                one_dispatch: !is_on_rim(probe) && !is_weak,
                 rough: !is_on_rim(probe),
                 hasty: true,
                 ..Task::new(period, probe.goal)
@@ -304,11 +327,14 @@ impl Walker<'_> {
     }
 }
 
-fn margin(probe: &Probe, is_on_rim: bool) -> Margin {
-    let usual = if is_on_rim {
-        TOP_MARGIN
-    } else {
-        Margin::default()
+fn margin(probe: &Probe, is_on_rim: bool, is_weak: bool) -> Margin {
+    let usual = match (is_on_rim, is_weak) {
+        (true, _) => TOP_MARGIN,
+        (false, true) => Margin {
+            voltage: WEAK_MARGIN,
+            ..Margin::default()
+        },
+        (false, false) => Margin::default(),
     };
     Margin {
         voltage: usual.voltage + STRAIN_MARGIN.voltage * probe.strain,

@@ -31,7 +31,7 @@ impl Goal {
     /// The direction, point and stiffness.
     fn terms(self) -> ([f64; 2], [f64; 2], f64) {
         match self {
-            Goal::Support(direction) => (direction, [0.0; 2], 0.0),
+            Goal::Support(direction) | Goal::LowSupport(direction) => (direction, [0.0; 2], 0.0),
             Goal::Tethered {
                 direction,
                 point,

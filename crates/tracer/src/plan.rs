@@ -33,6 +33,8 @@ const WORTH_SWAPPING: f32 = 8e-3;
 const MEMORY: f32 = 0.9;
 /// The share of its room above the floors that a low centre moves to below the ceilings.
 const SUNK_SHARE: f32 = 0.72;
+/// The devices' μ for a low support, whose plants should still give nearly all they can.
+const LOW_SUPPORT_BARRIER: f32 = 0.02;
 
 #[derive(Clone, Copy)]
 pub struct Plan {
@@ -98,17 +100,17 @@ impl Plan {
     /// devices can do no more, and a large barrier keeps the others near the middle of their ranges.
     pub fn centred(self, slack: f32) -> Self {
         let softness = slack * slack / 5.0;
-        let sunk = if self.goal == Goal::LowCentre {
-            SUNK_SHARE
-        } else {
-            0.0
+        let (sunk, current_aim, device_barrier) = match self.goal {
+            Goal::LowSupport(_) => (SUNK_SHARE, self.current_aim, LOW_SUPPORT_BARRIER),
+            Goal::LowCentre => (SUNK_SHARE, slack / 2.0, slack / 10.0),
+            _ => (0.0, slack / 2.0, slack / 10.0),
         };
         Self {
             sink: sunk * slack * VOLTAGE_SLACK,
             voltage_aim: slack * VOLTAGE_SLACK * VOLTAGE_SCALE,
-            current_aim: slack / 2.0,
+            current_aim,
             softness,
-            device_barrier: slack / 10.0,
+            device_barrier,
             limit_barrier: 1e-3,
             excess: slack / 10.0,
             gap: 3e-3 * self.size,

@@ -73,6 +73,9 @@ pub enum Goal {
     /// and leans towards import. A blend loses less than its witnesses, so it is the ceilings
     /// that it breaks.
     LowCentre,
+    /// A support that gives way for room under the voltage ceilings, at each bus as far as that is cheap.
+    /// Its limits are springs too, so the caller must look at its slack.
+    LowSupport([f64; 2]),
     /// The feasible exchange closest to this one.
     Nearest([f64; 2]),
 }

@@ -120,7 +120,7 @@ impl<'a> Tracer<'a> {
         };
         let centre_slack = match task.goal {
             Goal::Centre => Some(MOST_CENTRE_SLACK),
-            Goal::LowCentre => Some(LOW_CENTRE_SLACK),
+            Goal::LowCentre | Goal::LowSupport(_) => Some(LOW_CENTRE_SLACK),
             _ => None,
         };
         Lane {
@@ -211,7 +211,7 @@ impl<'a> Tracer<'a> {
                 }
                 again
             }
-            Goal::LowCentre => {
+            Goal::LowCentre | Goal::LowSupport(_) => {
                 // Where the ceilings can't have their room, the floors pay for it.
                 let aim = 0.7 * lane.centre_slack;
                 let floors_share = led.slack.min(followed.slack) / lane.centre_slack;

@@ -13,6 +13,8 @@ const LAST_TURN: f64 = 0.0015;
 /// much nearer to 1. That is at most this share of its distance from the centre.
 const GIVEN_SAG: f64 = 0.06;
 const GIVEN_DEPTH: f64 = 0.1;
+/// On a weak network sags are so large that the usual share would cost coverage.
+const WEAK_GIVEN_SAG: f64 = 0.02;
 
 pub struct Face {
     pub normal: Complex,
@@ -76,7 +78,7 @@ impl Face {
     }
 
     /// Its facet, and how far that has moved in for the poles' sake.
-    pub fn facet(&self, sheet: &Sheet, lattice: Lattice) -> (Facet, f64) {
+    pub fn facet(&self, sheet: &Sheet, lattice: Lattice, is_weak: bool) -> (Facet, f64) {
         let Self { normal, slope, .. } = *self;
         let height = |cell: &Cell| match cell.corners[1] == cell.corners[2] {
             true => sheet.height(cell, normal, 0.0) - slope,
@@ -99,7 +101,8 @@ impl Face {
             .map(|edge| edge.sag(normal, normal.l1_norm()))
             .fold(0.0, f64::max);
         let depth = (least - sheet.corners[0].height(normal, 0.0)).max(0.0);
-        let given = (GIVEN_SAG * sag).min(GIVEN_DEPTH * depth);
+        let share = if is_weak { WEAK_GIVEN_SAG } else { GIVEN_SAG };
+        let given = (share * sag).min(GIVEN_DEPTH * depth);
         (lattice.facet(normal, slope, least - given, poles), given)
     }
 }

@@ -62,12 +62,12 @@ pub struct Chosen {
 
 /// Facets that the sheet supports. It tries harder while their least use is over `enough`.
 /// `None` if the sheet is flat, or surrounds nothing.
-pub fn choose(sheet: &Sheet, enough: f64) -> Option<Chosen> {
+pub fn choose(sheet: &Sheet, enough: f64, is_weak: bool) -> Option<Chosen> {
     let shape = Shape::new(sheet)?;
     let mut best: Option<Chosen> = None;
     for care in [Care::Reach, Care::Ground, Care::Winding] {
-        let facets =
-            assign(sheet, &shape, care).filter(|(facets, _)| sheet.supports(facets).is_ok());
+        let facets = assign(sheet, &shape, care, is_weak)
+            .filter(|(facets, _)| sheet.supports(facets).is_ok());
         if let Some((facets, reach)) = facets
             && let Some(least) = least_use(sheet, &facets)
             && best.as_ref().is_none_or(|best| least < best.least_use)
@@ -85,7 +85,12 @@ pub fn choose(sheet: &Sheet, enough: f64) -> Option<Chosen> {
     best
 }
 
-fn assign(sheet: &Sheet, shape: &Shape, care: Care) -> Option<(Vec<Facet>, Polygon)> {
+fn assign(
+    sheet: &Sheet,
+    shape: &Shape,
+    care: Care,
+    is_weak: bool,
+) -> Option<(Vec<Facet>, Polygon)> {
     let (fineness, ground) = match care {
         Care::Reach => (shape.fullness, 0.0),
         Care::Ground => (0.1 * shape.fullness, GROUND_WEIGHT),
@@ -119,8 +124,10 @@ fn assign(sheet: &Sheet, shape: &Shape, care: Care) -> Option<(Vec<Facet>, Polyg
     let faces = charge(sheet, shape, faces, weights, &triangles, |_, _| true)?;
 
     let faces = lean(sheet, shape, lattice, faces);
-    let (mut facets, given): (Vec<Facet>, Vec<f64>) =
-        faces.iter().map(|it| it.facet(sheet, lattice)).unzip();
+    let (mut facets, given): (Vec<Facet>, Vec<f64>) = faces
+        .iter()
+        .map(|it| it.facet(sheet, lattice, is_weak))
+        .unzip();
     let wall = |(facet, given): (&Facet, f64)| (facet.normal, facet.side(1.0).1 + given);
     let reach = Polygon::within(facets.iter().zip(given).map(wall));
     // Facets that face alike have like coefficients, which pack into fewer bits.

@@ -7,7 +7,7 @@ mod purpose;
 
 use std::array::from_fn;
 
-use certificate::{Frame, Leeway, MOST_CLASSES, Rates, Role};
+use certificate::{Frame, Leeway, MOST_CLASSES, Rates, Role, Sheet};
 use grid::{Day, Period};
 use tracer::{Goal, Task, Witness};
 
@@ -28,6 +28,11 @@ const SLIGHT: f32 = 0.8;
 /// A store that is cut to nothing says little of what an even cut must be.
 const MOST_CUT: f64 = 0.6;
 
+/// Where a pole that curtails leans, on a weak network.
+const WEAK_IMPORT: [f64; 2] = [0.5, 0.0];
+/// A network is weak once a proof pulls the poles in by this much, on average. Ordinary ones stay below 0.25.
+const WEAK_PULL: f64 = 0.5;
+
 /// A pole's role and dispatch, where the network can carry one.
 pub type Pole = Option<(Role, Witness)>;
 
@@ -43,17 +48,26 @@ struct Setting<'a> {
 struct Search<'a> {
     setting: &'a Setting<'a>,
     purpose: Purpose,
+    is_weak: bool,
     rates: Rates,
     /// The share of each rate that the network carries.
     kept: Rates,
     found: Option<Witness>,
 }
 
-/// For each of `periods`, its poles.
+/// Whether a proof shows the network to be weak.
+pub fn show_weakness(sheet: &Sheet) -> bool {
+    let pulls = sheet.poles.iter().map(|&pole| sheet.corner(pole).pull);
+    pulls.sum::<f64>() > WEAK_PULL * sheet.poles.len() as f64
+}
+
+/// For each of `periods`, its poles. On a weak network they keep their voltages low wherever they
+/// can, since a pull for one bus's sake slows every store and curtails every plant.
 pub fn trace(
     run: &Run,
     frames: &[Frame],
     periods: &[usize],
+    is_weak: bool,
     across: &mut Across,
 ) -> Result<Vec<Vec<Pole>>, Error> {
     let (day, purposes) = (run.day, purposes(run.day, &run.fleet));
@@ -84,6 +98,7 @@ pub fn trace(
         searches.extend(keys.iter().map(|&key| Search {
             setting: &settings[key],
             purpose,
+            is_weak,
             rates: purpose.rates(&run.fleet, &settings[key].leeway, periods[key]),
             kept: [1.0; MOST_CLASSES],
             found: None,
@@ -153,8 +168,11 @@ impl Search<'_> {
     }
 
     fn goal(&self, run: &Run, powers: &[[f64; 2]]) -> Goal {
-        if !self.purpose.curtails {
-            return Goal::Support([-1.0, 0.0]);
+        match (self.is_weak, self.purpose.curtails) {
+            (true, true) => return Goal::LowSupport(WEAK_IMPORT),
+            (true, false) => return Goal::LowSupport([-1.0, 0.0]),
+            (false, false) => return Goal::Support([-1.0, 0.0]),
+            (false, true) => {}
         }
         // Seeking the most import would make the losses large, so it aims a little beyond the load.
         let fixed = self.setting.figures.fixed.iter().map(|it| it.re);

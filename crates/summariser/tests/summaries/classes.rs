@@ -58,6 +58,38 @@ fn a_battery_whose_plan_empties_it_is_still_offered() {
 }
 
 #[test]
+fn a_weak_network_charges_at_a_good_pace_at_every_charging_pole() {
+    let mut files = feeder::files(&[
+        "mill,4,wind,3,1,3.1,,,,,",
+        "a,2,battery,2,1,2.2,2,0.5,0.97,,",
+        "b,3,battery,2,1,2.2,2,0.5,0.97,,",
+        "c,4,battery,2,1,2.2,2,0.5,0.97,,",
+    ]);
+    let change = |file: &mut Vec<u8>, old: &str, new: &str| {
+        *file = String::from_utf8_lossy(file).replace(old, new).into();
+    };
+    change(&mut files.network, "0.05 0.04", "0.25 0.2");
+    change(&mut files.network, "0.06 0.04", "0.3 0.2");
+    change(&mut files.settings, "1.015, 1.025", "1.0, 1.04");
+    let day = feeder::day_of(&files);
+    let certified = full(&day).unwrap();
+    assert_safe(&day, &certified, 6);
+
+    // Full power stores 1.45 MWh in a period. Traced to the limits, one pole is pulled in to 0.38.
+    let (summary, period) = (certified.summary(), PERIODS / 2);
+    let columns = &summary.periods[period].columns;
+    let stock = columns.iter().position(|it| it == "class_1_stored_mwh");
+    let balance = (period, stock.unwrap(), 1.0);
+    let link = summary.links.iter().find(|it| it.terms.contains(&balance));
+    let gains: Vec<f64> = (link.unwrap().terms.iter())
+        .filter(|term| columns[term.1].starts_with("pole") && term.2 < 0.0)
+        .map(|term| -term.2)
+        .collect();
+    assert_eq!(gains.len(), 2);
+    assert!(gains.iter().all(|gain| *gain > 0.6), "{gains:?}");
+}
+
+#[test]
 fn cycles_with_noisy_readings_prove_few_periods_again_and_always_verify() {
     const CYCLES: usize = 40;
     let area = Area::parse(&AreaSpec::new(61, 60).files(96 + CYCLES)).unwrap();
