@@ -25,7 +25,7 @@ def referee(*words: object) -> dict[str, str]:
     """The name=value pairs on the last line of a referee's command."""
     command = [sys.executable, f"{ROOT}/tools/referee/referee", *map(str, words)]
     done = subprocess.run(command, capture_output=True, text=True, check=False)
-    if done.returncode > 1:
+    if done.returncode > 1 or not done.stdout:
         raise RuntimeError(f"no verdict: {(done.stdout + done.stderr).strip()[-200:]}")
     return dict(pair.split("=") for pair in done.stdout.splitlines()[-1].split() if "=" in pair)
 
