@@ -16,6 +16,7 @@ the choice was made. Figures are those of the time. The [docs](../README.md) des
 | | [proof-review](proof-review.md) | What a review of the proof found |
 | | [energy](energy.md) | How periods are linked |
 | | [storage-classes](storage-classes.md) | Classes of store, and plants that run free |
+| | [weak-poles](weak-poles.md) | Poles on weak networks |
 | | [outer-bound](outer-bound.md) | How the error is bounded |
 | | [evidence](evidence.md) | How proofs are stored and read back |
 | Summaries | [tracer](tracer.md) | How witnesses are found |

@@ -49,7 +49,7 @@ Tracing poles in every third period, and not again after a slight slowing, cost 
 ## What is left
 
 `mixed-stores` stays under its aim: its patterns hold about 100 of 150 MWh, since stores behind tight limits get short ones. On weak networks the proof pulls the poles far,
-because a pole must have room for the whole rise along its edge to the rim. Leaving the rim a margin for that is the next thing to try.
+because a pole must have room for the whole rise along its edge to the rim. [Weak poles](weak-poles.md) has what we tried.
 
 The referee once gave no verdict on `mixed-stores`, when its simplex left the set by over 1e-7. Twelve more draws stayed under 1e-8, and a coarser lattice was no better.
 
