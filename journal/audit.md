@@ -251,3 +251,40 @@ The checks made by script were not repeated. The other changes to tests since `f
 if it knows others. If it learns of a start only afterwards, the entry precedes its next ballot in the log, or is never
 committed. The starting replica can then join before that entry commits, but its first sweep waits for a linearizable
 read and so includes it. Until then `payloads_missing` is above 0, so that figure, and not joining, shows that a wipe is repaired.
+
+## A model's audit of the changes since `fc1ba1d`
+
+The auditor wrote none of the code that it judged. It did write the fixes below, which another reviewer was asked to read.
+
+| further promise | source | check |
+| --- | --- | --- |
+| Outputs are true to the newest input, or withdrawn with an alarm, through any fault of a running area | area.md | The drill's replay, once faults have healed. During a fault, by script |
+| Outputs end early only after new input, with a warning. A pass on unchanged input isn't withdrawn | area.md | `outputs_match_schedules` |
+| Bad input harms only its own area, and the next right input wins | area.md, drills.md | `bench/campaign.py --bad-input`, and the simulation's `--bad-input` |
+| A fallback is the last setpoint followed, now that it comes through `meter.csv` | drills.md | `fallbacks_hold_the_exchange` |
+
+| finding | cause | fix |
+| --- | --- | --- |
+| An area that restarted while cut off left outputs in force that a new forecast had put 63 MW out of reach, with no alarm, for as long as the cut | The guard waited for the registry's word on the ties. The replay looks only after healing | It withdraws them after 3 s, and writes them again once it can verify them |
+| On a full disk, the same outputs stood too | A withdrawal is itself a write | Files that can't be replaced are removed |
+| Such outputs stood for 13 to 47 s after a plain restart | A hopeless search, [already fixed](live-inputs.md) | Confirmed: 0.5 s on the same fleet |
+| `races` seeds 1 and 2 had six fallbacks that were a period old | The drill. An area rightly passes over a reading from before a switch, and a real meter would then be read again | The drill reads it again, with the section moved. The same seeds then had none |
+| The audit took a setpoint's ties from before its report | The rule, by reading. An area aims at the setpoint under the ties that it has when it follows | The window ends when the meter first showed it, by `history/*.metered`. That is wider by the time between the two |
+
+| changed test | verdict |
+| --- | --- |
+| `news_of_a_switch.txt` | **Weaker**, and restored. Older news now disputes a tie by design, but nothing checked that the section then counts once. |
+| Promise 3's excuse after `absurd` | **Weaker**, and narrowed. It excused an area's real summaries too, at any time. It now covers those sent between the event and the next healing. |
+| `outputs_match_schedules` | **Weaker**, and restored. Any new input excused any shortening. The area must now have warned of that very period. |
+| `payloads_come_before_answers` | **Weaker**, and restored. A record's time is the replica's own, so a clock set back hid a late copy. The offset is now taken out. |
+| `a_pass_is_followed_archived_and_verified_again` | **Weaker**, and restored by a test of its own: it had lost the pass that no longer fits after a restart. |
+| `hold_after_a_restart_with_no_new_input` | Stricter: 0.02 MW off is caught. It still fails if a restart alone is let excuse a hold. |
+| `an_area_whose_network_changes_after_publication_reports_a_failure_and_holds` | As strict. Free Q is what it ran with before, and it still asserts that the setpoint left the plan. |
+| The simulation's probes, verdict, payload scenarios and two tests of damage, and `replicas.rs` | As strict. They look for records in place of files. A damaged index would count as holding everything, but no simulated fault damages one. |
+| `the_longest_alive_scheduler_is_the_active_one` | Stricter. It finds a scheduler's death to 0.1 s, where it was 0.5 s. |
+| The scheduler clock's deadline and skip | As strict: the same instants, as times in place of spans. |
+| An area's old charge, its coarse summary and its turns | As strict for what is now promised. An old charge idles one battery, which has its own test. Standing aside went with its test. |
+| The drill's other fault tests | Unchanged, and on the plain kind of area as before. |
+
+On generated fleets, the audit's checks of fallbacks don't apply, since they assume its own section's load. Nor does it know
+`absurd`, noisy charges, or the apostrophe that `generate` puts before a negative value in `events.csv`.
