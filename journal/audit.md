@@ -288,3 +288,20 @@ The auditor wrote none of the code that it judged. It did write the fixes below,
 
 On generated fleets, the audit's checks of fallbacks don't apply, since they assume its own section's load. Nor does it know
 `absurd`, noisy charges, or the apostrophe that `generate` puts before a negative value in `events.csv`.
+
+### The pass after the last fixes, at `b164925`
+
+Each was played once, on the dev build and eight cores of a busy machine.
+
+| what | seeds | count | findings |
+| --- | --- | --- | --- |
+| 14 scenarios, on three or five replicas with 4 to 16 areas | 9,501 to 9,515 | 15 drills, 8,772 calls, 166 schedules | none |
+| `generate --areas 60 --drill faults --cycles 3`, of realistic areas, judged by both checkers | 951 | 933 calls, 236 sets of outputs | none but the apostrophe |
+| `bench/campaign.py --bad-input --areas 10` | 9,501 to 9,508 | 8 drills, 624 sets of outputs | none |
+| The simulation, plain and with bad input | 100 each from 9,500,000 and 9,550,000 | 2,203 schedules | none |
+
+On earlier builds with the meter's fix, 42 more scenario drills (29,371 calls), 20 campaign drills, three of 20 to 64 realistic
+areas and 500 simulation seeds broke no promise.
+
+**Not checked:** 380 areas, several machines, the release build, live gates, the physics of a certified set, upgrades,
+backups, access and the console. No drill yet judges the outputs in force while a fault lasts, so only unit tests guard the first two fixes.
