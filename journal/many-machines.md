@@ -113,3 +113,18 @@ didn't measure apart. The burst was slower too, 1.6 to 2.1 s against 1.4 to 1.7 
 
 The three systemd units were started for the first time, under systemd in a container, with the deployment guide's
 cluster. They published and verified schedules, and came back after SIGKILL. Nothing needed changing.
+
+## The fourth run
+
+This was the first with the realistic mix and with outputs. [The figures](../docs/figures/many-machines.md) miss every
+storm target but the one for outputs. The plain fleet first looked slower than in the third run, so we ran `fc1ba1d --outputs` on the same
+machines. It took 7.2 to 10.2 s, against 6.8 to 7.9 s. So the storm has gained little here, and the third run's 4.7 s is no yardstick for it.
+
+Between the two builds the next cycle fell from about 6 s to 3.5 s. The storm's ranges overlap, and the machines differed. City meshes
+set its length. The solve takes 24 to 26 steps where `fc1ba1d` took 16.
+
+A gate 3 s after the update finds a third of the areas with no summary at all. We think that an area which waits for its turn saves
+no coarse summary meanwhile, and didn't confirm it. We would next have every area on a busy machine save one before any starts its full one.
+
+Two slips were our own. The storms of 1,520 areas were 25 s apart, which was too close, and there was no time to run them again. And we first copied
+that run's histories before its last schedule, so `recheck` found three promises broken. The same run's whole record has none.
