@@ -49,6 +49,9 @@ use totals::Rooted;
 /// Ceilings that cost more than this share of the polygon's diameter call for the careful pass, which
 /// takes several times as long. They cost 0.1 to 0.2% on ordinary networks, and 1 to 11% on strained ones.
 const MOST_SLACK: f64 = 0.006;
+/// The careful pass's rounds magnify rounding, so a processor without fused multiply-add ends a little
+/// elsewhere. Its facets move out by this share of the diameter, which lets either prove the other's.
+const CAREFUL_PLAY: f64 = 0.001;
 
 /// What a search for the boundary learnt at one point. A wrong hint only loosens the bound.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -157,12 +160,16 @@ impl<'a> Bounder<'a> {
             let tangents = problem.feed_tangents(&hull.0);
             hull = polygon::cut(hull, &tangents);
         }
+        let mut play = 0.0;
         if slack > MOST_SLACK * hull.diameter() {
             let curves = self.refined(&problem, hints, &hull);
             hull = polygon::cut(hull, &curves);
+            play = CAREFUL_PLAY * hull.diameter();
         }
         let Polygon(hull) = hull;
-        let facets = polygon::facets(&polygon::sides(&loose, &hull), base);
+        let mut sides = polygon::sides(&loose, &hull);
+        sides.iter_mut().for_each(|side| side.1 += play);
+        let facets = polygon::facets(&sides, base);
         (
             facets,
             hull.into_iter().map(|corner| corner * base).collect(),
