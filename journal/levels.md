@@ -49,3 +49,13 @@ One weather update of seven generated areas, with AVX-512, when the new proof an
 The tracer's roof for 1,876 buses and 1,045 devices is about 1.8 million vector operations a period: 0.5 in the walk, 1.2 in the sections,
 and 0.1 in the devices. At 1.5 a cycle and 3 GHz that is 0.4 ms, and with AVX2 0.8 ms. It takes about 1.2 ms with AVX-512 on a quiet machine. Its 2.4 MB of state is
 emptied from a 1 MB cache by each proof, and its loops wait on divisions and roots. With AVX2 its share of the whole is the same, so no kernel of it is unfit for that.
+
+## What the whole cycle came to
+
+The plain storm went from 14.0–17.4 s to 12.5–15.4 s on AVX2, where twice as fast was required. The realistic one went from 63–69 s to 25–26 s. Midway the plain storm was slower than
+the release's, at 15.9–17.0 s against 13.2–16.1. Half of its areas were still making a coarse summary, and spare threads took the areas' memory from 16 to 30 GB. Judging both later gave 13.6 s and 20 GB, in one run.
+
+The price is at an early gate: 3 s after an update, on two-core machines, 76 to 163 of 380 areas fall back where none did. We think that queued areas' missing coarse summaries are the cause. An area
+that knew when the gate closes could make one only then.
+
+Making the outer bound the same on every processor, by emulating fused multiply-add in all complex lanes, failed: the tracer alone took over three minutes to compile. Its facets have some play instead.
