@@ -118,14 +118,21 @@ impl Problem<'_> {
         let current = f64::from(line.rating * (1.0 + line.rounding)) * abs(widen(line.ratio));
         let bound = voltage * current + self.tolerance + f64::from(self.lines.buses[0].leak);
         let origin = self.lines.idle * (voltage * voltage) - self.period.fixed[0];
-        let offsets = corners.iter().map(|corner| corner - origin);
-        let tangent = |offset: Complex| Curve {
-            direction: offset / abs(offset),
+        // Fixed directions, since a polygon's corners come and go with a processor's rounding.
+        let turn = Complex::new(0.998_795_456_205_172_4, 0.049_067_674_327_418_015);
+        let directions = std::iter::successors(Some(Complex::ONE), |it| Some(it * turn)).take(128);
+        let cuts = |to: &Complex| {
+            corners
+                .iter()
+                .any(|it| (to.conj() * (it - origin)).re > bound)
+        };
+        let tangent = |direction: Complex| Curve {
+            direction: direction / abs(direction),
             curvature: 0.0,
             origin,
             bound,
         };
-        offsets.filter(|&it| abs(it) > bound).map(tangent).collect()
+        directions.filter(cuts).map(tangent).collect()
     }
 
     /// What a lane's bound says about the exchange.

@@ -49,9 +49,6 @@ use totals::Rooted;
 /// Ceilings that cost more than this share of the polygon's diameter call for the careful pass, which
 /// takes several times as long. They cost 0.1 to 0.2% on ordinary networks, and 1 to 11% on strained ones.
 const MOST_SLACK: f64 = 0.006;
-/// The careful pass's rounds magnify rounding, so a processor without fused multiply-add ends a little
-/// elsewhere. Its facets move out by this share of the diameter, which lets either prove the other's.
-const CAREFUL_PLAY: f64 = 0.001;
 
 /// What a search for the boundary learnt at one point. A wrong hint only loosens the bound.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -155,21 +152,14 @@ impl<'a> Bounder<'a> {
             .map(|(normal, mva)| widen(&(normal, mva / base)));
         loose.extend(limits.filter(|side| corners.iter().any(|&it| dot(side.0, it) > side.1)));
         let mut hull = polygon::cut(Polygon::within(loose.iter().copied()), &curves);
-        // The second cut rounds off the corners of the first.
-        for _ in 0..2 {
-            let tangents = problem.feed_tangents(&hull.0);
-            hull = polygon::cut(hull, &tangents);
-        }
-        let mut play = 0.0;
+        let tangents = problem.feed_tangents(&hull.0);
+        hull = polygon::cut(hull, &tangents);
         if slack > MOST_SLACK * hull.diameter() {
             let curves = self.refined(&problem, hints, &hull);
             hull = polygon::cut(hull, &curves);
-            play = CAREFUL_PLAY * hull.diameter();
         }
         let Polygon(hull) = hull;
-        let mut sides = polygon::sides(&loose, &hull);
-        sides.iter_mut().for_each(|side| side.1 += play);
-        let facets = polygon::facets(&sides, base);
+        let facets = polygon::facets(&polygon::sides(&loose, &hull), base);
         (
             facets,
             hull.into_iter().map(|corner| corner * base).collect(),
