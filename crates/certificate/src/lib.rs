@@ -9,6 +9,7 @@ mod checker;
 mod dispatch;
 mod energy;
 mod evidence;
+mod exact;
 mod fallback;
 mod fit;
 mod flows;

@@ -250,6 +250,12 @@ impl<'a> Decoder<'a> {
         &self.leeway
     }
 
+    /// A witness's outputs at one end of the band. One with a single dispatch has it at both.
+    pub fn decode_into(&mut self, witness: &Witness, end: usize, outputs: &mut [Complex32]) {
+        let positions = witness.ends.get(end).unwrap_or(&witness.ends[0]);
+        self.ranges(witness.role).decode_into(positions, outputs);
+    }
+
     pub fn ranges(&mut self, role: Role) -> &Ranges {
         let found = self.known.iter().position(|(known, _)| *known == role);
         let index = found.unwrap_or_else(|| {

@@ -1,14 +1,14 @@
 //! A proven period's outer bound, which unlike its proof depends on what the stores can hold.
 
-use grid::{Complex, Period};
+use grid::{Complex, Day, Period};
 use num_complex::Complex32;
 use summary::Facets;
 
 use super::{Checker, ProvenPeriod};
-use crate::Decoder;
 use crate::evidence::Page;
 use crate::outer::{Curbed, Hint};
 use crate::polygon::{dot, length};
+use crate::{Decoder, Witness};
 
 #[derive(Clone, Debug)]
 pub(super) struct Outer {
@@ -32,6 +32,21 @@ impl ProvenPeriod {
     }
 }
 
+/// The outputs at which each hint was found. `None` if a hint names no witness.
+pub(super) fn hinted_outputs(
+    day: &Day,
+    decoder: &mut Decoder,
+    hints: &[(u8, Hint)],
+    witness: impl Fn(usize) -> Option<Witness>,
+) -> Option<Vec<Vec<Complex32>>> {
+    let outputs = |(slot, hint): &(u8, Hint)| {
+        let mut outputs = vec![Complex32::ZERO; day.devices.len()];
+        decoder.decode_into(&witness((*slot).into())?, hint.end, &mut outputs);
+        Some(outputs)
+    };
+    hints.iter().map(outputs).collect()
+}
+
 impl Checker<'_> {
     /// A period that was proved earlier, as one of this day's, if its proof holds there.
     pub fn carry(&self, period: usize, proven: &ProvenPeriod) -> Option<ProvenPeriod> {
@@ -40,12 +55,8 @@ impl Checker<'_> {
             let (page, figures) = (Page::load(&proven.page)?, self.day.period(period));
             let mut decoder = Decoder::new(self.day, &figures, &proven.frame);
             let witnesses = page.witnesses.unpack(self.day.devices.len());
-            let outputs = |(slot, hint): &(u8, Hint)| {
-                let witness = witnesses.witness((*slot).into())?;
-                let positions = witness.ends.get(hint.end).or(witness.ends.first())?;
-                Some(decoder.ranges(witness.role).decode(positions))
-            };
-            let hinted: Vec<_> = page.hints.iter().map(outputs).collect::<Option<_>>()?;
+            let witness = |slot| witnesses.witness(slot);
+            let hinted = hinted_outputs(self.day, &mut decoder, &page.hints, witness)?;
             proven.outer = self.outer(period, &figures, (&page.hints, &hinted), proven.nudge_mva);
         }
         Some(proven)

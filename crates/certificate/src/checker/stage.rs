@@ -6,10 +6,11 @@ use grid::Period;
 use num_complex::Complex32;
 use summary::Digest;
 
+use super::outer::hinted_outputs;
 use super::{Checker, Draft, proved_powers};
 use crate::energy::Gains;
 use crate::physics::{Proof, Prover};
-use crate::{Corner, Decoder, Edge, Frame, Leeway, Ranges, Rejected, Role, Sheet, Witness};
+use crate::{Corner, Decoder, Edge, Frame, Leeway, Ranges, Rejected, Role, Sheet};
 
 /// What a period's witnesses are written and read against. It is worked out once for all its drafts.
 pub struct Stage<'a> {
@@ -98,9 +99,8 @@ impl<'a> Stage<'a> {
             return Err(Rejected::period(period, cause));
         }
         let mut outputs = |slot: usize, end: usize, outputs: &mut [Complex32]| {
-            let Witness { role, ends, .. } = &draft.witnesses[slot];
-            let positions = ends.get(end).unwrap_or(&ends[0]);
-            self.decoder.ranges(*role).decode_into(positions, outputs);
+            self.decoder
+                .decode_into(&draft.witnesses[slot], end, outputs);
         };
         let faces = draft.triangles.iter().map(|face| face.map(usize::from));
         let faces: Vec<[usize; 3]> = faces.collect();
@@ -109,10 +109,9 @@ impl<'a> Stage<'a> {
             None => prover.prove(&self.figures, &mut outputs, &faces, &poles),
             Some(pulls) => prover.confirm(&self.figures, &mut outputs, (&faces, &poles), pulls),
         };
-        let mut hinted = vec![vec![Complex32::ZERO; day.devices.len()]; draft.hints.len()];
-        for ((slot, hint), hinted) in draft.hints.iter().zip(&mut hinted) {
-            outputs(usize::from(*slot), hint.end, hinted);
-        }
+        let witness = |slot: usize| draft.witnesses.get(slot).cloned();
+        let hinted = hinted_outputs(day, &mut self.decoder, &draft.hints, witness);
+        let hinted = hinted.expect("the draft is well formed");
         let sheet = sheet(
             &draft,
             &proof.map_err(|cause| Rejected::period(period, cause))?,

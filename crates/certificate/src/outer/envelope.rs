@@ -6,6 +6,7 @@
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
 use super::lines::{Bus, Line};
+use crate::exact::{dot, fused, square};
 
 /// Every feasible state has `l <= 2 centre · S + voltage w_child + bound`, in each lane.
 #[derive(Clone, Copy, Debug, Default)]
@@ -20,8 +21,8 @@ impl Cap {
     #[inline(always)]
     pub fn at<S: Simd>(&self, flow: C32<S>, square: F32<S>) -> F32<S> {
         let simd = square.simd;
-        let slope = self.centre.load(simd).dot(flow) * 2.0 + self.voltage.load(simd);
-        slope.mul_add(square, self.bound.load(simd))
+        let slope = dot(self.centre.load(simd), flow) * 2.0 + self.voltage.load(simd);
+        fused(slope, square, self.bound.load(simd))
     }
 }
 
@@ -38,14 +39,14 @@ impl Corners {
     #[inline(always)]
     pub fn cap<S: Simd>(&self, line: &Line, bus: &Bus, centre: C32<S>) -> (Cap, [C32<S>; 2]) {
         let (simd, [low, high]) = (centre.re.simd, bus.squares);
-        let squares = self.points.load(simd).norm_sqr();
+        let squares = square(self.points.load(simd));
         let losses: [F32s; 2] = [(squares / low).into(), (squares / high).into()];
         let slope = centre * -2.0;
         let mut most = [F32::splat(simd, f32::NEG_INFINITY); 2];
         let mut touched = [C32::zero(simd); 2];
         for corner in 0..F32s::LANES {
             let point = C32::splat(simd, self.points.lane(corner));
-            let linear = slope.dot(point);
+            let linear = dot(slope, point);
             for end in 0..2 {
                 let excess = linear + losses[end].0[corner];
                 let is_most = excess.simd_gt(most[end]);

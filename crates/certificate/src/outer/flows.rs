@@ -16,6 +16,7 @@ use super::envelope::Corners;
 use super::lines::{Line, Lines, ROUNDING, up};
 use super::polygon::Side;
 use super::reach::Range;
+use crate::exact::{along, size, times};
 use crate::physics::disc::Disc;
 use crate::polygon::dot;
 
@@ -62,7 +63,7 @@ impl<S: Simd> Normals<S> {
 
     #[inline(always)]
     fn along(self, point: Complex32) -> F32<S> {
-        self.0.re.mul_add(point.re, self.0.im * point.im)
+        along(self.0, point)
     }
 
     /// The centre and radius of a disc that holds a polygon, but for rounding.
@@ -145,7 +146,10 @@ impl Lines {
     pub fn corners<S: Simd>(&self, simd: S, flows: &Flows) -> Vec<Corners> {
         let normals = Normals::new(simd).0;
         let (of_own, of_next) = (Complex::I * TURN / -TURN.im, Complex::I / TURN.im);
-        let (of_own, of_next) = (normals * narrow(of_own), normals * narrow(of_next));
+        let (of_own, of_next) = (
+            times(normals, narrow(of_own)),
+            times(normals, narrow(of_next)),
+        );
         let mut corners = Vec::with_capacity(self.lines.len() - self.core_lines);
         for line in &self.lines[self.core_lines..] {
             let (flow, power) = self.within_rating(line, flows.injected[line.child].load(simd));
@@ -154,7 +158,7 @@ impl Lines {
             let points = of_own * flow + of_next * next.load(simd);
             corners.push(Corners {
                 points: points.into(),
-                power: power.max(radius(points.norm())),
+                power: power.max(radius(size(points))),
             });
         }
         corners

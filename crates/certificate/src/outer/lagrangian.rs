@@ -4,7 +4,7 @@
 //! sum is linear in the devices' outputs, the flows and the squared voltages, and each of those has
 //! a known range. Good prices leave next to nothing on the flows and on voltages within their limits.
 
-use grid::lanes::{C32, F32, F32s, Simd, prelude::*};
+use grid::lanes::{F32, F32s, Simd, prelude::*};
 use grid::{Complex, narrow, widen};
 
 use super::Problem;
@@ -13,6 +13,7 @@ use super::lines::ROUNDING;
 use super::polygon::Curve;
 use super::prices::Prices;
 use super::sum::{Sum, taxicab};
+use crate::exact::along;
 use crate::physics::disc::abs;
 
 const LANES: usize = F32s::LANES;
@@ -71,7 +72,7 @@ impl Problem<'_> {
             let of_voltage = voltages[index].load(simd);
             let padding = bus.leak + ROUNDING as f32 * fixed.l1_norm();
             sum.add(
-                price.dot(C32::splat(simd, fixed)) + taxicab(price) * padding,
+                along(price, fixed) + taxicab(price) * padding,
                 (of_voltage * bus.squares[0]).max(of_voltage * bus.squares[1]),
             );
         }

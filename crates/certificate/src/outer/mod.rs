@@ -29,7 +29,8 @@ mod totals;
 
 use std::sync::{Mutex, OnceLock};
 
-use grid::lanes::{F32s, dispatch};
+use grid::lanes::fearless_simd::dispatch;
+use grid::lanes::{F32s, Level, level};
 use grid::{Complex, Day, Limit, Period};
 use num_complex::Complex32;
 use serde::{Deserialize, Serialize};
@@ -78,6 +79,8 @@ impl Hint {
 pub struct Bounder<'a> {
     day: &'a Day,
     lines: Lines,
+    /// Every instruction set gets the same bits, or `check` could not find a summary's bound again.
+    level: Level,
     /// For the careful pass, once that is needed.
     rooted: OnceLock<Option<Rooted>>,
     /// Working space that no thread is using.
@@ -115,6 +118,7 @@ impl<'a> Bounder<'a> {
         Ok(Self {
             day,
             lines: Lines::new(day)?,
+            level: level(),
             rooted: OnceLock::new(),
             searches: Spares(Mutex::default()),
             refiners: Spares(Mutex::default()),
@@ -174,7 +178,8 @@ impl<'a> Bounder<'a> {
         tolerance_mva: f64,
     ) -> Problem<'b> {
         let mut ranges = Range::of_all(self.day, period);
-        let flows = dispatch!(simd => self.lines.flows(simd, period, &ranges, is_hinted));
+        let flows =
+            dispatch!(self.level, simd => self.lines.flows(simd, period, &ranges, is_hinted));
         // The flows set the first pass's prices, so with those unchanged a curb can only shrink its polygon.
         for store in curbed {
             ranges[store.device].curb(store.powers);
@@ -193,7 +198,7 @@ impl<'a> Bounder<'a> {
     fn curves(&self, problem: &Problem, hints: &[Hinted]) -> (Vec<Curve>, f64) {
         let (mut curves, mut slack) = (Vec::new(), 0.0);
         for hints in hints.chunks(LANES) {
-            let run = |search: &mut Search| dispatch!(simd => search.run(simd, problem, hints));
+            let run = |search: &mut Search| dispatch!(self.level, simd => search.run(simd, problem, hints));
             let (found, F32s(slacks)) = self.searches.lend(|| Search::new(&self.lines), run);
             let found = &found[..hints.len()];
             curves.extend(found.as_flattened());
@@ -208,8 +213,7 @@ impl<'a> Bounder<'a> {
     fn refined(&self, problem: &Problem, hints: &[Hinted], hull: &Polygon) -> Vec<Curve> {
         let mut exchanges = Vec::new();
         for hints in hints.chunks(LANES) {
-            let run =
-                |search: &mut Search| dispatch!(simd => search.exchanges(simd, problem, hints));
+            let run = |search: &mut Search| dispatch!(self.level, simd => search.exchanges(simd, problem, hints));
             let found = self.searches.lend(|| Search::new(&self.lines), run);
             exchanges.extend((0..hints.len()).map(|lane| grid::widen(found.lane(lane))));
         }
@@ -229,8 +233,7 @@ impl<'a> Bounder<'a> {
             return Vec::new();
         };
         let totals = rooted.totals(&self.lines, &problem.flows);
-        let run =
-            |refiner: &mut Refiner| dispatch!(simd => refiner.run(simd, problem, &totals, aims));
+        let run = |refiner: &mut Refiner| dispatch!(self.level, simd => refiner.run(simd, problem, &totals, aims));
         self.refiners.lend(|| Refiner::new(&self.lines), run)
     }
 }

@@ -5,7 +5,6 @@
 use std::f32::consts::PI;
 
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
-use num_complex::Complex32;
 
 use super::Problem;
 use super::envelope::Cap;
@@ -13,6 +12,7 @@ use super::flows::Ceiling;
 use super::lines::{End, Lines, Path, ROUNDING, up};
 use super::sum::{Sum, taxicab};
 use super::totals::Totals;
+use crate::exact::{add_product, along, square, times};
 
 /// One set of prices in each lane.
 #[derive(Clone, Debug)]
@@ -192,16 +192,16 @@ impl Prices {
         let (line, zero) = (&lines.lines[index], F32::splat(simd, 0.0));
         let limit = &self.limits[self.limit_of_line[index] as usize];
         let (z, flow) = (line.impedance, self.flows[line.slot].load(simd));
-        let above = self.power[line.parent].load(simd) * line.ratio;
+        let above = times(self.power[line.parent].load(simd), line.ratio);
         let mut drop = C32::new(self.drops[line.slot].load(simd), zero);
         let mut losses = limit.current.load(simd) + drop.re * z.norm_sqr() - along(above, z);
         if let Some([of_angle, of_area]) = self.loops.get(index) {
             drop.im = of_angle.load(simd);
             losses += of_area.load(simd);
         }
-        let power = drop.mul_add(z * -2.0, above + limit.power.load(simd));
+        let power = add_product(drop, z * -2.0, above + limit.power.load(simd));
 
-        let (square, voltage) = (flow.norm_sqr(), lines.buses[line.child].voltages[1]);
+        let (square, voltage) = (square(flow), lines.buses[line.child].voltages[1]);
         let current = ceiling.map_or(0.0, |ceiling| ceiling.current);
         let by_tangent = if ceiling.is_some() {
             losses.min(0.0)
@@ -240,9 +240,4 @@ impl Prices {
         }
         terms
     }
-}
-
-#[inline(always)]
-pub fn along<S: Simd>(value: C32<S>, other: Complex32) -> F32<S> {
-    value.re.mul_add(other.re, value.im * other.im)
 }

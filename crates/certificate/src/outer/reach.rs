@@ -4,6 +4,7 @@ use grid::lanes::{C32, F32, Simd, prelude::*};
 use grid::{Day, Period};
 
 use super::lines::{ROUNDING, up};
+use crate::exact::{dot, size};
 
 /// A device's limits in one period, rounded outwards.
 #[derive(Clone, Copy, Debug)]
@@ -57,10 +58,13 @@ impl Range {
     #[inline(always)]
     pub fn reach<S: Simd>(&self, direction: C32<S>) -> F32<S> {
         let [p, q] = self.room(direction);
-        direction.dot(C32::new(
-            within(p.copysign(direction.re), self.p),
-            within(q.copysign(direction.im), self.q),
-        ))
+        dot(
+            direction,
+            C32::new(
+                within(p.copysign(direction.re), self.p),
+                within(q.copysign(direction.im), self.q),
+            ),
+        )
     }
 
     /// How large P and Q may be towards a direction.
@@ -72,7 +76,7 @@ impl Range {
         let Some(rating) = self.rating else {
             return [F32::splat(direction.re.simd, f32::INFINITY); 2];
         };
-        let along = direction * (direction.norm().max(1e-15).recip() * rating);
+        let along = direction * (size(direction).max(1e-15).recip() * rating);
         let (p, q) = (within(along.re, self.p), within(along.im, self.q));
         let square = rating * rating * (1.0 + ROUNDING as f32);
         [

@@ -13,11 +13,12 @@ use grid::narrow;
 use super::envelope::{Cap, Corners};
 use super::lines::Lines;
 use super::polygon::Curve;
-use super::prices::along;
+
 use super::search::{Search, gathered};
 use super::steps::{DEVICE_PACE, Steps};
 use super::totals::Totals;
 use super::{Hinted, Problem, state};
+use crate::exact::{self, along, conj_over, fused};
 
 /// Twenty rounds take 0.2% of the diameter more off the error, and sixty about 0.5%.
 const ROUNDS: usize = 12;
@@ -110,7 +111,7 @@ impl Refiner {
         self.search.find_state(simd, problem, hints);
         self.voltages.copy_from_slice(&self.search.prices.power);
         for (square, voltage) in zip(&mut self.squares, &self.voltages) {
-            square.store(voltage.load(simd).norm_sqr());
+            square.store(exact::square(voltage.load(simd)));
         }
         self.outputs.clear();
         (self.outputs).extend((0..problem.ranges.len()).map(gathered(hints)));
@@ -177,7 +178,7 @@ impl Refiner {
             currents[line.parent].accumulate(C32::splat(simd, -line.impedance) * excess.load(simd));
         }
         for (current, voltage) in zip(&mut *currents, &self.voltages) {
-            current.store((current.load(simd) / voltage.load(simd)).conj());
+            current.store(conj_over(current.load(simd), voltage.load(simd)));
         }
         state::flow(simd, lines, (&mut self.voltages, currents), None, core);
     }
@@ -188,7 +189,7 @@ impl Refiner {
         let (lines, prices) = (problem.lines, &self.search.prices);
         let zero = F32::splat(simd, 0.0);
         for (index, bus) in lines.buses.iter().enumerate().skip(1) {
-            let square = self.voltages[index].load(simd).norm_sqr();
+            let square = exact::square(self.voltages[index].load(simd));
             // Looking one round ahead keeps the steps from circling.
             let ahead = square * 2.0 - self.squares[index].load(simd);
             let excess = (ahead - bus.squares[1])
@@ -207,8 +208,8 @@ impl Refiner {
                 self.steps.of_voltage(simd, index),
             );
             let ahead = self.ahead[index].load(simd);
-            let above = (ahead - bus.squares[1]).mul_add(step, price).max(0.0);
-            let below = (ahead - bus.squares[0]).mul_add(step, price).min(0.0);
+            let above = fused(ahead - bus.squares[1], step, price).max(0.0);
+            let below = fused(ahead - bus.squares[0], step, price).min(0.0);
             self.voltage_prices[index].store(above + below);
         }
         for (index, line) in lines.lines.iter().enumerate() {
@@ -217,7 +218,7 @@ impl Refiner {
                 self.squares[line.child].load(simd),
             );
             let (least, limit) = (
-                flow.norm_sqr() * square,
+                exact::square(flow) * square,
                 problem.flows.ceilings[index].current.powi(2),
             );
             let most = match index.checked_sub(lines.core_lines) {
@@ -231,8 +232,8 @@ impl Refiner {
             let gain = prices.terms(simd, lines, index, None).losses + price;
             let step = self.steps.of_current(simd, problem, index);
             let [low, high] = [
-                (least - limit).mul_add(step, price),
-                (most - limit).mul_add(step, price),
+                fused(least - limit, step, price),
+                fused(most - limit, step, price),
             ];
             self.current_prices[index].store(gain.max(low).min(high).max(0.0));
             let excess = (most.min(limit) - least).max(0.0);
@@ -254,7 +255,7 @@ impl Refiner {
                 C32::splat(simd, lines.weight(index)),
                 &problem.flows.ceilings[index],
             );
-            let own = flow.norm_sqr() * square;
+            let own = exact::square(flow) * square;
             cost -= weight * (own - along(flow, centre * 2.0) * square);
             let most = (along(flow, ceiling.centre * 2.0) * square + ceiling.bound)
                 .min(ceiling.current.powi(2));
@@ -266,7 +267,7 @@ impl Refiner {
             (&mut self.total_prices.im, cost.im, saving.im),
         ] {
             let push = (saving - cost) / (saving.abs() + cost.abs() + f32::MIN_POSITIVE);
-            price.store(push.mul_add(stride, price.load(simd)).max(0.0));
+            price.store(fused(push, stride, price.load(simd)).max(0.0));
         }
     }
 

@@ -14,6 +14,7 @@ use super::polygon::Curve;
 use super::prices::Prices;
 use super::state::{close, flow};
 use super::{Hint, Hinted, Problem};
+use crate::exact::{conj_times, times};
 
 pub const LANES: usize = F32s::LANES;
 /// Rounds towards the state, towards its prices, and towards those that allow for the ceilings.
@@ -125,11 +126,12 @@ impl Search {
     pub fn exchanges<S: Simd>(&mut self, simd: S, problem: &Problem, hints: &[Hinted]) -> C32s {
         self.find_state(simd, problem, hints);
         let (lines, voltages) = (problem.lines, &self.prices.power);
-        let interface = voltages[0].load(simd);
-        let mut exchange = interface * interface * narrow(lines.idle) - self.powers[0].load(simd);
+        let interface = voltages[0].re.load(simd);
+        let mut exchange = C32::splat(simd, narrow(lines.idle)) * (interface * interface)
+            - self.powers[0].load(simd);
         for line in lines.lines.iter().filter(|line| line.parent == 0) {
-            let flow = self.prices.flows[line.slot].load(simd) * line.ratio.conj();
-            exchange -= flow.mul_conj(voltages[line.child].load(simd)) * interface;
+            let flow = times(self.prices.flows[line.slot].load(simd), line.ratio.conj());
+            exchange -= conj_times(voltages[line.child].load(simd), flow) * interface;
         }
         exchange.into()
     }

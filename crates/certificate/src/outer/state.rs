@@ -3,6 +3,7 @@
 use grid::lanes::{C32s, Simd};
 
 use super::lines::Lines;
+use crate::exact::{add_product, conj_over, times};
 
 /// One round towards the power flow. `currents` come as what each bus injects, and as any for the chords.
 ///
@@ -19,17 +20,17 @@ pub fn flow<S: Simd>(
     for line in chords {
         let current = currents[line.slot].load(simd);
         currents[line.child].accumulate(-current);
-        currents[line.parent].accumulate(current * line.ratio);
+        currents[line.parent].accumulate(times(current, line.ratio));
     }
     for line in tree.iter().rev() {
-        let current = currents[line.slot].load(simd) * line.ratio;
+        let current = times(currents[line.slot].load(simd), line.ratio);
         currents[line.parent].accumulate(current);
     }
     let mut drops = vec![C32s::ZERO; chords.len()];
     for (drop, path) in drops.iter_mut().zip(&lines.loops) {
         for &(index, sign) in path {
             let line = &lines.lines[index];
-            drop.accumulate(currents[line.slot].load(simd) * (line.impedance * sign));
+            drop.accumulate(times(currents[line.slot].load(simd), line.impedance * sign));
         }
     }
     for (line, change) in lines.lines.iter().zip(close(simd, lines, &drops, core)) {
@@ -37,18 +38,21 @@ pub fn flow<S: Simd>(
     }
     for line in tree {
         let current = currents[line.slot].load(simd);
-        let voltage = current.mul_add(line.impedance, voltages[line.parent].load(simd));
+        let voltage = add_product(current, line.impedance, voltages[line.parent].load(simd));
         voltages[line.child].store(voltage);
         let next = match powers {
             None => current,
             Some(powers) => powers[line.child].load(simd),
         };
-        currents[line.slot].store((next / voltage).conj());
+        currents[line.slot].store(conj_over(next, voltage));
     }
     if powers.is_none() {
         for line in chords {
-            let flow = currents[line.slot].load(simd) / voltages[line.child].load(simd);
-            currents[line.slot].store(flow.conj());
+            let flow = conj_over(
+                currents[line.slot].load(simd),
+                voltages[line.child].load(simd),
+            );
+            currents[line.slot].store(flow);
         }
     }
 }
@@ -63,14 +67,14 @@ pub fn close<'a, S: Simd>(
 ) -> &'a [C32s] {
     slots.fill(C32s::ZERO);
     for (line, drop) in lines.lines.iter().zip(drops) {
-        let current = drop.load(simd) * line.impedance.inv();
+        let current = times(drop.load(simd), line.impedance.inv());
         slots[line.child].accumulate(current);
-        slots[line.parent].accumulate(-current * line.ratio);
+        slots[line.parent].accumulate(times(current, -line.ratio));
     }
     lines.core.solve(simd, slots);
     let currents = &mut slots[lines.core.first_terminal..][..lines.core_lines];
     for ((line, drop), current) in lines.lines.iter().zip(drops).zip(&mut *currents) {
-        current.accumulate(-drop.load(simd) * line.impedance.inv());
+        current.accumulate(times(drop.load(simd), -line.impedance.inv()));
     }
     currents
 }

@@ -7,6 +7,7 @@ use grid::lanes::{C32s, F32, F32s, Simd, prelude::*};
 
 use super::Problem;
 use super::lines::Lines;
+use crate::exact::{fused, square};
 
 /// A price of 1 moves a device by this share of its size. At 2 the rounds no longer settle.
 pub const DEVICE_PACE: f32 = 0.5;
@@ -73,10 +74,14 @@ impl Steps {
         }
         (self.voltages[0], self.flows[0]) = Default::default();
         for (line, ceiling) in tree.iter().zip(&problem.flows.ceilings[chords..]) {
-            let own = flows[line.slot].load(simd).norm_sqr() * squares[line.child].load(simd);
+            let own = square(flows[line.slot].load(simd)) * squares[line.child].load(simd);
             let is_near = own.simd_gt(NEAR * ceiling.current.powi(2));
             let above = self.voltages[line.parent].load(simd) + is_near.select(zero + 1.0, zero);
-            let price = (self.voltages[line.child].load(simd)).mul_add(2.0 * line.length, above);
+            let price = fused(
+                self.voltages[line.child].load(simd),
+                2.0 * line.length,
+                above,
+            );
             self.voltages[line.child].store(price);
             self.flows[line.child].store(price * self.sizes[line.child]);
         }
@@ -86,8 +91,11 @@ impl Steps {
         }
         for line in tree {
             let (flow, above) = (self.flows[line.child], self.voltages[line.parent]);
-            self.voltages[line.child]
-                .store(flow.load(simd).mul_add(2.0 * line.length, above.load(simd)));
+            self.voltages[line.child].store(fused(
+                flow.load(simd),
+                2.0 * line.length,
+                above.load(simd),
+            ));
         }
     }
 

@@ -2,6 +2,8 @@
 
 use grid::lanes::{C32, F32, F32s, Simd, prelude::*};
 
+use crate::exact::fused;
+
 const LANES: usize = F32s::LANES;
 /// How many terms are added in `f32` before their sum moves on to `f64`.
 const BLOCK: usize = 32;
@@ -52,7 +54,7 @@ impl<S: Simd> Sum<S> {
     /// The allowance also covers the few roundings within each term.
     #[inline(always)]
     fn flush(&mut self) {
-        let block = self.size.mul_add(BLOCK as f32 * f32::EPSILON, self.block);
+        let block = fused(self.size, BLOCK as f32 * f32::EPSILON, self.block);
         for (total, part) in self.totals.iter_mut().zip(block.to_array()) {
             *total += f64::from(part);
         }

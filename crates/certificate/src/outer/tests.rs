@@ -2,7 +2,7 @@
 
 use std::array::from_fn;
 
-use grid::lanes::{C32s, F32s, dispatch};
+use grid::lanes::{C32s, F32s, Level, dispatch};
 use grid::testing::{Solution, newton, random_day};
 use grid::{Complex, Day, Period, narrow, widen};
 use num_complex::Complex32;
@@ -237,7 +237,7 @@ fn no_careful_bound_cuts_off_a_state_and_many_come_closer_than_the_first() {
             .collect();
         let loose = Polygon::within(problem.flows.exchange.iter().copied());
         let first = cut(loose, &bounder.curves(&problem, &hints).0);
-        let curves = bounder.refine(&problem, &hints);
+        let (curves, hull) = (bounder.refine(&problem, &hints), first.clone());
         let excesses =
             (curves.iter()).flat_map(|curve| exchanges.iter().map(|&it| curve.excess(it)));
         let most = excesses.fold(f64::MIN, f64::max);
@@ -255,8 +255,16 @@ fn no_careful_bound_cuts_off_a_state_and_many_come_closer_than_the_first() {
         );
         rated += usize::from(most > -1e-3);
 
-        let again = bounder.refine(&problem, &hints);
-        assert_eq!(format!("{curves:?}"), format!("{again:?}"), "seed {seed}");
+        let both = |bounder: &Bounder| {
+            let problem = bounder.problem(&period, &[], true, 0.0);
+            let first = bounder.curves(&problem, &hints);
+            format!("{first:?} {:?}", bounder.refined(&problem, &hints, &hull))
+        };
+        let unfused = Bounder {
+            level: Level::baseline(),
+            ..Bounder::new(&day).unwrap()
+        };
+        assert_eq!(both(&bounder), both(&unfused), "seed {seed}");
         let second = cut(first.clone(), &curves);
         closer += usize::from(second.area() < 0.95 * first.area());
     }

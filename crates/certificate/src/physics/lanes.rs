@@ -3,8 +3,9 @@
 //! A sweep visits one row at a time, so its lanes hold 16 cases. Everything else combines cases
 //! row by row, so its lanes hold a *block* of 16 rows. A tile of 16 by 16 turns one into the other.
 
-use grid::lanes::{C32, F32, F32s, Simd, prelude::*, transposed};
-use num_complex::Complex32;
+use grid::lanes::{F32, F32s, Simd, prelude::*, transposed};
+
+pub use crate::exact::*;
 
 pub const LANES: usize = F32s::LANES;
 
@@ -36,54 +37,6 @@ pub fn turn_into<S: Simd, const N: usize>(
             put(place, tile, *line);
         }
     }
-}
-
-/// `x * factor + addend`, rounded once. A processor that can't fuse the two emulates it, slowly,
-/// and so gets the same bits.
-#[inline(always)]
-pub fn fused<S: Simd>(x: F32<S>, factor: impl SimdInto<F32<S>, S>, addend: F32<S>) -> F32<S> {
-    x.mul_add_precise(factor, addend)
-}
-
-/// The real part of `x * factor`, plus `addend`.
-#[inline(always)]
-pub fn add_real_part<S: Simd>(x: C32<S>, factor: Complex32, addend: F32<S>) -> F32<S> {
-    fused(x.re, factor.re, fused(x.im, -factor.im, addend))
-}
-
-/// `x * factor + addend`.
-#[inline(always)]
-pub fn add_product<S: Simd>(x: C32<S>, factor: Complex32, addend: C32<S>) -> C32<S> {
-    C32::new(
-        add_real_part(x, factor, addend.re),
-        fused(x.re, factor.im, fused(x.im, factor.re, addend.im)),
-    )
-}
-
-/// `x * factor + addend`, for a real x.
-#[inline(always)]
-pub fn add_multiple<S: Simd>(x: F32<S>, factor: Complex32, addend: C32<S>) -> C32<S> {
-    C32::new(
-        fused(x, factor.re, addend.re),
-        fused(x, factor.im, addend.im),
-    )
-}
-
-/// `x.conj() * y`.
-#[inline(always)]
-pub fn conj_times<S: Simd>(x: C32<S>, y: C32<S>) -> C32<S> {
-    C32::new(dot(x, y), x.re.mul_sub_precise(y.im, x.im * y.re))
-}
-
-/// The real part of `x.conj() * y`.
-#[inline(always)]
-pub fn dot<S: Simd>(x: C32<S>, y: C32<S>) -> F32<S> {
-    fused(x.re, y.re, x.im * y.im)
-}
-
-#[inline(always)]
-pub fn size<S: Simd>(x: C32<S>) -> F32<S> {
-    dot(x, x).sqrt()
 }
 
 /// One of the values in some blocks.
