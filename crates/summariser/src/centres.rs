@@ -9,6 +9,7 @@ use tracer::{Goal, Margin, Status, Task, Witness};
 use crate::Error;
 use crate::across::{Across, Traced};
 use crate::interface::Interface;
+use crate::reserves::Reserves;
 
 /// A centre with less slack than this makes its period troubled.
 pub const AMPLE_SLACK: f64 = 0.008;
@@ -144,7 +145,7 @@ pub fn confirm(checker: &Checker, period: usize, centre: &mut Traced) {
         centre.witness.slack = centre.witness.slack.min(-1.0);
         return;
     };
-    let (per_slack, reserves) = (margin_for(1.0), checker.model().reserves(period));
+    let (per_slack, reserves) = (margin_for(1.0), Reserves::new(checker, period));
     for (_, voltages) in flows {
         for Excess { limit, amount } in day.network.excesses(&voltages) {
             let amount = amount + reserves.as_ref().map_or(0.0, |it| it.at(limit));

@@ -2,6 +2,8 @@
 //!
 //! The tracer only has an estimate of that room, so the prover judges each centre that has little more.
 
+mod estimate;
+
 use std::sync::Arc;
 
 use certificate::Checker;
@@ -14,6 +16,7 @@ use crate::anchor::{self, Anchor};
 use crate::centres::Known;
 use crate::classes::Fleet;
 use crate::progress::Meter;
+pub use estimate::Reserves;
 
 /// A centre with more slack than this has room for any estimate's error.
 pub const SURE_SLACK: f64 = 0.1;
@@ -34,7 +37,7 @@ fn leave(
     raise: f64,
 ) {
     for period in periods {
-        if let Some(reserves) = checker.model().reserves(period) {
+        if let Some(reserves) = Reserves::new(checker, period) {
             model.reserve(period, |limit| raise * reserves.at(limit));
         }
     }

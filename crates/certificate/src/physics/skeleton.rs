@@ -1,8 +1,8 @@
 //! The vertices and edges of the cells, and their ranks.
 //!
-//! A cell is one face joined with the centre and every pole. A pull shrinks whatever rests on its
-//! vertex. The rim sets the region's size, and the faces its shape. So an edge between two ranks
-//! pulls its higher end.
+//! The faces are a triangulation of the region, and a cell is one of them joined with the centre and
+//! every pole. A pull shrinks whatever rests on its vertex. The boundary sets the region's size, and
+//! the faces its shape. So an edge between two ranks pulls its higher end.
 
 /// The slot of the witness that the others are pulled towards. It needs room at every limit.
 pub const CENTRE: usize = 0;
@@ -11,7 +11,7 @@ pub const CENTRE: usize = 0;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rank {
     /// On an edge that only one face has.
-    Rim,
+    Boundary,
     Inner,
     Centre,
     Pole,
@@ -97,7 +97,7 @@ impl Skeleton {
             }
         }
         for pair in (0..count * count).filter(|&pair| faces_of_pair[pair] == 1) {
-            (ranks[pair / count], ranks[pair % count]) = (Rank::Rim, Rank::Rim);
+            (ranks[pair / count], ranks[pair % count]) = (Rank::Boundary, Rank::Boundary);
         }
         for pole in poles.iter().filter_map(|&slot| places[slot]) {
             ranks[pole] = Rank::Pole;

@@ -69,7 +69,7 @@ impl Quadratics {
             }
         }
         // An edge of a higher rank gains from every pull of a lower one.
-        for rank in [Rank::Rim, Rank::Inner, Rank::Pole] {
+        for rank in [Rank::Boundary, Rank::Inner, Rank::Pole] {
             let is_due = |edge: &Edge| edge.ranks[1] == rank && edge.spoke().is_none();
             for (edge, limit, twice) in failing().filter(|(edge, ..)| is_due(edge)) {
                 let ([j, k], share) = (edge.ends, edge.share);

@@ -1,0 +1,76 @@
+//! A view of the model, from which a search may estimate what a proof will need. No proof reads it.
+
+use super::{Mesh, Model, Part, Rating, Row, places};
+
+/// A branch, or a mesh, with all that hangs from one bus by it.
+pub struct Piece<'a> {
+    /// The bus that it hangs from.
+    pub root: usize,
+    /// One for a branch.
+    pub rows: &'a [Row],
+    pub ratings: &'a [Rating],
+    mesh: Option<&'a Mesh>,
+}
+
+impl Piece<'_> {
+    /// For a mesh, takes bounds on its buses' currents. Gives those on what reaches its root, then on
+    /// each row's F, and then on each rating's.
+    pub fn bounds(&self, currents: impl Iterator<Item = f32>) -> Option<Vec<f32>> {
+        let (mesh, slots) = self.mesh.map(|mesh| (mesh, mesh.bound(currents)))?;
+        let (rows, ratings) = (&slots[1..], &slots[mesh.sweep.first_terminal..]);
+        let parts = [
+            &[slots[mesh.sweep.interface]],
+            &rows[..self.rows.len()],
+            &ratings[..self.ratings.len()],
+        ];
+        Some(parts.concat())
+    }
+}
+
+impl Model<'_> {
+    /// The whole network. Each piece is before the one that it hangs from.
+    pub fn pieces(&self) -> Vec<Piece<'_>> {
+        let (bus_of, mut pieces) = (|row: usize| self.rows[row].bus as usize, Vec::new());
+        for bundle in self.bundles.iter().rev() {
+            for (index, lateral) in self.laterals[bundle.laterals.clone()].iter().enumerate() {
+                let rows = bundle.places(index, lateral.rows).rev();
+                pieces.extend(rows.map(|place| &bundle.rows[place]).map(|row| {
+                    match row.parent as usize {
+                        parent if parent == index => self.branch(row, bus_of(lateral.parent)),
+                        parent => self.branch(row, bundle.rows[parent].bus as usize),
+                    }
+                }));
+            }
+        }
+        for part in &self.parts {
+            match part {
+                Part::Branches(rows) => {
+                    let rows = self.rows[rows.clone()].iter().filter(|row| row.bus > 0);
+                    pieces.extend(
+                        rows.rev()
+                            .map(|it| self.branch(it, bus_of(it.parent as usize))),
+                    );
+                }
+                &Part::Mesh(mesh) => {
+                    let mesh = &self.meshes[mesh];
+                    pieces.push(Piece {
+                        root: bus_of(mesh.root),
+                        rows: &self.rows[mesh.rows.clone()],
+                        ratings: &self.ratings[mesh.ratings.clone()],
+                        mesh: Some(mesh),
+                    });
+                }
+            }
+        }
+        pieces
+    }
+
+    fn branch<'a>(&'a self, row: &'a Row, root: usize) -> Piece<'a> {
+        Piece {
+            root,
+            rows: std::slice::from_ref(row),
+            ratings: &self.ratings[places(&row.ratings)],
+            mesh: None,
+        }
+    }
+}
