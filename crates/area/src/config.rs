@@ -21,9 +21,14 @@ pub struct Config {
     pub threads: Option<usize>,
     /// The share of a period's region that a full summary may leave out.
     pub tolerance: Option<f64>,
-    /// Whether a coarse summary is saved first when the full one is slow.
+    /// Whether a coarse summary is saved first when the full one might miss the gate.
     #[serde(default = "yes")]
     pub coarse: bool,
+    /// Whether every gate waits for the full summaries, as a drill's may. That spares a busy machine
+    /// the coarse ones, a tenth of its time. It is off because any other gate would then find queued
+    /// areas with no summary. See `journal/early-gates.md`.
+    #[serde(default)]
+    pub gate_waits: bool,
     /// The local API's address.
     pub listen: Option<SocketAddr>,
     /// The address for Prometheus metrics and the health check.
@@ -54,6 +59,7 @@ impl Config {
             threads: None,
             tolerance: None,
             coarse: true,
+            gate_waits: false,
             listen: None,
             metrics: None,
             max_age: MaxAge::default(),

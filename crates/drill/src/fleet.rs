@@ -9,7 +9,7 @@ use grid::table::{Row, Table};
 use jiff::Timestamp;
 use protocol::calls::MAX_LISTED;
 
-use crate::events::{Action, Blow, Event, Node, Target};
+use crate::events::{Action, Awaited, Blow, Event, Node, Target};
 use crate::files;
 
 pub const SCHEDULERS: usize = 2;
@@ -127,6 +127,15 @@ impl Fleet {
             branch,
         });
         ties.collect()
+    }
+
+    /// Whether it has gates, and each waits for the full summaries.
+    pub fn gates_wait(&self) -> bool {
+        let mut gates = self.events.iter().filter_map(|event| match event.action {
+            Action::Gate(awaited) => Some(awaited != Awaited::None),
+            _ => None,
+        });
+        gates.next() == Some(true) && gates.all(|waits| waits)
     }
 
     /// The first row of the forecasts, where the first cycle starts.

@@ -202,6 +202,7 @@ impl Layout {
         area::Config {
             threads: options.area_threads,
             coarse: options.coarse,
+            gate_waits: self.fleet.gates_wait(),
             outputs: Some(OUTPUTS.into()),
             ties: self.fleet.ties_of(index),
             max_age: area::MaxAge {

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use jiff::Timestamp;
-use ledger::{AreaView, Fallback, Terms, Verdict, Verification};
+use grid::PERIOD;
+use jiff::{SignedDuration, Timestamp};
+use ledger::{AreaView, Cycle, Fallback, Terms, Verdict, Verification};
 use summary::{Delivery, Digest};
 use tokio::sync::{oneshot, watch};
 
@@ -22,6 +23,8 @@ pub struct Setting {
     pub switched_at: Option<Timestamp>,
     /// Why nobody knows who feeds one of them.
     pub dispute: Option<String>,
+    /// When the open gate is due, if gates keep to the clock.
+    pub gate: Option<Timestamp>,
 }
 
 impl Setting {
@@ -36,8 +39,19 @@ impl Setting {
             ties_revision: view.ties_revision,
             switched_at: view.ties.values().map(|tie| tie.switched_at).max(),
             dispute: disputed.map(|(id, tie)| tie.dispute(id)),
+            gate: (view.last_ended.as_ref()).and_then(|it| next_gate(&it.cycle, view.cycle.start)),
         }
     }
+}
+
+/// A gate closes as long before its cycle's `start` as the `last` was due to. That holds only if the
+/// last kept to the clock: a trial's gates come sooner, and an administrator's at any time.
+fn next_gate(last: &Cycle, start: Timestamp) -> Option<Timestamp> {
+    let delay = SignedDuration::from_secs(last.delay_s.into());
+    let due = last.closed_at?.checked_sub(delay).ok()?;
+    let lead = last.start.duration_since(due);
+    let kept_time = lead.abs() <= PERIOD * 4 && due.duration_since(last.opened_at) > PERIOD / 2;
+    start.checked_sub(lead).ok().filter(|_| kept_time)
 }
 
 /// Names the files that were read, whether or not they changed anything.
@@ -155,4 +169,24 @@ pub trait Site: Send + Sync {
 
     /// Says why the registry refused the last fallback, or that it didn't.
     fn fallback_refused(&self, _cause: Option<String>) {}
+}
+
+#[test]
+fn only_a_gate_that_keeps_to_the_clock_is_foreseen() {
+    let at = |time| format!("2027-06-01T{time}Z").parse::<Timestamp>().unwrap();
+    let after = |opened, closed, delay_s| {
+        let last = Cycle {
+            number: 1,
+            start: at("12:00:00"),
+            periods: 96,
+            opened_at: at(opened),
+            closed_at: Some(at(closed)),
+            delay_s,
+            bytes_in: 0,
+        };
+        next_gate(&last, at("12:15:00"))
+    };
+    assert_eq!(after("11:40:02", "11:55:20", 20), Some(at("12:10:00")));
+    assert_eq!(after("11:54:48", "11:55:00", 0), None);
+    assert_eq!(after("03:00:00", "03:15:00", 0), None);
 }

@@ -2,6 +2,7 @@
 
 mod aim;
 mod charge;
+mod effort;
 mod followed;
 mod inputs;
 mod meter;
@@ -134,9 +135,11 @@ impl Station {
 
     /// It blocks. The turn lasts until the claim is dropped, or lapses.
     fn await_turn(&self, urgency: Urgency) -> Claim {
-        let last = lock(&self.last_case).as_ref().map(|case| case.day.clone());
-        let buses = last.map_or(0, |day| day.network.buses.len());
-        let mut claim = self.solver.board.claim(buses);
+        let effort = lock(&self.last_case)
+            .as_ref()
+            .map(|it| self.solver.effort(it));
+        let takes = effort.map(|it| it.time_left()).unwrap_or_default();
+        let mut claim = self.solver.board.claim(takes);
         claim.await_turn(urgency);
         claim
     }
@@ -161,7 +164,8 @@ impl Site for Arc<Station> {
         case: &Case,
         coarse: Option<oneshot::Sender<Proof>>,
     ) -> Result<Proof, String> {
-        let proof = self.solver.summarise(case.clone(), coarse).await;
+        let gate = lock(&self.ties).as_ref().and_then(|it| it.gate);
+        let proof = self.solver.summarise(case.clone(), gate, coarse).await;
         // Which readings are covered has changed with it.
         self.changes.send_replace(());
         proof

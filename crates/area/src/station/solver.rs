@@ -7,11 +7,13 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use certificate::{Certified, Evidence, Spool};
+use jiff::Timestamp;
 use summariser::{Error, Run, Settings, WarmStart};
 use summary::Digest;
 use tokio::sync::oneshot;
 
-use super::pace::Pace;
+use super::effort::Effort;
+use super::pace::{Outlook, Pace, SHORT_RUN};
 use super::study::Case;
 use super::{inputs, lock};
 use crate::Config;
@@ -23,21 +25,11 @@ use crate::turns::Board;
 /// it has stood this long.
 const SETTLING: Duration = Duration::from_secs(1);
 
-/// A full summary with no more periods than this left to prove is too quick to need a coarse one.
-const SHORT_RUN: usize = 16;
-
-/// A coarse summary is made once the full one looks like taking this much longer,
-const LONG_RUN: Duration = Duration::from_secs(2);
-/// which is judged once it has had a core this long, since its first periods are slow,
-const FIRST_LOOK: Duration = Duration::from_secs(1);
-/// and then this often,
+/// A full summary may take half of the time to the gate, and at least and at most this long. If it
+/// looks like taking longer, a coarse one is made. A gate that can't be foreseen may close at once.
+const ALLOWED: [Duration; 2] = [Duration::from_secs(1), Duration::from_mins(1)];
+/// How often that is judged again while it runs.
 const LOOK: Duration = Duration::from_millis(200);
-/// or first of all, after this long a wait for a core. In a shorter queue, coarse summaries would
-/// only delay every full one.
-const LONG_WAIT: Duration = Duration::from_secs(if cfg!(test) { 1 } else { 15 });
-
-/// A bus in a loop costs about this many more than others. The longest work must start first.
-const LOOPED_BUS: usize = 4;
 
 pub struct Solver {
     /// The folder that evidence is spooled to.
@@ -48,12 +40,15 @@ pub struct Solver {
     /// The last full summary, until another is begun, and the last other day that it covered.
     proved: Mutex<Option<(Case, Certified, Digest)>>,
     settings: Settings,
-    may_spread: bool,
+    threads: Option<usize>,
+    gate_waits: bool,
     archives: bool,
     /// Its lock also makes a new run wait until an abandoned one has let go of its memory.
     warm: Mutex<WarmStart>,
     /// When the last two runs began.
     began: Mutex<[Option<Instant>; 2]>,
+    /// What a period took in the last long run.
+    per_period: Mutex<Option<Duration>>,
 }
 
 /// The names of the files that hold its pages.
@@ -73,10 +68,12 @@ impl Solver {
             needed: Mutex::default(),
             proved: Mutex::default(),
             settings,
-            may_spread: config.threads.is_none(),
+            threads: config.threads.map(|_| config.threads()),
+            gate_waits: config.gate_waits,
             archives: config.archive.is_some(),
             warm: Mutex::default(),
             began: Mutex::default(),
+            per_period: Mutex::default(),
         }
     }
 
@@ -94,21 +91,41 @@ impl Solver {
         tokio::task::spawn_blocking(|| others.into_iter().try_for_each(std::fs::remove_file));
     }
 
-    /// As [`crate::agent::Site::summarise`].
+    pub fn effort(&self, case: &Case) -> Effort {
+        Effort::expected(&case.day, *lock(&self.per_period))
+    }
+
+    fn allowed(&self, gate: Option<Timestamp>) -> Duration {
+        let left = gate.and_then(|it| it.duration_since(protocol::clock::now()).try_into().ok());
+        match self.gate_waits {
+            true => ALLOWED[1],
+            false => left.map_or(ALLOWED[0], |it: Duration| {
+                (it / 2).clamp(ALLOWED[0], ALLOWED[1])
+            }),
+        }
+    }
+
+    /// As [`crate::agent::Site::summarise`], for a `gate` that is expected then.
     pub async fn summarise(
         self: &Arc<Self>,
         case: Case,
+        gate: Option<Timestamp>,
         coarse: Option<oneshot::Sender<Proof>>,
     ) -> Result<Proof, String> {
-        let (solver, restless_until) = (self.clone(), self.note_new_run());
+        let outlook = Outlook {
+            restless_until: self.note_new_run(),
+            allowed: coarse.as_ref().map(|_| self.allowed(gate)),
+            threads: self.threads,
+        };
+        let (solver, effort) = (self.clone(), self.effort(&case));
         let (sender, receiver) = oneshot::channel();
         *lock(&self.proved) = None;
         std::thread::spawn(move || {
             crate::os::work_in_background();
-            let network = &case.day.network;
-            let claim = (solver.board).claim(network.buses.len() + LOOPED_BUS * network.core);
-            let is_abandoned = || sender.is_closed();
-            let pace = Pace::new(claim, restless_until, &is_abandoned).spreading(solver.may_spread);
+            let (claim, is_abandoned) = (solver.board.claim(effort.time_left()), || {
+                sender.is_closed()
+            });
+            let pace = Pace::new(claim, effort, outlook, &is_abandoned);
             let outcome = solver
                 .solve(&case, &pace, coarse)
                 .and_then(|full| Ok((solver.pack(&full, &case)?, full, case)));
@@ -156,16 +173,16 @@ impl Solver {
         pace: &Pace,
         mut coarse: Option<oneshot::Sender<Proof>>,
     ) -> anyhow::Result<Certified> {
-        let asked = Instant::now();
         let mut warm = lock(&self.warm);
+        pace.set_up();
         pace.await_turn()?;
-        let (began, queued) = (Instant::now(), pace.waited().unwrap_or_default());
         let spool = Spool::in_folder(&self.pages).unwrap_or_default();
         let run = Run::resuming(&case.day, spool.clone(), pace, &mut warm)?;
         let full = run.begin_full(&self.settings, &mut warm);
-        let open = full.open_periods();
-        coarse.take_if(|_| open <= SHORT_RUN);
-        if began - asked > LONG_WAIT {
+        let is_long = full.open_periods() > SHORT_RUN;
+        pace.open(full.open_periods());
+        coarse.take_if(|_| !is_long);
+        if pace.is_late() {
             self.send_coarse(&run, case, pace, &mut coarse);
         }
         let full = std::thread::scope(|scope| {
@@ -173,14 +190,8 @@ impl Solver {
             let (run, coarse) = (&run, &mut coarse);
             if coarse.is_some() {
                 scope.spawn(move || {
-                    let next_look = |looks| (LOOK * looks).saturating_sub(began.elapsed());
-                    let mut looks = (1..).map(|looks| ended.recv_timeout(next_look(looks)));
-                    while looks.next() == Some(Err(RecvTimeoutError::Timeout)) {
-                        let worked = pace
-                            .waited()
-                            .map(|it| (began.elapsed() + queued).saturating_sub(it));
-                        if worked.is_some_and(|it| is_long(it, pace.periods_left().min(open), open))
-                        {
+                    while ended.recv_timeout(LOOK) == Err(RecvTimeoutError::Timeout) {
+                        if pace.is_late() {
                             return self.send_coarse(run, case, pace, coarse);
                         }
                     }
@@ -190,6 +201,9 @@ impl Solver {
             drop(running);
             full
         });
+        if is_long && full.is_ok() {
+            *lock(&self.per_period) = Some(lock(&pace.effort).per_period());
+        }
         // A failure stops its run, but a coarse summary may still be found.
         if coarse.is_some() && full.as_ref().is_err_and(|it| *it != Error::Cancelled) {
             drop(run);
@@ -247,11 +261,6 @@ impl Solver {
     }
 }
 
-/// Whether the periods that are `left` will take long, at the pace of the others that were `open`.
-fn is_long(elapsed: Duration, left: usize, open: usize) -> bool {
-    elapsed >= FIRST_LOOK && elapsed * left as u32 > LONG_RUN * (open - left) as u32
-}
-
 #[cfg(test)]
 impl Solver {
     /// Makes a run that is started now wait long.
@@ -260,15 +269,9 @@ impl Solver {
         let holder = tokio::task::spawn_blocking(move || {
             let _warm = lock(&solver.warm);
             locked.send(()).unwrap();
-            std::thread::sleep(LONG_WAIT + LONG_RUN);
+            std::thread::sleep(3 * ALLOWED[0]);
         });
         is_locked.recv().unwrap();
         async { holder.await.unwrap() }
     }
-}
-
-#[test]
-fn a_run_is_long_by_what_is_left_of_it() {
-    assert!(!is_long(LOOK, 96, 96) && !is_long(FIRST_LOOK, 60, 96) && !is_long(20 * LOOK, 2, 96));
-    assert!(is_long(FIRST_LOOK, 96, 96) && is_long(FIRST_LOOK, 70, 96));
 }

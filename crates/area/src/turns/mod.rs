@@ -21,7 +21,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rustix::thread::futex;
 
-const LEASE: Duration = Duration::from_secs(1);
+pub const LEASE: Duration = Duration::from_secs(1);
 /// A claim that waits is woken when its turn comes. It also wakes this often, to renew itself.
 const NAP: futex::Timespec = futex::Timespec {
     tv_sec: 0,
@@ -29,14 +29,17 @@ const NAP: futex::Timespec = futex::Timespec {
 };
 /// Claims beyond this many still wait their turn, but nobody waits for them.
 const SLOTS: usize = 1024;
-/// The largest areas go first, so that the last to finish are short and keep every core busy. A
-/// head start, unlike an order by size, can't starve the small ones.
-const HEAD_START_PER_BUS: Duration = Duration::from_millis(1);
+/// The slowest areas go first, so that the last to finish are short and keep every core busy. A head
+/// start of so many times their summary's time, unlike a fixed order, can't starve the quick ones.
+const HEAD_START: u32 = 4;
+const LONGEST_HEAD_START: Duration = Duration::from_mins(1);
 
 /// Every claim of one urgency ranks before all those of the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
     Verification,
+    /// A coarse summary, for an area whose full one might miss the gate.
+    Stopgap,
     /// The area would fall back if the gate closed now.
     FirstSummary,
     /// It has a coarse summary.
@@ -49,7 +52,8 @@ pub enum Urgency {
 pub struct Board {
     /// None if it can't be used.
     slots: &'static [Slot],
-    cores: usize,
+    pub cores: usize,
+    lease: Duration,
 }
 
 /// Times are Unix microseconds. All zeros is a free slot.
@@ -61,11 +65,8 @@ pub struct Slot {
     process: AtomicU32,
     /// 1 while its claim waits to be woken.
     is_asleep: AtomicU32,
-}
-
-/// A claim also lapses when the clock is set back.
-fn is_live(renewed: u64, now: u64) -> bool {
-    now.abs_diff(renewed) < LEASE.as_micros() as u64
+    /// How much longer it expects to need a core, in microseconds.
+    work: AtomicU64,
 }
 
 fn microseconds(time: SystemTime) -> u64 {
@@ -90,7 +91,7 @@ impl Board {
             let cores = rustix::thread::sched_getaffinity(None).unwrap_or_default();
             let mut name = DefaultHasher::new();
             (rustix::process::geteuid().as_raw(), cores).hash(&mut name);
-            let path = format!("/dev/shm/flexgate-turns-3-{:x}", name.finish());
+            let path = format!("/dev/shm/flexgate-turns-4-{:x}", name.finish());
             Board::open(Path::new(&path), cores.count() as usize)
         });
         *BOARD
@@ -101,6 +102,13 @@ impl Board {
         Self::open(&folder.path().join("board"), cores)
     }
 
+    /// Its claims don't lapse, however slowly a test runs.
+    #[cfg(test)]
+    pub fn patient(self) -> Self {
+        let lease = Duration::from_hours(1);
+        Self { lease, ..self }
+    }
+
     fn open(path: &Path, cores: usize) -> Self {
         let slots = open_own(path).and_then(|file| crate::os::share_slots(&file, SLOTS));
         let slots = slots.inspect_err(|error| {
@@ -109,13 +117,30 @@ impl Board {
         Self {
             slots: slots.unwrap_or_default(),
             cores: cores.max(1),
+            lease: LEASE,
         }
     }
 
-    /// Takes a place in the queue, which others see from its first [`Claim::renew`].
-    pub fn claim(self, buses: usize) -> Claim {
-        let made = microseconds(SystemTime::now() - HEAD_START_PER_BUS * buses as u32);
-        Claim::new(self, made)
+    /// Takes a place in the queue for an area whose summary `takes` so long. Others see it from its
+    /// first [`Claim::renew`].
+    pub fn claim(self, takes: Duration) -> Claim {
+        let head_start = (HEAD_START * takes).min(LONGEST_HEAD_START);
+        Claim::new(self, microseconds(SystemTime::now() - head_start))
+    }
+
+    /// How long all claims would keep all cores busy, if the board can be used.
+    pub fn backlog(self) -> Option<Duration> {
+        (!self.slots.is_empty()).then(|| self.time_for(self.live(now())))
+    }
+
+    fn time_for(self, slots: impl Iterator<Item = &'static Slot>) -> Duration {
+        let work = slots.fold(0, |sum, it| it.work.load(SeqCst).saturating_add(sum));
+        Duration::from_micros(work / self.cores as u64)
+    }
+
+    /// A claim also lapses when the clock is set back.
+    fn is_live(self, renewed: u64, now: u64) -> bool {
+        now.abs_diff(renewed) < self.lease.as_micros() as u64
     }
 
     fn pass_over(self, process: u32) {
@@ -129,7 +154,7 @@ impl Board {
     fn live(self, now: u64) -> impl Iterator<Item = &'static Slot> {
         self.slots
             .iter()
-            .filter(move |slot| is_live(slot.renewed.load(SeqCst), now))
+            .filter(move |slot| self.is_live(slot.renewed.load(SeqCst), now))
     }
 
     /// Wakes every claim whose turn it is, and returns the last rank that may work.
@@ -169,7 +194,9 @@ fn open_own(path: &Path) -> io::Result<File> {
 
 /// A place in the queue. Dropping it gives the place up.
 pub struct Claim {
-    board: Board,
+    pub board: Board,
+    /// How much longer it expects to need a core.
+    pub work: Duration,
     made: u64,
     /// Its slot, and the time that it wrote there. If that has changed, the slot is another's.
     posted: Option<(&'static Slot, u64)>,
@@ -180,6 +207,7 @@ impl Claim {
         let posted = None;
         Self {
             board,
+            work: Duration::ZERO,
             made,
             posted,
         }
@@ -190,9 +218,19 @@ impl Claim {
         Self::new(self.board, self.made + places as u64)
     }
 
-    /// Whether there are fewer claims than cores.
-    pub fn has_spare_core(&self) -> bool {
-        !self.board.slots.is_empty() && self.board.live(now()).count() < self.board.cores
+    /// About how long it must wait for the claims of this urgency that rank before it.
+    pub fn queue(&self, urgency: Urgency) -> Duration {
+        let ranks = self.rank(urgency) - self.made..self.rank(urgency);
+        let is_ahead = |slot: &&Slot| ranks.contains(&slot.rank.load(SeqCst));
+        let ahead: Vec<_> = self.board.live(now()).filter(is_ahead).collect();
+        match ahead.len() < self.board.cores {
+            true => Duration::ZERO,
+            false => self.board.time_for(ahead.into_iter()),
+        }
+    }
+
+    fn rank(&self, urgency: Urgency) -> u64 {
+        (urgency as u64) << 56 | self.made
     }
 
     /// Blocks until it is this claim's turn.
@@ -227,14 +265,15 @@ impl Claim {
             .slots
             .iter()
             .map(|it| (it, it.renewed.load(SeqCst)));
-        let free = slots.filter(|(_, renewed)| !is_live(*renewed, now));
+        let free = slots.filter(|(_, renewed)| !self.board.is_live(*renewed, now));
         let slot = self.own().into_iter().chain(free).find(take).map(|it| it.0);
         self.posted = slot.map(|slot| (slot, now));
-        let rank = (urgency as u64) << 56 | self.made;
+        let rank = self.rank(urgency);
         if let Some(slot) = slot {
             slot.rank.store(rank, SeqCst);
             slot.process.store(std::process::id(), SeqCst);
             slot.is_asleep.store(0, SeqCst);
+            slot.work.store(self.work.as_micros() as u64, SeqCst);
         }
         if rank <= self.board.admit(now) {
             return true;

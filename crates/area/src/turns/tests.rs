@@ -3,6 +3,8 @@ use Urgency::*;
 use super::*;
 
 const NOW: u64 = 1_800_000_000_000_000;
+const QUICK: Duration = Duration::from_millis(10);
+const SLOW: Duration = Duration::from_secs(4);
 
 /// Claims on a new board, made one after another.
 fn queue<const N: usize>(cores: usize) -> [Claim; N] {
@@ -43,9 +45,9 @@ fn a_stopped_process_is_passed_over_and_then_takes_its_place_again() {
 }
 
 #[test]
-fn a_larger_area_goes_first() {
+fn a_slower_area_goes_first() {
     let board = queue::<1>(1)[0].board;
-    let (mut small, mut large) = (board.claim(30), board.claim(1_000_000));
+    let (mut small, mut large) = (board.claim(QUICK), board.claim(SLOW));
     assert!(runs(&mut small, Refinement) && runs(&mut large, Refinement));
     assert!(!runs(&mut small, Refinement));
 }
@@ -67,7 +69,7 @@ fn a_paused_area_is_passed_over_and_leaves_its_successor_alone() {
 #[test]
 fn only_the_next_in_line_is_woken_when_a_turn_ends() {
     let board = queue::<1>(1)[0].board;
-    let [mut first, mut second, mut third] = [3000, 2000, 1000].map(|buses| board.claim(buses));
+    let [mut first, mut second, mut third] = [3, 2, 1].map(|it| board.claim(SLOW * it));
     assert!(first.renew(Refinement) && !second.renew(Refinement) && !third.renew(Refinement));
     drop(first);
     let is_asleep = |claim: Claim| claim.posted.unwrap().0.is_asleep.load(SeqCst);
@@ -82,6 +84,6 @@ fn nobody_waits_for_a_clock_that_was_set_back_or_without_a_board() {
 
     let folder = tempfile::tempdir().unwrap();
     let board = Board::open(&folder.path().join("missing/board"), 1);
-    let (mut large, mut small) = (board.claim(1_000_000), board.claim(30));
+    let (mut large, mut small) = (board.claim(SLOW), board.claim(QUICK));
     assert!(runs(&mut large, Refinement) && runs(&mut small, Refinement));
 }

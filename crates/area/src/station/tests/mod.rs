@@ -1,5 +1,6 @@
 //! A live station on a two-bus feeder, driven as its agent drives it.
 
+mod coarse;
 mod following;
 mod readings;
 
@@ -50,6 +51,7 @@ fn setting(later: i32) -> Setting {
         ties_revision: 0,
         switched_at: None,
         dispute: None,
+        gate: None,
     }
 }
 

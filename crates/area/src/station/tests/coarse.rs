@@ -1,0 +1,51 @@
+//! An area that queues for a core, on a machine that other areas keep busy.
+
+use super::*;
+use crate::turns::Board;
+
+/// The summaries that it makes while another area has the only core for `busy`, and then the rest.
+async fn summaries(busy: Duration, gate: Option<Timestamp>, is_early: bool) -> Vec<Quality> {
+    let rig = Rig::with_readings();
+    rig.put("profiles.csv", &forecast([1.0; 96]));
+    let setting = Setting {
+        periods: 96,
+        ..setting(0)
+    };
+    let case = rig.station.input(&setting).await.study.unwrap().day;
+    let mut solver = Solver::new(&rig.station.config);
+    solver.board = Board::in_folder(&rig.folder, 1).patient();
+    let mut other = solver.board.claim(busy);
+    other.work = busy;
+    assert!(other.renew(Urgency::FirstSummary));
+
+    let (solver, (sender, mut coarse)) = (Arc::new(solver), oneshot::channel());
+    let full = tokio::spawn(async move { solver.summarise(case, gate, Some(sender)).await });
+    let mut proofs = Vec::new();
+    if is_early {
+        let first = tokio::time::timeout(Duration::from_mins(2), &mut coarse).await;
+        proofs.push(first.expect("it has no summary").unwrap());
+        assert!(!full.is_finished());
+    }
+    drop(other);
+    proofs.push(full.await.unwrap().unwrap());
+    proofs.extend(coarse.try_recv());
+    let quality = |proof: Proof| summary::Summary::decode(&proof.summary).unwrap().quality;
+    proofs.into_iter().map(quality).collect()
+}
+
+const BUSY: Duration = Duration::from_secs(10);
+
+#[tokio::test]
+async fn a_queued_area_makes_a_coarse_summary_at_once_if_the_gate_may_be_near() {
+    let soon = protocol::clock::now() + BUSY;
+    for gate in [None, Some(soon)] {
+        let made = summaries(BUSY, gate, true).await;
+        assert_eq!(made, [Quality::Coarse, Quality::Full]);
+    }
+}
+
+#[tokio::test]
+async fn it_makes_none_if_the_gate_is_far_off() {
+    let far = protocol::clock::now() + PERIOD;
+    assert_eq!(summaries(BUSY, Some(far), false).await, [Quality::Full]);
+}
