@@ -3,11 +3,8 @@
 use certificate::{Certified, Frame, ProvenPeriod, Rejected};
 use summary::Quality;
 
-use crate::walk::{Job, Walked, gather, join};
+use crate::walk::Job;
 use crate::{Error, Run, Settings, WarmStart, allowances};
-
-/// A thread's first period starts cold, which a shorter walk wouldn't repay.
-const SHORTEST_WALK: usize = 6;
 
 /// A full summary whose open periods are still to be proved.
 pub struct Pending<'a> {
@@ -60,7 +57,7 @@ impl Pending<'_> {
             levels: self.levels,
             outlines: &warm.outlines,
         };
-        for fresh in share_out(&job, self.open, self.settings.threads)? {
+        for fresh in job.walk(self.open, self.settings.threads)? {
             warm.periods[fresh.period] = Some(fresh.proven);
             warm.outlines[fresh.period] = Some(fresh.outline);
         }
@@ -76,20 +73,4 @@ impl Pending<'_> {
         }
         Ok(certified?)
     }
-}
-
-/// Gives each thread a run of consecutive periods. The first failure stops them all.
-fn share_out(job: &Job, mut periods: Vec<usize>, threads: usize) -> Result<Vec<Walked>, Error> {
-    let length = periods.len().div_ceil(threads.max(1)).max(SHORTEST_WALK);
-    let walk = |run| job.walk(run).inspect_err(|_| job.run.meter.stop());
-    std::thread::scope(|scope| {
-        let mut others = Vec::new();
-        while periods.len() > length {
-            let run = periods.split_off(periods.len() - length);
-            others.push(scope.spawn(|| walk(run)));
-        }
-        let own = walk(periods);
-        let others = others.into_iter().rev().map(join);
-        gather([own].into_iter().chain(others).collect())
-    })
 }

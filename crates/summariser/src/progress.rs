@@ -9,7 +9,7 @@ use crate::Error;
 pub trait Progress: Sync {
     fn step(&self, periods_done: usize, periods: usize) -> ControlFlow<()>;
 
-    /// Asked between periods. If so, a thread with much left to do starts another.
+    /// Asked before each period, by a thread with much left to do. Each yes starts another.
     fn has_spare_core(&self) -> bool {
         false
     }

@@ -1,9 +1,9 @@
 //! One thread's walk along its periods: trace, draft, prove, and carry the lanes forward.
 
 mod retries;
+mod threads;
 
 use std::collections::VecDeque;
-use std::thread::ScopedJoinHandle;
 
 use certificate::polygon::{dot, length};
 use certificate::{Frame, ProvenPeriod, Role, Sheet};
@@ -18,11 +18,10 @@ use crate::poles::{self, Pole};
 use crate::sketch::Sketch;
 use crate::{Error, Run, outer};
 use retries::{Tries, Usual};
+pub use threads::COLD_START;
 
 /// A layout is of no use this many periods later.
 pub const LONGEST_STEP: usize = 6;
-/// A walk's first period costs about as much as this many others.
-pub const COLD_START: usize = 8;
 /// The share of the day's energy that thin periods may need between them, even on plan.
 const STANDING_USE: f64 = 0.25;
 /// How often a new layout is traced and adapted before its first period counts.
@@ -86,109 +85,59 @@ struct Walker<'a> {
     usual: Option<Usual>,
     /// Whether it is at the first of a run of periods.
     is_first: bool,
+    walked: Vec<Walked>,
 }
 
-impl Job<'_> {
-    /// Proves some periods.
-    pub fn walk(&self, periods: Vec<usize>) -> Result<Vec<Walked>, Error> {
-        let mut walker = self.walker(periods.len());
-        let steps = walker.steps(periods)?;
-        walker.walk(steps)
-    }
+/// The periods that a thread has yet to prove, each with its poles once those are traced.
+type Steps = VecDeque<(usize, Option<Vec<Pole>>)>;
 
-    fn walker(&self, periods: usize) -> Walker<'_> {
-        Walker {
-            job: self,
-            across: Across::new(&self.run.model, &self.run.meter),
-            attempts: Attempts::new(self.run, self.frames, STANDING_USE, periods),
+impl<'a> Walker<'a> {
+    fn new(job: &'a Job<'a>, periods: usize) -> Self {
+        Self {
+            job,
+            across: Across::new(&job.run.model, &job.run.meter),
+            attempts: Attempts::new(job.run, job.frames, STANDING_USE, periods),
+            layout: Layout::new(job.levels.len(), job.tolerance),
             usual: None,
             is_first: true,
-            layout: Layout::new(self.levels.len(), self.tolerance),
+            walked: Vec::new(),
         }
     }
-}
 
-/// Joins what several threads have walked. A failure counts before the stops that it caused.
-pub fn gather(walks: Vec<Result<Vec<Walked>, Error>>) -> Result<Vec<Walked>, Error> {
-    let mut failures = walks.iter().filter_map(|walk| walk.as_ref().err());
-    if let Some(failure) = failures.find(|failure| **failure != Error::Cancelled) {
-        return Err(failure.clone());
-    }
-    let walks: Vec<_> = walks.into_iter().collect::<Result<_, _>>()?;
-    Ok(walks.into_iter().flatten().collect())
-}
-
-pub fn join<T>(thread: ScopedJoinHandle<T>) -> T {
-    thread
-        .join()
-        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-}
-
-impl Walker<'_> {
     fn is_weak(&self) -> bool {
         self.attempts.drafts.is_weak
     }
 
-    /// Each period with its poles.
-    fn steps(&mut self, periods: Vec<usize>) -> Result<VecDeque<(usize, Vec<Pole>)>, Error> {
+    /// Proves the first of `steps` and takes it off, unless it finds the network weak and must start it again.
+    fn step(&mut self, steps: &mut Steps) -> Result<(), Error> {
         let Job { run, frames, .. } = self.job;
-        let poles = poles::trace(run, frames, &periods, self.is_weak(), &mut self.across)?;
-        Ok(periods.into_iter().zip(poles).collect())
-    }
-
-    /// Whenever a core is spare, a new thread takes as much of the rest as lets both end together.
-    fn walk(mut self, mut steps: VecDeque<(usize, Vec<Pole>)>) -> Result<Vec<Walked>, Error> {
-        let (job, meter) = (self.job, &self.job.run.meter);
-        std::thread::scope(|scope| {
-            let mut others = Vec::new();
-            let mut own = || {
-                let mut walked: Vec<Walked> = Vec::new();
-                while let Some((period, poles)) = steps.pop_front() {
-                    if steps.len() >= 3 * COLD_START && meter.has_spare_core() {
-                        let left = steps.len();
-                        let given = steps.split_off((left + COLD_START) / 2);
-                        let spare_use =
-                            *self.attempts.spare_use() * given.len() as f64 / left as f64;
-                        *self.attempts.spare_use() -= spare_use;
-                        let is_weak = self.is_weak();
-                        others.push(scope.spawn(move || {
-                            let mut other = job.walker(0);
-                            other.attempts.drafts.is_weak = is_weak;
-                            *other.attempts.spare_use() = spare_use;
-                            other.walk(given)
-                        }));
-                    }
-                    self.is_first =
-                        (walked.last()).is_none_or(|last| period > last.period + LONGEST_STEP);
-                    let attempt = self.prove(period, poles)?;
-                    if !self.is_weak() && poles::show_weakness(attempt.sheet()) {
-                        self.attempts.drafts.is_weak = true;
-                        let rest = steps.iter().map(|step| step.0);
-                        steps = self.steps([period].into_iter().chain(rest).collect())?;
-                        continue;
-                    }
-                    let proven = self.attempts.accept(attempt)?;
-                    if walked.len().is_multiple_of(STRIDE) {
-                        self.layout.adapt(WALKING);
-                    }
-                    let outline = (self.layout.outline(), self.usual);
-                    walked.push(Walked {
-                        period,
-                        proven,
-                        outline,
-                    });
-                    meter.finish(1)?;
-                }
-                Ok(walked)
-            };
-            let own = own().inspect_err(|_| meter.stop());
-            gather(
-                [own]
-                    .into_iter()
-                    .chain(others.into_iter().map(join))
-                    .collect(),
-            )
-        })
+        if steps[0].1.is_none() {
+            let periods: Vec<usize> = steps.iter().map(|step| step.0).collect();
+            let poles = poles::trace(run, frames, &periods, self.is_weak(), &mut self.across)?;
+            *steps = periods
+                .into_iter()
+                .zip(poles.into_iter().map(Some))
+                .collect();
+        }
+        let (period, poles) = (steps[0].0, steps[0].1.take().unwrap_or_default());
+        self.is_first = (self.walked.last()).is_none_or(|last| period > last.period + LONGEST_STEP);
+        let attempt = self.prove(period, poles)?;
+        if !self.is_weak() && poles::show_weakness(attempt.sheet()) {
+            self.attempts.drafts.is_weak = true;
+            return Ok(());
+        }
+        let proven = self.attempts.accept(attempt)?;
+        if self.walked.len().is_multiple_of(STRIDE) {
+            self.layout.adapt(WALKING);
+        }
+        let outline = (self.layout.outline(), self.usual);
+        self.walked.push(Walked {
+            period,
+            proven,
+            outline,
+        });
+        steps.pop_front();
+        run.meter.finish(1)
     }
 
     /// A period that keeps too little of its outline has a probe astray, so it gets more goes with

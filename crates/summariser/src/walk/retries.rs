@@ -38,8 +38,8 @@ pub struct Tries {
     patience: usize,
     count: usize,
     in_vain: usize,
-    /// What the first try kept, and the best.
-    first: f64,
+    /// What the first try kept, unless its lanes were cold, and the best.
+    first: Option<f64>,
     best: f64,
 }
 
@@ -54,7 +54,7 @@ impl Tries {
             patience: if is_cold { COLD_PATIENCE } else { PATIENCE },
             count: 1,
             in_vain: 0,
-            first: if is_cold { f64::NAN } else { kept },
+            first: (!is_cold).then_some(kept),
             best: kept,
         }
     }
@@ -80,7 +80,7 @@ impl Tries {
         if gain > 0.0 {
             self.best = kept;
         }
-        if !self.first.is_nan() {
+        if self.first.is_some() {
             self.aim -= EASING * self.tolerance;
         }
     }
@@ -91,11 +91,7 @@ impl Tries {
         let Some(usual) = self.usual else {
             return Usual { kept, spread: 0.0 };
         };
-        let off = if self.first.is_nan() {
-            usual.spread
-        } else {
-            (self.first - usual.kept).abs()
-        };
+        let off = (self.first).map_or(usual.spread, |first| (first - usual.kept).abs());
         Usual {
             kept: usual.kept + RECENT * (kept - usual.kept),
             spread: usual.spread + RECENT / 2.0 * (off.min(self.tolerance) - usual.spread),

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use std::sync::Mutex;
 use std::thread::ThreadId;
 
-use flexgate_summariser::{Progress, Settings, WarmStart, summarise};
+use flexgate_summariser::{COLD_START, Progress, Settings, WarmStart, summarise};
 use grid::{Area, Conditions};
 use synthetic::{AreaSpec, Fleet, Options};
 
@@ -82,7 +82,7 @@ fn a_walk_that_spreads_to_spare_cores_keeps_as_much() {
         let warm = &mut WarmStart::default();
         summarise(&day, &Settings::default(), warm, progress).unwrap()
     });
-    assert!((4..=8).contains(&idle.0.lock().unwrap().len()));
+    assert_eq!(idle.0.lock().unwrap().len(), PERIODS / COLD_START);
     for pair in alone
         .summary()
         .periods
