@@ -2,10 +2,12 @@
 
 use std::array::from_fn;
 
-use grid::lanes::{C64s, F64s, Simd, dispatch};
+use grid::lanes::{C64, C64s, F64, F64s, Simd, dispatch, prelude::*, transposed};
 use grid::{Complex, Day, Excess, Period};
 
 pub const LANES: usize = C64s::LANES;
+/// The complex numbers in one vector.
+const TILE: usize = LANES / 2;
 /// The last step of a flow moves no voltage by more than this.
 const TOLERANCE: f64 = 1e-9;
 
@@ -16,6 +18,8 @@ type Exchanges = [Option<Complex>; LANES];
 /// Each lane starts from its last solution.
 pub struct Flows<'a> {
     day: &'a Day,
+    /// Each device's.
+    buses: Vec<usize>,
     interface: F64s,
     injections: Vec<C64s>,
     voltages: Vec<C64s>,
@@ -26,6 +30,7 @@ impl<'a> Flows<'a> {
     pub fn new(day: &'a Day, interface_voltage: f64) -> Self {
         Self {
             day,
+            buses: day.devices.iter().map(|it| it.bus).collect(),
             interface: F64s::splat(interface_voltage),
             injections: vec![C64s::ZERO; day.network.buses.len()],
             voltages: day.flow.cold_start_lanes(),
@@ -55,13 +60,17 @@ impl<'a> Flows<'a> {
 
     #[inline(always)]
     fn inject<S: Simd>(&mut self, simd: S, cases: [Case; LANES]) {
-        let fixed = cases.map(|case| &case.0.fixed[..self.injections.len()]);
-        for (bus, injection) in self.injections.iter_mut().enumerate() {
-            *injection = gather(&fixed, bus);
+        let fixed = cases.map(|case| &case.0.fixed[..]);
+        for (index, injections) in self.injections.chunks_mut(TILE).enumerate() {
+            for (injection, fixed) in injections.iter_mut().zip(gather(simd, fixed, index * TILE)) {
+                injection.store(fixed);
+            }
         }
-        let outputs = cases.map(|case| &case.1[..self.day.devices.len()]);
-        for (index, device) in self.day.devices.iter().enumerate() {
-            self.injections[device.bus].accumulate(gather(&outputs, index).load(simd));
+        let outputs = cases.map(|case| case.1);
+        for (index, buses) in self.buses.chunks(TILE).enumerate() {
+            for (&bus, output) in buses.iter().zip(gather(simd, outputs, index * TILE)) {
+                self.injections[bus].accumulate(output);
+            }
         }
     }
 
@@ -71,11 +80,23 @@ impl<'a> Flows<'a> {
     }
 }
 
+/// The next [`TILE`] entries of each list, with a list in each lane. Those past its end are zero.
 #[inline(always)]
-fn gather(lists: &[&[Complex]; LANES], index: usize) -> C64s {
-    let mut lanes = C64s::ZERO;
-    for (lane, list) in lists.iter().enumerate() {
-        lanes.set_lane(lane, list[index]);
+fn gather<S: Simd>(simd: S, lists: [&[Complex]; LANES], first: usize) -> [C64<S>; TILE] {
+    let mut rows = [F64::splat(simd, 0.0); LANES];
+    for (row, list) in rows.iter_mut().zip(lists) {
+        let (rest, mut padded) = (&list[first..], [Complex::ZERO; TILE]);
+        if rest.len() < TILE {
+            padded[..rest.len()].copy_from_slice(rest);
+        }
+        let [a, b, c, d] = rest.first_chunk().unwrap_or(&padded);
+        *row = F64s([a.re, a.im, b.re, b.im, c.re, c.im, d.re, d.im]).load(simd);
     }
-    lanes
+    let [a, b, c, d, e, f, g, h] = transposed(rows);
+    [
+        C64::new(a, b),
+        C64::new(c, d),
+        C64::new(e, f),
+        C64::new(g, h),
+    ]
 }

@@ -51,12 +51,13 @@ impl Recent {
     }
 }
 
+/// A reader may borrow the bundles, as `&Bytes`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Packed {
+pub(crate) struct Packed<B = ByteBuf> {
     /// Each witness's role, number of ends and nudge.
     heads: Vec<(Role, u8, [f32; 2])>,
     /// Of all witnesses' ends in turn: each column's tag, and then the new columns' bytes.
-    bundles: Vec<ByteBuf>,
+    bundles: Vec<B>,
 }
 
 impl Packed {
@@ -78,8 +79,10 @@ impl Packed {
     pub fn size(&self) -> usize {
         self.bundles.iter().map(|bundle| bundle.len()).sum()
     }
+}
 
-    pub fn unpack(self, devices: usize) -> Unpacked {
+impl<B> Packed<B> {
+    pub fn unpack(self, devices: usize) -> Unpacked<B> {
         Unpacked {
             columns: vec![OnceCell::new(); self.bundles.len()],
             packed: self,
@@ -159,13 +162,13 @@ fn unpack(bytes: &[u8], count: usize) -> Option<Vec<Column>> {
 }
 
 /// Unpacks each bundle when one of its witnesses is first asked for.
-pub(crate) struct Unpacked {
-    packed: Packed,
+pub(crate) struct Unpacked<B> {
+    packed: Packed<B>,
     columns: Vec<OnceCell<Option<Vec<Column>>>>,
     devices: usize,
 }
 
-impl Unpacked {
+impl<B: AsRef<[u8]>> Unpacked<B> {
     pub fn nudge_mva(&self, slot: usize) -> Complex {
         let (.., [p, q]) = self.packed.heads[slot];
         Complex::new(p.into(), q.into())
@@ -191,7 +194,7 @@ impl Unpacked {
 
     fn end(&self, index: usize) -> Option<Vec<i16>> {
         let (bundle, shift) = (index / BUNDLE, 8 * (index % BUNDLE));
-        let bytes = self.packed.bundles.get(bundle)?;
+        let bytes = self.packed.bundles.get(bundle)?.as_ref();
         let columns = self.columns[bundle].get_or_init(|| unpack(bytes, 2 * self.devices));
         let columns = columns.as_ref()?;
         let mut positions = vec![0; columns.len()];

@@ -118,10 +118,24 @@ impl Blob {
     pub fn read(&self) -> Option<Cow<'_, [u8]>> {
         match self {
             Self::Held(bytes) => Some(Cow::Borrowed(bytes)),
+            Self::Spooled(..) => {
+                let mut bytes = Vec::new();
+                self.read_into(&mut bytes)?;
+                Some(bytes.into())
+            }
+        }
+    }
+
+    /// The same through a `buffer`, which is lengthened if need be.
+    pub fn read_into<'a>(&'a self, buffer: &'a mut Vec<u8>) -> Option<&'a [u8]> {
+        match self {
+            Self::Held(bytes) => Some(bytes),
             Self::Spooled(pack, place) => {
-                let mut bytes = vec![0; place.length as usize];
-                pack.file.read_exact_at(&mut bytes, place.offset).ok()?;
-                (crc32fast::hash(&bytes) == place.checksum).then(|| bytes.into())
+                let length = place.length as usize;
+                buffer.resize(buffer.len().max(length), 0);
+                let bytes = &mut buffer[..length];
+                pack.file.read_exact_at(bytes, place.offset).ok()?;
+                (crc32fast::hash(bytes) == place.checksum).then_some(bytes)
             }
         }
     }

@@ -65,14 +65,14 @@ macro_rules! dispatch_lanes {
 #[doc(inline)]
 pub use dispatch_lanes as dispatch;
 
-/// Swaps the rows and lanes of sixteen vectors of sixteen lanes. Each perfect shuffle rotates the
-/// 8 bits of an element's position by one.
+/// Swaps the rows and lanes of `N` vectors of `N` lanes. Each perfect shuffle rotates the bits of an
+/// element's position by one.
 #[inline(always)]
-pub fn transposed<S: Simd, V: SimdBase<S> + Copy>(mut rows: [V; 16]) -> [V; 16] {
-    for _ in 0..4 {
+pub fn transposed<S: Simd, V: SimdBase<S> + Copy, const N: usize>(mut rows: [V; N]) -> [V; N] {
+    for _ in 0..N.ilog2() {
         let before = rows;
-        for row in 0..8 {
-            (rows[2 * row], rows[2 * row + 1]) = before[row].interleave(before[row + 8]);
+        for row in 0..N / 2 {
+            (rows[2 * row], rows[2 * row + 1]) = before[row].interleave(before[row + N / 2]);
         }
     }
     rows

@@ -9,6 +9,7 @@ mod meter;
 mod orders;
 mod outputs;
 mod pace;
+mod rows;
 mod solver;
 mod steering;
 mod study;

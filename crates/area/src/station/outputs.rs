@@ -1,17 +1,17 @@
 //! What an area tells its control systems to do.
-//!
-//! A large area's day is 100,000 rows, written twice. So ids and times are rendered once, and each
-//! output once for both files.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, BufWriter, Write};
 use std::path::Path;
 
 use grid::table::{Cell, Writer};
 use grid::{Complex, Day};
 use jiff::Timestamp;
+use rustix::fs::{FallocateFlags, fallocate};
 use serde::{Deserialize, Serialize};
 use summary::ScheduleId;
+
+use super::rows::Rows;
 
 const NOW: &str = "now.csv";
 const RUNNING: &str = "running.csv";
@@ -19,9 +19,6 @@ const SETPOINTS: &str = "setpoints.csv";
 const DEVICES: &str = "devices.csv";
 const JSON: &str = "schedule.json";
 const HEADER: &[u8] = b"time,id,p_mw,q_mvar\n";
-/// Outputs are written to the milliwatt, so the rounding of every device in every period stays far
-/// below what an exchange or a store may miss by.
-const STEPS_PER_MW: u64 = 1_000_000_000;
 /// Small enough to stay in a core's cache.
 const BUFFER_BYTES: usize = 1 << 18;
 
@@ -116,8 +113,8 @@ impl Output {
     fn write_first(&self, folder: &Path, name: &str) -> io::Result<()> {
         let mut table = Draft::new(folder, name, HEADER)?;
         if let Some(first) = self.outputs.first() {
-            let ids = self.id_cells()?;
-            render(self.start, &ids, first, &mut table.buffer, &mut Vec::new());
+            let mut rows = Rows::new(&self.devices)?;
+            table.file.write_all(rows.render(self.start, first)[0])?;
         }
         table.finish()
     }
@@ -131,90 +128,20 @@ impl Output {
         let mut head = serde_json::to_vec(self)?;
         head.splice(head.len() - 1.., *b",\"outputs\":[");
         let mut json = Draft::new(folder, JSON, &head)?;
-        let (mut table, ids) = (Draft::new(folder, DEVICES, HEADER)?, self.id_cells()?);
-        for (period, row) in self.outputs.iter().enumerate() {
-            json.buffer.extend((period > 0).then_some(b','));
-            render(
-                self.time(period),
-                &ids,
-                row,
-                &mut table.buffer,
-                &mut json.buffer,
-            );
-            table.spill()?;
-            json.spill()?;
+        let mut table = Draft::new(folder, DEVICES, HEADER)?;
+        let mut rows = Rows::new(&self.devices)?;
+        for (draft, bytes) in [&table, &json].into_iter().zip(rows.usual_most()) {
+            draft.reserve(bytes * self.outputs.len() + head.len());
         }
-        json.buffer.extend(b"]}");
+        for (period, outputs) in self.outputs.iter().enumerate() {
+            let [lines, list] = rows.render(self.time(period), outputs);
+            table.file.write_all(lines)?;
+            json.file.write_all(&list[usize::from(period == 0)..])?;
+        }
+        json.file.write_all(b"]}")?;
         table.finish()?;
         json.finish()
     }
-
-    /// Each device's id as CSV, between commas.
-    fn id_cells(&self) -> io::Result<Vec<Vec<u8>>> {
-        let cell = |id: &String| {
-            if id.starts_with(char::is_alphanumeric) && !id.contains([',', '"', '\n', '\r']) {
-                return Ok([b",", id.as_bytes(), b","].concat());
-            }
-            let row = Writer::new(Vec::new(), &[id])?.finish()?;
-            Ok([b",", &row[..row.len() - 1], b","].concat())
-        };
-        self.devices.iter().map(cell).collect()
-    }
-}
-
-/// Adds one period's rows to `table`, and its list to `json`.
-fn render(
-    time: Timestamp,
-    ids: &[Vec<u8>],
-    outputs: &[Complex],
-    table: &mut Vec<u8>,
-    json: &mut Vec<u8>,
-) {
-    let time = time.to_string();
-    json.push(b'[');
-    for (id, output) in ids.iter().zip(outputs) {
-        table.extend_from_slice(time.as_bytes());
-        table.extend_from_slice(id);
-        let pair = table.len();
-        push_number(output.re, table);
-        table.push(b',');
-        push_number(output.im, table);
-        json.push(b'[');
-        json.extend_from_slice(&table[pair..]);
-        json.extend_from_slice(b"],");
-        table.push(b'\n');
-    }
-    json.pop_if(|last| *last == b',');
-    json.push(b']');
-}
-
-fn push_number(mw: f64, text: &mut Vec<u8>) {
-    let steps = (mw.abs() * STEPS_PER_MW as f64 + 0.5) as i64 as u64;
-    if steps == 0 {
-        return text.push(b'0');
-    }
-    let (whole, fraction) = (steps / STEPS_PER_MW, steps % STEPS_PER_MW);
-    text.extend((mw < 0.0).then_some(b'-'));
-    if whole >= 10 {
-        text.extend((whole / 10).to_string().bytes());
-    }
-    let digits = u128::from(whole % 10)
-        | u128::from(fraction / 100_000_000) << 16
-        | u128::from(eight_digits(fraction % 100_000_000)) << 24;
-    // A copy of fixed size, less the zeros at its end, and the point if nothing follows it.
-    let length = text.len() + (16 - digits.leading_zeros() as usize / 8).max(1);
-    text.extend_from_slice(&(digits | u128::from_le_bytes(*b"0.00000000000000")).to_le_bytes());
-    text.truncate(length);
-}
-
-/// A number's decimal digits, one to a byte, with the first in the lowest. It splits all parts of
-/// the word at once: in fours, in pairs, then singly.
-fn eight_digits(number: u64) -> u64 {
-    let fours = (number / 10_000) | ((number % 10_000) << 32);
-    let hundreds = ((fours * 10_486) >> 20) & 0x7f_0000_007f;
-    let pairs = hundreds | ((fours - 100 * hundreds) << 16);
-    let tens = ((pairs * 103) >> 10) & 0x000f_000f_000f_000f;
-    tens | ((pairs - 10 * tens) << 8)
 }
 
 /// A file that takes its name once it is whole. It is not synced: an area that starts writes its
@@ -222,30 +149,31 @@ fn eight_digits(number: u64) -> u64 {
 struct Draft<'a> {
     folder: &'a Path,
     name: &'a str,
-    file: File,
-    buffer: Vec<u8>,
+    file: BufWriter<File>,
 }
 
 impl<'a> Draft<'a> {
     fn new(folder: &'a Path, name: &'a str, head: &[u8]) -> io::Result<Self> {
-        Ok(Self {
-            folder,
-            name,
-            file: File::create(folder.join(format!("{name}.draft")))?,
-            buffer: head.to_vec(),
-        })
+        let file = File::create(folder.join(format!("{name}.draft")))?;
+        let mut file = BufWriter::with_capacity(BUFFER_BYTES, file);
+        file.write_all(head)?;
+        Ok(Self { folder, name, file })
     }
 
-    fn spill(&mut self) -> io::Result<()> {
-        if self.buffer.len() >= BUFFER_BYTES {
-            self.file.write_all(&self.buffer)?;
-            self.buffer.clear();
-        }
-        Ok(())
+    /// A hint. Otherwise ext4 finds room page by page, and writes it all out when the file is renamed,
+    /// which takes four times as long.
+    fn reserve(&self, bytes: usize) {
+        fallocate(
+            self.file.get_ref(),
+            FallocateFlags::KEEP_SIZE,
+            0,
+            bytes as u64,
+        )
+        .ok();
     }
 
     fn finish(mut self) -> io::Result<()> {
-        self.file.write_all(&self.buffer)?;
+        self.file.flush()?;
         let draft = self.folder.join(format!("{}.draft", self.name));
         fs::rename(draft, self.folder.join(self.name))
     }
@@ -293,23 +221,6 @@ mod tests {
     use serde_json::json;
 
     use super::*;
-
-    #[test]
-    fn numbers_are_written_as_the_library_would() {
-        for index in 1..200_000_i64 {
-            let mw = (index.pow(3) % 10_i64.pow(1 + index as u32 % 13)) as f64 / -1e9 - 1e-9;
-            let mut text = Vec::new();
-            push_number(mw, &mut text);
-            let expected = format!("{mw:.9}");
-            assert_eq!(
-                text,
-                expected
-                    .trim_end_matches('0')
-                    .trim_end_matches('.')
-                    .as_bytes()
-            );
-        }
-    }
 
     #[test]
     fn all_files_give_the_same_outputs_and_ids_stay_text() {

@@ -38,7 +38,7 @@ const LONGEST_HEAD_START: Duration = Duration::from_mins(1);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
     Verification,
-    /// A coarse summary, for an area whose full one might miss the gate.
+    /// A coarse summary for an area whose full one might miss the gate, or a new day of outputs.
     Stopgap,
     /// The area would fall back if the gate closed now.
     FirstSummary,

@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use grid::lanes::dispatch;
 use grid::{Complex, Day, Period};
 use num_complex::Complex32;
+use serde_bytes::Bytes;
 
 use super::search::Spot;
 use crate::packed::Unpacked;
@@ -31,7 +32,7 @@ pub struct Opened<'a> {
     pub figures: Period,
     pub sheet: Sheet,
     frame: Frame,
-    witnesses: Unpacked,
+    witnesses: Unpacked<&'a Bytes>,
     places: Option<&'a [Option<Place>]>,
 }
 
@@ -40,12 +41,12 @@ impl<'a> Opened<'a> {
     /// its power is taken to have it all.
     pub fn new(
         day: &Day,
-        evidence: &Evidence,
+        evidence: &'a Evidence,
         places: Option<&'a [Option<Place>]>,
-        period: usize,
+        (period, buffer): (usize, &'a mut Vec<u8>),
         overlooked: f64,
     ) -> Option<Self> {
-        let page = evidence.page(period, false)?;
+        let page = evidence.page_in(period, buffer)?;
         let mut opened = Self {
             figures: day.period(period),
             sheet: page.sheet,

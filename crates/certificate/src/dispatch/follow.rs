@@ -3,13 +3,12 @@
 use grid::{Complex, Day};
 
 use super::blender::{self, Opened};
+use super::devices::Devices;
 use super::lane::{self, Lane};
-use super::{ALLOWED_MISS, Failure, Outputs};
+use super::{ALLOWED_MISS, Failure, Outputs, ROUNDING};
 use crate::flows::{Flows, LANES};
 use crate::{Evidence, fit_stores};
 
-/// How far rounding may take a voltage, a loading or a store's energy past its limit, per unit.
-const ROUNDING: f64 = 1e-7;
 const REACH: &str = "the reach of its devices";
 
 /// A series to follow at one interface voltage.
@@ -80,13 +79,14 @@ impl Course<'_> {
         let Self { day, evidence, .. } = *self;
         let mut flows = Flows::new(day, self.voltage);
         let places = blender::places(day, evidence);
+        let mut buffers = <[Vec<u8>; LANES]>::default();
         for first in (0..day.periods).step_by(LANES) {
             let periods = first..day.periods.min(first + LANES);
-            let open = |period| {
-                Opened::new(day, evidence, places.as_deref(), period, self.overlooked)
+            let opened = periods.zip(&mut buffers).map(|page @ (period, _)| {
+                Opened::new(day, evidence, places.as_deref(), page, self.overlooked)
                     .ok_or_else(|| damaged(period))
-            };
-            let opened = periods.map(open).collect::<Result<Vec<_>, _>>()?;
+            });
+            let opened = opened.collect::<Result<Vec<_>, _>>()?;
             let lanes = opened.iter().zip(&self.setpoints[first..]);
             let mut lanes: Vec<Lane> = lanes
                 .map(|(opened, setpoint)| Lane::new(day, opened, setpoint, self.voltage))
@@ -128,9 +128,8 @@ impl Course<'_> {
         done: &mut Try,
     ) -> Result<(), Failure> {
         let day = self.day;
-        let mut energies: Vec<f64> = day.stores.iter().map(|store| store.energy).collect();
+        let mut devices = Devices::new(day);
         self.aim(|first, mut lanes, flows| {
-            let mut spent = Vec::new();
             for (period, lane) in (first..).zip(&mut lanes) {
                 for (store, &power) in day
                     .stores
@@ -139,8 +138,8 @@ impl Course<'_> {
                 {
                     lane.outputs[store.device].re = power;
                 }
-                spent.push(keep_limits(day, period, lane, &mut energies));
             }
+            let spent = devices.keep_limits(first, &mut lanes);
             let aimed = flows.solve(&lanes.iter().map(Lane::case).collect::<Vec<_>>());
             let mut made = aimed;
             if self.overlooked > 0.0 {
@@ -196,52 +195,4 @@ fn damaged(period: usize) -> Failure {
         limit: "damaged evidence".into(),
         shortfall_mw: 0.0,
     }
-}
-
-/// Holds every device to its exact limits, which takes out the rounding, and moves the stores'
-/// energies on. Returns the energy limit that changed an output most, if any did.
-fn keep_limits(
-    day: &Day,
-    period: usize,
-    lane: &mut Lane,
-    energies: &mut [f64],
-) -> Result<Option<String>, Failure> {
-    let (figures, outputs) = (lane.figures, &mut lane.outputs);
-    let limit_of = |index: usize| format!("the energy limit of {}", day.devices[index].id);
-    let mut most_changed = (None, ROUNDING);
-    for (index, (device, output)) in day.devices.iter().zip(outputs).enumerate() {
-        let within_power = |power: f64| power.max(figures.p_min[index]).min(figures.p_max[index]);
-        *output = Complex::new(
-            within_power(output.re),
-            output.im.max(device.q_min).min(device.q_max),
-        );
-        let Some(store) = device.store else { continue };
-        let (store, energy) = (&day.stores[store], &mut energies[store]);
-        let after = *energy - store.drain(output.re);
-        let has_energy = (store.energy_min[period]..=store.energy_max[period]).contains(&after);
-        if has_energy & (output.norm_sqr() <= device.s_max * device.s_max) {
-            *energy = after;
-            continue;
-        }
-        let [least, most] = [&store.energy_max, &store.energy_min]
-            .map(|limit| store.output_for(*energy - limit[period]));
-        let lawful = output.re.max(least).min(most);
-        let change = (lawful - output.re).abs();
-        if change > most_changed.1 {
-            most_changed = (Some(index), change);
-        }
-        output.re = within_power(lawful);
-        let shortfall = (output.re - lawful).abs();
-        if shortfall > ROUNDING {
-            return Err(Failure {
-                period,
-                limit: limit_of(index),
-                shortfall_mw: shortfall * day.network.base_mva,
-            });
-        }
-        let room_for_q = (device.s_max.powi(2) - output.re.powi(2)).max(0.0).sqrt();
-        output.im = output.im.clamp(-room_for_q, room_for_q);
-        *energy -= store.drain(output.re);
-    }
-    Ok(most_changed.0.map(limit_of))
 }

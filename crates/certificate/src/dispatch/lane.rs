@@ -16,6 +16,10 @@ const ESTIMATE_ERROR: f64 = 2e-5;
 const FAIR_MISS: f64 = 1.5e-4;
 /// After the first slow search, a larger miss means that new input has put the setpoint out of reach.
 const HOPELESS_MISS: f64 = 0.02;
+/// A solver leaves about this much on poles that it doesn't use, and each would have to be decoded.
+const LEAST_WEIGHT: f64 = 3e-6;
+/// An aim that moves by less than this share of the miss has come to rest.
+const STUCK: f64 = 0.01;
 const MOST_AIMS: usize = 10;
 
 /// The search in one period.
@@ -28,6 +32,8 @@ pub struct Lane<'a> {
     target: Complex,
     /// The best spot so far, and its miss.
     best: (Spot, f64),
+    /// Whether correcting its aim no longer moves it.
+    is_stuck: bool,
     /// Where it stands, with the outputs there and what the imaginary device adds, in MVA.
     spot: Spot,
     pub outputs: Vec<Complex>,
@@ -42,7 +48,7 @@ pub fn aim(lanes: &mut [Lane], flows: &mut Flows) {
     let sizes = lanes.iter().map(|lane| lane.surface.size());
     let tolerance = ESTIMATE_ERROR / sizes.fold(1.0, f64::max);
     for _ in 0..MOST_AIMS {
-        let is_open = |lane: &Lane| lane.best.1 > FINE_MISS;
+        let is_open = |lane: &Lane| lane.best.1 > FINE_MISS && !lane.is_stuck;
         if !lanes.iter().any(is_open) {
             break;
         }
@@ -56,7 +62,8 @@ pub fn aim(lanes: &mut [Lane], flows: &mut Flows) {
             if miss.norm() < lane.best.1 {
                 lane.best = (lane.spot, miss.norm());
             }
-            *aim = lane.surface.at(lane.spot) + miss;
+            let last = std::mem::replace(aim, lane.surface.at(lane.spot) + miss);
+            lane.is_stuck = (*aim - last).norm() < STUCK * miss.norm();
         }
     }
     for lane in lanes {
@@ -84,6 +91,7 @@ impl<'a> Lane<'a> {
             surface: Surface::new(&opened.sheet, along_band, poles),
             target: Complex::new(setpoint[0], setpoint[1]),
             best: (Spot::default(), f64::INFINITY),
+            is_stuck: false,
             spot: Spot::default(),
             outputs: Vec::new(),
             nudge: Complex::ZERO,
@@ -177,7 +185,7 @@ fn pole_weights(setpoint: &[f64], poles: usize) -> PerPole {
         .iter_mut()
         .zip(setpoint.iter().skip(POLES).take(poles))
     {
-        *weight = given.max(0.0);
+        *weight = if *given > LEAST_WEIGHT { *given } else { 0.0 };
     }
     let total = weights.iter().sum::<f64>().max(1.0);
     weights.map(|weight| weight / total)

@@ -2,6 +2,7 @@
 
 mod blender;
 mod columns;
+mod devices;
 mod follow;
 mod lane;
 mod search;
@@ -16,6 +17,8 @@ use crate::Evidence;
 
 /// How far the exchange may miss, beyond any declared tolerance. In MVA.
 pub const ALLOWED_MISS: f64 = 1e-3;
+/// How far rounding may take a voltage, a loading or a store's energy past its limit, per unit.
+const ROUNDING: f64 = 1e-7;
 
 /// Each period's output of each of the day's flexible devices, per unit.
 type Outputs = Vec<Vec<Complex>>;

@@ -1,5 +1,7 @@
 //! Reads the pages of evidence 4, which had one pattern and two poles or none.
 
+use serde::Deserialize;
+
 use super::Page;
 use crate::packed::Packed;
 use crate::{Corner, Edge, Frame, Sheet};
@@ -15,11 +17,11 @@ type StoredSheet = (
 );
 
 /// The frame was followed by its pattern.
-type StoredPage = (Frame, Vec<f32>, Packed, StoredSheet, Vec<f32>);
+type StoredPage<B> = (Frame, Vec<f32>, Packed<B>, StoredSheet, Vec<f32>);
 
 /// A page without its hints, and the bytes that hold those.
-pub fn page(bytes: &[u8]) -> Option<(Page, &[u8])> {
-    let (stored, hints): (StoredPage, _) = postcard::take_from_bytes(bytes).ok()?;
+pub fn page<'a, B: Deserialize<'a>>(bytes: &'a [u8]) -> Option<(Page<B>, &'a [u8])> {
+    let (stored, hints): (StoredPage<B>, _) = postcard::take_from_bytes(bytes).ok()?;
     let (mut frame, pattern, witnesses, (corners, triangles, sides, poles), proved_powers) = stored;
     if !poles.is_empty() {
         frame.patterns = [pattern].into();

@@ -6,6 +6,7 @@ use std::path::Path;
 
 use grid::Day;
 use serde::{Deserialize, Serialize};
+use serde_bytes::{ByteBuf, Bytes};
 use summary::Digest;
 
 use crate::outer::Hint;
@@ -33,9 +34,9 @@ type Stored = (Digest, Vec<(String, Option<usize>)>, Vec<Saved>);
 
 /// One period's evidence.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Page {
+pub(crate) struct Page<B = ByteBuf> {
     pub frame: Frame,
-    pub witnesses: Packed,
+    pub witnesses: Packed<B>,
     pub sheet: Sheet,
     /// Stored last, since only `check` reads them.
     #[serde(skip)]
@@ -44,11 +45,28 @@ pub(crate) struct Page {
     pub proved_powers: Vec<f32>,
 }
 
+impl<'a, B: Deserialize<'a>> Page<B> {
+    /// A page of version 4 has its own patterns, and is given none.
+    fn decode(bytes: &'a [u8], patterns: Option<&Patterns>, with_hints: bool) -> Option<Self> {
+        let (mut page, rest) = match patterns {
+            None => fourth::page(bytes)?,
+            Some(patterns) => {
+                let (mut page, rest): (Self, _) = postcard::take_from_bytes(bytes).ok()?;
+                page.frame.patterns = patterns.clone();
+                (page, rest)
+            }
+        };
+        if with_hints {
+            page.hints = postcard::from_bytes(rest).ok()?;
+        }
+        Some(page)
+    }
+}
+
 impl Page {
     /// One that [`Self::store`] wrote, with no patterns in its frame. `None` if it is lost or damaged.
     pub fn load(blob: &Blob) -> Option<Self> {
-        let (page, hints) = postcard::from_bytes(&blob.read()?).ok()?;
-        Some(Self { hints, ..page })
+        Self::decode(&blob.read()?, Some(&Patterns::default()), true)
     }
 
     pub fn store(&self, spool: &Spool) -> Blob {
@@ -87,18 +105,17 @@ impl Evidence {
     /// `None` if it is lost or damaged.
     pub(crate) fn page(&self, period: usize, with_hints: bool) -> Option<Page> {
         let bytes = self.pages[period].read()?;
-        let (mut page, rest) = match &self.patterns {
-            None => fourth::page(&bytes)?,
-            Some(patterns) => {
-                let (mut page, rest): (Page, _) = postcard::take_from_bytes(&bytes).ok()?;
-                page.frame.patterns = patterns.clone();
-                (page, rest)
-            }
-        };
-        if with_hints {
-            page.hints = postcard::from_bytes(rest).ok()?;
-        }
-        Some(page)
+        Page::decode(&bytes, self.patterns.as_ref(), with_hints)
+    }
+
+    /// The same with no hints, and with its witnesses left in `buffer`.
+    pub(crate) fn page_in<'a>(
+        &'a self,
+        period: usize,
+        buffer: &'a mut Vec<u8>,
+    ) -> Option<Page<&'a Bytes>> {
+        let bytes = self.pages[period].read_into(buffer)?;
+        Page::decode(bytes, self.patterns.as_ref(), false)
     }
 
     /// Each period's frame, unless a page is lost or doesn't fit the day.

@@ -1,0 +1,90 @@
+//! Holds every device to its exact limits, which takes out the rounding of a blend.
+
+use grid::lanes::dispatch;
+use grid::{Complex, Day, Period, Store};
+
+use super::lane::Lane;
+use super::{Failure, ROUNDING};
+
+/// The energy limit that changed one of a period's outputs most, if any did.
+pub type Spent = Result<Option<String>, Failure>;
+
+pub struct Devices<'a> {
+    day: &'a Day,
+    q_min: Vec<f64>,
+    q_max: Vec<f64>,
+    /// Each store's, after the periods so far.
+    energies: Vec<f64>,
+}
+
+impl<'a> Devices<'a> {
+    pub fn new(day: &'a Day) -> Self {
+        Self {
+            day,
+            q_min: day.devices.iter().map(|it| it.q_min).collect(),
+            q_max: day.devices.iter().map(|it| it.q_max).collect(),
+            energies: day.stores.iter().map(|it| it.energy).collect(),
+        }
+    }
+
+    /// For the periods from `first` on, which must come in order. After one that fails, the rest mean nothing.
+    pub fn keep_limits(&mut self, first: usize, lanes: &mut [Lane]) -> Vec<Spent> {
+        let day = self.day;
+        for lane in &mut *lanes {
+            self.keep_powers(lane.figures, &mut lane.outputs);
+        }
+        let limit_of =
+            |store: &Store| format!("the energy limit of {}", day.devices[store.device].id);
+        let mut failures = vec![None; lanes.len()];
+        let mut most_changed = vec![(None, ROUNDING); lanes.len()];
+        // Store by store, since each one's limits for these periods lie together.
+        for (store, energy) in day.stores.iter().zip(&mut self.energies) {
+            let most_squared = day.devices[store.device].s_max.powi(2);
+            let limits = store.energy_min[first..]
+                .iter()
+                .zip(&store.energy_max[first..]);
+            for (index, (lane, (&least, &most))) in lanes.iter_mut().zip(limits).enumerate() {
+                let output = &mut lane.outputs[store.device];
+                let after = *energy - store.drain(output.re);
+                if (least <= after) & (after <= most) & (output.norm_sqr() <= most_squared) {
+                    *energy = after;
+                    continue;
+                }
+                let [lowest, highest] = [most, least].map(|it| store.output_for(*energy - it));
+                let lawful = output.re.max(lowest).min(highest);
+                let change = (lawful - output.re).abs();
+                if change > most_changed[index].1 {
+                    most_changed[index] = (Some(store), change);
+                }
+                let Period { p_min, p_max, .. } = lane.figures;
+                output.re = lawful.max(p_min[store.device]).min(p_max[store.device]);
+                let shortfall = (output.re - lawful).abs();
+                if shortfall > ROUNDING {
+                    failures[index].get_or_insert_with(|| Failure {
+                        period: first + index,
+                        limit: limit_of(store),
+                        shortfall_mw: shortfall * day.network.base_mva,
+                    });
+                }
+                let room_for_q = (most_squared - output.re.powi(2)).max(0.0).sqrt();
+                output.im = output.im.clamp(-room_for_q, room_for_q);
+                *energy -= store.drain(output.re);
+            }
+        }
+        let spent = |(failure, (store, _)): (Option<Failure>, (Option<&Store>, f64))| {
+            failure.map_or_else(|| Ok(store.map(limit_of)), Err)
+        };
+        failures.into_iter().zip(most_changed).map(spent).collect()
+    }
+
+    fn keep_powers(&self, figures: &Period, outputs: &mut [Complex]) {
+        let in_p = figures.p_min.iter().zip(&figures.p_max);
+        let ranges = in_p.zip(self.q_min.iter().zip(&self.q_max));
+        dispatch!(_simd => {
+            for (output, ((&p_min, &p_max), (&q_min, &q_max))) in outputs.iter_mut().zip(ranges) {
+                output.re = output.re.max(p_min).min(p_max);
+                output.im = output.im.max(q_min).min(q_max);
+            }
+        });
+    }
+}
