@@ -56,10 +56,14 @@ impl Pending<'_> {
             frames: &self.frames,
             levels: self.levels,
             outlines: &warm.outlines,
+            endings: &warm.endings,
         };
         for fresh in job.walk(self.open, self.settings.threads)? {
             warm.periods[fresh.period] = Some(fresh.proven);
             warm.outlines[fresh.period] = Some(fresh.outline);
+            if fresh.ending.is_some() {
+                warm.endings[usize::from(fresh.period > 0)] = fresh.ending;
+            }
         }
         let periods: Vec<ProvenPeriod> = warm.periods.iter().flatten().cloned().collect();
         let certified = run.checker.certify(Quality::Full, &periods);

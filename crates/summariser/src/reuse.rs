@@ -9,7 +9,7 @@ use jiff::{SignedDuration, Timestamp};
 
 use crate::centres::Known;
 use crate::reserves::SURE_SLACK;
-use crate::walk::{LONGEST_STEP, Trail};
+use crate::walk::{Ending, LONGEST_STEP, Trail};
 use crate::{Error, Run};
 
 /// An old period is kept while it offers this share of the energy that a fresh one would.
@@ -19,7 +19,7 @@ const ALIKE: f64 = 0.97;
 const CLASSES_LAST: SignedDuration = SignedDuration::from_hours(24);
 
 /// What one run leaves to speed up the next.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Default)]
 pub struct WarmStart {
     start: Timestamp,
     tolerance: f64,
@@ -30,6 +30,7 @@ pub struct WarmStart {
     pub(crate) periods: Vec<Option<ProvenPeriod>>,
     /// Where each period's probes stood, which still helps once its forecast has changed.
     pub(crate) outlines: Vec<Option<Trail>>,
+    pub(crate) endings: [Option<Ending>; 2],
 }
 
 impl WarmStart {
@@ -96,6 +97,11 @@ impl WarmStart {
                 .filter(|_| old <= last + LONGEST_STEP)
         };
         self.outlines = (0..day.periods).map(outline).collect();
+        // A new forecast may have moved far from where the lanes stand.
+        let open = periods.iter().filter(|it| it.is_none()).count();
+        if open > LONGEST_STEP.min(day.periods / 2) {
+            self.endings = Default::default();
+        }
         let known = |period: usize| Known {
             anchor: frames[period].anchor.clone(),
             held: run.centres[period].clone(),

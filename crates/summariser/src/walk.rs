@@ -7,7 +7,8 @@ use std::collections::VecDeque;
 
 use certificate::polygon::{dot, length};
 use certificate::{Frame, ProvenPeriod, Role, Sheet};
-use grid::Complex;
+use grid::{Complex, PERIOD};
+use jiff::Timestamp;
 use tracer::{Margin, Task};
 
 use crate::across::{Across, HOPELESS_SLACK};
@@ -60,6 +61,16 @@ const STRAIN_MARGIN: Margin = Margin {
 /// Where a period's probes stood, and what periods kept at about that time.
 pub type Trail = (Outline, Option<Usual>);
 
+/// How a walk stood after a day's first or last period, with its lanes warm. Those are what the next
+/// day mostly has left to prove.
+#[derive(Clone)]
+pub struct Ending {
+    time: Timestamp,
+    layout: Layout,
+    usual: Option<Usual>,
+    is_weak: bool,
+}
+
 /// What all threads share.
 pub struct Job<'a> {
     pub run: &'a Run<'a>,
@@ -68,6 +79,7 @@ pub struct Job<'a> {
     pub levels: Vec<f32>,
     /// For each period, where the last run's probes stood at about that time.
     pub outlines: &'a [Option<Trail>],
+    pub endings: &'a [Option<Ending>; 2],
 }
 
 /// A period that is done, and where its probes stood.
@@ -75,6 +87,7 @@ pub struct Walked {
     pub period: usize,
     pub proven: ProvenPeriod,
     pub outline: Trail,
+    pub ending: Option<Ending>,
 }
 
 struct Walker<'a> {
@@ -93,10 +106,12 @@ type Steps = VecDeque<(usize, Option<Vec<Pole>>)>;
 
 impl<'a> Walker<'a> {
     fn new(job: &'a Job<'a>, periods: usize) -> Self {
+        let mut attempts = Attempts::new(job.run, job.frames, STANDING_USE, periods);
+        attempts.drafts.is_weak = job.endings.iter().flatten().any(|it| it.is_weak);
         Self {
             job,
             across: Across::new(&job.run.model, &job.run.meter),
-            attempts: Attempts::new(job.run, job.frames, STANDING_USE, periods),
+            attempts,
             layout: Layout::new(job.levels.len(), job.tolerance),
             usual: None,
             is_first: true,
@@ -121,6 +136,9 @@ impl<'a> Walker<'a> {
         }
         let (period, poles) = (steps[0].0, steps[0].1.take().unwrap_or_default());
         self.is_first = (self.walked.last()).is_none_or(|last| period > last.period + LONGEST_STEP);
+        if self.is_first {
+            self.resume(run.day.time(period));
+        }
         let attempt = self.prove(period, poles)?;
         if !self.is_weak() && poles::show_weakness(attempt.sheet()) {
             self.attempts.drafts.is_weak = true;
@@ -131,13 +149,31 @@ impl<'a> Walker<'a> {
             self.layout.adapt(WALKING);
         }
         let outline = (self.layout.outline(), self.usual);
+        let ending = (period == 0 || period + 1 == run.day.periods).then(|| Ending {
+            time: run.day.time(period),
+            layout: self.layout.clone(),
+            usual: self.usual,
+            is_weak: self.is_weak(),
+        });
         self.walked.push(Walked {
             period,
             proven,
             outline,
+            ending,
         });
         steps.pop_front();
         run.meter.finish(1)
+    }
+
+    /// Goes on from where an earlier run ended, if that was at about this time.
+    fn resume(&mut self, time: Timestamp) {
+        let is_near = |it: &&Ending| {
+            time.duration_since(it.time).abs() <= PERIOD * LONGEST_STEP as i32
+                && it.layout.levels() == self.layout.levels()
+        };
+        if let Some(ending) = self.job.endings.iter().flatten().rfind(is_near) {
+            (self.layout, self.usual, self.is_first) = (ending.layout.clone(), ending.usual, false);
+        }
     }
 
     /// A period that keeps too little of its outline has a probe astray, so it gets more goes with

@@ -27,7 +27,7 @@ pub enum Kind {
 }
 
 /// The lanes' warm state. A probe's index is its lane, counted through all batches.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Batches([Ring; 2 * MOST_BATCHES]);
 
 impl Layout {

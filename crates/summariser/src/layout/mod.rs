@@ -101,6 +101,7 @@ pub struct Outline {
     levels: usize,
 }
 
+#[derive(Clone)]
 pub struct Layout {
     /// Those of the rim, then those of the inner rings.
     probes: Vec<Probe>,
@@ -143,6 +144,10 @@ impl Layout {
             levels,
             tolerance,
         }
+    }
+
+    pub fn levels(&self) -> usize {
+        self.levels
     }
 
     pub fn outline(&self) -> Outline {

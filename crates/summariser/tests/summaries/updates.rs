@@ -1,6 +1,6 @@
 //! Weather updates that change only part of the forecast, against a cold run on the same input.
 
-use certificate::{Spool, check};
+use certificate::{Certified, Spool, check};
 use flexgate_summariser::{Run, Settings, WarmStart, summarise};
 use grid::{Area, Conditions, Day};
 use synthetic::AreaSpec;
@@ -87,4 +87,30 @@ fn periods_far_apart_are_each_proved_as_well_as_in_a_row() {
 #[test]
 fn a_whole_new_day_is_proved_as_well_from_the_last_layout_as_from_none() {
     assert_eq!(assert_as_good_as_cold(|_, _| true), 1.0);
+}
+
+#[test]
+fn each_cycles_new_period_is_proved_as_well_from_the_last_ones_lanes_as_in_a_cold_run() {
+    const CYCLES: usize = 8;
+    let reach = |it: &Certified, period: usize| slice(&it.summary().periods[period], &[1.0]).area();
+    let mut shares = Vec::new();
+    for seed in 41..44 {
+        let area = Area::parse(&AreaSpec::new(seed, 100).files(PERIODS + CYCLES)).unwrap();
+        let day = |cycle: usize| {
+            let start = area.forecast.start + grid::PERIOD * cycle as i32;
+            area.day(&Conditions::new(start, PERIODS)).unwrap()
+        };
+        let mut warm = WarmStart::default();
+        let mut run = |cycle| summarise(&day(cycle), &Settings::default(), &mut warm, &()).unwrap();
+        let (last, cold) = (
+            (0..=CYCLES).map(&mut run).reduce(|_, last| last).unwrap(),
+            full(&day(CYCLES)).unwrap(),
+        );
+        shares.extend((PERIODS - CYCLES..PERIODS).map(|it| reach(&last, it) / reach(&cold, it)));
+    }
+    let mean = shares.iter().sum::<f64>() / shares.len() as f64;
+    assert!(
+        mean > 0.997 && shares.iter().all(|it| *it > 0.98),
+        "{shares:?}"
+    );
 }
