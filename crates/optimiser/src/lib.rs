@@ -23,7 +23,7 @@ mod standing;
 mod strictness;
 mod transmission;
 
-pub use area::{AreaSet, Shape, Unusable, grouped};
+pub use area::{AreaSet, Shape, TEAM, Unusable, grouped};
 pub use network::{GridState, Violations};
 pub use problem::{Area, Ending, Offer, Outcome, Prices};
 pub use search::{carry, optimise};

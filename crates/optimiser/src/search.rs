@@ -26,9 +26,9 @@ const LATE_AREA_STEPS: usize = 10_000;
 /// The complementarity gap to aim for at first, and at least, as a multiple of what may be left.
 /// Limits that are far from binding make up most of that gap, but little of the proven one.
 const GAP_MULTIPLES: [f64; 2] = [1.3, 0.7];
-/// The first proof is tried at these multiples of that gap, where the coupling is loose and where
-/// it is tight. A proof that fails costs as much as two steps.
-const FIRST_PROOF_MULTIPLES: [f64; 2] = [2.2, 0.5];
+/// The first proof is tried at these multiples of that gap, where the coupling is loose, firm and
+/// tight. A proof that fails costs as much as two steps.
+const FIRST_PROOF_MULTIPLES: [f64; 3] = [2.2, 1.5, 0.8];
 
 /// Minimises the cost of generation, each area's prices for leaving its plan, and the worth of the
 /// stored energy that is used up.
@@ -139,9 +139,10 @@ impl Search {
             }
             self.wanted_gap = gap_multiple * self.standing.allowance(joint.cost);
             let leeway = match joint.pace.coupling() {
-                Coupling::Loose if proofs == 0 => FIRST_PROOF_MULTIPLES[0],
-                Coupling::Tight if proofs == 0 => FIRST_PROOF_MULTIPLES[1],
-                _ => 1.0,
+                _ if proofs > 0 => 1.0,
+                Coupling::Loose => FIRST_PROOF_MULTIPLES[0],
+                Coupling::Firm => FIRST_PROOF_MULTIPLES[1],
+                Coupling::Tight => FIRST_PROOF_MULTIPLES[2],
             };
             let is_ready = gap <= leeway * self.wanted_gap && taken >= STEPS_BEFORE_PROOFS[proofs];
             if is_ready || (steps >= PATIENT_STEPS && taken >= STEPS_A_LATE_PROOF) {

@@ -6,7 +6,7 @@ use crate::day::Candidate;
 use crate::joint::Bound;
 
 /// The share of the possible savings that may be left unproven: at first, and on a hard day.
-const SAVINGS_LEFT: [f64; 2] = [1e-3, 6e-3];
+const SAVINGS_LEFT: [f64; 2] = [4e-4, 6e-3];
 /// From one proof to the next, less than this share of what may be left is no progress.
 const LEAST_PROGRESS: f64 = 0.05;
 /// A violation counts as unavoidable once no more than this share of its penalty is left unproven.

@@ -8,6 +8,9 @@ use super::table::Table;
 use super::triangle::{add_multiple, dot};
 use crate::lanes::*;
 
+/// The most areas in a group.
+pub const TEAM: usize = LANES;
+
 /// A lane with no area has coefficients of zero. No lane's numbers depend on another's.
 pub struct Group<'a> {
     pub shapes: Vec<&'a Shape>,
@@ -26,9 +29,7 @@ pub fn grouped<T>(mut items: Vec<T>, shape: impl Fn(&T) -> &Shape) -> Vec<Vec<T>
     let mut groups = Vec::<Vec<T>>::new();
     for item in items {
         match groups.last_mut() {
-            Some(last) if last.len() < LANES && layout(&last[0]) == layout(&item) => {
-                last.push(item)
-            }
+            Some(last) if last.len() < TEAM && layout(&last[0]) == layout(&item) => last.push(item),
             _ => groups.push(vec![item]),
         }
     }

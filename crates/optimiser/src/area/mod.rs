@@ -18,7 +18,7 @@ use grid::Complex;
 use summary::Summary;
 
 pub(crate) use group::Group;
-pub use group::grouped;
+pub use group::{TEAM, grouped};
 pub(crate) use iterate::{Bends, GroupIterate};
 pub(crate) use response::{Elasticity, Response};
 pub use shape::Shape;

@@ -97,6 +97,12 @@ impl Shape {
         })
     }
 
+    /// About how many products of a slack and a multiplier it has.
+    pub(super) fn limits(&self) -> usize {
+        let deviations = 4 * self.layout.periods;
+        self.facets.count() + self.link_bounds.len() + self.side_bounds.cells.len() + deviations
+    }
+
     /// Whether the registry will find the point inside, in whatever order it adds up the terms.
     pub(crate) fn contains(&self, point: &Point) -> bool {
         let (excess, sizes) = self.measure(point);

@@ -10,8 +10,10 @@ use crate::barrier::{Aim, BOUNDARY_SHARE};
 use crate::lanes::C64s;
 
 const MOST_STEPS: usize = 60;
-/// The barrier that finds a centre, as a share of the area's size.
-const CENTRING_BARRIER: f64 = 0.05;
+/// The barrier that finds the inside, as a share of the area's size.
+const INSIDE_BARRIER: f64 = 0.05;
+/// The centre's barrier, as a share of what the area's whole size would cost at the flat price.
+const CENTRE_BARRIER_SHARE: f64 = 2.5e-3;
 /// A first barrier is at least this share of what the area's whole size would cost.
 const FIRST_BARRIER_SHARE: f64 = 1e-3;
 /// How far the nearest point may be from the truly nearest, as a share of the area's size.
@@ -24,7 +26,8 @@ const TARIFF: Tariff = Tariff {
 };
 
 pub struct Points {
-    /// Well inside the set.
+    /// Well inside the set, on the way to the nearest point. The stores' multipliers there already
+    /// balance the worth of their energy.
     pub centre: Point,
     /// As near the plan as the set allows, with as much energy stored as that leaves.
     pub nearest: Point,
@@ -32,21 +35,36 @@ pub struct Points {
 
 /// For each area that has an inside.
 pub fn points(group: &Group) -> Vec<Option<Points>> {
-    let (mut iterate, centres) = find_inside(group);
-    let wanted_gap = |(shape, centre): (&&Shape, &Option<Point>)| {
-        let gap = NEARNESS * shape.size * group.periods() as f64;
-        centre.as_ref().map(|_| gap)
-    };
+    let (mut iterate, mut found) = find_inside(group);
     iterate.prices.fill(C64s::splat(FLAT_PRICE.into()));
     iterate.tariffs.fill(TARIFF);
-    iterate.solve(group.shapes.iter().zip(&centres).map(wanted_gap).collect());
-    let points = |(lane, centre): (usize, Option<Point>)| {
-        let centre = centre?;
-        let nearest = Some(iterate.point(lane)).filter(|it| group.shapes[lane].contains(it));
-        let nearest = nearest.unwrap_or_else(|| centre.clone());
+    let mut go_on = |gap: &dyn Fn(&Shape) -> f64| {
+        let lanes = group.shapes.iter().zip(&found);
+        iterate.solve(
+            lanes
+                .map(|(shape, it)| it.as_ref().map(|_| gap(shape)))
+                .collect(),
+        );
+        for (lane, found) in found.iter_mut().enumerate() {
+            let point = iterate.point(lane);
+            if let Some(found) = found
+                .as_mut()
+                .filter(|_| group.shapes[lane].contains(&point))
+            {
+                *found = point;
+            }
+        }
+        found.clone()
+    };
+    let centres = go_on(&|shape| {
+        2.0 * CENTRE_BARRIER_SHARE * FLAT_PRICE * shape.size * shape.limits() as f64
+    });
+    let nearest = go_on(&|shape| NEARNESS * shape.size * group.periods() as f64);
+    let points = |(centre, nearest): (Option<Point>, Option<Point>)| {
+        let (centre, nearest) = centre.zip(nearest)?;
         Some(Points { centre, nearest })
     };
-    centres.into_iter().enumerate().map(points).collect()
+    centres.into_iter().zip(nearest).map(points).collect()
 }
 
 /// Starts on the plan, in a set relaxed until it holds the plan, and centres as the set tightens.
@@ -60,7 +78,7 @@ fn find_inside<'a>(group: &'a Group) -> (GroupIterate<'a>, Vec<Option<Point>>) {
     };
     let points: Vec<_> = group.shapes.iter().map(on_plan).collect();
     let starts = group.shapes.iter().zip(&points).map(|(shape, point)| {
-        let barrier = CENTRING_BARRIER * shape.size;
+        let barrier = INSIDE_BARRIER * shape.size;
         Start {
             relaxation: 2.0 * shape.measure(point).0.max(0.0) + barrier,
             point,
@@ -76,17 +94,12 @@ fn find_inside<'a>(group: &'a Group) -> (GroupIterate<'a>, Vec<Option<Point>>) {
     let mut iterate = GroupIterate::new(group, &starts);
     let mut bends = iterate.bends();
     let mut centres = vec![None; starts.len()];
-    for left in (0..MOST_STEPS).rev() {
-        let was_inside: Vec<_> = iterate
-            .areas
-            .iter()
-            .map(|it| it.relaxation == 0.0)
-            .collect();
+    for _ in 0..MOST_STEPS {
         iterate.factor(&bends, 0.0);
         iterate.take_aim(aims.clone());
         let reaches = iterate.step(&[], BOUNDARY_SHARE, &mut bends);
         for (lane, reach) in reaches.into_iter().enumerate() {
-            if was_inside[lane] && reach.is_some_and(|it| it.step().primal == 1.0 || left == 0) {
+            if reach.is_some() && iterate.areas[lane].relaxation == 0.0 {
                 let is_inside = |point: &Point| group.shapes[lane].contains(point);
                 (aims[lane], centres[lane]) = (None, Some(iterate.point(lane)).filter(is_inside));
             }
@@ -109,10 +122,12 @@ impl<'a> GroupIterate<'a> {
         let starts = sets.iter().enumerate().map(|(lane, &(set, tariff))| {
             let sizes = prices.iter().map(|prices| prices.lane(lane).l1_norm());
             let dearest = sizes.fold(tariff.off_plan[0].max(1.0), f64::max);
+            let for_centre = CENTRE_BARRIER_SHARE * tariff.stored * PERIOD_HOURS;
+            let share = for_centre.max(FIRST_BARRIER_SHARE * dearest);
             Start {
                 point: &set.points.centre,
                 relaxation: 0.0,
-                barrier: least_barrier.max(FIRST_BARRIER_SHARE * dearest * set.shape.size),
+                barrier: least_barrier.max(share * set.shape.size),
                 tariff,
             }
         });

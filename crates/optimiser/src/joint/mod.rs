@@ -20,8 +20,10 @@ use crate::day::Day;
 use crate::network::GridIterate;
 use crate::roster::Roster;
 
-/// The areas' first barrier, in MW at the dearest price.
-const FIRST_BARRIER_MW: f64 = 0.1;
+/// The least first barrier of an area, in MW at the dearest price.
+const FIRST_BARRIER_MW: f64 = 0.005;
+/// The periods start from this barrier, times their weight.
+const WARMTH_MW: f64 = 0.015;
 const MOST_GRID_WEIGHT: f64 = 10.0;
 /// One that lags aims at this share of what its own predictor suggests.
 const OWN_TARGET_SHARE: f64 = 0.7;
@@ -49,7 +51,7 @@ pub struct Joint<'a> {
 impl<'a> Joint<'a> {
     /// The barrier that the periods should start with, in MW at their prices.
     pub fn warmth(day: &Day) -> f64 {
-        FIRST_BARRIER_MW * grid_weight(day)
+        WARMTH_MW * grid_weight(day)
     }
 
     pub fn new(roster: &'a Roster<'a>, starts: Vec<GridIterate<'a>>) -> Self {
@@ -83,14 +85,14 @@ impl<'a> Joint<'a> {
         let (crew, roster) = (self.roster.day.crew, self.roster);
         crew.map(&mut self.periods, |period| {
             period.factor(roster, &self.teams);
-            period.take_aim(Aim::default(), &self.changes);
+            period.grid.take_aim(Aim::default());
+            period.drift(&self.changes);
         });
         let predicting = self.reconcile(self.pace.predictor_error());
-        let of_periods = crew.map(&mut self.periods, Period::respond);
         if let Some(forecast) = self.forecast {
             self.barrier = forecast.bold_target(wanted_gap);
         }
-        let predicted = self.aim_corrector(&of_periods);
+        let predicted = self.aim_corrector();
         let correcting = self.reconcile(self.pace.corrector_error());
 
         let is_concave = self.periods.iter().any(|period| period.grid.is_concave());
@@ -111,19 +113,23 @@ impl<'a> Joint<'a> {
         }
     }
 
-    /// Completes the areas' predictor, and aims all at the barrier. Returns the predictor's gap.
-    fn aim_corrector(&mut self, of_periods: &[Reach]) -> Gap {
-        let (crew, rises) = (self.roster.day.crew, rises(&self.periods));
+    /// Completes the predictor, and aims all at the barrier. Returns the predictor's gap.
+    fn aim_corrector(&mut self) -> Gap {
+        let crew = self.roster.day.crew;
+        let of_periods = crew.map(&mut self.periods, |period| {
+            let (reach, barrier) = (period.respond(), self.grid_weight * self.barrier);
+            period
+                .grid
+                .take_aim(corrector(&reach, period.relief() * barrier));
+            reach
+        });
+        let rises = rises(&self.periods);
         let teams = self.teams.iter_mut().zip(self.changes.of_each_team());
         let of_teams = crew.map(teams, |(team, drifts)| {
             team.aim_corrector(&rises, self.barrier, drifts)
         });
-        let periods = self.periods.iter_mut().zip(of_periods);
-        crew.map(periods, |(period, reach)| {
-            let barrier = period.relief() * self.grid_weight * self.barrier;
-            period.take_aim(corrector(reach, barrier), &self.changes);
-        });
-        let mut of_grid = total(of_periods);
+        crew.map(&mut self.periods, |period| period.drift(&self.changes));
+        let mut of_grid = total(&of_periods);
         of_grid.limits = (self.grid_weight * of_grid.limits as f64) as usize;
         total(of_teams.iter().flatten()).plus(of_grid)
     }

@@ -2,7 +2,7 @@
 //! the coupling but costs steps.
 
 /// The areas' damping: at first, at least and at most.
-const DAMPINGS: [f64; 3] = [1e-3, 1e-5, 2e-2];
+const DAMPINGS: [f64; 3] = [1e-3, 1e-5, 0.1];
 /// Where the grid is concave, areas swing from step to step unless they are damped this much.
 const CONCAVE_DAMPING: f64 = 3e-3;
 /// The damping changes by a factor in this range, to bring a step to this many rounds.

@@ -4,7 +4,7 @@ use grid::Complex;
 
 use super::coupling::Changes;
 use super::team::TeamIterate;
-use crate::barrier::{Aim, Reach};
+use crate::barrier::Reach;
 use crate::lanes::along;
 use crate::network::GridIterate;
 use crate::roster::Roster;
@@ -83,9 +83,8 @@ impl<'a> Period<'a> {
         if self.is_jammed { JAM_RELIEF } else { 1.0 }
     }
 
-    /// Readies a search. The corrector's starts from the predictor's answer.
-    pub fn take_aim(&mut self, aim: Aim, drifts: &Changes) {
-        self.grid.take_aim(aim);
+    /// Readies a search, once the grid has an aim. The corrector's starts from the predictor's answer.
+    pub fn drift(&mut self, drifts: &Changes) {
         self.drifts = drifts.by_site(self.index);
         self.steer();
     }
