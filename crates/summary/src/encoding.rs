@@ -27,34 +27,37 @@ const NAMING: Envelope = Envelope {
 };
 
 #[derive(Serialize, Deserialize)]
-struct StoredSummary {
+struct StoredSummary<'a> {
     area: String,
     quality: Quality,
     interface_voltage_pu: [f64; 2],
-    periods: Vec<StoredPeriod>,
+    #[serde(borrow)]
+    periods: Vec<StoredPeriod<'a>>,
     /// Each link's number of terms, and its `max`.
-    links: Table,
+    links: Table<'a>,
     /// Every link's terms, end to end.
-    terms: Table,
+    terms: Table<'a>,
 }
 
 #[derive(Serialize, Deserialize)]
-struct StoredPeriod {
+struct StoredPeriod<'a> {
     start_s: i64,
     plan: [f64; 2],
     /// Empty if they are the last period's.
     columns: Vec<String>,
-    facets: Table,
-    outer: Table,
+    #[serde(borrow)]
+    facets: Table<'a>,
+    outer: Table<'a>,
     error_mva: f64,
     tolerance_mva: Option<f64>,
 }
 
 /// Rows of equal length, column by column.
 #[derive(Serialize, Deserialize)]
-struct Table {
+struct Table<'a> {
     rows: usize,
-    columns: Vec<Packed>,
+    #[serde(borrow)]
+    columns: Vec<Packed<'a>>,
 }
 
 /// A summary that has been packed, for a caller that needs both of its forms.
@@ -94,7 +97,7 @@ impl Summary {
         Some(Digest(*NAMING.contents(bytes).ok()?.first_chunk()?))
     }
 
-    fn stored(&self) -> StoredSummary {
+    fn stored(&self) -> StoredSummary<'static> {
         let mut last_columns = &[][..];
         let periods = self.periods.iter().map(|period| {
             let is_new = std::mem::replace(&mut last_columns, &period.columns) != period.columns;
@@ -113,16 +116,16 @@ impl Summary {
             }
         });
         let links = self.links.iter();
-        let heads = (links.clone()).flat_map(|link| [link.terms.len() as f64, link.max]);
+        let heads = (links.clone()).map(|link| [link.terms.len() as f64, link.max]);
         let terms = links.flat_map(|link| &link.terms);
-        let terms = terms.flat_map(|&(period, column, a)| [period as f64, column as f64, a]);
+        let terms = terms.map(|&(period, column, a)| [period as f64, column as f64, a]);
         StoredSummary {
             area: self.area.clone(),
             quality: self.quality,
             interface_voltage_pu: self.interface_voltage_pu,
             periods: periods.collect(),
-            links: Table::new(&heads.collect::<Vec<_>>(), 2),
-            terms: Table::new(&terms.collect::<Vec<_>>(), 3),
+            links: Table::new(heads.collect::<Vec<_>>().as_flattened(), 2),
+            terms: Table::new(terms.collect::<Vec<_>>().as_flattened(), 3),
         }
     }
 
@@ -149,7 +152,7 @@ impl Summary {
     }
 }
 
-impl StoredSummary {
+impl StoredSummary<'_> {
     fn check_size(&self) -> Result<(), DecodeError> {
         let of_periods = self.periods.iter().flat_map(|p| [&p.facets, &p.outer]);
         let tables = of_periods.chain([&self.links, &self.terms]);
@@ -203,10 +206,15 @@ fn links(heads: &Table, terms: &Table) -> Result<Vec<Link>, DecodeError> {
 
 const MISSHAPEN: DecodeError = DecodeError::Malformed("a table has the wrong shape");
 
-impl Table {
+impl Table<'_> {
     /// Takes rows of `width` numbers, laid end to end.
     fn new(values: &[f64], width: usize) -> Self {
-        let column = |index| Packed::new(values.iter().skip(index).step_by(width).copied());
+        let mut numbers = Vec::new();
+        let column = |index: usize| {
+            numbers.clear();
+            numbers.extend(values.chunks_exact(width).map(|row| row[index]));
+            Packed::new(&numbers)
+        };
         Self {
             rows: values.len() / width,
             columns: (0..width).map(column).collect(),

@@ -1,7 +1,6 @@
 //! What every binary form shares: four letters for its kind, a version, and then postcard.
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use crate::{Invalid, MAX_SUMMARY_BYTES};
 
@@ -24,7 +23,7 @@ pub struct Envelope {
 
 impl Envelope {
     pub fn seal(&self, value: &impl Serialize) -> Vec<u8> {
-        [&self.magic[..], &[self.version], &to_bytes(value)].concat()
+        to_bytes(&(self.magic, self.version, value))
     }
 
     pub fn contents<'a>(&self, bytes: &'a [u8]) -> Result<&'a [u8], DecodeError> {
@@ -37,7 +36,7 @@ impl Envelope {
         Ok(contents)
     }
 
-    pub fn open<T: DeserializeOwned>(&self, bytes: &[u8]) -> Result<T, DecodeError> {
+    pub fn open<'a, T: Deserialize<'a>>(&self, bytes: &'a [u8]) -> Result<T, DecodeError> {
         match postcard::take_from_bytes(self.contents(bytes)?) {
             Ok((value, [])) => Ok(value),
             Ok(_) => Err(DecodeError::Malformed("they go on past the end")),

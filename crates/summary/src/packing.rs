@@ -3,6 +3,8 @@
 //! Each number becomes an integer code. A block of codes is stored as its least one, and the
 //! others' distances from that in as many bits as the largest needs.
 
+use std::borrow::Cow;
+
 use serde::{Deserialize, Serialize};
 
 use crate::DecodeError;
@@ -12,11 +14,12 @@ const BLOCK: usize = 16;
 const GRID_BITS: i32 = 31;
 
 #[derive(Serialize, Deserialize)]
-pub struct Packed {
+pub struct Packed<'a> {
     scale: Scale,
     /// Each block's least code, and its bits for each distance.
     blocks: Vec<(i64, u8)>,
-    bits: bytes::Bytes,
+    #[serde(borrow, with = "serde_bytes")]
+    bits: Cow<'a, [u8]>,
 }
 
 /// What a code stands for.
@@ -28,29 +31,58 @@ enum Scale {
     Double,
 }
 
-impl Packed {
-    pub fn new(numbers: impl IntoIterator<Item = f64>) -> Self {
-        // Adding zero turns −0 into 0.
-        let numbers: Vec<f64> = numbers.into_iter().map(|x| x + 0.0).collect();
-        let scale = Scale::of(&numbers);
-        let codes: Vec<i64> = numbers.iter().map(|&x| scale.code(x)).collect();
-        let (mut blocks, mut bits) = (Vec::new(), Vec::new());
-        let (mut held, mut count) = (0_u128, 0);
-        for block in codes.chunks(BLOCK) {
-            let least = block.iter().copied().fold(i64::MAX, i64::min);
-            let distances = block.iter().map(|code| code.abs_diff(least));
-            let width = u64::BITS - distances.clone().fold(0, u64::max).leading_zeros();
+impl Packed<'_> {
+    pub fn new(numbers: &[f64]) -> Self {
+        let scale = Scale::of(numbers);
+        match scale {
+            Scale::Grid(exponent) => {
+                let per_step = power_of_two(-i32::from(exponent));
+                // Adding this leaves a whole number in the low bits, and is quicker than a cast.
+                const SHIFT: f64 = 1.5 * (1_u64 << FRACTION_BITS) as f64;
+                let code = |x: f64| (x * per_step + SHIFT).to_bits() as i32 as i64;
+                Self::of_codes(scale, numbers, code)
+            }
+            // Adding zero turns −0 into 0.
+            Scale::Single => Self::of_codes(scale, numbers, |x| (x as f32 + 0.0).to_bits().into()),
+            Scale::Double => Self::of_codes(scale, numbers, |x| (x + 0.0).to_bits() as i64),
+        }
+    }
+
+    fn of_codes(scale: Scale, numbers: &[f64], code: impl Fn(f64) -> i64) -> Self {
+        let (mut blocks, mut bits) = (
+            Vec::with_capacity(numbers.len().div_ceil(BLOCK)),
+            Vec::new(),
+        );
+        for block in numbers.chunks(BLOCK) {
+            let codes = &mut [0; BLOCK][..block.len()];
+            let (mut least, mut most) = (i64::MAX, i64::MIN);
+            for (place, &number) in codes.iter_mut().zip(block) {
+                *place = code(number);
+                (least, most) = (least.min(*place), most.max(*place));
+            }
+            let width = u64::BITS - most.abs_diff(least).leading_zeros();
             blocks.push((least, width as u8));
-            for distance in distances {
-                held |= u128::from(distance) << count;
+            if width == 0 {
+                continue;
+            }
+            // A whole block ends on a byte.
+            let mut words = [[0; 8]; BLOCK + 1];
+            let (mut held, mut count, mut word) = (0, 0, 0);
+            for code in &*codes {
+                let distance = code.abs_diff(least);
+                held |= distance << count;
                 count += width;
                 if count >= u64::BITS {
-                    bits.extend((held as u64).to_le_bytes());
-                    (held, count) = (held >> u64::BITS, count - u64::BITS);
+                    (words[word], word, count) = (held.to_le_bytes(), word + 1, count - u64::BITS);
+                    held = distance.unbounded_shr(width - count);
                 }
             }
+            words[word] = held.to_le_bytes();
+            if bits.is_empty() {
+                bits.reserve(4 * numbers.len());
+            }
+            bits.extend(&words.as_flattened()[..(codes.len() * width as usize).div_ceil(8)]);
         }
-        bits.extend(&held.to_le_bytes()[..count.div_ceil(8) as usize]);
         Self {
             scale,
             blocks,
@@ -81,61 +113,49 @@ impl Packed {
         if chunks.len() != self.blocks.len() {
             return Err(MISCOUNTED);
         }
-        let mut at = 0;
+        let mut bits = &self.bits[..];
         for (places, &(least, width)) in chunks.zip(&self.blocks) {
-            if u32::from(width) > u64::BITS {
+            let (places, width) = (places.chunks_mut(stride), usize::from(width));
+            if width == 0 {
+                places.for_each(|row| row[0] = number(least));
+                continue;
+            }
+            if width > u64::BITS as usize {
                 return Err(DecodeError::Malformed("a number has an unknown width"));
             }
-            let mask = ((1_u128 << width) - 1) as u64;
-            let mut index = 0;
-            while let Some(place) = places.get_mut(index) {
-                let distance = bits_from(&self.bits, at, width) & mask;
-                *place = number(least.wrapping_add_unsigned(distance));
-                (at, index) = (at + usize::from(width), index + stride);
+            let own = bits.split_off(..(places.len() * width).div_ceil(8));
+            // With room after it, each distance is one load.
+            let (own, mut padded) = (own.ok_or(MISCOUNTED)?, [0; 8 * (BLOCK + 2)]);
+            padded[..own.len()].copy_from_slice(own);
+            let mask = u64::MAX >> (u64::BITS as usize - width);
+            for (index, row) in places.enumerate() {
+                let (from, skipped) = (&padded[index * width / 8..], index * width % 8);
+                let word = match width {
+                    ..=56 => u64::from_le_bytes(from.as_chunks().0[0]) >> skipped,
+                    _ => (u128::from_le_bytes(from.as_chunks().0[0]) >> skipped) as u64,
+                };
+                row[0] = number(least.wrapping_add_unsigned(word & mask));
             }
         }
-        if at.div_ceil(8) == self.bits.len() {
-            Ok(())
-        } else {
-            Err(MISCOUNTED)
-        }
-    }
-}
-
-/// At least `width` bits from this one on, with zeros past the end.
-#[inline]
-fn bits_from(bytes: &[u8], at: usize, width: u8) -> u64 {
-    let (rest, skipped) = (bytes.get(at / 8..).unwrap_or_default(), at % 8);
-    match rest.first_chunk() {
-        Some(word) if width <= 56 => u64::from_le_bytes(*word) >> skipped,
-        _ => {
-            let needed = rest.iter().take((skipped + usize::from(width)).div_ceil(8));
-            let word = needed.rfold(0, |word, &byte| word << 8 | u128::from(byte));
-            (word >> skipped) as u64
-        }
+        bits.is_empty().then_some(()).ok_or(MISCOUNTED)
     }
 }
 
 impl Scale {
     fn of(numbers: &[f64]) -> Self {
-        let places = numbers
-            .iter()
-            .filter(|x| **x != 0.0)
-            .map(|x| bit_places(*x));
-        let span = places.reduce(|a, b| [a[0].min(b[0]), a[1].max(b[1])]);
-        let [lowest, highest] = span.unwrap_or_default();
+        if numbers.iter().fold(0, |all, x| all | x.to_bits()) << 1 == 0 {
+            return Self::Grid(0);
+        }
+        let (mut lowest, mut highest) = (i32::MAX, i32::MIN);
+        for &number in numbers {
+            let [low, high] = bit_places(number);
+            lowest = lowest.min(if number == 0.0 { i32::MAX } else { low });
+            highest = highest.max(high);
+        }
         match i8::try_from(lowest) {
             Ok(exponent) if highest - lowest < GRID_BITS => Self::Grid(exponent),
             _ if numbers.iter().all(|&x| f64::from(x as f32) == x) => Self::Single,
             _ => Self::Double,
-        }
-    }
-
-    fn code(self, number: f64) -> i64 {
-        match self {
-            Self::Grid(exponent) => (number * power_of_two(-i32::from(exponent))) as i64,
-            Self::Single => (number as f32).to_bits().into(),
-            Self::Double => number.to_bits() as i64,
         }
     }
 }
@@ -164,7 +184,10 @@ mod tests {
     #[test]
     fn numbers_on_a_grid_take_the_bits_of_their_range() {
         let numbers = (0..64).map(|index| 100.0 + f64::from(index % 8) / 1024.0);
-        assert_eq!(Packed::new(numbers).bits.len(), 64 * 3 / 8);
+        assert_eq!(
+            Packed::new(&numbers.collect::<Vec<_>>()).bits.len(),
+            64 * 3 / 8
+        );
     }
 
     fn lists() -> impl Strategy<Value = Vec<f64>> {
@@ -182,7 +205,7 @@ mod tests {
         #[test]
         fn any_list_comes_back_the_same(numbers in lists()) {
             let mut places = vec![1.0; numbers.len()];
-            Packed::new(numbers.clone()).unpack_into(&mut places, 1).unwrap();
+            Packed::new(&numbers).unpack_into(&mut places, 1).unwrap();
             prop_assert_eq!(places, numbers);
         }
     }
