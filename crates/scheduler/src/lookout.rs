@@ -1,4 +1,4 @@
-//! Follows the fleet while the gate is open. It prepares each summary as it is saved, and begins
+//! Follows the fleet while the gate is open. It prepares summaries as they are saved, and begins
 //! the solve once what the gate will freeze is unlikely to change.
 
 use std::collections::BTreeMap;
@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use jiff::{SignedDuration, Timestamp};
 use ledger::{AreaStatus, Cycle, Frozen, FrozenArea, Standing};
+use optimiser::TEAM;
 use protocol::Client;
 use summary::{Basis, FallbackReason, Quality};
 use tokio::sync::watch;
@@ -15,6 +16,7 @@ use tokio::time::sleep;
 
 use crate::Clock;
 use crate::metrics::Metrics;
+use crate::sets::Effort;
 use crate::solver::{Solver, digest};
 use crate::time::Time;
 
@@ -49,7 +51,6 @@ impl Lookout {
             let awaited = areas.values().filter(|it| is_awaited(it.basis)).count();
             let stretch = self.last_stretch(&seen.cycle).await;
             let is_open = seen.cycle.closed_at.is_none();
-            // The standby prepares too, or taking over would have to fetch the whole fleet first.
             let is_ripe = match self.clock {
                 Some(_) => stretch.is_none(),
                 None => awaited == 0 && *is_active.borrow(),
@@ -71,8 +72,14 @@ impl Lookout {
             let bases = areas.values().map(|area| area.basis);
             let wanted = bases.filter(|basis| is_ripe || !is_open || !is_awaited(*basis));
             let wanted: Vec<_> = wanted.filter_map(digest).collect();
+            let effort = match (is_ripe || !is_open, *is_active.borrow()) {
+                // The standby has time to prepare while it waits to hear that the other is gone.
+                (false, false) => Effort::Fetch,
+                (false, true) if awaited > TEAM => Effort::FullTeams,
+                _ => Effort::All,
+            };
             let pause = sleep((PAUSE_AN_AREA * awaited as u32).clamp(PAUSES[0], PAUSES[1]));
-            tokio::join!(self.solver.cache.load(wanted), pause).0?;
+            tokio::join!(self.solver.cache.load(wanted, effort), pause).0?;
             tokio::select! {
                 changes = self.client.watch_changes(seen.revision) => seen = changes?,
                 Ok(()) = is_active.changed() => {}

@@ -3,9 +3,10 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use optimiser::{AreaSet, Shape, grouped};
+use optimiser::{AreaSet, Shape, TEAM, grouped};
 use protocol::calls::MAX_FETCH;
 use protocol::{Client, Error};
 use rayon::prelude::*;
@@ -18,83 +19,131 @@ const FETCHES_AT_ONCE: usize = 24;
 /// Each summary's set, or why it can't be used.
 pub type Sets = HashMap<Digest, Result<Arc<AreaSet>, String>>;
 
+/// How much to do with summaries now.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Effort {
+    Fetch,
+    /// Prepares those that fill a team, since a team of one takes nearly as long.
+    FullTeams,
+    All,
+}
+
 #[derive(Clone)]
 pub struct Cache {
     client: Client,
     /// Held through a whole load, so that no summary is prepared twice.
-    sets: Arc<Mutex<Sets>>,
+    stock: Arc<Mutex<Stock>>,
     pool: Arc<ThreadPool>,
+}
+
+/// Summaries, by how far each has come.
+#[derive(Default)]
+struct Stock {
+    fetched: HashMap<Digest, Result<Bytes, String>>,
+    shaped: HashMap<Digest, Shape>,
+    prepared: Sets,
 }
 
 impl Cache {
     pub fn new(client: Client, threads: usize) -> anyhow::Result<Self> {
         Ok(Self {
             client,
-            sets: Arc::default(),
+            stock: Arc::default(),
             pool: Arc::new(ThreadPoolBuilder::new().num_threads(threads).build()?),
         })
     }
 
-    /// Prepares these summaries, and forgets all others.
-    pub async fn load(&self, digests: impl IntoIterator<Item = Digest>) -> anyhow::Result<Sets> {
-        let digests: HashSet<_> = digests.into_iter().collect();
-        let mut sets = self.sets.lock().await;
-        sets.retain(|digest, _| digests.contains(digest));
-        let missing: Vec<_> = digests
-            .into_iter()
-            .filter(|it| !sets.contains_key(it))
-            .collect();
-        let batches: Vec<_> = missing
-            .chunks(MAX_FETCH)
-            .map(|it| self.shapes(it))
-            .collect();
+    /// Works on these summaries, and forgets all others. Returns those that are prepared.
+    pub async fn load(
+        &self,
+        digests: impl IntoIterator<Item = Digest>,
+        effort: Effort,
+    ) -> anyhow::Result<Sets> {
+        let mut stock = self.stock.clone().lock_owned().await;
+        let missing = stock.keep_only(digests.into_iter().collect());
+        let batches: Vec<_> = missing.chunks(MAX_FETCH).map(|it| self.fetch(it)).collect();
         let found = stream::iter(batches).buffer_unordered(FETCHES_AT_ONCE);
-        let mut shapes = Vec::new();
-        for (digest, shape) in found.try_concat().await? {
-            match shape {
-                Ok(shape) => shapes.push((digest, shape)),
-                Err(cause) => drop(sets.insert(digest, Err(format!("{cause:#}")))),
-            }
-        }
-        let prepare = || {
-            let groups = grouped(shapes, |it| &it.1).into_par_iter();
-            groups.flat_map_iter(AreaSet::of_group).collect::<Vec<_>>()
-        };
-        for (digest, set) in self.compute(prepare).await? {
-            sets.insert(digest, set.map(Arc::new).map_err(|cause| cause.to_string()));
-        }
-        Ok(sets.clone())
+        stock.fetched.extend(found.try_concat().await?);
+        let (sender, done) = oneshot::channel();
+        self.pool.spawn(move || {
+            stock.prepare(effort);
+            _ = sender.send(stock.prepared.clone());
+        });
+        Ok(done.await?)
     }
 
-    async fn shapes(
-        &self,
-        batch: &[Digest],
-    ) -> anyhow::Result<Vec<(Digest, anyhow::Result<Shape>)>> {
-        let payloads = match self.client.fetch(batch).await {
+    async fn fetch(&self, batch: &[Digest]) -> Result<Vec<(Digest, Result<Bytes, String>)>, Error> {
+        let payloads: Vec<_> = match self.client.fetch(batch).await {
             Err(Error::NotFound(_)) => {
                 // One lost payload must not take the others with it.
                 let each = batch.chunks(1).map(|digest| self.client.fetch(digest));
                 let each = join_all(each).await.into_iter();
-                each.map(|fetched| fetched.map(|mut one| one.remove(0)))
+                each.map(|it| it.map(|mut one| one.remove(0)).map_err(|it| it.to_string()))
                     .collect()
             }
-            fetched => fetched?.into_iter().map(Ok).collect::<Vec<_>>(),
+            fetched => fetched?.into_iter().map(Ok).collect(),
         };
-        let digests = batch.to_vec();
-        self.compute(move || {
-            let payloads = payloads.into_par_iter();
-            let shapes = payloads.map(|payload| Ok(Shape::new(&Summary::decode(&payload?)?)?));
-            digests.into_par_iter().zip(shapes).collect()
-        })
-        .await
+        Ok(batch.iter().copied().zip(payloads).collect())
+    }
+}
+
+impl Stock {
+    /// Returns those that it lacks.
+    fn keep_only(&mut self, mut wanted: HashSet<Digest>) -> Vec<Digest> {
+        self.fetched.retain(|digest, _| wanted.remove(digest));
+        self.shaped.retain(|digest, _| wanted.remove(digest));
+        self.prepared.retain(|digest, _| wanted.remove(digest));
+        wanted.into_iter().collect()
     }
 
-    async fn compute<T: Send + 'static>(
-        &self,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> anyhow::Result<T> {
-        let (sender, done) = oneshot::channel();
-        self.pool.spawn(move || drop(sender.send(work())));
-        Ok(done.await?)
+    fn prepare(&mut self, effort: Effort) {
+        if effort == Effort::Fetch {
+            return;
+        }
+        let shape = |(digest, payload): (Digest, Result<Bytes, String>)| {
+            let shape = |payload: Bytes| anyhow::Ok(Shape::new(&Summary::decode(&payload)?)?);
+            let shape = payload.and_then(|it| shape(it).map_err(|cause| format!("{cause:#}")));
+            (digest, shape)
+        };
+        for (digest, shape) in self.fetched.par_drain().map(shape).collect::<Vec<_>>() {
+            match shape {
+                Ok(shape) => drop(self.shaped.insert(digest, shape)),
+                Err(cause) => drop(self.prepared.insert(digest, Err(cause))),
+            }
+        }
+        let groups = grouped(self.shaped.drain().collect(), |it| &it.1).into_iter();
+        let (now, later): (Vec<_>, Vec<_>) =
+            groups.partition(|group| effort == Effort::All || group.len() == TEAM);
+        self.shaped.extend(later.into_iter().flatten());
+        let sets = now.into_par_iter().flat_map_iter(AreaSet::of_group);
+        let sets =
+            sets.map(|(digest, set)| (digest, set.map(Arc::new).map_err(|it| it.to_string())));
+        self.prepared.par_extend(sets);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn summaries_wait_for_a_full_team_until_all_are_wanted() {
+        let (start, mut stock) = ("2027-06-01T18:00:00Z".parse().unwrap(), Stock::default());
+        for index in 0..TEAM + 2 {
+            let summary = synthetic::summaries::stand_in(&format!("a{index}"), 20.0, start, 4, 1);
+            let payload = Bytes::from(summary.encode());
+            stock.fetched.insert(Digest::of(&payload), Ok(payload));
+        }
+        let wanted: HashSet<_> = stock.fetched.keys().copied().collect();
+        let stages = [
+            (Effort::Fetch, 0),
+            (Effort::FullTeams, TEAM),
+            (Effort::All, TEAM + 2),
+        ];
+        for (effort, prepared) in stages {
+            stock.prepare(effort);
+            assert_eq!(stock.prepared.values().flatten().count(), prepared);
+            assert_eq!(stock.keep_only(wanted.clone()), []);
+        }
     }
 }

@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 
 use crate::inputs::InputReader;
-use crate::sets::Cache;
+use crate::sets::{Cache, Effort};
 use crate::{Inputs, plan};
 
 pub struct Solver {
@@ -107,9 +107,8 @@ impl Solver {
             result,
         };
         tokio::spawn(async move {
-            let sets = cache
-                .load(frozen.areas.values().filter_map(|it| digest(it.basis)))
-                .await;
+            let digests = frozen.areas.values().filter_map(|it| digest(it.basis));
+            let sets = cache.load(digests, Effort::All).await;
             spawn_blocking(move || {
                 let should_stop = || sender.is_closed() || Instant::now() >= deadline;
                 if !sender.is_closed() {

@@ -34,7 +34,7 @@ const MAX_STREAMS: u32 = 1024;
 /// connection's window, and HTTP/2 holds it back at the sender.
 const TURN_AWAY_AFTER: Duration = Duration::from_millis(250);
 /// What an area may send of a call before the replica takes it in. Most summaries fit.
-const AREA_WINDOW: u32 = 128 << 10;
+const AREA_WINDOW: u32 = 256 << 10;
 /// A body that takes longer is held up by its link, and must hold up no other.
 const LONGEST_TURN: Duration = Duration::from_millis(20);
 /// Each can hold a window's worth of memory.
