@@ -116,6 +116,8 @@ impl Enclosure {
             witnesses,
         };
         self.tube.fit_trunk(scene, &self.terms, widths)?;
+        let turn = |place: usize| self.tube.buses[place].turns[0];
+        self.terms.of_meshes(model, witnesses, turn);
         let (follower, judge, watchlist) =
             (&mut self.follower, &mut self.judge, &self.tube.watchlist);
         follower.begin(scene, &self.tube)?;

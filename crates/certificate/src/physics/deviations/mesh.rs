@@ -1,122 +1,273 @@
 //! How deviations pass through a mesh: their centres by Z, and their radii by M.
 
-use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
+use std::ops::Range;
 
+use grid::lanes::{C32s, F32, F32s, Simd, prelude::*};
+
+use super::below::Below;
 use super::sources::Sources;
-use super::sum::Discs;
-use crate::physics::lanes::{add_product, fit, fused, size};
-use crate::physics::model::Mesh;
-use crate::physics::tube::BusGain;
+use super::strand::Carried;
+use super::sum::{Discs, Span, Sum};
+use crate::physics::lanes::{fit, fused, size};
+use crate::physics::model::sweep::Sweep;
+use crate::physics::model::{Mesh, Outline, Reading};
+use crate::physics::terms::{Sums, unpack};
+use crate::physics::tube::{BusGain, MeshGain, Place};
 
-/// The slots of a mesh's sweeps. Call `begin`, `inject` for each bus, and `solve`.
+/// One sweep's way through one mesh.
+pub struct Pass<'a> {
+    sources: &'a Sources<'a>,
+    pub mesh: &'a Mesh,
+    gain: &'a MeshGain,
+    buses: &'a [BusGain],
+    outline: &'a Outline,
+    sweep: &'a Sweep,
+    /// The places in the watchlist of the currents that are wanted.
+    watched: Range<usize>,
+    /// The terms of its kept buses if there is a group, and of every mesh's strands.
+    kept: Option<&'a [[F32s; 4]]>,
+    strands: &'a [Sums<F32s>],
+}
+
+impl<'a> Pass<'a> {
+    pub fn new(sources: &'a Sources<'a>, index: usize) -> Self {
+        let (mesh, gain) = (&sources.model.meshes[index], &sources.tube.meshes[index]);
+        // Only the whole's plain bound covers the rounding of the witnesses' own currents.
+        let outline = sources.group.map_or(&mesh.whole, |_| &mesh.outline);
+        let watched = Some(gain.watched.clone())
+            .filter(|_| sources.reads_currents)
+            .unwrap_or_default();
+        Self {
+            sources,
+            mesh,
+            gain,
+            buses: &sources.tube.buses[mesh.places.clone()],
+            outline,
+            sweep: outline.sweep_with(!watched.is_empty()),
+            watched,
+            kept: sources.group.map(|it| &it.kept[outline.first_kept..]),
+            strands: sources.group.map_or(&[], |it| it.strands),
+        }
+    }
+}
+
+/// The slots of a mesh's sweeps. Call `inject` and `solve`, and then the others.
 #[derive(Clone, Debug, Default)]
 pub struct Response {
     centres: Vec<C32s>,
     radii: Vec<F32s>,
-    /// For each bus but the root: the radius of its current before its own e moves that, the size
+    /// For the root and each kept bus: the radius of its current before any e moves that, the size
     /// of its e's centre, and a first bound on its e's radius.
-    buses: Vec<[F32s; 3]>,
+    currents: Vec<F32s>,
+    sizes: Vec<F32s>,
+    bounds: Vec<F32s>,
+    strands: Vec<Carried>,
 }
 
 impl Response {
-    pub fn begin(&mut self, mesh: &Mesh) {
-        fit(&mut self.centres, mesh.sweep.slots);
-        fit(&mut self.radii, mesh.sweep.slots);
-        fit(&mut self.buses, mesh.rows.len());
+    /// Turns each bus's flow and its own residual into a current.
+    #[inline(always)]
+    pub fn inject<S: Simd>(&mut self, simd: S, pass: &Pass, below: &Below) {
+        let (outline, first) = (pass.outline, pass.mesh.rows.start);
+        fit(&mut self.centres, outline.sweep.slots);
+        fit(&mut self.radii, outline.sweep.slots);
+        for list in [&mut self.currents, &mut self.sizes, &mut self.bounds] {
+            fit(list, 1 + outline.kept);
+        }
+        fit(&mut self.strands, outline.strands.len());
+        let rounding = outline.sharp_rounding();
+
+        (self.centres[0], self.currents[0]) = (C32s::ZERO, F32s::ZERO);
+        for bus in 0..outline.kept {
+            let (flow, turns) = (
+                below.flow(simd, pass.sources, first + bus),
+                &pass.buses[bus].turns,
+            );
+            let current = flow.disc.turned(simd, &turns[1], rounding);
+            (self.centres[1 + bus], self.currents[1 + bus]) = (current.centre, current.radius);
+            if let Some(terms) = pass.kept {
+                let [residual @ .., _] = terms[bus];
+                self.add(
+                    simd,
+                    1 + bus,
+                    &Discs::new(residual).turned(simd, &turns[0], rounding),
+                );
+            }
+        }
+        for (index, strand) in outline.strands.iter().enumerate() {
+            let mut own = Carried::new(&pass.strands[strand.place]);
+            for host in &strand.hosts {
+                let flow = below.flow(simd, pass.sources, first + host.bus).disc;
+                own.add(
+                    simd,
+                    &flow.turned(simd, &pass.buses[host.bus].turns[1], rounding),
+                    host,
+                );
+            }
+            self.add(simd, strand.ends[0], &own.ends[0]);
+            self.add(simd, strand.ends[1], &own.ends[1]);
+            self.strands[index] = own;
+        }
     }
 
-    /// Turns a bus's flow and its own residual into a current, whose radius gains `rounding` of its size.
     #[inline(always)]
-    pub fn inject<S: Simd>(
-        &mut self,
-        simd: S,
-        bus: usize,
-        (gain, rounding): (&BusGain, f32),
-        [flow, residual]: [&Discs; 2],
-    ) {
-        let centres = [residual.centre.load(simd), flow.centre.load(simd)];
-        self.centres[1 + bus].store(add_product(
-            centres[0] + centres[1],
-            gain.turn,
-            C32::zero(simd),
-        ));
-        let mut radius = F32::splat(simd, 0.0);
-        for (kind, own) in [residual, flow].into_iter().enumerate() {
-            radius = fused(
-                size(centres[kind]),
-                gain.turn_radii[kind] + rounding * gain.stretches[1],
-                fused(own.radius.load(simd), gain.stretches[kind], radius),
-            );
-        }
-        (self.buses[bus][0], self.radii[1 + bus]) = (radius.into(), radius.into());
+    fn add<S: Simd>(&mut self, simd: S, slot: usize, current: &Discs) {
+        self.centres[slot].accumulate(current.centre.load(simd));
+        self.currents[slot].accumulate(current.radius.load(simd));
     }
 
     /// Each e moves its own bus's current, and what all that adds to any e is at most its feedback
-    /// times the largest. One more round then has each bus's own. Returns the greatest |y_e|.
+    /// times the largest. One more round then has each bus's own.
     #[inline(always)]
-    pub fn solve<S: Simd>(
-        &mut self,
-        simd: S,
-        sources: &Sources,
-        index: usize,
-        has_terminals: bool,
-    ) -> F32<S> {
-        let (mesh, tube) = (&sources.model.meshes[index], sources.tube);
-        let (gains, swing) = (
-            &tube.buses[mesh.places.clone()],
-            sources.swing(simd, mesh.root),
+    pub fn solve<S: Simd>(&mut self, simd: S, pass: &Pass) {
+        let (outline, kind, count) = (pass.outline, pass.sources.kind, 1 + pass.outline.kept);
+        let (swing, scale) = (
+            pass.sources.swing(simd, pass.mesh.root),
+            pass.gain.scales[kind],
         );
-        let sweep = mesh.sweep_with(has_terminals);
-        let (kind, scale) = (sources.kind, tube.meshes[index].scales[sources.kind]);
-        [self.centres[0], self.centres[sweep.zero]] = [C32s::ZERO; 2];
-        sweep.solve(simd, &mut self.centres);
-        [self.radii[0], self.radii[mesh.bare_sweep.zero]] = [F32s::ZERO; 2];
-        mesh.bare_sweep.bound(simd, &mut self.radii);
+        self.centres[pass.sweep.zero] = C32s::ZERO;
+        pass.sweep.solve(simd, &mut self.centres);
+        self.radii[..count].copy_from_slice(&self.currents[..count]);
+        self.radii[outline.bare_sweep.zero] = F32s::ZERO;
+        outline.bare_sweep.bound(simd, &mut self.radii);
 
         let mut largest = F32::splat(simd, 0.0);
-        let found = self.centres[1..].iter().zip(&self.radii[1..]);
-        for ((bus, gain), (centre, radius)) in self.buses.iter_mut().zip(gains).zip(found) {
-            bus[1].store(size(centre.load(simd)));
+        for (bus, slot) in (0..outline.kept).zip(1..) {
+            self.sizes[slot].store(size(self.centres[slot].load(simd)));
             largest = largest.max(fused(
                 swing,
-                gain.ratios[kind],
-                bus[1].load(simd) + radius.load(simd),
+                pass.buses[bus].ratios[kind],
+                self.most(simd, slot),
             ));
         }
-        let largest = largest
-            * (scale * sources.model.round_up() / (1.0 - scale * tube.meshes[index].contraction));
-        for ((bus, gain), radius) in self.buses.iter_mut().zip(gains).zip(&mut self.radii[1..]) {
-            bus[2].store(fused(largest, gain.feedback, radius.load(simd)));
+        for (index, gain) in pass.gain.strands[..outline.strands.len()]
+            .iter()
+            .enumerate()
+        {
+            let moved = fused(swing, gain.ratio, self.most_in(simd, pass, index));
+            largest = largest.max(moved);
+        }
+        largest *= scale * pass.sources.model.round_up() / (1.0 - scale * pass.gain.contraction);
+
+        for (index, (strand, gain)) in outline.strands.iter().zip(&pass.gain.strands).enumerate() {
+            let causes = [
+                self.most(simd, strand.ends[0]),
+                self.most(simd, strand.ends[1]),
+                swing,
+                largest,
+            ];
+            let added = self.strands[index].feed_back(simd, (strand, gain), causes);
+            self.currents[strand.ends[0]].accumulate(added[0]);
+            self.currents[strand.ends[1]].accumulate(added[1]);
+        }
+        self.radii[0] = self.currents[0];
+        for (bus, slot) in (0..outline.kept).zip(1..) {
+            let gain = &pass.buses[bus];
+            let bound = fused(largest, gain.feedback, self.radii[slot].load(simd));
             let moved = fused(
                 swing,
                 gain.ratios[kind],
-                bus[1].load(simd) + bus[2].load(simd),
+                self.sizes[slot].load(simd) + bound,
             );
-            radius.store(fused(moved, scale * gain.per_rise, bus[0].load(simd)));
+            self.bounds[slot].store(bound);
+            self.radii[slot].store(fused(
+                moved,
+                scale * gain.per_rise,
+                self.currents[slot].load(simd),
+            ));
         }
-        [self.radii[0], self.radii[sweep.zero]] = [F32s::ZERO; 2];
-        // Only the plain bound covers the rounding of the witnesses' own currents.
-        match &mesh.junctions {
-            Some(junctions) if has_terminals && sources.group.is_some() => {
-                junctions.bound(simd, &mut self.radii)
-            }
-            _ => sweep.bound(simd, &mut self.radii),
+        self.radii[pass.sweep.zero] = F32s::ZERO;
+        match &outline.junctions {
+            Some(junctions) if !pass.watched.is_empty() => junctions.bound(simd, &mut self.radii),
+            _ => pass.sweep.bound(simd, &mut self.radii),
         }
+        for (radius, bound) in self.radii[1..count].iter_mut().zip(&self.bounds[1..]) {
+            radius.store(radius.load(simd).min(bound.load(simd)));
+        }
+    }
 
-        let mut most = F32::splat(simd, 0.0);
-        for (bus, radius) in self.buses[..gains.len()].iter().zip(&mut self.radii[1..]) {
-            radius.store(radius.load(simd).min(bus[2].load(simd)));
-            most = most.max(bus[1].load(simd) + radius.load(simd));
+    /// Writes the steps of its rows' squared voltages. Returns the greatest |y_e|.
+    #[inline(always)]
+    pub fn steps<S: Simd>(&self, simd: S, pass: &Pass, steps: &mut [Span]) -> F32<S> {
+        let (sources, mesh, mut most) = (pass.sources, pass.mesh, F32::splat(simd, 0.0));
+        // All its rows have the same coefficients.
+        let (row, steps) = (
+            &sources.model.rows[mesh.rows.start],
+            &mut steps[mesh.rows.clone()],
+        );
+        for bus in 0..pass.outline.kept {
+            let own = match pass.kept {
+                Some(terms) => unpack(simd, &terms[bus][3]),
+                None => sources.loss_noise(simd, mesh.rows.start + bus),
+            };
+            let gain = sources.gain(mesh.rows.start + bus);
+            let loss = sources.loss_with(simd, own, gain, mesh.root);
+            steps[bus] = Sum::round(self.at(1 + bus)).advance(simd, (row, gain), loss);
+            most = most.max(self.most(simd, 1 + bus));
+        }
+        for (index, (strand, gain)) in pass
+            .outline
+            .strands
+            .iter()
+            .zip(&pass.gain.strands)
+            .enumerate()
+        {
+            let none = (F32::splat(simd, 0.0), F32::splat(simd, 0.0));
+            let loss = sources.loss_with(simd, none, &gain.row, mesh.root);
+            let ends = [self.at(strand.ends[0]), self.at(strand.ends[1])];
+            let given = (strand, gain, &pass.strands[strand.place]);
+            self.strands[index].steps(simd, given, (row, ends, loss), steps);
+            most = most.max(self.most_in(simd, pass, index));
         }
         most
     }
 
-    /// What one of the sweep's slots came to.
+    /// Writes the wanted currents, at their places in the watchlist.
     #[inline(always)]
-    pub fn at(&self, slot: usize) -> Discs {
+    pub fn read<S: Simd>(&self, simd: S, pass: &Pass, flows: &mut [Discs]) {
+        for place in pass.watched.clone() {
+            let Place::Terminal(terminal) = pass.sources.tube.watchlist.ratings[place].place else {
+                unreachable!("a mesh watches only its terminals");
+            };
+            flows[place] = match &pass.outline.readings[terminal] {
+                &Reading::Slot(slot) => self.at(slot),
+                Reading::Strand(index, gauge) => {
+                    let strand = &pass.outline.strands[*index];
+                    let rise = self.most(simd, strand.ends[1]);
+                    self.strands[*index].read(simd, gauge, &self.at(strand.across), rise)
+                }
+            };
+        }
+    }
+
+    /// What reaches the root.
+    #[inline(always)]
+    pub fn passed(&self, pass: &Pass) -> Discs {
+        self.at(pass.sweep.interface)
+    }
+
+    #[inline(always)]
+    fn at(&self, slot: usize) -> Discs {
         Discs {
             centre: self.centres[slot],
             radius: self.radii[slot],
         }
+    }
+
+    /// The most of |y_e| so far, at the root or a kept bus.
+    #[inline(always)]
+    fn most<S: Simd>(&self, simd: S, slot: usize) -> F32<S> {
+        self.sizes[slot].load(simd) + self.radii[slot].load(simd)
+    }
+
+    /// The same in a strand.
+    #[inline(always)]
+    fn most_in<S: Simd>(&self, simd: S, pass: &Pass, index: usize) -> F32<S> {
+        let strand = &pass.outline.strands[index];
+        let at_ends = [
+            self.most(simd, strand.ends[0]),
+            self.most(simd, strand.ends[1]),
+        ];
+        self.strands[index].most(simd, strand, at_ends)
     }
 }

@@ -4,9 +4,11 @@
 //! gains. So it is the sum of one deviation for each term, one for rounding and one for forecast
 //! error. A sweep carries each as a signed centre and a radius.
 
+mod below;
 mod feedback;
 mod mesh;
 mod sources;
+mod strand;
 mod sum;
 mod sweep;
 

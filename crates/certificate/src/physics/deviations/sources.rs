@@ -3,9 +3,9 @@
 use grid::lanes::{C32, F32, F32s, Simd, prelude::*};
 
 use super::sum::{Discs, Interval, Span, Sum, interval};
-use crate::physics::lanes::{fused, size};
+use crate::physics::lanes::{fused, size, warm};
 use crate::physics::model::Model;
-use crate::physics::terms::{Terms, unpack};
+use crate::physics::terms::{Sums, Terms, unpack};
 use crate::physics::tube::{Doubt, Gain, Tube};
 
 /// The lanes that follow rounding, and forecast error, if the sweep has them.
@@ -19,20 +19,24 @@ pub const fn only(lane: usize) -> F32s {
     lanes
 }
 
-/// One group's terms, for the trunk's rows, the laterals and the meshes' buses.
+/// One group's terms, for the trunk's rows, the laterals and the meshes' outlines.
 #[derive(Clone, Copy)]
 pub struct Group<'a> {
     rows: &'a [[F32s; 1]],
     laterals: &'a [[F32s; 3]],
-    meshes: &'a [[F32s; 3]],
+    pub kept: &'a [[F32s; 4]],
+    pub strands: &'a [Sums<F32s>],
 }
 
 impl<'a> Group<'a> {
     pub fn new(terms: &'a Terms, group: usize) -> Self {
+        warm(terms.meshes.kept.of(group).as_flattened());
+        warm(terms.meshes.strands.of(group).as_flattened());
         Self {
             rows: terms.rows.of(group),
             laterals: terms.laterals.of(group),
-            meshes: terms.meshes.of(group),
+            kept: terms.meshes.kept.of(group),
+            strands: terms.meshes.strands.of(group),
         }
     }
 }
@@ -69,20 +73,35 @@ impl Sources<'_> {
         &self.tube.gains[self.kind][row]
     }
 
-    /// What joins a row's l.
+    /// What joins the l of a branch's row.
     #[inline(always)]
-    pub fn loss<S: Simd>(&self, simd: S, index: usize, divisor: usize) -> Interval<S> {
-        let (mut centre, mut radius) = match self.group {
+    pub fn loss<S: Simd>(&self, simd: S, index: usize) -> Interval<S> {
+        let own = match self.group {
             Some(group) => unpack(simd, &group.rows[index][0]),
-            None => (
-                F32::splat(simd, 0.0),
-                only(NOISE).load(simd) * self.tube.steady[index].noise[1],
-            ),
+            None => self.loss_noise(simd, index),
         };
+        self.loss_with(simd, own, self.gain(index), index)
+    }
+
+    #[inline(always)]
+    pub fn loss_noise<S: Simd>(&self, simd: S, index: usize) -> Interval<S> {
+        let radius = only(NOISE).load(simd) * self.tube.steady[index].noise[1];
+        (F32::splat(simd, 0.0), radius)
+    }
+
+    /// What joins a row's l, given by how much its own source lowers that, and the row that has its w.
+    #[inline(always)]
+    pub fn loss_with<S: Simd>(
+        &self,
+        simd: S,
+        (mut centre, mut radius): Interval<S>,
+        gain: &Gain,
+        divisor: usize,
+    ) -> Interval<S> {
         if let Some(given) = self.given {
             let (moved, gain) = (
                 interval(simd, &given[divisor], self.model.round_up()),
-                self.gain(index).per_square,
+                gain.per_square,
             );
             (centre, radius) = (fused(moved.0, gain, centre), fused(moved.1, gain, radius));
         }
@@ -188,16 +207,6 @@ impl Sources<'_> {
         found
             .radius
             .accumulate((own.min(most_loss) + given) * gain.growth);
-        found
-    }
-
-    /// What a term adds to the F of a mesh's bus.
-    #[inline(always)]
-    pub fn residual(&self, place: usize) -> Discs {
-        let mut found = Discs::default();
-        if let Some(group) = self.group {
-            [found.centre.re, found.centre.im, found.radius] = group.meshes[place];
-        }
         found
     }
 

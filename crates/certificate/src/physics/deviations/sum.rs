@@ -3,8 +3,9 @@
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 use num_complex::Complex32;
 
-use crate::physics::lanes::{add_multiple, add_real_part, conj_times, fused, size};
-use crate::physics::model::Row;
+use crate::physics::lanes::{add_multiple, add_product, add_real_part, conj_times, fused, size};
+use crate::physics::model::{Row, Weight};
+use crate::physics::terms::Turn;
 use crate::physics::tube::Gain;
 
 /// The most that a squared voltage falls, and rises. Either may be negative.
@@ -21,6 +22,36 @@ pub struct Discs {
 }
 
 impl Discs {
+    /// Takes the two parts of the centre, and the radius.
+    #[inline(always)]
+    pub fn new([re, im, radius]: [F32s; 3]) -> Self {
+        let centre = C32s { re, im };
+        Self { centre, radius }
+    }
+
+    /// Adds another, times a factor that has at most this `size`.
+    #[inline(always)]
+    pub fn add_times<S: Simd>(&mut self, simd: S, other: &Self, Weight { value, size }: Weight) {
+        let (centre, radius) = (self.centre.load(simd), self.radius.load(simd));
+        self.centre
+            .store(add_product(other.centre.load(simd), value, centre));
+        self.radius
+            .store(fused(other.radius.load(simd), size, radius));
+    }
+
+    /// The current that this adds to a bus of a mesh. Its radius gains `rounding` of its size.
+    #[inline(always)]
+    pub fn turned<S: Simd>(&self, simd: S, turn: &Turn, rounding: f32) -> Self {
+        let (centre, radius) = (
+            self.centre.load(simd),
+            self.radius.load(simd) * turn.stretch,
+        );
+        Self {
+            centre: add_product(centre, turn.centre, C32::zero(simd)).into(),
+            radius: fused(size(centre), turn.radius + rounding * turn.stretch, radius).into(),
+        }
+    }
+
     /// The greatest magnitude in it.
     #[inline(always)]
     pub fn most<S: Simd>(&self, simd: S) -> F32<S> {

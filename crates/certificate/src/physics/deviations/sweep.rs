@@ -4,11 +4,12 @@ use std::ops::Range;
 
 use grid::lanes::{F32, F32s, Simd, dispatch, prelude::*};
 
-use super::mesh::Response;
+use super::below::Below;
+use super::mesh::{Pass, Response};
 use super::sources::Sources;
 use super::sum::{Discs, Span, Sum};
 use crate::physics::lanes::{fit, resize};
-use crate::physics::model::{Model, Outlet, Part};
+use crate::physics::model::{Model, Part};
 use crate::physics::tube::Place;
 
 /// How far the true solution is from a blend, with one source in each lane.
@@ -29,16 +30,14 @@ pub struct Deviations {
 /// Working space.
 #[derive(Clone, Debug, Default)]
 pub struct Sweeper {
-    sums: Vec<Sum>,
-    /// For each feed, what its laterals pass on.
-    feeds: Vec<Sum>,
+    below: Below,
     response: Response,
 }
 
 impl Sweeper {
     pub fn run(&mut self, sources: &Sources, found: &mut Deviations) {
         let (model, watchlist) = (sources.model, &sources.tube.watchlist);
-        fit(&mut self.sums, model.slots);
+        fit(&mut self.below.sums, model.slots);
         resize(&mut found.voltages, model.nodes());
         found.flows.resize(watchlist.len(), Discs::default());
         resize(&mut found.meshes, model.meshes.len());
@@ -48,17 +47,17 @@ impl Sweeper {
                 Part::Branches(rows) => {
                     dispatch!(simd => self.branches(simd, sources, rows.clone(), found))
                 }
-                &Part::Mesh(mesh) => dispatch!(simd => self.mesh(simd, sources, mesh, found)),
+                &Part::Mesh(mesh) => self.mesh(sources, mesh, found),
             }
         }
-        found.top = self.sums[model.rows[0].outlet.onto as usize].disc;
+        found.top = self.below.sums[model.rows[0].outlet.onto as usize].disc;
         dispatch!(simd => found.down(simd, sources));
     }
 
     #[inline(always)]
     fn laterals<S: Simd>(&mut self, simd: S, sources: &Sources, found: &mut Deviations) {
         let (model, first) = (sources.model, sources.model.rows.len());
-        self.feeds.clear();
+        self.below.feeds.clear();
         for (index, (lateral, steps)) in model
             .laterals
             .iter()
@@ -68,9 +67,9 @@ impl Sweeper {
             let sum;
             (sum, *steps) = sources.lateral(simd, index);
             // The feeds are in order of their first laterals.
-            match self.feeds.get_mut(lateral.feed) {
+            match self.below.feeds.get_mut(lateral.feed) {
                 Some(others) => others.add(simd, &sum),
-                None => self.feeds.push(sum),
+                None => self.below.feeds.push(sum),
             }
         }
         let watched = sources
@@ -87,20 +86,6 @@ impl Sweeper {
         }
     }
 
-    /// A row's F.
-    #[inline(always)]
-    fn flow<S: Simd>(&self, simd: S, sources: &Sources, index: usize) -> Sum {
-        let row = &sources.model.rows[index];
-        let mut sum = self.sums[row.from as usize];
-        if let Some(feed) = row.feed {
-            sum.add(simd, &self.feeds[feed as usize]);
-        }
-        if let Some(injected) = sources.injected(simd, index) {
-            sum.add(simd, &injected);
-        }
-        sum
-    }
-
     #[inline(always)]
     fn branches<S: Simd>(
         &mut self,
@@ -110,68 +95,28 @@ impl Sweeper {
         found: &mut Deviations,
     ) {
         for index in rows.rev() {
-            let (row, mut sum) = (&sources.model.rows[index], self.flow(simd, sources, index));
+            let (row, mut sum) = (
+                &sources.model.rows[index],
+                self.below.flow(simd, sources, index),
+            );
             for watched in sources.tube.steady[index].watched.clone() {
                 found.flows[watched] = sum.disc;
             }
-            found.voltages[index] = sum.advance(
-                simd,
-                (row, sources.gain(index)),
-                sources.loss(simd, index, index),
-            );
-            self.pass_on(simd, sum, row.outlet);
+            found.voltages[index] =
+                sum.advance(simd, (row, sources.gain(index)), sources.loss(simd, index));
+            self.below.pass_on(simd, sum, row.outlet);
         }
     }
 
-    #[inline(always)]
-    fn mesh<S: Simd>(&mut self, simd: S, sources: &Sources, index: usize, found: &mut Deviations) {
-        let (model, tube) = (sources.model, sources.tube);
-        let (mesh, watched) = (&model.meshes[index], tube.meshes[index].watched.clone());
-        let watched = if sources.reads_currents {
-            watched
-        } else {
-            0..0
-        };
-        let rounding = mesh.sharp_rounding();
-        self.response.begin(mesh);
-        for (bus, (index, place)) in mesh.rows.clone().zip(mesh.places.clone()).enumerate().rev() {
-            let sum = self.flow(simd, sources, index);
-            self.response.inject(
-                simd,
-                bus,
-                (&tube.buses[place], rounding),
-                [&sum.disc, &sources.residual(place)],
-            );
-        }
-        let (has_terminals, sweep) = (!watched.is_empty(), mesh.sweep_with(!watched.is_empty()));
-        found.meshes[index] = self
-            .response
-            .solve(simd, sources, index, has_terminals)
-            .into();
-
-        for (bus, index) in mesh.rows.clone().enumerate().rev() {
-            let (row, loss) = (
-                (&model.rows[index], sources.gain(index)),
-                sources.loss(simd, index, mesh.root),
-            );
-            found.voltages[index] = Sum::round(self.response.at(1 + bus)).advance(simd, row, loss);
-        }
-        for place in watched {
-            if let Place::Terminal(slot) = tube.watchlist.ratings[place].place {
-                found.flows[place] = self.response.at(slot);
-            }
-        }
-        self.pass_on(
-            simd,
-            Sum::round(self.response.at(sweep.interface)),
-            mesh.outlet,
-        );
-    }
-
-    #[inline(always)]
-    fn pass_on<S: Simd>(&mut self, simd: S, mut sum: Sum, outlet: Outlet) {
-        sum.add(simd, &self.sums[outlet.joins as usize]);
-        self.sums[outlet.onto as usize] = sum;
+    fn mesh(&mut self, sources: &Sources, index: usize, found: &mut Deviations) {
+        let (pass, response) = (Pass::new(sources, index), &mut self.response);
+        dispatch!(simd => response.inject(simd, &pass, &self.below));
+        dispatch!(simd => response.solve(simd, &pass));
+        dispatch!(simd => {
+            found.meshes[index] = response.steps(simd, &pass, &mut found.voltages).into();
+            response.read(simd, &pass, &mut found.flows);
+            self.below.pass_on(simd, Sum::round(response.passed(&pass)), pass.mesh.outlet);
+        });
     }
 }
 

@@ -63,6 +63,17 @@ pub struct Terminal {
     pub idle: Disc,
 }
 
+impl Terminal {
+    /// The same, with its buses at their `places`.
+    pub fn renumbered(&self, places: &BTreeMap<usize, usize>) -> Self {
+        Self {
+            near: places[&self.near],
+            far: places[&self.far],
+            ..*self
+        }
+    }
+}
+
 /// A branch's from end and to end. The voltages are scaled by `no_load`, and the currents aren't.
 pub fn terminals(branch: &Branch, no_load: &[Complex]) -> [Terminal; 2] {
     let series = Disc::exact(branch.impedance).inv();

@@ -11,19 +11,21 @@
 //! Each bus then gets a row with e as its flow, since its squared voltage is `w + 2 Re e + |e|²/w`.
 //! That row passes nothing on. The root gets its share of the currents.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::circuit::{Link, Terminal, pivots};
-use super::disc::Disc;
-use super::junctions::{Junctions, LEAST_SHARE};
+use super::circuit::{Circuit, Link, pivots};
+use super::cuts::Path;
+use super::layout::Layout;
+use super::outline::Outline;
+use super::rating::Rated;
 use super::row::Outlet;
-use super::sweep::Sweep;
 use crate::physics::error::Unproven;
 
 #[derive(Clone, Debug)]
 pub struct Mesh {
-    /// The row of its root, and those of its other buses. In its sweeps' slots they follow the root.
+    /// The row of its root, and those of its other buses.
     pub root: usize,
     pub rows: Range<usize>,
     pub outlet: Outlet,
@@ -31,58 +33,87 @@ pub struct Mesh {
     pub places: Range<usize>,
     /// Its terminals' places in the model's list of ratings.
     pub ratings: Range<usize>,
-    /// One sweep with the terminals, and a shorter one without.
-    pub sweep: Sweep,
-    pub bare_sweep: Sweep,
-    /// A sharper bound than the first of those, if there is one.
-    pub junctions: Option<Junctions>,
-}
-
-/// A mesh's two sweeps, for currents that have its `twist`. The first of the buses is the root.
-pub fn sweeps(
-    (buses, links): (&[usize], &[Link]),
-    twist: Disc,
-    terminals: impl Iterator<Item = Terminal>,
-) -> Result<([Sweep; 2], Option<Junctions>), Unproven> {
-    let places: BTreeMap<usize, usize> = buses.iter().copied().zip(0..).collect();
-    let renumbered = |terminal: Terminal| Terminal {
-        near: places[&terminal.near],
-        far: places[&terminal.far],
-        ..terminal
-    };
-    let twisted = |link: &Link| Link {
-        couplings: link.couplings.map(|coupling| coupling * twist),
-        ..*link
-    };
-    let pivots = pivots(&Vec::from_iter(links.iter().map(twisted)), buses);
-    let terminals: Vec<Terminal> = terminals.map(renumbered).collect();
-    let sweeps = [Sweep::new(&pivots, &terminals)?, Sweep::new(&pivots, &[])?];
-    let junctions = Junctions::new(&pivots, &terminals, sweeps[0].rounding as f32);
-    Ok((sweeps, junctions))
+    /// With every bus kept. It serves the states, and all that every blend has alike.
+    pub whole: Outline,
+    /// It serves the terms.
+    pub outline: Outline,
 }
 
 impl Mesh {
-    pub fn sweep_with(&self, has_terminals: bool) -> &Sweep {
-        if has_terminals {
-            &self.sweep
-        } else {
-            &self.bare_sweep
+    pub fn rounding(&self) -> f32 {
+        self.whole.rounding().max(self.outline.rounding())
+    }
+
+    /// Takes bounds on the buses' currents, and gives those on every slot of the whole's longer sweep.
+    pub fn bound(&self, currents: impl Iterator<Item = f32>) -> Vec<f32> {
+        (self.whole.sweep).bound_one([0.0].into_iter().chain(currents))
+    }
+}
+
+/// The meshes in order of their rows, with no slots yet. `cuts` has each one's strands, if any has them.
+pub fn meshes(
+    (circuit, layout, cuts): (&Circuit, &Layout, &[Vec<Path>]),
+    rated: &Rated,
+    row_of: &[usize],
+) -> Result<Vec<Mesh>, Unproven> {
+    let mut links = vec![Vec::new(); layout.meshes.len()];
+    for link in &circuit.links {
+        if let Some(mesh) = layout.mesh_of[layout.lower([link.high, link.low])] {
+            // Its currents have its twist.
+            let couplings = link
+                .couplings
+                .map(|it| it * layout.twists[layout.meshes[mesh][0]]);
+            links[mesh].push(Link { couplings, ..*link });
         }
     }
-
-    pub fn rounding(&self) -> f32 {
-        self.sweep.rounding.max(self.bare_sweep.rounding) as f32
+    let mut is_host = vec![false; layout.order.len()];
+    layout
+        .order
+        .iter()
+        .for_each(|&bus| is_host[layout.feeder(bus)] = true);
+    let mut indices = Vec::from_iter(0..layout.meshes.len());
+    indices.sort_by_key(|&index| row_of[layout.meshes[index][1]]);
+    let (mut meshed, mut kept) = (0, 0);
+    let mesh = |index: usize| {
+        let (buses, ratings) = (&layout.meshes[index], rated.of_meshes[index].clone());
+        let places: BTreeMap<usize, usize> = buses.iter().copied().zip(0..).collect();
+        let terminals = rated.terminals[ratings.clone()].iter();
+        let terminals = Vec::from_iter(terminals.map(|it| it.renumbered(&places)));
+        let given = (&pivots(&links[index], buses)[..], &terminals[..]);
+        let strand = |path: &Path| {
+            let [a, first, b] = [0, 1, path.len() - 1].map(|it| places[&path[it]]);
+            ([a, b], first..first + path.len() - 2)
+        };
+        let strands = Vec::from_iter(cuts.get(index).into_iter().flatten().map(strand));
+        let mut outline = Outline {
+            first_kept: kept,
+            ..Outline::new(given, &strands, true)?
+        };
+        for strand in &mut outline.strands {
+            let hosts = strand
+                .members
+                .iter()
+                .filter(|it| is_host[buses[1 + it.bus]]);
+            strand.hosts = hosts.copied().collect();
+        }
+        let (first, count) = (row_of[buses[1]], buses.len() - 1);
+        (meshed, kept) = (meshed + count, kept + outline.kept);
+        Ok(Mesh {
+            root: row_of[buses[0]],
+            rows: first..first + count,
+            outlet: Outlet::default(),
+            places: meshed - count..meshed,
+            ratings,
+            whole: Outline::new(given, &[], false)?,
+            outline,
+        })
+    };
+    let mut meshes: Vec<Mesh> = indices.into_iter().map(mesh).collect::<Result<_, _>>()?;
+    // Strands that are alike share lanes.
+    let mut strands = Vec::from_iter(meshes.iter_mut().flat_map(|it| &mut it.outline.strands));
+    strands.sort_by_key(|strand| Reverse(strand.members.len()));
+    for (place, strand) in strands.into_iter().enumerate() {
+        strand.place = place;
     }
-
-    /// The share of each current's centre that covers a sweep's rounding, if it passes the junctions' bound.
-    pub fn sharp_rounding(&self) -> f32 {
-        self.junctions
-            .as_ref()
-            .map_or(0.0, |_| 2.0 * self.rounding() / LEAST_SHARE)
-    }
-
-    /// Takes bounds on the buses' currents, and gives those on every slot of the longer sweep.
-    pub fn bound(&self, currents: impl Iterator<Item = f32>) -> Vec<f32> {
-        self.sweep.bound_one([0.0].into_iter().chain(currents))
-    }
+    Ok(meshes)
 }

@@ -1,15 +1,18 @@
 //! Steps 1 and 2: what the prover knows about a network, whatever the period.
 
 pub mod circuit;
+mod cuts;
 pub mod disc;
 mod junctions;
 mod laterals;
 pub mod layout;
 mod mesh;
+mod outline;
 mod pieces;
 mod rating;
 mod row;
 mod steps;
+mod strand;
 pub mod sweep;
 mod trunk;
 mod writer;
@@ -23,15 +26,18 @@ use num_complex::Complex32;
 use super::error::Unproven;
 use super::lanes::{FORMULA_ROUNDING, LANES, UNIT};
 use circuit::Circuit;
+pub use cuts::MOST_MEMBERS;
 use disc::{Disc, abs};
 use laterals::Estimate;
 pub use laterals::{Bundle, Lateral};
 use layout::Layout;
 pub use mesh::Mesh;
+pub use outline::{Outline, Reading};
 pub use pieces::Piece;
 use rating::Rated;
 pub use rating::Rating;
 pub use row::{Factor, Outlet, Row};
+pub use strand::{Gauge, Member, Strand, Weight};
 pub use trunk::Part;
 
 /// A network whose sweeps may round by more than this share is refused.
@@ -99,7 +105,11 @@ impl<'a> Model<'a> {
 
     fn build(day: &'a Day, has_laterals: bool) -> Result<Self, Unproven> {
         let (buses, circuit) = (day.network.buses.len(), Circuit::new(day));
-        let layout = Layout::new(buses, &circuit.links);
+        let mut layout = Layout::new(buses, &circuit.links);
+        let cuts = match has_laterals {
+            true => cuts::cut(day, &circuit.links, &mut layout),
+            false => Vec::new(),
+        };
         let rated = Rated::new(&day.network, &circuit.no_load, &layout)?;
         let most_flows =
             Vec::from_iter((0..buses).map(|bus| f64::from(rated.screen(bus)[0]).recip()));
@@ -116,7 +126,7 @@ impl<'a> Model<'a> {
             ..of_buses[bus].clone()
         };
         let mut rows: Vec<Row> = order.iter().map(under).collect();
-        let mut meshes = meshes((&circuit, &layout), &rated, &row_of)?;
+        let mut meshes = mesh::meshes((&circuit, &layout, &cuts), &rated, &row_of)?;
         let parts = trunk::parts(rows.len(), &meshes);
         let mut model = Self {
             day,
@@ -229,6 +239,16 @@ impl<'a> Model<'a> {
         self.meshes.last().map_or(0, |mesh| mesh.places.end)
     }
 
+    /// Whether one mesh has all of some rows.
+    pub(super) fn is_in_a_mesh(&self, rows: Range<usize>) -> bool {
+        let after = self
+            .meshes
+            .partition_point(|it| it.rows.start <= rows.start);
+        self.meshes[..after]
+            .last()
+            .is_some_and(|it| rows.end <= it.rows.end)
+    }
+
     /// The place of the meshes' first terminal among the ratings.
     pub(super) fn first_terminal(&self) -> usize {
         let firsts = self.meshes.iter().map(|mesh| mesh.ratings.start);
@@ -275,42 +295,6 @@ fn rows_of_buses(
         })
     };
     (0..estimates.len()).map(row).collect()
-}
-
-/// The meshes in order of their rows, with no slots yet.
-fn meshes(
-    (circuit, layout): (&Circuit, &Layout),
-    rated: &Rated,
-    row_of: &[usize],
-) -> Result<Vec<Mesh>, Unproven> {
-    let mut links = vec![Vec::new(); layout.meshes.len()];
-    for link in &circuit.links {
-        if let Some(mesh) = layout.mesh_of[layout.lower([link.high, link.low])] {
-            links[mesh].push(*link);
-        }
-    }
-    let mut indices = Vec::from_iter(0..layout.meshes.len());
-    indices.sort_by_key(|&index| row_of[layout.meshes[index][1]]);
-    let mut meshed = 0;
-    let mesh = |index: usize| {
-        let (buses, ratings) = (&layout.meshes[index], rated.of_meshes[index].clone());
-        let terminals = rated.terminals[ratings.clone()].iter().copied();
-        let ([sweep, bare_sweep], junctions) =
-            mesh::sweeps((buses, &links[index]), layout.twists[buses[0]], terminals)?;
-        let (first, count) = (row_of[buses[1]], buses.len() - 1);
-        meshed += count;
-        Ok(Mesh {
-            root: row_of[buses[0]],
-            rows: first..first + count,
-            outlet: Outlet::default(),
-            places: meshed - count..meshed,
-            ratings,
-            sweep,
-            bare_sweep,
-            junctions,
-        })
-    };
-    indices.into_iter().map(mesh).collect()
 }
 
 fn axes(rows: &[Row]) -> C32s {

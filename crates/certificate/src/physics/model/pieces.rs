@@ -17,9 +17,9 @@ impl Piece<'_> {
     /// each row's F, and then on each rating's.
     pub fn bounds(&self, currents: impl Iterator<Item = f32>) -> Option<Vec<f32>> {
         let (mesh, slots) = self.mesh.map(|mesh| (mesh, mesh.bound(currents)))?;
-        let (rows, ratings) = (&slots[1..], &slots[mesh.sweep.first_terminal..]);
+        let (rows, ratings) = (&slots[1..], &slots[mesh.whole.sweep.first_terminal..]);
         let parts = [
-            &[slots[mesh.sweep.interface]],
+            &[slots[mesh.whole.sweep.interface]],
             &rows[..self.rows.len()],
             &ratings[..self.ratings.len()],
         ];

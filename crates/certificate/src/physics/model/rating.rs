@@ -67,7 +67,12 @@ impl Rated {
                 found.push((layout.mesh_of[bus], bus, rating, terminal));
             }
         }
-        found.sort_by_key(|&(mesh, bus, ..)| (mesh, bus));
+        // A mesh's come in the order of its buses.
+        let mut places = Vec::from_iter(0..network.buses.len());
+        for buses in &layout.meshes {
+            (1..buses.len()).for_each(|place| places[buses[place]] = place);
+        }
+        found.sort_by_key(|&(mesh, bus, ..)| (mesh, mesh.map_or(bus, |_| places[bus])));
 
         let before = |key| found.partition_point(|&(mesh, bus, ..)| (mesh, bus) < key);
         let of_bus = |bus: usize| before((None, bus)) as u32..before((None, bus + 1)) as u32;

@@ -5,6 +5,9 @@ use num_complex::Complex32;
 
 use crate::physics::lanes::{add_product, fused};
 
+/// Steps move within runs of about this many, so that their slots stay in the cache.
+const WINDOW: usize = 64;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Step {
     pub to: u32,
@@ -81,11 +84,12 @@ impl Steps {
 fn staggered(steps: &[Step], slots: usize) -> Vec<Step> {
     let (mut written, mut read) = (vec![0; slots], vec![0; slots]);
     let mut timed = Vec::new();
-    for &step in steps {
+    for (index, &step) in steps.iter().enumerate() {
         let [to, base, from] = [step.to, step.base, step.from].map(|slot| slot as usize);
         let time = 1 + written[to]
             .max(read[to])
-            .max(written[base].max(written[from]));
+            .max(written[base].max(written[from]))
+            .max(index / WINDOW * WINDOW);
         (written[to], read[base], read[from]) = (time, read[base].max(time), read[from].max(time));
         timed.push((time, step));
     }

@@ -17,6 +17,7 @@ mod deviation;
 mod limits;
 mod network;
 mod sets;
+mod strand;
 mod tube;
 
 use grid::{Complex, Day, Period};

@@ -24,6 +24,14 @@ pub struct Mesh {
     pub shares: Vec<Complex>,
 }
 
+impl Mesh {
+    /// One bus's e for a unit of current at another. Either may be the root.
+    pub fn impedance(&self, bus: usize, source: usize) -> Complex {
+        let [j, k] = [bus, source].map(|bus| self.buses.iter().position(|&it| it == bus));
+        j.zip(k).map_or(Complex::ZERO, |(j, k)| self.z[j][k])
+    }
+}
+
 /// The limit |F + β w|² <= w, where w is that of bus `frame`.
 pub struct Rating {
     pub branch: usize,
@@ -80,7 +88,7 @@ impl Network {
     }
 
     /// c_jk, times the twist of bus j.
-    fn coupling(&self, j: usize, k: usize) -> Complex {
+    pub fn coupling(&self, j: usize, k: usize) -> Complex {
         let link = self
             .circuit
             .links
@@ -100,16 +108,33 @@ impl Network {
         self.layout.feeder(bus)
     }
 
-    fn mesh(&self, all: &[usize]) -> Mesh {
-        let (root, buses) = (all[0], all[1..].to_vec());
+    /// The matrix Y of some buses of a mesh, whose only other neighbours are `held`.
+    pub fn admittances(&self, held: &[usize], buses: &[usize]) -> Vec<Vec<Complex>> {
         let entry = |j: usize, k: usize| match j == k {
-            true => all.iter().map(|&other| self.coupling(j, other)).sum(),
+            true => held
+                .iter()
+                .chain(buses)
+                .map(|&other| self.coupling(j, other))
+                .sum(),
             false => -self.coupling(j, k),
         };
-        let y: Vec<Vec<_>> = buses
+        let row = |&j: &usize| buses.iter().map(|&k| entry(j, k)).collect();
+        buses.iter().map(row).collect()
+    }
+
+    /// For each rated end of a mesh's branch, the weights of the mesh's currents in its F.
+    pub fn weights(&self, branch: usize) -> impl Iterator<Item = &[Complex]> {
+        self.ratings
             .iter()
-            .map(|&j| buses.iter().map(|&k| entry(j, k)).collect())
-            .collect();
+            .filter_map(move |rating| match &rating.flow {
+                RatedFlow::Meshed(_, weights) if rating.branch == branch => Some(&weights[..]),
+                _ => None,
+            })
+    }
+
+    fn mesh(&self, all: &[usize]) -> Mesh {
+        let (root, buses) = (all[0], all[1..].to_vec());
+        let y = self.admittances(&[root], &buses);
         let z = inverse(y.clone());
         let share = |k: usize| {
             buses
@@ -151,12 +176,7 @@ impl Network {
                 };
             };
             let mesh = &self.meshes[index];
-            let e = |bus: usize, k: usize| {
-                mesh.buses
-                    .iter()
-                    .position(|&it| it == bus)
-                    .map_or(Complex::ZERO, |j| mesh.z[j][k])
-            };
+            let e = |bus: usize, k: usize| mesh.impedance(bus, mesh.buses[k]);
             let weights = (0..mesh.buses.len())
                 .map(|k| (through + beta) * e(end.near, k) - through * e(end.far, k));
             Rating {
@@ -224,7 +244,7 @@ impl Network {
 }
 
 /// By Gauss and Jordan, in place. A network's matrix needs no exchange of rows.
-fn inverse(mut matrix: Vec<Vec<Complex>>) -> Vec<Vec<Complex>> {
+pub fn inverse(mut matrix: Vec<Vec<Complex>>) -> Vec<Vec<Complex>> {
     for pivot in 0..matrix.len() {
         let scale = std::mem::replace(&mut matrix[pivot][pivot], Complex::ONE).inv();
         let own: Vec<Complex> = matrix[pivot].iter().map(|it| it * scale).collect();

@@ -6,6 +6,7 @@
 
 mod injections;
 mod laterals;
+mod mesh;
 mod sweeps;
 mod trunk;
 
@@ -18,9 +19,10 @@ use injections::Injections;
 pub use injections::Outputs;
 use laterals::Excesses;
 pub use laterals::Laterals;
+pub use mesh::{Extent, rest};
 use sweeps::{Extremes, Squares};
 use trunk::Scratch;
-pub use trunk::{MeshState, State, Trunk, ratios, state};
+pub use trunk::{State, Trunk, ratios, state};
 
 /// The squared voltages for which the bounds on rounding hold.
 const SANE_SQUARES: [f32; 2] = [0.0625, 4.0];
@@ -52,7 +54,7 @@ pub struct Witnesses {
     pub highest: f32,
     /// The most by which the linear equations make any squared voltage lower, and higher.
     pub misfits: [f32; 2],
-    scratch: Scratch,
+    pub scratch: Scratch,
 }
 
 impl Witnesses {

@@ -5,35 +5,37 @@
 
 mod interval;
 mod mesh;
+mod outlines;
 mod rows;
+mod strands;
 mod table;
 
-use grid::lanes::{F32s, Simd, dispatch};
+use grid::lanes::{F32, F32s, Simd, dispatch, prelude::*};
 
 use super::lanes::{LANES, fit, turn_into};
 use super::model::Model;
 use super::skeleton::Skeleton;
-use super::states::{Batch, MeshState, State, Witnesses};
+use super::states::{Batch, Extent, State, Witnesses};
 use interval::Packer;
 pub use interval::unpack;
-pub use mesh::MeshRange;
+use outlines::Outlines;
 pub use rows::{BundleRange, Range};
+pub use strands::{Sums, Turn};
 use table::{Table, Term};
 
 #[derive(Clone, Debug, Default)]
 pub struct Terms {
     list: Vec<Term>,
-    /// For the trunk's rows, the laterals, and the meshes' buses.
+    /// For the rows of the trunk's branches, the laterals, and the meshes.
     pub rows: Table<1>,
     pub laterals: Table<3>,
-    pub meshes: Table<3>,
-    /// For each block of the trunk's rows, for the bundle at hand, and for each block of the meshes' buses.
+    pub meshes: Outlines,
+    /// For each block of the trunk's rows, for the bundle at hand, and for each of the meshes' buses.
     pub ranges: Vec<Range>,
     pub bundle_range: BundleRange,
-    pub mesh_ranges: Vec<MeshRange>,
+    pub extents: Vec<Extent>,
     /// For each witness, the block at hand.
     states: Vec<State>,
-    mesh_states: Vec<MeshState>,
 }
 
 impl Terms {
@@ -41,7 +43,6 @@ impl Terms {
         self.list = table::list(skeleton);
         self.rows.begin(&self.list, model.rows.len());
         self.laterals.begin(&self.list, model.laterals.len());
-        self.meshes.begin(&self.list, model.meshed());
     }
 
     /// The vertices' groups are first, and match the witnesses' batches.
@@ -71,6 +72,10 @@ impl Terms {
         fit(&mut self.states, batches.len() * LANES);
         self.ranges.clear();
         for (block, axes) in model.axes.iter().enumerate() {
+            if model.is_in_a_mesh(block * LANES..(block + 1) * LANES) {
+                self.ranges.push(Range::default());
+                continue;
+            }
             dispatch!(simd => {
                 turn(simd, batches, |it| &it.trunk.states[block * LANES..], &mut self.states);
                 let (range, swing) = Range::new(simd, &self.states[..witnesses.count], axes);
@@ -81,18 +86,44 @@ impl Terms {
             });
         }
 
-        self.mesh_ranges.clear();
-        for block in 0..model.meshed().div_ceil(LANES) {
-            fit(&mut self.mesh_states, batches.len() * LANES);
-            dispatch!(simd => {
-                turn(simd, batches, |it| &it.trunk.mesh_states[block * LANES..], &mut self.mesh_states);
-                let range = MeshRange::new(simd, &self.mesh_states[..witnesses.count]);
-                self.meshes.fill(simd, &self.list, block * LANES..(block + 1) * LANES, #[inline(always)] |term| {
-                    mesh::of_meshes(simd, term, (&self.mesh_states, &range), model.round_up())
-                });
-                self.mesh_ranges.push(range);
-            });
+        dispatch!(simd => self.survey_meshes(simd, model, batches));
+    }
+
+    /// Finds the extents, and from those the ranges of the meshes' rows.
+    #[inline(always)]
+    fn survey_meshes<S: Simd>(&mut self, simd: S, model: &Model, batches: &[Batch]) {
+        self.extents.clear();
+        for row in model.meshes.iter().flat_map(|mesh| mesh.rows.clone()) {
+            let mut most = F32::splat(simd, f32::MIN);
+            for batch in batches {
+                most = most.max(batch.trunk.meshes.extents[self.extents.len()].load(simd));
+            }
+            let (extent, range, lane) = (
+                Extent::new(most),
+                &mut self.ranges[row / LANES],
+                row % LANES,
+            );
+            for (own, [least, most]) in [
+                (&mut range.along, extent.real),
+                (&mut range.across, extent.imaginary),
+            ] {
+                (own[0].0[lane], own[1].0[lane]) = (least.min(0.0), most.max(0.0));
+            }
+            [range.squares[0].0[lane], range.squares[1].0[lane]] = extent.root;
+            (range.ratio.0[lane], range.current.0[lane]) = (extent.ratio, extent.rise);
+            self.extents.push(extent);
         }
+    }
+
+    /// A strand's sums have each bus's `turn` in them, so they wait for the tube.
+    pub fn of_meshes(
+        &mut self,
+        model: &Model,
+        witnesses: &Witnesses,
+        turn: impl Fn(usize) -> Turn,
+    ) {
+        let batches = &witnesses.batches[..witnesses.batches()];
+        self.meshes.find((model, batches), &self.list, turn);
     }
 }
 

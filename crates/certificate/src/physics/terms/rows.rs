@@ -32,13 +32,13 @@ pub struct Range {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Swing {
     /// The factors on that product, and on the most of an edge's term.
-    vertex: F32s,
-    edge: F32s,
+    pub vertex: F32s,
+    pub edge: F32s,
 }
 
 impl Swing {
     #[inline(always)]
-    fn new<S: Simd>([least, most]: [F32<S>; 2]) -> Self {
+    pub fn new<S: Simd>([least, most]: [F32<S>; 2]) -> Self {
         let spread = (most - least) * 0.5 / least + FORMULA_ROUNDING;
         let grown = (spread + 1.0) * 0.25;
         Self {
@@ -102,7 +102,10 @@ fn across_band<S: Simd>(simd: S, state: &[F32s]) -> F32<S> {
 
 /// The least and the most of some values at each end, each times its range of w there.
 #[inline(always)]
-fn weighted<S: Simd>([low, high]: [F32<S>; 2], [at_low, at_high]: [[F32<S>; 2]; 2]) -> [F32<S>; 2] {
+pub fn weighted<S: Simd>(
+    [low, high]: [F32<S>; 2],
+    [at_low, at_high]: [[F32<S>; 2]; 2],
+) -> [F32<S>; 2] {
     [
         (low * at_low[0]).min(high * at_high[0]),
         (low * at_low[1]).max(high * at_high[1]),

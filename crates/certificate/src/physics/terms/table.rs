@@ -45,7 +45,7 @@ impl<const N: usize> Table<N> {
         simd: S,
         terms: &[Term],
         items: Range<usize>,
-        value: impl Fn(Term) -> [F32<S>; N],
+        mut value: impl FnMut(Term) -> [F32<S>; N],
     ) {
         let mut tiles = [[F32s::ZERO; N]; LANES];
         for (terms, group) in terms.chunks_exact(LANES).zip(&mut self.groups) {

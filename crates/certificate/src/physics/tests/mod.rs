@@ -3,18 +3,16 @@
 
 mod cases;
 mod limits;
+mod meshes;
 mod pair;
 mod terms;
 
-use grid::lanes::{F32s, dispatch};
 use grid::widen;
 use num_complex::Complex32;
 
 use super::deviations::Single;
 use super::lanes::LANES;
-use super::model::Model;
 use super::reference::{Deviation, Set, Term};
-use super::tube::Scene;
 use pair::{Pair, with_all_pairs};
 
 impl Pair<'_> {
@@ -198,83 +196,4 @@ fn the_noise_reaches_the_exact_states() {
             }
         }
     });
-}
-
-/// A mesh that has settled leaves too little for the last test to see.
-#[test]
-fn the_noise_covers_a_mesh_that_has_not_settled() {
-    let mut tried = 0;
-    with_all_pairs(
-        40,
-        0,
-        |Pair {
-             claim,
-             space,
-             widths,
-             ..
-         }| {
-            for state in &mut space.witnesses.batches[1].trunk.mesh_states {
-                state[4].0[0] += 1e-3;
-            }
-            let (model, period, witnesses) = (claim.model, claim.period, &space.witnesses);
-            space.terms.of_trunk(model, witnesses);
-            space
-                .tube
-                .fit_trunk(
-                    Scene {
-                        model,
-                        period,
-                        witnesses,
-                    },
-                    &space.terms,
-                    widths,
-                )
-                .unwrap();
-            assert!(space.tube.buses.iter().all(|bus| bus.noise > 0.9e-3));
-            tried += space.tube.buses.len();
-        },
-    );
-    assert!(tried > 100, "only {tried} buses were tried");
-}
-
-/// A street grid's junctions must bound each current's response, and by much less than the sweep does.
-#[test]
-fn the_junctions_bound_holds_every_response() {
-    let day = cases::street_grid();
-    let model = Model::new(&day).unwrap();
-    let mesh = model
-        .meshes
-        .iter()
-        .max_by_key(|mesh| mesh.rows.len())
-        .unwrap();
-    let (sweep, mut totals) = (&mesh.sweep, [0.0; 2]);
-    for bus in 1..=mesh.rows.len() {
-        let unit = || (0..=bus).map(|other| f32::from(other == bus));
-        let (exact, loose) = (
-            sweep.solve_one(unit().map(Complex32::from)),
-            sweep.bound_one(unit()),
-        );
-        let mut sharp = vec![F32s::ZERO; sweep.slots];
-        sharp[bus] = F32s::splat(1.0);
-        dispatch!(simd => mesh.junctions.as_ref().unwrap().bound(simd, &mut sharp));
-        let terminals = sweep.first_terminal..sweep.first_terminal + mesh.ratings.len();
-        for slot in (1..=mesh.rows.len())
-            .chain([sweep.interface])
-            .chain(terminals.clone())
-        {
-            let (own, rounded) = (sharp[slot].0[0], mesh.rounding() * loose[slot]);
-            assert!(
-                exact[slot].norm() <= own + 2.0 * rounded,
-                "bus {bus}, slot {slot}"
-            );
-            assert!(
-                rounded <= mesh.sharp_rounding() * own + 1e-30,
-                "bus {bus}, slot {slot}"
-            );
-        }
-        totals = terminals.fold(totals, |[own, plain], it| {
-            [own + sharp[it].0[0], plain + loose[it]]
-        });
-    }
-    assert!(totals[0] < 0.8 * totals[1], "{totals:?}");
 }

@@ -81,22 +81,31 @@ fn the_terms_hold_what_every_blend_leaves() {
                     nearest[kind] = nearest[kind].max(used);
                 };
             let leaves = |row: usize| blend.leaves(pair, model.rows[row].bus as usize);
+            let meshed = || {
+                model
+                    .meshes
+                    .iter()
+                    .flat_map(|it| it.rows.clone().zip(it.places.clone()))
+            };
             for row in 0..model.rows.len() {
+                let packed = |group: usize| match meshed().find(|it| it.0 == row) {
+                    Some((_, place)) => &terms.meshes.kept.of(group)[place][3],
+                    None => &terms.rows.of(group)[row][0],
+                };
                 let interval = |group: usize| {
                     dispatch!(simd => {
-                        let (centre, radius) = unpack(simd, &terms.rows.of(group)[row][0]);
+                        let (centre, radius) = unpack(simd, packed(group));
                         [centre.into(), F32s::ZERO, radius.into()]
                     })
                 };
                 let noise = pair.space.tube.steady[row].noise[1];
                 assert_within(0, leaves(row).0.into(), blend.sum(pair, interval), noise);
             }
-            for (row, place) in model
-                .meshes
-                .iter()
-                .flat_map(|it| it.rows.clone().zip(it.places.clone()))
-            {
-                let disc = blend.sum(pair, |group| terms.meshes.of(group)[place]);
+            for (row, place) in meshed() {
+                let disc = blend.sum(pair, |group| {
+                    let [disc @ .., _] = terms.meshes.kept.of(group)[place];
+                    disc
+                });
                 assert_within(1, leaves(row).1, disc, pair.space.tube.buses[place].noise);
             }
         }

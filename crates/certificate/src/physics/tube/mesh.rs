@@ -14,11 +14,12 @@ use num_complex::Complex32;
 
 use super::gain::{Bounds, RISE};
 use super::steady::Scene;
+use super::strands::StrandGain;
 use super::watch::{Place, Watched, Watchlist};
 use crate::physics::lanes::{LANES, UNDERFLOW, UNIT, dot, fit};
 use crate::physics::model::Mesh;
 use crate::physics::states::{Batch, state};
-use crate::physics::terms::Terms;
+use crate::physics::terms::{Terms, Turn};
 
 /// The most that rounding moves a blend's q, as a share of the most of its two products.
 const FORM_ROUNDING: f32 = 128.0 * UNIT as f32;
@@ -27,17 +28,15 @@ const FORM_ROUNDING: f32 = 128.0 * UNIT as f32;
 /// over the tube.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct BusGain {
-    /// Discs that hold 1/ν*, and the most of its size.
-    pub turn: Complex32,
-    pub turn_radii: [f32; 2],
-    pub stretches: [f32; 2],
+    /// Discs that hold 1/ν*, round one centre.
+    pub turns: [Turn; 2],
     /// The most of |e|/w.
     pub ratios: [f32; 2],
     /// From a blend, the most that its current moves for each unit of |y_e| + |e/w| |y_w|.
     pub per_rise: f32,
     /// The most that its e then moves, if that is 1 at every bus.
     pub feedback: f32,
-    /// The most that rounding and the witnesses' own q add to its F.
+    /// The most that rounding and the witnesses' residuals add to its F.
     pub noise: f32,
     /// The most that its current strays from a blend's.
     stray: f32,
@@ -55,6 +54,7 @@ pub struct MeshGain {
     pub scales: [f32; 2],
     /// Its terminals' places in the watchlist.
     pub watched: Range<usize>,
+    pub strands: Vec<StrandGain>,
 }
 
 impl BusGain {
@@ -67,9 +67,9 @@ impl BusGain {
         [flow, width, fall]: [f32; 3],
     ) -> Option<Self> {
         let (model, round_up) = (scene.model, scene.model.round_up());
-        let range = &terms.mesh_ranges[place / LANES];
-        let [current, rest, residual] = [&range.current, &range.rest, &range.residual]
-            .map(|most| most.0[place % LANES] * round_up + UNDERFLOW);
+        let range = &terms.extents[place];
+        let [current, rest, residual] =
+            [range.current, range.rest, range.residual].map(|most| most * round_up + UNDERFLOW);
         let ([least, most], ratios) =
             (bounds.squares, [0.0, width].map(|it| bounds.most_ratio(it)));
 
@@ -93,11 +93,10 @@ impl BusGain {
         let turn_radius = radius * inverse + 2.0 * model.rounding * stretches[1];
 
         let products = (rest + current * bounds.ratio) * most / least;
-        let rounded = (mesh.rounding() + model.rows[index].slack + 2.0 * UNIT as f32)
+        let rounded = (mesh.whole.rounding() + model.rows[index].slack + 2.0 * UNIT as f32)
             * (current + rest)
             + FORM_ROUNDING * products;
-        let noise =
-            (scene.noise(model.rows[index].bus as usize) + rounded + residual / least) * round_up;
+        let noise = (scene.noise(model.rows[index].bus as usize) + rounded + residual) * round_up;
         let flow = flow + noise;
         // A blend's q/w is a covariance of e/w and i, and ν moves with y_e and with w.
         let covariance = current * bounds.ratio * (most / least).sqrt();
@@ -106,7 +105,7 @@ impl BusGain {
             + stretches[0] * covariance;
 
         // |ν|² w is the bus's own squared voltage. It may be less by the variance of its row.
-        let [lowest, highest] = range.squares.each_ref().map(|it| it.0[place % LANES]);
+        let [lowest, highest] = range.own;
         let (lowest, variance) = (lowest / round_up, most * bounds.ratio * bounds.ratio);
         let [in_tube, blended] =
             [fall + variance, variance].map(|less| round_up * lowest / (lowest - less));
@@ -114,12 +113,13 @@ impl BusGain {
         // The mean of a product differs from the product of the means by their covariance.
         let excess =
             0.25 * (current + rest) * (1.0 / lowest - 1.0 / (highest * round_up)) + flow / lowest;
-        let largest = range.flow.0[place % LANES] * round_up + flow;
+        let largest = range.flow * round_up + flow;
         let gain = Self {
-            turn: centre * inverse,
-            turn_radii: [0.0, added * stretches[0] * stretches[1]]
-                .map(|it| (turn_radius + it) * round_up),
-            stretches,
+            turns: [(0, 0.0), (1, added * stretches[0] * stretches[1])].map(|(kind, added)| Turn {
+                centre: centre * inverse,
+                radius: (turn_radius + added) * round_up,
+                stretch: stretches[kind],
+            }),
             ratios,
             // With every bus at its own largest flow. `feedback` takes the lesser bound.
             per_rise: largest * stretches[0] * stretches[1] * bounds.inverse,
@@ -148,12 +148,12 @@ pub fn feedback(
         &scene.witnesses.batches[..scene.witnesses.batches()],
         scene.model.round_up(),
     );
-    let (sweep, mut most) = (&mesh.bare_sweep, vec![[F32s::ZERO; 2]; gains.len()]);
+    let (sweep, mut most) = (&mesh.whole.bare_sweep, vec![[F32s::ZERO; 2]; gains.len()]);
     fit(slots, sweep.slots);
     dispatch!(simd => {
         for batch in batches {
             [slots[0], slots[sweep.zero]] = [F32s::ZERO; 2];
-            let flows = batch.trunk.mesh_flows[mesh.places.clone()].iter().zip(&*gains);
+            let flows = batch.trunk.meshes.flows[mesh.places.clone()].iter().zip(&*gains);
             for ((slot, most), (flow, gain)) in slots[1..].iter_mut().zip(&mut most).zip(flows) {
                 slot.store((flow.load(simd) + gain.excess) * (gain.growths[0] * round_up));
                 most[0].store(most[0].load(simd).max(slot.load(simd)));
@@ -175,10 +175,11 @@ pub fn feedback(
         scales: [
             1.0,
             greatest(|gain| {
-                (gain.growths[1] / gain.growths[0]).max(gain.stretches[1] / gain.stretches[0])
+                (gain.growths[1] / gain.growths[0])
+                    .max(gain.turns[1].stretch / gain.turns[0].stretch)
             }) * round_up,
         ],
-        watched: 0..0,
+        ..MeshGain::default()
     }
 }
 
@@ -198,22 +199,28 @@ pub fn terminals(
         mesh.bound(gains.iter().map(|gain| gain.stray)),
         model.first_terminal(),
     );
-    for (index, slot) in mesh.ratings.clone().zip(mesh.sweep.first_terminal..) {
+    // Only the plain bound covers the rounding of the witnesses' own currents.
+    let noises = mesh.bound(gains.iter().map(|gain| gain.noise * gain.turns[1].stretch));
+    let sharp = mesh.outline.bound_terminals(|bus| gains[bus].stray);
+    for (index, slot) in mesh.ratings.clone().zip(mesh.whole.sweep.first_terminal..) {
         let loss = dispatch!(simd => most_loss(simd, batches, mesh, index - first));
-        let (rating, stray) = (model.ratings[index], strays[slot] * model.round_up());
+        let (rating, stray) = (
+            model.ratings[index],
+            strays[slot].min(sharp[index - mesh.ratings.start] + noises[slot]) * model.round_up(),
+        );
         if bounds
             .with_flow(0.0, loss.sqrt())
             .could_bind(rating.screen(), stray)
         {
             let of = |batch: &Batch| {
                 dispatch!(simd => {
-                    let (squares, flows) = (&batch.trunk.squares[mesh.root], &batch.trunk.terminals[index - first]);
+                    let (squares, flows) = (&batch.trunk.squares[mesh.root], &batch.trunk.meshes.terminals[index - first]);
                     let one = F32::splat(simd, 1.0);
                     let low = flows[0].load(simd) * (one / squares[0].load(simd));
                     state([low, flows[1].load(simd) * (one / squares[1].load(simd))], squares)
                 })
             };
-            let (place, node) = (Place::Terminal(slot), mesh.root);
+            let (place, node) = (Place::Terminal(index - mesh.ratings.start), mesh.root);
             watchlist.push(
                 Watched {
                     rating,
@@ -226,7 +233,7 @@ pub fn terminals(
             );
         }
     }
-    strays[mesh.sweep.interface] * model.round_up()
+    strays[mesh.whole.sweep.interface] * model.round_up()
 }
 
 /// A terminal's greatest l.
@@ -234,7 +241,7 @@ pub fn terminals(
 fn most_loss<S: Simd>(simd: S, batches: &[Batch], mesh: &Mesh, terminal: usize) -> f32 {
     let mut most = F32::splat(simd, 0.0);
     for Batch { trunk, .. } in batches {
-        for (flow, square) in trunk.terminals[terminal]
+        for (flow, square) in trunk.meshes.terminals[terminal]
             .iter()
             .zip(&trunk.squares[mesh.root])
         {

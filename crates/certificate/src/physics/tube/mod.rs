@@ -8,6 +8,7 @@ mod gain;
 mod laterals;
 mod mesh;
 mod steady;
+mod strands;
 mod watch;
 mod widths;
 
@@ -24,6 +25,7 @@ use laterals::Below;
 pub use laterals::LateralGain;
 pub use mesh::{BusGain, MeshGain};
 pub use steady::{Doubt, Scene};
+pub use strands::StrandGain;
 pub use watch::{Place, Watched, Watchlist};
 pub use widths::Widths;
 
@@ -198,7 +200,12 @@ impl Tube {
             first..self.watchlist.len(),
             gain.contraction * gain.scales[1],
         );
-        self.meshes[index] = MeshGain { watched, ..gain };
+        let of_strand = |it| StrandGain::new(it, &self.gains[0][mesh.rows.clone()], gains);
+        self.meshes[index] = MeshGain {
+            watched,
+            strands: mesh.outline.strands.iter().map(of_strand).collect(),
+            ..gain
+        };
         (contraction < 0.95).then_some(())
     }
 }

@@ -9,7 +9,7 @@ use crate::physics::states::State;
 #[derive(Clone, Copy, Debug)]
 pub enum Place {
     Row,
-    /// A slot of its mesh's sweep.
+    /// Its place among its mesh's terminals.
     Terminal(usize),
     /// No term loses more than `most_loss` below it, before the gains.
     Lateral {

@@ -1,0 +1,101 @@
+//! Cuts each mesh into strands. Any cuts are sound, but a strand's buses share some of their bounds,
+//! so each spans little of a voltage.
+
+use std::cmp::Reverse;
+
+use grid::Day;
+
+use super::circuit::Link;
+use super::disc::abs;
+use super::layout::Layout;
+
+/// Longer strands save little more, and their states leave the second cache.
+pub const MOST_MEMBERS: usize = 16;
+/// The most of a strand's impedance times the power of its devices.
+const MOST_DROP: f64 = 0.03;
+/// What hangs from a strand passes through it with no sign, so its devices count this many times.
+const HANGING: f64 = 3.0;
+
+/// A strand's buses in a row, with its two ends.
+pub type Path = Vec<usize>;
+
+/// Each mesh's strands, the longest first. Reorders its buses so that those follow the others, in turn.
+pub fn cut(day: &Day, links: &[Link], layout: &mut Layout) -> Vec<Vec<Path>> {
+    let mut neighbours = vec![Vec::new(); layout.order.len()];
+    for link in links {
+        let (ends, impedance) = ([link.high, link.low], abs(link.couplings[0].centre).recip());
+        let mesh = layout.mesh_of[layout.lower(ends)];
+        for end in (0..2).filter(|&end| mesh.is_some() && layout.mesh_of[ends[end]] == mesh) {
+            neighbours[ends[end]].push((ends[1 - end], impedance));
+        }
+    }
+    let powers = powers(day, layout);
+    let fits = |path: &[usize]| {
+        // This counts the two branches at its ends by half.
+        let impedances = inner(path).iter().flat_map(|&bus| &neighbours[bus]);
+        let impedance: f64 = impedances.map(|(_, impedance)| 0.5 * impedance).sum();
+        let power: f64 = inner(path).iter().map(|&bus| powers[bus]).sum();
+        let is_open = path[0] != path[path.len() - 1];
+        is_open && inner(path).len() <= MOST_MEMBERS && impedance * power <= MOST_DROP
+    };
+    let mut is_taken = vec![false; neighbours.len()];
+    let strands = |buses: &mut Vec<usize>| {
+        let is_inner = |bus: usize| bus != buses[0] && neighbours[bus].len() == 2;
+        let (mut due, mut strands) = (Vec::new(), Vec::new());
+        for &bus in buses.iter().filter(|&&bus| is_inner(bus)) {
+            // A walk starts next to a junction or the root.
+            let start = neighbours[bus].iter().find(|next| !is_inner(next.0));
+            let Some(&(start, _)) = start.filter(|_| !is_taken[bus]) else {
+                continue;
+            };
+            let mut path = vec![start, bus];
+            while let [.., before, last] = path[..]
+                && is_inner(last)
+            {
+                is_taken[last] = true;
+                path.push(neighbours[last][usize::from(neighbours[last][0].0 == before)].0);
+            }
+            due.push(path);
+        }
+        while let Some(path) = due.pop() {
+            if fits(&path) {
+                strands.push(path);
+            } else {
+                let middle = path.len() / 2;
+                is_taken[path[middle]] = false;
+                let halves = [&path[..=middle], &path[middle..]].into_iter();
+                due.extend(halves.filter(|half| half.len() > 2).map(<[_]>::to_vec));
+            }
+        }
+        strands.sort_by_key(|path| Reverse(path.len()));
+        let kept = buses[1..].iter().filter(|&&bus| !is_taken[bus]);
+        let inner = strands.iter().flat_map(|path| inner(path));
+        *buses = buses[..1]
+            .iter()
+            .chain(kept)
+            .chain(inner)
+            .copied()
+            .collect();
+        strands
+    };
+    layout.meshes.iter_mut().map(strands).collect()
+}
+
+fn inner(path: &[usize]) -> &[usize] {
+    &path[1..path.len() - 1]
+}
+
+/// For each bus, the power of its devices and of those that hang from it.
+fn powers(day: &Day, layout: &Layout) -> Vec<f64> {
+    let mut powers = vec![[0.0; 2]; layout.order.len()];
+    for device in &day.devices {
+        powers[device.bus][0] += device.size();
+    }
+    for &bus in layout.order[1..].iter().rev() {
+        powers[layout.feeder(bus)][1] += powers[bus][0] + powers[bus][1];
+    }
+    powers
+        .iter()
+        .map(|[own, below]| own + HANGING * below)
+        .collect()
+}
