@@ -1,16 +1,15 @@
 //! The binary form of a summary, which the registry stores and addresses by its digest.
 //!
-//! It is lossless. Each column of a period's facets is [`Packed`] on its own, so a producer that
+//! It is lossless. Each column of a period's facets is packed on its own, so a producer that
 //! rounds a column inwards to multiples of a power of two makes it several times smaller.
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::Envelope;
-use crate::packing::Packed;
+use crate::table::{MISSHAPEN, Table};
 use crate::{
-    DecodeError, Digest, Facets, JsonFormat, Link, MAX_COLUMNS, MAX_PERIODS, Period, Quality,
-    Summary,
+    DecodeError, Digest, JsonFormat, Link, MAX_COLUMNS, MAX_PERIODS, Period, Quality, Summary,
 };
 
 pub const MAX_SUMMARY_BYTES: usize = 4_000_000;
@@ -50,14 +49,6 @@ struct StoredPeriod<'a> {
     outer: Table<'a>,
     error_mva: f64,
     tolerance_mva: Option<f64>,
-}
-
-/// Rows of equal length, column by column.
-#[derive(Serialize, Deserialize)]
-struct Table<'a> {
-    rows: usize,
-    #[serde(borrow)]
-    columns: Vec<Packed<'a>>,
 }
 
 /// A summary that has been packed, for a caller that needs both of its forms.
@@ -156,8 +147,7 @@ impl StoredSummary<'_> {
     fn check_size(&self) -> Result<(), DecodeError> {
         let of_periods = self.periods.iter().flat_map(|p| [&p.facets, &p.outer]);
         let tables = of_periods.chain([&self.links, &self.terms]);
-        let sizes = tables.map(|table| table.rows.saturating_mul(table.columns.len()));
-        if sizes.fold(0, usize::saturating_add) > MAX_NUMBERS {
+        if tables.map(Table::numbers).fold(0, usize::saturating_add) > MAX_NUMBERS {
             return Err(DecodeError::Malformed("they hold over a million numbers"));
         }
         let name_bytes = |period: &StoredPeriod| period.columns.iter().map(String::len).sum();
@@ -202,41 +192,4 @@ fn links(heads: &Table, terms: &Table) -> Result<Vec<Link>, DecodeError> {
         Ok(Link { terms, max })
     };
     heads.as_chunks().0.iter().map(link).collect()
-}
-
-const MISSHAPEN: DecodeError = DecodeError::Malformed("a table has the wrong shape");
-
-impl Table<'_> {
-    /// Takes rows of `width` numbers, laid end to end.
-    fn new(values: &[f64], width: usize) -> Self {
-        let mut numbers = Vec::new();
-        let column = |index: usize| {
-            numbers.clear();
-            numbers.extend(values.chunks_exact(width).map(|row| row[index]));
-            Packed::new(&numbers)
-        };
-        Self {
-            rows: values.len() / width,
-            columns: (0..width).map(column).collect(),
-        }
-    }
-
-    fn of_facets(facets: &Facets) -> Self {
-        Self::new(facets.values(), facets.columns() + 1)
-    }
-
-    fn values(&self, width: usize) -> Result<Vec<f64>, DecodeError> {
-        if self.columns.len() != width {
-            return Err(MISSHAPEN);
-        }
-        let mut values = vec![0.0; self.rows * width];
-        for (index, column) in self.columns.iter().enumerate() {
-            column.unpack_into(values.get_mut(index..).unwrap_or_default(), width)?;
-        }
-        Ok(values)
-    }
-
-    fn facets(&self, columns: usize) -> Result<Facets, DecodeError> {
-        Ok(Facets::from_values(columns, self.values(columns + 1)?))
-    }
 }

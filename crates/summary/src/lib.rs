@@ -13,7 +13,9 @@ mod merkle;
 mod packing;
 pub mod polygon;
 mod schedule;
+mod stored_part;
 mod summary;
+mod table;
 
 pub use containment::{CONTAINMENT_TOLERANCE, Outside};
 pub use digest::Digest;

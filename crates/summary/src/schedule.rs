@@ -10,13 +10,19 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::{Envelope, to_bytes};
+use crate::stored_part::StoredPart;
 use crate::{DecodeError, Digest, Quality, merkle};
 
 pub type ScheduleId = Digest;
 
 const SCHEDULE: Envelope = Envelope {
     magic: *b"FGSC",
+    version: 2,
+};
+/// The same, with its parts as they are. A schedule has the same ID in either form.
+const UNPACKED: Envelope = Envelope {
     version: 1,
+    ..SCHEDULE
 };
 const DELIVERY: Envelope = Envelope {
     magic: *b"FGDL",
@@ -182,13 +188,17 @@ impl Schedule {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        SCHEDULE.seal(&(&self.header, &self.parts))
+        let parts: Vec<_> = self.parts.iter().map(StoredPart::new).collect();
+        SCHEDULE.seal(&(&self.header, parts))
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        SCHEDULE
-            .open(bytes)
-            .map(|(header, parts)| Self::new(header, parts))
+        if UNPACKED.contents(bytes).is_ok() {
+            let (header, parts) = UNPACKED.open(bytes)?;
+            return Ok(Self::new(header, parts));
+        }
+        let (header, parts) = SCHEDULE.open(bytes)?;
+        Ok(Self::new(header, StoredPart::unpack_all(parts)?))
     }
 
     fn position(&self, area: &str) -> Option<usize> {

@@ -42,3 +42,52 @@ fn a_changed_delivery_proves_another_id() {
     cycle.header.cycle += 1;
     assert_ne!(cycle.id(), schedule.id());
 }
+
+fn with_setpoints(setpoints: Vec<Vec<f64>>) -> Schedule {
+    let plain = schedule(1);
+    let part = Part {
+        setpoints,
+        ..plain.parts()[0].clone()
+    };
+    Schedule::new(plain.header().clone(), vec![part])
+}
+
+#[test]
+fn any_setpoints_keep_their_id_in_both_stored_forms() {
+    let cases = [
+        vec![],
+        vec![vec![], vec![]],
+        vec![vec![0.1, 1e300], vec![-7.5, f64::MIN_POSITIVE / 4.0]],
+        vec![vec![1.0, -0.0]],
+        vec![vec![f64::NAN, f64::INFINITY]],
+        vec![vec![1.0, 2.0, 3.0], vec![4.0, 5.0]],
+    ];
+    for schedule in cases.map(with_setpoints) {
+        let first_form = (*b"FGSC", 1_u8, schedule.header(), schedule.parts());
+        for bytes in [schedule.encode(), postcard::to_stdvec(&first_form).unwrap()] {
+            assert_eq!(Schedule::decode(&bytes).unwrap().id(), schedule.id());
+        }
+    }
+}
+
+#[test]
+fn setpoints_on_a_grid_take_the_bits_of_their_range() {
+    let periods = (0..96).map(|period| vec![20.0 + f64::from(period % 16) / 1024.0; 17]);
+    assert!(with_setpoints(periods.collect()).encode().len() < 96 * 17);
+}
+
+#[test]
+fn a_few_bytes_cannot_claim_a_great_many_setpoints() {
+    let schedule = schedule(1);
+    let (part, column) = (&schedule.parts()[0], [0_u8; 4]);
+    for columns in [vec![], vec![column; 2]] {
+        let packed = (0_u8, usize::MAX / 4, columns);
+        let parts = vec![(&part.area, part.basis, &part.ties, packed)];
+        let bytes = postcard::to_stdvec(&(*b"FGSC", 2_u8, schedule.header(), parts)).unwrap();
+        let refusal = Schedule::decode(&bytes).unwrap_err().to_string();
+        assert!(
+            refusal.contains("32 million") || refusal.contains("wrong shape"),
+            "{refusal}"
+        );
+    }
+}
