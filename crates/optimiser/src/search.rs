@@ -6,7 +6,7 @@ use summary::Costs;
 use crate::area::grouped;
 use crate::crew::Crew;
 use crate::day::{Candidate, Day};
-use crate::joint::{Coupling, Joint};
+use crate::joint::Joint;
 use crate::roster::Roster;
 use crate::standing::Standing;
 use crate::strictness::{Excess, least_violating};
@@ -19,16 +19,13 @@ const MOST_STEPS: usize = 70;
 const PATIENT_STEPS: usize = 36;
 const STEPS_A_LATE_PROOF: usize = 6;
 /// The fewest steps before each attempt at a proof.
-const STEPS_BEFORE_PROOFS: [usize; 9] = [1, 2, 2, 3, 4, 5, 6, 7, 8];
+const STEPS_BEFORE_PROOFS: [usize; 10] = [1, 1, 2, 2, 3, 4, 5, 6, 7, 8];
 /// After this many steps, and steps times areas, it asks for less, so that a hard day is on time.
 const LATE_STEPS: usize = 30;
 const LATE_AREA_STEPS: usize = 10_000;
 /// The complementarity gap to aim for at first, and at least, as a multiple of what may be left.
 /// Limits that are far from binding make up most of that gap, but little of the proven one.
-const GAP_MULTIPLES: [f64; 2] = [1.3, 0.7];
-/// The first proof is tried at these multiples of that gap, where the coupling is loose, firm and
-/// tight. A proof that fails costs as much as two steps.
-const FIRST_PROOF_MULTIPLES: [f64; 3] = [2.2, 1.5, 0.8];
+const GAP_MULTIPLES: [f64; 2] = [1.5, 0.7];
 
 /// Minimises the cost of generation, each area's prices for leaving its plan, and the worth of the
 /// stored energy that is used up.
@@ -138,13 +135,7 @@ impl Search {
                 self.standing.ask_for_less();
             }
             self.wanted_gap = gap_multiple * self.standing.allowance(joint.cost);
-            let leeway = match joint.pace.coupling() {
-                _ if proofs > 0 => 1.0,
-                Coupling::Loose => FIRST_PROOF_MULTIPLES[0],
-                Coupling::Firm => FIRST_PROOF_MULTIPLES[1],
-                Coupling::Tight => FIRST_PROOF_MULTIPLES[2],
-            };
-            let is_ready = gap <= leeway * self.wanted_gap && taken >= STEPS_BEFORE_PROOFS[proofs];
+            let is_ready = gap <= self.wanted_gap && taken >= STEPS_BEFORE_PROOFS[proofs];
             if is_ready || (steps >= PATIENT_STEPS && taken >= STEPS_A_LATE_PROOF) {
                 return Halt::ForProof;
             }

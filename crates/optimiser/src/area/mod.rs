@@ -31,6 +31,10 @@ const MARGIN: f64 = 0.25 * summary::CONTAINMENT_TOLERANCE;
 /// Far past any real exchange or store. A column that can run off would swamp every other cost.
 const MOST_VALUE: f64 = 1e5;
 
+/// The grids that setpoints are tried on, and the most steps that a column may be from zero.
+const GRID_STEPS: [f64; 2] = [1.0 / (1 << 26) as f64, 1.0 / (1 << 30) as f64];
+const MOST_GRID_STEPS: f64 = (1 << 30) as f64;
+
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
 pub enum Unusable {
     #[error("no series of setpoints was found that meets all of its facets and links")]
@@ -102,6 +106,16 @@ impl AreaSet {
         &self.points.nearest
     }
 
+    /// The point, on a grid if that keeps it inside, since its schedule then packs into fewer bytes.
+    /// Should arithmetic have pushed it out of the set, the area goes back to its plan.
+    pub(crate) fn publishable(&self, point: Point) -> Point {
+        let mut rounded = GRID_STEPS.iter().map(|&step| on_grid(&point, step));
+        let is_inside = |point: &Point| self.shape.contains(point);
+        (rounded.find(is_inside))
+            .or_else(|| is_inside(&point).then_some(point))
+            .unwrap_or_else(|| self.nearest().clone())
+    }
+
     pub(crate) fn stored_mwh(&self, point: &Point) -> f64 {
         self.shape.stored_mwh(point)
     }
@@ -138,6 +152,20 @@ impl AreaSet {
 
 pub(crate) fn exchange_in(point: &Point, period: usize) -> Complex {
     Complex::new(point[period][0], point[period][1])
+}
+
+/// A column of large values gets a longer step.
+fn on_grid(point: &Point, least_step: f64) -> Point {
+    let step = |column: usize| {
+        let largest = (0..point.rows()).fold(0.0, |most, t| point[t][column].abs().max(most));
+        least_step.max((largest / MOST_GRID_STEPS).log2().ceil().exp2())
+    };
+    let steps: Vec<_> = (0..point[0].len()).map(step).collect();
+    Point::from_fn(point.rows(), steps.len(), |t, column| {
+        // Adding and taking away this rounds to a multiple of the step, and never leaves −0.
+        let shift = 1.5 * steps[column] / f64::EPSILON;
+        point[t][column] + shift - shift
+    })
 }
 
 /// How far P, and Q, are from the plan, summed over the periods.

@@ -10,7 +10,7 @@ mod proof;
 mod team;
 
 use coupling::{Changes, reconcile};
-pub use pace::{Coupling, Pace};
+use pace::Pace;
 use period::{Period, rises};
 pub use proof::Bound;
 use team::TeamIterate;
@@ -24,9 +24,11 @@ use crate::roster::Roster;
 const FIRST_BARRIER_MW: f64 = 0.005;
 /// The periods start from this barrier, times their weight.
 const WARMTH_MW: f64 = 0.015;
+/// About the share to which a step brings the barrier, far from the end.
+const BARRIER_FALL: f64 = 0.65;
 const MOST_GRID_WEIGHT: f64 = 10.0;
 /// One that lags aims at this share of what its own predictor suggests.
-const OWN_TARGET_SHARE: f64 = 0.7;
+const OWN_TARGET_SHARE: f64 = 0.85;
 
 pub struct Joint<'a> {
     roster: &'a Roster<'a>,
@@ -39,8 +41,10 @@ pub struct Joint<'a> {
     /// What the next predictor will do, if it gets as far as the last. Aiming by this lets a team
     /// go from its predictor to its corrector while its numbers are in the cache.
     forecast: Option<Gap>,
+    /// The gap of the areas' predictor, if they have taken it alone, at unchanged prices.
+    predicted_alone: Option<Gap>,
     grid_weight: f64,
-    pub pace: Pace,
+    pace: Pace,
     /// The cost of an hour of each period, as if the grid were in balance.
     pub cost: f64,
     /// How many Newton steps, and conjugate-gradient rounds, have run.
@@ -62,7 +66,9 @@ impl<'a> Joint<'a> {
         let mut changes = Changes::new(roster);
         let teams = roster.teams.iter().zip(changes.of_each_team());
         let teams = day.crew.map(teams, |(team, drifts)| {
-            TeamIterate::new(team, &prices, barrier, pace.damping, drifts)
+            let team = TeamIterate::new(team, &prices, barrier, pace.damping);
+            team.areas.system.drift(drifts);
+            team
         });
         let period = |(index, grid)| Period::new(index, grid, day.model.sites.len());
         Self {
@@ -72,6 +78,7 @@ impl<'a> Joint<'a> {
             changes,
             barrier,
             forecast: None,
+            predicted_alone: None,
             grid_weight: grid_weight(day),
             pace,
             cost: f64::INFINITY,
@@ -82,24 +89,25 @@ impl<'a> Joint<'a> {
 
     /// Takes one predictor-corrector step, aiming no lower than `wanted_gap` needs. Returns the gap.
     pub fn improve(&mut self, wanted_gap: f64) -> f64 {
-        let (crew, roster) = (self.roster.day.crew, self.roster);
-        crew.map(&mut self.periods, |period| {
-            period.factor(roster, &self.teams);
-            period.grid.take_aim(Aim::default());
-            period.drift(&self.changes);
-        });
-        let predicting = self.reconcile(self.pace.predictor_error());
         if let Some(forecast) = self.forecast {
             self.barrier = forecast.bold_target(wanted_gap);
         }
-        let predicted = self.aim_corrector();
+        let (predicted, predicting) = match self.predicted_alone.take() {
+            Some(of_areas) => (of_areas.plus(self.predict_periods()), None),
+            None => {
+                let (predicted, rounds) = self.predict_together();
+                (predicted, Some(rounds))
+            }
+        };
         let correcting = self.reconcile(self.pace.corrector_error());
 
         let is_concave = self.periods.iter().any(|period| period.grid.is_concave());
-        self.pace.follow([predicting, correcting], is_concave);
-        self.rounds += predicting + correcting;
+        self.pace.follow(predicting, correcting, is_concave);
+        self.rounds += predicting.unwrap_or(0) + correcting;
         self.steps += 1;
-        let gap = self.advance().after;
+        let last = self.forecast.map_or(f64::INFINITY, |it| it.now);
+        let is_alone = Pace::may_predict_alone(last / wanted_gap);
+        let gap = self.advance(is_alone.then_some(BARRIER_FALL * self.barrier));
         self.forecast = Some(predicted.starting_at(gap));
         self.pace.approach(gap / wanted_gap);
         gap
@@ -113,29 +121,49 @@ impl<'a> Joint<'a> {
         }
     }
 
-    /// Completes the predictor, and aims all at the barrier. Returns the predictor's gap.
-    fn aim_corrector(&mut self) -> Gap {
-        let crew = self.roster.day.crew;
-        let of_periods = crew.map(&mut self.periods, |period| {
-            let (reach, barrier) = (period.respond(), self.grid_weight * self.barrier);
-            period
-                .grid
-                .take_aim(corrector(&reach, period.relief() * barrier));
+    /// Aims the periods at the barrier, once the areas are. Returns their predictor's gap.
+    fn predict_periods(&mut self) -> Gap {
+        let (roster, barrier) = (self.roster, self.grid_weight * self.barrier);
+        let reaches = roster.day.crew.map(&mut self.periods, |period| {
+            period.factor(roster, &self.teams, &self.changes);
+            let reach = period.aim_corrector(barrier);
+            period.drift(&self.changes);
             reach
         });
+        self.of_grid(&reaches)
+    }
+
+    /// Finds the whole day's predictor, and aims all at the barrier. Returns the predictor's gap,
+    /// and its rounds.
+    fn predict_together(&mut self) -> (Gap, usize) {
+        let (crew, roster) = (self.roster.day.crew, self.roster);
+        crew.map(&mut self.periods, |period| {
+            period.factor(roster, &self.teams, &self.changes);
+        });
+        let rounds = self.reconcile(self.pace.predictor_error());
+        let barrier = self.grid_weight * self.barrier;
+        let of_periods = crew.map(&mut self.periods, |it| it.aim_corrector(barrier));
         let rises = rises(&self.periods);
         let teams = self.teams.iter_mut().zip(self.changes.of_each_team());
         let of_teams = crew.map(teams, |(team, drifts)| {
             team.aim_corrector(&rises, self.barrier, drifts)
         });
         crew.map(&mut self.periods, |period| period.drift(&self.changes));
-        let mut of_grid = total(&of_periods);
-        of_grid.limits = (self.grid_weight * of_grid.limits as f64) as usize;
-        total(of_teams.iter().flatten()).plus(of_grid)
+        (
+            total(&of_teams.concat()).plus(self.of_grid(&of_periods)),
+            rounds,
+        )
     }
 
-    /// Steps along the corrector.
-    fn advance(&mut self) -> Gap {
+    fn of_grid(&self, reaches: &[Reach]) -> Gap {
+        let mut gap = total(reaches);
+        gap.limits = (self.grid_weight * gap.limits as f64) as usize;
+        gap
+    }
+
+    /// Steps along the corrector, and returns the gap. With the next barrier, each team goes on to
+    /// aim at that.
+    fn advance(&mut self, next_barrier: Option<f64>) -> f64 {
         let crew = self.roster.day.crew;
         let periods = crew.map(&mut self.periods, |period| {
             (period.advance(), period.grid.site_prices())
@@ -143,13 +171,20 @@ impl<'a> Joint<'a> {
         let (periods, prices): (Vec<_>, Vec<_>) = periods.into_iter().unzip();
         let rises = rises(&self.periods);
         let teams = self.teams.iter_mut().zip(self.changes.of_each_team());
-        let areas = crew.map(teams, |(team, drifts)| {
-            team.advance(&rises, &prices, self.pace.damping, drifts)
+        let teams = crew.map(teams, |(team, drifts)| {
+            let areas = team.advance(&rises, &prices, self.pace.damping);
+            let predicted = next_barrier.map(|it| team.aim_corrector(&[], it, drifts));
+            if predicted.is_none() {
+                team.areas.system.drift(drifts);
+            }
+            (areas, predicted.unwrap_or_default())
         });
+        let (areas, predicted): (Vec<_>, Vec<_>) = teams.into_iter().unzip();
+        self.predicted_alone = next_barrier.map(|_| total(&predicted.concat()));
         let (reaches, costs): (Vec<_>, Vec<f64>) =
             areas.into_iter().flatten().chain(periods).unzip();
         self.cost = costs.iter().sum();
-        total(&reaches)
+        total(&reaches).after
     }
 
     /// Returns the rounds that it took. `error` is in barriers.

@@ -2,7 +2,7 @@
 //! the coupling but costs steps.
 
 /// The areas' damping: at first, at least and at most.
-const DAMPINGS: [f64; 3] = [1e-3, 1e-5, 0.1];
+const DAMPINGS: [f64; 3] = [1e-3, 1e-5, 0.3];
 /// Where the grid is concave, areas swing from step to step unless they are damped this much.
 const CONCAVE_DAMPING: f64 = 3e-3;
 /// The damping changes by a factor in this range, to bring a step to this many rounds.
@@ -13,27 +13,22 @@ const ERRORS: [f64; 2] = [200.0, 30.0];
 /// A larger fleet than this gets that much for each such part of it, or rounds would grow with it.
 const AREAS_AN_ERROR: f64 = 250.0;
 /// A failed proof divides the corrector's error by this.
-const TIGHTENING: f64 = 30.0;
+const TIGHTENING: f64 = 5.0;
 /// The most rounds in one search: at first, near the end, and after a failed proof. The next step
 /// mends what a short search leaves, so only the last few need long ones.
 const MOST_ROUNDS: [usize; 3] = [14, 30, 60];
 /// The end is near at this multiple of the wanted gap.
 const NEAR_THE_END: f64 = 100.0;
+/// From this multiple on, the predictor is the whole day's.
+const TOGETHER_FROM: f64 = 12.0;
+/// The least damping, times that multiple. Areas would otherwise still trade whole MW between
+/// periods of equal price, and what their unequal steps leave unbalanced is dear to settle.
+const LAST_DAMPING: f64 = 0.15;
 
 pub struct Pace {
     pub damping: f64,
     pub most_rounds: usize,
     errors: [f64; 2],
-    was_cut_short: bool,
-}
-
-/// How much the areas move each other's prices.
-pub enum Coupling {
-    /// The steps are all but exact.
-    Loose,
-    Firm,
-    /// The last search ran out of rounds.
-    Tight,
 }
 
 impl Pace {
@@ -43,7 +38,6 @@ impl Pace {
             damping: DAMPINGS[0],
             most_rounds: MOST_ROUNDS[0],
             errors: ERRORS.map(|error| scale * error),
-            was_cut_short: false,
         }
     }
 
@@ -55,30 +49,27 @@ impl Pace {
         self.errors[1]
     }
 
-    pub fn coupling(&self) -> Coupling {
-        if self.damping < DAMPINGS[0] {
-            Coupling::Loose
-        } else if self.was_cut_short {
-            Coupling::Tight
-        } else {
-            Coupling::Firm
-        }
-    }
-
-    /// Follows the rounds that a step's predictor and corrector took.
-    pub fn follow(&mut self, [predicting, correcting]: [usize; 2], is_concave: bool) {
+    /// Follows the rounds that a step's predictor, if it searched, and its corrector took.
+    pub fn follow(&mut self, predicting: Option<usize>, correcting: usize, is_concave: bool) {
         let [slowest, fastest] = DAMPING_CHANGES;
+        let predicting = predicting.unwrap_or(correcting / 2);
         let excess = (predicting + correcting) as f64 / WANTED_ROUNDS;
         let mut damping = self.damping * excess.clamp(slowest, fastest);
         if is_concave {
             damping = damping.max((fastest * self.damping).min(CONCAVE_DAMPING));
         }
         self.damping = damping.clamp(DAMPINGS[1], DAMPINGS[2]);
-        self.was_cut_short = correcting == self.most_rounds;
+    }
+
+    /// Whether the areas' predictor may take prices as fixed, at this multiple of the wanted gap.
+    /// That spares a search, and reading every team from memory once more.
+    pub fn may_predict_alone(distance: f64) -> bool {
+        distance > TOGETHER_FROM
     }
 
     /// Takes the gap, as a multiple of the wanted one.
     pub fn approach(&mut self, distance: f64) {
+        self.damping = self.damping.max(LAST_DAMPING / distance.max(2.0));
         if distance <= NEAR_THE_END {
             self.most_rounds = self.most_rounds.max(MOST_ROUNDS[1]);
         }

@@ -2,9 +2,10 @@
 
 use grid::Complex;
 
+use super::corrector;
 use super::coupling::Changes;
 use super::team::TeamIterate;
-use crate::barrier::Reach;
+use crate::barrier::{Aim, Reach};
 use crate::lanes::along;
 use crate::network::GridIterate;
 use crate::roster::Roster;
@@ -56,8 +57,9 @@ impl<'a> Period<'a> {
         }
     }
 
-    /// Begins a step, with the areas' exchanges and their answers to this period's prices.
-    pub fn factor(&mut self, roster: &Roster, teams: &[TeamIterate]) {
+    /// Begins a step that aims at zero, with the areas' exchanges, their answers to this period's
+    /// prices, and their drifts.
+    pub fn factor(&mut self, roster: &Roster, teams: &[TeamIterate], drifts: &Changes) {
         let (index, grid) = (self.index, &mut self.grid);
         let mut exchanges = roster.by_site(teams.iter().map(|team| team.areas.exchange(index)));
         for (exchange, fixed) in exchanges.iter_mut().zip(&roster.day.fixed[index]) {
@@ -75,12 +77,19 @@ impl<'a> Period<'a> {
         }
         grid.factor();
         grid.ready_probes();
+        grid.take_aim(Aim::default());
         self.extras.fill(Complex::ZERO);
+        self.drift(drifts);
     }
 
-    /// What its barrier should be multiplied by.
-    pub fn relief(&self) -> f64 {
-        if self.is_jammed { JAM_RELIEF } else { 1.0 }
+    /// Completes the predictor and aims at the barrier. Returns its reach along the first.
+    pub fn aim_corrector(&mut self, barrier: f64) -> Reach {
+        let (reach, relief) = (
+            self.respond(),
+            if self.is_jammed { JAM_RELIEF } else { 1.0 },
+        );
+        self.grid.take_aim(corrector(&reach, relief * barrier));
+        reach
     }
 
     /// Readies a search, once the grid has an aim. The corrector's starts from the predictor's answer.
@@ -118,7 +127,7 @@ impl<'a> Period<'a> {
     }
 
     /// Ends a search: completes the grid's direction, and sets the rises to its change in prices.
-    pub fn respond(&mut self) -> Reach {
+    fn respond(&mut self) -> Reach {
         if self.is_steered {
             self.grid.read_rises(&mut self.rises);
         } else {

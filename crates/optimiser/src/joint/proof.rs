@@ -25,9 +25,7 @@ impl Joint<'_> {
         let teams = day.crew.map(&self.teams, |team| {
             let members = team.team.members.iter().enumerate();
             let points = members.map(|(lane, area)| {
-                // Should rounding have pushed an area out of its set, it goes back to its plan.
-                let point = Some(team.areas.point(lane)).filter(|it| area.set.shape.contains(it));
-                let point = point.unwrap_or_else(|| area.set.nearest().clone());
+                let point = area.set.publishable(team.areas.point(lane));
                 (area.cost(&point), point)
             });
             points.collect::<Vec<_>>()

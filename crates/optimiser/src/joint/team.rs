@@ -10,7 +10,7 @@ use crate::roster::Team;
 
 /// How much of the way to a boundary an area's step may go. With thousands of limits, one that is
 /// all but met would cut the next step short.
-const BOUNDARY_SHARE: f64 = 0.92;
+const BOUNDARY_SHARE: f64 = 0.95;
 /// After a shorter step than the first, an area is too far from the centre to go on as it is.
 /// Centring it costs its team half a step, so those under the second share in that.
 const OFF_CENTRE_STEPS: [f64; 2] = [0.2, 0.45];
@@ -30,19 +30,13 @@ pub struct TeamIterate<'a> {
 }
 
 impl<'a> TeamIterate<'a> {
-    pub fn new(
-        team: &'a Team<'a>,
-        prices: &[Vec<Complex>],
-        barrier: f64,
-        damping: f64,
-        drifts: &mut [C64s],
-    ) -> Self {
+    pub fn new(team: &'a Team<'a>, prices: &[Vec<Complex>], barrier: f64, damping: f64) -> Self {
         let mut areas =
             GroupIterate::at_centres(&team.group, &team.offers(), team.series(prices), barrier);
         let bends = areas.bends();
         Self {
             team,
-            response: begin_step(&mut areas, &bends, damping, drifts),
+            response: begin_step(&mut areas, &bends, damping),
             loose_bounds: vec![0; team.members.len()],
             areas,
         }
@@ -71,7 +65,6 @@ impl<'a> TeamIterate<'a> {
         rises: &[&[Complex]],
         prices: &[Vec<Complex>],
         damping: f64,
-        drifts: &mut [C64s],
     ) -> Vec<(Reach, f64)> {
         let (team, mut bends) = (self.team, Bends::default());
         let reaches = self
@@ -80,7 +73,7 @@ impl<'a> TeamIterate<'a> {
         let reaches: Vec<_> = reaches.into_iter().flatten().map(whole).collect();
         self.areas.prices = team.series(prices);
         self.recentre(&reaches, &mut bends);
-        self.response = begin_step(&mut self.areas, &bends, damping, drifts);
+        self.response = begin_step(&mut self.areas, &bends, damping);
         let payments = team.members.iter().zip(self.areas.payments().0);
         let costs = payments.map(|(area, payment)| payment + area.worth_on_plan());
         reaches.into_iter().zip(costs).collect()
@@ -124,16 +117,10 @@ impl<'a> TeamIterate<'a> {
     }
 }
 
-/// Factors the areas and aims them at zero. Sets their drifts, and returns their response.
-fn begin_step<'a>(
-    areas: &mut GroupIterate<'a>,
-    bends: &Bends,
-    damping: f64,
-    drifts: &mut [C64s],
-) -> Response<'a> {
+/// Factors the areas and aims them at zero. Returns their response.
+fn begin_step<'a>(areas: &mut GroupIterate<'a>, bends: &Bends, damping: f64) -> Response<'a> {
     areas.factor(bends, damping);
     areas.take_aim(vec![Some(Aim::default()); areas.count()]);
-    areas.system.drift(drifts);
     Response::new(&areas.system)
 }
 
