@@ -11,6 +11,8 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use disk::RealDisk;
 use tokio::sync::watch;
 
+use crate::bell::Bell;
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct File {
     pub bytes: Arc<[u8]>,
@@ -24,9 +26,6 @@ pub type Files = BTreeMap<String, File>;
 /// What a role makes of its input files.
 pub trait Reader: Send + Sync + 'static {
     type Value: Send + Sync + 'static;
-
-    /// Polling works on every file system, and Linux allows each user only 128 inotify instances.
-    const POLL: Duration = Duration::from_millis(50);
 
     /// The files to watch. It is asked again whenever one of them changes.
     fn names(&self, folder: &Path) -> Vec<String>;
@@ -62,8 +61,8 @@ fn delivered(file: &Metadata) -> std::io::Result<SystemTime> {
     Ok((file.modified()?.min(UNIX_EPOCH + changed)).min(SystemTime::now()))
 }
 
-/// How often every file is looked at regardless, in case one was written in place.
-const LOOKS_PER_SCAN: usize = 10;
+/// How often every file is looked at regardless, in case one was written in place or over a network.
+const POLL: Duration = Duration::from_millis(500);
 
 /// Until some set has been valid every file counts as changed, so the search must stop somewhere.
 const MOST_REFUSED_AT_FIRST: u32 = 3;
@@ -91,24 +90,17 @@ impl<R: Reader> Inbox<R> {
             snapshots: watch::Sender::new(Arc::new(empty)),
         });
         inbox.scan();
-        let weak = Arc::downgrade(&inbox);
-        std::thread::spawn(move || Self::poll(&weak));
+        let (weak, folder) = (Arc::downgrade(&inbox), inbox.folder.clone());
+        std::thread::spawn(move || Self::poll(&weak, &folder));
         inbox
     }
 
-    /// Renaming a file into the folder changes the folder's own stamp, so that is all that most
-    /// looks need. A stamp's clock ticks coarsely, so each change is followed by two scans.
-    fn poll(inbox: &Weak<Self>) {
-        let mut last_two = [None; 2];
-        for look in (0..LOOKS_PER_SCAN).cycle() {
-            let Some(inbox) = inbox.upgrade() else { return };
-            let now = stamp(&inbox.folder);
-            if look == 0 || last_two != [now; 2] {
-                inbox.scan();
-            }
-            last_two = [last_two[1], now];
+    fn poll(inbox: &Weak<Self>, folder: &Path) {
+        let bell = Bell::on(folder);
+        while let Some(inbox) = inbox.upgrade() {
+            inbox.scan();
             drop(inbox);
-            std::thread::sleep(R::POLL);
+            bell.wait(POLL);
         }
     }
 

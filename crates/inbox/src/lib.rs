@@ -4,6 +4,7 @@
 //! is valid together with all the others. Until then the last good one stays in force.
 
 pub mod api;
+mod bell;
 mod folder;
 
 pub use folder::{File, Files, Inbox, Reader, Snapshot};
