@@ -67,7 +67,7 @@ pub fn aim(lanes: &mut [Lane], flows: &mut Flows) {
         }
     }
     for lane in lanes {
-        lane.search_if_needed();
+        lane.search_if_needed(flows, tolerance);
         if lane.spot != lane.best.0 {
             lane.stand(lane.best.0);
         }
@@ -122,7 +122,7 @@ impl<'a> Lane<'a> {
         (self.outputs, self.nudge) = self.blender.at(spot);
     }
 
-    fn search_if_needed(&mut self) {
+    fn search_if_needed(&mut self, flows: &mut Flows, tolerance: f64) {
         for beam in [None, Some(8), Some(64), Some(512)] {
             let is_hopeless = match beam {
                 None | Some(8) => self.best.1.is_infinite(),
@@ -131,13 +131,12 @@ impl<'a> Lane<'a> {
             if self.best.1 <= FAIR_MISS || is_hopeless {
                 return;
             }
-            let (mut flows, triangles) =
-                (Flows::new(self.day, self.voltage), self.surface.triangles());
+let triangles = self.surface.triangles();
             let mut measure = |spots: &[Spot]| {
                 let blends: Vec<_> = spots.iter().map(|&spot| self.blender.at(spot)).collect();
                 let cases: Vec<Case> = blends.iter().map(|it| (self.figures, &it.0[..])).collect();
                 let made = flows
-                    .solve(&cases)
+                    .solve_to(&cases, tolerance)
                     .map(|made| made.unwrap_or(f64::MAX.cbrt().into()));
                 blends
                     .into_iter()
