@@ -23,6 +23,8 @@ const NODES: [Weights; 6] = [
 ];
 const MOST_STEPS: usize = 12;
 const MOST_REFITS: usize = 32;
+/// A triangle that the model puts this many times farther off than the best spot is not refitted.
+const FAR: f64 = 100.0;
 /// A miss, in MVA, that is not worth another step.
 const EXACT: f64 = 1e-7;
 /// One that is not worth another triangle.
@@ -170,7 +172,10 @@ impl Surface {
         let mut nearest: Vec<_> = misses.enumerate().collect();
         nearest.sort_by(|a, b| a.1.total_cmp(&b.1));
         let mut best = (Spot::default(), f64::INFINITY);
-        for (triangle, _) in nearest.into_iter().take(MOST_REFITS) {
+        for (triangle, gap) in nearest.into_iter().take(MOST_REFITS) {
+            if gap > FAR * best.1 {
+                break;
+            }
             self.refit(triangle, &mut exchanges);
             let (patch, mut aim, mut last) = (&self.0[triangle], target, f64::INFINITY);
             for _ in 0..MOST_STEPS {
