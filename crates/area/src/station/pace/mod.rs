@@ -18,7 +18,8 @@ const STRETCH: Duration = Duration::from_millis(10);
 const SPREAD_AFTER: Duration = Duration::from_millis(200);
 /// A thread with less than this to do gets no help. Another needs as much memory again, and starts cold.
 const SLOW_RUN: Duration = Duration::from_secs(1);
-const MOST_THREADS: usize = 6;
+/// More gain little.
+const MOST_THREADS: usize = 4;
 /// A full summary with no more periods than this left to prove is too quick to need a coarse one.
 pub const SHORT_RUN: usize = 16;
 
