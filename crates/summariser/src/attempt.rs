@@ -65,6 +65,14 @@ impl Attempt {
         self.proven.sheet()
     }
 
+    /// How far its sketch's rim was pulled in, on average.
+    pub fn rim_pull(&self, sketch: &Sketch) -> f64 {
+        let (Sheet { corners, poles, .. }, rim) =
+            (self.sheet(), &sketch.rings[sketch.rings.len() - 1]);
+        let corners = corners.iter().rev().skip(poles.len()).take(rim.len());
+        corners.map(|corner| corner.pull).sum::<f64>() / rim.len() as f64
+    }
+
     /// Its area, marked down by the share of the day's energy that it takes from other periods.
     pub fn merit(&self) -> f64 {
         self.area * (1.0 - self.spare_use)

@@ -17,6 +17,23 @@ pub const AMPLE_SLACK: f64 = 0.008;
 pub const LEAST_SLACK: f64 = 5e-4;
 /// A low centre with less slack than this is worse than a plain one.
 const LOW_SLACK: f64 = 0.02;
+/// What a calm centre earns for importing P and absorbing Q, and the room that it seeks at ratings.
+const CALM_LEAN: [f64; 2] = [0.6, 0.03];
+const CALM_MARGIN: Margin = Margin {
+    voltage: 0.0,
+    current: 0.3,
+};
+
+/// The centres to choose from. The rim is pulled far in unless every blend with the centre is safe.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Centre {
+    /// Most of its room is below the ceilings, which is what blends break in a tree.
+    Low,
+    /// Low, with the plants nearly off. On very weak feeders any flow of its own is too far from some witness's.
+    Calm,
+    /// As much room at the floors, which blends in a mesh break too.
+    Even,
+}
 
 /// The centres that an earlier run found for a period with the same inputs.
 #[derive(Clone, Debug)]
@@ -63,10 +80,14 @@ pub fn held(
 }
 
 /// For each of `periods`, ranges that hold the stores on `outputs`.
-fn fixed_powers(periods: &[usize], outputs: &[Vec<f64>]) -> Vec<Vec<[f64; 2]>> {
+fn fixed_powers(periods: &[usize], outputs: &[impl AsRef<[f64]>]) -> Vec<Vec<[f64; 2]>> {
     let mut held = vec![Vec::new(); outputs.len()];
     for &period in periods {
-        held[period] = outputs[period].iter().map(|&power| [power; 2]).collect();
+        held[period] = outputs[period]
+            .as_ref()
+            .iter()
+            .map(|&power| [power; 2])
+            .collect();
     }
     held
 }
@@ -103,17 +124,23 @@ pub fn roomiest<'t>(
     Ok(found)
 }
 
-/// For each of `periods`, the centre that suits the proof best, if it has one with enough slack.
+/// For each of `periods`, a centre that is low or calm, if it has one with enough slack.
 pub fn low(
     across: &mut Across,
     periods: &[usize],
-    outputs: &[Vec<f64>],
+    outputs: &[impl AsRef<[f64]>],
+    is_calm: bool,
 ) -> Result<Vec<Option<Arc<Traced>>>, Error> {
     let held = fixed_powers(periods, outputs);
+    let (goal, margin) = match is_calm {
+        true => (Goal::LowSupport(CALM_LEAN), CALM_MARGIN),
+        false => (Goal::LowCentre, Margin::default()),
+    };
     let found = across.trace(periods, |period| Task {
         store_power: &held[period],
         one_dispatch: true,
-        ..Task::new(period, Goal::LowCentre)
+        margin,
+        ..Task::new(period, goal)
     })?;
     let is_roomy =
         |low: &Traced| low.witness.status != Status::Infeasible && low.slack() > LOW_SLACK;

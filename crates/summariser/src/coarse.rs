@@ -11,6 +11,7 @@ use tracer::{Goal, Margin, Task};
 
 use crate::across::{Across, HOPELESS_SLACK, Traced};
 use crate::attempt::Attempts;
+use crate::centres::Centre;
 use crate::point::{Point, Scribe};
 use crate::sketch::Sketch;
 use crate::{Error, Run};
@@ -135,7 +136,7 @@ impl Run<'_> {
     /// A key period's rim, read against one period's ranges.
     fn sketch(&self, scribe: &mut Scribe, rim: &[Option<Stance>]) -> Sketch {
         let (centre, fixed) = (
-            self.centre(scribe),
+            self.centre(scribe, Centre::Low),
             scribe.stage.figures().fixed.iter().sum(),
         );
         let point = |stance: &Option<Stance>| {

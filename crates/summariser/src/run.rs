@@ -1,12 +1,12 @@
 //! What a day's coarse and full summaries both need, worked out once.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use certificate::{Checker, Frame, Role, Spool};
 use grid::Day;
 
 use crate::across::{Across, Traced};
-use crate::centres::Known;
+use crate::centres::{Centre, Known};
 use crate::classes::Fleet;
 use crate::point::{self, Point, Scribe};
 use crate::progress::Meter;
@@ -26,6 +26,8 @@ pub struct Run<'a> {
     pub(crate) centres: Vec<Arc<Traced>>,
     /// The centres that the proof uses, where there is room for them.
     pub(crate) low: Vec<Option<Arc<Traced>>>,
+    /// Few areas need these.
+    calm: OnceLock<Vec<Option<Arc<Traced>>>>,
     /// What the stores may do in each period.
     pub(crate) frames: Vec<Frame>,
     /// The stores' outputs while they are brought level.
@@ -92,12 +94,18 @@ impl<'a> Run<'a> {
         let day = checker.day();
         let anchor = reserves::anchor(&checker, &mut model, &meter, &fleet, known)?;
         let trace = |periods: &[usize]| {
-            centres::low(&mut Across::new(&model, &meter), periods, &anchor.outputs)
+            centres::low(
+                &mut Across::new(&model, &meter),
+                periods,
+                &anchor.outputs,
+                false,
+            )
         };
         let mut low = centres::unless_known(known, &anchor.outputs, |it| it.low.clone(), trace)?;
         reserves::sift(&checker, &mut low);
         Ok(Self {
             low,
+            calm: OnceLock::new(),
             day,
             checker,
             model,
@@ -114,10 +122,28 @@ impl<'a> Run<'a> {
         Scribe::new(self.day, self.checker.stage(period, frame), &self.steps)
     }
 
-    /// A period's dispatch with slack at every limit.
-    pub(crate) fn centre(&self, scribe: &mut Scribe) -> Point {
+    /// A period's centre of some kind, if it has one.
+    pub(crate) fn traced(&self, period: usize, kind: Centre) -> Option<&Traced> {
+        let trace_calm = || {
+            let anchors: Vec<_> = self.frames.iter().map(|it| &it.anchor).collect();
+            let (periods, across) = (0..anchors.len(), &mut Across::new(&self.model, &self.meter));
+            // It fails only once the run is cancelled.
+            let mut calm =
+                centres::low(across, &Vec::from_iter(periods), &anchors, true).unwrap_or_default();
+            reserves::sift(&self.checker, &mut calm);
+            calm
+        };
+        match kind {
+            Centre::Low => self.low[period].as_deref(),
+            Centre::Calm => self.calm.get_or_init(trace_calm).get(period)?.as_deref(),
+            Centre::Even => Some(&self.centres[period]),
+        }
+    }
+
+    /// A period's dispatch with slack at every limit: of this kind, or else the even one.
+    pub(crate) fn centre(&self, scribe: &mut Scribe, kind: Centre) -> Point {
         let period = scribe.stage.period();
-        let centre = self.low[period].as_ref().unwrap_or(&self.centres[period]);
+        let centre = self.traced(period, kind).unwrap_or(&self.centres[period]);
         match centre.slack() < ROUNDED_SLACK {
             true => scribe.exact_point(Role::Share(0.0), &centre.witness),
             false => scribe.point(Role::Share(0.0), &centre.witness),

@@ -1,23 +1,25 @@
 //! One thread's walk along its periods: trace, draft, prove, and carry the lanes forward.
 
+mod probing;
+mod recentre;
 mod retries;
 mod threads;
 
 use std::collections::VecDeque;
 
-use certificate::polygon::{dot, length};
 use certificate::{Frame, ProvenPeriod, Role, Sheet};
 use grid::{Complex, PERIOD};
 use jiff::Timestamp;
-use tracer::{Margin, Task};
 
-use crate::across::{Across, HOPELESS_SLACK};
+use crate::across::Across;
 use crate::attempt::{Attempt, Attempts};
-use crate::layout::{Layout, Outline, Pace, Probe};
+use crate::centres::Centre;
+use crate::layout::{Layout, Outline, Pace};
 use crate::point::{Point, Scribe};
 use crate::poles::{self, Pole};
 use crate::sketch::Sketch;
-use crate::{Error, Run, outer};
+use crate::{Error, Run};
+use probing::learn;
 use retries::{Tries, Usual};
 pub use threads::COLD_START;
 
@@ -44,22 +46,9 @@ const WALKING: Pace = Pace {
     turn: 0.06,
     moves: 4,
 };
-/// The outermost ring keeps hardly any margin, since the proof pulls each witness only as it must.
-const TOP_MARGIN: Margin = Margin {
-    voltage: 5e-5,
-    current: 5e-4,
-};
-/// What an inner ring's voltages keep on a weak network, where they would be pulled too.
-const WEAK_MARGIN: f64 = 0.004;
-/// What a probe adds to its margin for each unit of strain: about what the centre has. Room
-/// at the limits that bind costs less than a pull, which moves every device.
-const STRAIN_MARGIN: Margin = Margin {
-    voltage: 0.02,
-    current: 0.25,
-};
 
-/// Where a period's probes stood, and what periods kept at about that time.
-pub type Trail = (Outline, Option<Usual>);
+/// Where a period's probes stood, what periods kept at about that time, and round which centre.
+pub type Trail = (Outline, Option<Usual>, Centre);
 
 /// How a walk stood after a day's first or last period, with its lanes warm. Those are what the next
 /// day mostly has left to prove.
@@ -96,6 +85,9 @@ struct Walker<'a> {
     attempts: Attempts<'a>,
     layout: Layout,
     usual: Option<Usual>,
+    centre: Centre,
+    /// The first period in which other centres may be tried.
+    recentre_from: usize,
     /// Whether it is at the first of a run of periods.
     is_first: bool,
     walked: Vec<Walked>,
@@ -114,6 +106,8 @@ impl<'a> Walker<'a> {
             attempts,
             layout: Layout::new(job.levels.len(), job.tolerance),
             usual: None,
+            centre: Centre::Low,
+            recentre_from: 0,
             is_first: true,
             walked: Vec::new(),
         }
@@ -137,7 +131,7 @@ impl<'a> Walker<'a> {
         let (period, poles) = (steps[0].0, steps[0].1.take().unwrap_or_default());
         self.is_first = (self.walked.last()).is_none_or(|last| period > last.period + LONGEST_STEP);
         if self.is_first {
-            self.resume(run.day.time(period));
+            self.resume(period);
         }
         let attempt = self.prove(period, poles)?;
         if !self.is_weak() && poles::show_weakness(attempt.sheet()) {
@@ -148,7 +142,7 @@ impl<'a> Walker<'a> {
         if self.walked.len().is_multiple_of(STRIDE) {
             self.layout.adapt(WALKING);
         }
-        let outline = (self.layout.outline(), self.usual);
+        let outline = (self.layout.outline(), self.usual, self.centre);
         let ending = (period == 0 || period + 1 == run.day.periods).then(|| Ending {
             time: run.day.time(period),
             layout: self.layout.clone(),
@@ -166,7 +160,11 @@ impl<'a> Walker<'a> {
     }
 
     /// Goes on from where an earlier run ended, if that was at about this time.
-    fn resume(&mut self, time: Timestamp) {
+    fn resume(&mut self, period: usize) {
+        if let Some((.., centre)) = &self.job.outlines[period] {
+            self.centre = *centre;
+        }
+        let time = self.job.run.day.time(period);
         let is_near = |it: &&Ending| {
             time.duration_since(it.time).abs() <= PERIOD * LONGEST_STEP as i32
                 && it.layout.levels() == self.layout.levels()
@@ -183,7 +181,7 @@ impl<'a> Walker<'a> {
     fn prove(&mut self, period: usize, poles: Vec<Pole>) -> Result<Attempt, Error> {
         let (run, tolerance, is_first) = (self.job.run, self.job.tolerance, self.is_first);
         let scribe = &mut run.scribe(period, &self.job.frames[period]);
-        let centre = run.centre(scribe);
+        let centre = run.centre(scribe, self.centre);
         let load = -scribe.stage.figures().fixed.iter().sum::<Complex>();
         let idle = || {
             Point::new(
@@ -231,7 +229,7 @@ impl<'a> Walker<'a> {
         sketch: &mut Sketch,
     ) -> Result<(), Error> {
         let outline = self.job.outlines[period].as_ref();
-        let is_resumed = outline.is_some_and(|(outline, _)| self.layout.resume(outline));
+        let is_resumed = outline.is_some_and(|(outline, ..)| self.layout.resume(outline));
         self.usual = outline.filter(|_| is_resumed).and_then(|it| it.1);
         self.layout.follow(load);
         for round in 0..if is_resumed { 1 } else { SETTLING_ROUNDS } {
@@ -261,104 +259,7 @@ impl<'a> Walker<'a> {
         let mut learn =
             |sketch: &Sketch, sheet: &Sheet| learn(layout, base, self.is_first, sketch, sheet);
         let attempt = self.attempts.prove(scribe, sketch, &mut learn)?;
+        let attempt = self.recentre(scribe, sketch, attempt);
         Ok((attempt.merit() / sketch.area(), attempt))
-    }
-
-    /// Runs every probe, and makes the sketch's rings of where they end.
-    fn trace(&mut self, scribe: &mut Scribe, sketch: &mut Sketch) -> Result<(), Error> {
-        let period = scribe.stage.period();
-        let Job {
-            run: Run { day, meter, .. },
-            levels,
-            ..
-        } = self.job;
-        let powers = levels
-            .iter()
-            .map(|&level| scribe.stage.leeway().powers(Role::Share(level)));
-        let powers: Vec<_> = powers.collect();
-        sketch.points.clear();
-        let is_weak = self.is_weak();
-        let hinted = self.layout.spread(outer::most_hints(day));
-        for (batch, probes) in self.layout.batches() {
-            meter.pulse()?;
-            // Only the rim sets the coverage.
-            let is_on_rim = |probe: &Probe| probe.level + 1 == levels.len();
-            let tasks = probes.iter().map(|probe| Task {
-                store_power: &powers[probe.level],
-                margin: margin(probe, is_on_rim(probe), is_weak),
-                one_dispatch: !is_on_rim(probe) && !is_weak,
-                rough: !is_on_rim(probe),
-                hasty: true,
-                ..Task::new(period, probe.goal)
-            });
-            let tasks: Vec<Task> = tasks.collect();
-            let witnesses = self.across.tracer.trace(batch, &tasks);
-            for (lane, (probe, witness)) in probes.iter_mut().zip(witnesses).enumerate() {
-                let is_hinted = hinted.contains(&sketch.points.len());
-                let hint = is_hinted.then(|| outer::hint(self.across.tracer.prices(lane)));
-                let point = match witness.slack > HOPELESS_SLACK {
-                    true => Point {
-                        hint: hint.flatten(),
-                        ..scribe.point(Role::Share(levels[probe.level]), &witness)
-                    },
-                    false => sketch.centre.clone(),
-                };
-                probe.point = point.exchange / day.network.base_mva;
-                sketch.points.push(point);
-            }
-        }
-        sketch.rings = self.layout.rings();
-        Ok(())
-    }
-}
-
-fn margin(probe: &Probe, is_on_rim: bool, is_weak: bool) -> Margin {
-    let usual = match (is_on_rim, is_weak) {
-        (true, _) => TOP_MARGIN,
-        (false, true) => Margin {
-            voltage: WEAK_MARGIN,
-            ..Margin::default()
-        },
-        (false, false) => Margin::default(),
-    };
-    Margin {
-        voltage: usual.voltage + STRAIN_MARGIN.voltage * probe.strain,
-        current: usual.current + STRAIN_MARGIN.current * probe.strain,
-    }
-}
-
-/// Tells the layout how far the proof pulled the rings, and how much its blends sag along the rim.
-fn learn(layout: &mut Layout, base: f64, is_first: bool, sketch: &Sketch, sheet: &Sheet) {
-    let ring = &sketch.rings[sketch.rings.len() - 1];
-    let first_slot = sheet.corners.len() - sheet.poles.len() - ring.len();
-    // Lanes that are still settling get pulled for other reasons, and the rim can't spare the margin.
-    let strained = if is_first {
-        first_slot
-    } else {
-        sheet.corners.len()
-    };
-    for (corner, probe) in sheet.corners[1..strained].iter().zip(sketch.order()) {
-        layout.note_pull(probe, corner.pull);
-    }
-    let (mut bends, mut squares) = (Complex::ZERO, f64::MIN_POSITIVE);
-    for edge in sheet.rim() {
-        let ([tail, head, _], side) = (edge.corners, edge.sides[2]);
-        let pulled = [tail, head].map(|slot| sheet.corner(slot).pull);
-        let places = [tail, head].map(|slot| usize::from(slot) - first_slot);
-        let [tail, head] = places.map(|place| &sketch.points[ring[place]]);
-        let chord = head.exchange - tail.exchange;
-        if tail.witness.nudge != [0.0; 2] || chord == Complex::ZERO {
-            continue;
-        }
-        bends -= side.bend();
-        squares += chord.norm_sqr();
-        let normal = chord * -Complex::I / length(chord);
-        let sag = side.sag(normal, 1.0) / 4.0;
-        let depth =
-            sag + pulled[0].min(pulled[1]) * dot(normal, tail.exchange - sketch.centre.exchange);
-        layout.note_dent(places.map(|place| ring[place]), depth / base);
-    }
-    if bends != Complex::ZERO {
-        layout.loss = bends / squares * base;
     }
 }

@@ -190,6 +190,10 @@ impl Layout {
         }
     }
 
+    pub fn forget_pulls(&mut self) {
+        self.probes.iter_mut().for_each(|probe| probe.strain = 0.0);
+    }
+
     /// Notes how deep the proof's side from one probe to the next lies within their chord.
     pub fn note_dent(&mut self, [tail, head]: [usize; 2], depth: f64) {
         let Some(head) = self.probes.get(head).map(|head| head.point) else {

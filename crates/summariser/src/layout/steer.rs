@@ -6,10 +6,14 @@ use certificate::polygon::{dot, length};
 use grid::Complex;
 use tracer::Goal;
 
-use super::Layout;
+use super::{Layout, Probe};
 
 /// Each level keeps its directions at most this far apart, so it notices when a side opens up.
 const WIDEST_TURN: f64 = 0.3 * TAU;
+/// A side that sags more than usual is hollow, and a probe would slide off it. So its dent stiffens
+/// the tether, if the side is this share of the diameter. A shorter one's is mostly noise.
+const DENTED_SIDE: f64 = 0.08;
+const DENT_WEIGHT: f64 = 2.0;
 
 impl Layout {
     /// Whether it may go, and its level's directions stay close enough together without it.
@@ -55,13 +59,23 @@ impl Layout {
                     probe.heading = (probe.heading + (0.6 * turn).clamp(-back, on)).rem_euclid(TAU);
                     probe.direction = Complex::cis(probe.heading);
                 }
+                let dent = |tail: &Probe, head: &Probe| match length(head.point - tail.point)
+                    > DENTED_SIDE * diameter
+                {
+                    true => DENT_WEIGHT * tail.dent,
+                    false => 0.0,
+                };
+                let sag = dot(self.loss, probe.direction)
+                    .abs()
+                    .max(dent(before, probe))
+                    .max(dent(probe, after));
                 let along = probe.direction * Complex::I;
                 let point = probe.point
                     + along * dot(along, (before.point + after.point) / 2.0 - probe.point);
                 probe.goal = Goal::Tethered {
                     direction: [probe.direction.re, probe.direction.im],
                     point: [point.re, point.im],
-                    stiffness: 0.15 / diameter + 6.0 * dot(self.loss, probe.direction).abs(),
+                    stiffness: 0.15 / diameter + 6.0 * sag,
                 };
             }
         }

@@ -1,4 +1,4 @@
-//! An area whose probes go astray in a few periods, depending on where its walks start.
+//! Areas whose probes go astray in a few periods, or whose usual centre is of no use.
 
 use std::collections::HashSet;
 use std::ops::ControlFlow;
@@ -6,10 +6,11 @@ use std::sync::Mutex;
 use std::thread::ThreadId;
 
 use flexgate_summariser::{COLD_START, Progress, Settings, WarmStart, summarise};
-use grid::{Area, Conditions};
-use synthetic::{AreaSpec, Fleet, Options};
+use grid::{Area, Conditions, PERIOD};
+use summary::Period;
+use synthetic::{AreaSpec, Fleet, Mix, Options};
 
-use crate::judge::slice;
+use crate::judge::{full, slice};
 
 const PERIODS: usize = 96;
 
@@ -56,6 +57,38 @@ fn one_walk_keeps_as_much_of_every_period_as_eight() {
         let share = one.min(eight) / one.max(eight);
         assert!(share > 0.985, "period {period}: {one} and {eight} MVA²");
     }
+}
+
+/// The least share of its outer bound that an area of a realistic fleet keeps, in an hour from `first`.
+fn least_of_outer(number: usize, first: i32) -> f64 {
+    let fleet = Fleet::new(Options {
+        mix: Mix::Realistic,
+        ..Options::new(380, 1)
+    })
+    .unwrap();
+    let (spec, rows) = (&fleet.areas[number - 1], fleet.periods());
+    let area = with_ample_energy(spec, rows).with_profiles(&spec.forecast(1, rows));
+    let area = area.unwrap();
+    let conditions = Conditions::new(area.forecast.start + PERIOD * first, 4);
+    let certified = full(&area.day(&conditions).unwrap()).unwrap();
+    let share =
+        |period: &Period| slice(period, &[1.0]).area() / period.outer.slice(&[], 0.0).area();
+    certified
+        .summary()
+        .periods
+        .iter()
+        .map(share)
+        .fold(1.0, f64::min)
+}
+
+#[test]
+fn very_weak_feeders_change_to_a_calm_centre() {
+    assert!(least_of_outer(164, 11) > 0.75, "a low centre keeps 0.59");
+}
+
+#[test]
+fn a_street_mesh_changes_to_a_centre_with_room_at_its_floors() {
+    assert!(least_of_outer(250, 16) > 0.87, "a low centre keeps 0.81");
 }
 
 /// Always has a core to spare, and notes the threads that it hears from.

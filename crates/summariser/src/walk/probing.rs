@@ -1,0 +1,127 @@
+//! Runs a layout's probes, and tells it what their proof found.
+
+use certificate::polygon::{dot, length};
+use certificate::{Role, Sheet};
+use grid::Complex;
+use tracer::{Margin, Task};
+
+use super::{Job, Walker};
+use crate::across::HOPELESS_SLACK;
+use crate::layout::{Layout, Probe};
+use crate::point::{Point, Scribe};
+use crate::sketch::Sketch;
+use crate::{Error, Run, outer};
+
+/// The outermost ring keeps hardly any margin, since the proof pulls each witness only as it must.
+const TOP_MARGIN: Margin = Margin {
+    voltage: 5e-5,
+    current: 5e-4,
+};
+/// What an inner ring's voltages keep on a weak network, where they would be pulled too.
+const WEAK_MARGIN: f64 = 0.004;
+/// What a probe adds to its margin for each unit of strain: about what the centre has. Room
+/// at the limits that bind costs less than a pull, which moves every device.
+const STRAIN_MARGIN: Margin = Margin {
+    voltage: 0.02,
+    current: 0.25,
+};
+
+impl Walker<'_> {
+    /// Runs every probe, and makes the sketch's rings of where they end.
+    pub(super) fn trace(&mut self, scribe: &mut Scribe, sketch: &mut Sketch) -> Result<(), Error> {
+        let period = scribe.stage.period();
+        let Job {
+            run: Run { day, meter, .. },
+            levels,
+            ..
+        } = self.job;
+        let powers = levels
+            .iter()
+            .map(|&level| scribe.stage.leeway().powers(Role::Share(level)));
+        let powers: Vec<_> = powers.collect();
+        sketch.points.clear();
+        let is_weak = self.is_weak();
+        let hinted = self.layout.spread(outer::most_hints(day));
+        for (batch, probes) in self.layout.batches() {
+            meter.pulse()?;
+            // Only the rim sets the coverage.
+            let is_on_rim = |probe: &Probe| probe.level + 1 == levels.len();
+            let tasks = probes.iter().map(|probe| Task {
+                store_power: &powers[probe.level],
+                margin: margin(probe, is_on_rim(probe), is_weak),
+                one_dispatch: !is_on_rim(probe) && !is_weak,
+                rough: !is_on_rim(probe),
+                hasty: true,
+                ..Task::new(period, probe.goal)
+            });
+            let tasks: Vec<Task> = tasks.collect();
+            let witnesses = self.across.tracer.trace(batch, &tasks);
+            for (lane, (probe, witness)) in probes.iter_mut().zip(witnesses).enumerate() {
+                let is_hinted = hinted.contains(&sketch.points.len());
+                let hint = is_hinted.then(|| outer::hint(self.across.tracer.prices(lane)));
+                let point = match witness.slack > HOPELESS_SLACK {
+                    true => Point {
+                        hint: hint.flatten(),
+                        ..scribe.point(Role::Share(levels[probe.level]), &witness)
+                    },
+                    false => sketch.centre.clone(),
+                };
+                probe.point = point.exchange / day.network.base_mva;
+                sketch.points.push(point);
+            }
+        }
+        sketch.rings = self.layout.rings();
+        Ok(())
+    }
+}
+
+fn margin(probe: &Probe, is_on_rim: bool, is_weak: bool) -> Margin {
+    let usual = match (is_on_rim, is_weak) {
+        (true, _) => TOP_MARGIN,
+        (false, true) => Margin {
+            voltage: WEAK_MARGIN,
+            ..Margin::default()
+        },
+        (false, false) => Margin::default(),
+    };
+    Margin {
+        voltage: usual.voltage + STRAIN_MARGIN.voltage * probe.strain,
+        current: usual.current + STRAIN_MARGIN.current * probe.strain,
+    }
+}
+
+/// Tells the layout how far the proof pulled the rings, and how much its blends sag along the rim.
+pub fn learn(layout: &mut Layout, base: f64, is_first: bool, sketch: &Sketch, sheet: &Sheet) {
+    let ring = &sketch.rings[sketch.rings.len() - 1];
+    let first_slot = sheet.corners.len() - sheet.poles.len() - ring.len();
+    // Lanes that are still settling get pulled for other reasons, and the rim can't spare the margin.
+    let strained = if is_first {
+        first_slot
+    } else {
+        sheet.corners.len()
+    };
+    for (corner, probe) in sheet.corners[1..strained].iter().zip(sketch.order()) {
+        layout.note_pull(probe, corner.pull);
+    }
+    let (mut bends, mut squares) = (Complex::ZERO, f64::MIN_POSITIVE);
+    for edge in sheet.rim() {
+        let ([tail, head, _], side) = (edge.corners, edge.sides[2]);
+        let pulled = [tail, head].map(|slot| sheet.corner(slot).pull);
+        let places = [tail, head].map(|slot| usize::from(slot) - first_slot);
+        let [tail, head] = places.map(|place| &sketch.points[ring[place]]);
+        let chord = head.exchange - tail.exchange;
+        if tail.witness.nudge != [0.0; 2] || chord == Complex::ZERO {
+            continue;
+        }
+        bends -= side.bend();
+        squares += chord.norm_sqr();
+        let normal = chord * -Complex::I / length(chord);
+        let sag = side.sag(normal, 1.0) / 4.0;
+        let depth =
+            sag + pulled[0].min(pulled[1]) * dot(normal, tail.exchange - sketch.centre.exchange);
+        layout.note_dent(places.map(|place| ring[place]), depth / base);
+    }
+    if bends != Complex::ZERO {
+        layout.loss = bends / squares * base;
+    }
+}

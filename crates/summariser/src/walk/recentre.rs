@@ -1,0 +1,59 @@
+//! Changes to another kind of centre when the proof pulls the rim far in.
+//!
+//! A pull only helps where blends with the centre are safe. Where they aren't, the witness goes a
+//! third of the way in, and no margin or retry can mend that.
+
+use super::Walker;
+use crate::attempt::Attempt;
+use crate::centres::Centre;
+use crate::point::Scribe;
+use crate::sketch::Sketch;
+
+/// A rim that is pulled in by more, on average, may have the wrong centre. Ordinary ones stay under a fifth of it.
+const FAR_PULL: f64 = 0.007;
+/// What another centre must gain, as a share of the area.
+const WORTH_CHANGING: f64 = 0.004;
+/// The periods that pass before the others are tried again, if none did better.
+const REST: usize = 8;
+
+impl Walker<'_> {
+    /// The best proof of a sketch round any centre. The sketch and later periods keep that centre.
+    pub(super) fn recentre(
+        &mut self,
+        scribe: &mut Scribe,
+        sketch: &mut Sketch,
+        mut best: Attempt,
+    ) -> Attempt {
+        let (run, period, first) = (self.job.run, scribe.stage.period(), self.centre);
+        if period < self.recentre_from || best.is_nudged || best.rim_pull(sketch) < FAR_PULL {
+            return best;
+        }
+        let has_first = run.traced(period, first).is_some();
+        let is_other = |&kind: &Centre| kind != if has_first { first } else { Centre::Even };
+        for kind in [Centre::Low, Centre::Calm, Centre::Even]
+            .into_iter()
+            .filter(is_other)
+        {
+            if run.traced(period, kind).is_none() {
+                continue;
+            }
+            let other = std::mem::replace(&mut sketch.centre, run.centre(scribe, kind));
+            match self.attempts.drafts.attempt(scribe, sketch, &mut |_, _| ()) {
+                Ok(next) if next.merit() > (1.0 + WORTH_CHANGING) * best.merit() => {
+                    (best, self.centre) = (next, kind)
+                }
+                _ => sketch.centre = other,
+            }
+        }
+        self.recentre_from = period
+            + if has_first && self.centre == first {
+                REST
+            } else {
+                1
+            };
+        if self.centre != first {
+            self.layout.forget_pulls();
+        }
+        best
+    }
+}
