@@ -9,8 +9,9 @@ use num_complex::Complex32;
 /// `x * factor + addend`, rounded once. A processor that can't fuse the two emulates it, slowly.
 #[inline(always)]
 pub fn fused<S: Simd>(x: F32<S>, factor: impl SimdInto<F32<S>, S>, addend: F32<S>) -> F32<S> {
+    // Only a constant keeps the other branch from being inlined first, which takes minutes.
     #[cfg(target_arch = "x86_64")]
-    if x.simd.level().as_avx2().is_none() {
+    if const { size_of::<S::f32s>() < 32 } {
         return emulated(x, factor.simd_into(x.simd), addend);
     }
     x.mul_add_precise(factor, addend)
