@@ -28,7 +28,10 @@ pub fn check(day: &Day, summary: Summary, evidence: Evidence) -> Result<Certifie
     }
     let held_firm = evidence.is_held_firm().then(|| day.held_firm());
     let day = held_firm.as_ref().unwrap_or(day);
-    let checker = Checker::new(day)?;
+    let checker = match held_firm {
+        Some(_) => Checker::new(day)?.without_laterals()?,
+        None => Checker::new(day)?,
+    };
     let threads = available_parallelism().map_or(1, |cores| cores.get().min(MOST_THREADS));
     let claims: Vec<_> = summary.periods.iter().enumerate().collect();
     let prove_all = |claims: &[(usize, &summary::Period)]| {

@@ -6,9 +6,9 @@ use summary::Facets;
 
 use super::{Checker, ProvenPeriod};
 use crate::evidence::Page;
-use crate::outer::{Curbed, Hint};
+use crate::outer::{Bounder, Curbed, Hint};
 use crate::polygon::{dot, length};
-use crate::{Decoder, Witness};
+use crate::{Decoder, Rejected, Witness};
 
 #[derive(Clone, Debug)]
 pub(super) struct Outer {
@@ -48,6 +48,12 @@ pub(super) fn hinted_outputs(
 }
 
 impl Checker<'_> {
+    /// One that finds the outer bounds that go with evidence 4.
+    pub(crate) fn without_laterals(self) -> Result<Self, Rejected> {
+        let bounder = Bounder::whole(self.day)?;
+        Ok(Self { bounder, ..self })
+    }
+
     /// A period that was proved earlier, as one of this day's, if its proof holds there.
     pub fn carry(&self, period: usize, proven: &ProvenPeriod) -> Option<ProvenPeriod> {
         let mut proven = self.proof_holds(period, proven).then(|| proven.clone())?;

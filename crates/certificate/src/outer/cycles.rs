@@ -1,14 +1,81 @@
-//! Short loops, whose areas cost less than those that follow the spanning tree.
+//! The loops whose areas are priced: those that follow the spanning tree, or shorter ones that cost less.
 //!
-//! Any closed paths give a valid bound. Each of these holds its own chord, and otherwise only the
+//! Any closed paths give a valid bound. Each short one holds its own chord, and otherwise only the
 //! tree's lines and earlier chords, so they can stand in for the tree's loops.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::f32::consts::PI;
 
 use grid::lanes::{F32s, Simd};
 
-use super::lines::{Line, Lines, Path};
+use super::flows::Ceiling;
+use super::lines::{Line, Lines, Path, ROUNDING};
+
+/// Some loops in one period. Each one's sum of `2 Im(z* S)` is four times the area that its voltages
+/// enclose, so it is at most their path's squared length over π. For any `d > 0`, that square is at
+/// most `(Σ d) Σ |z|² l / d`. Here d is a line's greatest drop.
+#[derive(Clone, Debug)]
+pub struct Loops<'a> {
+    pub paths: &'a [Path],
+    is_short: bool,
+    /// For each path, at least `Σ d / π`, and what the rounding of its price may add to a bound.
+    pub sizes: Vec<[f32; 2]>,
+    /// For each line of the core, `|z|² / d`.
+    pub weights: Vec<f32>,
+}
+
+impl<'a> Loops<'a> {
+    pub fn new(lines: &'a Lines, ceilings: &[Ceiling], is_short: bool) -> Self {
+        let paths = if is_short {
+            lines.short_loops()
+        } else {
+            &lines.loops
+        };
+        let core = || lines.lines[..lines.core_lines].iter().zip(ceilings);
+        let own = |(line, ceiling): (&Line, &Ceiling)| {
+            let drop = line.length * ceiling.current;
+            let rounding = line.rounding + paths.len() as f32 * f32::EPSILON;
+            [drop, drop * rounding * lines.buses[line.child].voltages[1]]
+        };
+        let drops = Vec::from_iter(core().map(own));
+        let size = |path: &Path| {
+            let add = |[drop, size]: [f32; 2], &(line, _): &(usize, f32)| {
+                [drop + drops[line][0], size + drops[line][1]]
+            };
+            let [drop, size] = path.iter().fold([0.0; 2], add);
+            let rounding = ROUNDING as f32 + (path.len() + paths.len()) as f32 * f32::EPSILON;
+            [drop / PI * (1.0 + rounding), size * (4.0 + 4.0 * drop)]
+        };
+        Self {
+            paths,
+            is_short,
+            sizes: paths.iter().map(size).collect(),
+            weights: core()
+                .map(|(line, ceiling)| line.length / ceiling.current)
+                .collect(),
+        }
+    }
+
+    /// The prices that put the same price on each line as some for the tree's loops.
+    #[inline(always)]
+    pub fn prices<S: Simd>(&self, simd: S, prices: &[F32s]) -> Vec<F32s> {
+        let mut left = prices.to_vec();
+        if !self.is_short {
+            return left;
+        }
+        let mut short = left.clone();
+        for (path, price) in self.paths.iter().zip(&mut short).rev() {
+            *price = left[path[0].0];
+            for &(index, sign) in path {
+                if let Some(left) = left.get_mut(index) {
+                    left.accumulate(price.load(simd) * -sign);
+                }
+            }
+        }
+        short
+    }
+}
 
 impl Lines {
     /// One for each chord, which comes first in it.
@@ -36,21 +103,6 @@ impl Lines {
             };
             order.into_iter().map(close).collect()
         })
-    }
-
-    /// The short loops' prices that put the same price on each line as some for the tree's loops.
-    #[inline(always)]
-    pub fn short_prices<S: Simd>(&self, simd: S, prices: &[F32s]) -> Vec<F32s> {
-        let (mut left, mut short) = (prices.to_vec(), prices.to_vec());
-        for (path, price) in self.short_loops().iter().zip(&mut short).rev() {
-            *price = left[path[0].0];
-            for &(index, sign) in path {
-                if let Some(left) = left.get_mut(index) {
-                    left.accumulate(price.load(simd) * -sign);
-                }
-            }
-        }
-        short
     }
 }
 

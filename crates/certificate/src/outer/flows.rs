@@ -7,13 +7,14 @@
 //! Its sixteen sides fill the lanes.
 
 use std::array::from_fn;
+use std::sync::LazyLock;
 
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 use grid::{Complex, Period, narrow, widen};
 use num_complex::Complex32;
 
-use super::envelope::Corners;
-use super::lines::{Line, Lines, ROUNDING, up};
+use super::envelope::Envelope;
+use super::lines::{Bus, Line, Lines, ROUNDING, up};
 use super::polygon::Side;
 use super::reach::Range;
 use crate::exact::{along, size, times};
@@ -25,6 +26,8 @@ const SIDES: usize = F32s::LANES;
 const TURN: Complex = Complex::new(0.923_879_532_511_286_7, 0.382_683_432_365_089_8);
 /// No corner of such a polygon is further from a point than this many times its furthest side.
 const CORNER: f32 = 1.02;
+/// Only a line with this share of the losses is worth its corridors.
+const HEAVY: f32 = 0.001;
 
 /// Every feasible state has `l <= 2 centre · S + bound`, and `|I| <= current`.
 #[derive(Clone, Copy, Debug, Default)]
@@ -41,8 +44,12 @@ pub struct Flows {
     pub exchange: Vec<Side>,
     /// For each bus of the core, a disc that holds what it and its hanging lines inject.
     pub core_powers: Vec<Disc>,
-    /// For each bus, a polygon that holds the same.
+    /// For each lateral, its fixed power.
+    pub lateral_powers: Vec<Complex32>,
+    /// For each bus of the trunk, a polygon that holds what it and its hanging lines inject.
     injected: Vec<F32s>,
+    /// The same without the trunk's lines.
+    own: Vec<F32s>,
 }
 
 /// The sides' outward normals. A polygon is how far it reaches along each.
@@ -56,9 +63,12 @@ fn normals() -> [Complex; SIDES] {
 impl<S: Simd> Normals<S> {
     #[inline(always)]
     fn new(simd: S) -> Self {
-        let normals = normals().map(narrow);
-        let (re, im) = (F32s(normals.map(|n| n.re)), F32s(normals.map(|n| n.im)));
-        Self(C32s { re, im }.load(simd))
+        static NORMALS: LazyLock<C32s> = LazyLock::new(|| {
+            let normals = normals().map(narrow);
+            let (re, im) = (F32s(normals.map(|n| n.re)), F32s(normals.map(|n| n.im)));
+            C32s { re, im }
+        });
+        Self(NORMALS.load(simd))
     }
 
     #[inline(always)]
@@ -72,6 +82,14 @@ impl<S: Simd> Normals<S> {
         let middle = |side: usize| 0.5 * (polygon[side] - polygon[side + SIDES / 2]);
         let centre = Complex32::new(middle(0), middle(SIDES / 4));
         (centre, radius(polygon - self.along(centre)))
+    }
+
+    /// The points where a polygon's neighbouring sides meet. A path through them holds its boundary.
+    #[inline(always)]
+    fn corners(self, polygon: F32<S>) -> C32<S> {
+        let (of_own, of_next) = (Complex::I * TURN / -TURN.im, Complex::I / TURN.im);
+        let next = polygon.slide::<1>(polygon);
+        times(self.0, narrow(of_own)) * polygon + times(self.0, narrow(of_next)) * next
     }
 
     /// How much further than S the power that reaches a line's parent can go.
@@ -90,27 +108,31 @@ fn radius<S: Simd>(polygon: F32<S>) -> f32 {
 }
 
 impl Lines {
-    /// The polygon alone needs no ceilings on the hanging lines, so only `is_hinted` gets them.
     #[inline(always)]
-    pub fn flows<S: Simd>(
-        &self,
-        simd: S,
-        period: &Period,
-        ranges: &[Range],
-        is_hinted: bool,
-    ) -> Flows {
+    pub fn flows<S: Simd>(&self, simd: S, period: &Period, ranges: &[Range]) -> Flows {
         let normals = Normals::new(simd);
         let mut injected = self.injections(normals, period, ranges);
         let mut ceilings = vec![Ceiling::default(); self.lines.len()];
-        for index in (self.core_lines..self.lines.len()).rev() {
-            let line = &self.lines[index];
-            let (flow, power) = self.within_rating(line, injected[line.child].load(simd));
-            let current =
-                (line.rating).min(up((power / self.buses[line.child].voltages[0]).into()));
-            if is_hinted {
-                ceilings[index] = self.ceiling(normals, line, flow, [power, current]);
+        let mut discs = vec![Default::default(); self.laterals.cells];
+        let mut lateral_powers = Vec::with_capacity(self.laterals.list.len());
+        for lateral in &self.laterals.list {
+            let own = (&period.fixed[..], ranges);
+            let arriving = lateral.enclose(&self.laterals.twigs, own, &mut discs, &mut ceilings);
+            let mut polygon = normals.along(arriving.fixed) + arriving.spare;
+            for range in &ranges[lateral.ranges.clone()] {
+                polygon += range.reach(normals.0);
             }
-            injected[line.parent].accumulate(flow + normals.loss(line, current, power));
+            injected[self.in_trunk(lateral.root)].accumulate(polygon);
+            lateral_powers.push(arriving.fixed);
+        }
+        let own = injected.clone();
+        for index in (self.core_lines..self.trunk_lines).rev() {
+            let (line, bus) = (&self.lines[index], &self.buses[self.lines[index].child]);
+            let (flow, power) = within_rating(line, injected[self.in_trunk(line.child)].load(simd));
+            let current = line.rating.min(up((power / bus.voltages[0]).into()));
+            ceilings[index] = Ceiling::within(line, bus, normals.disc(flow), [power, current]);
+            injected[self.in_trunk(line.parent)]
+                .accumulate(flow + normals.loss(line, current, power));
         }
 
         // The exchange is minus the core's injections and losses, which are summed in `f64`.
@@ -137,58 +159,57 @@ impl Lines {
             ceilings,
             exchange: self::normals().into_iter().zip(total).map(side).collect(),
             core_powers: powers,
+            lateral_powers,
+            own,
             injected,
         }
     }
 
-    /// For each hanging line, the points where neighbouring sides of its polygon meet.
+    /// Fits an envelope to each hanging line of the trunk, from the leaves inwards. Each passes on a
+    /// polygon from its own corners, which is smaller than that in `flows`.
     #[inline(always)]
-    pub fn corners<S: Simd>(&self, simd: S, flows: &Flows) -> Vec<Corners> {
-        let normals = Normals::new(simd).0;
-        let (of_own, of_next) = (Complex::I * TURN / -TURN.im, Complex::I / TURN.im);
-        let (of_own, of_next) = (
-            times(normals, narrow(of_own)),
-            times(normals, narrow(of_next)),
-        );
-        let mut corners = Vec::with_capacity(self.lines.len() - self.core_lines);
-        for line in &self.lines[self.core_lines..] {
-            let (flow, power) = self.within_rating(line, flows.injected[line.child].load(simd));
-            let mut next = F32s::from(flow);
-            next.0.rotate_left(1);
-            let points = of_own * flow + of_next * next.load(simd);
-            corners.push(Corners {
-                points: points.into(),
-                power: power.max(radius(size(points))),
-            });
+    pub fn fit_envelopes<S: Simd>(&self, simd: S, flows: &Flows, envelopes: &mut [Envelope]) {
+        let (normals, corridors) = (Normals::new(simd), self.corridors(simd, flows));
+        let losses =
+            |index: usize| self.lines[index].length * flows.ceilings[index].current.powi(2);
+        let heavy = HEAVY * (0..self.trunk_lines).map(losses).sum::<f32>();
+        let mut injected = flows.own.clone();
+        for (hanging, envelope) in envelopes.iter_mut().enumerate().rev() {
+            let index = self.core_lines + hanging;
+            let (line, current) = (&self.lines[index], flows.ceilings[index].current);
+            let (flow, power) = within_rating(line, injected[self.in_trunk(line.child)].load(simd));
+            let points = normals.corners(flow);
+            let corridors = Some(&corridors[hanging]).filter(|_| losses(index) > heavy);
+            envelope.fit(
+                simd,
+                (points.into(), power.max(radius(size(points)))),
+                &self.buses[line.child],
+                corridors,
+            );
+            let arriving = envelope.arriving(line, normals.0, points);
+            injected[self.in_trunk(line.parent)]
+                .accumulate(arriving.min(flow + normals.loss(line, current, power)));
         }
-        corners
     }
 
-    /// The part of a polygon that a line can carry, and the most `|S|` in it.
+    /// The corners of all else that a hanging line's parent gets. The number is at least the terms that those come from.
     #[inline(always)]
-    fn within_rating<S: Simd>(&self, line: &Line, flow: F32<S>) -> (F32<S>, f32) {
-        let rated = line.rating * self.buses[line.child].voltages[1];
-        let power = radius(flow).min(up(rated.into()));
-        (flow.min(power), power)
+    pub fn beside<S: Simd>(&self, simd: S, flows: &Flows, index: usize) -> (C32s, f32) {
+        let (line, normals) = (&self.lines[index], Normals::new(simd));
+        let (flow, power) =
+            within_rating(line, flows.injected[self.in_trunk(line.child)].load(simd));
+        let own = flow + normals.loss(line, flows.ceilings[index].current, power);
+        let all = flows.injected[self.in_trunk(line.parent)].load(simd);
+        (
+            normals.corners(all - own).into(),
+            (all.abs() + own.abs()).reduce_max(),
+        )
     }
 
-    /// Within a disc, `|S|²` is at most linear in S.
+    /// The core's buses keep their numbers.
     #[inline(always)]
-    fn ceiling<S: Simd>(
-        &self,
-        normals: Normals<S>,
-        line: &Line,
-        flow: F32<S>,
-        [power, current]: [f32; 2],
-    ) -> Ceiling {
-        let bus = &self.buses[line.child];
-        let ((centre, radius), scale) = (normals.disc(flow), bus.squares[0].recip());
-        let padding = 4.0 * line.rounding * power * power;
-        Ceiling {
-            centre: centre * scale,
-            bound: (radius * radius - centre.norm_sqr() + padding) * scale,
-            current,
-        }
+    pub fn in_trunk(&self, bus: usize) -> usize {
+        self.laterals.places[bus].index
     }
 
     /// How far the exchange with nothing connected goes along a normal.
@@ -198,7 +219,7 @@ impl Lines {
         low.max(high)
     }
 
-    /// What each bus's loads and devices can inject.
+    /// What the loads and devices at each bus of the trunk can inject.
     #[inline(always)]
     fn injections<S: Simd>(
         &self,
@@ -206,18 +227,51 @@ impl Lines {
         period: &Period,
         ranges: &[Range],
     ) -> Vec<F32s> {
-        let mut injected: Vec<F32s> = Vec::with_capacity(self.buses.len());
-        for (bus, &fixed) in self.buses.iter().zip(&period.fixed) {
-            let fixed = narrow(fixed);
+        let mut injected = vec![F32s::ZERO; self.trunk().tree.len() + 1];
+        for index in self.trunk().buses() {
+            let (bus, fixed) = (&self.buses[index], narrow(period.fixed[index]));
             let padding = bus.leak + bus.rounding * (bus.leak + fixed.l1_norm());
-            injected.push((normals.along(fixed) + padding).into());
+            injected[self.in_trunk(index)].store(normals.along(fixed) + padding);
         }
-        for range in ranges {
+        for range in &ranges[..self.trunk().ranges] {
             let padding = self.buses[range.bus].rounding * range.size;
-            injected[range.bus].accumulate(range.reach(normals.0) + padding);
+            injected[self.in_trunk(range.bus)].accumulate(range.reach(normals.0) + padding);
         }
         injected
     }
+}
+
+impl Flows {
+    /// The corners of what a bus of the core and its hanging lines inject.
+    #[inline(always)]
+    pub fn core_corners<S: Simd>(&self, simd: S, bus: usize) -> C32<S> {
+        Normals::new(simd).corners(self.injected[bus].load(simd))
+    }
+}
+
+impl Ceiling {
+    /// Within a disc, `|S|²` is at most linear in S. `power` is the size of that disc's terms.
+    #[inline(always)]
+    pub fn within(
+        line: &Line,
+        bus: &Bus,
+        (centre, radius): (Complex32, f32),
+        [power, current]: [f32; 2],
+    ) -> Self {
+        let (scale, padding) = (bus.per_least[1], 4.0 * line.rounding * power * power);
+        Self {
+            centre: centre * scale,
+            bound: (radius * radius - centre.norm_sqr() + padding) * scale,
+            current,
+        }
+    }
+}
+
+/// The part of a polygon that a line can carry, and the most `|S|` in it.
+#[inline(always)]
+fn within_rating<S: Simd>(line: &Line, flow: F32<S>) -> (F32<S>, f32) {
+    let power = radius(flow).min(up((line.rating * line.voltages[0]).into()));
+    (flow.min(power), power)
 }
 
 #[inline(always)]

@@ -4,84 +4,58 @@
 //! sum is linear in the devices' outputs, the flows and the squared voltages, and each of those has
 //! a known range. Good prices leave next to nothing on the flows and on voltages within their limits.
 
+use std::iter::zip;
+
 use grid::lanes::{F32, F32s, Simd, prelude::*};
 use grid::{Complex, narrow, widen};
 
-use super::Problem;
-use super::flows::Ceiling;
-use super::lines::ROUNDING;
+use super::{LANES, Problem};
+
+use super::lines::{Line, Part};
 use super::polygon::Curve;
 use super::prices::Prices;
-use super::sum::{Sum, taxicab};
-use crate::exact::along;
+use super::sum::Sum;
+
 use crate::physics::disc::abs;
 
-const LANES: usize = F32s::LANES;
-
 impl Problem<'_> {
-    /// Each lane's bound at each end of the band. It may be infinite, or not a number.
-    /// With it comes about what the ceilings add at the tangents' flows.
-    /// `voltages` is working space, one for each bus.
+    /// Adds the terms of a part of the network to the `sum`, and returns each lane's bound at each end of the
+    /// band. That may be infinite, or not a number. With it comes about what the ceilings add at the tangents' flows.
+    ///
+    /// `voltages` come as what the rest of the network has on each of these buses' w.
     #[inline(always)]
     pub fn curves<S: Simd>(
         &self,
-        simd: S,
+        part: Part,
         prices: &Prices,
-        voltages: &mut [F32s],
-    ) -> ([[Curve; 2]; LANES], F32s) {
-        let (lines, mut sum) = (self.lines, Sum::new(simd));
+        (mut sum, voltages): (Sum<S>, &mut [F32s]),
+    ) -> ([[Curve; 2]; LANES], F32<S>) {
+        let (lines, simd) = (self.lines, sum.simd());
         let (mut feed_losses, mut slack) = (F32s::ZERO, F32::splat(simd, 0.0));
-        voltages.fill(F32s::ZERO);
-        for (index, line) in lines.lines.iter().enumerate() {
-            let (ceiling, bus) = (self.ceiling(index), &lines.buses[line.child]);
-            let terms = prices.terms(simd, lines, index, Some(&ceiling));
-            let (price, drop) = (
-                prices.power[line.child].load(simd),
-                prices.drops[line.slot].load(simd),
-            );
-            voltages[line.child].accumulate(drop + terms.voltage);
-            voltages[line.parent].accumulate(-drop);
+        for (index, (line, ceiling)) in zip(part.lines, &self.flows.ceilings).enumerate() {
+            let priced = prices.of_line(simd, index, line);
+            let terms = priced.terms(line, prices.above(self, index));
+            let price = prices.power[line.child].load(simd);
+            sum.add_line((line, ceiling.current), (&priced, &terms), price);
+            voltages[line.child].accumulate(priced.drop.re + terms.voltage);
+            voltages[line.parent].accumulate(-priced.drop.re);
             if lines.feed == Some(index) {
                 feed_losses = terms.losses.into();
             } else {
                 slack += terms.slack;
             }
-
-            let (power, loss) = (
-                ceiling.current * bus.voltages[1],
-                line.length * ceiling.current.powi(2),
-            );
-            let widest = bus.voltages[1] + lines.buses[line.parent].voltages[1];
-            let of_power =
-                taxicab(prices.power[line.parent].load(simd)) * (1.0 + line.skew) + taxicab(price);
-            let of_drop = (widest + line.length * ceiling.current).powi(2);
-            let size = of_power * (power + loss) + drop.abs() * of_drop + terms.size;
-            sum.add(
-                taxicab(terms.power - price) * power + size * line.rounding,
-                terms.constant,
+        }
+        for &Line { child, .. } in part.tree {
+            let (price, of_voltage) = (prices.power[child].load(simd), voltages[child].load(simd));
+            sum.add_bus(
+                &lines.buses[child],
+                narrow(self.period.fixed[child]),
+                price,
+                of_voltage,
             );
         }
-        for (index, (bus, &fixed)) in lines
-            .buses
-            .iter()
-            .zip(&self.period.fixed)
-            .enumerate()
-            .skip(1)
-        {
-            let (price, fixed) = (prices.power[index].load(simd), narrow(fixed));
-            let of_voltage = voltages[index].load(simd);
-            let padding = bus.leak + ROUNDING as f32 * fixed.l1_norm();
-            sum.add(
-                along(price, fixed) + taxicab(price) * padding,
-                (of_voltage * bus.squares[0]).max(of_voltage * bus.squares[1]),
-            );
-        }
-        for range in &self.ranges {
-            let price = prices.power[range.bus].load(simd);
-            sum.add(
-                range.reach(price),
-                taxicab(price) * (ROUNDING as f32 * range.size),
-            );
+        for range in &self.ranges[..part.ranges] {
+            sum.add_device(range, prices.power[range.bus].load(simd));
         }
         let totals = sum.totals();
         let curves = std::array::from_fn(|lane| {
@@ -92,21 +66,7 @@ impl Problem<'_> {
                 self.curve(prices, lane, square, feed_losses.0[lane], bound)
             })
         });
-        (curves, slack.into())
-    }
-
-    /// A line's ceiling. Where one line feeds the whole area, its current follows from the exchange.
-    /// Its losses are then left out of the sum, to become a curvature, so the largest of all the
-    /// losses needs no ceiling.
-    #[inline(always)]
-    pub fn ceiling(&self, line: usize) -> Ceiling {
-        match self.lines.feed == Some(line) {
-            true => Ceiling {
-                current: self.flows.ceilings[line].current,
-                ..Ceiling::default()
-            },
-            false => self.flows.ceilings[line],
-        }
+        (curves, slack)
     }
 
     /// The feed's rating keeps the exchange within a disc, which is least at the low end of the band.

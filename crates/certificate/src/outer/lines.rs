@@ -13,10 +13,13 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::sync::OnceLock;
 
+use grid::lanes::dispatch;
 use grid::{Complex, Day, narrow};
 use num_complex::Complex32;
 
-use super::mesh;
+use super::laterals::Laterals;
+use super::reach::Range;
+use super::{mesh, trunk};
 use crate::physics::Unproven;
 use crate::physics::circuit::{Circuit, Link, Terminal, terminals};
 use crate::physics::disc::{Disc, abs};
@@ -41,6 +44,8 @@ pub struct Line {
     /// At least `|z|`, and at least `|ratio - 1|`.
     pub length: f32,
     pub skew: f32,
+    /// Its child's greatest voltage, and that plus its parent's.
+    pub voltages: [f32; 2],
     /// The most `|I|` that the limits allow. It is finite.
     pub rating: f32,
     /// The relative error of its terms, once they are added to those of its buses.
@@ -52,6 +57,8 @@ pub struct Bus {
     /// The least and greatest voltage, and their squares, all rounded outwards.
     pub voltages: [f32; 2],
     pub squares: [f32; 2],
+    /// One over the least of each.
+    pub per_least: [f32; 2],
     /// The most power that the error of the scaling may take here.
     pub leak: f32,
     /// The relative error of a term, once it is added to the others of this bus.
@@ -83,8 +90,12 @@ pub struct Lines {
     pub core_lines: usize,
     pub core_buses: usize,
     pub core: Sweep,
-    /// See [`mesh::shares`].
-    pub shares: Vec<Vec<f32>>,
+    /// How many lines the trunk has, with the core. The rest are in laterals.
+    pub trunk_lines: usize,
+    pub laterals: Laterals,
+    /// The devices, in the laterals' order.
+    pub ranges: Vec<Range>,
+    pub shares: mesh::Shares,
     /// See [`Lines::short_loops`], which only the careful pass needs.
     pub short_loops: OnceLock<Vec<Path>>,
     /// For each branch, its from end and its to end.
@@ -93,6 +104,22 @@ pub struct Lines {
     pub feed: Option<usize>,
     /// The exchange with nothing connected, over the interface's squared voltage.
     pub idle: Complex,
+}
+
+/// The trunk, or the whole network: its lines, and how many devices are at their buses.
+#[derive(Clone, Copy)]
+pub struct Part<'a> {
+    pub lines: &'a [Line],
+    pub chords: &'a [Line],
+    pub tree: &'a [Line],
+    pub ranges: usize,
+}
+
+impl Part<'_> {
+    #[inline(always)]
+    pub fn buses(&self) -> impl Iterator<Item = usize> {
+        std::iter::once(0).chain(self.tree.iter().map(|line| line.child))
+    }
 }
 
 /// A link with its direction chosen.
@@ -106,7 +133,8 @@ struct Directed {
 }
 
 impl Lines {
-    pub fn new(day: &Day) -> Result<Self, Unproven> {
+    /// The laterals may have this `share` of the losses.
+    pub fn new(day: &Day, share: f64) -> Result<Self, Unproven> {
         let (circuit, core_buses) = (Circuit::new(day), day.network.core);
         let core_lines = (circuit.links).partition_point(|link| link.high < core_buses);
         let directed = arrange(&circuit.links, core_lines, core_buses);
@@ -124,7 +152,10 @@ impl Lines {
             line.narrowed(&buses, (index < chords).then_some(buses.len() + index))
         };
         let mut lines: Vec<Line> = directed.iter().enumerate().map(line).collect();
-        let ends = ends(day, &circuit, &directed, &buses, &mut lines);
+        let mut ends = ends(day, &circuit, &directed, &buses, &mut lines);
+        let mut ranges = Range::of_all(day);
+        let trunk_lines =
+            trunk::arrange((day, &ranges), (&mut lines, &mut ends), core_lines, share);
         let feeds: Vec<usize> = (0..lines.len())
             .filter(|&line| lines[line].parent == 0)
             .collect();
@@ -132,8 +163,11 @@ impl Lines {
         let core = Sweep::new(&circuit.pivots(&Vec::from_iter(0..core_buses)), &terminals)?;
         Ok(Self {
             loops: loops(&lines[..core_lines], chords),
-            shares: mesh::shares(&core, core_buses, core_lines),
+            shares: dispatch!(simd => mesh::shares(simd, &core, core_buses, core_lines)),
             short_loops: OnceLock::new(),
+            laterals: Laterals::new(&lines, trunk_lines, &buses, &mut ranges),
+            trunk_lines,
+            ranges,
             core,
             feed: (feeds.len() == 1 && is_bare).then(|| feeds[0]),
             idle: circuit.leaks[0].centre.conj(),
@@ -143,6 +177,32 @@ impl Lines {
             core_buses,
             ends,
         })
+    }
+
+    #[inline(always)]
+    pub fn trunk(&self) -> Part<'_> {
+        let first = self.laterals.list.first();
+        self.part(
+            self.trunk_lines,
+            first.map_or(self.ranges.len(), |it| it.ranges.start),
+        )
+    }
+
+    #[inline(always)]
+    pub fn whole(&self) -> Part<'_> {
+        self.part(self.lines.len(), self.ranges.len())
+    }
+
+    #[inline(always)]
+    fn part(&self, lines: usize, ranges: usize) -> Part<'_> {
+        let lines = &self.lines[..lines];
+        let (chords, tree) = lines.split_at(self.loops.len());
+        Part {
+            lines,
+            chords,
+            tree,
+            ranges,
+        }
     }
 
     /// How many values an array by [`Line::slot`] holds.
@@ -166,6 +226,7 @@ impl Directed {
             ratio: narrow(ratio.centre),
             length: up(impedance.most()),
             skew: up((ratio - Disc::ONE).most()),
+            voltages: [child.voltages[1], up(widest_drop)],
             rating: up(widest_drop * self.couplings[0].most()),
             rounding: parent.rounding + child.rounding + up(4.0 * uncertainty),
         }
@@ -212,6 +273,12 @@ fn arrange(links: &[Link], core_links: usize, core_buses: usize) -> Vec<Directed
             chords.push(line);
         }
     }
+    // Level by level, neighbours in a sweep seldom wait for each other.
+    let mut depths = vec![0; core_buses];
+    for line in &tree {
+        depths[line.child] = depths[line.parent] + 1;
+    }
+    tree.sort_by_key(|line| depths[line.child]);
     let hanging = (core_links..links.len()).map(|link| direct(link, links[link].low));
     chords.into_iter().chain(tree).chain(hanging).collect()
 }
@@ -233,6 +300,7 @@ fn buses(day: &Day, circuit: &Circuit) -> Vec<Bus> {
         Bus {
             voltages: [-up(-least), up(most)],
             squares: [-up(-least * least), up(most * most)],
+            per_least: [up(least.recip()), (-up(-least * least)).recip()],
             leak: up(leak * most * most),
             rounding: up(ROUNDING + 2.0 * terms * UNIT),
             scale: circuit.no_load[index].norm_sqr() as f32,
@@ -303,6 +371,12 @@ fn loops(core: &[Line], chords: usize) -> Vec<Path> {
         path
     };
     (0..chords).map(follow).collect()
+}
+
+/// One instruction, where `min` takes three.
+#[inline(always)]
+pub fn least(one: f32, other: f32) -> f32 {
+    if one < other { one } else { other }
 }
 
 /// An `f32` above the value, even if that has a rounding error of its own. Unlike `next_up`, it

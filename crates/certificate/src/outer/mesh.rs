@@ -1,31 +1,65 @@
 //! Encloses the currents in the meshed core, by sending discs through the linear network.
 
+use std::iter::zip;
+
+use grid::lanes::{C32s, F32, F32s, Simd, dispatch, prelude::*};
 use grid::{Complex, narrow, widen};
 use num_complex::Complex32;
 
+use super::LANES;
 use super::flows::Ceiling;
 use super::lines::{Lines, ROUNDING, up};
+use crate::exact::size;
 use crate::physics::disc::{Disc, abs};
 use crate::physics::sweep::{Sweep, UNIT};
 
 /// A table of shares grows with the square of the core, so a larger core makes do with M.
 const MOST_TABLED_BUSES: usize = 1000;
 
-/// For each bus of the core, the share of its current that each of the core's lines carries.
-/// On loops M is several times as large. The table is empty if the core is too large.
-pub fn shares(core: &Sweep, buses: usize, lines: usize) -> Vec<Vec<f32>> {
-    let of_bus = |bus: usize| {
-        let currents = core.solve_one((0..buses).map(|other| f32::from(other == bus).into()));
-        let size = |current: &Complex32| abs(widen(*current)) as f32;
-        currents[core.first_terminal..][..lines]
-            .iter()
-            .map(size)
-            .collect()
-    };
-    match buses <= MOST_TABLED_BUSES {
-        true => (0..buses).map(of_bus).collect(),
-        false => Vec::new(),
+/// A smaller share is left out of the table, and allowed for in every line.
+const LEAST_SHARE: f32 = 1e-8;
+
+/// For each line of the core, the share that it carries of each bus's current, in blocks of buses.
+/// On loops M is several times as large.
+pub type Shares = Vec<Vec<(usize, F32s)>>;
+
+/// The table is empty if the core is too large.
+#[inline(always)]
+pub fn shares<S: Simd>(simd: S, core: &Sweep, buses: usize, lines: usize) -> Shares {
+    if buses > MOST_TABLED_BUSES {
+        return Vec::new();
     }
+    let (mut shares, mut slots) = (vec![Vec::new(); lines], Vec::new());
+    for block in 0..buses.div_ceil(LANES) {
+        respond_to_block(simd, core, (block, buses), &mut slots);
+        for (shares, current) in zip(&mut shares, &slots[core.first_terminal..]) {
+            let sizes = size(current.load(simd));
+            if !sizes.simd_le(LEAST_SHARE).all_true() {
+                shares.push((block, sizes.into()));
+            }
+        }
+    }
+    shares
+}
+
+/// The response to a unit current at each bus of one block, in its own lane.
+#[inline(always)]
+pub fn respond_to_block<S: Simd>(
+    simd: S,
+    sweep: &Sweep,
+    (block, buses): (usize, usize),
+    slots: &mut Vec<C32s>,
+) {
+    slots.clear();
+    slots.resize(sweep.slots, C32s::ZERO);
+    for (lane, slot) in slots[block * LANES..buses]
+        .iter_mut()
+        .take(LANES)
+        .enumerate()
+    {
+        slot.set_lane(lane, Complex32::ONE);
+    }
+    sweep.solve(simd, slots);
 }
 
 impl Lines {
@@ -42,7 +76,7 @@ impl Lines {
                 .take(injected.len());
             rises.map(|rise| rise + interface).collect()
         };
-        let injected = self.core_currents(powers, 1, voltages);
+        let injected = self.core_currents(powers, voltages);
         let response = response(&self.core, &injected);
         let mut currents = response[self.core.first_terminal..][..self.core_lines].to_vec();
         if !self.shares.is_empty() {
@@ -58,8 +92,8 @@ impl Lines {
     pub fn core_currents(
         &self,
         powers: &[Disc],
-        rounds: usize,
-        voltages: impl Fn(&[Disc]) -> Vec<Disc>,
+
+        voltages: impl FnOnce(&[Disc]) -> Vec<Disc>,
     ) -> Vec<Disc> {
         let lowest = |bus: usize| f64::from(self.buses[bus].voltages[0]);
         let around_zero = |(bus, power): (usize, &Disc)| Disc {
@@ -68,17 +102,15 @@ impl Lines {
         };
         let mut injected: Vec<Disc> = powers.iter().enumerate().map(around_zero).collect();
         // Discs round zero give the voltages, and those give discs round the currents' own middles.
-        for _ in 0..rounds {
-            let rough = voltages(&injected);
-            for (bus, (current, power)) in injected.iter_mut().zip(powers).enumerate() {
-                let voltage = rough[bus];
-                let size = abs(voltage.centre);
-                let least = lowest(bus).max(size - voltage.radius);
-                let radius = (power.radius + abs(power.centre) * voltage.radius / size) / least;
-                if radius < current.radius {
-                    let centre = (power.centre / voltage.centre).conj();
-                    *current = Disc { centre, radius };
-                }
+        let rough = voltages(&injected);
+        for (bus, ((current, power), voltage)) in zip(zip(&mut injected, powers), rough).enumerate()
+        {
+            let size = abs(voltage.centre);
+            let least = lowest(bus).max(size - voltage.radius);
+            let radius = (power.radius + abs(power.centre) * voltage.radius / size) / least;
+            if radius < current.radius {
+                let centre = (power.centre / voltage.centre).conj();
+                *current = Disc { centre, radius };
             }
         }
         injected
@@ -86,19 +118,22 @@ impl Lines {
 
     /// The sweep's rounding is in the shares and in the centres, and M bounds both.
     fn tighten_by_shares(&self, injected: &[Disc], currents: &mut [Disc]) {
-        let rounding = rounding(&self.core) + 2.0 * UNIT * injected.len() as f64;
-        let mut radii =
-            (self.core).bound_one(injected.iter().map(|disc| up(rounding * disc.most())));
-        let radii = &mut radii[self.core.first_terminal..];
-        for (shares, disc) in self.shares.iter().zip(injected) {
-            let own = up(disc.radius);
-            for (radius, share) in radii.iter_mut().zip(shares) {
-                *radius += share * own;
+        let rounding = rounding(&self.core) + 2.0 * UNIT * (injected.len() + LANES) as f64;
+        let errors = (self.core).bound_one(injected.iter().map(|disc| up(rounding * disc.most())));
+        let mut blocks = vec![F32s::ZERO; injected.len().div_ceil(LANES)];
+        for (bus, disc) in injected.iter().enumerate() {
+            blocks[bus / LANES].0[bus % LANES] = up(disc.radius);
+        }
+        let left_out =
+            f64::from(2.0 * LEAST_SHARE) * injected.iter().map(|disc| disc.radius).sum::<f64>();
+        let errors = &errors[self.core.first_terminal..];
+        dispatch!(simd => for ((current, shares), &error) in zip(zip(currents, &self.shares), errors) {
+            let mut radii = F32::splat(simd, 0.0);
+            for (block, shares) in shares {
+                radii += shares.load(simd) * blocks[*block].load(simd);
             }
-        }
-        for (current, &radius) in currents.iter_mut().zip(&*radii) {
-            current.radius = current.radius.min(radius.into());
-        }
+            current.radius = current.radius.min(f64::from(radii.reduce_sum() + error) + left_out);
+        });
     }
 }
 

@@ -2,18 +2,23 @@
 //!
 //! It holds whatever the `stores` lawfully did before.
 //! `flows` and `mesh` enclose the flow in each of the `lines`, which gives a loose polygon.
-//! `lagrangian` proves a tight bound from any `prices`, and `search` derives good ones from a
-//! [`Hint`]. Where losses are heavy, a careful pass cuts further: `envelope` and `totals` prove lower
+//! `lagrangian` adds up the `terms` of any `prices` to a tight bound, and `search` derives good ones from a
+//! [`Hint`]. Both work on the `trunk`, and leave the `laterals` to one sweep in `outskirts`.
+//! Where losses are heavy, a careful pass cuts further: `corridors`, `envelope` and `totals` prove lower
 //! ceilings, and `refine` fits the prices to them.
 //! `docs/internals/outer-bound.md` has the theorem.
 
 mod aims;
+mod corridors;
 mod cycles;
 mod envelope;
 mod flows;
 mod lagrangian;
+mod laterals;
 mod lines;
 mod mesh;
+mod offsets;
+mod outskirts;
 mod polygon;
 mod prices;
 mod reach;
@@ -23,9 +28,11 @@ mod state;
 mod steps;
 mod stores;
 mod sum;
+mod terms;
 #[cfg(test)]
 mod tests;
 mod totals;
+mod trunk;
 
 use std::sync::{Mutex, OnceLock};
 
@@ -38,18 +45,25 @@ use serde::{Deserialize, Serialize};
 use crate::physics::Unproven;
 use crate::physics::disc::abs;
 use crate::polygon::{Polygon, dot};
-use flows::Flows;
+use cycles::Loops;
+use flows::{Ceiling, Flows};
 use lines::Lines;
 use polygon::{Curve, Side};
 use reach::Range;
 use refine::Refiner;
-use search::{LANES, Search};
+use search::Search;
 pub(crate) use stores::{Curbed, curbed};
 use totals::Rooted;
 
+const LANES: usize = F32s::LANES;
+/// The laterals' share of the losses. It adds 0.01% of the diameter to an ordinary error, and twice the share saves no time.
+const LATERAL_SHARE: f64 = 0.05;
 /// Ceilings that cost more than this share of the polygon's diameter call for the careful pass, which
 /// takes several times as long. They cost 0.1 to 0.2% on ordinary networks, and 1 to 11% on strained ones.
 const MOST_SLACK: f64 = 0.006;
+/// The careful pass takes another stage if the last took this share off the polygon's area.
+const LEAST_GAIN: f64 = 0.01;
+const MOST_STAGES: usize = 4;
 
 /// What a search for the boundary learnt at one point. A wrong hint only loosens the bound.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -66,6 +80,12 @@ pub struct Hint {
 /// A hint, with every flexible device's output at its point.
 pub type Hinted<'a> = (&'a Hint, &'a [Complex32]);
 
+/// Spare lanes repeat the last hint.
+#[inline(always)]
+fn of_lane<'a>(hints: &[Hinted<'a>], lane: usize) -> Hinted<'a> {
+    hints[lane.min(hints.len() - 1)]
+}
+
 impl Hint {
     /// Its direction, with length 1.
     pub fn unit(&self) -> Complex {
@@ -79,6 +99,7 @@ impl Hint {
 pub struct Bounder<'a> {
     day: &'a Day,
     lines: Lines,
+    range_of_device: Vec<usize>,
     /// Every instruction set gets the same bits, or `check` could not find a summary's bound again.
     level: Level,
     /// For the careful pass, once that is needed.
@@ -110,14 +131,35 @@ struct Problem<'a> {
     tolerance: f64,
     period: &'a Period,
     ranges: Vec<Range>,
+    /// For each bus of the trunk, the size of its own and its laterals' devices.
+    sizes: Vec<f32>,
     flows: Flows,
+    /// A ceiling of zero, which leaves the feed's losses out.
+    feed: Ceiling,
+    /// Those that follow the tree.
+    loops: Loops<'a>,
 }
 
 impl<'a> Bounder<'a> {
     pub fn new(day: &'a Day) -> Result<Self, Unproven> {
+        Self::with_laterals(day, LATERAL_SHARE)
+    }
+
+    /// One with no laterals. It is slower, and finds the bounds that go with evidence 4.
+    pub(crate) fn whole(day: &'a Day) -> Result<Self, Unproven> {
+        Self::with_laterals(day, 0.0)
+    }
+
+    fn with_laterals(day: &'a Day, share: f64) -> Result<Self, Unproven> {
+        let lines = Lines::new(day, share)?;
+        let mut range_of_device = vec![0; lines.ranges.len()];
+        for (place, range) in lines.ranges.iter().enumerate() {
+            range_of_device[range.device] = place;
+        }
         Ok(Self {
             day,
-            lines: Lines::new(day)?,
+            lines,
+            range_of_device,
             level: level(),
             rooted: OnceLock::new(),
             searches: Spares(Mutex::default()),
@@ -143,8 +185,9 @@ impl<'a> Bounder<'a> {
         hints: &[Hinted],
         tolerance_mva: f64,
     ) -> (Vec<[f64; 3]>, Vec<Complex>) {
-        let problem = self.problem(period, curbed, !hints.is_empty(), tolerance_mva);
-        let (curves, slack) = self.curves(&problem, hints);
+        let problem = self.problem(period, curbed, tolerance_mva);
+
+        let (curves, slack, exchanges) = self.curves(&problem, hints);
         let widen = |&(normal, reach): &Side| (normal, reach + problem.tolerance);
         let mut loose: Vec<Side> = problem.flows.exchange.iter().map(widen).collect();
         let base = self.day.network.base_mva;
@@ -158,9 +201,15 @@ impl<'a> Bounder<'a> {
         let mut hull = polygon::cut(Polygon::within(loose.iter().copied()), &curves);
         let tangents = problem.feed_tangents(&hull.0);
         hull = polygon::cut(hull, &tangents);
+
         if slack > MOST_SLACK * hull.diameter() {
-            let curves = self.refined(&problem, hints, &hull);
-            hull = polygon::cut(hull, &curves);
+            let aims = aims::widest(hints, &exchanges, &hull);
+            let aims = Vec::from_iter(aims.iter().map(|(hint, outputs)| (hint, *outputs)));
+            self.refine(&problem, &aims, |curves| {
+                let area = hull.area();
+                hull = polygon::cut(hull.clone(), curves);
+                hull.area() < (1.0 - LEAST_GAIN) * area
+            });
         }
         let Polygon(hull) = hull;
         let facets = polygon::facets(&polygon::sides(&loose, &hull), base);
@@ -174,17 +223,31 @@ impl<'a> Bounder<'a> {
         &'b self,
         period: &'b Period,
         curbed: &[Curbed],
-        is_hinted: bool,
+
         tolerance_mva: f64,
     ) -> Problem<'b> {
-        let mut ranges = Range::of_all(self.day, period);
-        let flows =
-            dispatch!(self.level, simd => self.lines.flows(simd, period, &ranges, is_hinted));
+        let during = |it: &Range| it.with_power(period.p_min[it.device], period.p_max[it.device]);
+        let mut ranges = Vec::from_iter(self.lines.ranges.iter().map(during));
+        let flows = dispatch!(self.level, simd => self.lines.flows(simd, period, &ranges));
         // The flows set the first pass's prices, so with those unchanged a curb can only shrink its polygon.
         for store in curbed {
-            ranges[store.device].curb(store.powers);
+            ranges[self.range_of_device[store.device]].curb(store.powers);
         }
+        let mut sizes = vec![0.0; self.lines.buses.len()];
+        for range in &ranges {
+            sizes[self.lines.laterals.places[range.bus].root] += range.size;
+        }
+        let current = self
+            .lines
+            .feed
+            .map_or(0.0, |feed| flows.ceilings[feed].current);
         Problem {
+            sizes,
+            feed: Ceiling {
+                current,
+                ..Ceiling::default()
+            },
+            loops: Loops::new(&self.lines, &flows.ceilings, false),
             lines: &self.lines,
             band: self.day.band,
             tolerance: tolerance_mva / self.day.network.base_mva,
@@ -194,46 +257,48 @@ impl<'a> Bounder<'a> {
         }
     }
 
-    /// The bounds from the hints' own prices, and about the most that ceilings add to one of them.
-    fn curves(&self, problem: &Problem, hints: &[Hinted]) -> (Vec<Curve>, f64) {
-        let (mut curves, mut slack) = (Vec::new(), 0.0);
+    /// The bounds from the hints' own prices, about the most that ceilings add to one of them, and about their exchanges.
+    fn curves(&self, problem: &Problem, hints: &[Hinted]) -> (Vec<Curve>, f64, Vec<Complex>) {
+        let (mut curves, mut slack, mut exchanges) = (Vec::new(), 0.0, Vec::new());
         for hints in hints.chunks(LANES) {
             let run = |search: &mut Search| dispatch!(self.level, simd => search.run(simd, problem, hints));
-            let (found, F32s(slacks)) = self.searches.lend(|| Search::new(&self.lines), run);
-            let found = &found[..hints.len()];
-            curves.extend(found.as_flattened());
-            let proved =
-                (found.iter().zip(slacks)).filter(|(curves, _)| curves[0].bound.is_finite());
-            slack = proved.fold(slack, |most, (_, own)| own.max(most));
-        }
-        (curves, slack.into())
-    }
-
-    /// The careful pass: bounds from better prices and ceilings, where the hull is furthest from the hints.
-    fn refined(&self, problem: &Problem, hints: &[Hinted], hull: &Polygon) -> Vec<Curve> {
-        let mut exchanges = Vec::new();
-        for hints in hints.chunks(LANES) {
-            let run = |search: &mut Search| dispatch!(self.level, simd => search.exchanges(simd, problem, hints));
             let found = self.searches.lend(|| Search::new(&self.lines), run);
-            exchanges.extend((0..hints.len()).map(|lane| grid::widen(found.lane(lane))));
+            for (lane, own) in found.curves[..hints.len()].iter().enumerate() {
+                curves.extend(own);
+                exchanges.push(grid::widen(found.exchanges.lane(lane)));
+                if own[0].bound.is_finite() {
+                    slack = found.slacks.0[lane].max(slack);
+                }
+            }
         }
-        let aims = aims::widest(hints, &exchanges, hull);
-        let aims: Vec<Hinted> = aims
-            .iter()
-            .map(|(hint, outputs)| (hint, *outputs))
-            .collect();
-        self.refine(problem, &aims)
+        (curves, slack.into(), exchanges)
     }
 
-    fn refine(&self, problem: &Problem, aims: &[Hinted]) -> Vec<Curve> {
+    /// The careful pass. It offers bounds from better and better prices, for as long as `take` wants more.
+    fn refine(&self, problem: &Problem, aims: &[Hinted], mut take: impl FnMut(&[Curve]) -> bool) {
         let rooted = self
             .rooted
             .get_or_init(|| Rooted::new(self.day, &self.lines).ok());
         let Some(rooted) = rooted.as_ref().filter(|_| !aims.is_empty()) else {
-            return Vec::new();
+            return;
         };
-        let totals = rooted.totals(&self.lines, &problem.flows);
-        let run = |refiner: &mut Refiner| dispatch!(self.level, simd => refiner.run(simd, problem, &totals, aims));
-        self.refiners.lend(|| Refiner::new(&self.lines), run)
+        let totals =
+            dispatch!(self.level, simd => rooted.totals(simd, &self.lines, &problem.flows));
+        let loops = Loops::new(&self.lines, &problem.flows.ceilings, true);
+        let mut run = |search: &mut Search, refiner: &mut Refiner| {
+            dispatch!(self.level, simd => refiner.start(simd, search, problem, aims));
+            for _ in 0..MOST_STAGES {
+                let given = (problem, &totals, &loops);
+                let curves = dispatch!(self.level, simd => refiner.advance(simd, search, given));
+                if !take(curves[..aims.len()].as_flattened()) {
+                    break;
+                }
+            }
+        };
+        let with_refiner = |search: &mut Search| {
+            (self.refiners).lend(|| Refiner::new(&self.lines), |refiner| run(search, refiner))
+        };
+        self.searches
+            .lend(|| Search::new(&self.lines), with_refiner)
     }
 }

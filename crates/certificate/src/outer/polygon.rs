@@ -1,5 +1,7 @@
 //! Cuts a polygon down by proven bounds, and lists the sides worth publishing.
 
+use std::iter::zip;
+
 use grid::Complex;
 
 use crate::physics::disc::abs;
@@ -9,8 +11,6 @@ use crate::polygon::{Polygon, cross, dot};
 const ROUNDING: f64 = 1e-8;
 /// A side is dropped if that adds less than this share of the polygon's width.
 const NEGLIGIBLE: f64 = 5e-4;
-/// Each cut by a curved bound lets its neighbours cut a little deeper.
-const PASSES: usize = 2;
 
 /// A stored summary is far smaller if its numbers lie on grids. A bound's step is at most this
 /// share of the polygon's width.
@@ -49,31 +49,49 @@ impl Curve {
         kept + (lost - kept) * (2.0 * room / (slope + root)).min(1.0)
     }
 
-    /// The convex hull of a polygon's points that keep the bound. What it rules out is a disc or a
-    /// half-plane, so the hull's corners all lie on the polygon's sides.
-    fn cut(&self, corners: &[Complex]) -> Vec<Complex> {
-        let mut kept = Vec::with_capacity(corners.len() + 1);
-        for (&tail, &head) in corners.iter().zip(corners.iter().cycle().skip(1)) {
-            match (self.excess(tail) <= 0.0, self.excess(head) <= 0.0) {
+    /// The convex hull of a polygon's points that keep the bound, given its corners' excesses. What it
+    /// rules out is a disc or a half-plane, so the hull's corners all lie on the polygon's sides.
+    fn cut(&self, corners: &[Complex], excesses: &[f64], kept: &mut Vec<Complex>) {
+        kept.clear();
+        for (place, (&tail, &excess)) in zip(corners, excesses).enumerate() {
+            let next = if place + 1 < corners.len() {
+                place + 1
+            } else {
+                0
+            };
+            match (excess <= 0.0, excesses[next] <= 0.0) {
                 (true, true) => kept.push(tail),
-                (true, false) => kept.extend([tail, self.crossing(tail, head)]),
-                (false, true) => kept.push(self.crossing(head, tail)),
+                (true, false) => kept.extend([tail, self.crossing(tail, corners[next])]),
+                (false, true) => kept.push(self.crossing(corners[next], tail)),
                 (false, false) => {}
             }
         }
-        kept
     }
 }
 
 /// A polygon that holds every point which is within another and keeps all the curves.
 /// A curve that isn't finite counts for nothing.
 pub fn cut(Polygon(mut corners): Polygon, curves: &[Curve]) -> Polygon {
-    for curve in curves.iter().cycle().take(PASSES * curves.len()) {
-        if curve.bound.is_finite() && corners.iter().any(|&corner| curve.excess(corner) > 0.0) {
+    let (mut excesses, mut kept) = (Vec::new(), Vec::new());
+    let least = ROUNDING * corners.iter().map(|it| it.l1_norm()).fold(0.0, f64::max);
+    // Each cut lets its curved neighbours cut a little deeper.
+    let again = curves.iter().filter(|curve| curve.curvature > 0.0);
+    for curve in curves
+        .iter()
+        .chain(again)
+        .filter(|curve| curve.bound.is_finite())
+    {
+        excesses.clear();
+        excesses.extend(corners.iter().map(|&corner| curve.excess(corner)));
+        if excesses
+            .iter()
+            .fold(false, |is_cut, &excess| is_cut | (excess > least))
+        {
+            curve.cut(&corners, &excesses, &mut kept);
             // With no feasible exchange at all, any polygon will do.
-            corners = Some(curve.cut(&corners))
-                .filter(|kept| !kept.is_empty())
-                .unwrap_or(corners);
+            if !kept.is_empty() {
+                std::mem::swap(&mut corners, &mut kept);
+            }
         }
     }
     Polygon(corners)

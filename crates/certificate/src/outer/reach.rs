@@ -1,42 +1,66 @@
 //! How far a device's output can go in a given direction.
 
+use grid::Day;
 use grid::lanes::{C32, F32, Simd, prelude::*};
-use grid::{Day, Period};
+use num_complex::Complex32;
 
-use super::lines::{ROUNDING, up};
+use super::lines::{ROUNDING, least, up};
 use crate::exact::{dot, size};
 
 /// A device's limits in one period, rounded outwards.
 #[derive(Clone, Copy, Debug)]
 pub struct Range {
+    pub device: usize,
+    /// Its bus, and that bus's cell if it is in a lateral.
     pub bus: usize,
+    pub cell: usize,
     /// At least `|p| + |q|`.
     pub size: f32,
     p: [f32; 2],
     q: [f32; 2],
-    /// The most apparent power, where that cuts a corner off the box.
-    rating: Option<f32>,
+    /// The most apparent power, and whether that cuts a corner off the box.
+    rating: f32,
+
+    pub is_cut: bool,
 }
 
 impl Range {
-    pub fn of_all(day: &Day, period: &Period) -> Vec<Self> {
+    /// With each device's usual power, in place of a period's.
+    pub fn of_all(day: &Day) -> Vec<Self> {
         let range = |(index, device): (usize, &grid::Flexible)| {
-            let (p, q) = (
-                [period.p_min[index], period.p_max[index]],
-                [device.q_min, device.q_max],
-            );
-            let [most_p, most_q] = [p, q].map(|[least, most]| most.max(-least));
-            let [p, q] = [p, q].map(|[least, most]| [-up(-least), up(most)]);
-            let is_cut = most_p * most_p + most_q * most_q > device.s_max * device.s_max;
-            Self {
+            let range = Self {
+                device: index,
                 bus: device.bus,
-                size: up(most_p + most_q.min(device.s_max)),
-                p,
-                q,
-                rating: is_cut.then_some(device.s_max as f32),
-            }
+                cell: 0,
+                size: 0.0,
+                p: [0.0; 2],
+                q: [-up(-device.q_min), up(device.q_max)],
+                rating: device.s_max as f32,
+                is_cut: false,
+            };
+            range.with_power(device.p_min, device.p_max.min(device.size()))
         };
         day.devices.iter().enumerate().map(range).collect()
+    }
+
+    #[inline(always)]
+    pub fn with_power(&self, p_min: f64, p_max: f64) -> Self {
+        let p = [-up(-p_min), up(p_max)];
+        let [most_p, most_q] = [p, self.q].map(|[low, high]| -least(low, -high));
+        Self {
+            p,
+            size: (most_p + least(most_q, self.rating)) * (1.0 + 2.0 * f32::EPSILON),
+            is_cut: most_p * most_p + most_q * most_q > self.rating * self.rating,
+            ..*self
+        }
+    }
+
+    /// The centre and radius of a disc that holds it, but for rounding.
+    #[inline(always)]
+    pub fn disc(&self) -> (Complex32, f32) {
+        let [low, high] = [0, 1].map(|end| Complex32::new(self.p[end], self.q[end]));
+        let (centre, radius) = ((low + high) * 0.5, 0.5 * (high - low).norm_sqr().sqrt());
+        (centre, least(radius, self.rating + centre.l1_norm()))
     }
 
     /// Keeps its P within `powers`, as far as its own limits let it.
@@ -73,9 +97,10 @@ impl Range {
     /// off one of its coordinates, the other takes up the room that this leaves.
     #[inline(always)]
     fn room<S: Simd>(&self, direction: C32<S>) -> [F32<S>; 2] {
-        let Some(rating) = self.rating else {
+        let rating = self.rating;
+        if !self.is_cut {
             return [F32::splat(direction.re.simd, f32::INFINITY); 2];
-        };
+        }
         let along = direction * (size(direction).max(1e-15).recip() * rating);
         let (p, q) = (within(along.re, self.p), within(along.im, self.q));
         let square = rating * rating * (1.0 + ROUNDING as f32);

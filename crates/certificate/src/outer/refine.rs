@@ -3,219 +3,213 @@
 //! A hint's prices are best for the true network. Where losses are heavy, the ceilings change the
 //! problem enough that other prices are better. So this takes primal and dual steps on that problem:
 //! devices move along their prices, a line loses what its ceiling allows wherever that helps, and
-//! the price of each limit follows its excess.
+//! the price of each limit follows its excess. The laterals keep their ceilings, and the hint's prices of current.
 
 use std::iter::zip;
 
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
-use grid::narrow;
 
-use super::envelope::{Cap, Corners};
+use super::cycles::Loops;
+use super::envelope::{Cap, Envelope};
+
 use super::lines::Lines;
 use super::polygon::Curve;
-
-use super::search::{Search, gathered};
+use super::search::{Search, terms};
 use super::steps::{DEVICE_PACE, Steps};
+use super::sum::Sum;
 use super::totals::Totals;
-use super::{Hinted, Problem, state};
+use super::{Hinted, LANES, Problem};
 use crate::exact::{self, along, conj_over, fused};
 
-/// Twenty rounds take 0.2% of the diameter more off the error, and sixty about 0.5%.
-const ROUNDS: usize = 12;
+/// The rounds between two bounds. After fewer, the prices are often no better than at the start.
+const ROUNDS: usize = 6;
 /// The caps cost most to move, and matter least, so they move once in this many rounds.
 const CAP_ROUNDS: usize = 3;
-/// A cap's centre first moves by this share of its way, and then by less.
-const FIRST_STRIDE: f32 = 0.12;
-const DECAY: f32 = 0.93;
-/// It starts at this share of the first pass's centre, which is that of the least w.
-const FIRST_CENTRE: f32 = 0.8;
+/// A cap's centre and the totals' prices first move by these shares of their way, and then by less.
+const CAP_STRIDE: f32 = 0.02;
+const TOTAL_STRIDE: f32 = 0.06;
+const DECAY: f32 = 0.95;
 /// Power is dearer within the network than at the interface, and so are its losses.
 const FIRST_TOTAL_PRICE: f32 = 1.1;
 
 /// Working space, with one direction in each lane.
 #[derive(Clone, Debug)]
 pub struct Refiner {
-    search: Search,
     steps: Steps,
     direction: C32s,
-    outputs: Vec<C32s>,
-    voltages: Vec<C32s>,
-    /// By bus: its w, the same a round ahead, and its price, which is negative at the lower limit.
-    squares: Vec<F32s>,
-    ahead: Vec<F32s>,
-    voltage_prices: Vec<F32s>,
-    /// By line: the price of its greatest l, and how much more l it has than its flow explains.
+    round: usize,
+    decay: f32,
+    /// By bus, for the bound.
+    voltages: Vec<F32s>,
+
+    /// By line of the trunk: the price of its greatest l, and how much more l it has than its flow explains.
     current_prices: Vec<F32s>,
     excesses: Vec<F32s>,
-    /// For each hanging line, its corners and those that its cap touches, weighed by its w.
-    corners: Vec<Corners>,
+    /// For each hanging line of the trunk, its corners and those that its cap touches, weighed by its w.
+    envelopes: Vec<Envelope>,
     touched: Vec<C32s>,
     total_prices: C32s,
 }
 
 impl Refiner {
     pub fn new(lines: &Lines) -> Self {
-        let (buses, count) = (lines.buses.len(), lines.lines.len());
-        let mut search = Search::new(lines);
-        search.is_careful = true;
         Self {
-            search,
             steps: Steps::new(lines),
             direction: C32s::ZERO,
-            outputs: Vec::new(),
-            voltages: vec![C32s::ZERO; buses],
-            squares: vec![F32s::ZERO; buses],
-            ahead: vec![F32s::ZERO; buses],
-            voltage_prices: vec![F32s::ZERO; buses],
-            current_prices: vec![F32s::ZERO; count],
-            excesses: vec![F32s::ZERO; count],
-            corners: Vec::new(),
-            touched: Vec::new(),
+            round: 0,
+            decay: 1.0,
+            voltages: vec![F32s::ZERO; lines.buses.len()],
+
+            current_prices: vec![F32s::ZERO; lines.trunk_lines],
+            excesses: vec![F32s::ZERO; lines.trunk_lines],
+            envelopes: vec![Envelope::default(); lines.trunk_lines - lines.core_lines],
+            touched: vec![C32s::ZERO; lines.trunk_lines - lines.core_lines],
             total_prices: C32s::ZERO,
         }
     }
 
-    /// Bounds near the directions of up to sixteen hints.
+    /// Takes some more rounds, and proves the bounds from their prices.
     #[inline(always)]
-    pub fn run<S: Simd>(
+    pub fn advance<S: Simd>(
         &mut self,
         simd: S,
-        problem: &Problem,
-        totals: &Totals,
-        hints: &[Hinted],
-    ) -> Vec<Curve> {
-        self.start(simd, problem, hints);
-        let mut stride = FIRST_STRIDE;
-        for left in (0..ROUNDS).rev() {
-            let prices = &mut self.search.prices;
+        search: &mut Search,
+        (problem, totals, loops): (&Problem, &Totals, &Loops),
+    ) -> [[Curve; 2]; LANES] {
+        for _ in 0..ROUNDS {
+            if self.round > 0 {
+                self.move_devices(simd, search, problem);
+                self.move_limits(simd, search, problem);
+                self.move_totals(simd, search, (problem, totals), TOTAL_STRIDE * self.decay);
+                if self.round.is_multiple_of(CAP_ROUNDS) {
+                    self.move_caps(simd, search, problem.lines, CAP_STRIDE * self.decay);
+                }
+                self.decay *= DECAY;
+            }
+            self.round += 1;
             let priced = (totals, self.total_prices.load(simd));
-            prices.price_currents(problem, &self.current_prices, priced);
-            self.reprice(simd, problem);
-            if left > 0 {
-                self.move_devices(simd, problem);
-                self.move_limits(simd, problem);
-                self.move_totals(simd, problem, totals, 0.5 * stride);
-            }
-            if left % CAP_ROUNDS == 2 {
-                self.move_caps(simd, problem.lines, stride);
-            }
-            stride *= DECAY;
+            (search.prices).price_currents(problem, &self.current_prices, priced);
+            self.reprice(simd, search, problem, loops);
         }
-        let (curves, _) = problem.curves(simd, &self.search.prices, &mut self.ahead);
-        curves[..hints.len()].concat()
+        self.voltages.fill(F32s::ZERO);
+        let into = (Sum::new(simd), &mut self.voltages[..]);
+        problem
+            .curves(problem.lines.whole(), &search.prices, into)
+            .0
     }
 
+    /// Aims at the directions of up to sixteen hints.
     #[inline(always)]
-    fn start<S: Simd>(&mut self, simd: S, problem: &Problem, hints: &[Hinted]) {
-        let lines = problem.lines;
-        self.search.find_state(simd, problem, hints);
-        self.voltages.copy_from_slice(&self.search.prices.power);
-        for (square, voltage) in zip(&mut self.squares, &self.voltages) {
-            square.store(exact::square(voltage.load(simd)));
-        }
-        self.outputs.clear();
-        (self.outputs).extend((0..problem.ranges.len()).map(gathered(hints)));
-
-        self.search.enter_all(lines, hints);
-        self.voltage_prices.fill(F32s::ZERO);
-        for (bus, lane, price) in self.search.limited.drain(..) {
-            self.voltage_prices[bus].0[lane] += price;
-        }
-        let prices = &mut self.search.prices;
+    pub fn start<S: Simd>(
+        &mut self,
+        simd: S,
+        search: &mut Search,
+        problem: &Problem,
+        hints: &[Hinted],
+    ) {
+        search.start(simd, (problem, problem.lines.whole()), hints);
+        (self.round, self.decay) = (0, 1.0);
+        let (lines, prices) = (problem.lines, &mut search.prices);
         for (line, price) in self.current_prices.iter_mut().enumerate() {
             price.store(prices.of_current(simd, line));
         }
         self.excesses.fill(F32s::ZERO);
+        self.steps.measure(problem);
         let direction = -prices.power[0].load(simd);
         self.direction.store(direction);
         (self.total_prices)
             .store(C32::new(direction.re.max(0.0), direction.im.max(0.0)) * FIRST_TOTAL_PRICE);
-        self.steps.measure(problem);
 
-        self.corners = lines.corners(simd, &problem.flows);
-        self.touched.resize(self.corners.len(), C32s::ZERO);
-        prices.caps.resize(self.corners.len(), Cap::default());
-        for (cap, ceiling) in zip(
-            &mut prices.caps,
-            &problem.flows.ceilings[lines.core_lines..],
-        ) {
-            cap.centre = C32s::splat(ceiling.centre * FIRST_CENTRE);
-        }
-        self.move_caps(simd, lines, 0.0);
+        lines.fit_envelopes(simd, &problem.flows, &mut self.envelopes);
+
+        let cap = |envelope: &Envelope| Cap {
+            centre: C32s::splat(envelope.middle()),
+            ..Cap::default()
+        };
+        prices.caps.extend(self.envelopes.iter().map(cap));
+        self.move_caps(simd, search, lines, 0.0);
     }
 
     /// The feed's losses become a curvature, so the interface's price makes up for their tangent.
     #[inline(always)]
-    fn reprice<S: Simd>(&mut self, simd: S, problem: &Problem) {
-        let (lines, prices) = (problem.lines, &mut self.search.prices);
+    fn reprice<S: Simd>(&self, simd: S, search: &mut Search, problem: &Problem, loops: &Loops) {
+        let (lines, prices) = (problem.lines, &mut search.prices);
         if let Some(feed) = lines.feed {
-            let losses = prices.terms(simd, lines, feed, None).losses.max(0.0);
+            let losses = terms(simd, prices, (feed, &lines.lines[feed]), None)
+                .losses
+                .max(0.0);
             let slope = prices.flows[lines.lines[feed].slot].load(simd) * (losses * 2.0);
             prices.power[0].store(slope - self.direction.load(simd));
         }
-        for (source, price) in zip(&mut self.search.sources, &self.voltage_prices) {
-            source.accumulate(price.load(simd));
-        }
-        self.search.reprice::<S, true>(simd, problem);
+        search.reprice(simd, (problem, lines.whole()), loops, true);
     }
 
     /// Moves each device along its price, and the state after them.
     #[inline(always)]
-    fn move_devices<S: Simd>(&mut self, simd: S, problem: &Problem) {
-        let (lines, Search { prices, core, .. }) = (problem.lines, &mut self.search);
-        let currents = &mut prices.flows;
-        for (power, &fixed) in zip(&mut *currents, &problem.period.fixed) {
-            *power = C32s::splat(narrow(fixed));
+    fn move_devices<S: Simd>(&mut self, simd: S, search: &mut Search, problem: &Problem) {
+        let (
+            lines,
+            Search {
+                prices,
+                state,
+                outputs,
+                ..
+            },
+        ) = (problem.lines, search);
+        let (powers, currents) = (&mut state.powers[..], &mut prices.flows[..]);
+        let (outputs, prices) = (&mut outputs[..], &prices.power[..]);
+
+        for range in &problem.ranges {
+            let (price, before) = (
+                prices[range.bus].load(simd),
+                outputs[range.device].load(simd),
+            );
+            let moved = range.nearest(before + price * (range.size * DEVICE_PACE));
+            outputs[range.device].store(moved);
+            powers[range.bus].accumulate(moved - before);
         }
-        currents[lines.buses.len()..].fill(C32s::ZERO);
-        for (output, range) in zip(&mut self.outputs, &problem.ranges) {
-            let step = prices.power[range.bus].load(simd) * (range.size * DEVICE_PACE);
-            let moved = range.nearest(output.load(simd) + step);
-            output.store(moved);
-            currents[range.bus].accumulate(moved);
+        for (current, (power, voltage)) in zip(&mut *currents, zip(&*powers, &state.voltages)) {
+            current.store(conj_over(power.load(simd), voltage.load(simd)));
         }
         for (line, excess) in zip(&lines.lines, &self.excesses).skip(lines.core_lines) {
-            currents[line.parent].accumulate(C32::splat(simd, -line.impedance) * excess.load(simd));
+            let lost = C32::splat(simd, -line.impedance) * excess.load(simd);
+            currents[line.parent]
+                .accumulate(conj_over(lost, state.voltages[line.parent].load(simd)));
         }
-        for (current, voltage) in zip(&mut *currents, &self.voltages) {
-            current.store(conj_over(current.load(simd), voltage.load(simd)));
-        }
-        state::flow(simd, lines, (&mut self.voltages, currents), None, core);
+        state.round(simd, (lines, lines.whole()), currents, true);
     }
 
     /// Moves the price of each limit by its excess.
     #[inline(always)]
-    fn move_limits<S: Simd>(&mut self, simd: S, problem: &Problem) {
-        let (lines, prices) = (problem.lines, &self.search.prices);
+    fn move_limits<S: Simd>(&mut self, simd: S, search: &mut Search, problem: &Problem) {
+        let (lines, prices, state) = (problem.lines, &search.prices, &mut search.state);
         let zero = F32::splat(simd, 0.0);
-        for (index, bus) in lines.buses.iter().enumerate().skip(1) {
-            let square = exact::square(self.voltages[index].load(simd));
+        self.steps.share(
+            simd,
+            problem,
+            (state, &prices.flows),
+            &search.voltage_prices,
+        );
+
+        let own = zip(
+            zip(&state.voltages, &mut state.squares),
+            &mut search.voltage_prices,
+        );
+        for ((bus, step), ((voltage, before), price)) in
+            zip(zip(&lines.buses, &self.steps.voltages), own).skip(1)
+        {
+            let (square, step) = (exact::square(voltage.load(simd)), step.load(simd));
             // Looking one round ahead keeps the steps from circling.
-            let ahead = square * 2.0 - self.squares[index].load(simd);
-            let excess = (ahead - bus.squares[1])
-                .max(-ahead + bus.squares[0])
-                .max(0.0);
-            self.steps
-                .push(index, excess + self.voltage_prices[index].load(simd).abs());
-            self.ahead[index].store(ahead);
-            self.squares[index].store(square);
+            let ahead = square * 2.0 - before.load(simd);
+            let above = fused(ahead - bus.squares[1], step, price.load(simd)).max(0.0);
+            let below = fused(ahead - bus.squares[0], step, price.load(simd)).min(0.0);
+            price.store(above + below);
+            before.store(square);
         }
-        self.steps
-            .share(simd, problem, &prices.flows, &self.squares);
-        for (index, bus) in lines.buses.iter().enumerate().skip(1) {
-            let (price, step) = (
-                self.voltage_prices[index].load(simd),
-                self.steps.of_voltage(simd, index),
-            );
-            let ahead = self.ahead[index].load(simd);
-            let above = fused(ahead - bus.squares[1], step, price).max(0.0);
-            let below = fused(ahead - bus.squares[0], step, price).min(0.0);
-            self.voltage_prices[index].store(above + below);
-        }
-        for (index, line) in lines.lines.iter().enumerate() {
+        for (index, line) in lines.trunk().lines.iter().enumerate() {
             let (flow, square) = (
                 prices.flows[line.slot].load(simd),
-                self.squares[line.child].load(simd),
+                state.squares[line.child].load(simd),
             );
             let (least, limit) = (
                 exact::square(flow) * square,
@@ -229,7 +223,7 @@ impl Refiner {
             };
             // Until its price has used up the gain from its losses, a line loses the most it can.
             let price = self.current_prices[index].load(simd);
-            let gain = prices.terms(simd, lines, index, None).losses + price;
+            let gain = terms(simd, prices, (index, line), None).losses + price;
             let step = self.steps.of_current(simd, problem, index);
             let [low, high] = [
                 fused(least - limit, step, price),
@@ -243,29 +237,44 @@ impl Refiner {
 
     /// Raises the totals' prices while that saves more on the lines' own ceilings than it costs.
     #[inline(always)]
-    fn move_totals<S: Simd>(&mut self, simd: S, problem: &Problem, totals: &Totals, stride: f32) {
-        let (lines, prices) = (problem.lines, &self.search.prices);
-        let (mut cost, mut saving) = (C32::splat(simd, narrow(totals.bound)), C32::zero(simd));
-        for (index, (line, &centre)) in zip(&lines.lines, &totals.centres).enumerate() {
+    fn move_totals<S: Simd>(
+        &mut self,
+        simd: S,
+        search: &Search,
+        (problem, totals): (&Problem, &Totals),
+        stride: f32,
+    ) {
+        let (lines, prices) = (problem.lines, &search.prices);
+        let mut costs = [
+            F32::splat(simd, totals.bounds[0] as f32),
+            F32::splat(simd, totals.bounds[1] as f32),
+        ];
+        let mut savings = [F32::splat(simd, 0.0); 2];
+        for (index, (line, rows)) in zip(&lines.lines, &totals.rows).enumerate() {
             let (flow, square) = (
                 prices.flows[line.slot].load(simd),
-                self.squares[line.child].load(simd),
+                search.state.squares[line.child].load(simd),
             );
-            let (weight, ceiling) = (
-                C32::splat(simd, lines.weight(index)),
-                &problem.flows.ceilings[index],
-            );
-            let own = exact::square(flow) * square;
-            cost -= weight * (own - along(flow, centre * 2.0) * square);
-            let most = (along(flow, ceiling.centre * 2.0) * square + ceiling.bound)
-                .min(ceiling.current.powi(2));
-            let is_capped = prices.terms(simd, lines, index, None).losses.simd_gt(0.0);
-            saving += weight * (is_capped.select(most, own) - own);
+            let (own, ceiling) = (exact::square(flow) * square, &problem.flows.ceilings[index]);
+            let most = fused(
+                along(flow, ceiling.centre * 2.0),
+                square,
+                F32::splat(simd, ceiling.bound),
+            )
+            .min(ceiling.current.powi(2));
+            let is_capped = terms(simd, prices, (index, line), None).losses.simd_gt(0.0);
+            let excess = is_capped.select(most, own) - own;
+            for (row, (cost, saving)) in zip(rows, zip(&mut costs, &mut savings)) {
+                *cost -= fused(
+                    along(flow, row.power) + row.voltage,
+                    square,
+                    own * row.current,
+                );
+                *saving = fused(excess, row.current, *saving);
+            }
         }
-        for (price, cost, saving) in [
-            (&mut self.total_prices.re, cost.re, saving.re),
-            (&mut self.total_prices.im, cost.im, saving.im),
-        ] {
+        let prices = [&mut self.total_prices.re, &mut self.total_prices.im];
+        for (price, (cost, saving)) in zip(prices, zip(costs, savings)) {
             let push = (saving - cost) / (saving.abs() + cost.abs() + f32::MIN_POSITIVE);
             price.store(fused(push, stride, price.load(simd)).max(0.0));
         }
@@ -273,22 +282,19 @@ impl Refiner {
 
     /// Tilts each cap, so that it falls at the line's flow.
     #[inline(always)]
-    fn move_caps<S: Simd>(&mut self, simd: S, lines: &Lines, stride: f32) {
-        let prices = &mut self.search.prices;
-        for (hanging, line) in lines.lines[lines.core_lines..].iter().enumerate() {
-            let (bus, square) = (
-                &lines.buses[line.child],
-                self.squares[line.child].load(simd),
+    fn move_caps<S: Simd>(&mut self, simd: S, search: &mut Search, lines: &Lines, stride: f32) {
+        let prices = &mut search.prices;
+        for (hanging, line) in lines.trunk().lines[lines.core_lines..].iter().enumerate() {
+            let (cap, square) = (
+                &mut prices.caps[hanging],
+                search.state.squares[line.child].load(simd),
             );
-            let mut centre = prices.caps[hanging].centre.load(simd);
             if stride > 0.0 {
                 let power = prices.flows[line.slot].load(simd) * square;
-                centre += (self.touched[hanging].load(simd) - power) * stride;
+                cap.centre
+                    .accumulate((self.touched[hanging].load(simd) - power) * stride);
             }
-            let (cap, [low, high]) = self.corners[hanging].cap(line, bus, centre);
-            let share = (square - bus.squares[0]) / (bus.squares[1] - bus.squares[0]);
-            self.touched[hanging].store(low + (high - low) * share.max(0.0).min(1.0));
-            prices.caps[hanging] = cap;
+            self.touched[hanging].store(self.envelopes[hanging].lower(line, cap, square));
         }
     }
 }

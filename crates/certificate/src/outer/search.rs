@@ -4,277 +4,269 @@
 //! state, and a few more find the prices that make it stationary: those of the drops add up
 //! towards the interface, as currents do, and those of power follow outwards, as voltages do.
 
-use std::array::from_fn;
+use std::iter::zip;
 
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 use grid::{Limit, narrow};
 
-use super::lines::{End, Lines};
+use super::cycles::Loops;
+use super::laterals::Place;
+use super::lines::{End, Line, Lines, Part};
+use super::outskirts::Outskirts;
 use super::polygon::Curve;
 use super::prices::Prices;
-use super::state::{close, flow};
-use super::{Hint, Hinted, Problem};
-use crate::exact::{conj_times, times};
+use super::state::{State, gather};
+use super::sum::Sum;
+use super::terms::{Above, Terms};
+use super::{Hinted, LANES, Problem, of_lane};
 
-pub const LANES: usize = F32s::LANES;
-/// Rounds towards the state, towards its prices, and towards those that allow for the ceilings.
-const FLOW_ROUNDS: usize = 3;
+/// Rounds towards the state's own prices, before those that allow for the ceilings.
 const TANGENT_ROUNDS: usize = 2;
-const CAPPED_ROUNDS: usize = 2;
+
+/// What the first pass finds, with one hint in each lane.
+pub struct Found {
+    pub curves: [[Curve; 2]; LANES],
+    /// About what the ceilings add to each bound, and about each hint's exchange.
+    pub slacks: F32s,
+    pub exchanges: C32s,
+}
 
 /// Working space, with one hint in each lane.
 #[derive(Clone, Debug)]
 pub struct Search {
     pub prices: Prices,
-    /// What each bus injects.
-    powers: Vec<C32s>,
-    /// The hints' prices of squared voltages, each with its bus and lane.
-    pub limited: Vec<(usize, usize, f32)>,
-    /// By slot: what the last round's losses and limits add to the price of a squared voltage.
-    pub sources: Vec<F32s>,
+    pub state: State,
+    outskirts: Outskirts,
+    /// By device.
+    pub outputs: Vec<C32s>,
+    /// By bus: the price of its squared voltage's limit, which is negative at the lower one.
+    pub voltage_prices: Vec<F32s>,
+    /// By bus: what the last round's losses and limits add to that.
+    sources: Vec<F32s>,
     /// The price of each loop.
     loops: Vec<F32s>,
-    /// Whether the short loops are priced in their place.
-    pub is_careful: bool,
-    /// The slots of the core's sweep.
-    pub core: Vec<C32s>,
 }
 
 impl Search {
     pub fn new(lines: &Lines) -> Self {
         Self {
             prices: Prices::new(lines),
-            powers: vec![C32s::ZERO; lines.buses.len()],
-            limited: Vec::new(),
-            sources: vec![F32s::ZERO; lines.slots()],
+            state: State::new(lines),
+            outskirts: Outskirts::new(&lines.laterals),
+            outputs: vec![C32s::ZERO; lines.ranges.len()],
+            voltage_prices: vec![F32s::ZERO; lines.buses.len()],
+            sources: vec![F32s::ZERO; lines.buses.len()],
             loops: vec![F32s::ZERO; lines.loops.len()],
-            is_careful: false,
-            core: vec![C32s::ZERO; lines.core.slots],
         }
     }
 
-    /// The bounds from up to sixteen hints, in the first lanes, and about what their ceilings cost.
+    /// The first pass, for up to sixteen hints. Its rounds visit only the trunk.
     #[inline(always)]
-    pub fn run<S: Simd>(
-        &mut self,
-        simd: S,
-        problem: &Problem,
-        hints: &[Hinted],
-    ) -> ([[Curve; 2]; LANES], F32s) {
-        self.find_state(simd, problem, hints);
-        self.enter_all(problem.lines, hints);
-        for _ in 0..TANGENT_ROUNDS {
-            self.reprice::<S, false>(simd, problem);
-        }
-        let hinted_price = self.mean_price(simd, problem);
-        for round in 0..CAPPED_ROUNDS {
+    pub fn run<S: Simd>(&mut self, simd: S, problem: &Problem, hints: &[Hinted]) -> Found {
+        let (lines, trunk) = (problem.lines, problem.lines.trunk());
+        self.start(simd, (problem, trunk), hints);
+        let exchanges = self.state.exchanges(simd, lines, &self.prices.flows);
+        let mut hinted_price = C32::zero(simd);
+        for round in 0..TANGENT_ROUNDS + 2 {
             // Ceilings shift the prices that devices see, which would move them off the hint's
             // outputs. Any direction gives a valid bound, so turn it to cancel the mean shift.
-            if round > 0 {
-                let shift = hinted_price - self.mean_price(simd, problem);
-                self.prices.power[0].accumulate(shift);
+            if round >= TANGENT_ROUNDS {
+                let mean = self.mean_price(simd, problem);
+                if round > TANGENT_ROUNDS {
+                    self.prices.power[0].accumulate(hinted_price - mean);
+                }
+                hinted_price = mean;
             }
-            self.reprice::<S, true>(simd, problem);
-        }
-        problem.curves(simd, &self.prices, &mut self.sources)
-    }
-
-    #[inline(always)]
-    fn load<S: Simd>(&mut self, simd: S, problem: &Problem, hints: &[Hinted]) {
-        for (power, &fixed) in self.powers.iter_mut().zip(&problem.period.fixed) {
-            *power = C32s::splat(narrow(fixed));
-        }
-        let outputs = gathered(hints);
-        for (index, range) in problem.ranges.iter().enumerate() {
-            self.powers[range.bus].accumulate(outputs(index).load(simd));
-        }
-    }
-
-    /// Leaves each line's `S / w` in the prices' flows, and each bus's voltage in place of its price.
-    #[inline(always)]
-    pub fn find_state<S: Simd>(&mut self, simd: S, problem: &Problem, hints: &[Hinted]) {
-        self.load(simd, problem, hints);
-        let Prices {
-            power: voltages,
-            flows: currents,
-            ..
-        } = &mut self.prices;
-        let interface = |lane| problem.band[of_lane(hints, lane).0.end.min(1)] as f32;
-        voltages[0] = C32s {
-            re: F32s(from_fn(interface)),
-            im: F32s::ZERO,
-        };
-        let scale = voltages[0].re.load(simd).recip();
-        for (current, power) in currents.iter_mut().zip(&self.powers) {
-            current.store(power.load(simd).conj() * scale);
-        }
-        currents[voltages.len()..].fill(C32s::ZERO);
-        for rounds_left in (0..FLOW_ROUNDS).rev() {
-            let powers = (rounds_left > 0).then_some(&self.powers[..]);
-            flow(
+            self.reprice(
                 simd,
-                problem.lines,
-                (voltages, currents),
-                powers,
-                &mut self.core,
+                (problem, trunk),
+                &problem.loops,
+                round >= TANGENT_ROUNDS,
             );
         }
+
+        // From here on the sources hold what the sum has on each w.
+        for bus in trunk.buses() {
+            self.sources[bus] = F32s::ZERO;
+        }
+        let mut sum = Sum::new(simd);
+        let into = (&mut sum, &mut self.sources[..]);
+        let state = (&self.outputs[..], &self.state.squares[..]);
+        let slacks = (self.outskirts).add_to(into, (problem, &self.prices.power), state);
+        let (curves, own) = problem.curves(trunk, &self.prices, (sum, &mut self.sources));
+
+        Found {
+            curves,
+            slacks: (slacks + own).into(),
+            exchanges,
+        }
     }
 
-    /// About the exchange at each of up to sixteen hints.
+    /// Finds the hints' state in a part of the network, and starts the prices from their directions and limits.
     #[inline(always)]
-    pub fn exchanges<S: Simd>(&mut self, simd: S, problem: &Problem, hints: &[Hinted]) -> C32s {
-        self.find_state(simd, problem, hints);
-        let (lines, voltages) = (problem.lines, &self.prices.power);
-        let interface = voltages[0].re.load(simd);
-        let mut exchange = C32::splat(simd, narrow(lines.idle)) * (interface * interface)
-            - self.powers[0].load(simd);
-        for line in lines.lines.iter().filter(|line| line.parent == 0) {
-            let flow = times(self.prices.flows[line.slot].load(simd), line.ratio.conj());
-            exchange -= conj_times(voltages[line.child].load(simd), flow) * interface;
-        }
-        exchange.into()
-    }
+    pub fn start<S: Simd>(&mut self, simd: S, (problem, part): (&Problem, Part), hints: &[Hinted]) {
+        gather(simd, hints, &mut self.outputs);
+        let flows = &mut self.prices.flows;
+        (self.state).find(simd, (problem, part), (hints, &self.outputs), flows);
 
-    /// Starts the prices from the hints' directions and limits.
-    #[inline(always)]
-    pub fn enter_all(&mut self, lines: &Lines, hints: &[Hinted]) {
-        self.prices.clear();
-        self.limited.clear();
-        for (lane, (hint, _)) in hints.iter().enumerate() {
-            self.enter(lines, lane, hint);
-        }
-        self.prices.drops.fill(F32s::ZERO);
-        self.sources.fill(F32s::ZERO);
+        self.prices.clear(problem.lines);
+        self.outskirts.clear();
         self.loops.fill(F32s::ZERO);
+        for bus in part.buses() {
+            (
+                self.voltage_prices[bus],
+                self.sources[bus],
+                self.prices.drops[bus],
+            ) = Default::default();
+        }
+        for (lane, (hint, _)) in hints.iter().enumerate() {
+            for &(limit, price) in &hint.prices {
+                self.enter((problem, part), lane, limit, price);
+            }
+        }
         for lane in 0..LANES {
             self.prices.power[0].set_lane(lane, -narrow(of_lane(hints, lane).0.unit()));
         }
     }
 
-    /// Enters the prices of a hint's limits, ignoring any that the network doesn't have.
+    /// Enters the price of a limit, unless the network doesn't have it.
     #[inline(always)]
-    fn enter(&mut self, lines: &Lines, lane: usize, hint: &Hint) {
-        for &(limit, price) in &hint.prices {
-            match limit {
-                Limit::HighVoltage(bus) | Limit::LowVoltage(bus) if bus < lines.buses.len() => {
-                    let sign = if limit == Limit::HighVoltage(bus) {
-                        1.0
-                    } else {
-                        -1.0
-                    };
-                    self.limited
-                        .push((bus, lane, sign * price * lines.buses[bus].scale));
-                }
-                Limit::Current(branch) if branch < lines.ends.len() => {
-                    let ends = &lines.ends[branch];
-                    let flow = self.prices.flows[lines.lines[ends[0].line].slot].lane(lane);
+    fn enter(&mut self, (problem, part): (&Problem, Part), lane: usize, limit: Limit, price: f32) {
+        let lines = problem.lines;
+        let (bus, prices) = match limit {
+            Limit::HighVoltage(bus) if bus < lines.buses.len() => {
+                (bus, [price * lines.buses[bus].scale, 0.0])
+            }
+            Limit::LowVoltage(bus) if bus < lines.buses.len() => {
+                (bus, [-price * lines.buses[bus].scale, 0.0])
+            }
+            Limit::Current(branch) if branch < lines.ends.len() => {
+                let ends @ [End { line, .. }, _] = &lines.ends[branch];
+                if let Some(line) = part.lines.get(*line) {
+                    let flow = self.prices.flows[line.slot].lane(lane);
                     let loading = |end: &End| {
                         (end.power.conj() * flow).re + end.current * flow.norm_sqr() + end.voltage
                     };
                     let end = &ends[usize::from(loading(&ends[1]) > loading(&ends[0]))];
-                    self.prices.price_limit(lane, end, price);
+                    return self.prices.price_limit(lane, end, price);
                 }
-                _ => {}
+                // The tangent will leave about this much on w, which the drops can carry in advance.
+                let (bus, price) = (lines.lines[*line].child, price * ends[0].current);
+                let square = self.state.squares[lines.laterals.places[bus].root].0[lane];
+                (
+                    bus,
+                    [
+                        -price * problem.flows.ceilings[*line].current.powi(2) / square,
+                        price,
+                    ],
+                )
             }
-        }
-    }
-
-    /// One round towards stationary prices, with the losses' ceilings or with tangents alone.
-    #[inline(always)]
-    pub fn reprice<S: Simd, const CAPPED: bool>(&mut self, simd: S, problem: &Problem) {
-        let lines = problem.lines;
-        let (buses, chords) = (lines.buses.len(), lines.loops.len());
-        std::mem::swap(&mut self.prices.drops, &mut self.sources);
-        let drops = &mut self.prices.drops;
-        drops[buses..].copy_from_slice(&self.sources[buses..]);
-        for &(bus, lane, price) in &self.limited {
-            drops[bus].0[lane] += price;
-        }
-        for line in &lines.lines[..chords] {
-            let drop = drops[line.slot].load(simd);
-            drops[line.child].accumulate(-drop);
-            drops[line.parent].accumulate(drop);
-        }
-        for line in lines.lines[chords..].iter().rev() {
-            let drop = drops[line.slot].load(simd);
-            drops[line.parent].accumulate(drop);
-        }
-
-        // Each chord's price of power must agree with the tree's.
-        self.follow::<S, CAPPED>(simd, problem, lines.core_lines);
-        let mut excesses = vec![C32s::ZERO; chords];
-        for (index, (excess, line)) in excesses.iter_mut().zip(&lines.lines).enumerate() {
-            let ceiling = CAPPED.then_some(&problem.flows.ceilings[index]);
-            let own = self.prices.terms(simd, lines, index, ceiling).power;
-            excess.store((self.prices.power[line.child].load(simd) - own) * 0.5);
-        }
-        let changes = close(simd, lines, &excesses, &mut self.core);
-        for (line, change) in lines.lines.iter().zip(changes) {
-            self.prices.drops[line.slot].accumulate(change.re.load(simd));
-        }
-        for (price, change) in self.loops.iter_mut().zip(changes) {
-            price.accumulate(change.im.load(simd));
-        }
-        let loops = match self.is_careful {
-            true => (
-                lines.short_loops(),
-                &lines.short_prices(simd, &self.loops)[..],
-            ),
-            false => (&lines.loops[..], &self.loops[..]),
+            _ => return,
         };
-        (self.prices).price_loops(simd, lines, &problem.flows.ceilings, loops);
-
-        self.follow::<S, CAPPED>(simd, problem, lines.lines.len());
-        for (index, line) in lines.lines[..chords].iter().enumerate() {
-            let ceiling = CAPPED.then_some(&problem.flows.ceilings[index]);
-            let terms = self.prices.terms(simd, lines, index, ceiling);
-            self.sources[line.child].accumulate(-terms.voltage);
+        let Place { root, cell, index } = lines.laterals.places[bus];
+        if cell > 0 && part.lines.len() < lines.lines.len() {
+            self.outskirts.price(index, lane, prices);
+            self.voltage_prices[root].0[lane] += prices[0];
+        } else {
+            self.voltage_prices[bus].0[lane] += prices[0];
         }
     }
 
-    /// Carries the price of power outwards along the tree, up to a given line.
+    /// One round towards stationary prices, with tangents alone unless it `is_capped`.
     #[inline(always)]
-    fn follow<S: Simd, const CAPPED: bool>(&mut self, simd: S, problem: &Problem, end: usize) {
-        let lines = problem.lines;
-        for index in lines.loops.len()..end {
-            let (child, ceiling) = (lines.lines[index].child, problem.ceiling(index));
-            let terms = self
-                .prices
-                .terms(simd, lines, index, CAPPED.then_some(&ceiling));
-            self.prices.power[child].store(terms.power);
-            self.sources[child].store(-terms.voltage);
+    pub fn reprice<S: Simd>(
+        &mut self,
+        simd: S,
+        (problem, part): (&Problem, Part),
+        loops: &Loops,
+        is_capped: bool,
+    ) {
+        let (lines, prices, sources) = (problem.lines, &mut self.prices, &mut self.sources[..]);
+        let (drops, own) = (&mut prices.drops[..], &self.voltage_prices[..]);
+        for line in part.chords {
+            let drop = drops[line.slot].load(simd);
+            sources[line.child].accumulate(-drop);
+            sources[line.parent].accumulate(drop);
+        }
+        for line in part.tree.iter().rev() {
+            let drop = sources[line.child].load(simd) + own[line.child].load(simd);
+            drops[line.child].store(drop);
+            sources[line.parent].accumulate(drop);
+        }
+
+        let capped = is_capped.then_some(problem);
+        if !part.chords.is_empty() {
+            // Each chord's price of power must agree with the tree's.
+            follow(
+                simd,
+                (prices, sources),
+                (&part.lines[..lines.core_lines], part.chords.len()),
+                capped,
+            );
+            for (index, (excess, line)) in zip(&mut self.state.core.drops, part.chords).enumerate()
+            {
+                let own = terms(simd, prices, (index, line), capped).power;
+                excess.store((prices.power[line.child].load(simd) - own) * 0.5);
+            }
+            let changes = self.state.core.close(simd, lines);
+            for (line, change) in zip(part.lines, changes) {
+                prices.drops[line.slot].accumulate(change.re.load(simd));
+            }
+            for (price, change) in zip(&mut self.loops, changes) {
+                price.accumulate(change.im.load(simd));
+            }
+            prices.price_loops(simd, loops, &loops.prices(simd, &self.loops));
+        }
+
+        follow(
+            simd,
+            (prices, sources),
+            (part.lines, part.chords.len()),
+            capped,
+        );
+        for chord @ (_, line) in part.chords.iter().enumerate() {
+            sources[line.child].accumulate(-terms(simd, prices, chord, capped).voltage);
         }
     }
 
-    /// The mean price at the devices, by their size.
+    /// The mean price in the trunk, by the size of each bus's devices.
     #[inline(always)]
     fn mean_price<S: Simd>(&self, simd: S, problem: &Problem) -> C32<S> {
         let (mut sum, mut size) = (C32::zero(simd), f32::MIN_POSITIVE);
-        for range in &problem.ranges {
-            sum += self.prices.power[range.bus].load(simd) * range.size;
-            size += range.size;
+        for bus in problem.lines.trunk().buses() {
+            sum += self.prices.power[bus].load(simd) * problem.sizes[bus];
+            size += problem.sizes[bus];
         }
         sum * F32::splat(simd, size.recip())
     }
 }
 
-/// Gives one device's outputs, with a hint in each lane.
+/// Carries the price of power outwards along some lines, after their chords.
 #[inline(always)]
-pub fn gathered<'a>(hints: &[Hinted<'a>]) -> impl Fn(usize) -> C32s + use<'a> {
-    let outputs: [_; LANES] = from_fn(|lane| of_lane(hints, lane).1);
-    #[inline(always)]
-    move |device| {
-        let mut lanes = C32s::ZERO;
-        for (lane, outputs) in outputs.iter().enumerate() {
-            lanes.set_lane(lane, outputs[device]);
-        }
-        lanes
+fn follow<S: Simd>(
+    simd: S,
+    (prices, sources): (&mut Prices, &mut [F32s]),
+    (lines, chords): (&[Line], usize),
+    capped: Option<&Problem>,
+) {
+    for own @ (_, line) in lines.iter().enumerate().skip(chords) {
+        let terms = terms(simd, prices, own, capped);
+        prices.power[line.child].store(terms.power);
+        sources[line.child].store(-terms.voltage);
     }
 }
 
-/// Spare lanes repeat the last hint.
+/// A line's terms, with a problem's ceilings or with tangents alone.
 #[inline(always)]
-fn of_lane<'a>(hints: &[Hinted<'a>], lane: usize) -> Hinted<'a> {
-    hints[lane.min(hints.len() - 1)]
+pub fn terms<S: Simd>(
+    simd: S,
+    prices: &Prices,
+    (index, line): (usize, &Line),
+    capped: Option<&Problem>,
+) -> Terms<S> {
+    let priced = prices.of_line(simd, index, line);
+    match capped {
+        Some(problem) => priced.terms(line, prices.above(problem, index)),
+        None => priced.terms(line, Above::Tangent),
+    }
 }

@@ -7,13 +7,14 @@ use grid::lanes::{C32s, F32, F32s, Simd, prelude::*};
 
 use super::Problem;
 use super::lines::Lines;
+use super::state::State;
 use crate::exact::{fused, square};
 
 /// A price of 1 moves a device by this share of its size. At 2 the rounds no longer settle.
-pub const DEVICE_PACE: f32 = 0.5;
+pub const DEVICE_PACE: f32 = 0.4;
 /// The steps of the limits' prices. Each times the devices' must stay below about 4/3.
-const VOLTAGE_PACE: f32 = 1.3 / DEVICE_PACE;
-const CURRENT_PACE: f32 = 1.0 / DEVICE_PACE;
+const VOLTAGE_PACE: f32 = 1.05 / DEVICE_PACE;
+const CURRENT_PACE: f32 = 0.55 / DEVICE_PACE;
 /// The least that a voltage is taken to move, and a flow in the core as a multiple of its greatest.
 const LEAST_VOLTAGE: f32 = 0.02;
 const LEAST_CORE_FLOW: f32 = 4.0;
@@ -22,8 +23,8 @@ const NEAR: f32 = 0.9;
 
 #[derive(Clone, Debug)]
 pub struct Steps {
-    /// By bus: how far its w would move.
-    voltages: Vec<F32s>,
+    /// By bus: the step of its price.
+    pub voltages: Vec<F32s>,
     /// By slot: how far its line's flow would move.
     flows: Vec<F32s>,
     /// By bus: what its w gains from its own injection, and the size of its devices.
@@ -40,6 +41,7 @@ impl Steps {
         Self {
             voltages: vec![F32s::ZERO; depths.len()],
             flows: vec![F32s::ZERO; lines.slots()],
+
             sizes: vec![0.0; depths.len()],
             depths,
         }
@@ -52,57 +54,59 @@ impl Steps {
         }
     }
 
-    /// Notes the lanes in which a bus pushes: those where `strain` is above zero.
+    /// Finds the steps from a new state with each line's `S / w`. A bus pushes if it has a price, or is about to pass a limit.
     #[inline(always)]
-    pub fn push<S: Simd>(&mut self, bus: usize, strain: F32<S>) {
-        let zero = F32::splat(strain.simd, 0.0);
-        self.voltages[bus].store(
-            strain
-                .simd_gt(0.0)
-                .select(zero + self.depths[bus].recip(), zero),
+    pub fn share<S: Simd>(
+        &mut self,
+        simd: S,
+        problem: &Problem,
+        (state, own): (&State, &[C32s]),
+        prices: &[F32s],
+    ) {
+        let (lines, zero) = (problem.lines, F32::splat(simd, 0.0));
+        let (voltages, flows, tree) = (
+            &mut self.voltages[..],
+            &mut self.flows[..],
+            lines.whole().tree,
         );
-    }
-
-    /// Finds the steps from those pushes, each line's `S / w`, and each bus's w.
-    #[inline(always)]
-    pub fn share<S: Simd>(&mut self, simd: S, problem: &Problem, flows: &[C32s], squares: &[F32s]) {
-        let (chords, zero) = (problem.lines.loops.len(), F32::splat(simd, 0.0));
-        let tree = &problem.lines.lines[chords..];
-        for line in tree.iter().rev() {
-            let push = self.voltages[line.child].load(simd);
-            self.voltages[line.parent].accumulate(push);
+        for (index, bus) in lines.buses.iter().enumerate() {
+            let ahead =
+                square(state.voltages[index].load(simd)) * 2.0 - state.squares[index].load(simd);
+            let excess = (ahead - bus.squares[1]).max(-ahead + bus.squares[0]);
+            let is_pushing = excess.max(prices[index].load(simd).abs()).simd_gt(0.0);
+            voltages[index].store(is_pushing.select(zero + self.depths[index].recip(), zero));
         }
-        (self.voltages[0], self.flows[0]) = Default::default();
-        for (line, ceiling) in tree.iter().zip(&problem.flows.ceilings[chords..]) {
-            let own = square(flows[line.slot].load(simd)) * squares[line.child].load(simd);
+        for line in tree.iter().rev() {
+            let push = voltages[line.child].load(simd);
+            voltages[line.parent].accumulate(push);
+        }
+        (voltages[0], flows[0]) = Default::default();
+        for (line, ceiling) in tree
+            .iter()
+            .zip(&problem.flows.ceilings[lines.loops.len()..])
+        {
+            let own = square(own[line.child].load(simd)) * state.squares[line.child].load(simd);
             let is_near = own.simd_gt(NEAR * ceiling.current.powi(2));
-            let above = self.voltages[line.parent].load(simd) + is_near.select(zero + 1.0, zero);
-            let price = fused(
-                self.voltages[line.child].load(simd),
-                2.0 * line.length,
-                above,
-            );
-            self.voltages[line.child].store(price);
-            self.flows[line.child].store(price * self.sizes[line.child]);
+            let above = voltages[line.parent].load(simd) + is_near.select(zero + 1.0, zero);
+            let price = fused(voltages[line.child].load(simd), 2.0 * line.length, above);
+            voltages[line.child].store(price);
+            flows[line.child].store(price * self.sizes[line.child]);
         }
         for line in tree.iter().rev() {
-            let flow = self.flows[line.child].load(simd);
-            self.flows[line.parent].accumulate(flow);
+            let flow = flows[line.child].load(simd);
+            flows[line.parent].accumulate(flow);
         }
         for line in tree {
-            let (flow, above) = (self.flows[line.child], self.voltages[line.parent]);
-            self.voltages[line.child].store(fused(
-                flow.load(simd),
-                2.0 * line.length,
-                above.load(simd),
-            ));
+            let (flow, above) = (
+                flows[line.child].load(simd),
+                voltages[line.parent].load(simd),
+            );
+            voltages[line.child].store(fused(flow, 2.0 * line.length, above));
         }
-    }
 
-    #[inline(always)]
-    pub fn of_voltage<S: Simd>(&self, simd: S, bus: usize) -> F32<S> {
-        (self.voltages[bus].load(simd).max(LEAST_VOLTAGE) * (self.depths[bus] / VOLTAGE_PACE))
-            .recip()
+        for (moved, depth) in voltages.iter_mut().zip(&self.depths) {
+            moved.store((moved.load(simd).max(LEAST_VOLTAGE) * (depth / VOLTAGE_PACE)).recip());
+        }
     }
 
     #[inline(always)]

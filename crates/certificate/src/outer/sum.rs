@@ -36,6 +36,11 @@ impl<S: Simd> Sum<S> {
     }
 
     #[inline(always)]
+    pub fn simd(&self) -> S {
+        self.block.simd
+    }
+
+    #[inline(always)]
     pub fn add(&mut self, one: F32<S>, other: F32<S>) {
         self.block += one + other;
         self.size += one.abs() + other.abs();

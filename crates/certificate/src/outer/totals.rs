@@ -12,22 +12,30 @@ use num_complex::Complex32;
 
 use super::flows::Flows;
 use super::lines::{Lines, ROUNDING, up};
-use super::mesh::{response, rounding};
+use super::mesh::{respond_to_block, response, rounding};
+use super::offsets::Offset;
 use crate::physics::Unproven;
 use crate::physics::circuit::Circuit;
 use crate::physics::disc::{Disc, abs};
 use crate::physics::sweep::Sweep;
+use crate::polygon::dot;
 
-/// Each round narrows the voltages, and so the currents.
-const DISC_ROUNDS: usize = 2;
 const BOTH: Complex = Complex::new(1.0, 1.0);
 
-/// Every feasible state has `Σ z (l - 2 centre · S) <= bound`, in its real and its imaginary part.
-/// The sum is over the core's lines, but for the feed.
+/// One inequality for the active losses, and one for the reactive: on every feasible state, the core's
+/// lines' rows add up to at most the bound.
 #[derive(Clone, Debug)]
 pub struct Totals {
-    pub centres: Vec<Complex32>,
-    pub bound: Complex,
+    pub rows: Vec<[Row; 2]>,
+    pub bounds: [f64; 2],
+}
+
+/// `power · S + current l + voltage w_child`.
+#[derive(Clone, Copy, Debug)]
+pub struct Row {
+    pub power: Complex32,
+    pub current: f32,
+    pub voltage: f32,
 }
 
 /// The core, seen from its root.
@@ -37,17 +45,6 @@ pub struct Rooted {
     buses: Vec<usize>,
     sweep: Sweep,
     negatives: Vec<Complex>,
-}
-
-impl Lines {
-    /// A line's weight in the totals.
-    #[inline(always)]
-    pub fn weight(&self, line: usize) -> Complex32 {
-        match self.feed == Some(line) {
-            true => Complex32::ZERO,
-            false => self.lines[line].impedance,
-        }
-    }
 }
 
 impl Rooted {
@@ -64,35 +61,33 @@ impl Rooted {
         })
     }
 
-    pub fn totals(&self, lines: &Lines, flows: &Flows) -> Totals {
+    #[inline(always)]
+    pub fn totals<S: Simd>(&self, simd: S, lines: &Lines, flows: &Flows) -> Totals {
         let voltages = |injected: &[Disc]| self.voltages(lines, &self.rises(injected));
-        let injected = lines.core_currents(&flows.core_powers, DISC_ROUNDS, voltages);
-        let (rises, currents) = (self.rises(&injected), response(&lines.core, &injected));
-        let error = |disc: &Disc| up(rounding(&lines.core) * disc.most());
-        let errors = lines.core.bound_one(injected.iter().map(error));
-        let voltages = self.voltages(lines, &rises);
-        let (mut centres, mut bound) = (Vec::new(), self.spread(&injected, &rises));
-        for (index, line) in lines.lines[..lines.core_lines].iter().enumerate() {
-            let slot = lines.core.first_terminal + index;
-            let (current, voltage) = (currents[slot], voltages[line.child]);
-            let (centre, size) = (current.centre / voltage.centre, abs(current.centre));
-            let most = current.most().min(flows.ceilings[index].current.into());
-            let (weight, error) = (widen(lines.weight(index)), f64::from(errors[slot]));
-
-            // The linear term is in I, and `centre · S` matches it only at the voltage's centre.
-            let turning = abs(centre) * most * (voltage.radius + ROUNDING * voltage.most());
-            let loose = 2.0 * (turning + error * (most + size + error));
-            let reach = most + size + abs(centre) * f64::from(lines.buses[line.child].voltages[1]);
-            let rounding = f64::from(2.0 * line.rounding * line.length) * reach * reach;
-            let skew = 2.0 * f64::from(line.skew) * rises[line.parent].radius * current.radius;
-            if lines.feed != Some(index) {
-                bound += Complex::new(weight.re.abs(), weight.im.abs()) * loose
-                    - weight * (size * size)
-                    + BOTH * (rounding + skew);
-            }
-            centres.push(narrow(centre.conj()));
+        let injected = lines.core_currents(&flows.core_powers, voltages);
+        let rises = self.rises(&injected);
+        let (voltages, (mut bound, weights)) =
+            (self.voltages(lines, &rises), self.spread(&injected, &rises));
+        let mut offsets = vec![Offset::default(); lines.core_buses];
+        for &bus in &self.buses[1..] {
+            let (Disc { centre, radius }, rise) = (injected[bus], rises[bus]);
+            let voltage = (voltages[bus], rise.centre.im.abs() + rise.radius);
+            offsets[bus] = Offset::new(
+                flows.core_corners(simd, bus),
+                centre,
+                &lines.buses[bus],
+                voltage,
+            );
+            bound += weights[bus] * (offsets[bus].bound - radius * radius);
         }
-        Totals { centres, bound }
+        let buses = Buses {
+            injected,
+            rises,
+            voltages,
+            offsets,
+            weights,
+        };
+        buses.totals(lines, flows, bound)
     }
 
     /// For each bus of the core, a disc for its voltage less the root's.
@@ -131,16 +126,90 @@ impl Rooted {
     }
 
     /// The most of `dᴴ (Re Z) d` and of `dᴴ (Im Z) d`, where d is the currents' offset from their centres.
-    fn spread(&self, injected: &[Disc], rises: &[Disc]) -> Complex {
+    /// With it comes what each falls by, for each unit that a bus's `|d|²` is short of its most.
+    fn spread(&self, injected: &[Disc], rises: &[Disc]) -> (Complex, Vec<Complex>) {
         let radius = |&bus: &usize| up(injected[bus].radius);
         let voltages = (self.sweep).solve_one(self.buses.iter().map(|bus| radius(bus).into()));
-        let term = |((bus, voltage), negative): ((&usize, Complex32), &Complex)| {
-            let radius = f64::from(radius(bus));
-            let rounding = BOTH * (3.0 * rounding(&self.sweep) * rises[*bus].radius);
-            (widen(voltage) + negative * radius + rounding) * radius
-        };
-        let terms = zip(zip(&self.buses, voltages), &self.negatives);
-        terms.skip(1).map(term).sum()
+        let (mut most, mut weights) = (Complex::ZERO, vec![Complex::ZERO; injected.len()]);
+        for ((bus, voltage), negative) in zip(zip(&self.buses, voltages), &self.negatives).skip(1) {
+            let (radius, voltage) = (f64::from(radius(bus)), widen(voltage));
+            let rounding = BOTH * (6.0 * rounding(&self.sweep) * rises[*bus].radius);
+            most += (voltage + negative * radius + rounding) * radius;
+            weights[*bus] = Complex::new(voltage.re.max(0.0), voltage.im.max(0.0)) / radius;
+        }
+        (most, weights)
+    }
+}
+
+/// What is known of each bus of the core.
+struct Buses {
+    injected: Vec<Disc>,
+    rises: Vec<Disc>,
+    voltages: Vec<Disc>,
+    offsets: Vec<Offset>,
+    weights: Vec<Complex>,
+}
+
+impl Buses {
+    /// Restates the losses of the offsets' currents, and the buses' powers, in terms of the lines.
+    fn totals(&self, lines: &Lines, flows: &Flows, mut bound: Complex) -> Totals {
+        let currents = response(&lines.core, &self.injected);
+        let error = |disc: &Disc| up(rounding(&lines.core) * disc.most());
+        let errors = lines.core.bound_one(self.injected.iter().map(error));
+        let mut rows = Vec::with_capacity(lines.core_lines);
+        for (index, line) in lines.lines[..lines.core_lines].iter().enumerate() {
+            let slot = lines.core.first_terminal + index;
+            let (current, voltage) = (currents[slot], self.voltages[line.child]);
+            let (centre, size) = (current.centre / voltage.centre, abs(current.centre));
+            let most = current.most().min(flows.ceilings[index].current.into());
+            let (z, error) = (widen(line.impedance), f64::from(errors[slot]));
+            let (highest, length) = (f64::from(line.voltages[0]), f64::from(line.length));
+
+            // The linear term is in I, and `centre · S` matches it only at the voltage's centre.
+            let turning = abs(centre) * most * (voltage.radius + ROUNDING * voltage.most());
+            let loose = 2.0 * (turning + error * (most + size + error));
+            let skew = 4.0 * f64::from(line.skew) * self.rises[line.parent].radius * current.radius;
+            let [parent, child] = [line.parent, line.child].map(|bus| self.offsets[bus]);
+            let [above, below] = [line.parent, line.child].map(|bus| self.weights[bus]);
+            let (arriving, power) = (
+                parent.power * widen(line.ratio),
+                most * (highest + length * most),
+            );
+            let of_voltage = if line.slot == line.child {
+                child.voltage
+            } else {
+                0.0
+            };
+            let reach = most + size + abs(centre) * highest;
+            let sizes = BOTH * (length * reach * reach)
+                + above * (arriving.l1_norm() * power)
+                + below * (child.power.l1_norm() * power - of_voltage * highest * highest);
+            let weight = if lines.feed == Some(index) {
+                Complex::ZERO
+            } else {
+                z
+            };
+            if lines.feed != Some(index) {
+                bound += Complex::new(z.re.abs(), z.im.abs()) * loose - z * (size * size)
+                    + sizes * f64::from(2.0 * line.rounding)
+                    + BOTH * skew;
+            }
+            let row = |weight: f64, above: f64, below: f64| Row {
+                power: narrow(
+                    centre.conj() * (-2.0 * weight) + arriving * above - child.power * below,
+                ),
+                current: (weight - dot(arriving, z) * above) as f32,
+                voltage: (-of_voltage * below) as f32,
+            };
+            rows.push([
+                row(weight.re, above.re, below.re),
+                row(weight.im, above.im, below.im),
+            ]);
+        }
+        Totals {
+            rows,
+            bounds: [bound.re, bound.im],
+        }
     }
 }
 
@@ -149,13 +218,9 @@ impl Rooted {
 #[inline(always)]
 fn negatives<S: Simd>(simd: S, sweep: &Sweep, buses: usize) -> Vec<Complex> {
     let (mut rows, mut sums) = (vec![C32s::ZERO; buses], vec![Complex::ZERO; buses]);
-    let mut slots = vec![C32s::ZERO; sweep.slots];
+    let mut slots = Vec::new();
     for (batch, sums) in sums.chunks_mut(C32s::LANES).enumerate() {
-        slots.fill(C32s::ZERO);
-        for lane in 0..sums.len() {
-            slots[batch * C32s::LANES + lane].set_lane(lane, Complex32::ONE);
-        }
-        sweep.solve(simd, &mut slots);
+        respond_to_block(simd, sweep, (batch, buses), &mut slots);
         let mut columns = C32s::ZERO;
         for (row, voltage) in zip(&mut rows, &slots) {
             let mut below = -voltage.load(simd);
