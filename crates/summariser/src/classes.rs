@@ -18,17 +18,18 @@ const AMPLE_DAYS: f64 = 4.0;
 /// Nor does one whose limits close in to this share of their span, as an end charge near 1 makes them.
 const NARROW: f64 = 0.05;
 /// Blocks that markets trade, in periods, and their weights in choosing the classes' durations.
-const BLOCKS: [(f64, f64); 5] = [
-    (4.0, 1.0),
+const BLOCKS: [(f64, f64); 6] = [
+    (4.0, 1.5),
     (8.0, 1.0),
     (12.0, 1.0),
     (16.0, 1.0),
     (24.0, 1.0),
+    (36.0, 1.0),
 ];
 /// The batteries are judged by this many of them, evenly spread by power.
 const SAMPLES: usize = 16;
 /// With each further class of battery, the share that it must add to the blocks. Each costs two poles.
-const CLASS_WORTHS: [f64; MOST_BATTERY_CLASSES - 1] = [0.02, 0.04];
+const CLASS_WORTHS: [f64; MOST_BATTERY_CLASSES - 1] = [0.02, 0.015];
 const MOST_BATTERY_CLASSES: usize = 3;
 const MOST_CHARGER_CLASSES: usize = 2;
 /// A class of chargers must be able to shift this share of what all stores can.

@@ -18,9 +18,9 @@ use crate::classes::Fleet;
 const LEVEL: f64 = 0.004;
 /// The share of its power at which a battery makes up an end charge, as late as it can.
 const END_PACE: f64 = 0.5;
-/// Levelling takes this share of the slowest store's power from the poles, unless it would then
-/// last longer than this.
-const LEVELLING_PACE: f64 = 0.25;
+/// Each store levels at this share of its power, unless it would then last longer than this. A pace
+/// that fell with what is left would never end, where every cycle starts afresh.
+const LEVELLING_PACE: f64 = 0.4;
 const MOST_PERIODS: f64 = 16.0;
 /// A battery that is nearer to a limit than so many periods of its power leaves at once.
 const CLEAR: f64 = 2.0;
@@ -64,16 +64,11 @@ pub fn resume(day: &Day, fleet: &Fleet, outputs: &mut [Vec<f64>], fixed: &[bool]
             .filter(|it| it.abs() > LEVEL * member.total)
             .unwrap_or(0.0)
     };
-    let slowest = members
-        .iter()
-        .map(|it| surplus(it).abs() / it.power)
-        .fold(0.0, f64::max);
-    let periods = (slowest / LEVELLING_PACE).ceil().clamp(1.0, MOST_PERIODS);
     for member in &members {
         let (index, store) = (member.store, &day.stores[member.store]);
         let (mut energy, device) = (store.energy, &day.devices[store.device]);
         let mut surplus = surplus(member);
-        let even = surplus.abs() / periods;
+        let pace = (LEVELLING_PACE * member.power).max(surplus.abs() / MOST_PERIODS);
         for (period, outputs) in outputs.iter_mut().enumerate() {
             let (output, resting) = (&mut outputs[index], store.drain(begun(index, period)));
             if !fixed[period] {
@@ -93,7 +88,7 @@ pub fn resume(day: &Day, fleet: &Fleet, outputs: &mut [Vec<f64>], fixed: &[bool]
                 } else {
                     0.0
                 };
-                let fastest = even.min(member.power).max(clear);
+                let fastest = pace.max(clear).min(member.power);
                 let after = energy - resting - surplus.clamp(-fastest, fastest);
                 let drain = energy - after.max(least).min(store.energy_max[period]);
                 *output = begun(index, period);

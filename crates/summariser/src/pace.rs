@@ -1,35 +1,31 @@
 //! How much of their power the network lets the stores use.
 
 use certificate::power_range;
-use grid::{Day, Kind, PERIOD};
-use tracer::{Goal, LANES, Margin, Pull, Task};
+use grid::{Day, Kind, PERIOD, Store};
+use tracer::{Goal, LANES, Margin, Pull, Ring, Task};
 
 use crate::Error;
-use crate::across::{Across, Traced};
+use crate::across::Across;
 
 /// A pole is part of every cell, so it needs more room than a ring's witness.
 const MARGIN: Margin = Margin {
     voltage: 0.014,
-    current: 0.03,
+    current: 0.015,
 };
 const MOST_OF_ROOM: f64 = 0.25;
-/// A store that gives way by a twentieth costs as much as a plant that is curtailed by as much.
+/// A battery gives way by a twentieth for each further unit of price at its bus. A plant is curtailed at 1.
 const FIRMNESS: f64 = 10.0;
-/// Each round slows a battery by at most this share, so that those behind one limit share it.
-const MOST_CUT: f64 = 0.3;
-const MOST_ROUNDS: usize = 6;
+/// The price up to which a battery doesn't give way at all. Charging must outweigh the goal's own price.
+const CHARGING_PRICE: f64 = 1.4;
+const RELEASING_PRICE: f64 = 0.2;
+/// What each hour of a battery's energy adds to that. A short one can trade all it holds with less power.
+const PRICE_OF_HOUR: f64 = 4.0;
+const MOST_HOURS: f64 = 4.0;
 /// A smaller cut is the tracer's noise.
-pub const LEAST_CUT: f64 = 0.015;
+const LEAST_CUT: f64 = 0.015;
+const LEAST_SHARE: f64 = 0.02;
 /// The periods of a day that are judged, each for charging and for releasing.
 const SAMPLES: usize = LANES / 2;
-
-/// What the stores are asked to do in one period. Each may stop short of it.
-pub struct Wish {
-    /// For each store, its output at rest and the one that is asked.
-    ends: Vec<[f64; 2]>,
-    ranges: Vec<[f64; 2]>,
-    targets: Vec<f64>,
-}
 
 /// The poles' margin, which is less where voltages have little room to rise.
 pub fn margin(day: &Day) -> Margin {
@@ -55,52 +51,67 @@ pub fn task<'a>(period: usize, goal: Goal, margin: Margin) -> Task<'a> {
     }
 }
 
+/// All batteries are asked to charge, or to release, at full power. Each may stop short of it.
+struct Wish {
+    period: usize,
+    ranges: Vec<[f64; 2]>,
+    targets: Vec<f64>,
+    /// What each battery is asked for, and zero for a charger.
+    asked: Vec<f64>,
+}
+
 impl Wish {
-    pub fn new(ends: Vec<[f64; 2]>) -> Self {
-        let ranges = ends
-            .iter()
-            .map(|&[rest, asked]| [rest.min(asked), rest.max(asked)]);
-        // The target is far enough beyond what is asked to outweigh a goal's price of power.
-        let target = |&[rest, asked]: &[f64; 2]| {
-            asked + (asked - rest) * if asked < rest { 0.7 } else { 0.0 } / FIRMNESS
+    fn new(day: &Day, period: usize, releases: bool) -> Self {
+        let figures = day.period(period);
+        let own = |store: &Store| {
+            if day.devices[store.device].kind != Kind::Battery {
+                return ([store.plan[period]; 2], store.plan[period], 0.0);
+            }
+            let asked = power_range(day, &figures, store.device)[usize::from(releases)];
+            let hours = (store.energy_max[0] - store.energy_min[0]) / asked.abs();
+            let price = [CHARGING_PRICE, RELEASING_PRICE][usize::from(releases)]
+                + PRICE_OF_HOUR * hours.min(MOST_HOURS);
+            let target = asked * (1.0 + price / (2.0 * FIRMNESS));
+            ([asked.min(0.0), asked.max(0.0)], target, asked)
         };
+        let (ranges, targets, asked) = day.stores.iter().map(own).collect();
         Self {
-            ranges: ranges.collect(),
-            targets: ends.iter().map(target).collect(),
-            ends,
+            period,
+            ranges,
+            targets,
+            asked,
         }
     }
 
-    pub fn task(&self, period: usize, goal: Goal, margin: Margin) -> Task<'_> {
+    fn task(&self, margin: Margin) -> Task<'_> {
         Task {
             store_power: &self.ranges,
             store_pull: Some(Pull {
                 outputs: &self.targets,
                 weight: FIRMNESS,
             }),
-            ..task(period, goal, margin)
+            hasty: false,
+            ..task(self.period, Goal::Support([-1.0, 0.0]), margin)
         }
     }
 
-    /// The share of its way by which each store stopped short.
-    pub fn cuts(&self, day: &Day, traced: &Traced) -> Vec<f64> {
-        let outputs = &traced.witness.ends[0].outputs;
-        let cut = |(store, &[rest, asked]): (&grid::Store, &[f64; 2])| {
-            let cut = (asked - f64::from(outputs[store.device][0])) / (asked - rest);
-            if cut.is_finite() && cut > LEAST_CUT {
-                cut.min(1.0)
-            } else {
-                0.0
+    /// The share of what it was asked that each store gives in `outputs`.
+    fn shares(&self, day: &Day, outputs: &[[f32; 2]]) -> Vec<f64> {
+        let share = |(store, &asked): (&Store, &f64)| {
+            let share = f64::from(outputs[store.device][0]) / asked;
+            match asked != 0.0 && share < 1.0 - LEAST_CUT {
+                true => share.max(LEAST_SHARE),
+                false => 1.0,
             }
         };
-        day.stores.iter().zip(&self.ends).map(cut).collect()
+        day.stores.iter().zip(&self.asked).map(share).collect()
     }
 }
 
-/// For each store, the share of its power that the network usually carries while all batteries
-/// charge, or all release. It is judged at fixed times of day, so it is the same from one cycle to the next.
+/// For each store, the share of its power that the network carries while all batteries move in step.
+/// It is judged at fixed times of day, so it is the same from one cycle to the next.
 pub fn usual_shares(day: &Day, across: &mut Across) -> Result<Vec<f64>, Error> {
-    let is_battery = |store: &grid::Store| day.devices[store.device].kind == Kind::Battery;
+    let is_battery = |store: &Store| day.devices[store.device].kind == Kind::Battery;
     let per_day = (24 * 3600 / PERIOD.as_secs()) as usize;
     let clock =
         |period: usize| (day.time(period).as_second() / PERIOD.as_secs()) as usize % per_day;
@@ -110,65 +121,49 @@ pub fn usual_shares(day: &Day, across: &mut Across) -> Result<Vec<f64>, Error> {
     if periods.is_empty() || !day.stores.iter().any(is_battery) {
         return Ok(vec![1.0; day.stores.len()]);
     }
-    let mut lanes: Vec<(usize, Vec<[f64; 2]>, Vec<f64>)> = Vec::new();
-    for &period in &periods {
-        let figures = day.period(period);
-        for way in 0..2 {
-            let ends = |store: &grid::Store| match is_battery(store) {
-                true => [0.0, power_range(day, &figures, store.device)[way]],
-                false => [store.plan[period]; 2],
-            };
-            lanes.push((
-                period,
-                day.stores.iter().map(ends).collect(),
-                vec![1.0; day.stores.len()],
-            ));
-        }
-    }
-    let (mut ring, margin) = (tracer::Ring::default(), margin(day));
-    for round in 1..=MOST_ROUNDS {
-        let wish = |(_, ends, shares): &(usize, Vec<[f64; 2]>, Vec<f64>)| {
-            let slowed =
-                |(&[rest, full], share): (&[f64; 2], &f64)| [rest, rest + share * (full - rest)];
-            Wish::new(ends.iter().zip(shares).map(slowed).collect())
-        };
-        let wishes: Vec<Wish> = lanes.iter().map(wish).collect();
-        let tasks = lanes
-            .iter()
-            .zip(&wishes)
-            .map(|(lane, wish)| wish.task(lane.0, Goal::Support([-1.0, 0.0]), margin));
-        across.meter.pulse()?;
-        let witnesses = across.tracer.trace(&mut ring, &tasks.collect::<Vec<_>>());
-        let mut deepest = 0.0_f64;
-        for ((lane, wish), witness) in lanes.iter_mut().zip(&wishes).zip(witnesses) {
-            let cuts = wish.cuts(
-                day,
-                &Traced {
-                    witness,
-                    tightest: None,
-                },
-            );
-            for (share, cut) in lane.2.iter_mut().zip(cuts) {
-                *share *= 1.0 - cut.min(MOST_CUT);
-                deepest = deepest.max(cut);
+    let both_ways = |&period: &usize| [false, true].map(|way| Wish::new(day, period, way));
+    let wishes: Vec<Wish> = periods.iter().flat_map(both_ways).collect();
+    let margin = margin(day);
+    let tasks: Vec<Task> = wishes.iter().map(|wish| wish.task(margin)).collect();
+    across.meter.pulse()?;
+    let witnesses = across.tracer.trace(&mut Ring::default(), &tasks);
+    let carried = (wishes.iter().zip(witnesses))
+        .map(|(wish, witness)| wish.shares(day, &witness.ends[0].outputs));
+    let powers: Vec<f64> = wishes[0].asked.iter().map(|it| it.abs()).collect();
+    Ok(in_step(&powers, &carried.collect::<Vec<_>>()))
+}
+
+/// The stores' shares that move most power in step, given the shares `carried` in each sample.
+///
+/// A sample can be met by slowing everyone then, or some stores always. So a few behind a tight limit
+/// get the least that they ever have, and where most must slow down, all do.
+fn in_step(powers: &[f64], carried: &[Vec<f64>]) -> Vec<f64> {
+    let mut paces = vec![1.0; carried.len()];
+    let shares = |paces: &[f64]| {
+        let mut least = vec![1.0_f64; powers.len()];
+        for (carried, pace) in carried.iter().zip(paces) {
+            for (least, share) in least.iter_mut().zip(carried) {
+                *least = least.min(share / pace);
             }
         }
-        if deepest <= MOST_CUT || round == MOST_ROUNDS {
-            break;
+        least
+    };
+    let moved = |paces: &[f64]| {
+        let power: f64 = shares(paces).iter().zip(powers).map(|(a, b)| a * b).sum();
+        power * paces.iter().sum::<f64>()
+    };
+    let mean = |shares: &[f64]| shares.iter().zip(powers).map(|(a, b)| a * b).sum::<f64>();
+    let means: Vec<f64> = carried.iter().map(|it| mean(it)).collect();
+    // Each try slows the samples that carry less in all than one of them.
+    let mut most = moved(&paces);
+    for &cutoff in &means {
+        let pace = |mean: &f64| (mean / cutoff).min(1.0);
+        let tried: Vec<f64> = means.iter().map(pace).collect();
+        if let moved = moved(&tried)
+            && moved > most
+        {
+            (most, paces) = (moved, tried);
         }
     }
-    let usual = |store: usize| {
-        let [charging, releasing] = [0, 1].map(|way| {
-            let mut shares: Vec<f64> = lanes
-                .iter()
-                .skip(way)
-                .step_by(2)
-                .map(|it| it.2[store])
-                .collect();
-            shares.sort_by(f64::total_cmp);
-            shares[shares.len() / 2]
-        });
-        (charging * releasing).sqrt()
-    };
-    Ok((0..day.stores.len()).map(usual).collect())
+    shares(&paces)
 }

@@ -10,11 +10,13 @@ use super::lattice::Lattice;
 const FIRST_TURN: f64 = 0.016;
 const LAST_TURN: f64 = 0.0015;
 /// A facet moves in by this share of its worst sag to a pole, which lets the poles' weights come
-/// much nearer to 1. That is at most this share of its distance from the centre.
-const GIVEN_SAG: f64 = 0.06;
-const GIVEN_DEPTH: f64 = 0.1;
-/// On a weak network sags are so large that the usual share would cost coverage.
+/// much nearer to 1. That is at most this share of the width behind it that costs no energy.
+const GIVEN_SAG: f64 = 0.08;
+const GIVEN_DEPTH: f64 = 0.05;
+/// On a weak or resistive network the usual share would cost coverage, and other things hold the poles back.
 const WEAK_GIVEN_SAG: f64 = 0.02;
+/// A network is resistive if blends sag in P by this share of what they do in Q.
+const RESISTIVE: f64 = 0.8;
 
 pub struct Face {
     pub normal: Complex,
@@ -100,8 +102,16 @@ impl Face {
         let sag = edges
             .map(|edge| edge.sag(normal, normal.l1_norm()))
             .fold(0.0, f64::max);
-        let depth = (least - sheet.corners[0].height(normal, 0.0)).max(0.0);
-        let share = if is_weak { WEAK_GIVEN_SAG } else { GIVEN_SAG };
+        let rings = &sheet.corners[..sheet.corners.len() - sheet.poles.len()];
+        let ground = rings.iter().filter(|corner| corner.share == 0.0);
+        let far_side = ground.map(|corner| corner.height(normal, 0.0));
+        let depth = (least - far_side.fold(f64::MAX, f64::min)).max(0.0);
+        let bends = sheet.to_poles(0).iter().map(|edge| edge.bend());
+        let bend: Complex = bends.sum();
+        let share = match is_weak || bend.re.abs() > RESISTIVE * bend.im.abs() {
+            true => WEAK_GIVEN_SAG,
+            false => GIVEN_SAG,
+        };
         let given = (share * sag).min(GIVEN_DEPTH * depth);
         (lattice.facet(normal, slope, least - given, poles), given)
     }

@@ -10,6 +10,7 @@ use synthetic::AreaSpec;
 
 use crate::feeder::{self, PERIODS};
 use crate::judge::{assert_safe, full};
+use crate::pace;
 
 /// Whether the set holds a series that adds `mw` to the load in each period, at any one Q.
 fn can_add(day: &Day, mw: impl Fn(usize) -> f64) -> bool {
@@ -75,18 +76,11 @@ fn a_weak_network_charges_at_a_good_pace_at_every_charging_pole() {
     let certified = full(&day).unwrap();
     assert_safe(&day, &certified, 6);
 
-    // Full power stores 1.45 MWh in a period. Traced to the limits, one pole is pulled in to 0.38.
-    let (summary, period) = (certified.summary(), PERIODS / 2);
-    let columns = &summary.periods[period].columns;
-    let stock = columns.iter().position(|it| it == "class_1_stored_mwh");
-    let balance = (period, stock.unwrap(), 1.0);
-    let link = summary.links.iter().find(|it| it.terms.contains(&balance));
-    let gains: Vec<f64> = (link.unwrap().terms.iter())
-        .filter(|term| columns[term.1].starts_with("pole") && term.2 < 0.0)
-        .map(|term| -term.2)
-        .collect();
+    // Full power stores 5.8 MW. Traced to the limits, one pole is pulled in to 1.5.
+    let mut gains = pace::gains(&certified, PERIODS / 2);
+    gains.retain(|gain| *gain > 0.0);
     assert_eq!(gains.len(), 2);
-    assert!(gains.iter().all(|gain| *gain > 0.6), "{gains:?}");
+    assert!(gains.iter().all(|gain| *gain > 2.4), "{gains:?}");
 }
 
 #[test]

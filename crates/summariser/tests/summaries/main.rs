@@ -12,6 +12,7 @@ mod hard_cases;
 mod interface;
 mod judge;
 mod outer;
+mod pace;
 mod properties;
 mod small_region;
 mod steadiness;

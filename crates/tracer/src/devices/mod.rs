@@ -22,6 +22,8 @@ pub use powers::{Powers, Reader};
 /// zero, and devices would otherwise work against each other, which the proof pays for.
 const SPRING: f32 = 0.006;
 const ROUGH_SPRING: f32 = 0.012;
+/// How far from the middle of its range a store may be drawn towards, in halves of that range.
+const FURTHEST_PULL: f32 = 4.0;
 
 /// Which limits a unit has in any lane.
 #[derive(Clone, Copy, PartialEq)]
@@ -137,7 +139,7 @@ impl Devices {
                 let Range { middle, half } = &unit.range;
                 let offset = (middle.re.0[lane] - pull.outputs[store] as f32)
                     / half.re.0[lane].max(f32::MIN_POSITIVE);
-                slope.re.0[lane] = pull.weight as f32 * offset.clamp(-1.0, 1.0);
+                slope.re.0[lane] = pull.weight as f32 * offset.clamp(-FURTHEST_PULL, FURTHEST_PULL);
             }
         }
     }

@@ -1,0 +1,137 @@
+//! Finds the fastest pace at which the network carries each pole, by bisection.
+
+use certificate::{Leeway, Rates, Role};
+use grid::Period;
+use tracer::{Goal, Status, Task, Witness};
+
+use super::purpose::Purpose;
+use crate::across::Across;
+use crate::{Error, Run, pace};
+
+/// The shares of its rates that a pole tries first. Later tries halve what is left open.
+const FIRST_PACES: [f32; 2] = [1.0, 0.8];
+const SLOWEST: f32 = 0.15;
+const MOST_TRIES: usize = 4;
+const PRECISION: f32 = 0.11;
+/// A release may curtail plants by this share of its power, beyond what they lose while the stores charge.
+const MOST_SPILT: f64 = 0.05;
+/// Where a pole that curtails leans, on a weak network.
+const WEAK_IMPORT: [f64; 2] = [0.5, 0.0];
+
+/// One period, as its poles see it.
+pub struct Setting<'a> {
+    pub period: usize,
+    pub figures: Period,
+    pub anchor: &'a [f64],
+    pub leeway: Leeway<'a>,
+}
+
+/// One pole in one period.
+pub struct Search<'a> {
+    pub setting: &'a Setting<'a>,
+    pub purpose: Purpose,
+    rates: Rates,
+    /// The fastest pace that has passed, and the slowest that has failed.
+    open: [f32; 2],
+    /// The best dispatch so far, and the share of its rates that it has.
+    pub found: Option<(f32, Witness)>,
+}
+
+/// The role of some rates at a share of their pace.
+pub fn slowed(rates: Rates, pace: f32) -> Role {
+    Role::Pole(rates.map(|rate| rate * pace))
+}
+
+/// Those that charge must come first, since they show what plants lose in any case.
+pub fn run_all(
+    run: &Run,
+    searches: &mut [Search],
+    is_weak: bool,
+    across: &mut Across,
+) -> Result<(), Error> {
+    let (margin, mut least_spilt) = (pace::margin(run.day), vec![f64::MAX; run.day.periods]);
+    for round in 0..MOST_TRIES {
+        let is_open = |it: &&mut Search| it.open[1] - it.open[0] > PRECISION;
+        let open: Vec<&mut Search> = searches.iter_mut().filter(is_open).collect();
+        let tries: Vec<(f32, Vec<[f64; 2]>)> = open.iter().map(|it| it.next(round)).collect();
+        let traced = across.trace(&Vec::from_iter(0..open.len()), |item| {
+            let (search, powers) = (&open[item], &tries[item].1);
+            Task {
+                store_power: powers,
+                ..pace::task(
+                    search.setting.period,
+                    search.goal(run, powers, is_weak),
+                    margin,
+                )
+            }
+        })?;
+        for ((search, traced), (pace, powers)) in open.into_iter().zip(traced).zip(tries) {
+            let (setting, witness) = (search.setting, traced.witness);
+            let (spilt, least) = (
+                setting.spilt(run, &witness),
+                &mut least_spilt[setting.period],
+            );
+            let is_carried = witness.slack > 0.0 && witness.status != Status::Infeasible;
+            if is_carried && !search.purpose.releases() {
+                *least = least.min(spilt);
+            }
+            let moves = powers.iter().zip(setting.anchor);
+            let moved: f64 = moves.map(|(power, anchor)| (power[0] - anchor).abs()).sum();
+            let spills = search.purpose.releases() && spilt - *least > MOST_SPILT * moved;
+            let (passes, has_passed) = (is_carried && !spills, search.open[0] > SLOWEST);
+            search.open[usize::from(!passes)] = pace;
+            // Until one passes, a dispatch that spills or lacks its margin is better than none.
+            let will_do = is_carried || witness.slack > 0.0 && search.found.is_none();
+            if passes || will_do && !has_passed {
+                search.found = Some((pace, witness));
+            }
+        }
+    }
+    Ok(())
+}
+
+impl Setting<'_> {
+    /// The power that a dispatch leaves unused in the plants.
+    fn spilt(&self, run: &Run, witness: &Witness) -> f64 {
+        let unused = (self.figures.p_max.iter().zip(&witness.ends[0].outputs))
+            .map(|(most, output)| most - f64::from(output[0]));
+        let devices = unused.zip(&run.day.devices);
+        (devices.filter(|it| it.1.kind.is_weather()).map(|it| it.0)).sum()
+    }
+}
+
+impl<'a> Search<'a> {
+    pub fn new(run: &Run, setting: &'a Setting<'a>, purpose: Purpose) -> Self {
+        Self {
+            setting,
+            purpose,
+            rates: purpose.rates(&run.fleet, &setting.leeway, setting.period),
+            open: [SLOWEST, 1.0],
+            found: None,
+        }
+    }
+
+    /// The pace to try, and the stores' powers there.
+    fn next(&self, round: usize) -> (f32, Vec<[f64; 2]>) {
+        let middle = (self.open[0] + self.open[1]) / 2.0;
+        let pace = FIRST_PACES.get(round).copied().unwrap_or(middle);
+        (pace, self.setting.leeway.powers(slowed(self.rates, pace)))
+    }
+
+    fn goal(&self, run: &Run, powers: &[[f64; 2]], is_weak: bool) -> Goal {
+        match (is_weak, self.purpose.curtails) {
+            (true, true) => return Goal::LowSupport(WEAK_IMPORT),
+            (true, false) => return Goal::LowSupport([-1.0, 0.0]),
+            (false, false) => return Goal::Support([-1.0, 0.0]),
+            (false, true) => {}
+        }
+        // Seeking the most import would make the losses large, so it aims a little beyond the load.
+        let fixed = self.setting.figures.fixed.iter().map(|it| it.re);
+        let drawn = -fixed.chain(powers.iter().map(|it| it[0])).sum::<f64>();
+        let planned = run.checker.planned(self.setting.period).exchange;
+        Goal::Nearest([
+            drawn + 0.1 * drawn.abs(),
+            planned.im / run.day.network.base_mva,
+        ])
+    }
+}
