@@ -16,7 +16,7 @@ const GIVEN_DEPTH: f64 = 0.05;
 /// On a weak or resistive network the usual share would cost coverage, and other things hold the poles back.
 const WEAK_GIVEN_SAG: f64 = 0.02;
 /// A network is resistive if blends sag in P by this share of what they do in Q.
-const RESISTIVE: f64 = 0.8;
+const RESISTIVE: f64 = 0.6;
 
 pub struct Face {
     pub normal: Complex,
