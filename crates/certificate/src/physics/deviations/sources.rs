@@ -24,6 +24,7 @@ pub const fn only(lane: usize) -> F32s {
 pub struct Group<'a> {
     rows: &'a [[F32s; 1]],
     laterals: &'a [[F32s; 3]],
+    pub rings: &'a [[F32s; 4]],
     pub kept: &'a [[F32s; 4]],
     pub strands: &'a [Sums<F32s>],
 }
@@ -35,6 +36,7 @@ impl<'a> Group<'a> {
         Self {
             rows: terms.rows.of(group),
             laterals: terms.laterals.of(group),
+            rings: terms.rings.of(group),
             kept: terms.meshes.kept.of(group),
             strands: terms.meshes.strands.of(group),
         }

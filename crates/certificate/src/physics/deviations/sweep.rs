@@ -6,6 +6,7 @@ use grid::lanes::{F32, F32s, Simd, dispatch, prelude::*};
 
 use super::below::Below;
 use super::mesh::{Pass, Response};
+use super::ring;
 use super::sources::Sources;
 use super::sum::{Discs, Span, Sum};
 use crate::physics::lanes::{fit, resize};
@@ -109,6 +110,13 @@ impl Sweeper {
     }
 
     fn mesh(&mut self, sources: &Sources, index: usize, found: &mut Deviations) {
+        if let (Some(group), Some(ring)) = (sources.group, &sources.model.meshes[index].ring) {
+            let (given, own) = (
+                (sources, &mut self.below),
+                (index, ring, &group.rings[ring.place]),
+            );
+            return dispatch!(simd => ring::follow(simd, given, own, found));
+        }
         let (pass, response) = (Pass::new(sources, index), &mut self.response);
         dispatch!(simd => response.inject(simd, &pass, &self.below));
         dispatch!(simd => response.solve(simd, &pass));

@@ -3,7 +3,7 @@
 
 use std::cmp::Reverse;
 
-use grid::Day;
+use grid::{Bus, Day};
 
 use super::circuit::Link;
 use super::disc::abs;
@@ -20,7 +20,7 @@ const HANGING: f64 = 3.0;
 pub type Path = Vec<usize>;
 
 /// Each mesh's strands, the longest first. Reorders its buses so that those follow the others, in turn.
-pub fn cut(day: &Day, links: &[Link], layout: &mut Layout) -> Vec<Vec<Path>> {
+pub fn cut(links: &[Link], layout: &mut Layout, burdens: &[Burden]) -> Vec<Vec<Path>> {
     let mut neighbours = vec![Vec::new(); layout.order.len()];
     for link in links {
         let (ends, impedance) = ([link.high, link.low], abs(link.couplings[0].centre).recip());
@@ -29,12 +29,14 @@ pub fn cut(day: &Day, links: &[Link], layout: &mut Layout) -> Vec<Vec<Path>> {
             neighbours[ends[end]].push((ends[1 - end], impedance));
         }
     }
-    let powers = powers(day, layout);
     let fits = |path: &[usize]| {
         // This counts the two branches at its ends by half.
         let impedances = inner(path).iter().flat_map(|&bus| &neighbours[bus]);
         let impedance: f64 = impedances.map(|(_, impedance)| 0.5 * impedance).sum();
-        let power: f64 = inner(path).iter().map(|&bus| powers[bus]).sum();
+        let power: f64 = inner(path)
+            .iter()
+            .map(|&bus| burdens[bus].power + HANGING * burdens[bus].hanging)
+            .sum();
         let is_open = path[0] != path[path.len() - 1];
         is_open && inner(path).len() <= MOST_MEMBERS && impedance * power <= MOST_DROP
     };
@@ -85,17 +87,40 @@ fn inner(path: &[usize]) -> &[usize] {
     &path[1..path.len() - 1]
 }
 
-/// For each bus, the power of its devices and of those that hang from it.
-fn powers(day: &Day, layout: &Layout) -> Vec<f64> {
-    let mut powers = vec![[0.0; 2]; layout.order.len()];
+/// What a bus carries, with every device at full power.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Burden {
+    /// The power of its own devices, of all that hang from it, and about the losses on their way.
+    pub power: f64,
+    pub hanging: f64,
+    pub loss: f64,
+    /// Its share of the area's power, with what hangs from it.
+    pub share: f64,
+    pub is_host: bool,
+    /// Its voltage limits.
+    pub range: [f64; 2],
+}
+
+/// For each bus.
+pub fn burdens(day: &Day, layout: &Layout) -> Vec<Burden> {
+    let empty = |bus: &Bus| Burden {
+        range: [bus.v_min, bus.v_max],
+        ..Burden::default()
+    };
+    let mut burdens = Vec::from_iter(day.network.buses.iter().map(empty));
     for device in &day.devices {
-        powers[device.bus][0] += device.size();
+        burdens[device.bus].power += device.size();
     }
     for &bus in layout.order[1..].iter().rev() {
-        powers[layout.feeder(bus)][1] += powers[bus][0] + powers[bus][1];
+        let (own, feeder) = (burdens[bus], &mut burdens[layout.feeder(bus)]);
+        let flow = own.power + own.hanging;
+        feeder.hanging += flow;
+        feeder.loss += own.loss + abs(layout.impedances[bus].centre) * flow * flow;
+        feeder.is_host = true;
     }
-    powers
-        .iter()
-        .map(|[own, below]| own + HANGING * below)
-        .collect()
+    let total = (burdens[0].power + burdens[0].hanging).max(f64::MIN_POSITIVE);
+    burdens
+        .iter_mut()
+        .for_each(|it| it.share = (it.power + it.hanging) / total);
+    burdens
 }

@@ -16,10 +16,11 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::circuit::{Circuit, Link, pivots};
-use super::cuts::Path;
+use super::cuts::{Burden, Path};
 use super::layout::Layout;
 use super::outline::Outline;
 use super::rating::Rated;
+use super::ring::Ring;
 use super::row::Outlet;
 use crate::physics::error::Unproven;
 
@@ -35,8 +36,9 @@ pub struct Mesh {
     pub ratings: Range<usize>,
     /// With every bus kept. It serves the states, and all that every blend has alike.
     pub whole: Outline,
-    /// It serves the terms.
+    /// It serves the terms, unless the mesh is a ring.
     pub outline: Outline,
+    pub ring: Option<Ring>,
 }
 
 impl Mesh {
@@ -50,9 +52,10 @@ impl Mesh {
     }
 }
 
-/// The meshes in order of their rows, with no slots yet. `cuts` has each one's strands, if any has them.
+/// The meshes in order of their rows, with no slots yet. `cuts` has each one's strands. With none, there are no rings either.
 pub fn meshes(
-    (circuit, layout, cuts): (&Circuit, &Layout, &[Vec<Path>]),
+    (circuit, layout): (&Circuit, &Layout),
+    (cuts, burdens): (Option<&[Vec<Path>]>, &[Burden]),
     rated: &Rated,
     row_of: &[usize],
 ) -> Result<Vec<Mesh>, Unproven> {
@@ -66,25 +69,21 @@ pub fn meshes(
             links[mesh].push(Link { couplings, ..*link });
         }
     }
-    let mut is_host = vec![false; layout.order.len()];
-    layout
-        .order
-        .iter()
-        .for_each(|&bus| is_host[layout.feeder(bus)] = true);
     let mut indices = Vec::from_iter(0..layout.meshes.len());
     indices.sort_by_key(|&index| row_of[layout.meshes[index][1]]);
-    let (mut meshed, mut kept) = (0, 0);
+    let (mut meshed, mut kept, mut rings) = (0, 0, 0);
     let mesh = |index: usize| {
         let (buses, ratings) = (&layout.meshes[index], rated.of_meshes[index].clone());
         let places: BTreeMap<usize, usize> = buses.iter().copied().zip(0..).collect();
         let terminals = rated.terminals[ratings.clone()].iter();
         let terminals = Vec::from_iter(terminals.map(|it| it.renumbered(&places)));
+        let burdens = Vec::from_iter(buses.iter().map(|&bus| burdens[bus]));
         let given = (&pivots(&links[index], buses)[..], &terminals[..]);
         let strand = |path: &Path| {
             let [a, first, b] = [0, 1, path.len() - 1].map(|it| places[&path[it]]);
             ([a, b], first..first + path.len() - 2)
         };
-        let strands = Vec::from_iter(cuts.get(index).into_iter().flatten().map(strand));
+        let strands = Vec::from_iter(cuts.iter().flat_map(|it| &it[index]).map(strand));
         let mut outline = Outline {
             first_kept: kept,
             ..Outline::new(given, &strands, true)?
@@ -93,24 +92,43 @@ pub fn meshes(
             let hosts = strand
                 .members
                 .iter()
-                .filter(|it| is_host[buses[1 + it.bus]]);
+                .filter(|it| burdens[1 + it.bus].is_host);
             strand.hosts = hosts.copied().collect();
         }
+        let whole = Outline::new(given, &[], false)?;
+        let own = |link: &Link| Link {
+            high: places[&link.high],
+            low: places[&link.low],
+            ..*link
+        };
+        let links = Vec::from_iter(links[index].iter().map(own));
+        let ring = cuts
+            .and_then(|_| Ring::new((&links, given.0), &terminals, (&burdens, whole.rounding())));
+        let ring = ring.map(|ring| Ring {
+            place: rings,
+            ..ring
+        });
+        rings += usize::from(ring.is_some());
         let (first, count) = (row_of[buses[1]], buses.len() - 1);
-        (meshed, kept) = (meshed + count, kept + outline.kept);
+        (meshed, kept) = (
+            meshed + count,
+            kept + outline.kept * usize::from(ring.is_none()),
+        );
         Ok(Mesh {
             root: row_of[buses[0]],
             rows: first..first + count,
             outlet: Outlet::default(),
             places: meshed - count..meshed,
             ratings,
-            whole: Outline::new(given, &[], false)?,
+            whole,
             outline,
+            ring,
         })
     };
     let mut meshes: Vec<Mesh> = indices.into_iter().map(mesh).collect::<Result<_, _>>()?;
     // Strands that are alike share lanes.
-    let mut strands = Vec::from_iter(meshes.iter_mut().flat_map(|it| &mut it.outline.strands));
+    let outlined = meshes.iter_mut().filter(|it| it.ring.is_none());
+    let mut strands = Vec::from_iter(outlined.flat_map(|it| &mut it.outline.strands));
     strands.sort_by_key(|strand| Reverse(strand.members.len()));
     for (place, strand) in strands.into_iter().enumerate() {
         strand.place = place;

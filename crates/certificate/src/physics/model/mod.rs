@@ -10,6 +10,7 @@ mod mesh;
 mod outline;
 mod pieces;
 mod rating;
+mod ring;
 mod row;
 mod steps;
 mod strand;
@@ -36,6 +37,7 @@ pub use outline::{Outline, Reading};
 pub use pieces::Piece;
 use rating::Rated;
 pub use rating::Rating;
+pub use ring::{Block, Norm, Ring, SPLIT};
 pub use row::{Factor, Outlet, Row};
 pub use strand::{Gauge, Member, Strand, Weight};
 pub use trunk::Part;
@@ -106,10 +108,8 @@ impl<'a> Model<'a> {
     fn build(day: &'a Day, has_laterals: bool) -> Result<Self, Unproven> {
         let (buses, circuit) = (day.network.buses.len(), Circuit::new(day));
         let mut layout = Layout::new(buses, &circuit.links);
-        let cuts = match has_laterals {
-            true => cuts::cut(day, &circuit.links, &mut layout),
-            false => Vec::new(),
-        };
+        let burdens = cuts::burdens(day, &layout);
+        let cuts = cuts::cut(&circuit.links, &mut layout, &burdens);
         let rated = Rated::new(&day.network, &circuit.no_load, &layout)?;
         let most_flows =
             Vec::from_iter((0..buses).map(|bus| f64::from(rated.screen(bus)[0]).recip()));
@@ -126,7 +126,12 @@ impl<'a> Model<'a> {
             ..of_buses[bus].clone()
         };
         let mut rows: Vec<Row> = order.iter().map(under).collect();
-        let mut meshes = mesh::meshes((&circuit, &layout, &cuts), &rated, &row_of)?;
+        let mut meshes = mesh::meshes(
+            (&circuit, &layout),
+            (has_laterals.then_some(&cuts), &burdens),
+            &rated,
+            &row_of,
+        )?;
         let parts = trunk::parts(rows.len(), &meshes);
         let mut model = Self {
             day,

@@ -29,7 +29,7 @@ impl Weight {
         size: 1.0,
     };
 
-    fn new(exact: Disc) -> Self {
+    pub fn new(exact: Disc) -> Self {
         Self {
             value: narrow(exact.centre),
             size: above(abs(exact.centre) + exact.radius / UNIT),
@@ -94,7 +94,7 @@ pub struct Response {
 }
 
 impl Response {
-    /// Buses go by their pivots. Its ends differ, and are lower than its own.
+    /// Buses go by their pivots. Its ends are lower than its own. A whole mesh has its root for both.
     pub fn new(pivots: &[Pivot], ends: [usize; 2], buses: Range<usize>) -> Self {
         let mut own = Self {
             ends,
@@ -110,6 +110,27 @@ impl Response {
     fn place(&self, bus: usize) -> usize {
         let end = self.ends.iter().position(|&end| end == bus);
         end.unwrap_or_else(|| 2 + bus - self.buses.start)
+    }
+
+    /// One bus's e for a unit of current at another, which may be an end.
+    pub fn impedance(&self, bus: usize, source: usize) -> Disc {
+        let column = source
+            .checked_sub(self.buses.start)
+            .map(|it| &self.columns[it].1);
+        column.map_or(Disc::default(), |rises| rises[self.place(bus)])
+    }
+
+    /// The same for a terminal's current.
+    pub fn current(&self, terminal: &Terminal, source: usize) -> Disc {
+        let [near, far] = [terminal.near, terminal.far].map(|bus| self.impedance(bus, source));
+        terminal.through * (near - far) + terminal.idle * near
+    }
+
+    /// The same for what its first end gets, of which the source may be that end.
+    pub fn share(&self, source: usize) -> Disc {
+        source
+            .checked_sub(self.buses.start)
+            .map_or(Disc::ONE, |it| self.columns[it].0[0])
     }
 
     /// The response to a unit of current at a bus, or else to e_a = 1.
@@ -213,7 +234,7 @@ impl Response {
 }
 
 /// With room for the rounding of the few operations that it enters.
-fn above(value: f64) -> f32 {
+pub fn above(value: f64) -> f32 {
     (value * (1.0 + 64.0 * UNIT)) as f32
 }
 

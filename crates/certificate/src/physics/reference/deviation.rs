@@ -122,13 +122,22 @@ impl<'a> Tube<'a> {
         let network = self.blends.network;
         let (mut flows, mut steps) = (source.injected.clone(), vec![[0.0; 2]; given.len()]);
         let mut currents = vec![Vec::new(); network.meshes.len()];
+        let mut in_rings = Vec::new();
         for &bus in network.layout.order.iter().rev() {
-            for (mesh, currents) in network
-                .meshes
-                .iter()
-                .zip(&mut currents)
-                .filter(|it| it.0.root == bus)
-            {
+            for (index, (mesh, currents)) in network.meshes.iter().zip(&mut currents).enumerate() {
+                if mesh.root != bus {
+                    continue;
+                }
+                if let Some(term) = source.term.filter(|_| mesh.is_ring) {
+                    let found = self.through_ring(index, (term, &flows), given[bus]);
+                    flows[bus] = flows[bus].plus(found.passed);
+                    for &own in &mesh.buses {
+                        (flows[own], steps[own]) =
+                            (Set::disc(Complex::ZERO, found.moved), found.step);
+                    }
+                    in_rings.extend(found.rated);
+                    continue;
+                }
                 let rises;
                 (*currents, rises) = self.through_mesh(mesh, (source, &flows), given[bus], slopes);
                 flows[bus] = flows[bus].plus(combine(&mesh.shares, currents));
@@ -164,8 +173,12 @@ impl<'a> Tube<'a> {
             RatedFlow::Branch(alpha) => flows[rating.frame].times(*alpha),
             RatedFlow::Meshed(mesh, weights) => combine(weights, &currents[*mesh]),
         });
+        let mut rated: Vec<Set> = rated.collect();
+        for (place, radius) in in_rings {
+            rated[place] = Set::disc(Complex::ZERO, radius);
+        }
         Deviation {
-            rated: rated.collect(),
+            rated,
             voltages,
             flows,
         }

@@ -8,7 +8,7 @@
 //! | 1 to 3: rows and states | `network` |
 //! | 4: terms | [`Blends::source`] |
 //! | 5: the tube | `tube` |
-//! | 6: deviations | `deviation` |
+//! | 6: deviations | `deviation`, and `ring` |
 //! | 7: limits | `limits` |
 //! | 8: pulls | [`Quadratic::at`] judges the prover's |
 //! | 9: the exchange | The first of a [`Deviation`]'s flows |
@@ -16,6 +16,7 @@
 mod deviation;
 mod limits;
 mod network;
+mod ring;
 mod sets;
 mod strand;
 mod tube;
@@ -24,8 +25,7 @@ use grid::{Complex, Day, Period};
 
 pub use deviation::{Deviation, Tube};
 pub use limits::Quadratic;
-pub use network::Network;
-use network::Row;
+pub use network::{Network, Row};
 pub use sets::Set;
 use sets::{Interval, range};
 pub use tube::Widths;
@@ -38,6 +38,8 @@ struct Source {
     injected: Vec<Set>,
     /// The interface's y_w.
     at_interface: f64,
+    /// The vertex or edge that it is, if any.
+    term: Option<Term>,
 }
 
 impl Source {
@@ -48,6 +50,7 @@ impl Source {
             residuals: sets.clone(),
             injected: sets,
             at_interface: 0.0,
+            term: None,
         }
     }
 }
@@ -114,6 +117,7 @@ impl<'a> Blends<'a> {
     fn source(&self, term: Term) -> Source {
         let buses = self.day.network.buses.len();
         let mut source = Source::none(buses);
+        source.term = matches!(term, Term::Vertex(_) | Term::Edge(..)).then_some(term);
         for bus in 0..buses {
             let ends = |k: usize| self.witnesses[k].each_ref().map(|rows| rows[bus]);
             let w = range(self.rows(bus).map(|row| row.w));
@@ -124,24 +128,15 @@ impl<'a> Blends<'a> {
                     q.size() * inverse.radius + q.radius * inverse.centre.re,
                 )
             };
-            let s = range((0..self.witnesses.len()).map(|k| ends(k)[1].w / ends(k)[0].w));
-            let rho = 0.5 * (s[1] - s[0]) / s[0];
+            let rows = Vec::from_iter((0..self.witnesses.len()).map(ends));
+            source.variances[bus] = row_term(term, &rows);
             match term {
                 Term::Vertex(k) => {
                     let [low, high] = ends(k);
-                    source.variances[bus][1] = 0.25 * (1.0 + rho) / s[0].min(1.0)
-                        * high.w
-                        * (high.u() - low.u()).norm_sqr();
                     source.residuals[bus] = over_w(Set::disc(0.25 * q(change(low, high)), 0.0));
                     source.at_interface = -0.25 * (self.day.band[1] - self.day.band[0]).powi(2);
                 }
-                Term::Edge([j, k], end) => {
-                    let [least, most] =
-                        variance([j, k].map(|it| (ends(it)[end].f, ends(it)[end].w)));
-                    source.variances[bus] = [
-                        least,
-                        most * (1.0 + 0.25 * s[1].max(1.0) * rho * (1.0 + rho)),
-                    ];
+                Term::Edge([j, k], _) => {
                     // Across the band, q is the blend of its ends', less up to twice `curved`.
                     let [low, high] = [0, 1].map(|end| change(ends(j)[end], ends(k)[end]));
                     let (middle, curved) = (0.5 * (q(low) + q(high)), q(change(low, high)) / 8.0);
@@ -153,6 +148,29 @@ impl<'a> Blends<'a> {
             }
         }
         source
+    }
+}
+
+/// A term in a row, given that row in each witness at each end of the band.
+fn row_term(term: Term, rows: &[[Row; 2]]) -> Interval {
+    let s = range(rows.iter().map(|[low, high]| high.w / low.w));
+    let rho = 0.5 * (s[1] - s[0]) / s[0];
+    match term {
+        Term::Vertex(k) => {
+            let [low, high] = rows[k];
+            [
+                0.0,
+                0.25 * (1.0 + rho) / s[0].min(1.0) * high.w * (high.u() - low.u()).norm_sqr(),
+            ]
+        }
+        Term::Edge(ends, end) => {
+            let [least, most] = variance(ends.map(|it| (rows[it][end].f, rows[it][end].w)));
+            [
+                least,
+                most * (1.0 + 0.25 * s[1].max(1.0) * rho * (1.0 + rho)),
+            ]
+        }
+        Term::Loads | Term::Shortfall => [0.0; 2],
     }
 }
 

@@ -14,6 +14,7 @@ pub struct Network {
 }
 
 /// Its lists are by its buses, without the root.
+#[derive(Clone)]
 pub struct Mesh {
     pub root: usize,
     pub buses: Vec<usize>,
@@ -22,6 +23,8 @@ pub struct Mesh {
     pub z: Vec<Vec<Complex>>,
     /// The share of each bus's i that reaches the root.
     pub shares: Vec<Complex>,
+    /// Whether its terms are bounded as a ring's. Either is sound.
+    pub is_ring: bool,
 }
 
 impl Mesh {
@@ -150,6 +153,7 @@ impl Network {
             y,
             z,
             shares,
+            is_ring: false,
         }
     }
 

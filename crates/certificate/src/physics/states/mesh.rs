@@ -8,8 +8,8 @@ use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*, transposed};
 use super::injections::Injected;
 use super::sweeps::Squares;
 use super::trunk::Scratch;
-use crate::physics::lanes::{Ends, LANES, conj_times, dot, fit, fused, refill};
-use crate::physics::model::{Mesh, Model};
+use crate::physics::lanes::{Ends, LANES, add_product, conj_times, dot, fit, fused, refill};
+use crate::physics::model::{Mesh, Model, Outlet};
 
 /// All but the last are for each bus of a mesh.
 #[derive(Clone, Debug, Default)]
@@ -83,73 +83,114 @@ impl MeshStates {
         fit(&mut self.terminals, terminals);
     }
 
-    /// Finds a mesh's currents from its last e, and its next e from those. `root` has its root's w.
+    /// One round of the iteration: finds a mesh's currents from its last e, and its next e from those.
+    /// `root` has its root's w. It takes each strand in one go, and keeps no current.
     #[inline(always)]
-    pub fn solve<S: Simd, const KEEPS: bool>(
+    pub fn improve<S: Simd>(
         &mut self,
         simd: S,
         (model, injected): (&Model, Injected),
         (mesh, root): (&Mesh, Squares),
         Scratch { sums, steps, slots }: &mut Scratch,
     ) {
-        let sweep = mesh.whole.sweep_with(KEEPS);
+        let (outline, root, zero) = (&mesh.outline, Root::new(simd, root), C32::zero(simd));
+        let (rises, steps) = (
+            &mut self.rises[mesh.places.clone()],
+            &mut steps[mesh.rows.clone()],
+        );
+        fit(slots, outline.bare_sweep.slots);
+        [slots[0], slots[outline.bare_sweep.zero]] = [[C32s::ZERO; 2]; 2];
+        for bus in 0..outline.kept {
+            let flows = flows(simd, (model, injected), sums, mesh.rows.start + bus);
+            slots[1 + bus] = stored(root.currents(simd, flows, &rises[bus]));
+        }
+        for strand in &outline.strands {
+            let (mut at_a, mut at_b) = ([zero; 2], [zero; 2]);
+            for member in strand.members.iter().rev() {
+                let flows = flows(simd, (model, injected), sums, mesh.rows.start + member.bus);
+                let currents = root.currents(simd, flows, &rises[member.bus]);
+                for end in 0..2 {
+                    let held = currents[end] + at_a[end];
+                    at_a[end] = add_product(held, member.forward[0].value, zero);
+                    at_b[end] = add_product(held, member.forward[1].value, at_b[end]);
+                    rises[member.bus][end].store(add_product(held, member.impedance.value, zero));
+                }
+            }
+            for end in 0..2 {
+                slots[strand.ends[0]][end].accumulate(at_a[end]);
+                slots[strand.ends[1]][end].accumulate(at_b[end]);
+            }
+        }
+        outline.bare_sweep.solve_each(simd, slots);
+
+        for bus in 0..outline.kept {
+            (rises[bus], steps[bus]) = (slots[1 + bus], root.steps(simd, &slots[1 + bus]));
+        }
+        for strand in &outline.strands {
+            let (a, b) = (&slots[strand.ends[0]], &slots[strand.ends[1]]);
+            let mut above_b = [
+                a[0].load(simd) - b[0].load(simd),
+                a[1].load(simd) - b[1].load(simd),
+            ];
+            for member in &strand.members {
+                let own = &mut rises[member.bus];
+                for end in 0..2 {
+                    above_b[end] =
+                        add_product(above_b[end], member.backward.value, own[end].load(simd));
+                    own[end].store(above_b[end] + b[end].load(simd));
+                }
+                steps[member.bus] = root.steps(simd, own);
+            }
+        }
+        pass_on(
+            simd,
+            &slots[outline.bare_sweep.interface],
+            mesh.outlet,
+            sums,
+        );
+    }
+
+    /// The last round, which gives the states.
+    #[inline(always)]
+    pub fn finish<S: Simd>(
+        &mut self,
+        simd: S,
+        (model, injected): (&Model, Injected),
+        (mesh, root): (&Mesh, Squares),
+        Scratch { sums, steps, slots }: &mut Scratch,
+    ) {
+        let (sweep, root) = (&mesh.whole.sweep, Root::new(simd, root));
         fit(slots, sweep.slots);
         [slots[0], slots[sweep.zero]] = [[C32s::ZERO; 2]; 2];
-        let (squares, one) = (
-            [root[0].load(simd), root[1].load(simd)],
-            F32::splat(simd, 1.0),
-        );
-        let inverses = [one / squares[0], one / squares[1]];
         let buses = mesh.rows.clone().zip(mesh.places.clone()).zip(1..);
-
         for ((index, place), slot) in buses.clone() {
             let flows = flows(simd, (model, injected), sums, index);
-            for end in 0..2 {
-                let mut voltage = self.rises[place][end].load(simd);
-                voltage.re += squares[end];
-                let scale = squares[end] / dot(voltage, voltage);
-                slots[slot][end].store(conj_times(voltage.conj(), flows[end]) * scale);
-            }
-            if KEEPS {
-                self.currents[place] = slots[slot];
-            }
+            slots[slot] = stored(root.currents(simd, flows, &self.rises[place]));
+            self.currents[place] = slots[slot];
         }
         sweep.solve_each(simd, slots);
 
         for ((index, place), slot) in buses {
-            self.rises[place] = slots[slot];
-            for end in 0..2 {
-                let rise = slots[slot][end].load(simd);
-                steps[index][end].store(fused(dot(rise, rise), inverses[end], rise.re * 2.0));
-            }
-            if KEEPS {
-                let flows = flows(simd, (model, injected), sums, index);
-                self.survey(simd, place, flows, (squares, inverses, &steps[index]));
-            }
+            (self.rises[place], steps[index]) = (slots[slot], root.steps(simd, &slots[slot]));
+            let flows = flows(simd, (model, injected), sums, index);
+            self.survey(simd, place, flows, (root, &steps[index]));
         }
-        for end in 0..2 {
-            let others = sums[mesh.outlet.joins as usize][end].load(simd);
-            sums[mesh.outlet.onto as usize][end]
-                .store(slots[sweep.interface][end].load(simd) + others);
-        }
-        if KEEPS {
-            let (first, count) = (
-                mesh.ratings.start - model.first_terminal(),
-                mesh.ratings.len(),
-            );
-            self.terminals[first..][..count]
-                .copy_from_slice(&slots[sweep.first_terminal..][..count]);
-        }
+        pass_on(simd, &slots[sweep.interface], mesh.outlet, sums);
+        let (first, count) = (
+            mesh.ratings.start - model.first_terminal(),
+            mesh.ratings.len(),
+        );
+        self.terminals[first..][..count].copy_from_slice(&slots[sweep.first_terminal..][..count]);
     }
 
-    /// Finds a bus's `flows` and `extents`, given its own flows, its root's w and 1/w, and its step.
+    /// Finds a bus's `flows` and `extents`, given its own flows, its root, and its step.
     #[inline(always)]
     fn survey<S: Simd>(
         &mut self,
         simd: S,
         place: usize,
         flows: Ends<C32<S>>,
-        (squares, inverses, steps): (Ends<F32<S>>, Ends<F32<S>>, &Squares),
+        (Root { squares, inverses }, steps): (Root<S>, &Squares),
     ) {
         let (mut most, mut flow) = ([F32::splat(simd, f32::MIN); LANES], F32::splat(simd, 0.0));
         for end in 0..2 {
@@ -183,6 +224,59 @@ impl MeshStates {
             extent = extent.max(witness);
         }
         self.extents[place].store(extent);
+    }
+}
+
+/// A root's w, and 1/w.
+#[derive(Clone, Copy)]
+struct Root<S: Simd> {
+    squares: Ends<F32<S>>,
+    inverses: Ends<F32<S>>,
+}
+
+impl<S: Simd> Root<S> {
+    #[inline(always)]
+    fn new(simd: S, [low, high]: Squares) -> Self {
+        let (squares, one) = ([low.load(simd), high.load(simd)], F32::splat(simd, 1.0));
+        Self {
+            squares,
+            inverses: [one / squares[0], one / squares[1]],
+        }
+    }
+
+    /// i = G / ν*.
+    #[inline(always)]
+    fn currents(self, simd: S, mut flows: Ends<C32<S>>, rises: &Ends<C32s>) -> Ends<C32<S>> {
+        for end in 0..2 {
+            let mut voltage = rises[end].load(simd);
+            voltage.re += self.squares[end];
+            flows[end] = conj_times(voltage.conj(), flows[end])
+                * (self.squares[end] / dot(voltage, voltage));
+        }
+        flows
+    }
+
+    /// From its w to a bus's own squared voltage.
+    #[inline(always)]
+    fn steps(self, simd: S, rises: &Ends<C32s>) -> Squares {
+        let (low, high) = (rises[0].load(simd), rises[1].load(simd));
+        [
+            fused(dot(low, low), self.inverses[0], low.re * 2.0).into(),
+            fused(dot(high, high), self.inverses[1], high.re * 2.0).into(),
+        ]
+    }
+}
+
+#[inline(always)]
+fn stored<S: Simd>([low, high]: Ends<C32<S>>) -> Ends<C32s> {
+    [low.into(), high.into()]
+}
+
+#[inline(always)]
+fn pass_on<S: Simd>(simd: S, flows: &Ends<C32s>, outlet: Outlet, sums: &mut [Ends<C32s>]) {
+    for end in 0..2 {
+        let others = sums[outlet.joins as usize][end].load(simd);
+        sums[outlet.onto as usize][end].store(flows[end].load(simd) + others);
     }
 }
 

@@ -100,7 +100,10 @@ impl Trunk {
                 }
                 &Part::Mesh(mesh) => {
                     let mesh = (&model.meshes[mesh], self.squares[model.meshes[mesh].root]);
-                    dispatch!(simd => self.meshes.solve::<_, KEEPS>(simd, given, mesh, scratch));
+                    match KEEPS {
+                        true => dispatch!(simd => self.meshes.finish(simd, given, mesh, scratch)),
+                        false => dispatch!(simd => self.meshes.improve(simd, given, mesh, scratch)),
+                    }
                 }
             }
         }

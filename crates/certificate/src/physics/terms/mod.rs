@@ -6,6 +6,7 @@
 mod interval;
 mod mesh;
 mod outlines;
+mod rings;
 mod rows;
 mod strands;
 mod table;
@@ -15,10 +16,13 @@ use grid::lanes::{F32, F32s, Simd, dispatch, prelude::*};
 use super::lanes::{LANES, fit, turn_into};
 use super::model::Model;
 use super::skeleton::Skeleton;
-use super::states::{Batch, Extent, State, Witnesses};
+pub use super::states::Extent;
+use super::states::{Batch, State, Witnesses};
 use interval::Packer;
 pub use interval::unpack;
 use outlines::Outlines;
+pub use rings::RingRange;
+use rings::Rings;
 pub use rows::{BundleRange, Range};
 pub use strands::{Sums, Turn};
 use table::{Table, Term};
@@ -30,6 +34,7 @@ pub struct Terms {
     pub rows: Table<1>,
     pub laterals: Table<3>,
     pub meshes: Outlines,
+    pub rings: Rings,
     /// For each block of the trunk's rows, for the bundle at hand, and for each of the meshes' buses.
     pub ranges: Vec<Range>,
     pub bundle_range: BundleRange,
@@ -87,6 +92,7 @@ impl Terms {
         }
 
         dispatch!(simd => self.survey_meshes(simd, model, batches));
+        self.rings.find((model, batches), &self.list);
     }
 
     /// Finds the extents, and from those the ranges of the meshes' rows.

@@ -29,7 +29,7 @@ impl Outlines {
         turn: impl Fn(usize) -> Turn,
     ) {
         let (mut kept, mut strands) = (Vec::new(), Vec::new());
-        for mesh in &model.meshes {
+        for mesh in model.meshes.iter().filter(|it| it.ring.is_none()) {
             kept.extend(
                 mesh.places
                     .clone()

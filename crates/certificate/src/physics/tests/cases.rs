@@ -31,7 +31,7 @@ pub fn skeleton() -> Skeleton {
 
 impl Case {
     /// Its witnesses are up to `spread` of each device's range from one dispatch.
-    fn new(name: String, day: Day, seed: u64, spread: f64) -> Self {
+    fn new(name: String, mut day: Day, seed: u64, spread: f64) -> Self {
         let (mut period, mut random) = (day.period(0), ChaCha8Rng::seed_from_u64(seed));
         if seed % 5 < 2 {
             period.uncertainty = period
@@ -71,7 +71,10 @@ impl Case {
             )));
             [low, high]
         };
-        let outputs = (0..=POLES[1]).map(ends).collect();
+        let mut outputs: Vec<_> = (0..=POLES[1]).map(ends).collect();
+        if seed % 13 < 5 {
+            dwarf(&mut day, &mut period, &mut outputs);
+        }
         Self {
             name,
             day,
@@ -85,6 +88,23 @@ impl Case {
             *output = narrow(own);
         }
     }
+}
+
+/// Adds a vast device at the interface, which stays idle. The meshes then have so small a share of the
+/// area's power that all but the weakest become rings.
+fn dwarf(day: &mut Day, period: &mut Period, outputs: &mut [[Vec<Complex>; 2]]) {
+    let Some(mut vast) = day.devices.first().cloned() else {
+        return;
+    };
+    (vast.bus, vast.store, vast.q_max, vast.s_max) = (0, None, 1e6, 1e6);
+    day.devices.push(vast);
+    period.plan.push(Complex::ZERO);
+    period.p_min.push(0.0);
+    period.p_max.push(0.0);
+    outputs
+        .iter_mut()
+        .flatten()
+        .for_each(|own| own.push(Complex::ZERO));
 }
 
 /// Small networks with every awkward feature, from stiff to weak, and with bands up to a wide one.

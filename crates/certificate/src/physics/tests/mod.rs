@@ -5,6 +5,7 @@ mod cases;
 mod limits;
 mod meshes;
 mod pair;
+mod solutions;
 mod terms;
 
 use grid::widen;

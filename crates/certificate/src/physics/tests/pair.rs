@@ -75,7 +75,12 @@ pub fn with_pair<T>(
             (own.meshes[bus], own.falls[bus]) = (width.into(), fall.into());
         }
     }
-    let network = &Network::new(&case.day);
+    let mut network = Network::new(&case.day);
+    for mesh in model.meshes.iter().filter(|it| it.ring.is_some()) {
+        let bus = model.rows[mesh.rows.start].bus as usize;
+        network.meshes[network.layout.mesh_of[bus].unwrap()].is_ring = true;
+    }
+    let network = &network;
     let blends = &Blends::new((&case.day, &case.period), network, &case.outputs)?;
     let tube = reference::Tube::new(blends, &own, axes);
     Some(test(&mut Pair {

@@ -13,6 +13,7 @@ use grid::lanes::{F32, F32s, Simd, dispatch, prelude::*};
 use num_complex::Complex32;
 
 use super::gain::{Bounds, RISE};
+use super::ring::RingGain;
 use super::steady::Scene;
 use super::strands::StrandGain;
 use super::watch::{Place, Watched, Watchlist};
@@ -54,7 +55,9 @@ pub struct MeshGain {
     pub scales: [f32; 2],
     /// Its terminals' places in the watchlist.
     pub watched: Range<usize>,
+    /// It has these unless it is a ring.
     pub strands: Vec<StrandGain>,
+    pub ring: RingGain,
 }
 
 impl BusGain {

@@ -7,6 +7,7 @@
 mod gain;
 mod laterals;
 mod mesh;
+mod ring;
 mod steady;
 mod strands;
 mod watch;
@@ -24,6 +25,7 @@ pub use gain::{Gain, RISE};
 use laterals::Below;
 pub use laterals::LateralGain;
 pub use mesh::{BusGain, MeshGain};
+pub use ring::RingGain;
 pub use steady::{Doubt, Scene};
 pub use strands::StrandGain;
 pub use watch::{Place, Watched, Watchlist};
@@ -200,12 +202,26 @@ impl Tube {
             first..self.watchlist.len(),
             gain.contraction * gain.scales[1],
         );
-        let of_strand = |it| StrandGain::new(it, &self.gains[0][mesh.rows.clone()], gains);
-        self.meshes[index] = MeshGain {
-            watched,
-            strands: mesh.outline.strands.iter().map(of_strand).collect(),
-            ..gain
-        };
+        let (rows, mut gain) = (
+            &self.gains[0][mesh.rows.clone()],
+            MeshGain { watched, ..gain },
+        );
+        if let Some(ring) = &mesh.ring {
+            let (range, extents) = (
+                &terms.rings.ranges[ring.place],
+                &terms.extents[mesh.places.clone()],
+            );
+            gain.ring = RingGain::new(
+                (mesh, ring, range),
+                (rows, gains, extents),
+                scene.model.round_up(),
+            );
+        } else {
+            let strands = mesh.outline.strands.iter();
+            gain.strands
+                .extend(strands.map(|it| StrandGain::new(it, rows, gains)));
+        }
+        self.meshes[index] = gain;
         (contraction < 0.95).then_some(())
     }
 }

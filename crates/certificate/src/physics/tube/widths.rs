@@ -38,10 +38,15 @@ impl Widths {
             meshes: Vec::new(),
         };
         // Any mesh that another hangs from comes before it.
-        for ratio in model.meshes.iter().map(|mesh| witnesses.mesh_ratio(mesh)) {
+        for mesh in &model.meshes {
+            // A ring's bound on its e has no sign.
+            let (ratio, slope) = (
+                witnesses.mesh_ratio(mesh),
+                if mesh.ring.is_some() { 6.0 } else { 2.5 },
+            );
             widths
                 .meshes
-                .push([1e-3 + ratio * (0.1 + doubt + 2.5 * ratio), widths.fall]);
+                .push([1e-3 + ratio * (0.1 + doubt + slope * ratio), widths.fall]);
             widths.fall = widths.fall.max(in_trees + 3.0 * ratio * ratio);
         }
         widths
