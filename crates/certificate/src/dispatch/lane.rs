@@ -131,7 +131,7 @@ impl<'a> Lane<'a> {
             if self.best.1 <= FAIR_MISS || is_hopeless {
                 return;
             }
-let triangles = self.surface.triangles();
+            let triangles = self.surface.triangles();
             let mut measure = |spots: &[Spot]| {
                 let blends: Vec<_> = spots.iter().map(|&spot| self.blender.at(spot)).collect();
                 let cases: Vec<Case> = blends.iter().map(|it| (self.figures, &it.0[..])).collect();

@@ -93,6 +93,8 @@ pub struct Lines {
     /// How many lines the trunk has, with the core. The rest are in laterals.
     pub trunk_lines: usize,
     pub laterals: Laterals,
+    /// It has no laterals, and its first pass spares no round.
+    pub is_thorough: bool,
     /// The devices, in the laterals' order.
     pub ranges: Vec<Range>,
     pub shares: mesh::Shares,
@@ -168,6 +170,7 @@ impl Lines {
             laterals: Laterals::new(&lines, trunk_lines, &buses, &mut ranges),
             trunk_lines,
             ranges,
+            is_thorough: share == 0.0,
             core,
             feed: (feeds.len() == 1 && is_bare).then(|| feeds[0]),
             idle: circuit.leaks[0].centre.conj(),

@@ -141,7 +141,7 @@ impl Refiner {
             let slope = prices.flows[lines.lines[feed].slot].load(simd) * (losses * 2.0);
             prices.power[0].store(slope - self.direction.load(simd));
         }
-        search.reprice(simd, (problem, lines.whole()), loops, true);
+        search.reprice(simd, (problem, lines.whole()), Some(loops), true);
     }
 
     /// Moves each device along its price, and the state after them.

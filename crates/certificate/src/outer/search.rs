@@ -77,12 +77,9 @@ impl Search {
                 }
                 hinted_price = mean;
             }
-            self.reprice(
-                simd,
-                (problem, trunk),
-                &problem.loops,
-                round >= TANGENT_ROUNDS,
-            );
+            // The loops' prices settle at once, so every other round is enough for them.
+            let loops = (lines.is_thorough || round % 2 == 1).then_some(&problem.loops);
+            self.reprice(simd, (problem, trunk), loops, round >= TANGENT_ROUNDS);
         }
 
         // From here on the sources hold what the sum has on each w.
@@ -172,13 +169,13 @@ impl Search {
         }
     }
 
-    /// One round towards stationary prices, with tangents alone unless it `is_capped`.
+    /// One round towards stationary prices, with tangents alone unless it `is_capped`. Without `loops`, the chords keep their prices.
     #[inline(always)]
     pub fn reprice<S: Simd>(
         &mut self,
         simd: S,
         (problem, part): (&Problem, Part),
-        loops: &Loops,
+        loops: Option<&Loops>,
         is_capped: bool,
     ) {
         let (lines, prices, sources) = (problem.lines, &mut self.prices, &mut self.sources[..]);
@@ -195,7 +192,8 @@ impl Search {
         }
 
         let capped = is_capped.then_some(problem);
-        if !part.chords.is_empty() {
+
+        if let Some(loops) = loops.filter(|_| !part.chords.is_empty()) {
             // Each chord's price of power must agree with the tree's.
             follow(
                 simd,

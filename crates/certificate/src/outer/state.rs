@@ -12,6 +12,8 @@ use crate::exact::{add_multiple, add_product, conj_over, conj_times, square, tim
 
 /// Rounds towards the state.
 const ROUNDS: usize = 3;
+/// With loops a round costs several times as much, and the third gains 0.004% of the diameter.
+const MESHED_ROUNDS: usize = 2;
 
 #[derive(Clone, Debug)]
 pub struct State {
@@ -76,7 +78,12 @@ impl State {
         for line in part.tree {
             flows[line.slot].store(self.powers[line.child].load(simd).conj() * scale);
         }
-        for left in (0..ROUNDS).rev() {
+        let rounds = if lines.is_thorough || part.chords.is_empty() {
+            ROUNDS
+        } else {
+            MESHED_ROUNDS
+        };
+        for left in (0..rounds).rev() {
             self.round(simd, (lines, part), flows, left == 0);
         }
         for bus in part.buses() {
