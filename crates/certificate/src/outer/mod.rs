@@ -1,38 +1,25 @@
 //! Proves an outer bound: no exchange that the area could carry in a period lies outside it.
 //!
 //! It holds whatever the `stores` lawfully did before.
-//! `flows` and `mesh` enclose the flow in each of the `lines`, which gives a loose polygon.
-//! `lagrangian` adds up the `terms` of any `prices` to a tight bound, and `search` derives good ones from a
-//! [`Hint`]. Both work on the `trunk`, and leave the `laterals` to one sweep in `outskirts`.
-//! Where losses are heavy, a careful pass cuts further: `corridors`, `envelope` and `totals` prove lower
-//! ceilings, and `refine` fits the prices to them.
-//! `docs/internals/outer-bound.md` has the theorem.
+//! `docs/internals/outer-bound.md` has the theorem, whose steps the modules follow:
+//!
+//! | steps | module | |
+//! | --- | --- | --- |
+//! | 1 | `network` | The equations of each line, in a trunk and its laterals |
+//! | 2, 5 | `ceilings` | Each line's flow is enclosed, which bounds its losses and gives a loose polygon |
+//! | 3 | `bound` | Any prices then give a bound |
+//! | 4 | `polygon` | The bounds cut the polygon |
+//! | | `search` | Good prices follow from a [`Hint`]. Safety doesn't depend on them, but `check` must find them again |
 
-mod aims;
-mod corridors;
-mod cycles;
-mod envelope;
-mod flows;
-mod lagrangian;
-mod laterals;
-mod lines;
-mod mesh;
-mod offsets;
-mod outskirts;
+mod bound;
+mod ceilings;
+mod network;
 mod polygon;
-mod prices;
-mod reach;
-mod refine;
+mod problem;
 mod search;
-mod state;
-mod steps;
 mod stores;
-mod sum;
-mod terms;
 #[cfg(test)]
 mod tests;
-mod totals;
-mod trunk;
 
 use std::sync::{Mutex, OnceLock};
 
@@ -45,21 +32,21 @@ use serde::{Deserialize, Serialize};
 use crate::physics::Unproven;
 use crate::physics::disc::abs;
 use crate::polygon::{Polygon, dot};
-use cycles::Loops;
-use flows::{Ceiling, Flows};
-use lines::Lines;
+use network::Lines;
+use network::cycles::Loops;
 use polygon::{Curve, Side};
-use reach::Range;
-use refine::Refiner;
-use search::Search;
+use problem::Problem;
+
+use ceilings::totals::Rooted;
+use search::refine::Refiner;
+use search::{Search, aims};
 pub(crate) use stores::{Curbed, curbed};
-use totals::Rooted;
 
 const LANES: usize = F32s::LANES;
 /// The laterals' share of the losses. It adds 0.01% of the diameter to an ordinary error, and twice the share saves no time.
 const LATERAL_SHARE: f64 = 0.05;
 /// Ceilings that cost more than this share of the polygon's diameter call for the careful pass, which
-/// takes several times as long. They cost 0.1 to 0.2% on ordinary networks, and 1 to 11% on strained ones.
+/// takes several times as long. They cost 0.1 to 0.4% on ordinary networks, and 1 to 11% on strained ones.
 const MOST_SLACK: f64 = 0.006;
 /// The careful pass takes another stage if the last took this share off the polygon's area.
 const LEAST_GAIN: f64 = 0.01;
@@ -99,7 +86,7 @@ impl Hint {
 pub struct Bounder<'a> {
     day: &'a Day,
     lines: Lines,
-    range_of_device: Vec<usize>,
+
     /// Every instruction set gets the same bits, or `check` could not find a summary's bound again.
     level: Level,
     /// For the careful pass, once that is needed.
@@ -123,23 +110,6 @@ impl<T> Spares<T> {
     }
 }
 
-/// All that one period's bounds depend on.
-struct Problem<'a> {
-    lines: &'a Lines,
-    band: [f64; 2],
-    /// How far from an exchange the area may be, per unit.
-    tolerance: f64,
-    period: &'a Period,
-    ranges: Vec<Range>,
-    /// For each bus of the trunk, the size of its own and its laterals' devices.
-    sizes: Vec<f32>,
-    flows: Flows,
-    /// A ceiling of zero, which leaves the feed's losses out.
-    feed: Ceiling,
-    /// Those that follow the tree.
-    loops: Loops<'a>,
-}
-
 impl<'a> Bounder<'a> {
     pub fn new(day: &'a Day) -> Result<Self, Unproven> {
         Self::with_laterals(day, LATERAL_SHARE)
@@ -151,15 +121,9 @@ impl<'a> Bounder<'a> {
     }
 
     fn with_laterals(day: &'a Day, share: f64) -> Result<Self, Unproven> {
-        let lines = Lines::new(day, share)?;
-        let mut range_of_device = vec![0; lines.ranges.len()];
-        for (place, range) in lines.ranges.iter().enumerate() {
-            range_of_device[range.device] = place;
-        }
         Ok(Self {
             day,
-            lines,
-            range_of_device,
+            lines: Lines::new(day, share)?,
             level: level(),
             rooted: OnceLock::new(),
             searches: Spares(Mutex::default()),
@@ -217,44 +181,6 @@ impl<'a> Bounder<'a> {
             facets,
             hull.into_iter().map(|corner| corner * base).collect(),
         )
-    }
-
-    fn problem<'b>(
-        &'b self,
-        period: &'b Period,
-        curbed: &[Curbed],
-
-        tolerance_mva: f64,
-    ) -> Problem<'b> {
-        let during = |it: &Range| it.with_power(period.p_min[it.device], period.p_max[it.device]);
-        let mut ranges = Vec::from_iter(self.lines.ranges.iter().map(during));
-        let flows = dispatch!(self.level, simd => self.lines.flows(simd, period, &ranges));
-        // The flows set the first pass's prices, so with those unchanged a curb can only shrink its polygon.
-        for store in curbed {
-            ranges[self.range_of_device[store.device]].curb(store.powers);
-        }
-        let mut sizes = vec![0.0; self.lines.buses.len()];
-        for range in &ranges {
-            sizes[self.lines.laterals.places[range.bus].root] += range.size;
-        }
-        let current = self
-            .lines
-            .feed
-            .map_or(0.0, |feed| flows.ceilings[feed].current);
-        Problem {
-            sizes,
-            feed: Ceiling {
-                current,
-                ..Ceiling::default()
-            },
-            loops: Loops::new(&self.lines, &flows.ceilings, false),
-            lines: &self.lines,
-            band: self.day.band,
-            tolerance: tolerance_mva / self.day.network.base_mva,
-            flows,
-            period,
-            ranges,
-        }
     }
 
     /// The bounds from the hints' own prices, about the most that ceilings add to one of them, and about their exchanges.

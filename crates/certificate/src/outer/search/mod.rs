@@ -4,21 +4,26 @@
 //! state, and a few more find the prices that make it stationary: those of the drops add up
 //! towards the interface, as currents do, and those of power follow outwards, as voltages do.
 
+pub mod aims;
+pub mod refine;
+mod state;
+mod steps;
+
 use std::iter::zip;
 
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 use grid::{Limit, narrow};
 
-use super::cycles::Loops;
-use super::laterals::Place;
-use super::lines::{End, Line, Lines, Part};
-use super::outskirts::Outskirts;
+use super::bound::outskirts::Outskirts;
+use super::bound::prices::Prices;
+use super::bound::sum::Sum;
+use super::bound::terms::{Above, Terms};
+use super::network::cycles::Loops;
+use super::network::laterals::Place;
+use super::network::{End, Line, Lines, Part};
 use super::polygon::Curve;
-use super::prices::Prices;
-use super::state::{State, gather};
-use super::sum::Sum;
-use super::terms::{Above, Terms};
 use super::{Hinted, LANES, Problem, of_lane};
+use state::{State, gather};
 
 /// Rounds towards the state's own prices, before those that allow for the ceilings.
 const TANGENT_ROUNDS: usize = 2;

@@ -3,29 +3,30 @@
 //! Losses are convex in the flows, so a bound towards import needs a [`Ceiling`] on them. The
 //! enclosures give each line one, and also a first, loose outer polygon.
 //!
-//! A hanging line's flow is what lies below it, less the losses, which a polygon follows closely.
-//! Its sixteen sides fill the lanes.
+//! In the trunk, a hanging line's flow is what lies below it, less the losses, which a polygon of `normals`
+//! follows closely. The `mesh` and the laterals get discs. For the careful pass, `corridors` and `envelope`
+//! prove lower ceilings on hanging lines, and `totals` and `offsets` on the core.
 
-use std::array::from_fn;
-use std::sync::LazyLock;
+pub mod corridors;
+pub mod envelope;
+pub mod mesh;
+mod normals;
+mod offsets;
+pub mod totals;
 
-use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
+use grid::lanes::{C32, C32s, F32s, Simd, prelude::*};
 use grid::{Complex, Period, narrow, widen};
 use num_complex::Complex32;
 
-use super::envelope::Envelope;
-use super::lines::{Bus, Line, Lines, ROUNDING, up};
+use super::network::reach::Range;
+use super::network::{Bus, Line, Lines, ROUNDING, up};
 use super::polygon::Side;
-use super::reach::Range;
-use crate::exact::{along, size, times};
+use crate::exact::size;
 use crate::physics::disc::Disc;
 use crate::polygon::dot;
+use envelope::Envelope;
+use normals::{Normals, SIDES, normals, radius, within_rating};
 
-const SIDES: usize = F32s::LANES;
-/// The cosine and sine of one side's turn.
-const TURN: Complex = Complex::new(0.923_879_532_511_286_7, 0.382_683_432_365_089_8);
-/// No corner of such a polygon is further from a point than this many times its furthest side.
-const CORNER: f32 = 1.02;
 /// Only a line with this share of the losses is worth its corridors.
 const HEAVY: f32 = 0.001;
 
@@ -50,61 +51,6 @@ pub struct Flows {
     injected: Vec<F32s>,
     /// The same without the trunk's lines.
     own: Vec<F32s>,
-}
-
-/// The sides' outward normals. A polygon is how far it reaches along each.
-#[derive(Clone, Copy)]
-struct Normals<S: Simd>(C32<S>);
-
-fn normals() -> [Complex; SIDES] {
-    from_fn(|side| TURN.powu(side as u32))
-}
-
-impl<S: Simd> Normals<S> {
-    #[inline(always)]
-    fn new(simd: S) -> Self {
-        static NORMALS: LazyLock<C32s> = LazyLock::new(|| {
-            let normals = normals().map(narrow);
-            let (re, im) = (F32s(normals.map(|n| n.re)), F32s(normals.map(|n| n.im)));
-            C32s { re, im }
-        });
-        Self(NORMALS.load(simd))
-    }
-
-    #[inline(always)]
-    fn along(self, point: Complex32) -> F32<S> {
-        along(self.0, point)
-    }
-
-    /// The centre and radius of a disc that holds a polygon, but for rounding.
-    #[inline(always)]
-    fn disc(self, polygon: F32<S>) -> (Complex32, f32) {
-        let middle = |side: usize| 0.5 * (polygon[side] - polygon[side + SIDES / 2]);
-        let centre = Complex32::new(middle(0), middle(SIDES / 4));
-        (centre, radius(polygon - self.along(centre)))
-    }
-
-    /// The points where a polygon's neighbouring sides meet. A path through them holds its boundary.
-    #[inline(always)]
-    fn corners(self, polygon: F32<S>) -> C32<S> {
-        let (of_own, of_next) = (Complex::I * TURN / -TURN.im, Complex::I / TURN.im);
-        let next = polygon.slide::<1>(polygon);
-        times(self.0, narrow(of_own)) * polygon + times(self.0, narrow(of_next)) * next
-    }
-
-    /// How much further than S the power that reaches a line's parent can go.
-    #[inline(always)]
-    fn loss(self, line: &Line, current: f32, power: f32) -> F32<S> {
-        let square = current * current;
-        let padding = (line.skew + line.rounding) * (power + line.length * square);
-        self.along(line.impedance * -square).max(0.0) + padding
-    }
-}
-
-/// How far from zero a polygon can be.
-#[inline(always)]
-fn radius<S: Simd>(polygon: F32<S>) -> f32 {
-    (polygon.reduce_max() * CORNER).max(f32::MIN_POSITIVE.sqrt())
 }
 
 impl Lines {
@@ -265,13 +211,6 @@ impl Ceiling {
             current,
         }
     }
-}
-
-/// The part of a polygon that a line can carry, and the most `|S|` in it.
-#[inline(always)]
-fn within_rating<S: Simd>(line: &Line, flow: F32<S>) -> (F32<S>, f32) {
-    let power = radius(flow).min(up((line.rating * line.voltages[0]).into()));
-    (flow.min(power), power)
 }
 
 #[inline(always)]

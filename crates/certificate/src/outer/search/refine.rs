@@ -9,17 +9,16 @@ use std::iter::zip;
 
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
-use super::cycles::Loops;
-use super::envelope::{Cap, Envelope};
-
-use super::lines::Lines;
-use super::polygon::Curve;
-use super::search::{Search, terms};
 use super::steps::{DEVICE_PACE, Steps};
-use super::sum::Sum;
-use super::totals::Totals;
-use super::{Hinted, LANES, Problem};
+use super::{Search, terms};
 use crate::exact::{self, along, conj_over, fused};
+use crate::outer::bound::sum::Sum;
+use crate::outer::ceilings::envelope::{Cap, Envelope};
+use crate::outer::ceilings::totals::Totals;
+use crate::outer::network::Lines;
+use crate::outer::network::cycles::Loops;
+use crate::outer::polygon::Curve;
+use crate::outer::{Hinted, LANES, Problem};
 
 /// The rounds between two bounds. After fewer, the prices are often no better than at the start.
 const ROUNDS: usize = 6;
@@ -41,11 +40,10 @@ pub struct Refiner {
     decay: f32,
     /// By bus, for the bound.
     voltages: Vec<F32s>,
-
     /// By line of the trunk: the price of its greatest l, and how much more l it has than its flow explains.
     current_prices: Vec<F32s>,
     excesses: Vec<F32s>,
-    /// For each hanging line of the trunk, its corners and those that its cap touches, weighed by its w.
+    /// For each hanging line of the trunk, its corners, and the blend of those that its cap touches.
     envelopes: Vec<Envelope>,
     touched: Vec<C32s>,
     total_prices: C32s,
@@ -59,7 +57,6 @@ impl Refiner {
             round: 0,
             decay: 1.0,
             voltages: vec![F32s::ZERO; lines.buses.len()],
-
             current_prices: vec![F32s::ZERO; lines.trunk_lines],
             excesses: vec![F32s::ZERO; lines.trunk_lines],
             envelopes: vec![Envelope::default(); lines.trunk_lines - lines.core_lines],

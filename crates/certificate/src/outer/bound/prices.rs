@@ -6,14 +6,14 @@ use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
 use std::iter::zip;
 
-use super::Problem;
-use super::envelope::Cap;
+use crate::outer::Problem;
+use crate::outer::ceilings::envelope::Cap;
 
-use super::cycles::Loops;
-use super::lines::{End, Line, Lines, ROUNDING, up};
 use super::terms::{Above, Priced};
-use super::totals::Totals;
 use crate::exact::{add_multiple, fused};
+use crate::outer::ceilings::totals::Totals;
+use crate::outer::network::cycles::Loops;
+use crate::outer::network::{End, Line, Lines, ROUNDING, up};
 
 /// One set of prices in each lane.
 #[derive(Clone, Debug)]

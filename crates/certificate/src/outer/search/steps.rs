@@ -5,10 +5,10 @@
 
 use grid::lanes::{C32s, F32, F32s, Simd, prelude::*};
 
-use super::Problem;
-use super::lines::Lines;
 use super::state::State;
 use crate::exact::{fused, square};
+use crate::outer::Problem;
+use crate::outer::network::Lines;
 
 /// A price of 1 moves a device by this share of its size. At 2 the rounds no longer settle.
 pub const DEVICE_PACE: f32 = 0.4;

@@ -3,7 +3,7 @@
 use grid::{Complex, narrow};
 use num_complex::Complex32;
 
-use super::{Hint, Hinted, LANES};
+use crate::outer::{Hint, Hinted, LANES};
 use crate::physics::disc::abs;
 use crate::polygon::{Polygon, dot, nearest_along};
 

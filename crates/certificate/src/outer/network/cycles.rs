@@ -9,8 +9,8 @@ use std::f32::consts::PI;
 
 use grid::lanes::{F32s, Simd};
 
-use super::flows::Ceiling;
-use super::lines::{Line, Lines, Path, ROUNDING};
+use super::{Line, Lines, Path, ROUNDING};
+use crate::outer::ceilings::Ceiling;
 
 /// Some loops in one period. Each one's sum of `2 Im(z* S)` is four times the area that its voltages
 /// enclose, so it is at most their path's squared length over π. For any `d > 0`, that square is at

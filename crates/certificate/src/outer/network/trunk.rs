@@ -2,8 +2,8 @@
 
 use grid::Day;
 
-use super::lines::{End, Line};
 use super::reach::Range;
+use super::{End, Line};
 
 /// Puts the trunk's lines first, and counts them. The laterals may have this `share` of the losses that the devices could cause.
 pub fn arrange(

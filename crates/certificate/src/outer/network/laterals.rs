@@ -9,9 +9,9 @@ use std::ops;
 use grid::{Complex, narrow};
 use num_complex::Complex32;
 
-use super::flows::Ceiling;
-use super::lines::{Bus, Line, least};
 use super::reach::Range;
+use super::{Bus, Line, least};
+use crate::outer::ceilings::Ceiling;
 
 /// A lateral's line and its child.
 #[derive(Clone, Copy, Debug)]

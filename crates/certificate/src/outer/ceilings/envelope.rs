@@ -8,10 +8,10 @@ use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 use grid::{Complex, narrow, widen};
 use num_complex::Complex32;
 
-use super::LANES;
 use super::corridors::Corridors;
-use super::lines::{Bus, Line, ROUNDING};
 use crate::exact::{along, dot, fused};
+use crate::outer::LANES;
+use crate::outer::network::{Bus, Line, ROUNDING};
 use crate::physics::disc::abs;
 use crate::polygon::Polygon;
 
@@ -209,7 +209,8 @@ fn within<S: Simd>(
             along(slope, narrow(unit * Complex::I)),
         );
         let size = (first.abs() + last.abs()) as f32 + left.abs() + right.abs();
-        let padding = ((slope.re.abs() + slope.im.abs()) * size + high as f32) * ROUNDING as f32;
+        let padding =
+            ((slope.re.abs() + slope.im.abs()) * size + high as f32) * (4.0 * ROUNDING) as f32;
         let (one, other) = (of_s * left, of_s * right);
         sides[0] = (
             of_t.into(),

@@ -4,7 +4,7 @@ use grid::Day;
 use grid::lanes::{C32, F32, Simd, prelude::*};
 use num_complex::Complex32;
 
-use super::lines::{ROUNDING, least, up};
+use super::{ROUNDING, least, up};
 use crate::exact::{dot, size};
 
 /// A device's limits in one period, rounded outwards.

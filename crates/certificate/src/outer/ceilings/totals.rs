@@ -10,10 +10,10 @@ use grid::lanes::{C32s, Simd, dispatch, prelude::*};
 use grid::{Complex, Day, narrow, widen};
 use num_complex::Complex32;
 
-use super::flows::Flows;
-use super::lines::{Lines, ROUNDING, up};
+use super::Flows;
 use super::mesh::{respond_to_block, response, rounding};
 use super::offsets::Offset;
+use crate::outer::network::{Lines, ROUNDING, up};
 use crate::physics::Unproven;
 use crate::physics::circuit::Circuit;
 use crate::physics::disc::{Disc, abs};

@@ -4,6 +4,11 @@
 //! sum is linear in the devices' outputs, the flows and the squared voltages, and each of those has
 //! a known range. Good prices leave next to nothing on the flows and on voltages within their limits.
 
+pub mod outskirts;
+pub mod prices;
+pub mod sum;
+pub mod terms;
+
 use std::iter::zip;
 
 use grid::lanes::{F32, F32s, Simd, prelude::*};
@@ -11,10 +16,10 @@ use grid::{Complex, narrow, widen};
 
 use super::{LANES, Problem};
 
-use super::lines::{Line, Part};
+use super::network::{Line, Part};
 use super::polygon::Curve;
-use super::prices::Prices;
-use super::sum::Sum;
+use prices::Prices;
+use sum::Sum;
 
 use crate::physics::disc::abs;
 

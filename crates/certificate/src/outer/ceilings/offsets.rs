@@ -7,8 +7,8 @@ use grid::lanes::{C32, F32, Simd, prelude::*};
 use grid::{Complex, narrow, widen};
 use num_complex::Complex32;
 
-use super::lines::{Bus, ROUNDING, up};
 use crate::exact::{along, square, times};
+use crate::outer::network::{Bus, ROUNDING, up};
 use crate::physics::disc::{Disc, abs};
 
 /// Over a narrower range of w the slope is less steep than it could be, which keeps its rounding small.

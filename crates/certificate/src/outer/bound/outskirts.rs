@@ -5,11 +5,11 @@ use std::iter::zip;
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 use grid::narrow;
 
-use super::Problem;
-use super::laterals::{Laterals, Twig};
 use super::sum::Sum;
 use super::terms::{Above, Priced};
 use crate::exact::{add_multiple, along, fused, square};
+use crate::outer::Problem;
+use crate::outer::network::laterals::{Laterals, Twig};
 
 /// The prices of the laterals' limits, and working space.
 #[derive(Clone, Debug)]
@@ -123,6 +123,7 @@ impl Outskirts {
                 let priced = Priced {
                     above: parent.power.load(simd),
                     drop: C32::new(drop, zero),
+                    // Adding minus zero costs nothing.
                     power: C32::new(-zero, -zero),
                     current: -of_current,
                     voltage: zero,

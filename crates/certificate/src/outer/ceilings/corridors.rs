@@ -13,11 +13,11 @@ use std::array::from_fn;
 
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
-use super::LANES;
-use super::flows::Flows;
-use super::lines::{Bus, Line, Lines};
-use super::sum::taxicab;
+use super::Flows;
 use crate::exact::along;
+use crate::outer::LANES;
+use crate::outer::bound::sum::taxicab;
+use crate::outer::network::{Bus, Line, Lines};
 
 /// Each lane's corridor starts this much further along than the last's, in the lines' greatest drops of w.
 const SPACING: f32 = 0.04;

@@ -3,12 +3,12 @@
 use grid::lanes::{C32, F32, Simd, prelude::*};
 use num_complex::Complex32;
 
-use super::envelope::Cap;
-use super::flows::Ceiling;
-use super::lines::{Bus, Line, ROUNDING};
-use super::reach::Range;
 use super::sum::{Sum, taxicab};
 use crate::exact::{add_multiple, add_product, along, fused, square, times};
+use crate::outer::ceilings::Ceiling;
+use crate::outer::ceilings::envelope::Cap;
+use crate::outer::network::reach::Range;
+use crate::outer::network::{Bus, Line, ROUNDING};
 
 /// A line's prices.
 #[derive(Clone, Copy)]

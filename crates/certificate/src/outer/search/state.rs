@@ -6,9 +6,9 @@ use std::iter::zip;
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 use grid::narrow;
 
-use super::lines::{Line, Lines, Part};
-use super::{Hinted, LANES, Problem, of_lane};
 use crate::exact::{add_multiple, add_product, conj_over, conj_times, square, times};
+use crate::outer::network::{Line, Lines, Part};
+use crate::outer::{Hinted, LANES, Problem, of_lane};
 
 /// Rounds towards the state.
 const ROUNDS: usize = 3;

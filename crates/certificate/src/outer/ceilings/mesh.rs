@@ -6,10 +6,10 @@ use grid::lanes::{C32s, F32, F32s, Simd, dispatch, prelude::*};
 use grid::{Complex, narrow, widen};
 use num_complex::Complex32;
 
-use super::LANES;
-use super::flows::Ceiling;
-use super::lines::{Lines, ROUNDING, up};
+use super::Ceiling;
 use crate::exact::size;
+use crate::outer::LANES;
+use crate::outer::network::{Lines, ROUNDING, up};
 use crate::physics::disc::{Disc, abs};
 use crate::physics::sweep::{Sweep, UNIT};
 
