@@ -1,6 +1,6 @@
 """Makes each bound of the network proof unsound in turn, and requires a test to fail.
 
-`list.toml` names an expression and what replaces it. One copy of the crate holds them all, and an
+Each list here names expressions and what replaces them. One copy of the crate holds them all, and an
 environment variable switches one on. Give some words to run only the mutants that have one.
 """
 
@@ -70,7 +70,8 @@ def first_failure(tests: list[tuple[str, str]], mutant: int | None) -> str | Non
 
 
 def main() -> None:
-    mutants = list(tomllib.loads((HERE / "list.toml").read_text()).items())
+    lists = [tomllib.loads(path.read_text()) for path in sorted(HERE.glob("*.toml"))]
+    mutants = [mutant for own in lists for mutant in own.items()]
     plant(mutants)
     tests = build()
     words = sys.argv[1:] or [""]
