@@ -9,7 +9,7 @@ use summary::Digest;
 use super::outer::hinted_outputs;
 use super::{Checker, Draft, proved_powers};
 use crate::energy::Gains;
-use crate::physics::{Proof, Prover};
+use crate::physics::{Proof, Prover, prefetch};
 use crate::{Corner, Decoder, Edge, Frame, Leeway, Ranges, Rejected, Role, Sheet};
 
 /// What a period's witnesses are written and read against. It is worked out once for all its drafts.
@@ -99,6 +99,13 @@ impl<'a> Stage<'a> {
             return Err(Rejected::period(period, cause));
         }
         let mut outputs = |slot: usize, end: usize, outputs: &mut [Complex32]| {
+            if let Some(next) = draft
+                .witnesses
+                .get(slot + 1)
+                .and_then(|it| it.ends.get(end))
+            {
+                prefetch(next);
+            }
             self.decoder
                 .decode_into(&draft.witnesses[slot], end, outputs);
         };

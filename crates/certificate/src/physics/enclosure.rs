@@ -75,21 +75,19 @@ impl Enclosure {
         let (model, period, skeleton) = (claim.model, claim.period, claim.skeleton);
         self.terms.begin(model, skeleton);
         self.tube.begin();
-        // A bundle's states go through all that needs them while they are in the cache.
-        for bundle in 0..model.bundles.len() {
-            self.witnesses.solve_bundle(model, bundle);
-            let witnesses = &self.witnesses;
-            self.terms.of_bundle(model, witnesses, bundle);
-            self.tube.fit_bundle(
-                Scene {
+        // A lateral's states go through all that needs them while they are in the cache.
+        for bundle in &model.bundles {
+            for lateral in bundle.laterals.clone() {
+                self.witnesses.solve_lateral(model, bundle, lateral);
+                let witnesses = &self.witnesses;
+                let scene = Scene {
                     model,
                     period,
                     witnesses,
-                },
-                &self.terms,
-                bundle,
-                widths,
-            );
+                };
+                self.tube.fit_lateral(scene, lateral, widths);
+            }
+            self.terms.of_bundle(model, &self.witnesses, bundle);
         }
         let solved = self.witnesses.finish(model, claim.is_thorough);
         solved.map_err(|place| Unproven::NoPowerFlow(skeleton.vertices[place]))?;
@@ -141,7 +139,7 @@ impl Enclosure {
                 dispatch!(simd => judge.survey(simd, skeleton));
             }
         }
-        follower.strays()
+        follower.strays(model)
     }
 
     /// Each vertex's odds of the centre that make every cell safe.

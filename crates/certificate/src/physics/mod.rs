@@ -37,6 +37,7 @@ use num_complex::Complex32;
 
 use enclosure::{Claim, Enclosure};
 pub use error::Unproven;
+pub(crate) use lanes::prefetch;
 pub use model::{Model, Piece};
 pub(crate) use model::{circuit, disc, sweep};
 pub use proof::{EdgeProof, Proof, VertexProof};
@@ -45,7 +46,7 @@ use skeleton::Skeleton;
 pub use states::Outputs;
 
 /// The pulls that every witness gets in turn, for as long as no tube holds their blends.
-const LEAST_PULLS: [f64; 8] = [0.0, 0.125, 0.25, 0.375, 0.5, 0.75, 0.875, 1.0];
+const LEAST_PULLS: [f64; 9] = [0.0, 0.04, 0.125, 0.25, 0.375, 0.5, 0.75, 0.875, 1.0];
 
 /// Proves one period at a time. Keep one for each thread, since it holds the working space.
 ///

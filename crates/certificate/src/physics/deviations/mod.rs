@@ -18,7 +18,7 @@ use grid::lanes::{F32s, dispatch};
 use super::lanes::LANES;
 use super::model::Model;
 use super::terms::Terms;
-use super::tube::{RISE, Scene, Tube, Widths};
+use super::tube::{Scene, Tube, Widths, most_rise};
 pub use feedback::Single;
 use feedback::Unit;
 use sources::{DOUBT, Group, NOISE, Sources, only};
@@ -57,9 +57,10 @@ impl Follower {
         let (model, noise) = (scene.model, |size: f32| {
             F32s(only(NOISE).0.map(|it| it * size))
         });
-        let mut sweep = |kind, given: Span, found: &mut Deviations| {
+        let mut sweep = |kind, [in_trunk, in_laterals]: [Span; 2], found: &mut Deviations| {
             self.given.clear();
-            self.given.resize(model.nodes(), given);
+            self.given.resize(model.rows.len(), in_trunk);
+            self.given.resize(model.nodes(), in_laterals);
             let (group, given, top) = (None, Some(&self.given[..]), [noise(tube.rounded); 2]);
             self.sweeper.run(
                 &Sources {
@@ -77,12 +78,16 @@ impl Follower {
         };
         // Two solutions differ by less than their own greatest difference, so there is only one.
         // The noise makes up for the leaks.
-        let is_finite = sweep(1, [only(NOISE); 2], &mut self.found);
+        let is_finite = sweep(1, [[only(NOISE); 2]; 2], &mut self.found);
         self.contraction =
             self.found.reach[0].0[NOISE].max(self.found.reach[1].0[NOISE]) * model.round_up();
         (is_finite && self.contraction < 1.0).then_some(())?;
 
-        sweep(0, [F32s::ZERO, only(UNIT)], &mut self.found);
+        // The laterals' misfits move their own losses alone. The trunk's join the reach.
+        let [fall, mut rise] =
+            (scene.witnesses.lateral_misfits).map(|it| noise(it * model.round_up()));
+        rise.0[UNIT] = 1.0;
+        sweep(0, [[F32s::ZERO, only(UNIT)], [fall, rise]], &mut self.found);
         self.unit.take(&self.found, UNIT, model.round_up())?;
         let misfits = scene
             .witnesses
@@ -92,7 +97,8 @@ impl Follower {
         self.noise.take(&self.found, NOISE);
         self.doubt.take(&self.found, DOUBT);
         // A root's fall is against the voltage that the states took as given.
-        let both = |strays: &F32s| strays.0[NOISE] + strays.0[DOUBT] + scene.witnesses.misfits[0];
+        let both =
+            |strays: &F32s| strays.0[NOISE] + strays.0[DOUBT] + scene.witnesses.any_misfits()[0];
         self.steady = self.found.strays(model).map(both).collect();
         self.most = [(); 2].map(|()| vec![F32s::ZERO; self.steady.len()]);
         self.is_finite().then_some(())
@@ -172,13 +178,13 @@ impl Follower {
     }
 
     /// How far any blend strays, once every group is followed. `None` if that is above every tube.
-    pub fn strays(&self) -> Option<Widths> {
+    pub fn strays(&self, model: &Model) -> Option<Widths> {
         let most =
             |kind: usize, place: usize| self.most[kind][place].0.into_iter().fold(0.0, f32::max);
         // The vertices' weights sum to 1, and the edges' to less than a half.
         let total =
             |place: usize| 1.001 * (self.steady[place] + most(0, place) + 0.5 * most(1, place));
-        (total(1) < RISE).then(|| Widths {
+        (total(1) < most_rise(model)).then(|| Widths {
             fall: total(0),
             meshes: (2..self.steady.len())
                 .step_by(2)

@@ -3,7 +3,7 @@
 use grid::lanes::{C32, F32, F32s, Simd, prelude::*};
 
 use super::sum::{Discs, Interval, Span, Sum, interval};
-use crate::physics::lanes::{fused, size, warm};
+use crate::physics::lanes::{fused, prefetch_one, size, warm};
 use crate::physics::model::Model;
 use crate::physics::terms::{Sums, Terms, unpack};
 use crate::physics::tube::{Doubt, Gain, Tube};
@@ -11,6 +11,9 @@ use crate::physics::tube::{Doubt, Gain, Tube};
 /// The lanes that follow rounding, and forecast error, if the sweep has them.
 pub const NOISE: usize = 1;
 pub const DOUBT: usize = 2;
+
+/// A sweep asks for the terms this many rows before it needs them.
+const AHEAD: usize = 16;
 
 /// 1 in one lane, and 0 in the others.
 pub const fn only(lane: usize) -> F32s {
@@ -79,7 +82,10 @@ impl Sources<'_> {
     #[inline(always)]
     pub fn loss<S: Simd>(&self, simd: S, index: usize) -> Interval<S> {
         let own = match self.group {
-            Some(group) => unpack(simd, &group.rows[index][0]),
+            Some(group) => {
+                prefetch_one(group.rows, index.wrapping_sub(AHEAD));
+                unpack(simd, &group.rows[index][0])
+            }
             None => self.loss_noise(simd, index),
         };
         self.loss_with(simd, own, self.gain(index), index)
@@ -165,6 +171,7 @@ impl Sources<'_> {
             steps: [zero; 2],
         };
         if let Some(group) = self.group {
+            prefetch_one(group.laterals, lateral + AHEAD);
             let [active, reactive, rise] = &group.laterals[lateral];
             (lost.active, lost.reactive) = (unpack(simd, active), unpack(simd, reactive));
             lost.sizes[0] =

@@ -15,7 +15,7 @@ use num_complex::Complex32;
 
 use crate::physics::lanes::{Ends, FORMULA_ROUNDING, LANES, add_product, dot, fused, size};
 use crate::physics::states::{State, ratios};
-use crate::physics::tube::{RISE, Watched};
+use crate::physics::tube::{TREE_RISE, Watched};
 
 /// What deviations add to a watched rating's excess.
 #[derive(Clone, Copy, Debug)]
@@ -51,7 +51,7 @@ impl Meter {
         let bounds = bounds.with_flow(ratio.reduce_max().sqrt(), 0.0);
         let (idle, least) = (rating.idle.l1_norm(), bounds.squares[0]);
         let (stray, doubted) = (
-            rating.scale.size * watched.stray + idle * RISE.max(least),
+            rating.scale.size * watched.stray + idle * TREE_RISE.max(least),
             doubt.0.l1_norm() + doubt.1,
         );
         let own = [

@@ -17,7 +17,7 @@ mod pull;
 use grid::lanes::{F32, F32s, Simd, prelude::*};
 
 use super::deviations::Follower;
-use super::lanes::{Ends, LANES, at, fit};
+use super::lanes::{Ends, LANES, at, fit, grow};
 use super::skeleton::{CENTRE, Rank, Skeleton};
 use super::tube::{Scene, Watchlist};
 use currents::Meter;
@@ -45,8 +45,8 @@ pub struct Judge {
     highest: Vec<[f32; 2]>,
     /// For each limit, c in the first groups of edges. The skeleton's first edges are the spokes.
     spokes: Vec<F32s>,
-    /// The entries that fail, doubled, with their limit and their edge.
-    failing: Vec<(u32, u32, f32)>,
+    /// For each limit, the entries that fail, doubled, with their edge.
+    failing: Vec<Vec<(u32, f32)>>,
     quadratics: Quadratics,
 }
 
@@ -79,7 +79,9 @@ impl Judge {
         let room = self.limits().next_multiple_of(64) * self.batches;
         fit(&mut self.excesses, room);
         fit(&mut self.spokes, room);
-        self.failing.clear();
+        let limits = self.limits();
+        grow(&mut self.failing, limits);
+        self.failing.iter_mut().for_each(Vec::clear);
     }
 
     fn limits(&self) -> usize {
@@ -132,8 +134,12 @@ impl Judge {
                 [spans[0].load(simd), spans[1].load(simd)],
             );
             // A current is against the voltage that the states took as given.
-            let fall = F32::splat(simd, steady(watched.node, 0) + scene.witnesses.misfits[0]);
-            let rise = F32::splat(simd, steady(watched.node, 1) + scene.witnesses.misfits[1]);
+            let misfits = match watched.node < scene.model.rows.len() {
+                true => scene.witnesses.misfits,
+                false => scene.witnesses.lateral_misfits,
+            };
+            let fall = F32::splat(simd, steady(watched.node, 0) + misfits[0]);
+            let rise = F32::splat(simd, steady(watched.node, 1) + misfits[1]);
             let flow = F32::splat(simd, noise.flows[place].0.l1_norm() + noise.flows[place].1);
             excess.store(peak(own, added) + meter.added(flow, [fall, rise]));
         }
@@ -205,8 +211,7 @@ impl Judge {
         if !group.is_clear(added, self.highest[limit]) {
             let (lanes, twice) = group.failing(simd, added, &self.excesses[limit * self.batches..]);
             for lane in lanes {
-                self.failing
-                    .push((limit as u32, (index * LANES + lane) as u32, twice.0[lane]));
+                self.failing[limit].push(((index * LANES + lane) as u32, twice.0[lane]));
             }
         }
     }
@@ -226,8 +231,6 @@ impl Judge {
         }
         let vertices = skeleton.vertices.len();
         self.quadratics.clear(vertices);
-        self.failing.sort_by_key(|&(limit, ..)| limit);
-        let mut failing = self.failing.iter().peekable();
         for limit in 0..self.limits() {
             // Few of a rating's entries fail without its variance, so only those are given it.
             let judged = self.judged(limit);
@@ -239,7 +242,7 @@ impl Judge {
                 Judged::Voltage { .. } => 0.0,
             };
             let mut is_kept = self.highest[limit][0] > 0.0;
-            while let Some(&(_, edge, twice)) = failing.next_if(|it| it.0 as usize == limit) {
+            for &(edge, twice) in &self.failing[limit] {
                 let twice = twice - variance(edge as usize);
                 if twice > 0.0 {
                     self.quadratics.enter(edge as usize, twice);

@@ -4,60 +4,26 @@
 //! have no sign, and its buses share one bound on their voltages' rise. Any subtree whose branches
 //! have no negative resistance or reactance is sound. One that would lose much stays in the trunk.
 
-use std::cmp::Reverse;
-use std::ops::Range;
-
-use grid::lanes::F32s;
 use grid::{Complex, Day};
-use num_complex::Complex32;
 
 use super::disc::abs;
 use super::layout::Layout;
-use super::row::{Row, Slots};
-use crate::physics::lanes::LANES;
 
 /// By how much a lateral may overstate a squared voltage's rise, between rest and all of its devices
 /// at full power. A centre has about a hundred times as much room.
 const MOST_LOOSENESS: f64 = 1e-3;
 /// Its losses count against each current limit in it. This is their most, as a share of one that may bind.
 const MOST_LOSS_SHARE: f64 = 0.1;
-/// A bundle has at most this many blocks of rows, so that its states stay in the second cache.
-const MOST_BLOCKS: usize = 12;
-const MOST_ROWS: usize = MOST_BLOCKS * LANES;
-
-/// Up to 16 laterals. In every block of 16 rows, each has the same few lanes.
-#[derive(Clone, Debug)]
-pub struct Bundle {
-    /// Their places among the model's.
-    pub laterals: Range<usize>,
-    /// Each has two to the power of this many lanes.
-    pub folds: u32,
-    /// The first 16 stand for the buses that they hang from.
-    pub rows: Vec<Row>,
-    /// For each lateral, the slot in which a sweep leaves what it passes on.
-    pub tops: Vec<u32>,
-    /// For each further block: r, x, and the most that any w in the lateral rises if l falls by 1.
-    pub weights: Vec<[F32s; 3]>,
-}
-
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Lateral {
-    /// The trunk's row that it hangs from, and that row's place among the feeds.
-    pub parent: usize,
-    pub feed: usize,
-    pub rows: usize,
-    /// The greatest sum of |z| down to any of its buses.
-    pub depth: f32,
-    /// Below the cosine between any two of its z.
-    pub alignment: f32,
-    /// The most of |z| / (r + x).
-    pub slant: f32,
-}
+/// A byte names any of its rows.
+pub const MOST_ROWS: usize = 192;
 
 /// What a bus's subtree and its branch come to, with every device at full power.
 #[derive(Clone, Copy)]
 pub struct Estimate {
     flow: f64,
+    /// The number of its devices, and the sum of their sizes.
+    pub devices: usize,
+    pub size: f64,
     /// The direction and size of its losses.
     pub loss: Complex,
     /// The greatest voltage drop within it.
@@ -76,6 +42,8 @@ pub fn estimates(day: &Day, layout: &Layout, ratings: &[f64], wanted: bool) -> V
     let buses = &day.network.buses;
     let empty = |bus: usize| Estimate {
         flow: 0.0,
+        devices: 0,
+        size: 0.0,
         loss: Complex::ZERO,
         drop: 0.0,
         rises: [0.0; 2],
@@ -86,7 +54,9 @@ pub fn estimates(day: &Day, layout: &Layout, ratings: &[f64], wanted: bool) -> V
     };
     let mut estimates: Vec<Estimate> = (0..buses.len()).map(empty).collect();
     for device in &day.devices {
-        estimates[device.bus].flow += device.size();
+        let own = &mut estimates[device.bus];
+        (own.devices, own.size) = (own.devices + 1, own.size + device.size());
+        own.flow = own.size;
     }
     for &bus in layout.order[1..].iter().rev() {
         let (z, parent) = (layout.impedances[bus].centre, layout.parents[bus]);
@@ -124,6 +94,8 @@ impl Estimate {
 
     fn join(&mut self, child: Self, has_its_range: bool) {
         self.flow += child.flow;
+        self.devices += child.devices;
+        self.size += child.size;
         self.loss += child.loss;
         self.drop = self.drop.max(child.drop);
         self.rises[0] += child.rises[0];
@@ -135,120 +107,25 @@ impl Estimate {
     }
 }
 
-/// Each lateral's buses, its top first and each after its parent. The largest come first, so that
-/// those of a bundle are alike.
+/// Each lateral's buses, depth first from its top. A bus's child with the most devices follows it.
 pub fn members(layout: &Layout, estimates: &[Estimate]) -> Vec<Vec<usize>> {
-    let (mut laterals, mut lateral_of) = (Vec::new(), vec![None; estimates.len()]);
+    let (mut tops, mut children) = (Vec::new(), vec![Vec::new(); estimates.len()]);
     for &bus in layout.order.iter().filter(|&&it| estimates[it].is_lateral) {
-        let lateral = lateral_of[layout.parents[bus]].unwrap_or_else(|| {
-            laterals.push(Vec::new());
-            laterals.len() - 1
-        });
-        laterals[lateral].push(bus);
-        lateral_of[bus] = Some(lateral);
-    }
-    laterals.sort_by_key(|buses| Reverse(buses.len()));
-    laterals
-}
-
-impl Bundle {
-    /// Takes as many of the laterals' `members` as fit, from `first` on. `of_buses` has every bus's
-    /// row, and `idle` changes nothing. Also returns its number of slots.
-    pub fn new(
-        (members, first): (&[Vec<usize>], usize),
-        layout: &Layout,
-        (of_buses, idle): (&[Row], &Row),
-    ) -> (Self, usize) {
-        let lanes = members[first]
-            .len()
-            .div_ceil(MOST_BLOCKS)
-            .next_power_of_two();
-        let blocks = members[first].len().div_ceil(lanes);
-        let mut bundle = Self {
-            laterals: first..members.len().min(first + LANES / lanes),
-            folds: lanes.ilog2(),
-            rows: vec![idle.clone(); (1 + blocks) * LANES],
-            tops: Vec::new(),
-            weights: vec![[F32s::ZERO; 3]; blocks],
-        };
-        for (lateral, buses) in members[bundle.laterals.clone()].iter().enumerate() {
-            for (member, &bus) in buses.iter().enumerate() {
-                let parent = buses.iter().position(|&it| it == layout.parents[bus]);
-                let parent = parent.map_or(lateral, |parent| bundle.place(lateral, parent)) as u32;
-                let place = bundle.place(lateral, member);
-                bundle.rows[place] = Row {
-                    parent,
-                    ..of_buses[bus].clone()
-                };
-            }
+        match estimates[layout.parents[bus]].is_lateral {
+            true => children[layout.parents[bus]].push(bus),
+            false => tops.push(bus),
         }
-
-        let mut slots = Slots::new(bundle.rows.len());
-        for (index, row) in bundle.rows.iter_mut().enumerate().skip(LANES).rev() {
-            row.from = slots.read(index);
-            row.outlet = slots.add_to(row.parent as usize);
+    }
+    for buses in &mut children {
+        buses.sort_by_key(|&bus| (estimates[bus].devices, estimates[bus].rows));
+    }
+    let walk = |top: usize| {
+        let (mut buses, mut due) = (Vec::new(), vec![top]);
+        while let Some(bus) = due.pop() {
+            buses.push(bus);
+            due.extend(&children[bus]);
         }
-        bundle.tops = (0..bundle.laterals.len())
-            .map(|it| slots.read(it))
-            .collect();
-        let depths = depths(&bundle.rows);
-        for (index, row) in bundle.rows.iter().enumerate().skip(LANES) {
-            let rise = row.z.size * (depths[index] + depths[row.parent as usize]);
-            let own = [row.z.value.re, row.z.value.im, rise];
-            for (weights, own) in bundle.weights[index / LANES - 1].iter_mut().zip(own) {
-                weights.0[index % LANES] = own;
-            }
-        }
-        (bundle, slots.count)
-    }
-
-    /// The row of one of its laterals' members.
-    #[inline(always)]
-    pub fn place(&self, lateral: usize, member: usize) -> usize {
-        let block = member >> self.folds;
-        (1 + block) * LANES + (lateral << self.folds) + member - (block << self.folds)
-    }
-
-    /// The rows of one of its laterals, which has `count`. Each is after its parent.
-    #[inline(always)]
-    pub fn places(
-        &self,
-        lateral: usize,
-        count: usize,
-    ) -> impl DoubleEndedIterator<Item = usize> + Clone {
-        (0..count).map(move |member| self.place(lateral, member))
-    }
-
-    /// Its laterals, given their numbers of rows. They hang from nothing yet.
-    pub fn describe(&self, counts: impl Iterator<Item = usize>) -> impl Iterator<Item = Lateral> {
-        let depths = depths(&self.rows);
-        counts.enumerate().map(move |(lateral, rows)| {
-            let places = self.places(lateral, rows);
-            let units = places
-                .clone()
-                .map(|place| self.rows[place].z)
-                .map(|z| z.value / z.size);
-            let by_angle = |one: &Complex32, other: &Complex32| {
-                (one.im - one.re).total_cmp(&(other.im - other.re))
-            };
-            let flattest = units.clone().min_by(by_angle).unwrap_or_default();
-            let steepest = units.max_by(by_angle).unwrap_or_default();
-            Lateral {
-                rows,
-                depth: places.map(|place| depths[place]).fold(0.0, f32::max),
-                alignment: (flattest * steepest.conj()).re - 1e-3,
-                slant: 1.001 / flattest.l1_norm().min(steepest.l1_norm()),
-                ..Lateral::default()
-            }
-        })
-    }
-}
-
-/// For each row of a bundle, the sum of |z| down to its bus.
-fn depths(rows: &[Row]) -> Vec<f32> {
-    let mut depths = vec![0.0; rows.len()];
-    for (index, row) in rows.iter().enumerate().skip(LANES) {
-        depths[index] = depths[row.parent as usize] + row.z.size;
-    }
-    depths
+        buses
+    };
+    tops.into_iter().map(walk).collect()
 }

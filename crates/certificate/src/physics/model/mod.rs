@@ -1,5 +1,7 @@
 //! Steps 1 and 2: what the prover knows about a network, whatever the period.
 
+mod bundle;
+mod chains;
 pub mod circuit;
 mod cuts;
 pub mod disc;
@@ -18,6 +20,7 @@ pub mod sweep;
 mod trunk;
 mod writer;
 
+use std::cmp::Reverse;
 use std::ops::Range;
 
 use grid::lanes::C32s;
@@ -26,11 +29,12 @@ use num_complex::Complex32;
 
 use super::error::Unproven;
 use super::lanes::{FORMULA_ROUNDING, LANES, UNIT};
+pub use bundle::Bundle;
+pub use chains::{Lateral, Line, UNLIKENESS};
 use circuit::Circuit;
 pub use cuts::MOST_MEMBERS;
 use disc::{Disc, abs};
 use laterals::Estimate;
-pub use laterals::{Bundle, Lateral};
 use layout::Layout;
 pub use mesh::Mesh;
 pub use outline::{Outline, Reading};
@@ -38,7 +42,7 @@ pub use pieces::Piece;
 use rating::Rated;
 pub use rating::Rating;
 pub use ring::{Block, Norm, Ring, SPLIT};
-pub use row::{Factor, Outlet, Row};
+pub use row::{Branch, Factor, Outlet, Row};
 pub use strand::{Gauge, Member, Strand, Weight};
 pub use trunk::Part;
 
@@ -60,15 +64,19 @@ pub struct Model<'a> {
     /// In order of their bundles.
     pub(super) laterals: Vec<Lateral>,
     pub(super) bundles: Vec<Bundle>,
+    /// The laterals' rows, and the same as their sweeps read them.
+    pub(super) lateral_rows: Vec<Row>,
+    pub(super) lines: Vec<Line>,
     pub(super) feeds: Vec<Feed>,
     /// Those of the branches outside the meshes come first.
     pub(super) ratings: Vec<Rating>,
     /// The most running sums that any sweep needs.
     pub(super) slots: usize,
-    /// For each bus, and then for no bus.
+    /// For each bus.
     pub(super) sources: Vec<Source>,
-    /// For each device: where its output is summed, and its twist.
-    pub(super) device_sources: Vec<Source>,
+    pub(super) device_sources: Vec<DeviceSource>,
+    /// For each site in a lateral: the sum of |z| times the profile, down to it.
+    pub(super) moments: Vec<f32>,
     /// The number of places where injections are summed. The first stays zero.
     pub(super) sites: usize,
     /// The current that the network draws with no injections, at an interface voltage of 1.
@@ -85,6 +93,14 @@ pub struct Source {
     pub twist: Factor,
     /// The size of its leak, twisted.
     pub leak: f32,
+}
+
+/// Its site becomes a device's output times its twist, plus the site that it `joins`.
+#[derive(Clone, Copy, Debug)]
+pub struct DeviceSource {
+    pub site: u32,
+    pub joins: u32,
+    pub twist: Complex32,
 }
 
 /// A row of the trunk that has laterals. Its bus's site sums their flows, and its devices' own site.
@@ -143,43 +159,36 @@ impl<'a> Model<'a> {
             parts,
             laterals: Vec::new(),
             bundles: Vec::new(),
+            lateral_rows: Vec::new(),
+            lines: Vec::new(),
             feeds: Vec::new(),
             ratings: rated.ratings,
             sources: Vec::new(),
             device_sources: Vec::new(),
+            moments: vec![0.0],
             sites: 1,
             idle_current: circuit.leaks[0],
         };
-        let members = laterals::members(&layout, &estimates);
-        model.attach(&members, &layout, (&of_buses, &row_of));
+        model.attach((&layout, &estimates), (&of_buses, &row_of));
         model.find_sources(&circuit, &layout)?;
         (model.rounding <= MOST_ROUNDING)
             .then_some(model)
             .ok_or(Unproven::IllConditioned)
     }
 
-    /// Bundles the laterals, given each one's buses, and hangs them from the trunk.
+    /// Lays out the laterals, hangs them from the trunk, and bundles them.
     fn attach(
         &mut self,
-        members: &[Vec<usize>],
-        layout: &Layout,
+        (layout, estimates): (&Layout, &[Estimate]),
         (of_buses, row_of): (&[Row], &[usize]),
     ) {
-        let idle = Row {
-            bus: of_buses.len() as u32,
-            limits: [f32::MIN, f32::MAX],
-            ..Row::default()
-        };
-        while self.laterals.len() < members.len() {
-            let (bundle, slots) =
-                Bundle::new((members, self.laterals.len()), layout, (of_buses, &idle));
-            let counts = members[bundle.laterals.clone()].iter().map(Vec::len);
-            self.laterals.extend(bundle.describe(counts));
-            self.bundles.push(bundle);
-            self.slots = self.slots.max(slots);
-        }
-        for (lateral, buses) in self.laterals.iter_mut().zip(members) {
-            let row = row_of[layout.parents[buses[0]]];
+        let members = laterals::members(layout, estimates);
+        let lay_out = |buses: &Vec<usize>| chains::lay_out(buses, (layout, estimates), of_buses);
+        let mut laid = Vec::from_iter(members.iter().map(lay_out));
+        // Those of a bundle are then alike.
+        laid.sort_by_key(|(lateral, _)| Reverse(lateral.segments.len()));
+        for (mut lateral, lines) in laid {
+            let row = row_of[layout.parents[lines[0].bus as usize]];
             let feed = *self.rows[row].feed.get_or_insert_with(|| {
                 self.feeds.push(Feed {
                     row,
@@ -189,9 +198,23 @@ impl<'a> Model<'a> {
                 self.feeds.len() as u32 - 1
             });
             (lateral.parent, lateral.feed) = (row, feed as usize);
+            lateral.rows = self.lines.len()..self.lines.len() + lines.len();
+            self.laterals.push(lateral);
+            self.lines.extend(lines);
+        }
+        let rows = self
+            .lines
+            .iter()
+            .map(|it| of_buses[it.bus as usize].clone());
+        self.lateral_rows = rows.collect();
+        let mut first = 0;
+        while first < self.laterals.len() {
+            let bundle = Bundle::new(&self.laterals, first);
+            first = bundle.laterals.end;
+            self.bundles.push(bundle);
         }
         // A lateral's sums take one rounding for each row, and its weights another. Its feed's follow.
-        let tallest = members.first().map_or(0, Vec::len);
+        let tallest = members.iter().map(Vec::len).max().unwrap_or(0);
         let slack = members
             .iter()
             .map(|buses| of_buses[buses[0]].slack)
@@ -199,9 +222,9 @@ impl<'a> Model<'a> {
         self.rounding += 4.0 * tallest as f32 * UNIT as f32 + 2.0 * slack;
     }
 
-    /// Gives out the sites, in the order that the sweeps read them.
+    /// Gives out the sites, so that the sweeps read them in order.
     fn find_sources(&mut self, circuit: &Circuit, layout: &Layout) -> Result<(), Unproven> {
-        self.sources = vec![Source::default(); layout.twists.len() + 1];
+        self.sources = vec![Source::default(); layout.twists.len()];
         for (bus, &twist) in layout.twists.iter().enumerate() {
             self.sources[bus].twist = Factor::new(twist)?;
             self.sources[bus].leak =
@@ -211,14 +234,33 @@ impl<'a> Model<'a> {
         for device in &self.day.devices {
             has_devices[device.bus] = true;
         }
-        let lists = self.bundles.iter().map(|it| &it.rows).chain([&self.rows]);
-        for row in lists.flat_map(|rows| rows.iter().rev()) {
+        for lateral in &mut self.laterals {
+            let (first, mut moments) = (self.sites, vec![0.0]);
+            for line in &mut self.lines[lateral.rows.clone()] {
+                moments.push(moments[usize::from(line.parent)] + line.size * line.profile);
+                if has_devices[line.bus as usize] {
+                    (line.site, self.sites) = (self.sites as u32, self.sites + 1);
+                    self.sources[line.bus as usize].site = line.site;
+                    self.moments.extend(moments.last());
+                }
+            }
+            lateral.sites = first..self.sites;
+        }
+        for row in self.rows.iter().rev() {
             if has_devices[row.bus as usize] {
                 self.sources[row.bus as usize].site = self.sites as u32;
                 self.sites += 1;
             }
         }
-        self.device_sources = (self.day.devices.iter().map(|it| self.sources[it.bus])).collect();
+        for device in &self.day.devices {
+            let Source { site, twist, .. } = self.sources[device.bus];
+            let is_first = std::mem::take(&mut has_devices[device.bus]);
+            self.device_sources.push(DeviceSource {
+                site,
+                joins: if is_first { 0 } else { site },
+                twist: twist.value,
+            });
+        }
         for feed in &mut self.feeds {
             let source = &mut self.sources[self.rows[feed.row].bus as usize];
             (feed.devices, feed.site) = (source.site as usize, self.sites);

@@ -31,15 +31,19 @@ impl Model<'_> {
     /// The whole network. Each piece is before the one that it hangs from.
     pub fn pieces(&self) -> Vec<Piece<'_>> {
         let (bus_of, mut pieces) = (|row: usize| self.rows[row].bus as usize, Vec::new());
-        for bundle in self.bundles.iter().rev() {
-            for (index, lateral) in self.laterals[bundle.laterals.clone()].iter().enumerate() {
-                let rows = bundle.places(index, lateral.rows).rev();
-                pieces.extend(rows.map(|place| &bundle.rows[place]).map(|row| {
-                    match row.parent as usize {
-                        parent if parent == index => self.branch(row, bus_of(lateral.parent)),
-                        parent => self.branch(row, bundle.rows[parent].bus as usize),
-                    }
-                }));
+        for lateral in &self.laterals {
+            let lines = &self.lines[lateral.rows.clone()];
+            for (line, row) in lines
+                .iter()
+                .zip(&self.lateral_rows[lateral.rows.clone()])
+                .rev()
+            {
+                let above = line
+                    .parent
+                    .checked_sub(1)
+                    .map(|it| lines[usize::from(it)].bus);
+                pieces
+                    .push(self.branch(row, above.map_or(bus_of(lateral.parent), |it| it as usize)));
             }
         }
         for part in &self.parts {

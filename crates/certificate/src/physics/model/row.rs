@@ -24,7 +24,6 @@ pub const ZERO: u32 = 0;
 /// Rows come in lists, each after its parent.
 #[derive(Clone, Debug, Default)]
 pub struct Row {
-    /// A row that pads a list has the number of buses.
     pub bus: u32,
     pub parent: u32,
     /// The slot in which a sweep up the rows finds its children's sum.
@@ -43,6 +42,26 @@ pub struct Row {
     pub screen: [f32; 2],
     /// Its place among the feeds, if it has laterals.
     pub feed: Option<u32>,
+}
+
+/// A branch's two linear equations, as a sweep multiplies them.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Branch {
+    /// What its l adds to what it passes on.
+    pub passed: Complex32,
+    /// What Re F, Im F and l add to its w.
+    pub step: [f32; 3],
+}
+
+impl Row {
+    #[inline(always)]
+    pub fn branch(&self) -> Branch {
+        let z = self.z.value;
+        Branch {
+            passed: -z.conj(),
+            step: [2.0 * z.re, -2.0 * z.im, self.bow],
+        }
+    }
 }
 
 /// Slot `onto` becomes what is passed on, plus slot `joins`.

@@ -1,4 +1,4 @@
-//! The proof again, plainly: scalar `f64`, exact power flows, dense matrices, no laterals and no
+//! The proof again, plainly: scalar `f64`, exact power flows, dense matrices, no laterals in its sweeps and no
 //! rounding, in the symbols of `docs/internals/certificate.md`. Read this first.
 //!
 //! Only tests use it. They require each of the prover's bounds to hold the one here.
@@ -8,12 +8,13 @@
 //! | 1 to 3: rows and states | `network` |
 //! | 4: terms | [`Blends::source`] |
 //! | 5: the tube | `tube` |
-//! | 6: deviations | `deviation`, and `ring` |
+//! | 6: deviations | `deviation`, `lateral` and `ring` |
 //! | 7: limits | `limits` |
 //! | 8: pulls | [`Quadratic::at`] judges the prover's |
 //! | 9: the exchange | The first of a [`Deviation`]'s flows |
 
 mod deviation;
+pub mod lateral;
 mod limits;
 mod network;
 mod ring;

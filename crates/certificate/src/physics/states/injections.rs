@@ -4,7 +4,9 @@ use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*, transposed};
 use grid::{Period, narrow, widen};
 use num_complex::Complex32;
 
-use crate::physics::lanes::{Ends, LANES, UNDERFLOW, UNIT, add_product, fit, grow, refill};
+use crate::physics::lanes::{
+    Ends, LANES, UNDERFLOW, UNIT, add_product, fit, grow, prefetch_one, refill, resize,
+};
 use crate::physics::model::{Model, Source};
 
 /// Writes every flexible device's output, per unit, given a witness and an end of the band (0 or 1).
@@ -17,7 +19,7 @@ const IN_A_LINE: usize = LANES / 2;
 
 #[derive(Clone, Debug, Default)]
 pub struct Injections {
-    /// For each bus, and then for no bus: its site, and its loads' flow.
+    /// For each bus: its site, and its loads' flow.
     buses: Vec<(u32, Complex32)>,
     /// For each batch and each site, its devices' flow.
     sites: Vec<Vec<Ends<C32s>>>,
@@ -25,7 +27,7 @@ pub struct Injections {
     outputs: Vec<[Complex32; IN_A_LINE]>,
     /// For each line of devices, their largest |P| and |Q| in any witness, in turn.
     largest: Vec<F32s>,
-    /// For each bus, and then for no bus: how far rounding and its leak may move its injection.
+    /// For each bus: how far rounding and its leak may move its injection.
     pub rounding: Vec<f32>,
 }
 
@@ -33,7 +35,7 @@ pub struct Injections {
 #[derive(Clone, Copy)]
 pub struct Injected<'a> {
     buses: &'a [(u32, Complex32)],
-    sites: &'a [Ends<C32s>],
+    pub sites: &'a [Ends<C32s>],
 }
 
 impl Injected<'_> {
@@ -55,7 +57,6 @@ impl Injections {
                 narrow(power.conj() * widen(source.twist.value)),
             )
         }));
-        self.buses.push((0, Complex32::ZERO));
         fit(
             &mut self.outputs,
             LANES * model.day.devices.len().div_ceil(IN_A_LINE),
@@ -75,6 +76,12 @@ impl Injections {
         }
     }
 
+    /// The flow of a bus's loads.
+    #[inline(always)]
+    pub fn loads(&self, bus: usize) -> Complex32 {
+        self.buses[bus].1
+    }
+
     /// A batch's sites.
     #[inline(always)]
     pub fn sites(&mut self, batch: usize) -> &mut [Ends<C32s>] {
@@ -90,7 +97,7 @@ impl Injections {
         batch: usize,
         (count, outputs): (usize, Outputs),
     ) {
-        refill(&mut self.sites[batch], model.sites);
+        resize(&mut self.sites[batch], model.sites);
         let sites = &mut self.sites[batch][..];
         let places = batch * LANES..count.min((batch + 1) * LANES);
         let lines = self.largest.len();
@@ -102,6 +109,10 @@ impl Injections {
                 outputs(place, end, &mut own[..model.day.devices.len()]);
             }
             for (chunk, sources) in model.device_sources.chunks(IN_A_LINE).enumerate() {
+                let ahead = model.device_sources.iter().skip((chunk + 2) * IN_A_LINE);
+                for source in ahead.take(IN_A_LINE) {
+                    prefetch_one(&sites[source.site as usize], end);
+                }
                 let mut largest = self.largest[chunk].load(simd);
                 let mut lines = [largest; LANES];
                 for lane in 0..LANES {
@@ -110,12 +121,9 @@ impl Injections {
                 }
                 self.largest[chunk].store(largest);
                 for (source, &[p, q]) in sources.iter().zip(transposed(lines).as_chunks().0) {
-                    let sum = &mut sites[source.site as usize][end];
-                    sum.store(add_product(
-                        C32::new(p, -q),
-                        source.twist.value,
-                        sum.load(simd),
-                    ));
+                    let others = sites[source.joins as usize][end].load(simd);
+                    let sum = add_product(C32::new(p, -q), source.twist, others);
+                    sites[source.site as usize][end].store(sum);
                 }
             }
         }
@@ -127,7 +135,7 @@ impl Injections {
         let largest = self.largest.iter().flat_map(|it| it.0.as_chunks().0);
         for (source, [p, q]) in model.device_sources.iter().zip(largest) {
             let (count, size) = &mut totals[source.site as usize];
-            (*count, *size) = (*count + 1.0, *size + (p + q) * source.twist.size);
+            (*count, *size) = (*count + 1.0, *size + (p + q) * source.twist.l1_norm());
         }
         for feed in &model.feeds {
             totals[feed.site] = totals[feed.devices];

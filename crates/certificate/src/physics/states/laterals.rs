@@ -1,182 +1,240 @@
-//! Solves the power flows of one bundle of laterals, given the voltages that they hang from.
+//! Solves one lateral's power flows, given the voltages that it hangs from.
+//!
+//! A sweep up and down at those voltages gives each bus a squared voltage. The next takes those as
+//! given. All its passes stay in the nearest cache.
 
-use grid::lanes::{C32s, F32, F32s, Simd, dispatch, prelude::*};
+use grid::lanes::{C32, C32s, F32, F32s, Simd, dispatch, prelude::*};
+use num_complex::Complex32;
 
+use super::bundle::{Segments, Spans};
 use super::injections::Injected;
-use super::sweeps::{Extremes, Squares, down, up};
-use super::trunk::{Scratch, State};
-use crate::physics::lanes::{LANES, fit, grow, turn_into};
-use crate::physics::model::{Bundle, Lateral};
+use super::sweeps::{Squares, through};
+use super::trunk::State;
+use crate::physics::lanes::{Ends, dot, fit, prefetch_one, refill};
+use crate::physics::model::Line;
 
 /// How far a lateral's buses are beyond their lower limits at worst, and beyond their upper ones.
 pub type Excesses = [Squares; 2];
 
-/// The states of the bundle at hand. Nothing keeps them any longer.
-#[derive(Clone, Debug, Default)]
-pub struct Laterals {
-    /// The number of its blocks of rows, but for the first.
-    pub height: usize,
-    /// For each witness and block, with a row in each lane: the first four parts of a [`State`].
-    pub ratios: Vec<[F32s; 4]>,
-    /// For each witness, with a lateral in each lane: the least and the most of w at the low end, of
-    /// w at the high end, and of the second over the first.
-    pub spans: Vec<[F32s; 6]>,
-    /// For each batch and row, the squared voltage that the states take as given.
-    squares: Vec<Vec<Squares>>,
-    /// For each row of the batch at hand: what the linear equations make of that, and its F/w.
-    linear: Vec<Squares>,
-    found: Vec<[F32s; 4]>,
+/// One lateral's rows, their [`Loads::rows`](super::estimate::Loads::rows), and one batch's injections.
+#[derive(Clone, Copy)]
+pub struct Given<'a> {
+    pub lines: &'a [Line],
+    pub loads: &'a [[Complex32; 2]],
+    pub injected: Injected<'a>,
+    /// The sites that the next sweeps will read.
+    pub ahead: &'a [C32s],
 }
 
-impl Laterals {
-    pub fn begin(&mut self, bundle: &Bundle, batches: usize) {
-        self.height = bundle.weights.len();
-        fit(&mut self.ratios, batches * LANES * self.height);
-        fit(&mut self.spans, batches * LANES);
-        fit(&mut self.linear, bundle.rows.len());
-        fit(&mut self.found, bundle.rows.len());
-        grow(&mut self.squares, batches);
+/// What is kept of a batch's states in a lateral.
+#[derive(Clone, Debug, Default)]
+pub struct Found {
+    pub passed: Ends<C32s>,
+    pub spans: Spans,
+    pub excesses: Excesses,
+    /// The most by which the linear equations make a squared voltage lower, and higher.
+    pub misfits: [F32s; 2],
+}
+
+/// The states of the lateral at hand. Nothing keeps them any longer.
+#[derive(Clone, Debug, Default)]
+pub struct Solver {
+    /// Of the last batch.
+    pub found: Found,
+    /// For each batch and row.
+    states: Vec<State>,
+    /// For each row, the most l in any batch.
+    losses: Vec<F32s>,
+    /// For the bus above and each row of the batch at hand: its step, and then its squared voltage.
+    linear: Vec<Squares>,
+    sums: Vec<Ends<C32s>>,
+}
+
+impl Solver {
+    pub fn begin(&mut self, rows: usize, batches: usize) {
+        fit(&mut self.states, batches * rows);
+        refill(&mut self.losses, rows);
+        fit(&mut self.linear, 1 + rows);
+        fit(&mut self.sums, 1 + rows);
     }
 
-    /// Sums a batch's flows, as if each lateral had no drop from its squared voltage in `tops`.
-    pub fn estimate(
-        &mut self,
-        (bundle, injected): (&Bundle, Injected),
-        (batch, tops): (usize, &[Squares; LANES]),
-        Scratch { sums, steps, .. }: &mut Scratch,
-    ) {
-        let (squares, count) = (&mut self.squares[batch], bundle.rows.len());
-        fit(squares, count);
-        fit(steps, count);
-        squares[..LANES].copy_from_slice(tops);
-        squares[LANES..count]
-            .as_chunks_mut()
-            .0
-            .fill(std::array::from_fn::<_, LANES, _>(|lane| {
-                tops[lane >> bundle.folds]
-            }));
-        let (rows, parts) = (
-            (&bundle.rows[LANES..], injected),
-            (&squares[LANES..], &mut steps[LANES..]),
+    /// Finds a batch's states. `means` takes its segments'.
+    pub fn solve(&mut self, given: Given, (batch, top): (usize, &Squares), means: Segments) {
+        self.linear[0] = *top;
+        dispatch!(simd => self.guess(simd, given));
+        dispatch!(simd => self.sweep(simd, given, batch));
+        let states = &self.states[batch * given.lines.len()..];
+        dispatch!(simd => self.found.spans[6].store(means.take(simd, (given.lines, given.loads), states)));
+        dispatch!(simd => self.survey(simd, given.lines, batch));
+    }
+
+    /// Leaves in `linear` the squared voltages that the states take as given.
+    #[inline(always)]
+    fn guess<S: Simd>(&mut self, simd: S, given: Given) {
+        let (linear, one) = (
+            &mut self.linear[..=given.lines.len()],
+            F32::splat(simd, 1.0),
         );
-        dispatch!(simd => up(simd, rows, sums, parts, #[inline(always)] |_, _| ()));
-    }
-
-    /// Goes on from [`Self::estimate`] to the batch's states. Writes each lateral's excesses.
-    pub fn solve(
-        &mut self,
-        (bundle, injected): (&Bundle, Injected),
-        batch: usize,
-        Scratch { sums, steps, .. }: &mut Scratch,
-        laterals: (&[Lateral], &mut [Excesses]),
-    ) -> Extremes {
-        let (rows, squares, found) = (&bundle.rows[..], &mut self.squares[batch], &mut self.found);
-        self.linear[..LANES].copy_from_slice(&squares[..LANES]);
-        dispatch!(simd => {
-            down(simd, (rows, LANES), steps, squares);
-            let parts = (&squares[LANES..], &mut steps[LANES..]);
-            up(simd, (&rows[LANES..], injected), sums, parts, #[inline(always)] |index, [low, high]| {
-                let (low, high) = (C32s::from(low), C32s::from(high));
-                found[index] = [low.re, low.im, high.re, high.im];
-            });
-            down(simd, (rows, LANES), steps, &mut self.linear);
-        });
-        dispatch!(simd => self.turn(simd, batch));
-        dispatch!(simd => self.survey(simd, bundle, batch, laterals))
-    }
-
-    #[inline(always)]
-    fn turn<S: Simd>(&mut self, simd: S, batch: usize) {
-        let height = self.height;
-        let ratios = &mut self.ratios[batch * LANES * height..][..LANES * height];
-        for (block, tiles) in self.found.chunks_exact(LANES).take(height).enumerate() {
-            turn_into(
-                simd,
-                tiles,
-                #[inline(always)]
-                |witness, part, line| {
-                    ratios[witness * height + block][part].store(line);
-                },
-            );
-        }
-    }
-
-    #[inline(always)]
-    fn survey<S: Simd>(
-        &mut self,
-        simd: S,
-        bundle: &Bundle,
-        batch: usize,
-        (laterals, excesses): (&[Lateral], &mut [Excesses]),
-    ) -> Extremes {
-        let squares = &self.squares[batch];
-        let (mut all, mut spans) = (Extremes::NONE, [[F32s::splat(1.0); 6]; LANES]);
-        for (lateral, (excesses, span)) in excesses.iter_mut().zip(&mut spans).enumerate() {
-            let (mut own, mut beyond) = (Extremes::NONE, [[F32::splat(simd, f32::MIN); 2]; 2]);
-            let mut ranges = [[F32::splat(simd, f32::MAX), F32::splat(simd, 0.0)]; 3];
-            for index in bundle.places(lateral, laterals[lateral].rows) {
-                let (low, high) = (squares[index][0].load(simd), squares[index][1].load(simd));
+        let inverses = [one / linear[0][0].load(simd), one / linear[0][1].load(simd)];
+        up(
+            simd,
+            given,
+            &mut self.sums,
+            #[inline(always)]
+            |index, line, end, flow| {
+                let loss = dot(flow, flow) * inverses[end];
+                through(flow, loss, &line.branch, &mut linear[1 + index][end])
+            },
+        );
+        let mut ranges = [[F32::splat(simd, f32::MAX), F32::splat(simd, 0.0)]; 3];
+        down(
+            simd,
+            given.lines,
+            linear,
+            #[inline(always)]
+            |_, _, [low, high]| {
                 for (range, value) in ranges.iter_mut().zip([low, high, high / low]) {
                     *range = [range[0].min(value), range[1].max(value)];
                 }
-                own.include(simd, &squares[index], &self.linear[index]);
-                let [lower, upper] = bundle.rows[index].limits;
-                for (end, square) in self.linear[index].iter().enumerate() {
-                    let square = square.load(simd);
-                    beyond[0][end] = beyond[0][end].max(-square + lower);
-                    beyond[1][end] = beyond[1][end].max(square - upper);
-                }
-            }
-            for (stored, found) in excesses
-                .as_flattened_mut()
-                .iter_mut()
-                .zip(beyond.as_flattened())
-            {
-                stored.store(*found);
-            }
-            all.join(simd, &own);
-            for (stored, found) in span.iter_mut().zip(ranges.as_flattened()) {
-                stored.store(*found);
-            }
-        }
-        let turned = &mut self.spans[batch * LANES..][..LANES];
-        turn_into(
-            simd,
-            &spans,
-            #[inline(always)]
-            |witness, part, line| turned[witness][part].store(line),
+            },
         );
-        all
+        for (span, found) in self.found.spans.iter_mut().zip(ranges.as_flattened()) {
+            span.store(*found);
+        }
+    }
+
+    /// Finds the states, and leaves their steps in `linear`.
+    #[inline(always)]
+    fn sweep<S: Simd>(&mut self, simd: S, given: Given, batch: usize) {
+        let (rows, one) = (given.lines.len(), F32::splat(simd, 1.0));
+        let states = &mut self.states[batch * rows..][..rows];
+        let (linear, most) = (&mut self.linear[1..=rows], &mut self.losses[..rows]);
+        let passed = up(
+            simd,
+            given,
+            &mut self.sums,
+            #[inline(always)]
+            |index, line, end, flow| {
+                let (state, step) = (&mut states[index], &mut linear[index][end]);
+                let ratio = flow * (one / step.load(simd));
+                [state[2 * end], state[2 * end + 1], state[4 + end]] =
+                    [ratio.re.into(), ratio.im.into(), *step];
+                let (loss, most) = (dot(flow, ratio), &mut most[index]);
+                most.store(most.load(simd).max(loss));
+                prefetch_one(given.ahead, 2 * index + end);
+                through(flow, loss, &line.branch, step)
+            },
+        );
+        self.found.passed = [passed[0].into(), passed[1].into()];
+    }
+
+    /// Finds what the linear equations make of the squared voltages.
+    #[inline(always)]
+    fn survey<S: Simd>(&mut self, simd: S, lines: &[Line], batch: usize) {
+        let states = &self.states[batch * lines.len()..][..lines.len()];
+        let mut beyond = [[F32::splat(simd, f32::MIN); 2]; 2];
+        let mut misfits = [F32::splat(simd, 0.0); 2];
+        down(
+            simd,
+            lines,
+            &mut self.linear,
+            #[inline(always)]
+            |index, line, squares| {
+                for end in 0..2 {
+                    let misfit = squares[end] - states[index][4 + end].load(simd);
+                    misfits = [misfits[0].min(misfit), misfits[1].max(misfit)];
+                    beyond[0][end] = beyond[0][end].max(-squares[end] + line.limits[0]);
+                    beyond[1][end] = beyond[1][end].max(squares[end] - line.limits[1]);
+                }
+            },
+        );
+        self.found.excesses = [pair(beyond[0]), pair(beyond[1])];
+        self.found.misfits = pair([-misfits[0], misfits[1]]);
+    }
+
+    /// For each row, the most l in any batch.
+    #[inline(always)]
+    pub fn losses<S: Simd>(&self, simd: S, found: &mut Vec<f32>) {
+        refill(found, self.losses.len());
+        for (found, losses) in found.iter_mut().zip(&self.losses) {
+            *found = losses.load(simd).reduce_max();
+        }
     }
 
     /// One row's state in a batch.
     pub fn state(&self, row: usize, batch: usize) -> State {
-        let (block, lane) = (row / LANES - 1, row % LANES);
-        let part = |part: usize| {
-            let of = |witness: usize| {
-                self.ratios[(batch * LANES + witness) * self.height + block][part].0[lane]
-            };
-            F32s(std::array::from_fn(of))
-        };
-        let [low, high] = self.squares[batch][row];
-        [part(0), part(1), part(2), part(3), low, high]
+        self.states[batch * self.losses.len() + row]
     }
 
-    /// The bus of some rows at which the first witness of the last batch has least room on one side.
-    pub fn tightest(
-        &self,
-        bundle: &Bundle,
-        places: impl Iterator<Item = usize>,
-        side: usize,
-    ) -> usize {
-        let room = |index: usize| {
-            let ([low, high], row) = (self.linear[index].map(|it| it.0[0]), &bundle.rows[index]);
-            let rooms = [low.min(high) - row.limits[0], row.limits[1] - low.max(high)];
-            (rooms[side], row.bus as usize)
+    /// The bus at which the first witness of the last batch has least room on one side.
+    pub fn tightest(&self, lines: &[Line], side: usize) -> usize {
+        let room = |(line, squares): (&Line, &Squares)| {
+            let [low, high] = squares.map(|it| it.0[0]);
+            let rooms = [
+                low.min(high) - line.limits[0],
+                line.limits[1] - low.max(high),
+            ];
+            (rooms[side], line.bus as usize)
         };
-        let least = places
-            .map(room)
-            .min_by(|one, other| one.0.total_cmp(&other.0));
+        let rooms = lines.iter().zip(&self.linear[1..]).map(room);
+        let least = rooms.min_by(|one, other| one.0.total_cmp(&other.0));
         least.map_or(0, |(_, bus)| bus)
     }
+}
+
+/// Sums the flows up the chains. `pass` takes a row's F at one end of the band, and gives what it passes on.
+#[inline(always)]
+fn up<S: Simd>(
+    simd: S,
+    given: Given,
+    sums: &mut [Ends<C32s>],
+    mut pass: impl FnMut(usize, &Line, usize, C32<S>) -> C32<S>,
+) -> Ends<C32<S>> {
+    let (loads, mut carried) = (&given.loads[..given.lines.len()], [C32::zero(simd); 2]);
+    for (index, line) in given.lines.iter().enumerate().rev() {
+        let (site, loads) = (
+            &given.injected.sites[line.site as usize],
+            C32::splat(simd, loads[index][0]),
+        );
+        let sides = &sums[usize::from(line.from)];
+        let flow = (carried[0] + sides[0].load(simd)) + (site[0].load(simd) + loads);
+        carried[0] = pass(index, line, 0, flow);
+        let flow = (carried[1] + sides[1].load(simd)) + (site[1].load(simd) + loads);
+        carried[1] = pass(index, line, 1, flow);
+        if let Some([onto, joins]) = line.outlet {
+            for end in 0..2 {
+                let others = sums[usize::from(joins)][end].load(simd);
+                sums[usize::from(onto)][end].store(carried[end] + others);
+            }
+            carried = [C32::zero(simd); 2];
+        }
+    }
+    carried
+}
+
+/// Turns the steps in `linear` into squared voltages, and shows `visit` each row's.
+#[inline(always)]
+fn down<S: Simd>(
+    simd: S,
+    lines: &[Line],
+    linear: &mut [Squares],
+    mut visit: impl FnMut(usize, &Line, Ends<F32<S>>),
+) {
+    let mut squares = [linear[0][0].load(simd), linear[0][1].load(simd)];
+    for (index, line) in lines.iter().enumerate() {
+        if line.outlet.is_some() {
+            let [low, high] = &linear[usize::from(line.parent)];
+            squares = [low.load(simd), high.load(simd)];
+        }
+        for (square, step) in squares.iter_mut().zip(&mut linear[1 + index]) {
+            *square += step.load(simd);
+            step.store(*square);
+        }
+        visit(index, line, squares);
+    }
+}
+
+#[inline(always)]
+fn pair<S: Simd>([one, other]: [F32<S>; 2]) -> [F32s; 2] {
+    [one.into(), other.into()]
 }

@@ -4,6 +4,8 @@
 //! its states meet l w = |F|² and the flows' linear equations. What is left unsettled is each
 //! squared voltage's *misfit* in its linear equation, so nothing depends on convergence.
 
+mod bundle;
+mod estimate;
 mod injections;
 mod laterals;
 mod mesh;
@@ -11,14 +13,15 @@ mod sweeps;
 mod trunk;
 
 use grid::Period;
-use grid::lanes::{C32s, F32, F32s, Simd, dispatch};
+use grid::lanes::{C32s, F32, F32s, Simd, dispatch, prelude::*};
 
-use super::lanes::{Ends, LANES, fit, grow, refill};
-use super::model::{Mesh, Model};
+use super::lanes::{Ends, LANES, fit, grow, prefetch, prefetch_one, refill, widen};
+use super::model::{Bundle, Mesh, Model};
+pub use bundle::{Means, Spans, span};
+use estimate::Loads;
 use injections::Injections;
 pub use injections::Outputs;
-use laterals::Excesses;
-pub use laterals::Laterals;
+use laterals::{Excesses, Given, Solver};
 pub use mesh::{Extent, rest};
 use sweeps::{Extremes, Squares};
 use trunk::Scratch;
@@ -42,18 +45,34 @@ pub struct Batch {
     in_laterals: Extremes,
 }
 
-/// Call `begin`, `solve_bundle` for each bundle, and `finish`.
+/// Bounds over all witnesses, in one lateral.
+#[derive(Clone, Debug, Default)]
+pub struct LateralRange {
+    /// For each row, the most l.
+    pub losses: Vec<f32>,
+    /// The least and the most w, and the same of a row's w at the high end over that at the low end.
+    pub squares: [f32; 2],
+    pub swings: [f32; 2],
+}
+
+/// Call `begin`, `solve_lateral` for each lateral in turn, and `finish`.
 #[derive(Clone, Debug, Default)]
 pub struct Witnesses {
     pub count: usize,
     pub injections: Injections,
     /// Each has its own allocations, so that one more doesn't leave a hole in the heap.
     pub batches: Vec<Batch>,
-    pub bundle: Laterals,
+    /// The lateral at hand, and its bundle. That is whole once its last lateral is solved.
+    pub lateral: Solver,
+    pub range: LateralRange,
+    pub means: Means,
     /// The greatest squared voltage.
     pub highest: f32,
-    /// The most by which the linear equations make any squared voltage lower, and higher.
+    /// The most by which the linear equations make any squared voltage of the trunk lower, and
+    /// higher. Then the same in the laterals.
     pub misfits: [f32; 2],
+    pub lateral_misfits: [f32; 2],
+    pub loads: Loads,
     pub scratch: Scratch,
 }
 
@@ -68,15 +87,11 @@ impl Witnesses {
         grow(&mut self.batches, batches);
         refill(&mut self.scratch.sums, model.slots);
         self.injections.begin(model, period, batches);
+        self.loads.find(model, &self.injections);
         for batch in 0..batches {
             dispatch!(simd => self.injections.take(simd, model, batch, (count, &mut *outputs)));
-            for (index, bundle) in model.bundles.iter().enumerate() {
-                self.bundle.begin(bundle, batches);
-                let given = (bundle, self.injections.of(batch));
-                self.bundle
-                    .estimate(given, (0, &[band; LANES]), &mut self.scratch);
-                self.feed(model, index, batch);
-            }
+            self.clear_feeds(model, batch);
+            dispatch!(simd => self.loads.estimate(simd, model, &band, self.injections.sites(batch)));
             self.add_devices(model, batch);
             let own = &mut self.batches[batch];
             own.trunk.begin(model, band);
@@ -89,11 +104,9 @@ impl Witnesses {
             own.fed.clear();
             own.fed
                 .extend(model.feeds.iter().map(|feed| own.trunk.squares[feed.row]));
-            for feed in &model.feeds {
-                self.injections.sites(batch)[feed.site] = [C32s::ZERO; 2];
-            }
             fit(&mut own.excesses, model.laterals.len());
             own.in_laterals = Extremes::NONE;
+            self.clear_feeds(model, batch);
         }
         self.injections.finish(model);
     }
@@ -106,48 +119,89 @@ impl Witnesses {
         ratios.fold(0.0, f32::max)
     }
 
-    /// Leaves a bundle's states in [`Self::bundle`].
-    pub fn solve_bundle(&mut self, model: &Model, index: usize) {
-        self.bundle.begin(&model.bundles[index], self.batches());
-        for batch in 0..self.batches() {
-            let extremes = self.solve_batch(model, index, batch);
-            dispatch!(simd => self.batches[batch].in_laterals.join(simd, &extremes));
-            self.feed(model, index, batch);
+    /// Finds a lateral's states, and adds what it passes on to the site of its feed.
+    pub fn solve_lateral(&mut self, model: &Model, bundle: &Bundle, index: usize) {
+        let (lateral, batches) = (&model.laterals[index], self.batches());
+        self.lateral.begin(lateral.rows.len(), batches);
+        if let Some(next) = model.laterals.get(index + 1) {
+            prefetch(&model.lines[next.rows.clone()]);
+            prefetch(&self.loads.rows[next.rows.clone()]);
+        }
+        prefetch(&model.lateral_rows[lateral.rows.clone()]);
+        if index == bundle.laterals.start {
+            self.means.begin(bundle, batches);
+        }
+        for batch in 0..batches {
+            self.solve_batch(model, bundle, index, batch);
+        }
+        dispatch!(simd => self.survey(simd, index - bundle.laterals.start));
+        if index + 1 == bundle.laterals.end {
+            dispatch!(simd => self.means.turn(simd, batches));
         }
     }
 
-    fn solve_batch(&mut self, model: &Model, index: usize, batch: usize) -> Extremes {
-        let (own, laterals) = (
-            &mut self.batches[batch],
-            model.bundles[index].laterals.clone(),
+    fn solve_batch(&mut self, model: &Model, bundle: &Bundle, index: usize, batch: usize) {
+        let (lateral, is_last) = (&model.laterals[index], batch + 1 == self.batches());
+        let (next, next_batch) = match model.laterals.get(index + 1).filter(|_| is_last) {
+            Some(next) => (next, 0),
+            None => (lateral, batch + usize::from(!is_last)),
+        };
+        let (own, feed) = (&mut self.batches[batch], model.feeds[lateral.feed].site);
+        let given = Given {
+            lines: &model.lines[lateral.rows.clone()],
+            loads: &self.loads.rows[lateral.rows.clone()],
+            injected: self.injections.of(batch),
+            ahead: self.injections.of(next_batch).sites[next.sites.clone()].as_flattened(),
+        };
+        prefetch_one(given.injected.sites, feed);
+        prefetch_one(&own.excesses, index);
+        prefetch_one(
+            &own.fed,
+            model.laterals.get(index + 1).map_or(0, |it| it.feed),
         );
-        let top =
-            |lane: usize| own.fed[model.laterals[laterals.start + lane % laterals.len()].feed];
-        let given = (&model.bundles[index], self.injections.of(batch));
-        self.bundle
-            .estimate(given, (batch, &std::array::from_fn(top)), &mut self.scratch);
-        self.bundle.solve(
-            given,
-            batch,
-            &mut self.scratch,
-            (
-                &model.laterals[laterals.clone()],
-                &mut own.excesses[laterals],
-            ),
-        )
+        let member = index - bundle.laterals.start;
+        let segments = self.means.segments(bundle, member, batch);
+        self.lateral
+            .solve(given, (batch, &own.fed[lateral.feed]), segments);
+        dispatch!(simd => {
+            let found = &self.lateral.found;
+            self.means.spans[batch * LANES + member] = found.spans;
+            own.excesses[index] = found.excesses;
+            let [squares, _] = bundle::ranges(simd, &found.spans);
+            let squares = [squares[0].into(), squares[1].into()];
+            own.in_laterals.join(simd, &Extremes { squares, misfits: found.misfits });
+            add(simd, &mut self.injections.sites(batch)[feed], &found.passed);
+        });
+    }
+
+    /// Finds the [`Self::range`] of the member of a bundle that has just been solved.
+    #[inline(always)]
+    fn survey<S: Simd>(&mut self, simd: S, member: usize) {
+        let mut ranges = bundle::ranges(simd, &self.means.spans[member]);
+        for batch in 1..self.batches() {
+            let [squares, swings] = bundle::ranges(simd, &self.means.spans[batch * LANES + member]);
+            widen(&mut ranges[0], squares);
+            widen(&mut ranges[1], swings);
+        }
+        self.range.squares = [ranges[0][0].reduce_min(), ranges[0][1].reduce_max()];
+        self.range.swings = [ranges[1][0].reduce_min(), ranges[1][1].reduce_max()];
+        self.lateral.losses(simd, &mut self.range.losses);
     }
 
     /// Finds the trunk's states. Fails with a witness that has no power flow.
     pub fn finish(&mut self, model: &Model, is_thorough: bool) -> Result<(), usize> {
-        (self.highest, self.misfits) = (0.0, [0.0; 2]);
+        (self.highest, self.misfits, self.lateral_misfits) = (0.0, [0.0; 2], [0.0; 2]);
         for batch in 0..self.batches() {
             self.add_devices(model, batch);
             let (own, given) = (&mut self.batches[batch], (model, self.injections.of(batch)));
-            if is_thorough || !model.meshes.is_empty() {
-                let tolerance = if is_thorough { AT_REST } else { MESHES_SETTLED };
-                own.trunk.settle(given, &mut self.scratch, tolerance);
-            }
+            let tolerance = match (is_thorough, model.meshes.is_empty()) {
+                (true, _) => AT_REST,
+                (false, true) => SETTLED,
+                (false, false) => MESHES_SETTLED,
+            };
+            own.trunk.settle(given, &mut self.scratch, tolerance);
             let mut extremes = own.trunk.finish(given, &mut self.scratch);
+            let in_trunk = extremes.misfits;
             dispatch!(simd => own.join_laterals(simd, model, &mut extremes));
 
             for lane in 0..LANES {
@@ -163,11 +217,25 @@ impl Witnesses {
                     return Err(batch * LANES + lane);
                 }
                 self.highest = self.highest.max(most);
-                self.misfits =
-                    [0, 1].map(|way| self.misfits[way].max(extremes.misfits[way].0[lane]));
+                for (most, own) in self.misfits.iter_mut().zip(&in_trunk) {
+                    *most = most.max(own.0[lane]);
+                }
+                for (most, own) in self
+                    .lateral_misfits
+                    .iter_mut()
+                    .zip(&own.in_laterals.misfits)
+                {
+                    *most = most.max(own.0[lane]);
+                }
             }
         }
         Ok(())
+    }
+
+    /// The greater of the trunk's misfits and the laterals', each way.
+    #[inline(always)]
+    pub fn any_misfits(&self) -> [f32; 2] {
+        [0, 1].map(|way| self.misfits[way].max(self.lateral_misfits[way]))
     }
 
     #[inline(always)]
@@ -175,12 +243,8 @@ impl Witnesses {
         self.count.div_ceil(LANES)
     }
 
-    /// Adds what the last sweep of a bundle passed on to the sites of its feeds.
-    fn feed(&mut self, model: &Model, index: usize, batch: usize) {
-        let (sites, bundle) = (self.injections.sites(batch), &model.bundles[index]);
-        dispatch!(simd => for (lateral, &top) in model.laterals[bundle.laterals.clone()].iter().zip(&bundle.tops) {
-            add(simd, &mut sites[model.feeds[lateral.feed].site], &self.scratch.sums[top as usize]);
-        });
+    fn clear_feeds(&mut self, model: &Model, batch: usize) {
+        self.injections.sites(batch)[model.sites - model.feeds.len()..].fill([C32s::ZERO; 2]);
     }
 
     fn add_devices(&mut self, model: &Model, batch: usize) {
@@ -196,17 +260,13 @@ impl Witnesses {
         let Some(lateral) = node.checked_sub(model.rows.len()) else {
             return model.rows[node].bus as usize;
         };
-        let index = model
-            .bundles
-            .partition_point(|it| it.laterals.end <= lateral);
-        let bundle = &model.bundles[index];
-        self.bundle.begin(bundle, 1);
-        self.solve_batch(model, index, 0);
-        let places = bundle.places(
-            lateral - bundle.laterals.start,
-            model.laterals[lateral].rows,
-        );
-        self.bundle.tightest(bundle, places, side)
+        let before = |bundle: &Bundle| bundle.laterals.end <= lateral;
+        let bundle = &model.bundles[model.bundles.partition_point(before)];
+        // The first batch alone, which leaves nothing else of use.
+        self.count = self.count.min(LANES);
+        self.means.begin(bundle, 1);
+        self.solve_lateral(model, bundle, lateral);
+        (self.lateral).tightest(&model.lines[model.laterals[lateral].rows.clone()], side)
     }
 }
 

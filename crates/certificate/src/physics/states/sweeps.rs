@@ -3,11 +3,19 @@
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
 use super::injections::Injected;
-use crate::physics::lanes::{Ends, add_multiple, add_real_part, dot};
-use crate::physics::model::Row;
+use crate::physics::lanes::{Ends, add_multiple, dot, fused};
+use crate::physics::model::{Branch, Row};
 
 /// A squared voltage, or a step from the parent's.
 pub type Squares = Ends<F32s>;
+
+/// What a branch passes on, given its F and its l. Also writes its step.
+#[inline(always)]
+pub fn through<S: Simd>(flow: C32<S>, loss: F32<S>, branch: &Branch, step: &mut F32s) -> C32<S> {
+    let [active, reactive, bow] = branch.step;
+    step.store(fused(flow.re, active, fused(flow.im, reactive, loss * bow)));
+    add_multiple(loss, branch.passed, flow)
+}
 
 /// Sums the flows up some rows of branches, whose w are `squares`, and finds their steps. `keep` is
 /// told each row's place and its F/w.
@@ -24,14 +32,17 @@ pub fn up<S: Simd>(
         let own = injected.at(simd, row.bus as usize);
         let (below, others) = (sums[row.from as usize], sums[row.outlet.joins as usize]);
         let (onto, mut ratios) = (&mut sums[row.outlet.onto as usize], own);
+        let branch = row.branch();
         for end in 0..2 {
             let flow = below[end].load(simd) + own[end];
-            let inverse = F32::splat(simd, 1.0) / squares[index][end].load(simd);
-            let loss = dot(flow, flow) * inverse;
-            let passed = add_multiple(loss, -row.z.value.conj(), flow);
+            ratios[end] = flow * (F32::splat(simd, 1.0) / squares[index][end].load(simd));
+            let passed = through(
+                flow,
+                dot(flow, ratios[end]),
+                &branch,
+                &mut steps[index][end],
+            );
             onto[end].store(passed + others[end].load(simd));
-            steps[index][end].store(add_real_part(flow, row.z.value * 2.0, loss * row.bow));
-            ratios[end] = flow * inverse;
         }
         keep(index, ratios);
     }

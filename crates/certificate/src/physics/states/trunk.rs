@@ -5,7 +5,7 @@ use grid::lanes::{C32, C32s, F32, F32s, Simd, dispatch, prelude::*};
 use super::injections::Injected;
 use super::mesh::MeshStates;
 use super::sweeps::{Extremes, Squares, down, up};
-use crate::physics::lanes::{Ends, LANES, dot, fit};
+use crate::physics::lanes::{Ends, LANES, dot, fit, prefetch_one};
 use crate::physics::model::{Mesh, Model, Part};
 
 const MOST_ROUNDS: usize = 60;
@@ -94,6 +94,7 @@ impl Trunk {
                     let (sums, steps) = (&mut scratch.sums, &mut scratch.steps[first..]);
                     dispatch!(simd => up(simd, rows, sums, (squares, steps), #[inline(always)] |index, ratios| {
                         if KEEPS {
+                            prefetch_one(states, index.wrapping_sub(6));
                             states[index] = state(ratios, &squares[index]);
                         }
                     }));

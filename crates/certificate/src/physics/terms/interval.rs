@@ -19,9 +19,10 @@ pub struct Packer {
 }
 
 impl Packer {
-    pub fn new(model: &Model) -> Self {
+    /// Each end of an interval may also be off by the share `doubt` of itself.
+    pub fn new(model: &Model, doubt: f32) -> Self {
         let per_most = model.round_up() * RADIUS_GAINS;
-        let margin = CENTRE_LOSES + FORMULA_ROUNDING + 2.0 * model.rounding;
+        let margin = CENTRE_LOSES + FORMULA_ROUNDING + 2.0 * (model.rounding + doubt);
         let per_centre = (margin - 1.0) * per_most;
         Self {
             per_most,

@@ -4,6 +4,7 @@
 //! weight m_j m_k. They are found with rows in the lanes, and kept with terms in the lanes.
 
 mod interval;
+mod laterals;
 mod mesh;
 mod outlines;
 mod rings;
@@ -13,17 +14,18 @@ mod table;
 
 use grid::lanes::{F32, F32s, Simd, dispatch, prelude::*};
 
-use super::lanes::{LANES, fit, turn_into};
-use super::model::Model;
+use super::lanes::{LANES, fit, prefetch, turn_into};
+use super::model::{Bundle, Model, UNLIKENESS};
 use super::skeleton::Skeleton;
 pub use super::states::Extent;
 use super::states::{Batch, State, Witnesses};
 use interval::Packer;
 pub use interval::unpack;
+pub use laterals::per_loss;
 use outlines::Outlines;
 pub use rings::RingRange;
 use rings::Rings;
-pub use rows::{BundleRange, Range};
+pub use rows::Range;
 pub use strands::{Sums, Turn};
 use table::{Table, Term};
 
@@ -35,9 +37,8 @@ pub struct Terms {
     pub laterals: Table<3>,
     pub meshes: Outlines,
     pub rings: Rings,
-    /// For each block of the trunk's rows, for the bundle at hand, and for each of the meshes' buses.
+    /// For each block of the trunk's rows, and for each of the meshes' buses.
     pub ranges: Vec<Range>,
-    pub bundle_range: BundleRange,
     pub extents: Vec<Extent>,
     /// For each witness, the block at hand.
     states: Vec<State>,
@@ -56,15 +57,12 @@ impl Terms {
     }
 
     /// Takes the bundle that the witnesses have just solved.
-    pub fn of_bundle(&mut self, model: &Model, witnesses: &Witnesses, index: usize) {
-        let (given, packer) = (
-            (&model.bundles[index], &witnesses.bundle),
-            Packer::new(model),
-        );
+    pub fn of_bundle(&mut self, model: &Model, witnesses: &Witnesses, bundle: &Bundle) {
+        let (means, packer) = (&witnesses.means, Packer::new(model, UNLIKENESS));
         dispatch!(simd => {
-            let swing = self.bundle_range.find(simd, given, witnesses.count);
-            self.laterals.fill(simd, &self.list, given.0.laterals.clone(), #[inline(always)] |term| {
-                rows::of_laterals(simd, term, given, (&swing, packer))
+            let swing = laterals::swing(simd, &means.spans[..witnesses.count]);
+            self.laterals.fill(simd, &self.list, bundle.laterals.clone(), #[inline(always)] |term| {
+                laterals::of_laterals(simd, term, (bundle, means), (&swing, packer))
             });
         });
     }
@@ -72,7 +70,7 @@ impl Terms {
     pub fn of_trunk(&mut self, model: &Model, witnesses: &Witnesses) {
         let (batches, packer) = (
             &witnesses.batches[..witnesses.batches()],
-            Packer::new(model),
+            Packer::new(model, 0.0),
         );
         fit(&mut self.states, batches.len() * LANES);
         self.ranges.clear();
@@ -81,11 +79,23 @@ impl Terms {
                 self.ranges.push(Range::default());
                 continue;
             }
+            // One line of the next block is asked for with each term.
+            let ahead = |term: usize| {
+                let (batch, line) = (batches.get(term / (6 * LANES))?, term % (6 * LANES));
+                batch
+                    .trunk
+                    .states
+                    .as_flattened()
+                    .get((block + 1) * 6 * LANES + line)
+            };
+            let mut terms = 0;
             dispatch!(simd => {
                 turn(simd, batches, |it| &it.trunk.states[block * LANES..], &mut self.states);
                 let (range, swing) = Range::new(simd, &self.states[..witnesses.count], axes);
                 self.ranges.push(range);
                 self.rows.fill(simd, &self.list, block * LANES..(block + 1) * LANES, #[inline(always)] |term| {
+                    prefetch(ahead(terms).map_or(&[], std::slice::from_ref));
+                    terms += 1;
                     [rows::of_trunk(simd, term, (&self.states, &swing), packer)]
                 });
             });

@@ -42,7 +42,7 @@ impl Outlines {
         self.kept.begin(terms, kept.len());
         self.strands.begin(terms, strands.len());
 
-        let (given, packer) = ((batches, model.round_up()), Packer::new(model));
+        let (given, packer) = ((batches, model.round_up()), Packer::new(model, 0.0));
         for (own, first) in kept.chunks(LANES).zip((0..).step_by(LANES)) {
             let lanes: [_; LANES] = std::array::from_fn(|lane| own[lane % own.len()]);
             let (roots, places) = (lanes.map(|it| it.0), [lanes.map(|it| it.1)]);

@@ -51,7 +51,7 @@ impl Rings {
         for (mesh, ring) in rings() {
             dispatch!(simd => self.take(simd, (mesh, ring), batches));
             dispatch!(simd => {
-                let (swing, packer) = (self.survey(simd, ring), Packer::new(model));
+                let (swing, packer) = (self.survey(simd, ring), Packer::new(model, 0.0));
                 for (group, terms) in terms.as_chunks().0.iter().enumerate() {
                     let [least_p, most_p, least_q, most_q, rise, peak] = self.group(simd, (ring, &swing), terms);
                     self.sums[group * self.count + ring.place] =

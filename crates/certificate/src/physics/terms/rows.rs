@@ -8,9 +8,8 @@ use grid::lanes::{C32s, F32, F32s, Simd, prelude::*};
 
 use super::interval::Packer;
 use super::table::Term;
-use crate::physics::lanes::{FORMULA_ROUNDING, conj_times, dot, fused};
-use crate::physics::model::Bundle;
-use crate::physics::states::{Laterals, State, ratios};
+use crate::physics::lanes::{FORMULA_ROUNDING, conj_times, dot, widen};
+use crate::physics::states::{State, ratios};
 
 /// Bounds over all witnesses, with a row in each lane.
 #[derive(Clone, Copy, Debug, Default)]
@@ -48,11 +47,6 @@ impl Swing {
     }
 }
 
-#[inline(always)]
-fn widen<S: Simd>(range: &mut [F32<S>; 2], [least, most]: [F32<S>; 2]) {
-    *range = [range[0].min(least), range[1].max(most)];
-}
-
 impl Range {
     #[inline(always)]
     pub fn new<S: Simd>(simd: S, states: &[State], axes: &C32s) -> (Self, Swing) {
@@ -87,7 +81,7 @@ impl Range {
 
 /// |Δu|² at each end of the band.
 #[inline(always)]
-fn apart<S: Simd>(simd: S, one: &[F32s], other: &[F32s]) -> [F32<S>; 2] {
+pub fn apart<S: Simd>(simd: S, one: &[F32s], other: &[F32s]) -> [F32<S>; 2] {
     let (one, other) = (ratios(simd, one), ratios(simd, other));
     let (low, high) = (one[0] - other[0], one[1] - other[1]);
     [dot(low, low), dot(high, high)]
@@ -95,7 +89,7 @@ fn apart<S: Simd>(simd: S, one: &[F32s], other: &[F32s]) -> [F32<S>; 2] {
 
 /// The same between the band's two ends.
 #[inline(always)]
-fn across_band<S: Simd>(simd: S, state: &[F32s]) -> F32<S> {
+pub fn across_band<S: Simd>(simd: S, state: &[F32s]) -> F32<S> {
     let [low, high] = ratios(simd, state);
     dot(high - low, high - low)
 }
@@ -136,119 +130,5 @@ pub fn of_trunk<S: Simd>(
             across_band(simd, &states[k]) * (states[k][5].load(simd) * swing.vertex.load(simd)),
         ),
         Term::Blank => zero,
-    }
-}
-
-/// The same, summed over each lateral of a bundle with its three weights: intervals for the first
-/// two, and the most of the third.
-#[inline(always)]
-pub fn of_laterals<S: Simd>(
-    simd: S,
-    term: Term,
-    (bundle, states): (&Bundle, &Laterals),
-    (swing, packer): (&Swing, Packer),
-) -> [F32<S>; 3] {
-    let zero = F32::splat(simd, 0.0);
-    let of = |witness: usize| &states.ratios[witness * states.height..][..states.height];
-    let (mut sums, mut squares) = ([[zero; 2]; 3], [[zero; 2]; 2]);
-    match term {
-        Term::Edge([j, k]) => {
-            for (weights, (one, other)) in bundle.weights.iter().zip(of(j).iter().zip(of(k))) {
-                let [low, high] = apart(simd, one, other);
-                for (sum, weight) in sums.iter_mut().zip(weights) {
-                    *sum = [
-                        fused(low, weight.load(simd), sum[0]),
-                        fused(high, weight.load(simd), sum[1]),
-                    ];
-                }
-            }
-            for (end, range) in squares.iter_mut().enumerate() {
-                *range = span(simd, &states.spans[j], end);
-                widen(range, span(simd, &states.spans[k], end));
-                range[1] *= swing.edge.load(simd);
-            }
-        }
-        Term::Vertex(k) => {
-            for (weights, state) in bundle.weights.iter().zip(of(k)) {
-                let squared = across_band(simd, state);
-                for (sum, weight) in sums.iter_mut().zip(weights) {
-                    sum[1] = fused(squared, weight.load(simd), sum[1]);
-                }
-            }
-            squares[1][1] = span(simd, &states.spans[k], 1)[1] * swing.vertex.load(simd);
-        }
-        Term::Blank => {}
-    }
-    for _ in 0..bundle.folds {
-        for sum in &mut sums {
-            let (low, high) = (sum[0].deinterleave(sum[0]), sum[1].deinterleave(sum[1]));
-            *sum = [low.0 + low.1, high.0 + high.1];
-        }
-    }
-    let (active, reactive) = (weighted(sums[0], squares), weighted(sums[1], squares));
-    [
-        packer.pack(active[0], active[1]),
-        packer.pack(reactive[0], reactive[1]),
-        weighted(sums[2], squares)[1],
-    ]
-}
-
-/// One of a witness's three [`Laterals::spans`].
-#[inline(always)]
-fn span<S: Simd>(simd: S, spans: &[F32s; 6], which: usize) -> [F32<S>; 2] {
-    [spans[2 * which].load(simd), spans[2 * which + 1].load(simd)]
-}
-
-/// Bounds over all witnesses, in a bundle.
-#[derive(Clone, Debug, Default)]
-pub struct BundleRange {
-    /// For each block, with a row in each lane: the most of |u|, and of the root of l.
-    pub rows: Vec<[F32s; 2]>,
-    /// With a lateral in each lane: the least and the most w.
-    pub squares: [F32s; 2],
-    /// The same: the most that a term can be, for each unit of its row's greatest l.
-    pub per_loss: F32s,
-}
-
-impl BundleRange {
-    #[inline(always)]
-    pub fn find<S: Simd>(
-        &mut self,
-        simd: S,
-        (bundle, states): (&Bundle, &Laterals),
-        witnesses: usize,
-    ) -> Swing {
-        self.rows.clear();
-        self.rows.resize(states.height, [F32s::ZERO; 2]);
-        let [mut squares, mut swings] = [[F32::splat(simd, f32::MAX), F32::splat(simd, 0.0)]; 2];
-        for (blocks, own) in states
-            .ratios
-            .chunks_exact(states.height)
-            .zip(&states.spans[..witnesses])
-        {
-            let mut both = span(simd, own, 0);
-            widen(&mut both, span(simd, own, 1));
-            widen(&mut squares, both);
-            widen(&mut swings, span(simd, own, 2));
-            let mut most = both[1];
-            for _ in 0..bundle.folds {
-                most = most.interleave(most).0;
-            }
-            for ([ratio, loss], state) in self.rows.iter_mut().zip(blocks) {
-                let [low, high] = ratios(simd, state);
-                let squared = dot(low, low).max(dot(high, high));
-                ratio.store(ratio.load(simd).max(squared));
-                loss.store(loss.load(simd).max(squared * most));
-            }
-        }
-        for most in self.rows.as_flattened_mut() {
-            most.store(most.load(simd).sqrt());
-        }
-        self.squares = [squares[0].into(), squares[1].into()];
-        // No |Δu| is more than twice the greatest |u|.
-        let swing = Swing::new(swings);
-        let factor = swing.edge.load(simd).max(swing.vertex.load(simd));
-        self.per_loss.store(factor * 4.0 * squares[1] / squares[0]);
-        swing
     }
 }

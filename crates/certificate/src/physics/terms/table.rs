@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use grid::lanes::{F32, F32s, Simd};
 
-use crate::physics::lanes::{LANES, turn_into};
+use crate::physics::lanes::{LANES, prefetch_one, turn_into};
 use crate::physics::skeleton::Skeleton;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,13 +49,14 @@ impl<const N: usize> Table<N> {
     ) {
         let mut tiles = [[F32s::ZERO; N]; LANES];
         for (terms, group) in terms.chunks_exact(LANES).zip(&mut self.groups) {
-            for (&term, line) in terms.iter().zip(&mut tiles) {
+            let items = &mut group[items.clone()];
+            for (lane, (&term, line)) in terms.iter().zip(&mut tiles).enumerate() {
+                prefetch_one(items, lane);
                 let found = value(term);
                 for part in 0..N {
                     line[part].store(found[part]);
                 }
             }
-            let items = &mut group[items.clone()];
             turn_into(
                 simd,
                 &tiles,

@@ -2,6 +2,7 @@
 //! faults in them, since one bound's slack hides another's.
 
 mod cases;
+mod laterals;
 mod limits;
 mod meshes;
 mod pair;
@@ -131,7 +132,7 @@ fn the_tube_holds_the_references_blends_and_contracts_no_faster() {
         }
 
         // The prover's account of how far blends stray must be within its widths, and no less than this.
-        let strays = pair.space.follower.strays().unwrap();
+        let strays = pair.space.follower.strays(pair.claim.model).unwrap();
         assert!(pair.widths.clone().hold(&strays), "{name}");
         let found = pair.exact();
         let total = |value: &dyn Fn(&Deviation) -> f64| {

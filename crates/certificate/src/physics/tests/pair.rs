@@ -8,7 +8,7 @@ use crate::physics::enclosure::{Claim, Enclosure};
 use crate::physics::lanes::LANES;
 use crate::physics::model::Model;
 use crate::physics::reference::{self, Blends, Deviation, Network, Term};
-use crate::physics::tube::{RISE, Scene, Widths};
+use crate::physics::tube::{Scene, Widths, most_rise};
 
 /// One case, with the prover's tube and the reference's of the same widths.
 pub struct Pair<'a> {
@@ -50,22 +50,17 @@ pub fn with_pair<T>(
     for (index, row) in model.rows.iter().enumerate() {
         (nodes[row.bus as usize], axes[row.bus as usize]) = (index, widen(row.axis));
     }
-    for bundle in &model.bundles {
-        for (place, lateral) in bundle.laterals.clone().enumerate() {
-            for row in bundle
-                .places(place, model.laterals[lateral].rows)
-                .map(|it| &bundle.rows[it])
-            {
-                (nodes[row.bus as usize], axes[row.bus as usize]) =
-                    (model.rows.len() + lateral, widen(row.axis));
-            }
+    for (index, lateral) in model.laterals.iter().enumerate() {
+        for row in &model.lateral_rows[lateral.rows.clone()] {
+            (nodes[row.bus as usize], axes[row.bus as usize]) =
+                (model.rows.len() + index, widen(row.axis));
         }
     }
     let mut own = reference::Widths {
         falls: vec![widths.fall.into(); buses],
         meshes: vec![0.0; buses],
         fall: widths.fall.into(),
-        rise: RISE.into(),
+        rise: most_rise(&model).into(),
     };
     for (mesh, &[width, fall]) in model.meshes.iter().zip(&widths.meshes) {
         for bus in model.rows[mesh.rows.clone()]

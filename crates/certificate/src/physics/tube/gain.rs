@@ -7,10 +7,21 @@
 //! where F is the blend's. Between two states the same holds, with both their y_F in γ and one in η.
 
 use crate::physics::lanes::{FORMULA_ROUNDING, UNDERFLOW};
+use crate::physics::model::Model;
 use crate::physics::terms::Range;
 
-/// No squared voltage in the tube is further above its blend's. No gain depends much on that.
+/// No squared voltage in the tube is further above its blend's than this. A tree's gains don't depend
+/// on that. A mesh's do, so a network that has one gets the second.
+pub const TREE_RISE: f32 = 1.0;
 pub const RISE: f32 = 0.5;
+
+pub fn most_rise(model: &Model) -> f32 {
+    if model.meshes.is_empty() {
+        TREE_RISE
+    } else {
+        RISE
+    }
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Gain {
@@ -105,8 +116,9 @@ impl Bounds {
     #[inline(always)]
     pub fn could_bind(self, [scale, idle]: [f32; 2], stray: f32) -> bool {
         // The root of w is at most the mean of w and 1.
-        let is_clear =
-            scale * self.most_current(stray) + idle * 0.5 * (1.0 + self.squares[1] + RISE) < 1.0;
+        let is_clear = scale * self.most_current(stray)
+            + idle * 0.5 * (1.0 + self.squares[1] + TREE_RISE)
+            < 1.0;
         !is_clear
     }
 

@@ -1,11 +1,13 @@
-//! The tube in a bundle of laterals. Their gains are magnitudes, and serve between any two states.
+//! The tube in a lateral. Its gains are magnitudes, and serve between any two states.
 
-use super::gain::{Bounds, RISE};
+use grid::lanes::dispatch;
+
+use super::gain::{Bounds, TREE_RISE};
 use super::steady::{Doubt, Scene};
 use super::watch::{Place, Watched, Watchlist};
-use crate::physics::lanes::{LANES, UNIT, refill};
+use crate::physics::lanes::{UNIT, refill};
 use crate::physics::model::{Lateral, places};
-use crate::physics::terms::BundleRange;
+use crate::physics::terms::per_loss;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LateralGain {
@@ -35,75 +37,77 @@ pub struct Below {
     doubt_steps: [f32; 2],
 }
 
-/// Finds the gains of the bundle that the witnesses have just solved, and watches its ratings.
+/// Finds the gains of the lateral that the witnesses have just solved, and watches its ratings.
 pub fn fit(
     (scene, fall): (Scene, f32),
-    (index, range): (usize, &BundleRange),
+    index: usize,
     below: &mut Vec<Below>,
     watchlist: &mut Watchlist,
-) -> impl Iterator<Item = LateralGain> + use<> {
-    let (model, round_up) = (scene.model, scene.model.round_up());
-    let (bundle, mut gains) = (&model.bundles[index], [LateralGain::default(); LANES]);
-    refill(below, bundle.rows.len());
-    for ((own_place, gain), lateral) in gains.iter_mut().enumerate().zip(bundle.laterals.clone()) {
-        let squares = range.squares.each_ref().map(|it| it.0[own_place]);
-        let idle = Bounds::new(squares, fall, round_up);
-        for place in bundle.places(own_place, model.laterals[lateral].rows).rev() {
-            let (block, lane) = (place / LANES - 1, place % LANES);
-            let (row, mut own) = (&bundle.rows[place], below[place]);
-            let bounds = idle.with_flow(range.rows[block][0].0[lane], range.rows[block][1].0[lane]);
-            let noise = scene.row_noise(row, bounds);
-            let doubt = scene.doubt(row.bus as usize);
-            own.doubt.shortfall += doubt.shortfall;
-            own.doubt.radius += doubt.radius;
-            let stray = own.stray + noise + doubt.most();
-            let (ratio, loss) = (bounds.most_ratio(stray), bounds.most_current(stray).powi(2));
+) -> LateralGain {
+    let (model, round_up, range) = (scene.model, scene.model.round_up(), &scene.witnesses.range);
+    let (lateral, mut gain) = (&model.laterals[index], LateralGain::default());
+    let idle = Bounds::new(range.squares, fall, round_up);
+    // |u|² is l/w.
+    let per_current = range.squares[0].sqrt().recip();
+    refill(below, 1 + lateral.rows.len());
+    let rows = model.lateral_rows[lateral.rows.clone()].iter();
+    for (place, (row, line)) in rows
+        .zip(&model.lines[lateral.rows.clone()])
+        .enumerate()
+        .rev()
+    {
+        let (current, mut own) = (range.losses[place].sqrt(), below[1 + place]);
+        let bounds = idle.with_flow(current * per_current, current);
+        let noise = scene.row_noise(row, bounds);
+        let doubt = scene.doubt(row.bus as usize);
+        own.doubt.shortfall += doubt.shortfall;
+        own.doubt.radius += doubt.radius;
+        let stray = own.stray + noise + doubt.most();
+        let (ratio, loss) = (bounds.most_ratio(stray), bounds.most_current(stray).powi(2));
 
-            if bounds.could_bind(row.screen, stray) {
-                for &rating in &model.ratings[places(&row.ratings)] {
-                    let watched = Watched {
-                        rating,
-                        place: Place::Lateral {
-                            most_loss: own.stray * range.per_loss.0[own_place],
-                            doubt: own.doubt,
-                        },
-                        node: model.rows.len() + lateral,
-                        bounds,
-                        stray: stray * round_up,
-                    };
-                    let batches = 0..scene.witnesses.batches();
-                    watchlist.push(
-                        watched,
-                        batches.map(|it| scene.witnesses.bundle.state(place, it)),
-                    );
-                }
-            }
-
-            for (sum, weights) in gain.per_square.iter_mut().zip(&bundle.weights[block]) {
-                *sum += weights.0[lane] * ratio * ratio;
-            }
-            gain.noise[0] += noise + row.z.size * bounds.loss_noise();
-            let above = &mut below[row.parent as usize];
-            above.stray += stray + row.z.size * loss;
-            above.feedback = above.feedback.max(own.feedback + 2.0 * ratio * row.z.size);
-            if scene.has_doubt() {
-                let lost = 2.0 * ratio * own.doubt.most() * row.z.size;
-                let rise = row.z.size * (2.0 * own.doubt.radius + lost);
-                let steps = [rise + 2.0 * row.z.parts[0] * own.doubt.shortfall, rise];
-                above.doubt_steps =
-                    [0, 1].map(|way| above.doubt_steps[way].max(own.doubt_steps[way] + steps[way]));
-                above.doubt.shortfall += own.doubt.shortfall;
-                above.doubt.radius += own.doubt.radius + lost;
+        if bounds.could_bind(row.screen, stray) {
+            for &rating in &model.ratings[places(&row.ratings)] {
+                let watched = Watched {
+                    rating,
+                    place: Place::Lateral {
+                        most_loss: own.stray * dispatch!(simd => per_loss(simd, range)),
+                        doubt: own.doubt,
+                    },
+                    node: model.rows.len() + index,
+                    bounds,
+                    stray: stray * round_up,
+                };
+                let batches = 0..scene.witnesses.batches();
+                watchlist.push(
+                    watched,
+                    batches.map(|it| scene.witnesses.lateral.state(place, it)),
+                );
             }
         }
-        gain.finish(
-            &model.laterals[lateral],
-            below[own_place],
-            squares[1],
-            round_up,
-        );
+
+        for (sum, weight) in gain
+            .per_square
+            .iter_mut()
+            .zip([line.z().re, line.z().im, line.rise])
+        {
+            *sum += weight * ratio * ratio;
+        }
+        gain.noise[0] += noise + row.z.size * bounds.loss_noise();
+        let above = &mut below[usize::from(line.parent)];
+        above.stray += stray + row.z.size * loss;
+        above.feedback = above.feedback.max(own.feedback + 2.0 * ratio * row.z.size);
+        if scene.has_doubt() {
+            let lost = 2.0 * ratio * own.doubt.most() * row.z.size;
+            let rise = row.z.size * (2.0 * own.doubt.radius + lost);
+            let steps = [rise + 2.0 * row.z.parts[0] * own.doubt.shortfall, rise];
+            above.doubt_steps =
+                [0, 1].map(|way| above.doubt_steps[way].max(own.doubt_steps[way] + steps[way]));
+            above.doubt.shortfall += own.doubt.shortfall;
+            above.doubt.radius += own.doubt.radius + lost;
+        }
     }
-    gains.into_iter().take(bundle.laterals.len())
+    gain.finish(lateral, below[0], range.squares[1], round_up);
+    gain
 }
 
 impl LateralGain {
@@ -113,10 +117,10 @@ impl LateralGain {
         self.backlash = (self.growth - 1.0 - lateral.alignment).max(0.0) * round_up;
         self.per_square = self.per_square.map(|sum| sum * round_up);
         let flow = self.noise[0] * self.growth * round_up;
-        let summed = lateral.rows as f32 + 4.0 + 16.0 * top.feedback;
+        let summed = lateral.rows.len() as f32 + 4.0 + 16.0 * top.feedback;
         self.noise = [
             flow,
-            2.0 * lateral.depth * flow + summed * UNIT as f32 * (highest + RISE),
+            2.0 * lateral.depth * flow + summed * UNIT as f32 * (highest + TREE_RISE),
         ];
         self.doubt = Doubt {
             radius: top.doubt.radius * round_up,

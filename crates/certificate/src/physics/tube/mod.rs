@@ -21,7 +21,7 @@ use super::lanes::{LANES, UNIT, refill};
 use super::model::{Part, places};
 use super::terms::Terms;
 use gain::Bounds;
-pub use gain::{Gain, RISE};
+pub use gain::{Gain, TREE_RISE, most_rise};
 use laterals::Below;
 pub use laterals::LateralGain;
 pub use mesh::{BusGain, MeshGain};
@@ -45,7 +45,7 @@ pub struct Steady {
     pub watched: Range<usize>,
 }
 
-/// Call `begin`, `fit_bundle` for each bundle, and `fit_trunk`.
+/// Call `begin`, `fit_lateral` for each lateral, and `fit_trunk`.
 #[derive(Clone, Debug, Default)]
 pub struct Tube {
     /// For each row of the trunk: from a blend to a state of the tube, and between two such states.
@@ -71,11 +71,15 @@ impl Tube {
         self.watchlist.clear();
     }
 
-    /// Takes the bundle whose terms have just been found.
-    pub fn fit_bundle(&mut self, scene: Scene, terms: &Terms, index: usize, widths: &Widths) {
-        let (given, bundle) = ((scene, widths.fall), (index, &terms.bundle_range));
-        let gains = laterals::fit(given, bundle, &mut self.below, &mut self.watchlist);
-        self.laterals.extend(gains);
+    /// Takes the lateral that the witnesses have just solved.
+    pub fn fit_lateral(&mut self, scene: Scene, index: usize, widths: &Widths) {
+        let gain = laterals::fit(
+            (scene, widths.fall),
+            index,
+            &mut self.below,
+            &mut self.watchlist,
+        );
+        self.laterals.push(gain);
     }
 
     /// `None` unless every gain is finite, and every mesh contracts.
@@ -103,7 +107,7 @@ impl Tube {
         }
 
         // Each step of a squared voltage is off by 12 units, and each sum by one. Judging takes the rest.
-        let highest = scene.witnesses.highest + scene.witnesses.misfits[1];
+        let highest = scene.witnesses.highest + scene.witnesses.any_misfits()[1];
         let mut paths = vec![0.0; rows];
         for (index, row) in model.rows.iter().enumerate() {
             let bounds = bounds(index);
