@@ -31,6 +31,8 @@ const MARGIN: f64 = 0.25 * summary::CONTAINMENT_TOLERANCE;
 /// Far past any real exchange or store. A column that can run off would swamp every other cost.
 const MOST_VALUE: f64 = 1e5;
 
+/// The shares of a last change that are tried.
+const NUDGE_SHARES: [f64; 5] = [1.0, 0.8, 0.6, 0.4, 0.2];
 /// The grids that setpoints are tried on, and the most steps that a column may be from zero.
 const GRID_STEPS: [f64; 2] = [1.0 / (1 << 26) as f64, 1.0 / (1 << 30) as f64];
 const MOST_GRID_STEPS: f64 = (1 << 30) as f64;
@@ -104,6 +106,20 @@ impl AreaSet {
     /// As near the plan as the set allows.
     pub(crate) fn nearest(&self) -> &Point {
         &self.points.nearest
+    }
+
+    /// The point, after as much of a change as keeps it inside.
+    pub(crate) fn nudged(&self, point: Point, change: &Point) -> Point {
+        let mut moved = point.clone();
+        for share in NUDGE_SHARES {
+            for ((moved, x), change) in moved.cells.iter_mut().zip(&point.cells).zip(&change.cells) {
+                *moved = x + share * change;
+            }
+            if self.shape.measure(&moved).0 <= 0.0 {
+                return moved;
+            }
+        }
+        point
     }
 
     /// The point, on a grid if that keeps it inside, since its schedule then packs into fewer bytes.

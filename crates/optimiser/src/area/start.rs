@@ -146,7 +146,7 @@ impl<'a> GroupIterate<'a> {
             self.factor(&bends, 0.0);
             let predictors = wanted_gaps.iter().map(|gap| gap.map(|_| Aim::default()));
             self.take_aim(predictors.collect());
-            let predicted = self.predict(&[]).into_iter().zip(&wanted_gaps);
+            let predicted = self.predict().into_iter().zip(&wanted_gaps);
             let correctors = predicted
                 .map(|(reach, gap)| gap.map(|gap| reach.corrector(reach.gap().target(gap))));
             self.take_aim(correctors.collect());

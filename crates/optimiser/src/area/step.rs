@@ -13,11 +13,11 @@ pub struct Direction {
 }
 
 impl GroupIterate<'_> {
-    /// Completes a direction that aims at zero, given how prices will change. It readies the
+    /// Completes a direction that aims at zero, at unchanged prices. It readies the
     /// next aim's correction, and returns each area's reach.
-    pub fn predict(&mut self, rises: &[C64s]) -> Vec<Reach> {
+    pub fn predict(&mut self) -> Vec<Reach> {
         let (mut reaches, mut pushes) = (Vec::new(), Vec::new());
-        let directions = self.direction(rises).areas.into_iter().zip(&self.aims);
+        let directions = self.direction(&[]).areas.into_iter().zip(&self.aims);
         for (area, ((direction, reach), aim)) in self.areas.iter_mut().zip(directions) {
             let (of_facets, push) = match aim {
                 Some(_) => area.predict(direction),

@@ -94,12 +94,12 @@ impl<'a> System<'a> {
     /// Allows for a rise in each period's prices.
     #[inline(always)]
     pub fn raise_prices<S: Simd>(&mut self, simd: S, rises: &[C64s]) {
+        let mut strains = std::mem::take(&mut self.strains);
         for (period, rise) in rises.iter().enumerate() {
             self.price_rises[period] = *rise;
-            for (slot, link) in self.group.slots_in(period) {
-                self.strains[link].accumulate(-self.leverage[slot].load(simd).dot(rise.load(simd)));
-            }
+            self.strain_by(simd, period, rise, &mut strains);
         }
+        self.strains = strains;
     }
 
     /// The change in each link's multiplier.
@@ -116,16 +116,52 @@ impl<'a> System<'a> {
     pub fn direction<S: Simd>(
         &self,
         simd: S,
-        at @ (period, joined): (usize, usize),
+        at @ (period, _): (usize, usize),
         rises: &[F64s],
         change: &mut [F64s],
     ) {
-        add_exchange(-self.price_rises[period].load(simd), change);
-        self.group.subtract(simd, at, rises, change);
-        solve(simd, joined, &self.curvatures[period], change);
+        self.answer_in(simd, at, (&self.price_rises[period], rises), change);
         for (change, free) in change.iter_mut().zip(&self.pulls[period]) {
             change.accumulate(free.load(simd));
         }
+    }
+
+    /// The change in each period's columns that a rise in prices causes by itself.
+    pub fn answer(&self, rises: &[C64s]) -> Table {
+        let (layout, joined) = (self.group.layout, self.group.layout.columns.joined);
+        let mut link_rises = vec![F64s::ZERO; self.strains.len()];
+        let mut changes = Table::zero(layout.periods, layout.columns.width);
+        dispatch!(simd => {
+            for (period, rise) in rises.iter().enumerate() {
+                self.strain_by(simd, period, rise, &mut link_rises);
+            }
+            self.matrix.solve(simd, &layout.pattern, &mut link_rises);
+            for (period, rise) in rises.iter().enumerate() {
+                self.answer_in(simd, (period, joined), (rise, &link_rises), &mut changes[period]);
+            }
+        });
+        changes
+    }
+
+    #[inline(always)]
+    fn strain_by<S: Simd>(&self, simd: S, period: usize, rise: &C64s, strains: &mut [F64s]) {
+        for (slot, link) in self.group.slots_in(period) {
+            strains[link].accumulate(-self.leverage[slot].load(simd).dot(rise.load(simd)));
+        }
+    }
+
+    /// Turns `change` from zero into a period's answer to rises in its prices and the links'.
+    #[inline(always)]
+    fn answer_in<S: Simd>(
+        &self,
+        simd: S,
+        at @ (period, joined): (usize, usize),
+        (rise, link_rises): (&C64s, &[F64s]),
+        change: &mut [F64s],
+    ) {
+        add_exchange(-rise.load(simd), change);
+        self.group.subtract(simd, at, link_rises, change);
+        solve(simd, joined, &self.curvatures[period], change);
     }
 
     /// Sets `drifts` to the direction's change in each exchange. A broken lane has none.

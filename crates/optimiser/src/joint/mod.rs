@@ -2,6 +2,9 @@
 //!
 //! All share one Newton direction, but each area and each period takes as long a step as it can,
 //! and one that lags keeps a higher barrier. The next step puts right what that leaves unbalanced.
+//!
+//! Each side takes its predictor alone, the areas at unchanged prices. That serves the corrector
+//! about as well as the whole day's would, and a step then reads each team from memory only once.
 
 mod coupling;
 mod pace;
@@ -24,7 +27,7 @@ use crate::roster::Roster;
 const FIRST_BARRIER_MW: f64 = 0.005;
 /// The periods start from this barrier, times their weight.
 const WARMTH_MW: f64 = 0.015;
-/// About the share to which a step brings the barrier, far from the end.
+/// About the share to which a step brings the barrier, by which teams aim before it is known.
 const BARRIER_FALL: f64 = 0.65;
 const MOST_GRID_WEIGHT: f64 = 10.0;
 /// One that lags aims at this share of what its own predictor suggests.
@@ -36,13 +39,9 @@ pub struct Joint<'a> {
     periods: Vec<Period<'a>>,
     /// The areas' drifts, and while a search runs, their answers.
     changes: Changes<'a>,
-    /// The last step's target for each of the areas' products.
+    /// The target for each of the areas' products: of the last step, and of the next.
+    reached: f64,
     barrier: f64,
-    /// What the next predictor will do, if it gets as far as the last. Aiming by this lets a team
-    /// go from its predictor to its corrector while its numbers are in the cache.
-    forecast: Option<Gap>,
-    /// The gap of the areas' predictor, if they have taken it alone, at unchanged prices.
-    predicted_alone: Option<Gap>,
     grid_weight: f64,
     pace: Pace,
     /// The cost of an hour of each period, as if the grid were in balance.
@@ -66,9 +65,7 @@ impl<'a> Joint<'a> {
         let mut changes = Changes::new(roster);
         let teams = roster.teams.iter().zip(changes.of_each_team());
         let teams = day.crew.map(teams, |(team, drifts)| {
-            let team = TeamIterate::new(team, &prices, barrier, pace.damping);
-            team.areas.system.drift(drifts);
-            team
+            TeamIterate::new(team, &prices, (barrier, pace.damping), drifts)
         });
         let period = |(index, grid)| Period::new(index, grid, day.model.sites.len());
         Self {
@@ -77,8 +74,7 @@ impl<'a> Joint<'a> {
             periods: starts.into_iter().enumerate().map(period).collect(),
             changes,
             barrier,
-            forecast: None,
-            predicted_alone: None,
+            reached: barrier,
             grid_weight: grid_weight(day),
             pace,
             cost: f64::INFINITY,
@@ -89,26 +85,25 @@ impl<'a> Joint<'a> {
 
     /// Takes one predictor-corrector step, aiming no lower than `wanted_gap` needs. Returns the gap.
     pub fn improve(&mut self, wanted_gap: f64) -> f64 {
-        if let Some(forecast) = self.forecast {
-            self.barrier = forecast.bold_target(wanted_gap);
-        }
-        let (predicted, predicting) = match self.predicted_alone.take() {
-            Some(of_areas) => (of_areas.plus(self.predict_periods()), None),
-            None => {
-                let (predicted, rounds) = self.predict_together();
-                (predicted, Some(rounds))
-            }
-        };
-        let correcting = self.reconcile(self.pace.corrector_error());
+        let (roster, barrier) = (self.roster, self.grid_weight * self.barrier);
+        let reaches = roster.day.crew.map(&mut self.periods, |period| {
+            period.factor(roster, &self.teams);
+            period.take_aim(Aim::default(), &self.changes);
+            period.aim_corrector(barrier, &self.changes)
+        });
+        let mut of_grid = total(&reaches);
+        of_grid.limits = (self.grid_weight * of_grid.limits as f64) as usize;
+        let predicted = total(self.teams.iter().flat_map(|it| &it.predicted)).plus(of_grid);
+        let limits = self.limits();
+        let rounds = reconcile(&self.teams, &mut self.periods, &mut self.changes, limits);
 
         let is_concave = self.periods.iter().any(|period| period.grid.is_concave());
-        self.pace.follow(predicting, correcting, is_concave);
-        self.rounds += predicting.unwrap_or(0) + correcting;
+        self.pace.follow(rounds, is_concave);
+        self.rounds += rounds;
         self.steps += 1;
-        let last = self.forecast.map_or(f64::INFINITY, |it| it.now);
-        let is_alone = Pace::may_predict_alone(last / wanted_gap);
-        let gap = self.advance(is_alone.then_some(BARRIER_FALL * self.barrier));
-        self.forecast = Some(predicted.starting_at(gap));
+        let gap = self.advance();
+        self.reached = self.barrier;
+        self.barrier = predicted.starting_at(gap).bold_target(wanted_gap);
         self.pace.approach(gap / wanted_gap);
         gap
     }
@@ -121,76 +116,28 @@ impl<'a> Joint<'a> {
         }
     }
 
-    /// Aims the periods at the barrier, once the areas are. Returns their predictor's gap.
-    fn predict_periods(&mut self) -> Gap {
-        let (roster, barrier) = (self.roster, self.grid_weight * self.barrier);
-        let reaches = roster.day.crew.map(&mut self.periods, |period| {
-            period.factor(roster, &self.teams, &self.changes);
-            let reach = period.aim_corrector(barrier);
-            period.drift(&self.changes);
-            reach
-        });
-        self.of_grid(&reaches)
-    }
-
-    /// Finds the whole day's predictor, and aims all at the barrier. Returns the predictor's gap,
-    /// and its rounds.
-    fn predict_together(&mut self) -> (Gap, usize) {
-        let (crew, roster) = (self.roster.day.crew, self.roster);
-        crew.map(&mut self.periods, |period| {
-            period.factor(roster, &self.teams, &self.changes);
-        });
-        let rounds = self.reconcile(self.pace.predictor_error());
-        let barrier = self.grid_weight * self.barrier;
-        let of_periods = crew.map(&mut self.periods, |it| it.aim_corrector(barrier));
-        let rises = rises(&self.periods);
-        let teams = self.teams.iter_mut().zip(self.changes.of_each_team());
-        let of_teams = crew.map(teams, |(team, drifts)| {
-            team.aim_corrector(&rises, self.barrier, drifts)
-        });
-        crew.map(&mut self.periods, |period| period.drift(&self.changes));
-        (
-            total(&of_teams.concat()).plus(self.of_grid(&of_periods)),
-            rounds,
-        )
-    }
-
-    fn of_grid(&self, reaches: &[Reach]) -> Gap {
-        let mut gap = total(reaches);
-        gap.limits = (self.grid_weight * gap.limits as f64) as usize;
-        gap
-    }
-
-    /// Steps along the corrector, and returns the gap. With the next barrier, each team goes on to
-    /// aim at that.
-    fn advance(&mut self, next_barrier: Option<f64>) -> f64 {
+    /// Steps along the corrector, and returns the gap.
+    fn advance(&mut self) -> f64 {
         let crew = self.roster.day.crew;
         let periods = crew.map(&mut self.periods, |period| {
             (period.advance(), period.grid.site_prices())
         });
         let (periods, prices): (Vec<_>, Vec<_>) = periods.into_iter().unzip();
         let rises = rises(&self.periods);
+        let next = (BARRIER_FALL * self.barrier, self.pace.damping);
         let teams = self.teams.iter_mut().zip(self.changes.of_each_team());
-        let teams = crew.map(teams, |(team, drifts)| {
-            let areas = team.advance(&rises, &prices, self.pace.damping);
-            let predicted = next_barrier.map(|it| team.aim_corrector(&[], it, drifts));
-            if predicted.is_none() {
-                team.areas.system.drift(drifts);
-            }
-            (areas, predicted.unwrap_or_default())
+        let areas = crew.map(teams, |(team, drifts)| {
+            team.advance(&rises, &prices, next, drifts)
         });
-        let (areas, predicted): (Vec<_>, Vec<_>) = teams.into_iter().unzip();
-        self.predicted_alone = next_barrier.map(|_| total(&predicted.concat()));
         let (reaches, costs): (Vec<_>, Vec<f64>) =
             areas.into_iter().flatten().chain(periods).unzip();
         self.cost = costs.iter().sum();
         total(&reaches).after
     }
 
-    /// Returns the rounds that it took. `error` is in barriers.
-    fn reconcile(&mut self, error: f64) -> usize {
-        let limits = (error * self.barrier, self.pace.most_rounds);
-        reconcile(&self.teams, &mut self.periods, &mut self.changes, limits)
+    /// The error that a search may leave, and its most rounds.
+    fn limits(&self) -> (f64, usize) {
+        (self.pace.error * self.barrier, self.pace.most_rounds)
     }
 }
 

@@ -57,9 +57,8 @@ impl<'a> Period<'a> {
         }
     }
 
-    /// Begins a step that aims at zero, with the areas' exchanges, their answers to this period's
-    /// prices, and their drifts.
-    pub fn factor(&mut self, roster: &Roster, teams: &[TeamIterate], drifts: &Changes) {
+    /// Begins a step, with the areas' exchanges and their answers to this period's prices.
+    pub fn factor(&mut self, roster: &Roster, teams: &[TeamIterate]) {
         let (index, grid) = (self.index, &mut self.grid);
         let mut exchanges = roster.by_site(teams.iter().map(|team| team.areas.exchange(index)));
         for (exchange, fixed) in exchanges.iter_mut().zip(&roster.day.fixed[index]) {
@@ -77,23 +76,22 @@ impl<'a> Period<'a> {
         }
         grid.factor();
         grid.ready_probes();
-        grid.take_aim(Aim::default());
         self.extras.fill(Complex::ZERO);
-        self.drift(drifts);
     }
 
     /// Completes the predictor and aims at the barrier. Returns its reach along the first.
-    pub fn aim_corrector(&mut self, barrier: f64) -> Reach {
+    pub fn aim_corrector(&mut self, barrier: f64, drifts: &Changes) -> Reach {
         let (reach, relief) = (
             self.respond(),
             if self.is_jammed { JAM_RELIEF } else { 1.0 },
         );
-        self.grid.take_aim(corrector(&reach, relief * barrier));
+        self.take_aim(corrector(&reach, relief * barrier), drifts);
         reach
     }
 
-    /// Readies a search, once the grid has an aim. The corrector's starts from the predictor's answer.
-    pub fn drift(&mut self, drifts: &Changes) {
+    /// Readies a search.
+    pub fn take_aim(&mut self, aim: Aim, drifts: &Changes) {
+        self.grid.take_aim(aim);
         self.drifts = drifts.by_site(self.index);
         self.steer();
     }
@@ -126,13 +124,18 @@ impl<'a> Period<'a> {
         self.is_steered = false;
     }
 
-    /// Ends a search: completes the grid's direction, and sets the rises to its change in prices.
-    fn respond(&mut self) -> Reach {
+    /// Sets the rises to the direction's change in prices.
+    pub fn end_search(&mut self) {
         if self.is_steered {
             self.grid.read_rises(&mut self.rises);
         } else {
             self.steer();
         }
+    }
+
+    /// Completes the grid's direction.
+    fn respond(&mut self) -> Reach {
+        self.end_search();
         self.grid.respond().within(BOUNDARY_SHARE)
     }
 

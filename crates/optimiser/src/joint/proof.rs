@@ -3,11 +3,13 @@
 use grid::Complex;
 
 use super::Joint;
-use super::period::Period;
+use super::coupling::{Changes, reconcile};
+use super::period::{Period, rises};
+use crate::barrier::Aim;
 use crate::day::Candidate;
 
 /// The areas' part of the lower bound has this share of the barrier. A lower one is slower to reach.
-const BARRIER_SHARE: f64 = 0.5;
+const BARRIER_SHARE: f64 = 0.25;
 
 /// A lower bound on the cost of an hour of each period.
 pub struct Bound {
@@ -19,13 +21,30 @@ pub struct Bound {
 }
 
 impl Joint<'_> {
-    /// Holds the areas where they are, and balances the grid around them.
-    pub fn settle(&self) -> Candidate {
-        let (roster, day) = (self.roster, self.roster.day);
+    /// Sets each period's rises to those at which the areas would mend what their unequal steps
+    /// have left out of balance. Behind a full line, the grid could do that only at a high price.
+    fn seek_balance(&mut self) {
+        let (roster, mut changes) = (self.roster, Changes::new(self.roster));
+        let aim = Aim::centre(self.grid_weight * self.reached);
+        roster.day.crew.map(&mut self.periods, |period| {
+            period.factor(roster, &self.teams);
+            period.take_aim(aim, &changes);
+        });
+        let limits = self.limits();
+        self.rounds += reconcile(&self.teams, &mut self.periods, &mut changes, limits);
+        roster.day.crew.map(&mut self.periods, Period::end_search);
+    }
+
+    /// Nudges the areas towards balance, holds them there, and balances the grid around them.
+    pub fn settle(&mut self) -> Candidate {
+        self.seek_balance();
+        let (roster, day, rises) = (self.roster, self.roster.day, rises(&self.periods));
         let teams = day.crew.map(&self.teams, |team| {
+            let changes = team.areas.system.answer(&team.team.series(&rises));
             let members = team.team.members.iter().enumerate();
             let points = members.map(|(lane, area)| {
-                let point = area.set.publishable(team.areas.point(lane));
+                let point = area.set.nudged(team.areas.point(lane), &changes.lane(lane));
+                let point = area.set.publishable(point);
                 (area.cost(&point), point)
             });
             points.collect::<Vec<_>>()
@@ -34,7 +53,7 @@ impl Joint<'_> {
         let settle = |Period { index, grid, .. }: &Period| {
             let sites = roster.members().map(|it| it.site);
             let exchanges = day.exchanges(*index, sites.zip(&points));
-            let settled = grid.settle(&exchanges, self.grid_weight * self.barrier);
+            let settled = grid.settle(&exchanges, self.grid_weight * self.reached);
             let mut dispatch = settled
                 .unwrap_or_else(|| day.model.dispatch(&day.outlooks[*index], &exchanges, 0.0).0);
             // An area that is held can't set a price, as it does in the optimum.
@@ -60,7 +79,7 @@ impl Joint<'_> {
     /// The Lagrangian bound at the grid's present prices, or the floor if that is more.
     pub fn lower_bound(&mut self) -> Bound {
         let (day, prices) = (self.roster.day, self.prices());
-        let barrier = BARRIER_SHARE * self.barrier;
+        let barrier = BARRIER_SHARE * self.reached;
         let teams = day
             .crew
             .map(&mut self.teams, |team| team.least_cost(&prices, barrier));

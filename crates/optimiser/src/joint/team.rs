@@ -19,44 +19,34 @@ const HOLDING_DAMPING: f64 = 1.0;
 /// After this many proofs have left an area's bound loose, no more time is spent on it.
 const MOST_LOOSE_BOUNDS: usize = 2;
 
-/// Between steps it is already factored, and aimed at zero. That is done as it ends a step, while
+/// Between steps it is already factored, and has its aim. That is done as it ends a step, while
 /// its numbers are in the cache. Prices and their rises come by period and site.
 pub struct TeamIterate<'a> {
     pub team: &'a Team<'a>,
     pub areas: GroupIterate<'a>,
     pub response: Response<'a>,
+    /// Each area's reach along its predictor.
+    pub predicted: Vec<Reach>,
     /// For each area, how many proofs have failed to make its bound tight.
     loose_bounds: Vec<usize>,
 }
 
+/// The barrier to aim at, and the damping.
+type Next = (f64, f64);
+
 impl<'a> TeamIterate<'a> {
-    pub fn new(team: &'a Team<'a>, prices: &[Vec<Complex>], barrier: f64, damping: f64) -> Self {
+    pub fn new(team: &'a Team<'a>, prices: &[Vec<Complex>], next: Next, drifts: &mut [C64s]) -> Self {
         let mut areas =
-            GroupIterate::at_centres(&team.group, &team.offers(), team.series(prices), barrier);
+            GroupIterate::at_centres(&team.group, &team.offers(), team.series(prices), next.0);
         let bends = areas.bends();
+        let (response, predicted) = begin_step(&mut areas, &bends, next, drifts);
         Self {
             team,
-            response: begin_step(&mut areas, &bends, damping),
-            loose_bounds: vec![0; team.members.len()],
             areas,
+            response,
+            predicted,
+            loose_bounds: vec![0; team.members.len()],
         }
-    }
-
-    /// Completes the predictor and aims at the barrier. Returns each area's reach along the first.
-    pub fn aim_corrector(
-        &mut self,
-        rises: &[&[Complex]],
-        barrier: f64,
-        drifts: &mut [C64s],
-    ) -> Vec<Reach> {
-        let reaches = self.areas.predict(&self.team.series(rises)).into_iter();
-        let reaches: Vec<_> = reaches
-            .map(|reach| whole(reach).within(BOUNDARY_SHARE))
-            .collect();
-        let aims = reaches.iter().map(|reach| corrector(reach, barrier));
-        self.areas.take_aim(aims.map(Some).collect());
-        self.areas.system.drift(drifts);
-        reaches
     }
 
     /// Steps along the corrector. Returns each area's reach, and what it is then paid.
@@ -64,7 +54,8 @@ impl<'a> TeamIterate<'a> {
         &mut self,
         rises: &[&[Complex]],
         prices: &[Vec<Complex>],
-        damping: f64,
+        next: Next,
+        drifts: &mut [C64s],
     ) -> Vec<(Reach, f64)> {
         let (team, mut bends) = (self.team, Bends::default());
         let reaches = self
@@ -73,7 +64,7 @@ impl<'a> TeamIterate<'a> {
         let reaches: Vec<_> = reaches.into_iter().flatten().map(whole).collect();
         self.areas.prices = team.series(prices);
         self.recentre(&reaches, &mut bends);
-        self.response = begin_step(&mut self.areas, &bends, damping);
+        (self.response, self.predicted) = begin_step(&mut self.areas, &bends, next, drifts);
         let payments = team.members.iter().zip(self.areas.payments().0);
         let costs = payments.map(|(area, payment)| payment + area.worth_on_plan());
         reaches.into_iter().zip(costs).collect()
@@ -117,11 +108,22 @@ impl<'a> TeamIterate<'a> {
     }
 }
 
-/// Factors the areas and aims them at zero. Returns their response.
-fn begin_step<'a>(areas: &mut GroupIterate<'a>, bends: &Bends, damping: f64) -> Response<'a> {
+/// Factors the areas, takes their predictor, and aims them at the barrier. Sets their drifts, and
+/// returns their response and their reaches along the predictor.
+fn begin_step<'a>(
+    areas: &mut GroupIterate<'a>,
+    bends: &Bends,
+    (barrier, damping): Next,
+    drifts: &mut [C64s],
+) -> (Response<'a>, Vec<Reach>) {
     areas.factor(bends, damping);
+    let response = Response::new(&areas.system);
     areas.take_aim(vec![Some(Aim::default()); areas.count()]);
-    Response::new(&areas.system)
+    let reaches = areas.predict().into_iter();
+    let reaches: Vec<_> = reaches.map(|it| whole(it).within(BOUNDARY_SHARE)).collect();
+    areas.take_aim(reaches.iter().map(|it| Some(corrector(it, barrier))).collect());
+    areas.system.drift(drifts);
+    (response, reaches)
 }
 
 /// An area whose numbers have broken stays where it is, and must not break the others' step.
