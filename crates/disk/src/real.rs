@@ -5,12 +5,26 @@ use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
+use std::sync::mpsc::{Sender, channel};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use rustix::fs::{Advice, FallocateFlags};
+use rustix::fs::{Advice, FallocateFlags, fadvise};
 
 use crate::Disk;
+
+/// Starting writes and freeing pages is half of the work of a long copy, so it has its own thread.
+static EVICTIONS: LazyLock<Sender<(PathBuf, Range<u64>)>> = LazyLock::new(|| {
+    let (sender, spans) = channel::<(PathBuf, Range<u64>)>();
+    std::thread::spawn(|| {
+        for (path, span) in spans {
+            let length = (span.end - span.start).try_into().ok();
+            _ = File::open(path).map(|it| fadvise(it, span.start, length, Advice::DontNeed));
+        }
+    });
+    sender
+});
 
 /// A real folder, with real syncs.
 #[derive(Debug)]
@@ -78,15 +92,7 @@ impl Disk for RealDisk {
     }
 
     fn evict(&self, path: &str, span: Range<u64>) {
-        let length = (span.end - span.start).try_into().ok();
-        _ = self.at(path, |path| {
-            Ok(rustix::fs::fadvise(
-                File::open(path)?,
-                span.start,
-                length,
-                Advice::DontNeed,
-            )?)
-        });
+        _ = EVICTIONS.send((self.root.join(path), span));
     }
 
     fn sync(&self, path: &str) -> io::Result<()> {
