@@ -112,7 +112,8 @@ impl AreaSet {
     pub(crate) fn nudged(&self, point: Point, change: &Point) -> Point {
         let mut moved = point.clone();
         for share in NUDGE_SHARES {
-            for ((moved, x), change) in moved.cells.iter_mut().zip(&point.cells).zip(&change.cells) {
+            for ((moved, x), change) in moved.cells.iter_mut().zip(&point.cells).zip(&change.cells)
+            {
                 *moved = x + share * change;
             }
             if self.shape.measure(&moved).0 <= 0.0 {

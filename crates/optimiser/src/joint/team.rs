@@ -11,9 +11,10 @@ use crate::roster::Team;
 /// How much of the way to a boundary an area's step may go. With thousands of limits, one that is
 /// all but met would cut the next step short.
 const BOUNDARY_SHARE: f64 = 0.95;
+const CENTRING_SHARE: f64 = 0.85;
 /// After a shorter step than the first, an area is too far from the centre to go on as it is.
 /// Centring it costs its team half a step, so those under the second share in that.
-const OFF_CENTRE_STEPS: [f64; 2] = [0.2, 0.45];
+const OFF_CENTRE_STEPS: [f64; 2] = [0.3, 0.45];
 /// Holds an area's exchanges while it centres itself.
 const HOLDING_DAMPING: f64 = 1.0;
 /// After this many proofs have left an area's bound loose, no more time is spent on it.
@@ -35,7 +36,12 @@ pub struct TeamIterate<'a> {
 type Next = (f64, f64);
 
 impl<'a> TeamIterate<'a> {
-    pub fn new(team: &'a Team<'a>, prices: &[Vec<Complex>], next: Next, drifts: &mut [C64s]) -> Self {
+    pub fn new(
+        team: &'a Team<'a>,
+        prices: &[Vec<Complex>],
+        next: Next,
+        drifts: &mut [C64s],
+    ) -> Self {
         let mut areas =
             GroupIterate::at_centres(&team.group, &team.offers(), team.series(prices), next.0);
         let bends = areas.bends();
@@ -103,7 +109,7 @@ impl<'a> TeamIterate<'a> {
         {
             self.areas.factor(bends, HOLDING_DAMPING);
             self.areas.take_aim(reaches.iter().map(aim).collect());
-            self.areas.step(&[], BOUNDARY_SHARE, bends);
+            self.areas.step(&[], CENTRING_SHARE, bends);
         }
     }
 }
@@ -121,7 +127,12 @@ fn begin_step<'a>(
     areas.take_aim(vec![Some(Aim::default()); areas.count()]);
     let reaches = areas.predict().into_iter();
     let reaches: Vec<_> = reaches.map(|it| whole(it).within(BOUNDARY_SHARE)).collect();
-    areas.take_aim(reaches.iter().map(|it| Some(corrector(it, barrier))).collect());
+    areas.take_aim(
+        reaches
+            .iter()
+            .map(|it| Some(corrector(it, barrier)))
+            .collect(),
+    );
     areas.system.drift(drifts);
     (response, reaches)
 }
