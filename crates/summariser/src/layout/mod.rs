@@ -5,6 +5,7 @@
 //! As the periods go by, each probe turns towards its best place between its neighbours
 //! (`steer`), and the least useful ones move to the largest gaps (`worth`).
 
+mod dents;
 mod lanes;
 mod rings;
 mod steer;
@@ -13,17 +14,14 @@ mod worth;
 use std::f64::consts::{PI, TAU};
 use std::sync::Arc;
 
-use certificate::polygon::length;
+use certificate::polygon::{Polygon, length};
 use grid::Complex;
 use tracer::{Goal, LANES};
 
 use lanes::Batches;
 use lanes::Kind;
 pub use rings::bearing;
-use rings::sides;
 
-/// A side may sag by this share of the diameter more than its length explains.
-const DEEPEST_DENT: f64 = 0.005;
 /// The share of a probe's strain that lasts a period, the share of a pull that adds to it, and its limit.
 const STRAIN_KEPT: f64 = 0.8;
 const STRAIN_GAIN: f64 = 0.5;
@@ -112,6 +110,8 @@ pub struct Layout {
     load: Complex,
     /// The largest distance between two of the rim's probes, when last adapted.
     diameter: f64,
+    /// The rim's area over that. A dent costs in proportion to its depth over this.
+    width: f64,
     levels: usize,
     tolerance: f64,
 }
@@ -141,6 +141,7 @@ impl Layout {
             loss: Complex::ZERO,
             load: Complex::ZERO,
             diameter: f64::MAX.sqrt(),
+            width: f64::MAX.sqrt(),
             levels,
             tolerance,
         }
@@ -194,20 +195,11 @@ impl Layout {
         self.probes.iter_mut().for_each(|probe| probe.strain = 0.0);
     }
 
-    /// Notes how deep the proof's side from one probe to the next lies within their chord.
-    pub fn note_dent(&mut self, [tail, head]: [usize; 2], depth: f64) {
-        let Some(head) = self.probes.get(head).map(|head| head.point) else {
-            return;
-        };
-        if let Some(tail) = self.probes.get_mut(tail) {
-            tail.dent = (depth / (head - tail.point).norm_sqr().max(1e-12)).max(0.7 * tail.dent);
-        }
-    }
-
     /// Adds, drops and turns probes, given where they all last ended.
     pub fn adapt(&mut self, pace: Pace) {
         self.diameter = self.measure_diameter();
         let mut rings = self.rings();
+        self.width = self.area(&rings[self.levels - 1]).abs() / self.diameter;
         let weights = self.weigh(&rings);
         self.reconcile(&rings[self.levels - 1]);
         for _ in 0..pace.moves {
@@ -215,7 +207,7 @@ impl Layout {
                 break;
             };
             if let Some([before, _]) =
-                sides(&rings[self.probes[spare].level]).find(|side| side[1] == spare)
+                rings::sides(&rings[self.probes[spare].level]).find(|side| side[1] == spare)
             {
                 self.probes[before].flat_for = FLAT_ROUNDS;
             }
@@ -228,21 +220,8 @@ impl Layout {
         self.steer(&rings, pace.turn);
     }
 
-    /// Where losses are to be large, lanes can settle on different local optima, and their blend sags
-    /// however near they are. Starting one from the other brings them back on one path.
-    fn reconcile(&mut self, ring: &[usize]) {
-        let deepest = DEEPEST_DENT * self.diameter;
-        let mut has_moved = None;
-        for [tail, head] in sides(ring) {
-            let chord = self.probes[head].point - self.probes[tail].point;
-            let typical = self.sag_area(chord, 0.0) / length(chord);
-            let is_dented = self.probes[tail].dent * chord.norm_sqr() > deepest + typical;
-            if is_dented && has_moved != Some(tail) {
-                let seed = self.seed(tail);
-                self.restart(head, &seed);
-                has_moved = Some(head);
-            }
-        }
+    fn area(&self, ring: &[usize]) -> f64 {
+        Polygon(ring.iter().map(|&lane| self.probes[lane].point).collect()).area()
     }
 
     fn measure_diameter(&self) -> f64 {

@@ -10,8 +10,9 @@ const SHORTEST_SIDE: f64 = 0.06;
 /// No side of the outermost ring is left longer than this share of the diameter, however flat.
 pub const LONGEST_SIDE: f64 = 0.33;
 
-/// How far a probe may lie within its neighbours' chord, as a share of the diameter.
+/// How far a probe may lie within its neighbours' chord: as a share of the diameter, and on the rim of the width.
 const DEEPEST_HOLLOW: f64 = 0.01;
+const DEEPEST_IN_RIM: f64 = 0.008;
 /// In spreading probes, a straight side counts as turning by this much, since losses bend it.
 const LEAST_TURN: f64 = 0.2;
 
@@ -85,10 +86,10 @@ impl Layout {
     fn most_sunken(&self, ring: &[usize], level: usize) -> Option<usize> {
         let worth = |place: usize| {
             let probes @ [before, own, after] = self.around(ring, place);
-            let allowed = if own.level == level {
-                DEEPEST_HOLLOW * self.diameter
-            } else {
-                0.0
+            let allowed = match (own.level == level, level + 1 == self.levels) {
+                (true, true) => DEEPEST_IN_RIM * self.width,
+                (true, false) => DEEPEST_HOLLOW * self.diameter,
+                (false, _) => 0.0,
             };
             (
                 self.held(probes) + allowed * (after.point - before.point).l1_norm() / 2.0,

@@ -3,7 +3,7 @@
 //! Between two neighbours, the boundary lies within the triangle of their chord and their tangents,
 //! which bounds what another probe could gain.
 
-use certificate::polygon::{Polygon, dot, length};
+use certificate::polygon::{dot, length};
 use grid::Complex;
 use tracer::Seed;
 
@@ -31,14 +31,11 @@ struct Gap {
 impl Layout {
     /// What a unit of area is worth in each ring: more while the ring is beyond its tolerance.
     pub(super) fn weigh(&self, rings: &[Vec<usize>]) -> Vec<f64> {
-        let area = |ring: &Vec<usize>| {
-            Polygon(ring.iter().map(|&lane| self.probes[lane].point).collect()).area()
-        };
         let top = self.levels - 1;
-        let least = (THIN_SHARE * area(&rings[top])).max(0.01 * self.diameter.powi(2));
+        let least = (THIN_SHARE * self.area(&rings[top])).max(0.01 * self.diameter.powi(2));
         let weigh = |(level, ring): (usize, &Vec<usize>)| {
             let tolerance = self.tolerance * if level == top { 1.0 } else { INNER_TOLERANCE };
-            let weight = (tolerance * area(ring).max(least)).recip();
+            let weight = (tolerance * self.area(ring).max(least)).recip();
             let error = weight * sides(ring).map(|side| self.gap(side)).sum::<f64>();
             weight * error.clamp(0.5, 1.4).powi(2)
         };
