@@ -11,7 +11,7 @@ pub mod corridors;
 pub mod envelope;
 pub mod mesh;
 mod normals;
-mod offsets;
+pub mod offsets;
 pub mod totals;
 
 use grid::lanes::{C32, C32s, F32s, Simd, prelude::*};

@@ -142,17 +142,17 @@ impl Rooted {
 }
 
 /// What is known of each bus of the core.
-struct Buses {
-    injected: Vec<Disc>,
-    rises: Vec<Disc>,
-    voltages: Vec<Disc>,
-    offsets: Vec<Offset>,
-    weights: Vec<Complex>,
+pub struct Buses {
+    pub injected: Vec<Disc>,
+    pub rises: Vec<Disc>,
+    pub voltages: Vec<Disc>,
+    pub offsets: Vec<Offset>,
+    pub weights: Vec<Complex>,
 }
 
 impl Buses {
     /// Restates the losses of the offsets' currents, and the buses' powers, in terms of the lines.
-    fn totals(&self, lines: &Lines, flows: &Flows, mut bound: Complex) -> Totals {
+    pub fn totals(&self, lines: &Lines, flows: &Flows, mut bound: Complex) -> Totals {
         let currents = response(&lines.core, &self.injected);
         let error = |disc: &Disc| up(rounding(&lines.core) * disc.most());
         let errors = lines.core.bound_one(self.injected.iter().map(error));

@@ -11,8 +11,11 @@ use rand_chacha::ChaCha8Rng;
 use super::{SEEDS, Sample, confine, strained};
 use crate::outer::ceilings::Flows;
 use crate::outer::ceilings::envelope::{Cap, Envelope};
+use crate::outer::ceilings::offsets::Offset;
+use crate::outer::ceilings::totals::{Buses, Row};
 use crate::outer::{Bounder, LANES, Lines, Rooted};
 use crate::physics::circuit::Circuit;
+use crate::physics::disc::Disc;
 use crate::polygon::dot;
 
 /// Each line's S, l and w.
@@ -109,6 +112,64 @@ fn a_cap_with_any_centre_is_above_the_losses_and_some_touch_them() {
     assert!(touching > 200, "{touching} caps touch");
 }
 
+fn value(row: Row, (power, loss, square): (Complex, f64, f64)) -> f64 {
+    dot(widen(row.power), power) + f64::from(row.current) * loss + f64::from(row.voltage) * square
+}
+
+#[test]
+fn the_totals_restate_each_buss_offset_exactly() {
+    let mut judged = 0;
+    for seed in 0..4 * SEEDS {
+        let (day, samples) = strained(seed, 1, [0.0, 0.02]);
+        let (bounder, period) = (Bounder::whole(&day).unwrap(), day.period(0));
+        let (lines, flows) = (&bounder.lines, bounder.problem(&period, &[], 0.0).flows);
+        let (sample, count) = (&samples[0], lines.core_buses);
+        let outputs = Vec::from_iter(sample.outputs.iter().copied().map(widen));
+        let (powers, states) = (
+            day.injections(&period, &outputs),
+            branch_flows(&day, lines, sample),
+        );
+        let hanging = &lines.lines[lines.core_lines..];
+        for (index, line) in lines.lines[..lines.core_lines]
+            .iter()
+            .enumerate()
+            .skip(lines.loops.len())
+        {
+            if hanging.iter().any(|it| it.parent == line.child) {
+                continue;
+            }
+            let offset = Offset {
+                power: Complex::new(0.7, -0.4),
+                voltage: -0.3,
+                bound: 0.0,
+            };
+            let sum = |weight: f64| {
+                let mut weights = vec![Complex::ZERO; count];
+                weights[line.child].re = weight;
+                let buses = Buses {
+                    injected: vec![Disc::default(); count],
+                    rises: vec![Disc::default(); count],
+                    voltages: vec![Disc::ONE; count],
+                    offsets: vec![offset; count],
+                    weights,
+                };
+                let rows = buses.totals(lines, &flows, Complex::ZERO).rows;
+                rows.iter()
+                    .zip(&states)
+                    .map(|(rows, &state)| value(rows[0], state))
+                    .sum::<f64>()
+            };
+            let own = dot(offset.power, powers[line.child]) + offset.voltage * states[index].2;
+            assert!(
+                (sum(0.0) - sum(1.0) - own).abs() < 1e-5,
+                "seed {seed}, line {index}"
+            );
+            judged += 1;
+        }
+    }
+    assert!(judged > 200, "{judged} buses judged");
+}
+
 #[test]
 fn the_totals_are_above_a_meshs_losses_and_some_come_close() {
     let mut close = 0;
@@ -132,10 +193,8 @@ fn the_totals_are_above_a_meshs_losses_and_some_come_close() {
                 for (index, (&(power, loss, square), rows)) in
                     flows.iter().zip(&totals.rows).enumerate()
                 {
-                    let (row, z) = (rows[part], lines.lines[index].impedance);
-                    room -= dot(widen(row.power), power)
-                        + f64::from(row.current) * loss
-                        + f64::from(row.voltage) * square;
+                    let z = lines.lines[index].impedance;
+                    room -= value(rows[part], (power, loss, square));
                     size +=
                         f64::from([z.re, z.im][part]) * loss * f64::from(lines.feed != Some(index));
                 }
