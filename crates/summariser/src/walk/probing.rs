@@ -25,6 +25,8 @@ const STRAIN_MARGIN: Margin = Margin {
     voltage: 0.02,
     current: 0.25,
 };
+/// A witness's two ends have parted once they are this share of the way to the centre apart.
+const PARTED: f64 = 0.04;
 
 impl Walker<'_> {
     /// Runs every probe, and makes the sketch's rings of where they end.
@@ -40,7 +42,8 @@ impl Walker<'_> {
             .map(|&level| scribe.stage.leeway().powers(Role::Share(level)));
         let powers: Vec<_> = powers.collect();
         sketch.points.clear();
-        let is_weak = self.is_weak();
+        let (is_weak, base) = (self.is_weak(), day.network.base_mva);
+        let centre = sketch.centre.exchange / base;
         let hinted = self.layout.spread(outer::most_hints(day));
         for (batch, probes) in self.layout.batches() {
             meter.pulse()?;
@@ -62,17 +65,33 @@ impl Walker<'_> {
                 let point = match witness.slack > HOPELESS_SLACK {
                     true => Point {
                         hint: hint.flatten(),
+                        exchange: place(
+                            witness.exchange,
+                            witness.ends.iter().map(|end| end.exchange),
+                            centre,
+                        ) * base,
                         ..scribe.point(Role::Share(levels[probe.level]), &witness)
                     },
                     false => sketch.centre.clone(),
                 };
-                probe.point = point.exchange / day.network.base_mva;
+                probe.point = point.exchange / base;
                 sketch.points.push(point);
             }
         }
         sketch.rings = self.layout.rings();
         Ok(())
     }
+}
+
+/// Where a witness stands. At a tip its ends may part sideways, and the one that `counts` by the
+/// goal may then lie outside what the other can reach.
+fn place(counts: [f64; 2], ends: impl Iterator<Item = [f64; 2]>, centre: Complex) -> Complex {
+    let complex = |[p, q]: [f64; 2]| Complex::new(p, q);
+    let (counts, reach) = (complex(counts), |end: Complex| length(end - centre));
+    let is_better = |&end: &Complex| {
+        length(end - counts) > PARTED * reach(counts) && reach(end) < reach(counts)
+    };
+    ends.map(complex).find(is_better).unwrap_or(counts)
 }
 
 fn margin(probe: &Probe, is_on_rim: bool, is_weak: bool) -> Margin {
