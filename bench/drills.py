@@ -1,13 +1,15 @@
-"""What the drill benchmarks share: building flexgate, and generating and running a fleet."""
+"""What the benchmarks share: building flexgate, running a fleet, and asking the referee."""
 
 import argparse
 import csv
 import json
 import subprocess
+import sys
 from pathlib import Path
 from typing import Any
 
 ROOT = Path(__file__).resolve().parent.parent
+REFEREE = ROOT / "tools/referee"
 COLUMNS = ["at_s", "event", "target", "value"]
 NOT_PASSED = ["on_fallback", "coarse", "verification_failed", "unverifiable"]
 
@@ -51,6 +53,16 @@ class Flexgate:
             raise DrillFailed("\n".join((out / "drill.log").read_text().splitlines()[-6:]))
         report: Report = json.loads((out / "report.json").read_text())
         return report
+
+
+def referee(*words: object) -> dict[str, str]:
+    """The name=value pairs on the last line of a referee's command, and whether it `passed`."""
+    command = [sys.executable, str(REFEREE / "referee"), *map(str, words)]
+    done = subprocess.run(command, capture_output=True, text=True, check=False)
+    if done.returncode > 1 or not done.stdout:
+        raise RuntimeError(f"no verdict: {(done.stdout + done.stderr).strip()[-200:]}")
+    pairs = dict(pair.split("=") for pair in done.stdout.splitlines()[-1].split() if "=" in pair)
+    return pairs | {"passed": str(done.returncode == 0)}
 
 
 def read_lines(file: Path) -> list[dict[str, Any]]:

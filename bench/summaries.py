@@ -18,10 +18,9 @@ from typing import Any
 
 import numpy as np
 import shapely
-from drills import ROOT, Flexgate
+from drills import REFEREE, Flexgate, referee
 from scipy import optimize, sparse
 
-REFEREE = ROOT / "tools/referee"
 # A day's prices for each MWh, cheap at night and at noon, and the price of leaving the plan.
 PRICES = np.interp(np.arange(96) / 4, [0, 4, 8, 13, 19, 24], [50, 30, 100, 20, 150, 50])
 MOVE_PRICE = 10.0
@@ -30,22 +29,6 @@ MOVE_PRICE = 10.0
 def referee_module(name: str) -> Any:  # noqa: ANN401
     sys.path.insert(0, str(REFEREE))
     return importlib.import_module(f"flexreferee.{name}")
-
-
-def verdict(args: argparse.Namespace, area: Path, *command: str) -> dict[str, str]:
-    """The name=value pairs on the last line of a referee's command."""
-    words = [
-        sys.executable,
-        f"{REFEREE}/referee",
-        *command,
-        str(area),
-        f"--flexgate={args.flexgate}",
-    ]
-    done = subprocess.run(words, capture_output=True, text=True, check=False)
-    if done.returncode > 1:
-        raise RuntimeError(f"{area}: {done.stdout}{done.stderr}")
-    pairs = dict(pair.split("=") for pair in done.stdout.splitlines()[-1].split())
-    return pairs | {"passed": str(done.returncode == 0)}
 
 
 def central_cost(area: Any, plan: Any) -> float:  # noqa: ANN401
@@ -103,7 +86,8 @@ def with_real_stores(args: argparse.Namespace, folder: Path) -> dict[str, str]:
 
 
 def measure(args: argparse.Namespace, area: Path) -> str:
-    coverage, energy = verdict(args, area, "coverage"), verdict(args, area, "energy")
+    judged = (area, f"--flexgate={args.flexgate}")
+    coverage, energy = referee("coverage", *judged), referee("energy", *judged)
     figures = {
         "coverage": coverage["of_convex"],
         "error": coverage["error_over_diameter"],
@@ -114,7 +98,7 @@ def measure(args: argparse.Namespace, area: Path) -> str:
         "of_ceiling": energy["of_ceiling"],
     } | with_real_stores(args, area)
     if args.safety:
-        runs = [verdict(args, area, "safety", *flags) for flags in ([], ["--ample-energy"])]
+        runs = [referee("safety", *judged, *flags) for flags in ([], ["--ample-energy"])]
         figures["safe"] = str(all(run["passed"] == "True" for run in runs))
     return " ".join([area.name, *(f"{name}={value}" for name, value in figures.items())])
 

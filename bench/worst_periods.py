@@ -7,27 +7,16 @@ region, unless the area has a reference.json, and `referee coverage` judges that
 
 import argparse
 import shlex
-import subprocess
-import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from drills import ROOT
+from drills import ROOT, referee
 
 WRAPPER = """#!/bin/sh
 if [ "$1" = summarize ]; then set -- "$@" --threads {threads}; fi
 exec {flexgate} "$@"
 """
-
-
-def referee(*words: object) -> dict[str, str]:
-    """The name=value pairs on the last line of a referee's command."""
-    command = [sys.executable, f"{ROOT}/tools/referee/referee", *map(str, words)]
-    done = subprocess.run(command, capture_output=True, text=True, check=False)
-    if done.returncode > 1 or not done.stdout:
-        raise RuntimeError(f"no verdict: {(done.stdout + done.stderr).strip()[-200:]}")
-    return dict(pair.split("=") for pair in done.stdout.splitlines()[-1].split() if "=" in pair)
 
 
 def judge(area: Path, flexgate: Path, threads: list[int], scratch: Path) -> str:
