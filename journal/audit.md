@@ -8,30 +8,30 @@ The audit is model-written, from the requirements and the manuals, without readi
 
 | promise | source | check |
 | --- | --- | --- |
-| 1. Acknowledged versions are kept, and only increase | brief | `versions_are_kept` |
-| 1. Nothing is acknowledged without a majority | brief | `writes_need_a_majority` |
-| 2. One saved, unsuperseded version or the fallback; setpoints lie in the set | brief | `named_versions_are_sound` |
-| 3. A missing or stale summary means a fallback of 96 equal pairs, with a reason | brief | `staleness_means_fallback` |
-| Fallback never spreads to an area whose summary was current | brief | the same |
-| 4. A schedule is durable, and every delivery is the same | brief | `schedules_never_change` |
-| 5. Every result is reported, and the first stands | brief | `results_are_reported` |
-| 6. No schedule mixes states of a tie | brief | `ties_agree`, and `plans_match_inputs` for the network that was really proved |
-| 7. A replica catches up before it answers | brief | `replicas_catch_up`, and 1 and 4 after every disk is lost in turn |
+| 1. Acknowledged versions are kept, and only increase | requirements | `versions_are_kept` |
+| 1. Nothing is acknowledged without a majority | requirements | `writes_need_a_majority` |
+| 2. One saved, unsuperseded version or the fallback; setpoints lie in the set | requirements | `named_versions_are_sound` |
+| 3. A missing or stale summary means a fallback of 96 equal pairs, with a reason | requirements | `staleness_means_fallback` |
+| Fallback never spreads to an area whose summary was current | requirements | the same |
+| 4. A schedule is durable, and every delivery is the same | requirements | `schedules_never_change` |
+| 5. Every result is reported, and the first stands | requirements | `results_are_reported` |
+| 6. No schedule mixes states of a tie | requirements | `ties_agree`, and `plans_match_inputs` for the network that was really proved |
+| 7. A replica catches up before it answers | requirements | `replicas_catch_up`, and 1 and 4 after every disk is lost in turn |
 | 1. A refused upload is removed, and an acknowledged one never | registry.md | `payloads_are_on_a_majority`, in `refusals` |
 | 7. A replica has its payloads back before it answers | promises.md | `payloads_come_before_answers`, from the times of its files |
-| An area follows only an acknowledged pass, and its output files agree | brief, area.md | `outputs_match_schedules` |
+| An area follows only an acknowledged pass, and its output files agree | requirements, area.md | `outputs_match_schedules` |
 | A stopped area holds up no other on its machine | area.md | `turns`, whose times are read by script |
 | No single clock closes a gate early, or skips a cycle | scheduler.md | by script, with a live clock |
 | 1. A copy that is wiped before its entry is proposed doesn't count | registry.md | the simulation's `a_copy_that_is_wiped_before_its_entry_is_proposed_does_not_count` |
 | One wrong clock moves no entry's stamp | registry.md | the simulation's `one_wrong_clock_moves_no_gate` |
 | An area raises an alarm when a passed schedule no longer fits | area.md | by script |
-| A fault costs time, never a right answer | brief | `results_have_causes`, `plans_match_inputs` |
-| A fallback is the last setpoint followed, and a moved section counts once | brief | `fallbacks_hold_the_exchange`, `first_fallbacks_are_the_plan` |
-| Events play in order, faults really stop their target, and each gate yields one schedule | brief | `events_are_played`, `stopped_areas_are_silent` |
-| A `ready` gate has the last weather. Undisturbed, it has no fallback | brief | `plans_match_inputs`, `ready_gates_are_clean` |
-| A whole cluster comes back after every process dies | brief | the `majority` scenario |
-| The history, report and summaries have the documented form and figures | brief, drills.md | `formats.py`, `timings_match_history` |
-| A cycle starts from what the stores hold, and a tie's stores keep their charge | brief | once, by script |
+| A fault costs time, never a right answer | requirements | `results_have_causes`, `plans_match_inputs` |
+| A fallback is the last setpoint followed, and a moved section counts once | requirements | `fallbacks_hold_the_exchange`, `first_fallbacks_are_the_plan` |
+| Events play in order, faults really stop their target, and each gate yields one schedule | requirements | `events_are_played`, `stopped_areas_are_silent` |
+| A `ready` gate has the last weather. Undisturbed, it has no fallback | requirements | `plans_match_inputs`, `ready_gates_are_clean` |
+| A whole cluster comes back after every process dies | requirements | the `majority` scenario |
+| The history, report and summaries have the documented form and figures | requirements, drills.md | `formats.py`, `timings_match_history` |
+| A cycle starts from what the stores hold, and a tie's stores keep their charge | requirements | once, by script |
 | Input that changes nothing withdraws nothing | area.md | once, by script |
 | Every process ends with the drill | drills.md | once, by script |
 
