@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from record import Call, Record
-from scenarios import FAULTS
+from script import FAULTS
 
 WRITES = ("submit", "withdraw", "switch", "close", "publish", "report")
 # A fault's length counts from its row's time, which a busy machine may have passed.

@@ -7,7 +7,8 @@ from pathlib import Path
 
 from check import judge
 from fleet import build
-from scenarios import SCENARIOS, Script
+from scenarios import SCENARIOS
+from script import Script
 
 
 def main() -> int:
