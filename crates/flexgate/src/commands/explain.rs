@@ -83,6 +83,14 @@ pub fn run(args: Args) -> Result<()> {
     }
 }
 
+/// The cycles that were looked at: one, or all from the first.
+fn cycles(span: Span) -> String {
+    match span.last_cycle {
+        Some(cycle) => format!("in cycle {cycle}"),
+        None => format!("from cycle {} on", span.first_cycle.max(1)),
+    }
+}
+
 async fn fallback(client: &Client, view: &AreaView, span: Span) -> Result<()> {
     let area = view.status.area.as_str();
     match view.status.basis.reason() {
@@ -97,10 +105,7 @@ async fn fallback(client: &Client, view: &AreaView, span: Span) -> Result<()> {
         .iter()
         .rfind(|event| event.kind == EventKind::FellBack)
     else {
-        println!(
-            "No gate put it on fallback from cycle {} on.\n",
-            span.first_cycle.max(1)
-        );
+        println!("No gate put it on fallback {}.\n", cycles(span));
         return Ok(());
     };
     println!(
@@ -129,7 +134,7 @@ async fn failure(client: &Client, area: &str, span: Span) -> Result<()> {
         .iter()
         .filter(|it| it.verification.verdict != Verdict::Passed);
     let Some(report) = others.max_by_key(|report| report.cycle) else {
-        println!("It has reported nothing but passes for those cycles.\n");
+        println!("It has reported nothing but passes {}.\n", cycles(span));
         return Ok(());
     };
     let (verdict, detail) = (
@@ -176,4 +181,15 @@ fn limits(day: &Day, summary: Option<Summary>, period: usize) -> Result<()> {
         println!("{side}");
     }
     Ok(())
+}
+
+#[test]
+fn an_answer_about_one_cycle_says_nothing_of_later_ones() {
+    let one = Span {
+        first_cycle: 3,
+        last_cycle: Some(3),
+        ..Span::ALL
+    };
+    assert_eq!(cycles(one), "in cycle 3");
+    assert_eq!(cycles(Span::ALL), "from cycle 1 on");
 }

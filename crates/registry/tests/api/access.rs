@@ -28,7 +28,8 @@ async fn each_role_may_make_exactly_the_documented_calls() {
         // Bytes that don't decode, so that a call that is let in does nothing.
         let call = |path| grpc.call(&exchange.address, path, Bytes::from_static(&[0xff]));
         let check = async |method: &Method| {
-            let row = |line: &&str| line.starts_with('|') && line.contains(&format!("`{method:?}`"));
+            let row =
+                |line: &&str| line.starts_with('|') && line.contains(&format!("`{method:?}`"));
             let roles = guide.lines().find(row).unwrap().split('|').nth(1).unwrap();
             let allowed = match roles.trim() {
                 "anyone" => true,
