@@ -59,7 +59,7 @@ pub struct Matrix<S: Simd>(pub C32<S>, pub C32<S>);
 
 /// A [`Matrix`] in memory.
 #[derive(Clone, Copy, Default)]
-pub struct Matrices([C32s; 2]);
+pub struct Matrices(pub [C32s; 2]);
 
 impl Matrices {
     #[inline(always)]

@@ -13,7 +13,7 @@ const LEAST_WORTH: f32 = 3e-5;
 impl Voltage {
     fn limit(&self, model: &Model, lane: usize) -> Limit {
         let is_high = usize::from(self.side.0[lane] > 0.0);
-        let bus = model.buses[self.members[is_high].0[lane] as usize];
+        let bus = model.buses[self.member.0[lane] as usize];
         [Limit::LowVoltage(bus), Limit::HighVoltage(bus)][is_high]
     }
 }
@@ -50,35 +50,44 @@ impl Tracer<'_> {
     /// The prices that hold a lane of the last trace where it is.
     pub fn prices(&self, lane: usize) -> Prices {
         let (model, limits) = (self.search.model, &self.leader.limits);
-        let voltages = limits.voltages.iter().filter_map(|(section, voltage)| {
-            let (section, multiplier) =
-                (&model.sections[section], voltage.price.multiplier.0[lane]);
-            let price = multiplier * section.strength / section.ratio;
-            (price > 0.0).then(|| (price * VOLTAGE_SLACK, voltage.limit(model, lane), price))
-        });
-        let currents = limits.currents.iter().filter_map(|(place, current)| {
-            let price = current.price.multiplier.0[lane] * model.current_limit(place).1 / 2.0;
-            (price > 0.0).then(|| (price, current.limit(lane), price))
-        });
+        let (voltages, currents) = (limits.voltages.all(), limits.currents.all());
+        let voltage_price = |(place, voltage): (usize, &Voltage)| {
+            let section = &model.sections[place];
+            voltage.price.multiplier.0[lane] * section.strength / section.ratio
+        };
+        let current_price = |(place, current): (usize, &Current)| {
+            current.price.multiplier.0[lane] * model.current_limit(place).1 / 2.0
+        };
+        // What a unit of each limit's slack is worth to the goal.
+        let worths = limits
+            .voltages
+            .iter()
+            .map(|it| voltage_price(it) * VOLTAGE_SLACK);
+        let worths = worths.chain(limits.currents.iter().map(current_price));
         let least = LEAST_WORTH * self.lanes[lane].size();
-        // Each with what a unit of its slack is worth to the goal.
-        let mut priced = Vec::with_capacity(model.sections.len());
-        priced.extend(
-            voltages
-                .chain(currents)
-                .filter(|(worth, ..)| *worth > least),
-        );
-        // A positive number's bits are in its order, and integers sort fastest.
-        priced.sort_unstable_by_key(|(worth, ..)| !worth.to_bits());
-        let multiplier = |&(_, limit, price): &(f32, Limit, f32)| Multiplier {
-            limit,
-            price: price.into(),
+        let (mut keys, mut count) = (vec![0; voltages.len() + currents.len()], 0);
+        worths.enumerate().for_each(|(index, worth)| {
+            // A positive number's bits are in its order, and integers sort fastest.
+            keys[count] = u64::from(!worth.to_bits()) << 32 | index as u64;
+            count += usize::from(worth > least);
+        });
+        keys[..count].sort_unstable();
+        let multiplier = |&key: &u64| {
+            let (index, worth) = (key as u32 as usize, f32::from_bits(!(key >> 32) as u32));
+            let (limit, price) = match voltages.get(index) {
+                Some(voltage) => (voltage.limit(model, lane), worth / VOLTAGE_SLACK),
+                None => (currents[index - voltages.len()].limit(lane), worth),
+            };
+            Multiplier {
+                limit,
+                price: price.into(),
+            }
         };
         let price = self.interface_price.lane(lane);
         Prices {
             end: self.lanes[lane].leading_end,
             direction: [(-price.re).into(), (-price.im).into()],
-            limits: priced.iter().map(multiplier).collect(),
+            limits: keys[..count].iter().map(multiplier).collect(),
         }
     }
 }

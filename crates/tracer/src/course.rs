@@ -28,6 +28,11 @@ const COOLING: f32 = 0.3;
 /// A cold lane waits for calm iterations at most this often.
 const MOST_WAITS: u32 = 30;
 const MOST_RETREATS: u32 = 10;
+/// The share of a lane's gap that the trunk may have, and how far a hasty lane may leave its limits to the mend.
+const TRUNK_GAP: f32 = 0.4;
+const TRUNK_EXCESS: f32 = 0.01;
+/// A trunk within this multiple of those takes one more step, which isn't evaluated.
+const NEARLY_SETTLED: f32 = 3.0;
 
 // An evaluation moves the squared voltages by what the last step failed to predict.
 /// Beyond these, the evaluation is too inexact for a careful lane, and for a hasty one, to be judged.
@@ -36,6 +41,8 @@ const HASTY_MOVE: f32 = 0.02;
 /// Beyond this, or with a limit this far past its aim, an iteration is not calm.
 const CALM_MOVE: f32 = 0.02;
 const CALM_EXCESS: f32 = 0.1;
+/// Beyond this, the trunk takes no further step on the grids' linear model.
+const TRUNK_MOVE: f32 = 0.1;
 /// Beyond these, the iterate is near collapse, where steps point anywhere.
 const WILD_MOVE: f32 = 0.3;
 const WILD_EXCESS: f32 = 3.0;
@@ -68,6 +75,17 @@ pub enum Decision {
     Retreat,
     /// Start again, cold.
     Restart,
+}
+
+/// What a lane makes of an evaluation of the trunk. The last of the lanes' wishes is granted.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Wish {
+    Content,
+    /// One more step should do.
+    LastStep,
+    Step,
+    /// The grids' linear model can't be trusted this far.
+    Stop,
 }
 
 #[derive(Clone, Copy)]
@@ -165,6 +183,34 @@ impl Course {
         Decision::Keep
     }
 
+    /// Whether it takes whole steps at its final barrier.
+    pub fn is_steady(&self) -> bool {
+        self.finished || (self.heat == 1.0 && self.age <= SLOW_AGE)
+    }
+
+    /// Takes in an evaluation of the trunk alone.
+    pub fn judge_trunk(&mut self, report: &Report, lane: usize) -> Wish {
+        let (gap, excess) = (report.gap.0[lane], report.limits.excess.0[lane]);
+        if self.finished {
+            return Wish::Content;
+        } else if !(gap.is_finite() && report.moved.0[lane] < TRUNK_MOVE && excess < WILD_EXCESS) {
+            return Wish::Stop;
+        }
+        self.far_off = (gap / self.plan.size).min(1.0).sqrt();
+        let excess_allowed = if self.plan.hasty {
+            TRUNK_EXCESS
+        } else {
+            self.plan.excess
+        };
+        let shortfall =
+            (gap / (self.plan.gap * self.leniency() * TRUNK_GAP)).max(excess / excess_allowed);
+        match shortfall {
+            ..1.0 => Wish::Content,
+            _ if shortfall < NEARLY_SETTLED => Wish::LastStep,
+            _ => Wish::Step,
+        }
+    }
+
     /// A hasty lane that has its answer still takes the others' steps, and keeps any that does better.
     fn reconsider(&mut self, report: &Report, lane: usize) -> Decision {
         let is_better = self.plan.hasty
@@ -203,7 +249,7 @@ impl Course {
     /// What its gap is multiplied by.
     fn leniency(&self) -> f32 {
         match self.plan.hasty {
-            true => HASTY_GAP + self.age.min(7).pow(2) as f32,
+            true => HASTY_GAP + 1.0 * self.age.min(7).pow(2) as f32,
             false => 1.0,
         }
     }

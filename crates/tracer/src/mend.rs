@@ -5,7 +5,7 @@
 //! make the proof pull the whole witness in. Instead, only the devices below it give way, as far as
 //! the linearised network says they must. What they can't mend falls to the next larger subtree.
 
-use grid::lanes::{C32, C32s, F32, Simd, prelude::*};
+use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
 use crate::algebra::{Mask, by_parts, by_parts_add, choose, splat};
 use crate::devices::Devices;
@@ -16,6 +16,8 @@ use crate::model::Model;
 const OVERSHOOT: f32 = 1.3;
 /// The most of the way to its bound that a position goes for one limit.
 const MOST_SHARE: f32 = 0.5;
+/// How far a subtree with no watched limit is taken to be from any, in squared voltage.
+const SLACK: f32 = -1.0;
 
 /// A section with everything below it.
 #[derive(Clone, Copy)]
@@ -30,6 +32,15 @@ struct Subtree<S: Simd> {
     low: F32<S>,
 }
 
+/// A [`Subtree`] in memory.
+#[derive(Clone, Copy)]
+struct Subtrees {
+    half: C32s,
+    output: C32s,
+    change: C32s,
+    excess: [F32s; 2],
+}
+
 /// Takes a position `u` to `offset + (1 − share) u`, part by part.
 #[derive(Clone, Copy, Default)]
 struct Retreat {
@@ -37,11 +48,12 @@ struct Retreat {
     share: C32s,
 }
 
-/// The last mend's plan, and working space for each depth of the tree.
-#[derive(Default)]
+/// The last mend's plan, and working space.
 pub struct Mender {
     /// The limbs whose subtrees retreat, in order.
     retreats: Vec<(usize, Retreat)>,
+    /// For each depth of the tree, the sum of the subtrees that wait for their parent.
+    waiting: Vec<Subtrees>,
     inherited: Vec<Retreat>,
 }
 
@@ -71,19 +83,44 @@ impl Retreat {
     }
 }
 
-impl<S: Simd> Subtree<S> {
+impl Subtrees {
+    const EMPTY: Self = Self {
+        half: C32s::ZERO,
+        output: C32s::ZERO,
+        change: C32s::ZERO,
+        excess: [F32s::splat(SLACK); 2],
+    };
+
+    /// Leaves it empty.
     #[inline(always)]
-    fn empty(simd: S) -> Self {
-        let (zero, slack) = (C32::zero(simd), splat(simd, -1.0));
-        Self {
-            half: zero,
-            output: zero,
-            change: zero,
-            high: slack,
-            low: slack,
+    fn take<S: Simd>(&mut self, simd: S) -> Subtree<S> {
+        let subtree = Subtree {
+            half: self.half.load(simd),
+            output: self.output.load(simd),
+            change: self.change.load(simd),
+            high: self.excess[0].load(simd),
+            low: self.excess[1].load(simd),
+        };
+        for part in [&mut self.half, &mut self.output, &mut self.change] {
+            part.store(C32::zero(simd));
         }
+        self.excess = Self::EMPTY.excess;
+        subtree
     }
 
+    /// Takes in another that hangs from the same place.
+    #[inline(always)]
+    fn join<S: Simd>(&mut self, other: Subtree<S>) {
+        self.half.accumulate(other.half);
+        self.output.accumulate(other.output);
+        self.change.accumulate(other.change);
+        for (own, other) in self.excess.iter_mut().zip([other.high, other.low]) {
+            own.store(own.load(other.simd).max(other));
+        }
+    }
+}
+
+impl<S: Simd> Subtree<S> {
     /// Gives more along `gradient`, until `gradient · change` is `excess`, if it is any less.
     #[inline(always)]
     fn give(&mut self, gradient: C32<S>, excess: F32<S>) -> Option<Retreat> {
@@ -104,18 +141,18 @@ impl<S: Simd> Subtree<S> {
             share: share.into(),
         })
     }
-
-    /// Takes in another that hangs from the same place.
-    #[inline(always)]
-    fn join(&mut self, other: &Self) {
-        self.half += other.half;
-        self.output += other.output;
-        self.change += other.change;
-        (self.high, self.low) = (self.high.max(other.high), self.low.max(other.low));
-    }
 }
 
 impl Mender {
+    pub fn new(model: &Model) -> Self {
+        let depths = model.limbs.iter().map(|limb| limb.depth).max().unwrap_or(0) + 2;
+        Self {
+            retreats: Vec::new(),
+            waiting: vec![Subtrees::EMPTY; depths],
+            inherited: vec![Retreat::default(); depths],
+        }
+    }
+
     /// Plans how to bring every limit within `tolerance` of its aim, as last judged.
     #[inline(always)]
     pub fn plan<S: Simd>(
@@ -126,22 +163,19 @@ impl Mender {
         limits: &Limits,
         tolerance: F32<S>,
     ) -> Mended<S> {
-        let (simd, slack) = (tolerance.simd, splat(tolerance.simd, -1.0));
-        let (mut subtree, mut set_aside) = (Subtree::empty(simd), Vec::with_capacity(16));
-        let mut left = splat(simd, 0.0);
+        let (simd, slack) = (tolerance.simd, splat(tolerance.simd, SLACK));
+        let (waiting, mut left) = (&mut self.waiting[..], splat(simd, 0.0));
+        let mut subtree = waiting[0].take(simd);
         self.retreats.clear();
         for (index, limb) in model.limbs.iter().enumerate() {
-            if limb.children == 0 {
-                set_aside.push(std::mem::replace(&mut subtree, Subtree::empty(simd)));
-            }
-            for _ in 1..limb.children {
-                subtree.join(&set_aside.pop().expect("each leaf sets one aside"));
-            }
-            for unit in devices.of_section(limb.section) {
-                let half = unit.range.half.load(simd);
+            subtree = waiting[limb.depth + 1].take(simd);
+            let half = devices.halves[limb.section].load(simd);
+            subtree.half += half;
+            subtree.output = by_parts_add(half, positions[limb.section].load(simd), subtree.output);
+            for (single, range) in devices.singles_of(limb.section) {
+                let (half, position) = (range.half.load(simd), &positions[single.slot as usize]);
                 subtree.half += half;
-                subtree.output =
-                    by_parts_add(half, positions[unit.slot].load(simd), subtree.output);
+                subtree.output = by_parts_add(half, position.load(simd), subtree.output);
             }
             if let Some(voltage) = limits.voltages.get(limb.section) {
                 let excess = (voltage.price.excess.load(simd) - tolerance)
@@ -167,6 +201,7 @@ impl Mender {
             }
             let rise = subtree.change.dot(C32::splat(simd, limb.impedance * 2.0));
             (subtree.high, subtree.low) = (high + rise, low - rise);
+            waiting[limb.depth].join(subtree);
         }
         for current in model
             .ties
@@ -191,19 +226,23 @@ impl Mender {
         devices: &Devices,
         (from, to): (&[C32s], &mut [C32s]),
     ) {
-        self.inherited.clear();
         for (index, limb) in model.limbs.iter().enumerate().rev() {
-            self.inherited.truncate(limb.depth);
-            let mut retreat = self.inherited.last().copied().unwrap_or_default();
+            let mut retreat = self.inherited[limb.depth];
             while let Some((_, own)) = self.retreats.pop_if(|(owner, _)| *owner == index) {
                 retreat = retreat.after(simd, &own);
             }
-            for unit in devices.of_section(limb.section) {
-                let mended = unit.within_disc(retreat.apply(from[unit.slot].load(simd)), 1.0);
-                let kept = to[unit.slot].load(simd);
-                to[unit.slot].store(choose(chosen, mended, kept));
+            self.inherited[limb.depth + 1] = retreat;
+            let (mended, kept) = (
+                retreat.apply(from[limb.section].load(simd)),
+                &mut to[limb.section],
+            );
+            kept.store(choose(chosen, mended, kept.load(simd)));
+            for (single, range) in devices.singles_of(limb.section) {
+                let slot = single.slot as usize;
+                let mended = single.within_disc(range, retreat.apply(from[slot].load(simd)), 1.0);
+                let kept = to[slot].load(simd);
+                to[slot].store(choose(chosen, mended, kept));
             }
-            self.inherited.push(retreat);
         }
     }
 }

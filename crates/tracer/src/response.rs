@@ -35,6 +35,18 @@ pub struct Responses {
 }
 
 impl Responses {
+    /// The step in price and voltage. It takes the place of the response that gave it.
+    #[inline(always)]
+    pub fn change<S: Simd>(&self, simd: S) -> (C32<S>, F32<S>) {
+        (self.drift.load(simd), self.push.load(simd))
+    }
+
+    #[inline(always)]
+    pub fn set_change<S: Simd>(&mut self, price: C32<S>, voltage: F32<S>) {
+        self.drift.store(price);
+        self.push.store(voltage);
+    }
+
     #[inline(always)]
     pub fn load<S: Simd>(&self, simd: S) -> Response<S> {
         Response {
@@ -81,6 +93,19 @@ impl<S: Simd> Toll<S> {
 }
 
 impl<S: Simd> Response<S> {
+    /// That of a subtree whose power follows only the voltage.
+    #[inline(always)]
+    pub fn rigid(coupling: C32<S>) -> Self {
+        let zero = C32::zero(coupling.re.simd);
+        Self {
+            drift: zero,
+            compliance: Symmetric::uniform(zero.re),
+            coupling,
+            push: zero.re,
+            stiffness: zero.re,
+        }
+    }
+
     /// `(dS, dν)` for given changes.
     #[inline(always)]
     pub fn at(self, price: C32<S>, voltage: F32<S>) -> (C32<S>, F32<S>) {

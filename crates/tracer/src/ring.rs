@@ -23,7 +23,7 @@ pub struct Ring {
 #[derive(Clone, Default)]
 pub(crate) struct Estimates {
     pub sections: Vec<Estimate>,
-    /// For each node of the core, the part of its voltage across that at no load.
+    /// For each node of the core, its lean, as [`Flow::solve`](crate::mesh::flow::Flow::solve) defines it.
     pub leans: Vec<F32s>,
 }
 

@@ -5,7 +5,7 @@ use std::array::from_fn;
 use grid::lanes::{C32s, F32s, dispatch};
 
 use crate::algebra::mask;
-use crate::course::{Answer, Course, Decision};
+use crate::course::{Answer, Course, Decision, Wish};
 use crate::limits::Limits;
 use crate::plan::Plan;
 use crate::ring::{Estimates, Path};
@@ -14,6 +14,8 @@ use crate::{LANES, Status};
 
 /// A tolerance so wide that nothing needs mending.
 const UNMENDED: f32 = 1e9;
+/// For each step of the grids.
+const MOST_TRUNK_STEPS: usize = 5;
 
 /// What a solve leaves.
 #[derive(Default)]
@@ -26,13 +28,15 @@ pub struct Solved {
 }
 
 impl Solved {
-    /// Solves the active lanes, from where `path` stands. Returns the number of steps taken.
+    /// Solves the active lanes, from where `path` stands. A follower has its `leader`'s positions.
+    /// Returns the number of steps taken.
     pub fn solve(
         &mut self,
         search: &mut Search,
         path: &mut Path,
         estimates: &Estimates,
         plans: &[Plan; LANES],
+        leader: &[C32s],
     ) -> usize {
         self.positions.resize(path.positions.len(), C32s::ZERO);
         let mut courses = from_fn(|lane| Course::new(plans[lane], path.warm[lane]));
@@ -41,7 +45,7 @@ impl Solved {
         path.clear(path.warm.map(|warm| !warm));
         search.start(plans, path, Some(estimates));
         loop {
-            let report = search.evaluate(&courses, path);
+            let report = search.evaluate(&courses, path, leader);
             let decisions: [Decision; LANES] = from_fn(|lane| courses[lane].decide(&report, lane));
             let [keep, retreat, restart] = [Decision::Keep, Decision::Retreat, Decision::Restart]
                 .map(|kind| decisions.map(|decision| decision == kind));
@@ -50,14 +54,12 @@ impl Solved {
             if courses.iter().all(|course| course.finished) {
                 break;
             } else if retreat.contains(&true) || restart.contains(&true) {
-                for lane in (0..LANES).filter(|&lane| retreat[lane]) {
-                    search.devices.retreat(lane, &mut path.positions);
-                }
+                dispatch!(simd => search.devices.retreat(simd, search.model, mask(simd, retreat), &mut path.positions));
                 dispatch!(simd => path.multipliers.remember(simd, &search.limits));
                 path.clear(restart);
                 search.start(plans, path, None);
             } else {
-                search.step(&F32s(courses.each_ref().map(Course::share)), path);
+                step(search, &mut courses, path, leader);
                 steps += 1;
             }
         }
@@ -100,4 +102,25 @@ impl Solved {
             search.mend(mended, &path.positions, &mut self.positions);
         }
     }
+}
+
+/// One step of the grids. The trunk, where most of the work lies, takes as many as it needs to settle.
+fn step(search: &mut Search, courses: &mut [Course; LANES], path: &mut Path, leader: &[C32s]) {
+    let share = F32s(courses.each_ref().map(Course::share));
+    if !(search.model.has_small_trunk && courses.iter().all(Course::is_steady)) {
+        return search.step(&share, path);
+    }
+    search.step_trunk(&share, path);
+    for _ in 1..MOST_TRUNK_STEPS {
+        let report = search.evaluate_trunk(courses, path, leader);
+        let wishes: [Wish; LANES] = from_fn(|lane| courses[lane].judge_trunk(&report, lane));
+        let wish = wishes.into_iter().max();
+        if matches!(wish, Some(Wish::Step | Wish::LastStep)) {
+            search.step_trunk_again(&share, path);
+        }
+        if wish != Some(Wish::Step) {
+            break;
+        }
+    }
+    search.step_grids(&share, path);
 }

@@ -123,12 +123,12 @@ pub enum Status {
 
 /// A lane's answer. It is not trusted: the checker proves it again from the outputs alone.
 #[derive(Clone, Debug)]
-pub struct Witness {
+pub struct Witness<T = Vec<[f32; 2]>> {
     /// How the search ended.
     pub status: Status,
     /// The dispatch at each end of the band, lowest voltage first. Without a band, or with
     /// [`Task::one_dispatch`], there is one, and its exchange is that at the lowest voltage.
-    pub ends: Vec<End>,
+    pub ends: Vec<End<T>>,
     /// The exchange that counts: that of the end which does worse by the goal.
     pub exchange: [f64; 2],
     /// The least slack `m` of any limit at any end, after its reserve but before margins: squared voltages stay `0.12 m`
@@ -138,9 +138,10 @@ pub struct Witness {
 
 /// A dispatch at one end of the band.
 #[derive(Clone, Debug)]
-pub struct End {
-    /// The (P, Q) of each of the day's flexible devices, within its limits up to `f32` rounding.
-    pub outputs: Vec<[f32; 2]>,
+pub struct End<T = Vec<[f32; 2]>> {
+    /// The (P, Q) of each of the day's flexible devices, within its limits up to `f32` rounding,
+    /// or what [`Tracer::trace_as`](crate::Tracer::trace_as) made of those.
+    pub outputs: T,
     /// The exchange that these outputs make.
     pub exchange: [f64; 2],
 }

@@ -1,4 +1,4 @@
-//! Turning tasks into solves at the ends of the band, and solves into witnesses.
+//! Turning tasks into solves at the ends of the band.
 
 use grid::lanes::{C32s, F32s, dispatch};
 
@@ -7,7 +7,8 @@ use crate::goal::REACHED;
 use crate::plan::{Order, Plan};
 use crate::search::Search;
 use crate::solve::Solved;
-use crate::{End, Goal, LANES, Model, Ring, Status, Task, Witness};
+use crate::witnesses::{pair, worse};
+use crate::{Goal, LANES, Model, Outputs, Ring, Status, Task, Witness};
 
 /// The slack that a centre first aims for, and the least that it aims for.
 const MOST_CENTRE_SLACK: f32 = 0.5;
@@ -40,7 +41,7 @@ pub(crate) struct Lane {
     /// Which end of the band leads: 0 for the lowest voltage, or 1.
     pub leading_end: usize,
     /// Whether the other end has a dispatch of its own.
-    two_dispatches: bool,
+    pub two_dispatches: bool,
     /// Whether that dispatch was solved for. A leader that found nothing has no follower.
     pub followed: bool,
     /// Whether the ends have changed places in this trace.
@@ -73,6 +74,22 @@ impl<'a> Tracer<'a> {
     /// If there are no tasks or more than [`LANES`], a task's period is not in the day, or its lists
     /// leave out some of the day's stores.
     pub fn trace(&mut self, ring: &mut Ring, tasks: &[Task]) -> Vec<Witness> {
+        self.trace_as(ring, tasks, |outputs| outputs.by_lane())
+    }
+
+    /// The same, for a caller that would rather read the outputs in lanes. `write` turns them into
+    /// one value for each task, once for each end of the band that was solved.
+    pub fn trace_as<T: Clone + Default>(
+        &mut self,
+        ring: &mut Ring,
+        tasks: &[Task],
+        write: impl FnMut(Outputs) -> Vec<T>,
+    ) -> Vec<Witness<T>> {
+        self.solve(ring, tasks);
+        self.witnesses(tasks, write)
+    }
+
+    fn solve(&mut self, ring: &mut Ring, tasks: &[Task]) {
         assert!(
             (1..=LANES).contains(&tasks.len()),
             "a trace takes 1 to {LANES} tasks"
@@ -86,7 +103,7 @@ impl<'a> Tracer<'a> {
             .map(|(lane, task)| self.lane(lane, task, reach.0[lane], ring))
             .collect();
         for round in 1..=MOST_ROUNDS {
-            self.search.devices.set_costs(&padded);
+            dispatch!(simd => self.search.devices.set_costs(simd, &padded));
             self.lead(ring);
             self.follow(ring);
             let mut again = false;
@@ -97,7 +114,6 @@ impl<'a> Tracer<'a> {
                 break;
             }
         }
-        self.witnesses(tasks)
     }
 
     /// The Newton steps taken so far. Each serves all lanes at one end of the band.
@@ -155,9 +171,13 @@ impl<'a> Tracer<'a> {
             interface: band[lane.leading_end],
             ..lane.plan
         });
-        self.steps +=
-            self.leader
-                .solve(&mut self.search, &mut ring.leader, &ring.estimates, &plans);
+        self.steps += self.leader.solve(
+            &mut self.search,
+            &mut ring.leader,
+            &ring.estimates,
+            &plans,
+            &[],
+        );
         self.search.estimate(&mut ring.estimates);
         self.interface_price = self.search.cells[0].price;
     }
@@ -178,15 +198,15 @@ impl<'a> Tracer<'a> {
         let (path, led) = (&mut ring.follower, &self.leader.positions);
         let pulls = F32s(plans.map(|plan| plan.pull));
         path.warm_up();
-        dispatch!(simd => self.search.devices.follow(simd, pulls, led, &mut path.positions));
+        dispatch!(simd => self.search.devices.follow(pulls.load(simd), led, &mut path.positions));
         self.steps += self
             .follower
-            .solve(&mut self.search, path, &ring.estimates, &plans);
+            .solve(&mut self.search, path, &ring.estimates, &plans, led);
         dispatch!(simd => self.search.devices.subtract(simd, led, &mut path.positions));
     }
 
     /// The leader's answer and the follower's, which is the same if it had none.
-    fn answers(&self, lane: usize) -> [Answer; 2] {
+    pub(crate) fn answers(&self, lane: usize) -> [Answer; 2] {
         let other = if self.lanes[lane].followed {
             &self.follower
         } else {
@@ -245,65 +265,4 @@ impl<'a> Tracer<'a> {
             }
         }
     }
-
-    fn witnesses(&self, tasks: &[Task]) -> Vec<Witness> {
-        let powers = &self.search.devices.powers;
-        let outputs = |solved: &Solved| dispatch!(simd => powers.outputs(simd, &solved.positions, tasks.len()));
-        let any_followed = self.lanes.iter().any(|lane| lane.followed);
-        let mut following = if any_followed {
-            outputs(&self.follower)
-        } else {
-            Vec::new()
-        };
-        let witness = |(index, outputs): (usize, Vec<[f32; 2]>)| {
-            let (task, lane, answers) = (&tasks[index], &self.lanes[index], self.answers(index));
-            let mut ends = vec![End {
-                outputs,
-                exchange: pair(&answers[0]),
-            }];
-            if lane.two_dispatches {
-                let outputs = if lane.followed {
-                    std::mem::take(&mut following[index])
-                } else {
-                    ends[0].outputs.clone()
-                };
-                ends.insert(
-                    1 - lane.leading_end,
-                    End {
-                        outputs,
-                        exchange: pair(&answers[1]),
-                    },
-                );
-            }
-            let slack = answers[0].slack.min(answers[1].slack);
-            let status = answers[0].status.max(answers[1].status);
-            let status = match task.goal {
-                Goal::Centre if slack < task.margin.slack() => Status::Infeasible,
-                Goal::Centre => status.min(Status::Unsettled),
-                _ => status,
-            };
-            Witness {
-                status,
-                ends,
-                exchange: worse(task.goal, answers),
-                slack: slack.into(),
-            }
-        };
-        outputs(&self.leader)
-            .into_iter()
-            .enumerate()
-            .map(witness)
-            .collect()
-    }
-}
-
-fn pair(answer: &Answer) -> [f64; 2] {
-    [answer.exchange.re.into(), answer.exchange.im.into()]
-}
-
-/// The exchange of the end that does worse by a goal.
-fn worse(goal: Goal, answers: [Answer; 2]) -> [f64; 2] {
-    std::cmp::min_by(pair(&answers[0]), pair(&answers[1]), |a, b| {
-        goal.merit(*a).total_cmp(&goal.merit(*b))
-    })
 }

@@ -16,8 +16,9 @@ use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
 use crate::algebra::{scale_add, splat};
 use crate::limits::Limits;
-use crate::model::{Model, Section};
+use crate::model::{Level, Model, Section};
 use crate::response::Responses;
+use crate::roster::Roster;
 use crate::walk::Walker;
 
 /// Iterates beyond voltage collapse are held at this squared voltage, so that they stay finite.
@@ -28,30 +29,18 @@ pub const COLLAPSE: f32 = 0.3;
 pub struct Cell {
     /// What the sections below it draw, and then what it draws with them.
     pub flow: C32s,
-    pub voltage: F32s,
-    /// How far that is below the parent's.
-    fall: F32s,
-    pub price: C32s,
     /// ν on the way up. On the way down it becomes the curvature of the section's losses.
     pub pressure: F32s,
-    pub response: Responses,
+    pub voltage: F32s,
+    /// How far that is below the parent's, or in a mesh below what the root's would make it at no load.
+    pub fall: F32s,
+    pub price: C32s,
 }
 
 impl Cell {
-    /// The step in price and voltage. It takes the place of the response that gave it.
+    /// Takes a share of a step in voltage as the next evaluation's starting point.
     #[inline(always)]
-    pub fn change<S: Simd>(&self, simd: S) -> (C32<S>, F32<S>) {
-        (
-            self.response.drift.load(simd),
-            self.response.push.load(simd),
-        )
-    }
-
-    /// Records the step, and takes a share of it as the next evaluation's starting point.
-    #[inline(always)]
-    pub fn advance<S: Simd>(&mut self, price: C32<S>, voltage: F32<S>, share: F32<S>) {
-        self.response.drift.store(price);
-        self.response.push.store(voltage);
+    pub fn advance<S: Simd>(&mut self, voltage: F32<S>, share: F32<S>) {
         let next = voltage
             .min(0.2)
             .max(-0.2)
@@ -64,44 +53,57 @@ impl Cell {
     fn growth<S: Simd>(&self, simd: S) -> C32<S> {
         self.flow.load(simd) * (splat(simd, 2.0) / self.voltage.load(simd))
     }
-
-    /// Starts the section's response with the part that follows the voltage alone.
-    #[inline(always)]
-    pub fn clear_response<S: Simd>(&mut self, coupling: C32<S>) {
-        self.response = Responses {
-            coupling: coupling.into(),
-            ..Responses::default()
-        };
-    }
 }
 
-/// Sums S and ν into the core, and notes the limits that are near. Each cell starts with no flow
-/// and its own part of ν.
+/// Sums S and ν up a level's trees, and notes the limits that are near.
 #[inline(always)]
-pub fn gather<S: Simd>(simd: S, mut walker: Walker, cells: &mut [Cell], limits: &mut Limits) {
+pub fn gather<S: Simd>(
+    simd: S,
+    level: &Level,
+    mut walker: Walker,
+    cells: &mut [Cell],
+    limits: &mut Limits,
+) {
     let (model, screen) = (walker.model, limits.screen(simd));
-    for (index, section) in model.sections.iter().enumerate().skip(model.core).rev() {
-        let cell = &mut cells[index];
-        let voltage = cell.voltage.load(simd);
+    let sections = &model.sections[..];
+    for index in level.trees.clone().rev() {
+        let (section, (above, rest)) = (&sections[index], cells.split_at_mut(index));
+        let (parent, cell) = (&mut above[section.parent], &mut rest[0]);
+        let (onward, voltage) = (cell.flow.load(simd), cell.voltage.load(simd));
         let inverse = voltage.recip();
-        let mut walked = walker.walk(index, section, cell.flow.load(simd), voltage, inverse);
+        let mut walked = walker.walk::<S, false>(index, section, onward, voltage, inverse);
         walked.high.value += limits.aim.lift.load(simd) * section.lift;
-        cell.flow.store(walked.arriving);
         limits.note_voltage(screen, index, walked.high, walked.low, voltage);
-        limits.note_current(screen, index, walked.heaviest, voltage);
+        let loading = walked.heaviest.loading.value;
+        limits
+            .screen_current(screen, index, loading)
+            .gradient
+            .store(onward);
+        cell.flow.store(walked.arriving);
         cell.fall.store(walked.fall);
-        let pressure = cell.pressure.load(simd);
-        let cost = cells[section.parent]
+        let shunted = C32::splat(simd, section.shunt).dot(cell.price.load(simd));
+        let pressure = cell.pressure.load(simd) + shunted;
+        let cost = parent
             .price
             .load(simd)
             .dot(C32::splat(simd, section.impedance));
-        let cost = pressure.mul_add(-section.impedance.norm_sqr(), cost);
+        let cost = pressure.mul_add(-section.squared_impedance, cost);
         let pressure = pressure - cost * walked.arriving.norm_sqr() * (inverse * inverse);
-        cells[index].pressure.store(pressure);
-        cells[section.parent].pressure.accumulate(pressure);
-        cells[section.parent].flow.accumulate(walked.sent);
+        cell.pressure.store(pressure);
+        parent.pressure.accumulate(pressure);
+        parent.flow.accumulate(walked.sent);
     }
-    for (index, (section, cell)) in model.sections[..model.core].iter().zip(cells).enumerate() {
+    // Weighing these as it went would give the walk branches that change from one solve to the next.
+    for (index, current, reserve) in limits.currents_with_reserves() {
+        if level.trees.contains(&index) {
+            let section = &sections[index];
+            let (onward, voltage) = (current.gradient.load(simd), cells[index].voltage.load(simd));
+            let walked = walker.walk::<S, true>(index, section, onward, voltage, voltage.recip());
+            current.note(walked.heaviest, reserve, voltage);
+        }
+    }
+    for index in level.nodes.clone() {
+        let (section, cell) = (&sections[index], &mut cells[index]);
         let pool = walker.reader.positions[index].load(simd);
         let shunted = cell.voltage.load(simd) - model.usual_voltage;
         let drawn = C32::splat(simd, section.shunt) * shunted;
@@ -110,11 +112,21 @@ pub fn gather<S: Simd>(simd: S, mut walker: Walker, cells: &mut [Cell], limits: 
     }
 }
 
-/// Carries w and λ out from the core. Returns the most that any w moved.
+/// Carries w and λ down a level's trees. Returns the most that any w moved.
 #[inline(always)]
-pub fn spread<S: Simd>(simd: S, model: &Model, cells: &mut [Cell], limits: &mut Limits) -> F32<S> {
+pub fn spread<S: Simd>(
+    simd: S,
+    model: &Model,
+    level: &Level,
+    cells: &mut [Cell],
+    limits: &mut Limits,
+) -> F32<S> {
     let mut moved = splat(simd, 0.0);
-    for (index, section) in model.sections.iter().enumerate().skip(model.core) {
+    for (index, section) in level
+        .trees
+        .clone()
+        .zip(&model.sections[level.trees.clone()])
+    {
         let (z, parent) = (C32::splat(simd, section.impedance), &cells[section.parent]);
         let (sent, price) = (parent.voltage.load(simd), parent.price.load(simd));
         let cell = &mut cells[index];
@@ -123,9 +135,8 @@ pub fn spread<S: Simd>(simd: S, model: &Model, cells: &mut [Cell], limits: &mut 
             cell.pressure.load(simd),
         );
         moved = moved.max((voltage - cell.voltage.load(simd)).abs());
-        let (flow, inverse) = (cell.flow.load(simd), voltage.recip());
-        let curvature =
-            pressure.mul_add(-section.impedance.norm_sqr(), price.dot(z)) * (inverse + inverse);
+        let (flow, inverse) = (cell.flow.load(simd), splat(simd, 2.0) / voltage);
+        let curvature = pressure.mul_add(-section.squared_impedance, price.dot(z)) * inverse;
         let mut price = scale_add(flow, curvature, scale_add(z, pressure * -2.0, price));
         if let Some(current) = limits.currents.get_mut(index) {
             price += current.price_of_power(section.rating, voltage);
@@ -133,7 +144,6 @@ pub fn spread<S: Simd>(simd: S, model: &Model, cells: &mut [Cell], limits: &mut 
         cell.voltage.store(voltage);
         cell.price.store(price);
         cell.pressure.store(curvature.abs());
-        cell.clear_response(C32::splat(simd, section.shunt));
     }
     moved
 }
@@ -141,42 +151,58 @@ pub fn spread<S: Simd>(simd: S, model: &Model, cells: &mut [Cell], limits: &mut 
 /// How much further `w` falls across a section for each unit of S.
 #[inline(always)]
 fn drop<S: Simd>(section: &Section, growth: C32<S>) -> C32<S> {
-    growth * section.impedance.norm_sqr() + C32::splat(growth.re.simd, section.impedance * 2.0)
+    growth * section.squared_impedance + C32::splat(growth.re.simd, section.impedance * 2.0)
 }
 
-/// Turns each section's response into its subtree's, seen from the parent, and sums them into the core.
+/// Turns each listed section's response into its subtree's, and adds that to its parent's.
 #[inline(always)]
-pub fn eliminate<S: Simd>(simd: S, model: &Model, cells: &mut [Cell], limits: &Limits) {
-    for (index, section) in model.sections.iter().enumerate().skip(model.core).rev() {
-        let cell = &mut cells[index];
-        let (response, losses) = (cell.response.load(simd), cell.pressure.load(simd));
+pub fn eliminate<S: Simd>(
+    simd: S,
+    model: &Model,
+    level: &Level,
+    roster: &Roster,
+    cells: &[Cell],
+    responses: &mut [Responses],
+    limits: &Limits,
+) {
+    for (place, index) in roster.listed(level.trees.clone()).rev() {
+        let (section, cell) = (&model.sections[index], &cells[index]);
+        let (response, losses) = (responses[place].load(simd), cell.pressure.load(simd));
         let response = match limits.currents.get(index) {
             Some(current) => response.through(current.toll(losses)),
             None => response.through_losses(losses),
         };
         let (z, growth) = (C32::splat(simd, section.impedance), cell.growth(simd));
         let response = response.across(drop(section, growth));
-        cell.response.store(response);
-        cells[section.parent]
-            .response
+        responses[place].store(response);
+        responses[roster.places[section.parent] as usize]
             .accumulate(response.with_losses(z, growth));
     }
 }
 
-/// Carries the step out from the core, and moves the currents' multipliers.
+/// Carries the step down a level's trees, and moves the currents' multipliers.
 #[inline(always)]
-pub fn substitute<S: Simd>(share: F32<S>, model: &Model, cells: &mut [Cell], limits: &mut Limits) {
+pub fn substitute<S: Simd>(
+    share: F32<S>,
+    model: &Model,
+    level: &Level,
+    roster: &Roster,
+    cells: &[Cell],
+    responses: &mut [Responses],
+    limits: &mut Limits,
+) {
     let simd = share.simd;
-    for (index, section) in model.sections.iter().enumerate().skip(model.core) {
-        let (price, voltage) = cells[section.parent].change(simd);
-        let cell = &mut cells[index];
+    for (place, index) in roster.listed(level.trees.clone()) {
+        let section = &model.sections[index];
+        let (price, voltage) = responses[roster.places[section.parent] as usize].change(simd);
+        let (cell, response) = (&cells[index], &mut responses[place]);
         let growth = cell.growth(simd);
         let price = scale_add(
             growth,
             price.dot(C32::splat(simd, section.impedance)),
             price,
         );
-        let (flow, pressure) = cell.response.load(simd).at(price, voltage);
+        let (flow, pressure) = response.load(simd).at(price, voltage);
         let drop = -drop(section, growth);
         let (price, losses) = (scale_add(drop, pressure, price), cell.pressure.load(simd));
         let price = match limits.currents.get_mut(index) {
@@ -187,6 +213,27 @@ pub fn substitute<S: Simd>(share: F32<S>, model: &Model, cells: &mut [Cell], lim
             }
             None => scale_add(flow, losses, price),
         };
-        cell.advance(price, voltage + drop.dot(flow), share);
+        response.set_change(price, voltage + drop.dot(flow));
+    }
+}
+
+/// Takes a share of a level's step as the next evaluation's starting point.
+#[inline(always)]
+pub fn advance<S: Simd>(
+    share: F32<S>,
+    level: &Level,
+    roster: &Roster,
+    cells: &mut [Cell],
+    responses: &[Responses],
+) {
+    let simd = share.simd;
+    for index in level.nodes.clone() {
+        let (price, voltage) = responses[roster.places[index] as usize].change(simd);
+        cells[index].price.accumulate(price * share);
+        cells[index].advance(voltage, share);
+    }
+    let trees = level.trees.clone();
+    for (cell, &place) in cells[trees.clone()].iter_mut().zip(&roster.places[trees]) {
+        cell.advance(responses[place as usize].change(simd).1, share);
     }
 }

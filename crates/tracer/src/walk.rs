@@ -184,9 +184,10 @@ pub struct Walker<'a> {
 }
 
 impl Walker<'_> {
-    /// `onward` is the power sent to the sections below, and `voltage` the bottom's `w`.
+    /// `onward` is the power sent to the sections below, and `voltage` the bottom's `w`. Unless it
+    /// `WEIGHS` the lines, it only bounds their loading.
     #[inline(always)]
-    pub fn walk<S: Simd>(
+    pub fn walk<S: Simd, const WEIGHS: bool>(
         &mut self,
         index: usize,
         section: &Section,
@@ -201,9 +202,10 @@ impl Walker<'_> {
         let mut below = Below::new(scale_add(C32::splat(simd, section.shunt), shunted, onward));
         let (mut arriving, mut fall) = (below.flow, splat(simd, 0.0));
         let (mut heaviest, mut depth) = (Heaviest::none(simd), 0);
-        let (stack, members) = (&mut *self.set_aside, &model.members[..]);
-        for index in section.members.clone() {
-            let member = &members[index];
+        let (stack, members) = (&mut *self.set_aside, section.members.clone());
+        let (supplies, demands) = self.reader.supplies(members.clone());
+        let (mut supplies, mut bound) = (supplies.iter(), splat(simd, 0.0));
+        for (place, member) in model.members[members].iter().enumerate() {
             if member.forks != 0 {
                 if member.forks < 0 {
                     stack[depth] = below.set_aside();
@@ -214,13 +216,15 @@ impl Walker<'_> {
                     below.join(&stack[depth]);
                 }
             }
-            arriving = below.flow - self.reader.given(index, pool);
+            let Some(supply) = supplies.next() else { break };
+            arriving = below.flow - self.reader.given_by(supply, demands.get(place), pool);
             let inverse = fall.mul_add(slope, inverse);
-            if let Some(line) = member.loaded {
+            if WEIGHS && let Some(line) = member.loaded {
                 heaviest.weigh(&model.lines[line as usize], arriving, voltage, inverse);
             }
             let z = C32::splat(simd, member.impedance);
             let current = (arriving.norm_sqr() * inverse).min(member.most_current);
+            bound = bound.max(current * member.inverse_rating);
             below.flow = scale_add(z, current, arriving);
             let half_drop = current.mul_add(member.half_square, arriving.dot(z));
             below.high = below
@@ -230,6 +234,9 @@ impl Walker<'_> {
             below.high.value = half_drop.mul_add(-2.0, below.high.value);
             below.low.value = half_drop.mul_add(2.0, below.low.value);
             fall = half_drop.mul_add(member.spine_weight, fall);
+        }
+        if !WEIGHS {
+            heaviest.loading.value = bound;
         }
         below.high.value += fall;
         below.low.value -= fall;

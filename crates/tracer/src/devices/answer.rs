@@ -27,6 +27,22 @@ impl Range {
         by_parts_add(position, self.half.load(simd), self.middle.load(simd))
     }
 
+    /// The position half way to giving and taking nothing.
+    #[inline(always)]
+    pub fn halfway_to_rest<S: Simd>(&self, position: C32<S>) -> C32<S> {
+        let simd = position.re.simd;
+        let (middle, half) = (self.middle.load(simd), self.half.load(simd));
+        let mut parts = [
+            (position.re, middle.re, half.re),
+            (position.im, middle.im, half.im),
+        ];
+        for (position, middle, half) in &mut parts {
+            let rest = (-*middle / half.max(f32::MIN_POSITIVE)).min(1.0).max(-1.0);
+            *position = ((*position + rest) * 0.5).min(0.999).max(-0.999);
+        }
+        C32::new(parts[0].0, parts[1].0)
+    }
+
     /// Draws a position into the disc of squared radius `bound`, and keeps it within its ranges.
     #[inline(always)]
     pub fn retract<S: Simd>(&self, position: C32<S>, bound: F32<S>) -> C32<S> {
@@ -68,7 +84,7 @@ pub fn advance<S: Simd>(position: F32<S>, step: F32<S>, share: F32<S>) -> F32<S>
 /// The residual and one over the curvature of one position. `borne` is the part of the price that
 /// its own bounds bear at the best answer.
 #[inline(always)]
-pub fn bounded<S: Simd>(
+fn bounded<S: Simd>(
     position: F32<S>,
     price: F32<S>,
     borne: F32<S>,
@@ -81,6 +97,19 @@ pub fn bounded<S: Simd>(
         price - (barrier + barrier) * position / room,
         room / damping.mul_add(room, secant),
     )
+}
+
+/// The same for both parts of a rectangle.
+#[inline(always)]
+pub fn boxed<S: Simd>(
+    position: C32<S>,
+    price: C32<S>,
+    damping: C32<S>,
+    barrier: F32<S>,
+) -> (C32<S>, C32<S>) {
+    let p = bounded(position.re, price.re, price.re, damping.re, barrier);
+    let q = bounded(position.im, price.im, price.im, damping.im, barrier);
+    (C32::new(p.0, q.0), C32::new(p.1, q.1))
 }
 
 /// The gradient and inverse Hessian, in positions, of a device with an apparent-power limit.

@@ -2,17 +2,37 @@
 
 use grid::lanes::{C32, F32, Simd, prelude::*};
 
-use super::{Devices, Range, Shape, Unit};
+use super::{Devices, Powers, Range, Single};
 use crate::algebra::{Mask, mask, splat};
 use crate::model::{Device, Model, Pairs};
 use crate::ring::Estimate;
 use crate::{LANES, Task};
 
 /// Some lanes, and the bounds that they set on the stores.
-type Bounds<'a, S> = (Mask<S>, &'a [[f64; 2]]);
+type Bounds<'a, S> = (Mask<S>, &'a [[f32; 2]]);
 
 impl Devices {
-    /// `estimates` has the price that each section is expected to see.
+    /// Sets the loads and the plain devices, unless the last trace had the same periods.
+    #[inline(always)]
+    pub fn enter<S: Simd>(&mut self, simd: S, model: &Model, periods: [usize; LANES]) {
+        if self.periods.replace(periods) != Some(periods) {
+            self.powers.sort(simd, model, periods);
+        }
+        if periods != [periods[0]; LANES] {
+            // Every device is one of the others, whose range holds its least and most P for now.
+            let p_ranges = periods.map(|period| &model.periods[period].p_range);
+            for (index, tile) in self.powers.ranges[1..]
+                .chunks_mut(Pairs::IN_TILE)
+                .enumerate()
+            {
+                for (range, p_range) in tile.iter_mut().zip(Pairs::tile(simd, p_ranges, index)) {
+                    range.middle.store(p_range);
+                }
+            }
+        }
+    }
+
+    /// Sets the other devices. `estimates` has the price that each section is expected to see.
     #[inline(always)]
     pub fn load<S: Simd>(
         &mut self,
@@ -21,117 +41,106 @@ impl Devices {
         tasks: &[Task; LANES],
         estimates: &[Estimate],
     ) {
-        let periods = tasks.each_ref().map(|task| task.period);
-        if self.periods.replace(periods) != Some(periods) {
-            self.powers.sort(simd, model, periods);
-        }
-        let one_period = periods == [periods[0]; LANES];
+        let one_period = tasks.iter().all(|task| task.period == tasks[0].period);
         let costed = tasks.iter().any(|task| task.store_pull.is_some());
         let hasty = tasks.iter().all(|task| task.hasty);
-        let bounds = store_bounds(simd, tasks);
-        let p_ranges = periods.map(|period| &model.periods[period].p_range);
-        let mut tile = [C32::zero(simd); Pairs::IN_TILE];
-        let (mut others, mut reach) = (0..0, C32::zero(simd));
-        self.units.clear();
-        self.sections.resize(model.sections.len(), 0..0);
-        self.slots = model.sections.len();
-        for section in (0..model.sections.len()).rev() {
-            let (first, (plain, count)) = (self.units.len(), self.powers.sections[section]);
-            let mut middle = C32::splat(simd, plain.middle);
-            let mut half = C32::splat(simd, plain.half);
-            let price = estimates[section].price.load(simd);
-            let cosine = price.re / price.norm().max(1e-6);
-            others = others.end..others.end + count;
-            for other in others.clone() {
-                let place = self.powers.others[other].place as usize;
-                let device = &model.devices[place];
-                let mut p_range = if one_period {
-                    C32::splat(simd, p_ranges[0].get(place))
-                } else {
-                    if place.is_multiple_of(Pairs::IN_TILE) {
-                        tile = Pairs::tile(simd, p_ranges, place);
-                    }
-                    tile[place % Pairs::IN_TILE]
+        let (bounds, p_ranges) = (
+            store_bounds(simd, tasks, &mut self.bounds),
+            model.periods[tasks[0].period].p_range.all(),
+        );
+        let Powers {
+            others,
+            ranges,
+            sources,
+            sections,
+            ..
+        } = &mut self.powers;
+        let (devices, sources, singles) =
+            (&model.devices[..], &mut sources[..], &mut self.singles[..]);
+        let mut others = others.iter_mut().zip(ranges).enumerate().skip(1);
+        let (mut reach, mut count, mut slots) = (C32::zero(simd), 0, sections.len() as u32);
+        // A pass of its own overlaps its waits for memory.
+        for (pool, estimate) in self.halves.iter_mut().zip(estimates) {
+            let price = estimate.price.load(simd);
+            pool.re.store(price.re / price.norm().max(1e-6));
+        }
+        let pools = self.halves.iter_mut().zip(&mut self.singles_from);
+        for (&(plain, own), (pool, singles_from)) in sections.iter().zip(pools).rev() {
+            let mut half = C32::splat(simd, plain);
+            let cosine = pool.re.load(simd);
+            for _ in 0..own {
+                let (index, (other, range)) = others.next().expect("it was counted");
+                let (device, [least, most]) = (
+                    &devices[other.place as usize],
+                    p_ranges[other.place as usize],
+                );
+                let mut p_range = match one_period {
+                    true => C32::new(splat(simd, least), splat(simd, most)),
+                    false => range.middle.load(simd),
                 };
                 if let Some(store) = device.store {
-                    p_range = narrowed(p_range, store, &bounds);
+                    p_range = narrowed(p_range, store as usize, &bounds);
                 }
-                let (range, shape) = if device.is_boxed {
-                    (
-                        rectangle(p_range, C32::splat(simd, device.q_range)),
-                        Shape::Rectangle,
-                    )
-                } else if hasty && device.is_small {
-                    (squared_off(device, p_range, cosine), Shape::Rectangle)
+                let (found, s_max) = if device.is_boxed {
+                    (rectangle(p_range, C32::splat(simd, device.q_range)), None)
+                } else if hasty & device.is_small {
+                    (squared_off(device, p_range, cosine), None)
                 } else {
                     exact(device, p_range)
                 };
-                if shape == Shape::Rectangle && !(costed && device.store.is_some()) {
-                    self.powers.set(other, device, range, section);
-                    middle += range.middle.load(simd);
-                    half += range.half.load(simd);
+                *range = found;
+                let is_single = s_max.is_some() | (costed & device.store.is_some());
+                other.slot = if is_single {
+                    device.slot
                 } else {
-                    self.powers.set(other, device, range, device.slot);
-                    self.units.push(Unit::single(device, range, shape));
-                    self.slots = self.slots.max(device.slot + 1);
-                    reach += range.half.load(simd);
+                    device.section
+                };
+                sources[device.index as usize].slot = other.slot;
+                if is_single {
+                    singles[count] = Single {
+                        other: index as u32,
+                        slot: device.slot,
+                        section: device.section,
+                        store: device.store,
+                        s_max,
+                    };
+                    (count, slots) = (count + 1, slots.max(device.slot + 1));
+                    reach += found.half.load(simd);
+                } else {
+                    half += found.half.load(simd);
                 }
             }
             reach += half;
-            if let Some(pool) = Unit::pool(section, middle, half) {
-                self.units.push(pool);
-            }
-            self.sections[section] = first..self.units.len();
+            pool.store(half);
+            *singles_from = count as u32;
         }
         self.reach.store(reach.re + reach.im);
-        self.moves
-            .resize(self.moves.len().max(self.units.len()), Default::default());
+        (self.single_count, self.slots) = (count, slots as usize);
+        let moves = self.single_moves.len().max(count);
+        self.single_moves.resize(moves, Default::default());
     }
 }
 
-impl Unit {
-    #[inline(always)]
-    fn single(device: &Device, range: Range, shape: Shape) -> Self {
-        Self {
-            range,
-            slot: device.slot,
-            section: device.section,
-            store: device.store,
-            shape,
-        }
-    }
-
-    /// A section's pool, if it can move.
-    #[inline(always)]
-    fn pool<S: Simd>(section: usize, middle: C32<S>, half: C32<S>) -> Option<Self> {
-        let shape = if half.im.simd_gt(0.0).any_true() {
-            Shape::Rectangle
-        } else if half.re.simd_gt(0.0).any_true() {
-            Shape::Segment
-        } else {
-            return None;
-        };
-        Some(Self {
-            range: Range {
-                middle: middle.into(),
-                half: half.into(),
-            },
-            slot: section,
-            section,
-            store: None,
-            shape,
-        })
-    }
-}
-
-/// Each distinct list of bounds. Lanes mostly share a few.
+/// Each distinct list of bounds, copied to `copies`. Lanes mostly share a few.
 #[inline(always)]
-fn store_bounds<'a, S: Simd>(simd: S, tasks: &[Task<'a>; LANES]) -> Vec<Bounds<'a, S>> {
+fn store_bounds<'a, S: Simd>(
+    simd: S,
+    tasks: &[Task; LANES],
+    copies: &'a mut [Vec<[f32; 2]>; LANES],
+) -> Vec<Bounds<'a, S>> {
     let mut bounds = Vec::new();
-    for (lane, task) in tasks.iter().enumerate() {
+    for (lane, (task, copy)) in tasks.iter().zip(copies).enumerate() {
         let shares = |other: &Task| std::ptr::eq(other.store_power, task.store_power);
         if !task.store_power.is_empty() && !tasks[..lane].iter().any(shares) {
-            bounds.push((mask(simd, tasks.each_ref().map(shares)), task.store_power));
+            copy.resize(task.store_power.len(), [0.0; 2]);
+            for (copy, &bound) in copy
+                .as_flattened_mut()
+                .iter_mut()
+                .zip(task.store_power.as_flattened())
+            {
+                *copy = bound as f32;
+            }
+            bounds.push((mask(simd, tasks.each_ref().map(shares)), &copy[..]));
         }
     }
     bounds
@@ -143,8 +152,8 @@ fn narrowed<S: Simd>(own: C32<S>, store: usize, bounds: &[Bounds<S>]) -> C32<S> 
     let (simd, mut asked) = (own.re.simd, own);
     for (lanes, powers) in bounds {
         let [least, most] = powers[store];
-        asked.re = lanes.select(splat(simd, least as f32), asked.re);
-        asked.im = lanes.select(splat(simd, most as f32), asked.im);
+        asked.re = lanes.select(splat(simd, least), asked.re);
+        asked.im = lanes.select(splat(simd, most), asked.im);
     }
     C32::new(
         asked.re.max(own.re).min(own.im),
@@ -170,20 +179,15 @@ fn q_range<S: Simd>(device: &Device, p: F32<S>) -> C32<S> {
     C32::new((-room).max(device.q_range.re).min(most), most)
 }
 
-/// The smallest rectangle around a device's limits, and whether its apparent-power limit cuts that.
+/// The smallest rectangle around a device's limits, and its apparent-power limit if that cuts it.
 #[inline(always)]
-fn exact<S: Simd>(device: &Device, p_range: C32<S>) -> (Range, Shape) {
+fn exact<S: Simd>(device: &Device, p_range: C32<S>) -> (Range, Option<f32>) {
     let (least, most, s_max) = (p_range.re, p_range.im, device.s_max);
     let range = rectangle(p_range, q_range(device, least.max(-most).max(0.0)));
     let (middle, half) = (range.middle.load(least.simd), range.half.load(least.simd));
     let corner = C32::new(middle.re.abs(), middle.im.abs()) + half;
     let is_cut = corner.norm_sqr().simd_gt(s_max * s_max * 1.000_001);
-    let shape = if is_cut.any_true() {
-        Shape::Rounded { s_max }
-    } else {
-        Shape::Rectangle
-    };
-    (range, shape)
+    (range, is_cut.any_true().then_some(s_max))
 }
 
 /// The rectangle within a device's limits that has its best answer to a price as a corner.

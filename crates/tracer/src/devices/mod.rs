@@ -10,7 +10,7 @@ mod load;
 mod powers;
 mod respond;
 
-use grid::lanes::{C32, C32s, F32s, Simd, prelude::*};
+use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
 use crate::algebra::{Mask, Symmetrics, choose, splat};
 use crate::model::Model;
@@ -25,42 +25,32 @@ const ROUGH_SPRING: f32 = 0.012;
 /// How far from the middle of its range a store may be drawn towards, in halves of that range.
 const FURTHEST_PULL: f32 = 4.0;
 
-/// Which limits a unit has in any lane.
-#[derive(Clone, Copy, PartialEq)]
-enum Shape {
-    /// Only P can move.
-    Segment,
-    Rectangle,
-    /// The apparent-power limit cuts a corner.
-    Rounded {
-        s_max: f32,
-    },
-}
-
-/// A pool or a single.
-#[derive(Clone, Copy)]
-pub struct Unit {
-    pub range: Range,
-    /// Where its position is kept. Each section has a slot, and then each device.
-    pub slot: usize,
-    section: usize,
-    /// A single's place among the day's stores.
-    store: Option<usize>,
-    shape: Shape,
-}
-
-/// A unit's step in position, as a function of the step in its price.
+/// A device that moves alone.
 #[derive(Clone, Copy, Default)]
-struct Move {
+pub struct Single {
+    /// Its place among the devices with ranges of their own.
+    other: u32,
+    /// Where its position is kept. Each section's pool has a slot, and then each device.
+    pub slot: u32,
+    pub section: u32,
+    /// Its place among the day's stores.
+    store: Option<u32>,
+    /// Its apparent-power limit, if that cuts a corner in any lane.
+    s_max: Option<f32>,
+}
+
+/// A step in position, as a function of the step in price.
+#[derive(Clone, Copy, Default)]
+struct Move<Compliance> {
     drift: C32s,
-    compliance: Symmetrics,
+    compliance: Compliance,
 }
 
 /// A cost of `slope · u + weight / 2 * u²` for each unit of half range.
 #[derive(Default)]
 struct Costs {
-    /// One for each unit, or none if all are zero.
-    slopes: Vec<C32s>,
+    /// On P, one for each single, or none if all are zero.
+    slopes: Vec<F32s>,
     /// The weight on every position, and what stores have on P beyond that.
     weight: F32s,
     store_weight: F32s,
@@ -71,14 +61,21 @@ pub struct Devices {
     pub powers: Powers,
     /// The lanes' periods that `powers` was last sorted for.
     periods: Option<[usize; LANES]>,
-    units: Vec<Unit>,
+    /// Half the range of each section's pool.
+    pub halves: Vec<C32s>,
+    /// Room for every device, of which the first `single_count` are in use.
+    singles: Vec<Single>,
+    single_count: usize,
+    /// How many belong to each section and those after it. The last section's come first.
+    singles_from: Vec<u32>,
     /// How many slots the positions need.
     pub slots: usize,
     /// The sum of all half ranges.
     pub reach: F32s,
-    /// Where each section's are.
-    sections: Vec<std::ops::Range<usize>>,
-    moves: Vec<Move>,
+    pool_moves: Vec<Move<C32s>>,
+    single_moves: Vec<Move<Symmetrics>>,
+    /// Working space for the lanes' bounds on the stores.
+    bounds: [Vec<[f32; 2]>; LANES],
     costs: Costs,
     /// The barrier's μ.
     pub barrier: F32s,
@@ -86,38 +83,60 @@ pub struct Devices {
     pub damping: F32s,
 }
 
-impl Unit {
+impl Single {
     /// Draws a position in to a share of the squared apparent-power limit, if it has one.
     #[inline(always)]
-    pub fn within_disc<S: Simd>(&self, position: C32<S>, share: f32) -> C32<S> {
-        let Shape::Rounded { s_max } = self.shape else {
-            return position;
-        };
-        let bound = splat(position.re.simd, s_max * s_max * share);
-        self.range.retract(position, bound)
+    pub fn within_disc<S: Simd>(&self, range: &Range, position: C32<S>, share: f32) -> C32<S> {
+        match self.s_max {
+            Some(s_max) => range.retract(position, splat(position.re.simd, s_max * s_max * share)),
+            None => position,
+        }
     }
 }
 
 impl Devices {
-    /// Has room for every device to move alone. Lists that grew as they went would leave holes in the heap.
     pub fn new(model: &Model) -> Self {
-        let most = model.sections.len() + model.devices.len();
         Self {
-            units: Vec::with_capacity(most),
-            moves: Vec::with_capacity(most),
+            powers: Powers::new(model),
+            halves: vec![C32s::ZERO; model.sections.len()],
+            singles: vec![Single::default(); model.devices.len()],
+            singles_from: vec![0; model.sections.len() + 1],
+            pool_moves: vec![Move::default(); model.sections.len()],
+            // A list that grew as it went would leave holes in the heap.
+            single_moves: Vec::with_capacity(model.devices.len()),
             ..Self::default()
         }
     }
 
+    /// Each with its range.
     #[inline(always)]
-    pub fn of_section(&self, section: usize) -> &[Unit] {
-        &self.units[self.sections[section].clone()]
+    pub fn singles(&self) -> impl Iterator<Item = (&Single, &Range)> {
+        self.powers.with_ranges(&self.singles[..self.single_count])
+    }
+
+    #[inline(always)]
+    pub fn singles_of(&self, section: usize) -> impl Iterator<Item = (&Single, &Range)> {
+        self.powers
+            .with_ranges(&self.singles[self.singles_in(section..section + 1)])
+    }
+
+    /// Where some sections' singles are.
+    #[inline(always)]
+    fn singles_in(&self, sections: std::ops::Range<usize>) -> std::ops::Range<usize> {
+        self.singles_from[sections.end] as usize..self.singles_from[sections.start] as usize
+    }
+
+    /// The slots that are in use.
+    #[inline(always)]
+    fn used_slots(&self) -> impl Iterator<Item = usize> {
+        let singles = self.singles[..self.single_count].iter();
+        (0..self.halves.len()).chain(singles.map(|single| single.slot as usize))
     }
 
     /// Sets the costs on positions: a task's pull on its stores, or else the spring.
-    pub fn set_costs(&mut self, tasks: &[Task; LANES]) {
+    #[inline(always)]
+    pub fn set_costs<S: Simd>(&mut self, simd: S, tasks: &[Task; LANES]) {
         let costs = &mut self.costs;
-        costs.slopes.clear();
         costs.weight = F32s(tasks.map(|task| {
             if task.store_pull.is_some() {
                 0.0
@@ -129,38 +148,42 @@ impl Devices {
         }));
         costs.store_weight =
             F32s(tasks.map(|task| task.store_pull.map_or(0.0, |pull| pull.weight as f32)));
+        costs.slopes.clear();
+        if tasks.iter().all(|task| task.store_pull.is_none()) {
+            return;
+        }
+        let singles = &self.singles[..self.single_count];
+        costs.slopes.resize(singles.len(), F32s::ZERO);
         for (lane, task) in tasks.iter().enumerate() {
             let Some(pull) = task.store_pull else {
                 continue;
             };
-            costs.slopes.resize(self.units.len(), C32s::ZERO);
-            for (unit, slope) in self.units.iter().zip(&mut costs.slopes) {
-                let Some(store) = unit.store else { continue };
-                let Range { middle, half } = &unit.range;
-                let offset = (middle.re.0[lane] - pull.outputs[store] as f32)
-                    / half.re.0[lane].max(f32::MIN_POSITIVE);
-                slope.re.0[lane] = pull.weight as f32 * offset.clamp(-FURTHEST_PULL, FURTHEST_PULL);
+            for (single, wish) in singles.iter().zip(&mut costs.slopes) {
+                wish.0[lane] = single
+                    .store
+                    .map_or(0.0, |it| pull.outputs[it as usize] as f32);
+            }
+        }
+        for ((single, range), slope) in self.powers.with_ranges(singles).zip(&mut costs.slopes) {
+            if single.store.is_some() {
+                let offset = (range.middle.re.load(simd) - slope.load(simd))
+                    / range.half.re.load(simd).max(f32::MIN_POSITIVE);
+                slope.store(
+                    offset.min(FURTHEST_PULL).max(-FURTHEST_PULL) * costs.store_weight.load(simd),
+                );
             }
         }
     }
 
-    /// Adds a cost that draws every unit towards the leader's position, and turns offsets from
-    /// that position into positions.
+    /// Makes the spring draw every unit towards the leader's position with this weight, and turns
+    /// offsets from that position into positions.
     #[inline(always)]
-    pub fn follow<S: Simd>(
-        &mut self,
-        simd: S,
-        weight: F32s,
-        leader: &[C32s],
-        offsets: &mut [C32s],
-    ) {
-        self.costs.slopes.resize(self.units.len(), C32s::ZERO);
-        self.costs.weight = weight;
-        let whole = splat(simd, 1.0);
-        for (slope, unit) in self.costs.slopes.iter_mut().zip(&self.units) {
-            let (led, offset) = (leader[unit.slot].load(simd), offsets[unit.slot].load(simd));
-            slope.accumulate(led * -weight.load(simd));
-            offsets[unit.slot].store(C32::new(
+    pub fn follow<S: Simd>(&mut self, weight: F32<S>, leader: &[C32s], offsets: &mut [C32s]) {
+        self.costs.weight.store(weight);
+        let (simd, whole) = (weight.simd, splat(weight.simd, 1.0));
+        for slot in self.used_slots() {
+            let (led, offset) = (leader[slot].load(simd), offsets[slot].load(simd));
+            offsets[slot].store(C32::new(
                 advance(led.re, offset.re, whole),
                 advance(led.im, offset.im, whole),
             ));
@@ -170,21 +193,24 @@ impl Devices {
     /// Turns positions back into offsets from the leader's.
     #[inline(always)]
     pub fn subtract<S: Simd>(&self, simd: S, leader: &[C32s], positions: &mut [C32s]) {
-        for unit in &self.units {
-            positions[unit.slot].accumulate(-leader[unit.slot].load(simd));
+        for slot in self.used_slots() {
+            positions[slot].accumulate(-leader[slot].load(simd));
         }
     }
 
-    /// Moves a lane's units half way to giving and taking nothing.
-    pub fn retreat(&self, lane: usize, positions: &mut [C32s]) {
-        let halfway = |position: f32, middle: f32, half: f32| {
-            position.midpoint((-middle / half.max(f32::MIN_POSITIVE)).clamp(-1.0, 1.0))
-        };
-        for unit in &self.units {
-            let (Range { middle, half }, C32s { re: p, im: q }) =
-                (&unit.range, &mut positions[unit.slot]);
-            p.0[lane] = halfway(p.0[lane], middle.re.0[lane], half.re.0[lane]).clamp(-0.999, 0.999);
-            q.0[lane] = halfway(q.0[lane], middle.im.0[lane], half.im.0[lane]).clamp(-0.999, 0.999);
+    /// Moves some lanes' units half way to giving and taking nothing.
+    #[inline(always)]
+    pub fn retreat<S: Simd>(&self, simd: S, model: &Model, lanes: Mask<S>, positions: &mut [C32s]) {
+        let pools = self
+            .powers
+            .middles(simd, model)
+            .into_iter()
+            .zip(&self.halves);
+        let pools = pools.map(|(middle, &half)| Range { middle, half });
+        let ranges: Vec<Range> = pools.chain(self.singles().map(|it| *it.1)).collect();
+        for (slot, range) in self.used_slots().zip(&ranges) {
+            let position = positions[slot].load(simd);
+            positions[slot].store(choose(lanes, range.halfway_to_rest(position), position));
         }
     }
 
@@ -192,20 +218,20 @@ impl Devices {
     /// starts from its section's pool.
     #[inline(always)]
     pub fn admit<S: Simd>(&self, simd: S, positions: &mut [C32s]) {
-        for unit in self.units.iter().filter(|unit| unit.slot != unit.section) {
-            let own = positions[unit.slot].load(simd);
-            let pool = positions[unit.section].load(simd);
+        for (single, range) in self.singles() {
+            let own = positions[single.slot as usize].load(simd);
+            let pool = positions[single.section as usize].load(simd);
             let position = choose(own.norm_sqr().simd_eq(0.0), pool, own);
-            positions[unit.slot].store(unit.within_disc(position, 1.0 - 2e-4));
+            positions[single.slot as usize].store(single.within_disc(range, position, 1.0 - 2e-4));
         }
     }
 
     /// Copies every unit's position in the chosen lanes.
     #[inline(always)]
     pub fn copy_lanes<S: Simd>(&self, simd: S, chosen: Mask<S>, from: &[C32s], to: &mut [C32s]) {
-        for unit in &self.units {
-            let (new, old) = (from[unit.slot].load(simd), to[unit.slot].load(simd));
-            to[unit.slot].store(choose(chosen, new, old));
+        for slot in self.used_slots() {
+            let (new, old) = (from[slot].load(simd), to[slot].load(simd));
+            to[slot].store(choose(chosen, new, old));
         }
     }
 }

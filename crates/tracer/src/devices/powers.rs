@@ -3,12 +3,13 @@
 //! Every sweep reads all of this, so it is kept small. A **plain** device has the same rectangle in
 //! every lane and in every trace of a period. Only the **others** have lanes of their own.
 
-use grid::lanes::{C32, C32s, Simd, prelude::*, transposed};
+use grid::lanes::{C32, C32s, Simd};
 use num_complex::Complex32;
 
+use super::Single;
 use super::answer::Range;
 use crate::LANES;
-use crate::algebra::{by_parts_add, splat};
+use crate::algebra::by_parts_add;
 use crate::model::{Device, Model, Pairs};
 
 /// The middle and half of a range that all lanes share.
@@ -20,7 +21,7 @@ pub struct Plain {
 
 /// What a bus gives: its loads and its plain devices, which move with the pool, and then some others.
 #[derive(Clone, Copy, Default)]
-struct Supply {
+pub struct Supply {
     plain: Plain,
     /// The first of its others, and one past the last.
     others: [u32; 2],
@@ -28,18 +29,18 @@ struct Supply {
 
 /// A device gives the sum of a plain range and one with lanes, of which one is empty.
 #[derive(Clone, Copy, Default)]
-struct Source {
+pub struct Source {
     plain: Plain,
-    range: u32,
-    slot: u32,
+    other: u32,
+    pub slot: u32,
 }
 
 /// A device that isn't plain.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Other {
     /// Among the model's devices.
     pub place: u32,
-    slot: u32,
+    pub slot: u32,
 }
 
 #[derive(Default)]
@@ -48,14 +49,14 @@ pub struct Powers {
     supplies: Vec<Supply>,
     /// Each member's fixed loads, if the lanes' periods differ.
     demands: Vec<C32s>,
-    /// In order of member.
+    /// An empty one, and then the rest in order of member.
     pub others: Vec<Other>,
-    /// An empty range, and then that of each other.
-    ranges: Vec<Range>,
+    /// For each of those.
+    pub ranges: Vec<Range>,
     /// In the day's order.
-    sources: Vec<Source>,
-    /// For each section, the sum of its plain ranges and how many others it has.
-    pub sections: Vec<(Plain, usize)>,
+    pub sources: Vec<Source>,
+    /// For each section, the sum of its plain half ranges and how many others it has.
+    pub sections: Vec<(Complex32, u32)>,
 }
 
 /// Reads what the members give at some positions.
@@ -74,17 +75,10 @@ impl Plain {
     fn of(device: &Device, p_range: Complex32) -> Option<Self> {
         let (least, most) = (p_range.re, p_range.im);
         let (q_least, q_most) = (device.q_range.re, device.q_range.im);
-        let corner = Complex32::new(most.max(-least), q_most.max(-q_least));
         let half = Complex32::new(most - least, q_most - q_least) * 0.5;
         let middle = Complex32::new(least, q_least) + half;
-        let is_plain = device.store.is_none() && corner.norm_sqr() <= device.s_max * device.s_max;
-        is_plain.then_some(Self { middle, half })
-    }
-
-    #[inline(always)]
-    fn widen(&mut self, other: Self) {
-        self.middle += other.middle;
-        self.half += other.half;
+        let fits = (most <= device.p_at_full_q) & (-least <= device.p_at_full_q);
+        (device.store.is_none() & fits).then_some(Self { middle, half })
     }
 
     #[inline(always)]
@@ -99,74 +93,88 @@ impl Plain {
 }
 
 impl Powers {
+    pub fn new(model: &Model) -> Self {
+        Self {
+            supplies: vec![Supply::default(); model.members.len()],
+            others: vec![Other::default(); model.devices.len() + 1],
+            ranges: Vec::with_capacity(model.devices.len() + Pairs::IN_TILE),
+            sources: vec![Source::default(); model.devices.len()],
+            sections: vec![Default::default(); model.sections.len()],
+            ..Self::default()
+        }
+    }
+
     /// Sets each lane's fixed loads, and sorts out the plain devices. There are none if the lanes'
     /// periods differ.
     #[inline(always)]
     pub fn sort<S: Simd>(&mut self, simd: S, model: &Model, periods: [usize; LANES]) {
-        let shared = (periods == [periods[0]; LANES]).then(|| &model.periods[periods[0]]);
-        self.supplies.clear();
-        self.demands.clear();
-        if let Some(period) = shared {
-            let supply = |demand: Complex32| Supply {
-                plain: Plain {
-                    middle: -demand,
-                    half: Complex32::ZERO,
-                },
-                others: [0; 2],
-            };
-            self.supplies.extend(period.demand.iter().map(supply));
-        } else {
-            self.supplies.resize(model.members.len(), Supply::default());
-            let demands = periods.map(|period| &model.periods[period].demand);
-            self.demands
-                .reserve_exact(model.members.len().next_multiple_of(Pairs::IN_TILE));
-            for first in (0..model.members.len()).step_by(Pairs::IN_TILE) {
-                for demand in Pairs::tile(simd, demands, first) {
-                    self.demands.push(demand.into());
-                }
+        let (period, is_shared) = (&model.periods[periods[0]], periods == [periods[0]; LANES]);
+        let scale = -f32::from(is_shared);
+        for (supply, demand) in self.supplies.iter_mut().zip(period.demand.all()) {
+            *supply = Supply::default();
+            supply.plain.middle = Complex32::new(demand[0], demand[1]) * scale;
+        }
+        let tiles = model.members.len().div_ceil(Pairs::IN_TILE) * usize::from(!is_shared);
+        self.demands.resize(tiles * Pairs::IN_TILE, C32s::ZERO);
+        let demands = periods.map(|period| &model.periods[period].demand);
+        for (index, tile) in self.demands.chunks_exact_mut(Pairs::IN_TILE).enumerate() {
+            for (lanes, demand) in tile.iter_mut().zip(Pairs::tile(simd, demands, index)) {
+                lanes.store(demand);
             }
         }
-        self.others.clear();
-        self.sections.clear();
-        self.sections
-            .resize(model.sections.len(), Default::default());
-        self.sources.resize(model.devices.len(), Source::default());
-        for (place, device) in model.devices.iter().enumerate() {
-            let plain = shared.and_then(|period| Plain::of(device, period.p_range.get(place)));
-            self.add(place, device, plain);
+        self.sections.fill(Default::default());
+        let mut count = 1;
+        for (place, (device, p_range)) in model.devices.iter().zip(period.p_range.all()).enumerate()
+        {
+            let plain =
+                Plain::of(device, Complex32::new(p_range[0], p_range[1])).filter(|_| is_shared);
+            let (is_other, plain) = (u32::from(plain.is_none()), plain.unwrap_or_default());
+            let (supply, slot) = (&mut self.supplies[device.member as usize], device.section);
+            supply.plain.middle += plain.middle;
+            supply.plain.half += plain.half;
+            supply.others = [
+                count + supply.others[0] - supply.others[1],
+                count + is_other,
+            ];
+            let (half, others) = &mut self.sections[slot as usize];
+            (*half, *others) = (*half + plain.half, *others + is_other);
+            self.others[count as usize] = Other {
+                place: place as u32,
+                slot,
+            };
+            self.sources[device.index as usize] = Source {
+                plain,
+                other: count * is_other,
+                slot,
+            };
+            count += is_other;
         }
-        self.ranges.resize(self.others.len() + 1, Range::default());
+        let ranges = self.ranges.len().max(count as usize);
+        self.ranges.resize(ranges, Range::default());
     }
 
     #[inline(always)]
-    fn add(&mut self, place: usize, device: &Device, plain: Option<Plain>) {
-        let (supply, slot) = (&mut self.supplies[device.member], device.section as u32);
-        let (pool, others) = &mut self.sections[device.section];
-        let mut source = Source {
-            slot,
-            ..Source::default()
-        };
-        if let Some(plain) = plain {
-            supply.plain.widen(plain);
-            pool.widen(plain);
-            source.plain = plain;
-        } else {
-            let place = place as u32;
-            self.others.push(Other { place, slot });
-            source.range = self.others.len() as u32;
-            let earlier = supply.others[1] - supply.others[0];
-            supply.others = [source.range - 1 - earlier, source.range];
-            *others += 1;
-        }
-        self.sources[device.index] = source;
+    pub fn with_ranges<'a>(
+        &'a self,
+        singles: &'a [Single],
+    ) -> impl Iterator<Item = (&'a Single, &'a Range)> {
+        let ranges = &self.ranges[..];
+        singles
+            .iter()
+            .map(move |single| (single, &ranges[single.other as usize]))
     }
 
-    /// Gives one of the others its range, and the slot that it moves with.
+    /// The middle of each section's pool.
     #[inline(always)]
-    pub fn set(&mut self, other: usize, device: &Device, range: Range, slot: usize) {
-        self.ranges[other + 1] = range;
-        self.others[other].slot = slot as u32;
-        self.sources[device.index].slot = slot as u32;
+    pub fn middles<S: Simd>(&self, simd: S, model: &Model) -> Vec<C32s> {
+        let mut middles = vec![C32s::ZERO; model.sections.len()];
+        for source in &self.sources {
+            if let Some(middle) = middles.get_mut(source.slot as usize) {
+                let own = self.ranges[source.other as usize].middle.load(simd);
+                middle.accumulate(own + C32::splat(simd, source.plain.middle));
+            }
+        }
+        middles
     }
 
     #[inline(always)]
@@ -174,54 +182,51 @@ impl Powers {
         Reader {
             supplies: &self.supplies,
             demands: &self.demands,
-            others: &self.others,
-            ranges: &self.ranges[1..][..self.others.len()],
+            others: &self.others[..self.ranges.len()],
+            ranges: &self.ranges,
             positions,
         }
     }
 
-    /// The outputs of the first `lanes` lanes, each in the day's order.
+    /// What one of the day's devices gives.
     #[inline(always)]
-    pub fn outputs<S: Simd>(
-        &self,
-        simd: S,
-        positions: &[C32s],
-        lanes: usize,
-    ) -> Vec<Vec<[f32; 2]>> {
-        let room = self.sources.len().next_multiple_of(Pairs::IN_TILE);
-        let mut outputs: Vec<Vec<[f32; 2]>> =
-            (0..lanes).map(|_| Vec::with_capacity(room)).collect();
-        let mut rows = [splat(simd, 0.0); LANES];
-        for sources in self.sources.chunks(Pairs::IN_TILE) {
-            for (pair, source) in rows.as_chunks_mut().0.iter_mut().zip(sources) {
-                let position = positions[source.slot as usize].load(simd);
-                let output = source.plain.output(position)
-                    + self.ranges[source.range as usize].output(simd, position);
-                *pair = [output.re, output.im];
-            }
-            for (outputs, row) in outputs.iter_mut().zip(&transposed(rows)) {
-                outputs.extend_from_slice(row.to_array().as_chunks().0);
-            }
-        }
-        for outputs in &mut outputs {
-            outputs.truncate(self.sources.len());
-        }
-        outputs
+    pub fn output<S: Simd>(&self, simd: S, positions: &[C32s], device: usize) -> C32<S> {
+        let source = &self.sources[device];
+        let position = positions[source.slot as usize].load(simd);
+        source.plain.output(position) + self.ranges[source.other as usize].output(simd, position)
     }
 }
 
-impl Reader<'_> {
+impl<'a> Reader<'a> {
+    /// Some members' supplies, and their fixed loads if those have lanes.
+    #[inline(always)]
+    pub fn supplies(&self, members: std::ops::Range<usize>) -> (&'a [Supply], &'a [C32s]) {
+        let demands = self.demands.get(members.clone()).unwrap_or_default();
+        (&self.supplies[members], demands)
+    }
+
     /// What a member gives, while its section's pool is at `pool`.
     #[inline(always)]
     pub fn given<S: Simd>(&self, member: usize, pool: C32<S>) -> C32<S> {
-        let (simd, supply) = (pool.re.simd, &self.supplies[member]);
-        let mut given = supply.plain.output(pool);
-        if let Some(demand) = self.demands.get(member) {
+        self.given_by(&self.supplies[member], self.demands.get(member), pool)
+    }
+
+    #[inline(always)]
+    pub fn given_by<S: Simd>(
+        &self,
+        supply: &Supply,
+        demand: Option<&C32s>,
+        pool: C32<S>,
+    ) -> C32<S> {
+        let (simd, mut given) = (pool.re.simd, supply.plain.output(pool));
+        if let Some(demand) = demand {
             given -= demand.load(simd);
         }
-        for other in supply.others[0] as usize..supply.others[1] as usize {
-            let position = &self.positions[self.others[other].slot as usize];
-            given += self.ranges[other].output(simd, position.load(simd));
+        let mut other = supply.others[0];
+        while other != supply.others[1] {
+            let position = &self.positions[self.others[other as usize].slot as usize];
+            given += self.ranges[other as usize].output(simd, position.load(simd));
+            other += 1;
         }
         given
     }

@@ -13,9 +13,10 @@ use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
 use crate::LANES;
 use crate::algebra::{Symmetric, splat};
-use crate::model::Model;
+use crate::model::{Level, Model};
 use crate::plan::Plan;
-use crate::response::Toll;
+use crate::response::{Responses, Toll};
+use crate::roster::Roster;
 use crate::tree::Cell;
 use crate::walk::{Heaviest, Worst};
 pub use multipliers::{Multipliers, Site};
@@ -36,8 +37,10 @@ pub struct Voltage {
     pub side: F32s,
     /// The `w` at which the first bus would meet its floor, and its ceiling.
     bounds: [F32s; 2],
-    /// Those buses, as members.
-    pub members: [F32s; 2],
+    /// The nearer of those buses, as a member.
+    pub member: F32s,
+    /// How far the linearisation moves the signed multiplier.
+    push: F32s,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -47,7 +50,8 @@ pub struct Current {
     pub line: F32s,
     /// Its squared loading, times `w`.
     load: F32s,
-    /// Its flow, and then the gradient of its current with respect to that flow.
+    /// The flow onward from its section, then its own, and then the gradient of its current with
+    /// respect to that.
     pub gradient: C32s,
     /// The curvature is `across * I + along * gradient * gradientᵀ`.
     across: F32s,
@@ -71,6 +75,13 @@ pub struct Limits {
 pub struct Screen<S: Simd> {
     voltage: F32<S>,
     squared_loading: F32<S>,
+}
+
+impl<S: Simd> Screen<S> {
+    #[inline(always)]
+    pub fn simd(&self) -> S {
+        self.voltage.simd
+    }
 }
 
 impl Limits {
@@ -122,16 +133,36 @@ impl Limits {
             high.value += reserve.load(voltage.simd);
             low.value += reserve.load(voltage.simd);
         }
-        let near = (voltage + high.value)
-            .max(low.value - voltage)
-            .simd_gt(-screen.voltage);
-        if self.voltages.get(section).is_none() && near.any_true() {
-            self.voltages.watch(section).price.multiplier = F32s::ZERO;
-        }
-        if let Some(watched) = self.voltages.get_mut(section) {
-            watched.bounds = [low.value.into(), (-high.value).into()];
-            watched.members = [low.site.into(), high.site.into()];
-        }
+        let (above, below) = (voltage + high.value, low.value - voltage);
+        let near = above.max(below).simd_gt(-screen.voltage).to_bitmask();
+        let watched = (self.voltages).screen(section, near, |it| it.price.multiplier = F32s::ZERO);
+        watched.bounds = [low.value.into(), (-high.value).into()];
+        watched
+            .member
+            .store(above.simd_gt(below).select(high.site, low.site));
+    }
+
+    /// Watches some lines if their squared loading has come within reach of a limit. Returns
+    /// their limit, or a spare.
+    #[inline(always)]
+    pub fn screen_current<S: Simd>(
+        &mut self,
+        screen: Screen<S>,
+        place: usize,
+        loading: F32<S>,
+    ) -> &mut Current {
+        let loading = with_reserve(loading, self.reserves.get(place));
+        let near = loading.simd_gt(screen.squared_loading).to_bitmask();
+        (self.currents).screen(place, near, |it| it.price.multiplier = F32s::ZERO)
+    }
+
+    /// Each watched current limit, with its place and its reserves.
+    #[inline(always)]
+    pub fn currents_with_reserves(
+        &mut self,
+    ) -> impl Iterator<Item = (usize, &mut Current, Option<&[F32s; 2]>)> {
+        let reserves = &self.reserves;
+        (self.currents.iter_mut()).map(|(place, current)| (place, current, reserves.get(place)))
     }
 
     /// Records the most loaded of some lines, if they are watched or have come within reach of a limit.
@@ -140,34 +171,24 @@ impl Limits {
         &mut self,
         screen: Screen<S>,
         place: usize,
-        mut heaviest: Heaviest<S>,
+        heaviest: Heaviest<S>,
         voltage: F32<S>,
     ) {
-        if let Some([_, reserve]) = self.reserves.get(place) {
-            let loading = heaviest.loading.value.sqrt() + reserve.load(voltage.simd);
-            heaviest.loading.value = loading * loading;
-        }
-        let near = heaviest.loading.value.simd_gt(screen.squared_loading);
-        if self.currents.get(place).is_none() && near.any_true() {
-            self.currents.watch(place).price.multiplier = F32s::ZERO;
-        }
-        if let Some(watched) = self.currents.get_mut(place) {
-            watched.line.store(heaviest.loading.site);
-            watched.load.store(heaviest.loading.value * voltage);
-            watched.gradient.store(heaviest.flow);
-        }
+        let reserve = self.reserves.get(place).copied();
+        self.screen_current(screen, place, heaviest.loading.value)
+            .note(heaviest, reserve.as_ref(), voltage);
     }
 
     /// Adds the limits' prices to the sections' prices of voltage.
     #[inline(always)]
-    pub fn press<S: Simd>(&self, simd: S, model: &Model, cells: &mut [Cell]) {
-        for (index, voltage) in self.voltages.iter() {
+    pub fn press<S: Simd>(&self, simd: S, model: &Model, level: &Level, cells: &mut [Cell]) {
+        for (index, voltage) in self.voltages.iter().filter(|it| level.has(it.0)) {
             let priced = voltage.price.multiplier.load(simd) * voltage.side.load(simd);
             cells[index]
                 .pressure
                 .accumulate(priced * model.sections[index].strength);
         }
-        for (place, current) in self.currents.iter() {
+        for (place, current) in self.currents.iter().filter(|it| level.has(it.0)) {
             if let Some(cell) = cells.get_mut(place) {
                 let priced =
                     current.price.multiplier.load(simd) * (-0.5 * model.sections[place].rating);
@@ -176,9 +197,15 @@ impl Limits {
         }
     }
 
-    /// Judges and linearises every watched limit, and adds the voltages' to their sections' responses.
+    /// Judges and linearises every watched limit.
     #[inline(always)]
-    pub fn judge<S: Simd>(&mut self, simd: S, model: &Model, cells: &mut [Cell]) -> Verdict {
+    pub fn judge<S: Simd>(
+        &mut self,
+        simd: S,
+        model: &Model,
+        level: &Level,
+        cells: &[Cell],
+    ) -> Verdict {
         let (screen, sink) = (self.screen(simd), self.aim.sink.load(simd));
         let slack = (screen.voltage / VOLTAGE_SLACK)
             .min(-screen.squared_loading + 1.0)
@@ -188,8 +215,8 @@ impl Limits {
             slack,
             ..Verdict::default()
         };
-        for (index, watched) in self.voltages.iter_mut() {
-            let (section, cell) = (&model.sections[index], &mut cells[index]);
+        for (index, watched) in self.voltages.iter_mut().filter(|it| level.has(it.0)) {
+            let (section, cell) = (&model.sections[index], &cells[index]);
             let (voltage, scale) = (cell.voltage.load(simd), VOLTAGE_SCALE * section.ratio);
             let (low, high) = (
                 watched.bounds[0].load(simd) - voltage,
@@ -204,21 +231,16 @@ impl Limits {
             watched.side.store(side);
             watched.price.multiplier.store((priced * side).max(0.0));
             let excess = high.max(low).mul_add(scale, self.aim.voltage.load(simd));
-            let (target, stiffness) = watched.price.linearise(
+            let (target, _) = watched.price.linearise(
                 &self.aim,
                 &mut verdict,
                 excess,
                 slack,
                 section.strength / scale,
             );
-            cell.response
-                .push
-                .store(target.mul_sub(side, priced) * section.strength);
-            cell.response
-                .stiffness
-                .store(stiffness * (section.strength * scale));
+            watched.push.store(target.mul_sub(side, priced));
         }
-        for (place, watched) in self.currents.iter_mut() {
+        for (place, watched) in self.currents.iter_mut().filter(|it| level.has(it.0)) {
             let (section, rating) = model.current_limit(place);
             let voltage = cells[section].voltage.load(simd);
             let squared = watched.load.load(simd) / voltage;
@@ -234,11 +256,44 @@ impl Limits {
         verdict
     }
 
+    /// Gives the sections' responses their voltage limits.
+    #[inline(always)]
+    pub fn stiffen<S: Simd>(
+        &self,
+        simd: S,
+        model: &Model,
+        level: &Level,
+        roster: &Roster,
+        responses: &mut [Responses],
+    ) {
+        for (index, voltage) in self.voltages.iter().filter(|it| level.has(it.0)) {
+            let (section, response) = (
+                &model.sections[index],
+                &mut responses[roster.places[index] as usize],
+            );
+            let scale = VOLTAGE_SCALE * section.ratio * section.strength;
+            response
+                .push
+                .accumulate(voltage.push.load(simd) * section.strength);
+            response
+                .stiffness
+                .accumulate(voltage.price.stiffness.load(simd) * scale);
+        }
+    }
+
     /// Moves the voltages' multipliers by a share of their steps.
     #[inline(always)]
-    pub fn step_voltages<S: Simd>(&mut self, share: F32<S>, model: &Model, cells: &[Cell]) {
-        for (index, voltage) in self.voltages.iter_mut() {
-            let change = cells[index].change(share.simd).1 * voltage.side.load(share.simd);
+    pub fn step_voltages<S: Simd>(
+        &mut self,
+        share: F32<S>,
+        model: &Model,
+        level: &Level,
+        roster: &Roster,
+        changes: &[Responses],
+    ) {
+        for (index, voltage) in self.voltages.iter_mut().filter(|it| level.has(it.0)) {
+            let change = changes[roster.places[index] as usize].change(share.simd).1
+                * voltage.side.load(share.simd);
             voltage.price.step(
                 change * (VOLTAGE_SCALE * model.sections[index].ratio),
                 share,
@@ -247,7 +302,30 @@ impl Limits {
     }
 }
 
+#[inline(always)]
+fn with_reserve<S: Simd>(squared_loading: F32<S>, reserves: Option<&[F32s; 2]>) -> F32<S> {
+    let Some([_, reserve]) = reserves else {
+        return squared_loading;
+    };
+    let loading = squared_loading.sqrt() + reserve.load(squared_loading.simd);
+    loading * loading
+}
+
 impl Current {
+    /// Records the most loaded of its lines.
+    #[inline(always)]
+    pub fn note<S: Simd>(
+        &mut self,
+        heaviest: Heaviest<S>,
+        reserves: Option<&[F32s; 2]>,
+        voltage: F32<S>,
+    ) {
+        self.line.store(heaviest.loading.site);
+        self.load
+            .store(with_reserve(heaviest.loading.value, reserves) * voltage);
+        self.gradient.store(heaviest.flow);
+    }
+
     /// What the limit adds to the price of power beyond it. Call it once after each note.
     #[inline(always)]
     pub fn price_of_power<S: Simd>(&mut self, rating: f32, voltage: F32<S>) -> C32<S> {

@@ -64,7 +64,7 @@ pub struct Verdict {
 pub struct Price {
     pub multiplier: F32s,
     pub target: F32s,
-    stiffness: F32s,
+    pub stiffness: F32s,
     /// How far the limit was past its aim at the last evaluation.
     pub excess: F32s,
     /// The limit's slack at the last evaluation.

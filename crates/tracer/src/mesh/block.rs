@@ -12,7 +12,7 @@ pub type Vector = [C32s; 2];
 
 /// A [`Block`] in registers.
 #[derive(Clone, Copy)]
-pub struct Parts<S: Simd>([[Matrix<S>; 2]; 2]);
+pub struct Parts<S: Simd>(pub [[Matrix<S>; 2]; 2]);
 
 impl Block {
     #[inline(always)]
@@ -27,25 +27,34 @@ impl Block {
         part.store(part.load(value.0.re.simd) + value);
     }
 
+    /// Leaves it zero.
+    #[inline(always)]
+    pub fn take<S: Simd>(&mut self, simd: S) -> Parts<S> {
+        let (parts, zero) = (self.load(simd), C32::zero(simd));
+        for part in self.0.as_flattened_mut() {
+            part.store(Matrix(zero, zero));
+        }
+        parts
+    }
+
     /// Adds `leftᵀ * right`.
     #[inline(always)]
-    pub fn add_product<S: Simd>(&mut self, simd: S, left: &Self, right: &Self) {
+    pub fn add_product<S: Simd>(&mut self, simd: S, left: &Self, right: &Parts<S>) {
         for row in 0..2 {
             let first = left.0[0][row].load(simd).transpose();
             let second = left.0[1][row].load(simd).transpose();
             for column in 0..2 {
-                let sum = self.0[row][column].load(simd);
-                let sum = first.mul_add(right.0[0][column].load(simd), sum);
-                self.0[row][column].store(second.mul_add(right.0[1][column].load(simd), sum));
+                let sum = first.mul_add(right.0[0][column], self.0[row][column].load(simd));
+                self.0[row][column].store(second.mul_add(right.0[1][column], sum));
             }
         }
     }
 
-    /// Replaces it by `left * self`.
+    /// Sets it to `left * right`.
     #[inline(always)]
-    pub fn multiply<S: Simd>(&mut self, simd: S, left: &Parts<S>) {
+    pub fn set_product<S: Simd>(&mut self, simd: S, left: &Parts<S>, right: &Self) {
         for column in 0..2 {
-            let (upper, lower) = (self.0[0][column].load(simd), self.0[1][column].load(simd));
+            let (upper, lower) = (right.0[0][column].load(simd), right.0[1][column].load(simd));
             for row in 0..2 {
                 self.0[row][column].store(left.0[row][0].mul_add(upper, left.0[row][1] * lower));
             }

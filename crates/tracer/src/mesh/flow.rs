@@ -1,16 +1,15 @@
-//! The core's voltages and prices, each by fixed-point iteration on a factored matrix.
+//! A mesh's voltages and prices, each by fixed-point iteration on a factored matrix.
 //!
-//! With D the power that a node's trees draw and Y the admittance matrix, `Y v = −conj(D / v)`.
-//! Stationarity in v gives the prices, through `φ = λ conj(v)`:
+//! With D the power that a node draws and A the scaled admittance matrix, `A x = −conj(D / x)`.
+//! Stationarity in x gives the prices, through `φ = λ conj(x)`:
 //!
 //! ```text
-//! Yᵀ φ = (conj(λ) D − 2 w ν) / v + the current limits' terms
+//! Aᵀ φ = (conj(λ) D − 2 w ν) / x + the current limits' terms
 //! ```
 //!
-//! A short line's current is a small difference of voltages, so this part works in `f64`, eight
-//! lanes at a time.
+//! As in a tree, S and ν are gathered at the root's last voltage, and then w and λ spread from its new one.
 
-use grid::lanes::{C32, C32s, C64, C64s, F32, F32s, F64, Simd, prelude::*};
+use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
 
 use super::Mesh;
 use super::inside::Inside;
@@ -24,214 +23,195 @@ const MOST_ROUNDS: usize = 5;
 /// A round that moves no voltage by more than this is the last.
 const SETTLED: f32 = 3e-4;
 
-/// Each half of the lanes has its own lists, with one entry a node.
-#[derive(Default)]
+/// One mesh's state.
 pub struct Flow {
-    voltages: [Vec<C64s>; 2],
-    /// The current limits' terms in the equation of the prices.
-    tolls: [Vec<C64s>; 2],
-    work: Vec<C64s>,
-    inside: Inside,
+    /// By node.
+    voltages: Vec<C32s>,
+    /// The sources of the voltages' equation, and then of the prices'.
+    sources: Vec<C32s>,
     /// The power that each line's series impedance delivers to its to node.
     pub flows: Vec<C32s>,
+    /// The power that the root sends into the mesh.
+    pub supplied: C32s,
 }
 
-#[inline(always)]
-fn widen_real<S: Simd>(value: F32<S>, half: usize) -> F64<S> {
-    let (low, high) = value.widen();
-    if half == 0 { low } else { high }
+/// Working space that the meshes share.
+pub struct Scratch {
+    /// By node: what it draws, and its `w`.
+    draws: Vec<C32s>,
+    levels: Vec<F32s>,
+    /// By entry of the factor.
+    differences: Vec<C32s>,
+    inside: Inside,
 }
 
-#[inline(always)]
-fn widen<S: Simd>(value: C32<S>, half: usize) -> C64<S> {
-    C64::new(widen_real(value.re, half), widen_real(value.im, half))
+impl Scratch {
+    pub fn new(meshes: &[Mesh]) -> Self {
+        let most = |count: fn(&Mesh) -> usize| meshes.iter().map(count).max().unwrap_or(0);
+        let nodes = most(|mesh| mesh.scales.len());
+        Self {
+            draws: vec![C32s::ZERO; nodes],
+            levels: vec![F32s::ZERO; nodes],
+            differences: vec![C32s::ZERO; most(|mesh| mesh.solver.entries())],
+            inside: Inside::new(
+                nodes,
+                most(|mesh| mesh.links.iter().map(|link| link.stops.len() + 1).sum()),
+            ),
+        }
+    }
 }
 
+/// `value / x`, held finite beyond voltage collapse.
 #[inline(always)]
-fn store_real<S: Simd>(target: &mut F32s, half: usize, value: F64<S>) {
-    target.0[8 * half..][..8].copy_from_slice(&value.narrow(value).to_array()[..8]);
-}
-
-#[inline(always)]
-fn store<S: Simd>(target: &mut C32s, half: usize, value: C64<S>) {
-    store_real(&mut target.re, half, value.re);
-    store_real(&mut target.im, half, value.im);
-}
-
-/// `1 / v`, held finite beyond voltage collapse.
-#[inline(always)]
-fn inverse<S: Simd>(voltage: C64<S>) -> C64<S> {
-    voltage.conj() * voltage.norm_sqr().max(f64::from(COLLAPSE)).recip()
+fn over<S: Simd>(value: C32<S>, voltage: C32<S>) -> C32<S> {
+    value.mul_conj(voltage) * voltage.norm_sqr().max(COLLAPSE).recip()
 }
 
 impl Flow {
-    /// Starts from each node's `w` and lean: the part of its voltage across that at no load.
-    #[inline(always)]
-    pub fn start<S: Simd>(&mut self, mesh: &Mesh, node: usize, voltage: F32<S>, lean: F32<S>) {
-        let (core, along) = (
-            mesh.phases.len(),
-            (-lean).mul_add(lean, voltage).max(0.0).sqrt(),
-        );
-        self.work.resize(core, C64s::ZERO);
-        for (half, voltages) in self.voltages.iter_mut().enumerate() {
-            voltages.resize(core, C64s::ZERO);
-            voltages[node].store(widen(C32::new(along, lean), half) * mesh.phases[node]);
+    pub fn new(mesh: &Mesh) -> Self {
+        Self {
+            voltages: vec![C32s::ZERO; mesh.scales.len()],
+            sources: vec![C32s::ZERO; mesh.scales.len()],
+            flows: vec![C32s::ZERO; mesh.links.len()],
+            supplied: C32s::ZERO,
         }
     }
 
-    /// A node's lean.
+    /// Finds the flows, from the nodes' last `w` and `leans`, which are the imaginary parts of their `x`.
     #[inline(always)]
-    pub fn lean<S: Simd>(&self, simd: S, mesh: &Mesh, node: usize) -> F32<S> {
-        let [low, high] = &self.voltages;
-        let back = mesh.phases[node].conj();
-        let (low, high) = (low[node].load(simd) * back, high[node].load(simd) * back);
-        low.im.narrow(high.im)
-    }
-
-    /// Moves a node's voltage by a share of itself.
-    #[inline(always)]
-    pub fn advance<S: Simd>(&mut self, node: usize, share: C32<S>) {
-        for (half, voltages) in self.voltages.iter_mut().enumerate() {
-            let voltage = voltages[node].load(share.re.simd);
-            voltages[node].accumulate(voltage * widen(share, half));
-        }
-    }
-
-    /// Sets the core's voltages and prices, and notes its lines. Returns the exchange, and the
-    /// most that any squared voltage moved.
-    #[inline(always)]
-    pub fn evaluate<S: Simd>(
+    pub fn solve<S: Simd>(
         &mut self,
         simd: S,
-        model: &Model,
         mesh: &Mesh,
         reader: Reader,
         cells: &mut [Cell],
-        limits: &mut Limits,
-    ) -> (C32<S>, F32<S>) {
-        self.inside.share_out(simd, model, mesh, reader, cells);
-        let mut supplied = C32s::ZERO;
-        for half in 0..2 {
-            store(
-                &mut supplied,
-                half,
-                self.solve_voltages(simd, mesh, cells, half),
-            );
+        leans: &mut [F32s],
+        scratch: &mut Scratch,
+    ) {
+        let (voltages, sources) = (&mut self.voltages[..], &mut self.sources[..]);
+        let (draws, leans) = (
+            &mut scratch.draws[..voltages.len()],
+            &mut leans[mesh.sections.clone()],
+        );
+        let level = cells[mesh.root].voltage.load(simd);
+        let root = C32::new(level.sqrt(), splat(simd, 0.0));
+        let nodes = &mut cells[mesh.sections.clone()];
+        (voltages[0], draws[0], scratch.levels[0]) = (root.into(), C32s::ZERO, level.into());
+        for (((voltage, draw), (cell, lean)), scale) in
+            (voltages.iter_mut().zip(&mut *draws).skip(1))
+                .zip(nodes.iter().zip(&*leans))
+                .zip(&mesh.scales[1..])
+        {
+            let lean = lean.load(simd);
+            let along = cell.voltage.load(simd).mul_sub(scale.recip(), lean * lean);
+            voltage.store(C32::new(along.max(0.0).sqrt(), lean));
+            draw.store(cell.flow.load(simd));
         }
-        let mut moved = splat(simd, 0.0);
-        for (index, cell) in cells[..model.core].iter_mut().enumerate().skip(1) {
-            let [low, high] = [
-                self.voltages[0][index].load(simd),
-                self.voltages[1][index].load(simd),
-            ];
-            let voltage = low.norm_sqr().narrow(high.norm_sqr()).max(COLLAPSE);
-            moved = moved.max((voltage - cell.voltage.load(simd)).abs());
-            cell.voltage.store(voltage);
-        }
-        self.note_lines(simd, model, mesh, cells, limits);
-        for half in 0..2 {
-            self.improve_prices(simd, mesh, cells, half);
-        }
-        (supplied.load(simd) + cells[0].flow.load(simd), moved)
-    }
-
-    /// Returns the power that the interface sends into the core's lines.
-    #[inline(always)]
-    fn solve_voltages<S: Simd>(
-        &mut self,
-        simd: S,
-        mesh: &Mesh,
-        cells: &[Cell],
-        half: usize,
-    ) -> C64<S> {
-        let voltages = &mut self.voltages[half];
-        let mut supplied = C64s::ZERO;
+        scratch.inside.share_out(simd, mesh, reader, draws);
+        let mut current = C32::zero(simd);
         for _ in 0..MOST_ROUNDS {
-            for ((current, voltage), cell) in
-                self.work.iter_mut().zip(&*voltages).zip(cells).skip(1)
-            {
-                current.store(
-                    -(widen(cell.flow.load(simd), half) * inverse(voltage.load(simd))).conj(),
-                );
+            for ((source, voltage), draw) in sources.iter_mut().zip(&*voltages).zip(&*draws) {
+                source.store(-over(draw.load(simd), voltage.load(simd)).conj());
             }
-            self.work[0] = C64s::ZERO;
-            supplied = mesh.factor.solve_lanes(simd, &mut self.work, voltages[0]);
-            std::mem::swap(voltages, &mut self.work);
-            let mut moved = F64::splat(simd, 0.0);
-            for (new, old) in voltages.iter().zip(&self.work) {
-                moved = moved.max((new.load(simd) - old.load(simd)).norm_sqr());
-            }
-            if !moved.simd_gt(f64::from(SETTLED).powi(2)).any_true() {
+            current = mesh.solver.eliminate::<S, false>(sources, root);
+            let moved = mesh
+                .solver
+                .substitute(simd, sources, voltages, &mut scratch.differences);
+            if !moved.simd_gt(SETTLED * SETTLED).any_true() {
                 break;
             }
         }
-        voltages[0].load(simd).mul_conj(supplied.load(simd))
+        self.supplied.store(root.mul_conj(current));
+        let found = voltages
+            .iter()
+            .zip(&*draws)
+            .zip(scratch.levels.iter_mut().zip(&mesh.scales));
+        for (((voltage, draw), (own, &scale)), (cell, lean)) in
+            found.skip(1).zip(nodes.iter_mut().zip(leans))
+        {
+            let (voltage, draw) = (voltage.load(simd), draw.load(simd));
+            let squared = (voltage.norm_sqr() * scale).max(COLLAPSE);
+            own.store(squared);
+            lean.store(voltage.im);
+            cell.flow.store(draw);
+            cell.fall.store(level.mul_sub(scale, squared));
+        }
     }
 
+    /// Notes the limits after a solve, and adds the mesh's S and ν to its root's.
     #[inline(always)]
-    fn note_lines<S: Simd>(
+    pub fn gather<S: Simd>(
         &mut self,
         simd: S,
         model: &Model,
         mesh: &Mesh,
-        cells: &[Cell],
+        cells: &mut [Cell],
         limits: &mut Limits,
+        scratch: &mut Scratch,
     ) {
-        for tolls in &mut self.tolls {
-            tolls.clear();
-            tolls.resize(model.core, C64s::ZERO);
+        let (voltages, sources) = (&self.voltages[..], &mut self.sources[..]);
+        let (levels, screen) = (&scratch.levels[..], limits.screen(simd));
+        sources[0].store(C32::zero(simd));
+        let nodes = sources.iter_mut().zip(voltages).zip(levels).skip(1);
+        for (((source, voltage), level), cell) in nodes.zip(&cells[mesh.sections.clone()]) {
+            let mut term = cell.flow.load(simd).mul_conj(cell.price.load(simd));
+            term.re -= level.load(simd) * cell.pressure.load(simd) * 2.0;
+            source.store(over(term, voltage.load(simd)));
         }
-        let screen = limits.screen(simd);
-        self.flows.clear();
-        for (link, place) in mesh.links.iter().zip(model.sections.len()..) {
-            let mut flow = C32s::ZERO;
-            for (half, voltages) in self.voltages.iter().enumerate() {
-                let (from, to) = (voltages[link.from].load(simd), voltages[link.to].load(simd));
-                store(
-                    &mut flow,
-                    half,
-                    to.mul_conj(from.mul_add(link.from_gain, to * -link.admittance)),
-                );
-            }
-            self.flows.push(flow);
-            let voltage = cells[link.to].voltage.load(simd);
-            let heaviest = self.inside.walk(model, link, flow.load(simd), cells);
-            limits.note_current(screen, place, heaviest, voltage);
-            let Some(current) = limits.currents.get_mut(place) else {
-                continue;
-            };
-            let toll = current.price_of_power(link.rating, voltage);
-            for (half, tolls) in self.tolls.iter_mut().enumerate() {
-                let toll = widen(toll, half).mul_conj(self.voltages[half][link.to].load(simd));
-                tolls[link.from].accumulate(toll * -link.from_gain);
-                tolls[link.to].accumulate(toll * link.admittance);
+        let mut walker = scratch.inside.walker(simd, model, mesh, levels);
+        for ((link, flow), place) in mesh
+            .links
+            .iter()
+            .zip(&mut self.flows)
+            .zip(mesh.places.clone())
+        {
+            let (to, level) = (voltages[link.to].load(simd), levels[link.to].load(simd));
+            let sign = if link.from > link.to { 1.0 } else { -1.0 };
+            let difference = scratch.differences[link.entry].load(simd) * sign;
+            let delivered = to.mul_conj(difference.mul_add(link.gain, to * link.idle_current));
+            flow.store(delivered);
+            limits.note_current(screen, place, walker.walk(link, delivered), level);
+        }
+        walker.note_voltages(screen, mesh, limits);
+        for (link, place) in mesh.links.iter().zip(mesh.places.clone()) {
+            if let Some(current) = limits.currents.get_mut(place) {
+                let toll = current.price_of_power(link.rating, levels[link.to].load(simd));
+                let toll = toll.mul_conj(voltages[link.to].load(simd));
+                sources[link.from].accumulate(toll * -link.gain);
+                sources[link.to].accumulate(toll * (link.gain - link.idle_current));
             }
         }
-        let lift = limits.aim.lift.load(simd);
-        self.inside
-            .note_voltages(screen, lift, model, cells, limits);
+        let (root, along) = (&mut cells[mesh.root], voltages[0].re.load(simd));
+        let (price, supplied) = (root.price.load(simd), self.supplied.load(simd));
+        let lacking = mesh.solver.eliminate::<S, true>(sources, price * along);
+        root.flow.accumulate(supplied);
+        root.pressure.accumulate(
+            lacking.re.mul_add(along, price.dot(supplied)) / (levels[0].load(simd) * 2.0),
+        );
     }
 
+    /// Carries w and λ out from the root. Returns the most that any w moved.
     #[inline(always)]
-    fn improve_prices<S: Simd>(&mut self, simd: S, mesh: &Mesh, cells: &mut [Cell], half: usize) {
-        let voltages = &self.voltages[half];
-        for (index, (source, cell)) in self.work.iter_mut().zip(&*cells).enumerate() {
-            let mut term = cell.flow.load(simd).mul_conj(cell.price.load(simd));
-            term.re -= cell.voltage.load(simd) * cell.pressure.load(simd) * 2.0;
-            source.store(
-                widen(term, half) * inverse(voltages[index].load(simd))
-                    + self.tolls[half][index].load(simd),
-            );
+    pub fn spread<S: Simd>(&mut self, simd: S, mesh: &Mesh, cells: &mut [Cell]) -> F32<S> {
+        let (level, price) = (
+            cells[mesh.root].voltage.load(simd),
+            cells[mesh.root].price.load(simd),
+        );
+        mesh.solver
+            .substitute_transposed(&mut self.sources, price * self.voltages[0].re.load(simd));
+        let (nodes, mut moved) = (
+            self.sources.iter().zip(&self.voltages).zip(&mesh.scales),
+            splat(simd, 0.0),
+        );
+        for (((solved, voltage), &scale), cell) in
+            nodes.skip(1).zip(&mut cells[mesh.sections.clone()])
+        {
+            let own = level.mul_sub(scale, cell.fall.load(simd)).max(COLLAPSE);
+            moved = moved.max((own - cell.voltage.load(simd)).abs());
+            cell.voltage.store(own);
+            cell.price
+                .store(over(solved.load(simd), voltage.load(simd).conj()));
         }
-        let interface = widen(cells[0].price.load(simd), half) * voltages[0].load(simd);
-        mesh.transposed
-            .solve_lanes(simd, &mut self.work, interface.into());
-        for ((solved, voltage), cell) in self.work.iter().zip(voltages).zip(cells).skip(1) {
-            store(
-                &mut cell.price,
-                half,
-                solved.load(simd).mul_conj(inverse(voltage.load(simd))),
-            );
-        }
+        moved
     }
 }

@@ -1,41 +1,54 @@
-//! The meshed core: the interface, the loops, and the paths between them.
+//! The meshes: parts of the core that each hang from one node, their **root**.
 //!
-//! The trees enter it as loads, with their responses. Its state is evaluated exactly, in complex
-//! voltages ([`flow`]), and its step is solved by block elimination ([`step`]).
+//! The trees enter a mesh as loads, with their responses, and the mesh enters its root in the same
+//! way. Its state is evaluated exactly, in complex voltages ([`flow`]), and its step is solved by
+//! block elimination ([`step`]).
 
 mod block;
 pub mod flow;
+mod fronts;
 mod inside;
+mod solver;
 pub mod step;
+
+use std::ops::Range;
 
 use grid::{Branch, Bus, Complex, Factor, Network, PowerFlow, narrow};
 use num_complex::Complex32;
 
-use crate::model::{CoreLine, Line, Nodes};
+use crate::model::{CoreLine, Line, MeshNodes, Nodes};
+use fronts::Fronts;
+use solver::Solver;
 
-/// The core's topology. Its nodes are in elimination order, from the last to the first.
+/// A mesh's topology. Its root is its node 0, and its sections are its other nodes.
+///
+/// A node's complex voltage is kept as a multiple `x` of the one that it has at no load.
 pub struct Mesh {
+    pub root: usize,
+    pub sections: Range<usize>,
     pub links: Vec<Link>,
-    /// The admittance matrix of the series impedances, and its transpose.
-    factor: Factor,
-    transposed: Factor,
-    /// The direction of each node's voltage at no load.
-    phases: Vec<Complex>,
+    /// Those of the links' current limits.
+    pub places: Range<usize>,
+    /// For each node, `w` over `|x|²`.
+    scales: Vec<f32>,
+    solver: Solver,
+    fronts: Fronts,
 }
 
-/// A line of the core.
+/// A line of a mesh.
 pub struct Link {
     /// Its branches, from the `to` end back, and the buses between them.
     pub lines: Vec<Line>,
     stops: Vec<Stop>,
-    /// Their joint impedance, and their least rating.
+    /// Their joint impedance, its inverse, and their least rating.
     impedance: Complex32,
-    pub rating: f32,
+    admittance: Complex32,
+    rating: f32,
     from: usize,
-    pub to: usize,
-    /// The series current is `from_gain * v_from - admittance * v_to`.
-    from_gain: Complex,
-    admittance: Complex,
+    to: usize,
+    /// It delivers `x_to conj(gain (x_from − x_to) + idle_current x_to)`.
+    gain: Complex32,
+    idle_current: Complex32,
     /// The entry of the factor that joins its ends.
     entry: usize,
 }
@@ -43,25 +56,39 @@ pub struct Link {
 /// A bus inside a line.
 struct Stop {
     member: usize,
-    /// The node whose price it shares.
+    /// Its floor, and its ceiling.
+    limits: [f32; 2],
+    /// The node whose price it shares, and that node's section.
+    owner: usize,
     section: usize,
     /// Of what it draws, the part that the line's `to` end stands in for.
     share: Complex32,
 }
 
-impl Mesh {
-    /// `member_nodes` has the node of each member.
-    pub fn new(network: &Network, nodes: &Nodes, member_nodes: &[usize]) -> Self {
-        let Nodes {
-            core_lines, core, ..
-        } = nodes;
-        let mut members = vec![0; nodes.nodes.len()];
-        for (member, &node) in member_nodes.iter().enumerate() {
-            members[node] = member;
+impl MeshNodes {
+    /// A node's number within the mesh.
+    fn local(&self, node: usize) -> usize {
+        if node == self.root {
+            0
+        } else {
+            node + 1 - self.nodes.start
         }
+    }
+}
+
+impl Mesh {
+    /// `members` has each node's member, and `first_place` is the current limit of the core's first line.
+    pub fn new(
+        network: &Network,
+        nodes: &Nodes,
+        own: &MeshNodes,
+        members: &[usize],
+        first_place: usize,
+    ) -> Self {
+        let lines = &nodes.core_lines[own.lines.clone()];
         let series = |line: &CoreLine| Branch {
-            from: line.from,
-            to: line.to,
+            from: own.local(line.from),
+            to: own.local(line.to),
             // A trace of resistance keeps a capacitor from cancelling a reactance exactly.
             impedance: line.impedance + 1e-9 * line.impedance.norm(),
             tap: line.tap,
@@ -72,68 +99,71 @@ impl Mesh {
             shunt: Complex::ZERO,
             ..network.buses[0].clone()
         };
-        let mut part = Network {
+        let part = Network {
             base_mva: network.base_mva,
-            buses: vec![bus; *core],
-            branches: core_lines.iter().map(series).collect(),
-            core: *core,
+            buses: vec![bus; own.nodes.len() + 1],
+            branches: lines.iter().map(series).collect(),
+            core: own.nodes.len() + 1,
         };
-        let factorise = |part: &Network| {
-            PowerFlow::new(part)
-                .expect("resistance keeps every pivot from zero")
-                .factor
-        };
-        let factor = factorise(&part);
-        let links = part
-            .branches
-            .iter()
-            .zip(core_lines)
-            .map(|(branch, line)| Link::new(line, stops(line, nodes, &members), branch, &factor))
-            .collect();
-        for branch in &mut part.branches {
-            branch.tap = branch.tap.conj();
-        }
+        let factor = PowerFlow::new(&part)
+            .expect("resistance keeps every pivot from zero")
+            .factor;
+        let link =
+            |(branch, line)| Link::new(line, stops(line, nodes, own, members), branch, &factor);
+        let links: Vec<Link> = part.branches.iter().zip(lines).map(link).collect();
         Self {
-            links,
-            phases: factor
+            root: own.root,
+            sections: own.nodes.clone(),
+            places: first_place + own.lines.start..first_place + own.lines.end,
+            scales: factor
                 .no_load
                 .iter()
-                .map(|voltage| Complex::cis(voltage.arg()))
+                .map(|it| it.norm_sqr() as f32)
                 .collect(),
-            transposed: factorise(&part),
-            factor,
+            solver: Solver::new(&factor),
+            fronts: Fronts::new(&factor, &links),
+            links,
+        }
+    }
+
+    #[inline(always)]
+    fn section(&self, node: usize) -> usize {
+        if node == 0 {
+            self.root
+        } else {
+            self.sections.start + node - 1
         }
     }
 }
 
 impl Link {
     fn new(line: &CoreLine, stops: Vec<Stop>, branch: &Branch, factor: &Factor) -> Self {
-        let admittance = branch.impedance.inv();
+        let (from, to, admittance) = (branch.from, branch.to, branch.impedance.inv());
+        let [sending, receiving] = [factor.no_load[from] / branch.tap, factor.no_load[to]];
         Self {
             lines: line.lines.clone(),
             stops,
             impedance: narrow(line.impedance),
+            admittance: narrow(admittance),
             rating: line.rating,
-            from: branch.from,
-            to: branch.to,
-            from_gain: admittance / branch.tap,
-            admittance,
-            entry: entry(
-                factor,
-                branch.from.max(branch.to),
-                branch.from.min(branch.to),
-            ),
+            from,
+            to,
+            gain: narrow(receiving.conj() * admittance * sending),
+            idle_current: narrow(receiving.conj() * admittance * (sending - receiving)),
+            entry: entry(factor, from.max(to), from.min(to)),
         }
     }
 }
 
 /// The shares leave the voltages at the line's ends as they were.
-fn stops(line: &CoreLine, nodes: &Nodes, members: &[usize]) -> Vec<Stop> {
+fn stops(line: &CoreLine, nodes: &Nodes, own: &MeshNodes, members: &[usize]) -> Vec<Stop> {
     let mut share = Complex32::ONE;
     let stop = |(&node, passed): (&usize, &Line)| {
         share -= (passed.impedance / narrow(line.impedance)).conj();
         Stop {
             member: members[node],
+            limits: nodes.nodes[node].limits,
+            owner: own.local(nodes.nodes[node].parent),
             section: nodes.nodes[node].parent,
             share,
         }
@@ -142,10 +172,14 @@ fn stops(line: &CoreLine, nodes: &Nodes, members: &[usize]) -> Vec<Stop> {
 }
 
 /// The index of the entry that joins two neighbours.
-#[inline(always)]
 fn entry(factor: &Factor, high: usize, low: usize) -> usize {
     factor.starts[high]
         + factor
             .entries_of(high)
             .partition_point(|entry| entry.bus < low)
+}
+
+/// A node's parent in the tree of elimination: the neighbour that goes next.
+fn parent(factor: &Factor, node: usize) -> usize {
+    factor.entries_of(node).last().map_or(0, |entry| entry.bus)
 }

@@ -1,4 +1,4 @@
-//! The core's step, by elimination of 4×4 blocks in the order of its admittance matrix.
+//! A mesh's step, by elimination of 4×4 blocks in the order of its admittance matrix.
 //!
 //! A node's unknowns are ξ, the conjugate of its relative change in voltage, and its change in price
 //! dλ. The power that node k sends into a line to node j changes by `J_kj (ξ_k − ξ_j)`, plus a term
@@ -12,197 +12,260 @@
 //! Elimination keeps that form. No diagonal is formed by subtraction, so `f32` is enough even
 //! beside very short lines.
 
-use grid::lanes::{C32, C32s, F32, Simd, prelude::*};
-use grid::narrow;
+use grid::lanes::{C32, F32, F32s, Simd, prelude::*};
 
 use super::block::{Block, Vector, load};
 use super::flow::Flow;
-use super::{Link, Mesh, entry};
+use super::fronts::FrontLine;
+use super::{Link, Mesh};
 use crate::algebra::{Matrix, Symmetric, scale_add, splat};
 use crate::limits::Limits;
-use crate::model::Model;
-use crate::response::Toll;
+use crate::response::{Response, Responses, Toll};
 use crate::tree::Cell;
 
-#[derive(Default)]
+/// One mesh's elimination.
 pub struct Step {
-    /// In each block, the first row and column belong to ξ.
-    grounds: Vec<Block>,
-    /// One for each entry of the factor. Elimination divides it by its node's pivot.
-    weights: Vec<Block>,
-    /// The sources, and in the end the solution.
+    /// Each weight over its node's pivot, in the order of the fronts' neighbours.
+    shares: Vec<Block>,
+    /// By node: the sources, and in the end the solution.
     values: Vec<Vector>,
 }
 
-/// The cost on the change in a line's flow.
-#[inline(always)]
-fn toll<S: Simd>(simd: S, link: &Link, place: usize, cells: &[Cell], limits: &Limits) -> Toll<S> {
-    let price = cells[link.from].price.load(simd) + cells[link.to].price.load(simd);
-    let losses = price.dot(C32::splat(simd, link.impedance)).abs();
-    match limits.currents.get(place) {
-        Some(current) => current.toll(losses),
-        None => Toll {
-            force: C32::zero(simd),
-            curvature: Symmetric::uniform(losses),
-        },
+/// Working space that the meshes share. In each block, the first row and column belong to ξ.
+pub struct Waiting {
+    /// The grounds and weights that wait for their nodes' turn. All are zero between eliminations.
+    blocks: Vec<Block>,
+    /// One front's shares. Reading them back from their mesh's list would wait for memory.
+    shares: Vec<Block>,
+}
+
+/// A mesh as it was last evaluated.
+#[derive(Clone, Copy)]
+pub struct Evaluated<'a> {
+    pub mesh: &'a Mesh,
+    pub flow: &'a Flow,
+    pub cells: &'a [Cell],
+}
+
+impl Waiting {
+    pub fn new(meshes: &[Mesh]) -> Self {
+        let slots = meshes.iter().map(|mesh| mesh.fronts.slots).max();
+        let fronts = meshes.iter().flat_map(|mesh| &mesh.fronts.fronts);
+        let widest = fronts.map(|front| front.neighbours.len()).max();
+        let [blocks, shares] = [slots, widest].map(|it| vec![Block::default(); it.unwrap_or(0)]);
+        Self { blocks, shares }
     }
 }
 
-/// The change in a line's flow for each unit of `ξ_from − ξ_to`.
+impl Evaluated<'_> {
+    #[inline(always)]
+    fn cell(&self, node: usize) -> &Cell {
+        &self.cells[self.mesh.section(node)]
+    }
+
+    /// The cost on the change in a line's flow.
+    #[inline(always)]
+    fn toll<S: Simd>(&self, simd: S, link: &Link, place: usize, limits: &Limits) -> Toll<S> {
+        let price = self.cell(link.from).price.load(simd) + self.cell(link.to).price.load(simd);
+        let losses = price.dot(C32::splat(simd, link.impedance)).abs();
+        match limits.currents.get(place) {
+            Some(current) => current.toll(losses),
+            None => Toll {
+                force: C32::zero(simd),
+                curvature: Symmetric::uniform(losses),
+            },
+        }
+    }
+
+    /// The change in a line's flow for each unit of `ξ_from − ξ_to`.
+    #[inline(always)]
+    fn conductance<S: Simd>(&self, link: &Link, flow: C32<S>) -> C32<S> {
+        let (simd, level) = (flow.re.simd, &self.cell(link.to).voltage);
+        scale_add(
+            C32::splat(simd, link.admittance.conj()),
+            level.load(simd),
+            flow,
+        )
+    }
+
+    /// Adds a line's weight, and its part of its ends' grounds and sources.
+    #[inline(always)]
+    fn join<S: Simd>(
+        &self,
+        simd: S,
+        line: &FrontLine,
+        limits: &Limits,
+        blocks: &mut [Block],
+        values: &mut [Vector],
+    ) {
+        let (link, flow) = (
+            &self.mesh.links[line.link],
+            self.flow.flows[line.link].load(simd),
+        );
+        let toll = self.toll(simd, link, self.mesh.places.start + line.link, limits);
+        // The sending end's conductance differs from the receiving end's by the line's losses.
+        let excess = flow.conj() * (link.admittance.conj() * link.impedance) - flow;
+        let forward = Matrix::times(self.conductance(link, flow));
+        let (excess, back) = (Matrix::times(excess), forward.transpose());
+        let (high, low) = if link.from > link.to {
+            (forward + excess, forward)
+        } else {
+            (forward, forward + excess)
+        };
+        let weight = &mut blocks[line.weight];
+        weight.add(0, 0, back * (toll.curvature.full() * forward));
+        weight.add(0, 1, low.transpose());
+        weight.add(1, 0, high);
+        blocks[line.from].add(0, 1, excess.transpose());
+        blocks[line.to].add(0, 1, -excess.transpose());
+        values[link.from][0].accumulate(-(back * toll.force));
+        values[link.to][0].accumulate(back * toll.force);
+    }
+}
+
+/// Adds what hangs from a node to its ground and source.
 #[inline(always)]
-fn conductance<S: Simd>(link: &Link, flow: C32<S>, cells: &[Cell]) -> C32<S> {
-    let simd = flow.re.simd;
-    scale_add(
-        C32::splat(simd, narrow(link.admittance.conj())),
-        cells[link.to].voltage.load(simd),
-        flow,
-    )
+fn add_response<S: Simd>(
+    response: Response<S>,
+    cell: &Cell,
+    ground: &mut Block,
+    source: &mut Vector,
+) {
+    let simd = response.push.simd;
+    let level = cell.voltage.load(simd) * 2.0;
+    let coupling = response.coupling * level - cell.flow.load(simd) * 2.0;
+    let [[stiffness, upper], [lower, compliance]] = &mut ground.0;
+    stiffness.0[0]
+        .re
+        .accumulate(response.stiffness * (level * level));
+    upper.0[0].re.accumulate(coupling.re);
+    upper.0[1].re.accumulate(coupling.im);
+    lower.0[0].accumulate(coupling);
+    compliance.store(compliance.load(simd) - response.compliance.full());
+    source[0].re.accumulate(response.push * -level);
+    source[1].accumulate(-response.drift);
 }
 
 impl Step {
-    /// Eliminates the core, and leaves the whole area's drift and compliance in the interface's cell.
+    pub fn new(mesh: &Mesh) -> Self {
+        Self {
+            shares: vec![Block::default(); mesh.fronts.neighbours.len()],
+            values: vec![Vector::default(); mesh.scales.len()],
+        }
+    }
+
+    /// Returns the mesh's response at its root, given those of what hangs from its other nodes.
     #[inline(always)]
     pub fn eliminate<S: Simd>(
         &mut self,
         simd: S,
-        model: &Model,
-        mesh: &Mesh,
-        flows: &[C32s],
-        cells: &mut [Cell],
+        state: Evaluated,
+        responses: &[Responses],
         limits: &Limits,
-    ) {
-        self.assemble(simd, model, mesh, flows, cells, limits);
-        let factor = &mesh.factor;
-        for node in (1..model.core).rev() {
-            let (neighbours, first) = (factor.entries_of(node), factor.starts[node]);
-            let (earlier, weights) = self.weights.split_at_mut(first);
-            let (grounds, rest) = self.grounds.split_at_mut(node);
-            let ground = &rest[0];
-            let mut pivot = ground.load(simd);
-            for weight in &weights[..neighbours.len()] {
-                pivot = pivot.plus(weight.load(simd));
+        waiting: &mut Waiting,
+    ) -> Response<S> {
+        let (fronts, blocks, values) = (
+            &state.mesh.fronts,
+            &mut waiting.blocks[..],
+            &mut self.values[..],
+        );
+        values.fill(Vector::default());
+        let mut targets = fronts.targets.iter();
+        for front in &fronts.fronts {
+            for line in &fronts.lines[front.lines.clone()] {
+                state.join(simd, line, limits, blocks, values);
             }
-            let (inverse, source) = (pivot.inverse(), load(simd, &self.values[node]));
-            self.values[node] = Vector::default();
-            inverse.apply(source, &mut self.values[node]);
-            for (place, high) in neighbours.iter().enumerate().rev() {
-                let (others, rest) = weights.split_at_mut(place);
-                let share = &mut rest[0];
-                share.multiply(simd, &inverse);
-                grounds[high.bus].add_product(simd, share, ground);
-                (share.load(simd).transpose()).apply(source, &mut self.values[high.bus]);
-                for (low, weight) in neighbours.iter().zip(&*others) {
-                    earlier[entry(factor, high.bus, low.bus)].add_product(simd, share, weight);
+            let (response, cell) = (responses[front.node - 1].load(simd), state.cell(front.node));
+            add_response(
+                response,
+                cell,
+                &mut blocks[front.ground],
+                &mut values[front.node],
+            );
+            let neighbours = &fronts.neighbours[front.neighbours.clone()];
+            let shares = &mut waiting.shares[..neighbours.len()];
+            let mut pivot = blocks[front.ground].load(simd);
+            for &(_, weight) in neighbours {
+                pivot = pivot.plus(blocks[weight as usize].load(simd));
+            }
+            let inverse = pivot.inverse();
+            for (share, &(_, weight)) in shares.iter_mut().zip(neighbours) {
+                share.set_product(simd, &inverse, &blocks[weight as usize]);
+            }
+            let source = load(simd, &values[front.node]);
+            values[front.node] = Vector::default();
+            inverse.apply(source, &mut values[front.node]);
+            let kept = &mut self.shares[front.neighbours.clone()];
+            for ((share, kept), &(node, _)) in shares.iter().zip(kept).zip(neighbours) {
+                *kept = *share;
+                (share.load(simd).transpose()).apply(source, &mut values[node as usize]);
+            }
+            let weights = neighbours[..neighbours.len() - 1]
+                .iter()
+                .map(|it| it.1 as usize);
+            for (first, slot) in std::iter::once(front.ground).chain(weights).enumerate() {
+                let right = blocks[slot].take(simd);
+                for (share, &target) in shares[first..].iter().zip(&mut targets) {
+                    blocks[target as usize].add_product(simd, share, &right);
                 }
             }
+            blocks[neighbours[neighbours.len() - 1].1 as usize].take(simd);
         }
-        let response = &mut cells[0].response;
-        response.drift.store(-self.values[0][1].load(simd));
-        response
-            .compliance
-            .store(Symmetric::of(-self.grounds[0].0[1][1].load(simd)));
-    }
-
-    #[inline(always)]
-    fn assemble<S: Simd>(
-        &mut self,
-        simd: S,
-        model: &Model,
-        mesh: &Mesh,
-        flows: &[C32s],
-        cells: &[Cell],
-        limits: &Limits,
-    ) {
-        self.grounds.resize(model.core, Block::default());
-        self.values.resize(model.core, Vector::default());
-        self.weights.clear();
-        self.weights
-            .resize(mesh.factor.entries.len(), Block::default());
-        let zero = C32::zero(simd);
-        for (node, (ground, source)) in self.grounds.iter_mut().zip(&mut self.values).enumerate() {
-            let (response, level) = (
-                cells[node].response.load(simd),
-                cells[node].voltage.load(simd) * 2.0,
-            );
-            let coupling = Matrix(
-                response.coupling * level - cells[node].flow.load(simd) * 2.0,
-                zero,
-            );
-            ground.0[0][0].store(Matrix(
-                C32::new(response.stiffness * (level * level), zero.im),
-                zero,
-            ));
-            ground.0[0][1].store(coupling.transpose());
-            ground.0[1][0].store(coupling);
-            ground.0[1][1].store(-response.compliance.full());
-            source[0].store(C32::new(response.push * -level, splat(simd, 0.0)));
-            source[1].store(-response.drift);
-        }
-        for ((link, flow), place) in mesh.links.iter().zip(flows).zip(model.sections.len()..) {
-            let (toll, flow) = (toll(simd, link, place, cells, limits), flow.load(simd));
-            // The sending end's conductance differs from the receiving end's by the line's losses.
-            let excess = flow.conj() * narrow(link.admittance.conj() / link.admittance) - flow;
-            let forward = Matrix::times(conductance(link, flow, cells));
-            let (excess, back) = (Matrix::times(excess), forward.transpose());
-            let (high, low) = if link.from > link.to {
-                (forward + excess, forward)
-            } else {
-                (forward, forward + excess)
-            };
-            let weight = &mut self.weights[link.entry];
-            weight.add(0, 0, back * (toll.curvature.full() * forward));
-            weight.add(0, 1, low.transpose());
-            weight.add(1, 0, high);
-            self.grounds[link.from].add(0, 1, excess.transpose());
-            self.grounds[link.to].add(0, 1, -excess.transpose());
-            self.values[link.from][0].accumulate(-(back * toll.force));
-            self.values[link.to][0].accumulate(back * toll.force);
+        let [[stiffness, _], [coupling, compliance]] = blocks[0].take(simd).0;
+        let ([push, drift], inverse) = (
+            load(simd, &values[0]),
+            (state.cell(0).voltage.load(simd) * 2.0).recip(),
+        );
+        Response {
+            drift: -drift,
+            compliance: Symmetric::of(-compliance),
+            coupling: (coupling.0 + state.flow.supplied.load(simd) * 2.0) * inverse,
+            push: -push.re * inverse,
+            stiffness: stiffness.0.re * inverse * inverse,
         }
     }
 
-    /// Carries the interface's step through the core, and moves its lines' multipliers.
+    /// Carries the root's step in price and voltage to the other nodes' `changes` and `leans`, and
+    /// moves the lines' multipliers.
     #[inline(always)]
     pub fn substitute<S: Simd>(
         &mut self,
         share: F32<S>,
-        model: &Model,
-        mesh: &Mesh,
-        flow: &mut Flow,
-        cells: &mut [Cell],
+        state: Evaluated,
+        (price, voltage): (C32<S>, F32<S>),
+        changes: &mut [Responses],
+        leans: &mut [F32s],
         limits: &mut Limits,
     ) {
-        let (simd, factor) = (share.simd, &mesh.factor);
-        self.values[0] = [C32s::ZERO, cells[0].change(simd).0.into()];
-        for (node, cell) in cells[..model.core].iter_mut().enumerate().skip(1) {
-            let mut value = self.values[node];
-            for (neighbour, weight) in factor
-                .entries_of(node)
+        let (simd, mesh, values) = (share.simd, state.mesh, &mut self.values[..]);
+        let rise = voltage / (state.cell(0).voltage.load(simd) * 2.0);
+        values[0] = [C32::new(rise, splat(simd, 0.0)).into(), price.into()];
+        for front in mesh.fronts.fronts.iter().rev() {
+            let (mut value, own) = (values[front.node], front.neighbours.clone());
+            for (&(node, _), weight) in mesh.fronts.neighbours[own.clone()]
                 .iter()
-                .zip(&self.weights[factor.starts[node]..])
+                .zip(&self.shares[own])
             {
-                (weight.load(simd)).apply(load(simd, &self.values[neighbour.bus]), &mut value);
+                (weight.load(simd)).apply(load(simd, &values[node as usize]), &mut value);
             }
-            self.values[node] = value;
-            let voltage = value[0].re.load(simd) * cell.voltage.load(simd) * 2.0;
-            cell.advance(value[1].load(simd), voltage, share);
-            cell.price.accumulate(value[1].load(simd) * share);
-            let change = value[0].load(simd).conj() * share;
-            flow.advance(node, change * (splat(simd, 0.1) / change.norm().max(0.1)));
+            values[front.node] = value;
+            let ([relative, price], level) = (
+                load(simd, &value),
+                state.cell(front.node).voltage.load(simd),
+            );
+            changes[front.node - 1].set_change(price, relative.re * level * 2.0);
+            leans[mesh.section(front.node)].accumulate((relative.im * -share).min(0.1).max(-0.1));
         }
         for ((link, flow), place) in mesh
             .links
             .iter()
-            .zip(&flow.flows)
-            .zip(model.sections.len()..)
+            .zip(&state.flow.flows)
+            .zip(mesh.places.clone())
         {
             if let Some(current) = limits.currents.get_mut(place) {
-                let difference =
-                    self.values[link.from][0].load(simd) - self.values[link.to][0].load(simd);
-                current.step(
-                    link.rating,
-                    difference * conductance(link, flow.load(simd), cells),
-                    share,
-                );
+                let difference = values[link.from][0].load(simd) - values[link.to][0].load(simd);
+                let change = difference * state.conductance(link, flow.load(simd));
+                current.step(link.rating, change, share);
             }
         }
     }

@@ -7,11 +7,11 @@ use grid::{Branch, Complex, Day};
 
 /// The most that a stretch's impedance times its power may be, per unit. Sharing its buses' power
 /// between the nodes errs by about a thirtieth of that, as a share of the power.
-const MOST_SWING: f64 = 0.03;
+const MOST_SWING: f64 = 0.05;
 /// The same, times the percentage of the area's flexibility that it holds. That is the cost of one price.
 const MOST_SHARED_SWING: f64 = 0.024;
 /// A span has one multiplier, which serves only lines whose ratings are this alike.
-const ALIKE: f64 = 1.1;
+const ALIKE: f64 = 2.0;
 /// The periods whose powers size the stretches.
 const SAMPLED_PERIODS: usize = 8;
 
@@ -30,13 +30,13 @@ pub struct Chains {
 
 /// The most power that a bus draws or gives, and the part of that which is flexible.
 #[derive(Clone, Copy, Default)]
-struct Size {
+pub struct Size {
     power: f64,
-    flexibility: f64,
+    pub flexibility: f64,
 }
 
 impl Chains {
-    pub fn new(day: &Day, in_core: &[bool]) -> Self {
+    pub fn new(day: &Day, in_core: &[bool], sizes: &[Size]) -> Self {
         let branches = &day.network.branches;
         let mut touching = vec![Vec::new(); in_core.len()];
         for (index, branch) in branches.iter().enumerate() {
@@ -54,10 +54,9 @@ impl Chains {
         let mut owners = Vec::from_iter(0..in_core.len());
         let spans = |is_inside: &[bool]| spans(branches, &touching, is_inside, is_looped);
         if is_inside.contains(&true) {
-            let sizes = sizes(day);
             for chain in spans(&is_inside) {
-                for stretch in chain.stretches(branches, &sizes) {
-                    let middle = middle(stretch, &sizes);
+                for stretch in chain.stretches(branches, sizes) {
+                    let middle = middle(stretch, sizes);
                     stretch.iter().for_each(|&bus| owners[bus] = middle);
                     is_inside[middle] = false;
                 }
@@ -141,7 +140,7 @@ fn middle(stretch: &[usize], sizes: &[Size]) -> usize {
 }
 
 /// By bus. Flexibility is in percent of the area's.
-fn sizes(day: &Day) -> Vec<Size> {
+pub fn sizes(day: &Day) -> Vec<Size> {
     let mut sizes = vec![Size::default(); day.network.buses.len()];
     let mut ranges = vec![0.0; day.devices.len()];
     for period in (0..day.periods).step_by(day.periods.div_ceil(SAMPLED_PERIODS)) {

@@ -11,10 +11,10 @@ const SMALL_SHARE: f32 = 0.002;
 #[derive(Clone, Copy)]
 pub struct Device {
     /// Among the day's flexible devices.
-    pub index: usize,
-    pub member: usize,
-    pub section: usize,
-    pub store: Option<usize>,
+    pub index: u32,
+    pub member: u32,
+    pub section: u32,
+    pub store: Option<u32>,
     /// Its least and most Q.
     pub q_range: Complex32,
     pub s_max: f32,
@@ -25,7 +25,7 @@ pub struct Device {
     /// Whether it is so small that a rectangle within its limits may stand in for them.
     pub is_small: bool,
     /// Where its position is kept if it moves alone. The sections have the first slots.
-    pub slot: usize,
+    pub slot: u32,
 }
 
 /// `buses` has each member's bus, and `widest` each device's least and most P in the whole day.
@@ -39,17 +39,17 @@ pub fn place(
     let mut places = vec![(0, 0); day.network.buses.len()];
     for (index, section) in sections.iter().enumerate() {
         for member in section.members.clone() {
-            places[buses[member]] = (member, index);
+            places[buses[member]] = (member as u32, index as u32);
         }
     }
     let place = |(index, device): (usize, &Flexible)| {
         let room = device.s_max.powi(2) - device.q_max.max(-device.q_min).powi(2);
         let p_at_full_q = room.clamp(0.0, 1e18).sqrt() as f32;
         Device {
-            index,
+            index: index as u32,
             member: places[device.bus].0,
             section: places[device.bus].1,
-            store: device.store,
+            store: device.store.map(|store| store as u32),
             q_range: Complex32::new(device.q_min as f32, device.q_max as f32),
             s_max: device.s_max as f32,
             p_at_full_q,
@@ -61,7 +61,7 @@ pub fn place(
     let mut devices: Vec<Device> = day.devices.iter().enumerate().map(place).collect();
     // Rings keep positions up to the last slot in use, so the likeliest singles come first.
     devices.sort_by_key(|device| (device.is_boxed, device.is_small));
-    for (device, slot) in devices.iter_mut().zip(sections.len()..) {
+    for (device, slot) in devices.iter_mut().zip(sections.len() as u32..) {
         device.slot = slot;
     }
     devices.sort_by_key(|device| device.member);

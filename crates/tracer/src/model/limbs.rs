@@ -17,7 +17,6 @@ const CORE_SHARE: f32 = 0.5;
 pub struct Limb {
     pub section: usize,
     pub depth: usize,
-    pub children: usize,
     /// From its parent, and from the interface.
     pub impedance: Complex32,
     pub path: Complex32,
@@ -63,10 +62,7 @@ pub fn limbs(nodes: &Nodes, sections: &[Section]) -> (Vec<Limb>, Vec<usize>) {
             path: limb.path + child.impedance,
             ..*child
         }));
-        limbs.push(Limb {
-            children: children[limb.section].len(),
-            ..limb
-        });
+        limbs.push(limb);
     }
     limbs.reverse();
     (limbs, ties)

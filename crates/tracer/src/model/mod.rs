@@ -7,6 +7,8 @@ mod bounds;
 mod chains;
 mod devices;
 mod fold;
+mod groups;
+mod levels;
 mod limbs;
 mod nodes;
 mod pairs;
@@ -20,12 +22,16 @@ use crate::mesh::Mesh;
 use bounds::{Bounds, Extremes};
 pub(crate) use devices::Device;
 use fold::Folded;
+pub(crate) use levels::Level;
 pub(crate) use limbs::Limb;
 use nodes::Node;
-pub(crate) use nodes::{CoreLine, Line, Nodes};
+pub(crate) use nodes::{CoreLine, Line, MeshNodes, Nodes};
 pub(crate) use pairs::Pairs;
 use sections::Sections;
 pub(crate) use sections::{Member, Section};
+
+/// The most that a trunk may cost, as a share of the whole, for steps on it alone to pay.
+const SMALL_TRUNK: f32 = 0.6;
 
 /// What the search knows of a [`Day`]. Threads share one.
 pub struct Model {
@@ -37,7 +43,14 @@ pub struct Model {
     pub(crate) buses: Vec<usize>,
     /// The trees' lines that could reach their ratings.
     pub(crate) lines: Vec<Line>,
-    pub(crate) mesh: Option<Mesh>,
+    pub(crate) meshes: Vec<Mesh>,
+    /// For each line of the meshes, the section whose voltage its current is judged at, and its rating.
+    links: Vec<(usize, f32)>,
+    pub(crate) trunk: Level,
+    pub(crate) grids: Level,
+    pub(crate) whole: Level,
+    /// Whether an iteration on the trunk alone is much cheaper than one on the whole.
+    pub(crate) has_small_trunk: bool,
     pub(crate) limbs: Vec<Limb>,
     /// The places of the current limits that no limb has.
     pub(crate) ties: Vec<usize>,
@@ -98,23 +111,48 @@ impl Model {
             folded.share_out(&mut figures.demand);
             Period {
                 demand: Pairs::new(member_nodes.iter().map(|&node| figures.demand[node])),
-                p_range: Pairs::new(devices.iter().map(|device| figures.p_range[device.index])),
+                p_range: Pairs::new(
+                    devices
+                        .iter()
+                        .map(|device| figures.p_range[device.index as usize]),
+                ),
                 reserves: Vec::new(),
             }
         };
         let periods = figures.into_iter().map(arrange).collect();
-        let mesh = (nodes.core > 1).then(|| Mesh::new(&day.network, &nodes, &member_nodes));
+        let mut node_members = vec![0; nodes.nodes.len()];
+        for (member, &node) in member_nodes.iter().enumerate() {
+            node_members[node] = member;
+        }
+        let mesh = |own| Mesh::new(&day.network, &nodes, own, &node_members, sections.len());
+        let meshes: Vec<Mesh> = nodes
+            .meshes
+            .iter()
+            .filter(|it| !it.lines.is_empty())
+            .map(mesh)
+            .collect();
+        let [trunk, grids, whole] = Level::split(&sections, nodes.core, &meshes);
         let (limbs, ties) = limbs::limbs(&nodes, &sections);
 
         Self {
             devices,
             carried_share: bounds.carried_share(&nodes),
             core: nodes.core,
+            has_small_trunk: trunk.cost(&sections) as f32
+                <= SMALL_TRUNK * whole.cost(&sections) as f32,
+            links: nodes
+                .core_lines
+                .iter()
+                .map(|line| (line.to, line.rating))
+                .collect(),
+            trunk,
+            grids,
+            whole,
             sections,
             members,
             buses,
             lines,
-            mesh,
+            meshes,
             limbs,
             ties,
             periods,
@@ -143,7 +181,7 @@ impl Model {
             ]
         };
         let links = self
-            .mesh
+            .meshes
             .iter()
             .flat_map(|mesh| &mesh.links)
             .map(|link| [0.0, link.lines.iter().map(of_line).fold(0.0, f32::max)]);
@@ -161,15 +199,15 @@ impl Model {
 
     /// How many current limits there are: one for each section, then one for each line of the core.
     pub(crate) fn current_limits(&self) -> usize {
-        self.sections.len() + self.mesh.as_ref().map_or(0, |mesh| mesh.links.len())
+        self.sections.len() + self.links.len()
     }
 
     /// The section whose voltage a current limit is judged at, and its rating.
     #[inline(always)]
     pub(crate) fn current_limit(&self, place: usize) -> (usize, f32) {
-        match (place.checked_sub(self.sections.len()), &self.mesh) {
-            (Some(link), Some(mesh)) => (mesh.links[link].to, mesh.links[link].rating),
-            _ => (place, self.sections[place].rating),
+        match place.checked_sub(self.sections.len()) {
+            Some(link) => self.links[link],
+            None => (place, self.sections[place].rating),
         }
     }
 }

@@ -3,10 +3,14 @@
 //! Within a tree, taps are referred to the tree's top and phase shifts are dropped, which changes
 //! no power and no magnitude.
 
+use std::cmp::Reverse;
+use std::ops::Range;
+
 use grid::{Branch, Complex, Day, Network, narrow};
 use num_complex::Complex32;
 
-use super::chains::{Chains, Span};
+use super::chains::{Chains, Size, Span, sizes};
+use super::groups::Groups;
 
 /// The share of a line's limit that may be given up to save judging its ends one by one.
 const NEGLIGIBLE: f64 = 3e-4;
@@ -21,8 +25,18 @@ pub struct Nodes {
     pub core: usize,
     pub trees: usize,
     pub core_lines: Vec<CoreLine>,
+    /// The trunk's first, and their nodes and lines in the same order.
+    pub meshes: Vec<MeshNodes>,
     /// Each bus's node.
     pub node_of: Vec<usize>,
+}
+
+/// A part of the core that hangs from one node.
+pub struct MeshNodes {
+    pub root: usize,
+    /// Its other nodes, and its lines.
+    pub nodes: Range<usize>,
+    pub lines: Range<usize>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -155,15 +169,42 @@ impl Nodes {
     pub fn new(day: &Day) -> Self {
         let network = &day.network;
         let in_core = in_core(network);
-        let Chains { spans, owners } = Chains::new(day, &in_core);
+        let sizes = match in_core[1..].contains(&true) {
+            true => sizes(day),
+            false => vec![Size::default(); in_core.len()],
+        };
+        let chains = Chains::new(day, &in_core, &sizes);
+        let groups = Groups::new(&chains, held_percents(network, &in_core, &chains, &sizes));
+        let Chains { mut spans, owners } = chains;
+        let group = |span: &Span| {
+            groups.of_bus[span.buses[0]].max(groups.of_bus[span.buses[span.branches.len()]])
+        };
+        // Within a mesh they follow their stops' members, so that a sweep reads those in order.
+        spans.sort_by_key(|span| {
+            (
+                group(span),
+                Reverse(span.buses[0].max(span.buses[span.branches.len()])),
+            )
+        });
         let rank = |bus: usize| usize::from(owners[bus] != bus) + 2 * usize::from(!in_core[bus]);
         let mut order = Vec::from_iter(0..in_core.len());
-        order.sort_by_key(|&bus| rank(bus));
+        order.sort_by_key(|&bus| (rank(bus), groups.of_bus[bus]));
         let [core, trees] = [1, 2].map(|next| order.partition_point(|&bus| rank(bus) < next));
         let mut node_of = vec![0; order.len()];
         for (node, &bus) in order.iter().enumerate() {
             node_of[bus] = node;
         }
+        let mesh = |(index, &root): (usize, &usize)| {
+            let first_node =
+                |index| order[..core].partition_point(|&bus| groups.of_bus[bus] < index);
+            let first_line = |index| spans.partition_point(|span| group(span) < index);
+            MeshNodes {
+                root: node_of[root],
+                nodes: first_node(index).max(1)..first_node(index + 1),
+                lines: first_line(index)..first_line(index + 1),
+            }
+        };
+        let meshes = groups.roots.iter().enumerate().map(mesh).collect();
         let nodes = order
             .iter()
             .map(|&bus| Node {
@@ -178,6 +219,7 @@ impl Nodes {
             nodes,
             core,
             trees,
+            meshes,
             core_lines: (spans
                 .iter()
                 .map(|span| CoreLine::new(network, span, &node_of)))
@@ -245,6 +287,23 @@ impl Nodes {
             self.nodes[index].distance = self.nodes[parent].distance + line.impedance.norm();
         }
     }
+}
+
+/// For each node of the core, the flexibility of its trees and of the buses that share its price.
+fn held_percents(network: &Network, in_core: &[bool], chains: &Chains, sizes: &[Size]) -> Vec<f64> {
+    let mut parents = chains.owners.clone();
+    for branch in network
+        .branches
+        .iter()
+        .filter(|it| !in_core[it.from.max(it.to)])
+    {
+        parents[branch.from.max(branch.to)] = branch.from.min(branch.to);
+    }
+    let mut percents: Vec<f64> = sizes.iter().map(|size| size.flexibility).collect();
+    for (bus, &parent) in parents.iter().enumerate().rev().filter(|it| it.0 != *it.1) {
+        percents[parent] += percents[bus];
+    }
+    percents
 }
 
 /// Whether each bus is in a loop, or on the way to one. Parallel branches count as a loop.

@@ -1,47 +1,37 @@
 //! A list of pairs of numbers, laid out so that sixteen lists can be read as lanes.
 
-use grid::lanes::{C32, F32s, Simd, transposed};
+use grid::lanes::{C32, F32, Simd, prelude::*, transposed};
 use num_complex::Complex32;
 
 use crate::LANES;
+use crate::algebra::splat;
 
 /// The last tile is filled up with zeros.
 #[derive(Default)]
-pub struct Pairs {
-    tiles: Vec<F32s>,
-    len: usize,
-}
+pub struct Pairs(Vec<[f32; 2]>);
 
 impl Pairs {
     pub const IN_TILE: usize = LANES / 2;
 
     pub fn new(pairs: impl ExactSizeIterator<Item = Complex32>) -> Self {
-        let len = pairs.len();
-        let mut tiles = vec![F32s::ZERO; len.div_ceil(Self::IN_TILE)];
-        let places = tiles.iter_mut().flat_map(|tile| tile.0.as_chunks_mut().0);
-        for (place, pair) in places.zip(pairs) {
-            *place = [pair.re, pair.im];
-        }
-        Self { tiles, len }
+        let room = pairs.len().next_multiple_of(Self::IN_TILE);
+        let mut all = Vec::with_capacity(room);
+        all.extend(pairs.map(|pair| [pair.re, pair.im]));
+        all.resize(room, [0.0; 2]);
+        Self(all)
     }
 
     #[inline(always)]
-    pub fn iter(&self) -> impl Iterator<Item = Complex32> {
-        (0..self.len).map(|index| self.get(index))
+    pub fn all(&self) -> &[[f32; 2]] {
+        &self.0
     }
 
+    /// The pairs of one tile, with one list in each lane.
     #[inline(always)]
-    pub fn get(&self, index: usize) -> Complex32 {
-        let (tile, place) = (&self.tiles[index / Self::IN_TILE].0, index % Self::IN_TILE);
-        Complex32::new(tile[2 * place], tile[2 * place + 1])
-    }
-
-    /// The pairs from `first`, which starts a tile, with one list in each lane.
-    #[inline(always)]
-    pub fn tile<S: Simd>(simd: S, lists: [&Self; LANES], first: usize) -> [C32<S>; Self::IN_TILE] {
-        let mut rows = [F32s::ZERO.load(simd); LANES];
+    pub fn tile<S: Simd>(simd: S, lists: [&Self; LANES], tile: usize) -> [C32<S>; Self::IN_TILE] {
+        let mut rows = [splat(simd, 0.0); LANES];
         for (row, list) in rows.iter_mut().zip(lists) {
-            *row = list.tiles[first / Self::IN_TILE].load(simd);
+            *row = F32::load_array_ref(simd, &list.0.as_flattened().as_chunks().0[tile]);
         }
         let (rows, mut pairs) = (transposed(rows), [C32::zero(simd); Self::IN_TILE]);
         for (pair, &[re, im]) in pairs.iter_mut().zip(rows.as_chunks().0) {

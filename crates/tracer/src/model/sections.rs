@@ -6,6 +6,7 @@ use grid::Day;
 use num_complex::Complex32;
 
 use super::bounds::Bounds;
+use super::levels::MAJOR_PERCENT;
 use super::nodes::{Line, Nodes};
 use super::partition::{Place, partition};
 
@@ -15,10 +16,12 @@ const LIFT_ALLOWANCE: f32 = 1.02;
 /// Buses that share one price. Its voltage is that of its spine's bottom.
 #[derive(Clone, Default)]
 pub struct Section {
+    /// In a mesh, the first node has the mesh's root as its parent, and the others have that first node.
     pub parent: usize,
     pub members: Range<usize>,
     /// From the middle of the parent's devices to the middle of its own.
     pub impedance: Complex32,
+    pub squared_impedance: f32,
     /// The power that its shunts draw for each unit of `w`.
     pub shunt: Complex32,
     /// The bottom bus's squared voltage over `w`.
@@ -29,6 +32,8 @@ pub struct Section {
     pub strength: f32,
     /// The least rating of its lines that could reach theirs. It is infinite if there is none.
     pub rating: f32,
+    /// Whether it belongs to the trunk.
+    pub is_major: bool,
 }
 
 /// A bus and the line to it. A section's members come in the order of a walk up from its bottom,
@@ -40,6 +45,8 @@ pub struct Member {
     pub half_square: f32,
     /// The squared current at which the line would drop a third of the voltage.
     pub most_current: f32,
+    /// One over its line's squared rating, or zero if that is out of reach.
+    pub inverse_rating: f32,
     /// The lower bound on `w`, and minus the upper.
     pub floor: f32,
     pub below_ceiling: f32,
@@ -56,7 +63,7 @@ pub struct Member {
 
 #[derive(Default)]
 pub struct Sections {
-    /// Each comes after its parent, and the core's nodes come first.
+    /// The core's nodes and then the trees, each with the trunk's first. Each comes after its parent.
     pub sections: Vec<Section>,
     /// The last section's come first.
     pub members: Vec<Member>,
@@ -64,6 +71,16 @@ pub struct Sections {
     pub nodes: Vec<usize>,
     /// The lines that could reach their ratings.
     pub loaded: Vec<Line>,
+}
+
+/// Where a section starts.
+#[derive(Clone, Copy)]
+struct Top {
+    node: usize,
+    parent: usize,
+    /// The impedance from the middle of the parent's devices to its bottom.
+    above: Complex32,
+    is_major: bool,
 }
 
 /// What the sections are built from.
@@ -88,14 +105,37 @@ impl Sections {
             children,
         };
         let mut built = Self::default();
-        // Breadth-first, so that neighbours in the list seldom wait for each other's results.
-        let mut tops: Vec<(usize, usize, Complex32)> = (0..nodes.core)
-            .map(|node| (node, 0, Complex32::ZERO))
-            .collect();
-        while let Some(&(top, parent, above)) = tops.get(built.sections.len()) {
+        let mut tops = vec![Top {
+            node: 0,
+            parent: 0,
+            above: Complex32::ZERO,
+            is_major: true,
+        }];
+        for (index, mesh) in nodes.meshes.iter().enumerate() {
+            tops.extend(mesh.nodes.clone().map(|node| Top {
+                node,
+                parent: if node == mesh.nodes.start {
+                    mesh.root
+                } else {
+                    mesh.nodes.start
+                },
+                above: Complex32::ZERO,
+                is_major: index == 0,
+            }));
+        }
+        // Breadth-first within each level, so that neighbours in the list seldom wait for each other's results.
+        let mut minor_tops = Vec::new();
+        while let Some(&Top {
+            node: top,
+            parent,
+            above,
+            is_major,
+        }) = tops.get(built.sections.len())
+        {
             let mut section = Section {
                 parent,
                 impedance: above,
+                is_major,
                 ..Section::default()
             };
             let (mut below, mut bottom) = (Complex32::ZERO, top);
@@ -111,6 +151,7 @@ impl Sections {
                 below += impedance * (1.0 - share);
                 bottom = node;
             }
+            section.squared_impedance = section.impedance.norm_sqr();
             (section.ratio, section.strength) = (
                 nodes.nodes[bottom].ratio,
                 nodes.nodes[bottom].distance.recip(),
@@ -121,11 +162,23 @@ impl Sections {
             let hanging = source.children[bottom]
                 .iter()
                 .filter(|&&child| source.places[child].top);
-            tops.extend(hanging.map(|&child| (child, built.sections.len(), below)));
+            for &node in hanging {
+                let is_major = is_major && bounds.percent(node) > MAJOR_PERCENT;
+                let top = Top {
+                    node,
+                    parent: built.sections.len(),
+                    above: below,
+                    is_major,
+                };
+                if is_major { &mut tops } else { &mut minor_tops }.push(top);
+            }
             built.sections.push(section);
+            if built.sections.len() == tops.len() {
+                tops.append(&mut minor_tops);
+            }
         }
-        for (index, &(top, ..)) in tops.iter().enumerate().rev() {
-            built.add_members(&source, index, top);
+        for (index, top) in tops.iter().enumerate().rev() {
+            built.add_members(&source, index, top.node);
         }
         built
     }
@@ -152,6 +205,7 @@ impl Sections {
             self.members.push(Member {
                 impedance: node.line.impedance,
                 most_current: (0.1 / node.line.impedance.norm_sqr()).min(f32::MAX),
+                inverse_rating: node.line.inverse_rating * f32::from(place.loaded),
                 floor,
                 below_ceiling: -ceiling,
                 half_square: node.line.impedance.norm_sqr() / 2.0,
