@@ -10,6 +10,8 @@ use crate::classes::Fleet;
 
 /// The share of a class's full pace at which the poles are taken to refill it, or to make room.
 const SURE_PACE: f64 = 0.8;
+/// They get nowhere for this many periods, while a store that leaves its limit needs all its power.
+const SLOW_START: usize = 2;
 /// The level of `energy_use` by which chargers reach their whole power, if they have the energy.
 const CHARGERS_LEVEL: f64 = 0.2;
 /// Headroom below this share of one period at full power isn't worth offering.
@@ -104,7 +106,7 @@ fn class_shares(fleet: &Fleet, classes: &Classes, headroom: &Headroom) -> Vec<[P
     for (period, shares) in shares.iter_mut().enumerate().rev() {
         for (class, span) in spans.iter_mut().enumerate() {
             *span = span.min(shares[0][class] + shares[1][class]);
-            let gained = SURE_PACE * fleet.paces[class] * period as f64;
+            let gained = SURE_PACE * fleet.paces[class] * period.saturating_sub(SLOW_START) as f64;
             for side in &mut *shares {
                 side[class] = (side[class] + gained).min(*span / 2.0).max(0.0);
             }

@@ -2,7 +2,7 @@
 
 use certificate::power_range;
 use grid::{Day, Kind, PERIOD, Store};
-use tracer::{Goal, LANES, Margin, Pull, Ring, Task};
+use tracer::{Goal, LANES, Margin, Pull, Ring, Status, Task};
 
 use crate::Error;
 use crate::across::Across;
@@ -10,7 +10,7 @@ use crate::across::Across;
 /// A pole is part of every cell, so it needs more room than a ring's witness.
 const MARGIN: Margin = Margin {
     voltage: 0.014,
-    current: 0.015,
+    current: 0.008,
 };
 const MOST_OF_ROOM: f64 = 0.25;
 /// A battery gives way by a twentieth for each further unit of price at its bus. A plant is curtailed at 1.
@@ -24,6 +24,7 @@ const MOST_HOURS: f64 = 4.0;
 /// A smaller cut is the tracer's noise.
 const LEAST_CUT: f64 = 0.015;
 const LEAST_SHARE: f64 = 0.02;
+const MOST_TRIES: usize = 3;
 /// The periods of a day that are judged, each for charging and for releasing.
 const SAMPLES: usize = LANES / 2;
 
@@ -123,10 +124,17 @@ pub fn usual_shares(day: &Day, across: &mut Across) -> Result<Vec<f64>, Error> {
     }
     let both_ways = |&period: &usize| [false, true].map(|way| Wish::new(day, period, way));
     let wishes: Vec<Wish> = periods.iter().flat_map(both_ways).collect();
-    let margin = margin(day);
-    let tasks: Vec<Task> = wishes.iter().map(|wish| wish.task(margin)).collect();
-    across.meter.pulse()?;
-    let witnesses = across.tracer.trace(&mut Ring::default(), &tasks);
+    let (mut margin, mut witnesses) = (margin(day), Vec::new());
+    // Where a bus can't have the margin, every battery near it would stop.
+    for _ in 0..MOST_TRIES {
+        let tasks: Vec<Task> = wishes.iter().map(|wish| wish.task(margin)).collect();
+        across.meter.pulse()?;
+        witnesses = across.tracer.trace(&mut Ring::default(), &tasks);
+        if witnesses.iter().all(|it| it.status != Status::Infeasible) {
+            break;
+        }
+        margin.voltage /= 3.0;
+    }
     let carried = (wishes.iter().zip(witnesses))
         .map(|(wish, witness)| wish.shares(day, &witness.ends[0].outputs));
     let powers: Vec<f64> = wishes[0].asked.iter().map(|it| it.abs()).collect();

@@ -2,19 +2,21 @@
 
 use certificate::{Leeway, Rates, Role};
 use grid::Period;
-use tracer::{Goal, Status, Task, Witness};
+use tracer::{Goal, Margin, Status, Task, Witness};
 
 use super::purpose::Purpose;
 use crate::across::Across;
-use crate::{Error, Run, pace};
+use crate::{Error, Run, centres, pace};
 
 /// The shares of its rates that a pole tries first. Later tries halve what is left open.
 const FIRST_PACES: [f32; 2] = [1.0, 0.8];
 const SLOWEST: f32 = 0.15;
 const MOST_TRIES: usize = 4;
-const PRECISION: f32 = 0.11;
+const PRECISION: f32 = 0.06;
 /// A release may curtail plants by this share of its power, beyond what they lose while the stores charge.
 const MOST_SPILT: f64 = 0.05;
+/// A pole seeks no more than this share of the margin that its period has with the stores at rest.
+const MOST_OF_REST: f64 = 0.6;
 /// Where a pole that curtails leans, on a weak network.
 const WEAK_IMPORT: [f64; 2] = [0.5, 0.0];
 
@@ -56,13 +58,15 @@ pub fn run_all(
         let tries: Vec<(f32, Vec<[f64; 2]>)> = open.iter().map(|it| it.next(round)).collect();
         let traced = across.trace(&Vec::from_iter(0..open.len()), |item| {
             let (search, powers) = (&open[item], &tries[item].1);
+            let period = search.setting.period;
+            let at_rest = centres::margin_for(run.centres[period].slack()).voltage;
+            let margin = Margin {
+                voltage: margin.voltage.min(MOST_OF_REST * at_rest),
+                ..margin
+            };
             Task {
                 store_power: powers,
-                ..pace::task(
-                    search.setting.period,
-                    search.goal(run, powers, is_weak),
-                    margin,
-                )
+                ..pace::task(period, search.goal(run, powers, is_weak), margin)
             }
         })?;
         for ((search, traced), (pace, powers)) in open.into_iter().zip(traced).zip(tries) {

@@ -72,3 +72,17 @@ fn levelling_ends_though_every_cycle_starts_afresh() {
     let gap = conditions.stores["high"] - conditions.stores["low"];
     assert!(gap.abs() < 0.03, "{gap} MWh");
 }
+
+#[test]
+fn a_full_class_does_not_block_the_others_while_they_are_levelled() {
+    let day = feeder::day(&[
+        "quick,2,battery,1,0.6,,0.5,1,,,",
+        "full,2,battery,1,0.6,,4,1,,,",
+        "half,2,battery,3,2,,12,0.5,,,",
+        "empty,2,battery,0.1,0.1,,0.1,0,,,",
+    ]);
+    let certified = full(&day).unwrap();
+    let errors = certified.summary().periods.iter().map(|it| it.error_mva);
+    let errors: Vec<f64> = errors.take(4).collect();
+    assert!(errors.iter().all(|it| *it < 1.6), "{errors:?}");
+}
