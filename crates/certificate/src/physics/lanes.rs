@@ -51,7 +51,7 @@ pub fn at(blocks: &[F32s], position: usize) -> f32 {
     blocks[position / LANES].0[position % LANES]
 }
 
-/// Brings some values into the cache. Read in order and with nothing between, they come five times as fast.
+/// Reads a long table into the cache. A prefetch for each of its lines, in the kernel that uses it, is slower.
 pub fn warm(lines: &[F32s]) {
     let bits = lines.iter().fold(0, |all, line| all | line.0[0].to_bits());
     std::hint::black_box(bits);

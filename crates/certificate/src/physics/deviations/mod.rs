@@ -12,6 +12,8 @@ mod sources;
 mod strand;
 mod sum;
 mod sweep;
+#[cfg(test)]
+mod tests;
 
 use grid::lanes::{F32s, dispatch};
 

@@ -114,8 +114,8 @@ impl Carried {
             outer[0].accumulate(-own.load(simd));
             outer[1].accumulate(own.load(simd));
         }
-        for member in &strand.members {
-            steps[member.bus] = blended(simd, [&outer[0], &outer[1]], member.along);
+        for (step, along) in steps[strand.buses.clone()].iter_mut().zip(strand.along) {
+            *step = blended(simd, [&outer[0], &outer[1]], along);
         }
     }
 

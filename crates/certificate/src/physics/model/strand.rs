@@ -13,6 +13,7 @@ use grid::{Complex, narrow};
 use num_complex::Complex32;
 
 use super::circuit::{Pivot, Terminal};
+use super::cuts::MOST_MEMBERS;
 use super::disc::{Disc, abs};
 use crate::physics::lanes::UNIT;
 
@@ -51,8 +52,6 @@ pub struct Member {
     /// The most of |α| and of |1 - α|, and of |Z_jk| over all j.
     pub weights: [f32; 2],
     pub most_rise: f32,
-    /// How far along it is, from 0 at the first bus to 1 at the last.
-    pub along: f32,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -62,6 +61,8 @@ pub struct Strand {
     pub across: usize,
     /// Its place among the strands of all meshes.
     pub place: usize,
+    /// Its buses' places among the mesh's, but for the root.
+    pub buses: Range<usize>,
     pub members: Vec<Member>,
     /// Those of them that anything hangs from.
     pub hosts: Vec<Member>,
@@ -69,6 +70,8 @@ pub struct Strand {
     /// between those, and none is further off than `skew`.
     pub blends: [f32; 2],
     pub skew: f32,
+    /// For each of its buses, from 0 at the first to 1 at the last.
+    pub along: [f32; MOST_MEMBERS],
     /// The most of |α| + |1 - α|.
     pub stretch: f32,
 }
@@ -174,7 +177,6 @@ impl Response {
                 found.expect("its buses are eliminated from the last to the first")
             };
             let (shares, rises) = &self.columns[index];
-            let along = (alpha.centre.re - first) / span;
             Member {
                 bus: own - 1,
                 shares: shares.map(Weight::new),
@@ -183,21 +185,27 @@ impl Response {
                 backward: Weight::new(neighbour(before).backward),
                 weights: [alpha, Disc::ONE - alpha].map(|it| above(it.most())),
                 most_rise: greatest(rises.iter().map(|it| it.most())),
-                along: if along > 0.0 {
-                    along.min(1.0) as f32
-                } else {
-                    0.0
-                },
             }
         };
         let members = Vec::from_iter((0..alphas.len()).map(member));
-        let skew = |(member, &alpha): (&Member, &Disc)| {
-            (alpha - Disc::exact((first + f64::from(member.along) * span).into())).most()
+        let mut along = [0.0; MOST_MEMBERS];
+        for (along, alpha) in along.iter_mut().zip(alphas) {
+            let share = (alpha.centre.re - first) / span;
+            *along = if share > 0.0 {
+                share.min(1.0) as f32
+            } else {
+                0.0
+            };
+        }
+        let skew = |(&along, &alpha): (&f32, &Disc)| {
+            (alpha - Disc::exact((first + f64::from(along) * span).into())).most()
         };
         Strand {
             ends: self.ends,
             blends,
-            skew: greatest(members.iter().zip(alphas).map(skew)),
+            skew: greatest(along.iter().zip(alphas).map(skew)),
+            along,
+            buses: self.buses.start - 1..self.buses.end - 1,
             stretch: greatest(alphas.iter().map(|&it| it.most() + (Disc::ONE - it).most())),
             members,
             ..Strand::default()

@@ -40,6 +40,11 @@ pub struct Injected<'a> {
 
 impl Injected<'_> {
     #[inline(always)]
+    pub fn prefetch(self, bus: usize) {
+        prefetch_one(self.sites, self.buses[bus].0 as usize);
+    }
+
+    #[inline(always)]
     pub fn at<S: Simd>(self, simd: S, bus: usize) -> Ends<C32<S>> {
         let (site, loads) = self.buses[bus];
         let ([low, high], loads) = (&self.sites[site as usize], C32::splat(simd, loads));

@@ -8,7 +8,9 @@ use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*, transposed};
 use super::injections::Injected;
 use super::sweeps::Squares;
 use super::trunk::Scratch;
-use crate::physics::lanes::{Ends, LANES, add_product, conj_times, dot, fit, fused, refill};
+use crate::physics::lanes::{
+    Ends, LANES, add_product, conj_times, dot, fit, fused, prefetch, refill,
+};
 use crate::physics::model::{Mesh, Model, Outlet};
 
 /// All but the last are for each bus of a mesh.
@@ -104,7 +106,17 @@ impl MeshStates {
             let flows = flows(simd, (model, injected), sums, mesh.rows.start + bus);
             slots[1 + bus] = stored(root.currents(simd, flows, &rises[bus]));
         }
-        for strand in &outline.strands {
+        for (index, strand) in outline.strands.iter().enumerate() {
+            // A strand's sites are found through its rows, so those come earlier still.
+            if let Some([next, later]) = outline.strands.get(index + 2..index + 4) {
+                let rows = &model.rows[mesh.rows.clone()];
+                prefetch(&later.members);
+                prefetch(&rows[later.buses.clone()]);
+                prefetch(&rises[next.buses.clone()]);
+                for row in &rows[next.buses.clone()] {
+                    injected.prefetch(row.bus as usize);
+                }
+            }
             let (mut at_a, mut at_b) = ([zero; 2], [zero; 2]);
             for member in strand.members.iter().rev() {
                 let flows = flows(simd, (model, injected), sums, mesh.rows.start + member.bus);

@@ -80,7 +80,7 @@ impl Strands {
             for (block, own) in self.weights.iter_mut().enumerate() {
                 let member = &strand.members[block.min(last)];
                 self.places[block][lane] = mesh.places.start + member.bus;
-                own.along.0[lane] = member.along;
+                own.along.0[lane] = strand.along[block.min(last)];
                 if block > last {
                     own.backward.set(lane, Weight::ONE);
                     continue;

@@ -1,13 +1,13 @@
-//! What only a mesh has: its residuals, its junctions' matrix and its strands.
+//! What only a mesh has: its residuals, and its junctions' matrix.
 
 use grid::lanes::{F32s, dispatch};
-use grid::{Complex, widen};
+use grid::widen;
 use num_complex::Complex32;
 
 use super::cases;
 use super::pair::{Pair, with_all_pairs};
 use crate::physics::lanes::LANES;
-use crate::physics::model::{Model, Reading};
+use crate::physics::model::Model;
 use crate::physics::tube::Scene;
 
 /// A mesh that has settled leaves too little for the test of the noise to see.
@@ -105,96 +105,4 @@ fn the_junctions_bound_holds_every_response() {
         }
         assert!(totals[0] < 0.8 * totals[1], "{totals:?}");
     }
-}
-
-/// Each coefficient of a strand, against the response of the whole mesh's dense matrix.
-#[test]
-fn the_strands_hold_the_references() {
-    let mut tried = [0; 2];
-    with_all_pairs(150, 12, |pair| {
-        let (model, name) = (pair.claim.model, &pair.case.name);
-        let holds = |own: f32, exact: f64| exact <= f64::from(own) + 1e-7;
-        for mesh in &model.meshes {
-            let bus = |place: usize| model.rows[mesh.rows.start + place].bus as usize;
-            let plain = &pair.network.meshes[pair.network.layout.mesh_of[bus(0)].unwrap()];
-            for (index, strand) in mesh.outline.strands.iter().enumerate() {
-                let ends = strand
-                    .ends
-                    .map(|slot| slot.checked_sub(1).map_or(plain.root, bus));
-                let buses = Vec::from_iter(strand.members.iter().map(|it| bus(it.bus)));
-                let exact = pair.network.strand(ends, &buses);
-                let [first, last] = strand.blends.map(f64::from);
-                for (k, member) in strand.members.iter().enumerate() {
-                    let alpha = exact.alphas[k];
-                    let blend = first + f64::from(member.along) * (last - first);
-                    assert!(holds(strand.skew, (alpha - blend).norm()), "{name}");
-                    assert!(
-                        holds(strand.stretch, alpha.norm() + (1.0 - alpha).norm()),
-                        "{name}"
-                    );
-                    assert!(
-                        exact
-                            .z
-                            .iter()
-                            .all(|row| holds(member.most_rise, row[k].norm())),
-                        "{name}"
-                    );
-                    for end in 0..2 {
-                        assert!(
-                            (widen(member.shares[end].value) - exact.shares[k][end]).norm() < 1e-6,
-                            "{name}"
-                        );
-                        assert!(
-                            holds(member.weights[end], [alpha, 1.0 - alpha][end].norm()),
-                            "{name}"
-                        );
-                    }
-                    tried[0] += 1;
-                }
-
-                for (reading, rating) in mesh
-                    .outline
-                    .readings
-                    .iter()
-                    .zip(&model.ratings[mesh.ratings.clone()])
-                {
-                    let gauge = match reading {
-                        Reading::Strand(own, gauge) if *own == index => gauge,
-                        _ => continue,
-                    };
-                    // One end may stand for a tighter limit at the other, and then has another scale.
-                    let branch = &pair.case.day.network.branches[rating.branch];
-                    if branch.limits[0] * branch.tap.norm() > 1.0001 * branch.limits[1] {
-                        continue;
-                    }
-                    // It must hold the response to each bus's current, at one of the branch's ends.
-                    let holds_all = |weights: &[Complex]| {
-                        plain.buses.iter().zip(weights).all(|(&source, weight)| {
-                            let [a, b] = ends.map(|end| plain.impedance(end, source));
-                            let member = buses.iter().position(|&it| it == source);
-                            let [to_a, to_b] =
-                                member.map_or([Complex::ZERO; 2], |k| exact.shares[k]);
-                            let signed = gauge.weights.iter().zip([a - b, to_a, to_b]);
-                            let signed: Complex =
-                                signed.map(|(own, part)| widen(own.value) * part).sum();
-                            let rest = gauge.per_current * f32::from(member.is_some())
-                                + gauge.per_rise * b.norm() as f32;
-                            holds(
-                                rest,
-                                (weight - signed).norm()
-                                    - 3e-4 * (signed.norm() + a.norm() + b.norm())
-                                    - 1e-6,
-                            )
-                        })
-                    };
-                    assert!(
-                        pair.network.weights(rating.branch).any(holds_all),
-                        "{name}: {gauge:?}"
-                    );
-                    tried[1] += 1;
-                }
-            }
-        }
-    });
-    assert!(tried.iter().all(|&count| count > 100), "only {tried:?}");
 }

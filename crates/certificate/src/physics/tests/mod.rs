@@ -5,8 +5,9 @@ mod cases;
 mod laterals;
 mod limits;
 mod meshes;
-mod pair;
+pub mod pair;
 mod solutions;
+mod strands;
 mod terms;
 
 use grid::widen;

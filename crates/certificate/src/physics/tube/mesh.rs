@@ -17,7 +17,7 @@ use super::ring::RingGain;
 use super::steady::Scene;
 use super::strands::StrandGain;
 use super::watch::{Place, Watched, Watchlist};
-use crate::physics::lanes::{LANES, UNDERFLOW, UNIT, dot, fit};
+use crate::physics::lanes::{LANES, UNDERFLOW, UNIT, dot, fit, prefetch_one};
 use crate::physics::model::Mesh;
 use crate::physics::states::{Batch, state};
 use crate::physics::terms::{Terms, Turn};
@@ -244,6 +244,7 @@ pub fn terminals(
 fn most_loss<S: Simd>(simd: S, batches: &[Batch], mesh: &Mesh, terminal: usize) -> f32 {
     let mut most = F32::splat(simd, 0.0);
     for Batch { trunk, .. } in batches {
+        prefetch_one(&trunk.meshes.terminals, terminal + 4);
         for (flow, square) in trunk.meshes.terminals[terminal]
             .iter()
             .zip(&trunk.squares[mesh.root])

@@ -15,8 +15,8 @@ use crate::physics::terms::{Extent, RingRange};
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RingGain {
     /// The most that a turn is from 1, and the root of the sum of |c| R times its squared changes.
-    turn: f32,
-    steepness: f32,
+    pub turn: f32,
+    pub steepness: f32,
     /// What rounding adds to each term's S, beside a share of it.
     floor: f32,
     /// The same for X, and about the root of S over X. Any that is positive is sound.

@@ -1,0 +1,100 @@
+//! The smaller parts of the bounds on rings and strands. Under true gains, the slack of the larger
+//! parts hides them. So each of these sweeps one term with a gain raised, and looks for what that must add.
+
+use grid::lanes::F32s;
+
+use super::sources::{Group, Sources};
+use super::sweep::{Deviations, Sweeper};
+use crate::physics::tests::pair::{Pair, with_all_pairs};
+use crate::physics::tube::Tube;
+
+/// Follows the first group of edges, with every given voltage at `swing`.
+fn follow(pair: &Pair, tube: &Tube, swing: f32) -> Deviations {
+    let (model, mut found) = (pair.claim.model, Deviations::default());
+    let sources = Sources {
+        model,
+        tube,
+        kind: 0,
+        group: Some(Group::new(
+            &pair.space.terms,
+            pair.space.witnesses.batches(),
+        )),
+        given: Some(&vec![[F32s::splat(swing); 2]; model.nodes()]),
+        reads_currents: true,
+        top: [F32s::ZERO; 2],
+    };
+    Sweeper::default().run(&sources, &mut found);
+    found
+}
+
+/// The width of a row's step, in the first lane.
+fn width(pair: &Pair, found: &Deviations, row: usize) -> f32 {
+    let both = |row: usize| found.voltages[row][0].0[0] + found.voltages[row][1].0[0];
+    both(row) - both(pair.claim.model.rows[row].parent as usize)
+}
+
+#[test]
+fn a_rings_gains_each_add_their_part() {
+    let mut tried = 0;
+    with_all_pairs(60, 2, |pair| {
+        let (model, mut tube) = (pair.claim.model, pair.space.tube.clone());
+        let Some(index) = model.meshes.iter().rposition(|it| it.ring.is_some()) else {
+            return;
+        };
+        let (row, moved) = (model.meshes[index].rows.start, |found: &Deviations| {
+            found.meshes[index].0[0]
+        });
+        tube.meshes[index].contraction = 0.0;
+        let first = moved(&follow(pair, &tube, 0.0));
+
+        // |y_e| <= first + κ (|y_e| + |e/w| |y_w|), which a true solution may meet.
+        (
+            tube.meshes[index].contraction,
+            tube.meshes[index].ring.ratio,
+        ) = (0.5, 0.25);
+        assert!(moved(&follow(pair, &tube, 0.0)) >= 2.0 * first);
+        assert!(moved(&follow(pair, &tube, 1.0)) >= 2.0 * first + 0.25);
+
+        // γ adds to a step either way.
+        let before = width(pair, &follow(pair, &tube, 0.0), row);
+        tube.meshes[index].ring.row.per_flow += 10.0;
+        assert!(width(pair, &follow(pair, &tube, 0.0), row) - before >= 0.99 * 40.0 * first);
+
+        // No weighted sum has more than its peak times S, and turns that change add that again.
+        let (ring, steep) = (
+            model.meshes[index].ring.as_ref().unwrap(),
+            &mut tube.meshes[index],
+        );
+        (steep.contraction, steep.ring.steepness) = (0.0, steep.ring.steepness + 1.0);
+        let [active, ..] = pair.space.terms.rings.of(pair.space.witnesses.batches())[ring.place];
+        assert!(moved(&follow(pair, &tube, 0.0)) - first >= 0.9 * ring.rise.peak * active.0[0]);
+        tried += usize::from(first > 0.0);
+    });
+    assert!(tried > 10, "only {tried} rings were tried");
+}
+
+#[test]
+fn a_strands_own_e_move_its_steps() {
+    let mut tried = 0;
+    with_all_pairs(60, 4, |pair| {
+        let (model, mut tube) = (pair.claim.model, pair.space.tube.clone());
+        for (index, mesh) in model
+            .meshes
+            .iter()
+            .enumerate()
+            .filter(|it| it.1.ring.is_none())
+        {
+            let Some(strand) = mesh.outline.strands.first() else {
+                continue;
+            };
+            let row = mesh.rows.start + strand.buses.start;
+            tube.meshes[index].strands[0].ratio = 0.25;
+            let before = width(pair, &follow(pair, &tube, 1.0), row);
+            // Each of its buses is moved by a quarter at least, and a step has twice its e.
+            tube.meshes[index].strands[0].held += 1.0;
+            assert!(width(pair, &follow(pair, &tube, 1.0), row) - before >= 0.99);
+            tried += 1;
+        }
+    });
+    assert!(tried > 2, "only {tried} strands were tried");
+}
