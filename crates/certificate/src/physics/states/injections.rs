@@ -140,7 +140,7 @@ impl Injections {
         let largest = self.largest.iter().flat_map(|it| it.0.as_chunks().0);
         for (source, [p, q]) in model.device_sources.iter().zip(largest) {
             let (count, size) = &mut totals[source.site as usize];
-            (*count, *size) = (*count + 1.0, *size + (p + q) * source.twist.l1_norm());
+            (*count, *size) = (*count + 1.0, *size + (p + q) * source.size);
         }
         for feed in &model.feeds {
             totals[feed.site] = totals[feed.devices];
