@@ -6,14 +6,11 @@ use grid::lanes::dispatch;
 use grid::{Day, PERIOD_HOURS, Period, Store};
 use serde::{Deserialize, Serialize};
 
-use crate::Role;
-use crate::energy::{Gains, MOST_CLASSES};
-use crate::witness::power_range;
+use crate::figures::{Gains, MOST_CLASSES, Rates};
+use crate::witness::{Role, power_range};
 
 /// For each class, the energy that the poles cycle through each store, per unit.
 pub type Patterns = Arc<[Vec<f32>]>;
-/// For each class, the share of its pattern that a pole gains. A negative share is released.
-pub type Rates = [f32; MOST_CLASSES];
 
 /// What the stores may do in one period. Each list has one entry a store, per unit.
 /// Copies share their lists.

@@ -6,11 +6,13 @@
 //! three, can make a [`Certified`] summary, so a bug elsewhere can cost coverage but never safety.
 
 mod checker;
+mod decoder;
 mod dispatch;
 mod energy;
 mod evidence;
 mod exact;
 mod fallback;
+mod figures;
 mod fit;
 mod flows;
 mod frame;
@@ -27,19 +29,21 @@ use summary::{Encoded, Summary};
 pub use checker::{
     Checker, Draft, FREE_NUDGE_MVA, Planned, ProvenPeriod, ProvenSheet, Stage, least_use,
 };
+use decoder::Decoder;
 pub use dispatch::{ALLOWED_MISS, Failure, Refusal, complete, dispatch, verify, verify_while};
 pub use energy::{
     Accounts, Classes, Headroom, MOST_CLASSES, MOST_POLES, PerClass, PerPole, covers,
 };
 pub use evidence::Evidence;
 pub use fallback::holds;
+pub use figures::Rates;
 pub use fit::fit_stores;
-pub use frame::{Frame, Leeway, Patterns, Rates};
+pub use frame::{Frame, Leeway, Patterns};
 pub use recheck::check;
 pub use sheet::{Cell, Corner, Edge, Facet, Planes, PoleView, Sheet};
 pub use spool::Spool;
 pub use summary::polygon;
-use witness::Decoder;
+
 pub use witness::{Ranges, Role, Witness, power_range};
 
 /// A summary that the checker has proved, with the evidence that the area keeps to itself.

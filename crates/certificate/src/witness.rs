@@ -10,7 +10,7 @@ use grid::{Complex, Day, Period};
 use num_complex::Complex32;
 use serde::{Deserialize, Serialize};
 
-use crate::{Frame, Leeway, Rates};
+use crate::figures::Rates;
 
 /// The position at the top of a range. Its low bits are zero, so coarse positions compress well.
 const TOP: f32 = 31.0 * 1024.0;
@@ -107,7 +107,7 @@ pub fn power_range(day: &Day, period: &Period, index: usize) -> [f64; 2] {
 
 impl Ranges {
     /// The devices' own limits, before a role narrows the stores'.
-    fn own(day: &Day, period: &Period) -> Self {
+    pub(crate) fn own(day: &Day, period: &Period) -> Self {
         let devices = || day.devices.iter();
         let (mut p_min, mut p_max) = (vec![0.0; day.devices.len()], vec![0.0; day.devices.len()]);
         for (index, (low, high)) in p_min.iter_mut().zip(&mut p_max).enumerate() {
@@ -121,6 +121,15 @@ impl Ranges {
             q_max: devices().map(|device| device.q_max as f32).collect(),
             s_squared: s_squared.collect(),
         }
+    }
+
+    /// The same, with these ranges of power for the stores.
+    pub(crate) fn with_stores(&self, day: &Day, powers: &[[f64; 2]]) -> Self {
+        let mut ranges = self.clone();
+        for (store, &[low, high]) in day.stores.iter().zip(powers) {
+            (ranges.p_min[store.device], ranges.p_max[store.device]) = (low as f32, high as f32);
+        }
+        ranges
     }
 
     /// The outputs at one end's positions, per unit.
@@ -226,47 +235,4 @@ fn position([low, high]: [f32; 2], value: f32, step: f32) -> f32 {
 #[inline(always)]
 fn whole(position: f32) -> i16 {
     (position + ROUNDER).to_bits() as i16
-}
-
-/// Decodes witnesses of one period, working out each role's ranges once.
-pub struct Decoder<'a> {
-    day: &'a Day,
-    leeway: Leeway<'a>,
-    own: Ranges,
-    known: Vec<(Role, Ranges)>,
-}
-
-impl<'a> Decoder<'a> {
-    pub fn new(day: &'a Day, period: &Period, frame: &'a Frame) -> Self {
-        Self {
-            day,
-            leeway: frame.leeway(day, period),
-            own: Ranges::own(day, period),
-            known: Vec::new(),
-        }
-    }
-
-    pub fn leeway(&self) -> &Leeway<'a> {
-        &self.leeway
-    }
-
-    /// A witness's outputs at one end of the band. One with a single dispatch has it at both.
-    pub fn decode_into(&mut self, witness: &Witness, end: usize, outputs: &mut [Complex32]) {
-        let positions = witness.ends.get(end).unwrap_or(&witness.ends[0]);
-        self.ranges(witness.role).decode_into(positions, outputs);
-    }
-
-    pub fn ranges(&mut self, role: Role) -> &Ranges {
-        let found = self.known.iter().position(|(known, _)| *known == role);
-        let index = found.unwrap_or_else(|| {
-            let mut ranges = self.own.clone();
-            for (store, [low, high]) in self.day.stores.iter().zip(self.leeway.powers(role)) {
-                (ranges.p_min[store.device], ranges.p_max[store.device]) =
-                    (low as f32, high as f32);
-            }
-            self.known.push((role, ranges));
-            self.known.len() - 1
-        });
-        &self.known[index].1
-    }
 }

@@ -286,6 +286,36 @@ fn voltage_limits_that_all_bind_are_kept() {
     assert!(nearest > -2e-5, "no sample came nearer than {nearest}");
 }
 
+/// Between drawing and giving power through a reactance, the proof lets a squared voltage rise by
+/// over a half. No limit is near, so nothing may be pulled.
+#[test]
+fn a_very_weak_tree_has_a_tube() {
+    let is_fit = |case: &Case| case.day.network.loops() == 0 && case.day.devices[0].bus > 0;
+    let mut case = (5000..).filter_map(unlimited_case).find(is_fit).unwrap();
+    for branch in &mut case.day.network.branches {
+        (branch.impedance.re, branch.shunts) = (0.0, [Complex::ZERO; 2]);
+    }
+    for bus in &mut case.day.network.buses {
+        (bus.v_min, bus.v_max, bus.shunt) = (0.3, 1.9, Complex::ZERO);
+    }
+    case.day.flow = PowerFlow::new(&case.day.network).unwrap();
+    case.day.band = [1.0; 2];
+    case.period.fixed.fill(Complex::ZERO);
+    let outputs = |power: f64| {
+        let mut outputs = vec![Complex::ZERO; case.day.devices.len()];
+        outputs[0].re = power;
+        outputs
+    };
+    let is_past = |&power: &f64| solve(&case.day, &case.period, &outputs(power), 1.0).is_none();
+    let collapse = (-1000..1000)
+        .map(|it| 1.01_f64.powi(it))
+        .find(is_past)
+        .unwrap();
+    let ends = |share: f64| [(); 2].map(|()| outputs(share * collapse));
+    (case.witnesses, case.faces) = ([0.0, 0.81, -0.81].map(ends).to_vec(), vec![[CENTRE, 1, 2]]);
+    assert_eq!(case.prove(&[]).unwrap().vertex(1).pull, 0.0);
+}
+
 /// Two witnesses and the centre keep the limit, but the middle of their edge just breaks it.
 #[test]
 fn a_limit_that_only_a_blend_breaks_causes_a_pull() {

@@ -32,16 +32,7 @@ pub(crate) use reach::{Offer, errors};
 pub use summary::columns::{Layout, POLES, USE};
 
 use crate::Evidence;
-
-pub const MOST_CLASSES: usize = 4;
-pub const MOST_POLES: usize = 8;
-
-/// A figure for each class. Those past the last are zero.
-pub type PerClass = [f64; MOST_CLASSES];
-/// The same for each pole.
-pub type PerPole = [f64; MOST_POLES];
-/// For each side, the least share of each class's pattern by which a pole adds to the headroom.
-pub type Gains = [PerClass; 2];
+pub use crate::figures::{Gains, MOST_CLASSES, MOST_POLES, PerClass, PerPole};
 
 /// Whether a summary's links still keep every store within its limits, on a day that differs from
 /// the proof's only in what the stores hold.

@@ -12,7 +12,7 @@ use crate::physics::tube::{Doubt, Gain, Tube};
 pub const NOISE: usize = 1;
 pub const DOUBT: usize = 2;
 
-/// A sweep asks for the terms this many rows before it needs them.
+/// A sweep asks for the terms this many laterals before it needs them.
 const AHEAD: usize = 16;
 
 /// 1 in one lane, and 0 in the others.
@@ -27,6 +27,8 @@ pub const fn only(lane: usize) -> F32s {
 pub struct Group<'a> {
     rows: &'a [[F32s; 1]],
     laterals: &'a [[F32s; 3]],
+    /// The same two for the next group, which a sweep asks for as it goes.
+    ahead: (&'a [[F32s; 1]], &'a [[F32s; 3]]),
     pub rings: &'a [[F32s; 4]],
     pub kept: &'a [[F32s; 4]],
     pub strands: &'a [Sums<F32s>],
@@ -36,7 +38,9 @@ impl<'a> Group<'a> {
     pub fn new(terms: &'a Terms, group: usize) -> Self {
         warm(terms.meshes.kept.of(group).as_flattened());
         warm(terms.meshes.strands.of(group).as_flattened());
+        let next = (group + 1) % terms.groups();
         Self {
+            ahead: (terms.rows.of(next), terms.laterals.of(next)),
             rows: terms.rows.of(group),
             laterals: terms.laterals.of(group),
             rings: terms.rings.of(group),
@@ -83,7 +87,8 @@ impl Sources<'_> {
     pub fn loss<S: Simd>(&self, simd: S, index: usize) -> Interval<S> {
         let own = match self.group {
             Some(group) => {
-                prefetch_one(group.rows, index.wrapping_sub(AHEAD));
+                prefetch_one(group.ahead.0, index);
+                prefetch_one(group.ahead.1, index);
                 unpack(simd, &group.rows[index][0])
             }
             None => self.loss_noise(simd, index),

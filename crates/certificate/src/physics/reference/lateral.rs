@@ -13,13 +13,39 @@ pub struct LateralRow {
     pub states: Vec<[(Complex, f64); 2]>,
 }
 
+/// For each row, the sum of |z| down to its bus.
+fn depths(rows: &[LateralRow]) -> Vec<f64> {
+    let mut depths: Vec<f64> = Vec::new();
+    for row in rows {
+        depths.push(row.parent.map_or(0.0, |it| depths[it]) + row.z.norm());
+    }
+    depths
+}
+
+/// The three weights of the mean of a segment, which has the rows at `places`.
+pub fn segment_weights(rows: &[LateralRow], places: &[usize]) -> [f64; 3] {
+    let (depths, size) = (depths(rows), |row: usize| rows[row].z.norm());
+    let sum = |of: &dyn Fn(usize) -> f64| places.iter().map(|&row| of(row)).sum::<f64>();
+    let d = |row: usize| 2.0 * depths[row] - size(row);
+    let (rise, most) = (
+        sum(&|it| size(it) * d(it)),
+        2.0 * range(depths.iter().copied())[1],
+    );
+    let mean = rise / sum(&size);
+    let spread = sum(&|it| size(it) * (d(it) - mean).powi(2));
+    [
+        sum(&|it| rows[it].z.re),
+        sum(&|it| rows[it].z.im),
+        rise + spread / most,
+    ]
+}
+
 /// The sums of r, of x and of the third weight, each times the interval that `term` gives a row.
 fn sums(rows: &[LateralRow], term: impl Fn(&LateralRow) -> Interval) -> [Interval; 3] {
-    let (mut depths, mut sums) = (Vec::new(), [[0.0; 2]; 3]);
-    for row in rows {
-        let (above, size) = (row.parent.map_or(0.0, |it| depths[it]), row.z.norm());
-        depths.push(above + size);
-        let weights = [row.z.re, row.z.im, size * (2.0 * above + size)];
+    let mut sums = [[0.0; 2]; 3];
+    for (row, depth) in rows.iter().zip(depths(rows)) {
+        let size = row.z.norm();
+        let weights = [row.z.re, row.z.im, size * (2.0 * depth - size)];
         for (sum, weight) in sums.iter_mut().zip(weights) {
             *sum = [0, 1].map(|side| sum[side] + weight * term(row)[side]);
         }

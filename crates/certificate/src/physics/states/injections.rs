@@ -114,7 +114,7 @@ impl Injections {
                 outputs(place, end, &mut own[..model.day.devices.len()]);
             }
             for (chunk, sources) in model.device_sources.chunks(IN_A_LINE).enumerate() {
-                let ahead = model.device_sources.iter().skip((chunk + 2) * IN_A_LINE);
+                let ahead = model.device_sources.iter().skip((chunk + 5) * IN_A_LINE);
                 for source in ahead.take(IN_A_LINE) {
                     prefetch_one(&sites[source.site as usize], end);
                 }

@@ -8,6 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use super::cases::{self, Case};
 use super::pair::{Pair, with_pair};
 use crate::physics::lanes::LANES;
+use crate::physics::model::{Line, UNLIKENESS};
 use crate::physics::reference::lateral::{self, LateralRow};
 use crate::physics::terms::unpack;
 
@@ -60,6 +61,45 @@ fn for_each_lateral(mut test: impl FnMut(&Pair, usize, &[LateralRow], &[f64])) {
     }
 }
 
+/// Each segment's rows, from the top. Rows with no devices below them have no mean to share.
+fn segments(lines: &[Line]) -> Vec<Vec<usize>> {
+    let joins = |&one: &usize, &next: &usize| {
+        !lines[next].is_top && (lines[one].share > 0.0) == (lines[next].share > 0.0)
+    };
+    let places = Vec::from_iter(0..lines.len());
+    places.chunk_by(joins).map(<[_]>::to_vec).collect()
+}
+
+/// The scatter's slack would hide a fault in these.
+#[test]
+fn a_segment_has_alike_cables_and_the_references_weights() {
+    for_each_lateral(|pair, index, rows, _| {
+        let (lateral, name) = (&pair.claim.model.laterals[index], &pair.case.name);
+        let lines = &pair.claim.model.lines[lateral.rows.clone()];
+        let mut segments = segments(lines);
+        segments.retain(|places| lines[places[0]].is_top);
+        assert_eq!(segments.len(), lateral.segments.len());
+        for (places, own) in segments.iter().rev().zip(&lateral.segments) {
+            let exact = lateral::segment_weights(rows, places);
+            for (&own, exact) in own.iter().zip(exact) {
+                assert!(
+                    (f64::from(own) - exact).abs() <= 1e-5 * exact,
+                    "{name}: {own} for {exact}"
+                );
+            }
+            let length: f64 = places.iter().map(|&it| rows[it].z.norm()).sum();
+            let whole = Complex::new(exact[0], exact[1]) / length;
+            for z in places.iter().map(|&it| rows[it].z) {
+                let (miss, most) = (z / z.norm() - whole, whole * f64::from(UNLIKENESS));
+                assert!(
+                    miss.re.abs() <= most.re && miss.im.abs() <= most.im,
+                    "{name}: {z} in {whole}"
+                );
+            }
+        }
+    });
+}
+
 #[test]
 fn a_laterals_sums_hold_those_of_its_rows() {
     let mut totals = [0.0; 2];
@@ -103,12 +143,8 @@ fn a_laterals_scatter_holds_that_of_its_segments() {
         let (model, name) = (pair.claim.model, &pair.case.name);
         let lines = &model.lines[model.laterals[index].rows.clone()];
         let constants = &pair.space.witnesses.loads.rows[model.laterals[index].rows.clone()];
-        let places = Vec::from_iter(0..lines.len());
-        let joins = |&one: &usize, &next: &usize| {
-            !lines[next].is_top && (lines[one].share > 0.0) == (lines[next].share > 0.0)
-        };
         let mut exact = vec![0.0; scatters.len()];
-        for places in places.chunk_by(joins) {
+        for places in segments(lines) {
             let segment = Vec::from_iter(
                 places
                     .iter()
