@@ -131,32 +131,47 @@ impl Leeway<'_> {
             anchor, patterns, ..
         } = self.frame;
         let powers = self.powers(Role::Pole(rates));
-        let multiples = |(index, asked): (usize, f64)| {
-            let (anchor, power) = (anchor[index], powers[index][0]);
-            let [at_anchor, at_pole] = [anchor, power].map(|p| slope(self.efficiencies[index], p));
-            let gains = [
-                at_anchor * anchor - at_pole * power,
-                at_anchor * (power - anchor),
-            ];
-            if asked == 0.0 {
-                [1.0, -1.0]
-            } else {
-                gains.map(|gain| gain / asked)
+        let (asked, count) = (self.frame.cycled(rates), powers.len());
+        let (mut multiples, mut gains) = ([vec![0.0; count], vec![0.0; count]], Gains::default());
+        dispatch!(_simd => {
+            let (anchor, asked, efficiencies) = (&anchor[..count], &asked[..count], &self.efficiencies[..count]);
+            let [of_stock, of_room] = multiples.each_mut().map(|it| &mut it[..count]);
+            for (index, &[power, _]) in powers.iter().enumerate() {
+                let (anchor, asked) = (anchor[index], asked[index]);
+                let (at_anchor, at_pole) = (slope(efficiencies[index], anchor), slope(efficiencies[index], power));
+                let (stock, room) = (at_anchor * anchor - at_pole * power, at_anchor * (power - anchor));
+                of_stock[index] = if asked == 0.0 { 1.0 } else { stock / asked };
+                of_room[index] = if asked == 0.0 { -1.0 } else { room / asked };
             }
-        };
-        let asked = self.frame.cycled(rates).into_iter().enumerate();
-        let multiples: Vec<[f64; 2]> = asked.map(multiples).collect();
-        let mut gains = Gains::default();
-        for (class, pattern) in patterns.iter().enumerate().filter(|it| rates[it.0] != 0.0) {
-            let mut least = [f64::MAX; 2];
-            for (multiples, _) in multiples.iter().zip(pattern).filter(|it| *it.1 > 0.0) {
-                least =
-                    [0, 1].map(|side| least[side].min(f64::from(rates[class]) * multiples[side]));
+            for (class, pattern) in patterns.iter().enumerate().filter(|it| rates[it.0] != 0.0) {
+                for (gains, multiples) in gains.iter_mut().zip(&multiples) {
+                    gains[class] = least_gain(rates[class].into(), multiples, pattern);
+                }
             }
-            [gains[0][class], gains[1][class]] = least;
-        }
+        });
         gains
     }
+}
+
+/// The least of a rate times a multiple, over the stores that have a share in a pattern.
+#[inline(always)]
+fn least_gain(rate: f64, multiples: &[f64], pattern: &[f32]) -> f64 {
+    // Several minima at once, since one would be a chain that can't vectorise.
+    let mut least = [f64::MAX; 8];
+    for (multiples, pattern) in multiples
+        .chunks(least.len())
+        .zip(pattern.chunks(least.len()))
+    {
+        for ((least, multiple), &share) in least.iter_mut().zip(multiples).zip(pattern) {
+            let gain = if share > 0.0 {
+                rate * multiple
+            } else {
+                f64::MAX
+            };
+            *least = if gain < *least { gain } else { *least };
+        }
+    }
+    least.into_iter().fold(f64::MAX, f64::min)
 }
 
 /// The output that drains a store by `drained` more than its anchor does.

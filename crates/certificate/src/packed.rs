@@ -15,6 +15,7 @@ use grid::lanes::{Simd, dispatch, prelude::*};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use crate::physics::prefetch_one;
 use crate::{Role, Witness};
 
 const BUNDLE: usize = size_of::<u64>();
@@ -68,9 +69,9 @@ impl Packed {
         let head = |witness: &Witness| (witness.role, witness.ends.len() as u8, witness.nudge);
         Self {
             heads: witnesses.iter().map(head).collect(),
-            bundles: ends
-                .chunks(BUNDLE)
-                .map(|ends| dispatch!(simd => pack(simd, ends)).into())
+            bundles: (0..ends.len())
+                .step_by(BUNDLE)
+                .map(|first| dispatch!(simd => pack(simd, &ends[first..])).into())
                 .collect(),
         }
     }
@@ -91,27 +92,46 @@ impl<B> Packed<B> {
     }
 }
 
-/// A short bundle repeats its ends.
+/// Packs the first bundle, and prefetches the next. A short one repeats its ends.
 #[inline(always)]
 fn pack<S: Simd>(simd: S, ends: &[&[i16]]) -> Vec<u8> {
+    let (ends, rest) = ends.split_at(ends.len().min(BUNDLE));
+    let next = &rest[..rest.len().min(BUNDLE)];
     let (count, mut recent) = (ends[0].len(), Recent::EMPTY);
     let ends: [&[i16]; BUNDLE] = from_fn(|end| ends[end % ends.len()]);
     let mut bytes = Vec::with_capacity(count * (1 + BUNDLE));
     bytes.resize(count, 0);
     let mut news = [[0; BUNDLE]; 2 * TILE + 1];
     for first in (0..count).step_by(TILE) {
+        for end in next {
+            prefetch_one(end, first);
+        }
         let (tile, mut written) = (turn(simd, ends, first), 0);
-        let columns = tile.as_flattened().as_chunks().0.as_chunks().0;
+        let words: &[[u8; BUNDLE]] = tile.as_flattened().as_chunks().0;
+        let column = |index: usize| [1, 0].map(|half| u64::from_le_bytes(words[2 * index + half]));
+        // Only the table must go one column at a time. The loops before and after it vectorise.
+        let places: [u8; TILE] = from_fn(|index| Recent::place(column(index)));
+        let mut known = [[0; TILE]; 2];
+        for (index, &place) in places.iter().enumerate() {
+            [known[0][index], known[1][index]] = recent.get(place);
+            recent.set(place, column(index));
+        }
+        let mut tags = [0; TILE];
+        for (index, tag) in tags.iter_mut().enumerate() {
+            let [high, low] = column(index);
+            let is_known = (known[0][index] == high) & (known[1][index] == low);
+            *tag = if is_known {
+                places[index]
+            } else {
+                NARROW + u8::from(low != 0)
+            };
+        }
+        let tags = &tags[..TILE.min(count - first)];
+        bytes[first..][..tags.len()].copy_from_slice(tags);
         // Whether a column is new can't be predicted, so this writes every one and doesn't branch.
-        for (tag, &[low, high]) in bytes[first..count].iter_mut().zip(columns) {
-            let column = [high, low].map(u64::from_le_bytes);
-            let (place, is_wide) = (Recent::place(column), column[1] != 0);
-            let known = recent.get(place);
-            let is_known = (known[0] == column[0]) & (known[1] == column[1]);
-            recent.set(place, column);
+        for (tag, &[low, high]) in tags.iter().zip(words.as_chunks().0) {
             [news[written], news[written + 1]] = [high, low];
-            written += usize::from(!is_known) << usize::from(is_wide);
-            *tag = select_unpredictable(is_known, place, NARROW + u8::from(is_wide));
+            written += usize::from(tag.saturating_sub(NARROW - 1));
         }
         bytes.extend_from_slice(news[..written].as_flattened());
     }

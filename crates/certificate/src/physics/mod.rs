@@ -37,7 +37,7 @@ use num_complex::Complex32;
 
 use enclosure::{Claim, Enclosure};
 pub use error::Unproven;
-pub(crate) use lanes::prefetch;
+pub(crate) use lanes::{prefetch, prefetch_one};
 pub use model::{Model, Piece};
 pub(crate) use model::{circuit, disc, sweep};
 pub use proof::{EdgeProof, Proof, VertexProof};
