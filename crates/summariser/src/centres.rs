@@ -10,6 +10,7 @@ use crate::Error;
 use crate::across::{Across, Traced};
 use crate::interface::Interface;
 use crate::reserves::Reserves;
+use crate::reserves::SURE_SLACK;
 
 /// A centre with less slack than this makes its period troubled.
 pub const AMPLE_SLACK: f64 = 0.008;
@@ -42,6 +43,13 @@ pub struct Known {
     pub anchor: Arc<[f64]>,
     pub held: Arc<Traced>,
     pub low: Option<Arc<Traced>>,
+}
+
+impl Known {
+    /// Unless a reserve for forecast error could be in doubt.
+    pub fn if_sure(self) -> Option<Self> {
+        (self.held.slack() > SURE_SLACK).then_some(self)
+    }
 }
 
 /// Something of each period: `pick`ed where it is known at these `outputs`, and otherwise `trace`d.

@@ -24,10 +24,18 @@ pub const SURE_SLACK: f64 = 0.1;
 const RAISES: [f64; 3] = [1.3, 1.7, 2.5];
 
 /// A model of the day in which the tracer leaves the estimated room.
-pub fn model(checker: &Checker) -> tracer::Model {
+pub fn model(checker: &Checker) -> Arc<tracer::Model> {
     let mut model = tracer::Model::new(checker.day());
     leave(checker, &mut model, 0..checker.day().periods, 1.0);
-    model
+    model.into()
+}
+
+/// The same for another run of the day. With no room to leave, nothing has changed the `first`'s.
+pub fn model_again(checker: &Checker, first: &Arc<tracer::Model>) -> Arc<tracer::Model> {
+    match checker.day().forecast_error == Default::default() {
+        true => first.clone(),
+        false => model(checker),
+    }
 }
 
 fn leave(
@@ -46,7 +54,7 @@ fn leave(
 /// Finds an anchor whose centres can carry a proof, and leaves in `model` the reserves that it took.
 pub fn anchor(
     checker: &Checker,
-    model: &mut tracer::Model,
+    model: &mut Arc<tracer::Model>,
     meter: &Meter,
     fleet: &Fleet,
     known: &[Option<Known>],
@@ -60,7 +68,8 @@ pub fn anchor(
         if short.is_empty() {
             break;
         }
-        leave(checker, model, short, raise);
+        let own = Arc::get_mut(model).expect("a model with reserves is not shared");
+        leave(checker, own, short, raise);
         anchor = find(model)?;
     }
     Ok(anchor)

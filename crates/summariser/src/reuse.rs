@@ -8,7 +8,6 @@ use grid::{Day, Flexible, PERIOD};
 use jiff::{SignedDuration, Timestamp};
 
 use crate::centres::Known;
-use crate::reserves::SURE_SLACK;
 use crate::walk::{Ending, LONGEST_STEP, Trail};
 use crate::{Error, Run};
 
@@ -69,7 +68,7 @@ impl WarmStart {
         let left = left.skip(self.shift(day).unwrap_or(usize::MAX));
         let keep = |(period, (known, proven)): (usize, (Known, &Option<ProvenPeriod>))| {
             let holds = checker.proof_holds(period, proven.as_ref()?);
-            (holds && known.held.slack() > SURE_SLACK).then_some(known)
+            known.if_sure().filter(|_| holds)
         };
         (0..day.periods).zip(left).map(keep).collect()
     }
@@ -102,12 +101,7 @@ impl WarmStart {
         if open > LONGEST_STEP.min(day.periods / 2) {
             self.endings = Default::default();
         }
-        let known = |period: usize| Known {
-            anchor: frames[period].anchor.clone(),
-            held: run.centres[period].clone(),
-            low: run.low[period].clone(),
-        };
-        self.centres = (0..day.periods).map(known).collect();
+        self.centres = (0..day.periods).map(|period| run.known(period)).collect();
         self.levelling.clone_from(&run.levelling);
         (self.start, self.tolerance, self.periods) = (day.start, tolerance, periods);
     }

@@ -19,7 +19,7 @@ const ROUNDED_SLACK: f64 = 0.1;
 pub struct Run<'a> {
     pub(crate) day: &'a Day,
     pub(crate) checker: Arc<Checker<'a>>,
-    pub(crate) model: tracer::Model,
+    pub(crate) model: Arc<tracer::Model>,
     pub(crate) meter: Arc<Meter<'a>>,
     pub(crate) fleet: Fleet,
     /// For each period, the dispatch with most slack.
@@ -73,10 +73,11 @@ impl<'a> Run<'a> {
     /// moves them. `None` if it has none already.
     pub(crate) fn without_classes(&self) -> Option<Result<Self, Error>> {
         let again = || {
+            let known = (0..self.day.periods).map(|period| self.known(period).if_sure());
             Self::with(
                 Fleet::default(),
-                &[],
-                reserves::model(&self.checker),
+                &Vec::from_iter(known),
+                reserves::model_again(&self.checker, &self.model),
                 self.checker.clone(),
                 self.meter.clone(),
             )
@@ -84,10 +85,18 @@ impl<'a> Run<'a> {
         (!self.fleet.patterns.is_empty()).then(again)
     }
 
+    pub(crate) fn known(&self, period: usize) -> Known {
+        Known {
+            anchor: self.frames[period].anchor.clone(),
+            held: self.centres[period].clone(),
+            low: self.low[period].clone(),
+        }
+    }
+
     fn with(
         fleet: Fleet,
         known: &[Option<Known>],
-        mut model: tracer::Model,
+        mut model: Arc<tracer::Model>,
         checker: Arc<Checker<'a>>,
         meter: Arc<Meter<'a>>,
     ) -> Result<Self, Error> {

@@ -12,6 +12,7 @@ use super::charge::LONGEST_PROJECTION;
 use super::inputs::{Inputs, METER};
 use super::{Station, lock};
 use crate::agent::Setting;
+use crate::turns::Urgency;
 
 /// When it was taken, and the exchange.
 pub type Reading = (Timestamp, [f64; 2]);
@@ -71,6 +72,8 @@ impl Station {
                 "{METER}: {p} MW and {q} Mvar is far beyond this area's devices: is it in kW?"
             ));
         }
+        // Each tie takes a power flow on another network, and readings come as others verify.
+        let _turn = (!self.config.ties.is_empty()).then(|| self.await_turn(Urgency::Errand));
         let split = crate::enrolment::split(&inputs.area, &conditions, &self.config.ties, reading);
         let fallback = split.map_err(|error| format!("{error:#}"))?;
         Ok(meter.last.insert((key, fallback)).1.clone())

@@ -226,7 +226,7 @@ impl Site for Arc<Station> {
             // The guard meets any error again, and reports it.
             station.steer().ok();
             // The next cycle's work starts from here, and must not slow the others' verification.
-            station.await_turn(Urgency::Stopgap);
+            station.await_turn(Urgency::Errand);
         })
         .await;
         self.stir.notify_one();

@@ -161,7 +161,7 @@ impl Station {
         let last = last.filter(|last| last.output.cycle == orders.cycle && !is_withdrawn);
         if !(last.as_ref()).is_some_and(|it| Arc::ptr_eq(it, &aim) || it.output == aim.output) {
             // New orders can wait for other areas' results. Outputs that are now wrong can't.
-            let urgency = (last.as_ref()).map_or(Urgency::Stopgap, |_| Urgency::Verification);
+            let urgency = (last.as_ref()).map_or(Urgency::Errand, |_| Urgency::Verification);
             let turn = (aim.output.setpoints.len() > 1).then(|| self.await_turn(urgency));
             aim.output.write_day(&self.outputs)?;
             drop(turn);

@@ -38,7 +38,9 @@ const LONGEST_HEAD_START: Duration = Duration::from_mins(1);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
     Verification,
-    /// A coarse summary for an area whose full one might miss the gate, or a new day of outputs.
+    /// It takes milliseconds, and holds up the outputs or the fallback.
+    Errand,
+    /// A coarse summary, for an area whose full one might miss the gate.
     Stopgap,
     /// The area would fall back if the gate closed now.
     FirstSummary,

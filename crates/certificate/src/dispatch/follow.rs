@@ -28,6 +28,8 @@ struct Try {
     outputs: Outputs,
     /// Whether an energy limit changed any output.
     was_held: bool,
+    /// The stores' outputs in each period's blend.
+    blended: Vec<Vec<f64>>,
 }
 
 impl Course<'_> {
@@ -63,7 +65,7 @@ impl Course<'_> {
         let most_spread = ALLOWED_MISS * self.day.periods as f64;
         if (failure.as_ref()).is_some_and(|it| it.shortfall_mw <= most_spread)
             && first.was_held
-            && let Ok(fitted) = self.fitted_stores()
+            && let Ok(fitted) = self.fitted_stores(first.blended)
             && self.judge(exchanges, &fitted, &mut second).is_ok()
         {
             return (second.outputs, None);
@@ -71,16 +73,17 @@ impl Course<'_> {
         (first.outputs, failure)
     }
 
-    /// Hands `visit` each batch of periods in turn, from its first, once their lanes are aimed.
+    /// Hands `visit` each batch of periods `from` one on, with its first, once their lanes are aimed.
     fn aim(
         &self,
+        from: usize,
         mut visit: impl FnMut(usize, Vec<Lane>, &mut Flows) -> Result<(), Failure>,
     ) -> Result<(), Failure> {
         let Self { day, evidence, .. } = *self;
         let mut flows = Flows::new(day, self.voltage);
         let places = blender::places(day, evidence);
         let mut buffers = <[Vec<u8>; LANES]>::default();
-        for first in (0..day.periods).step_by(LANES) {
+        for first in (from..day.periods).step_by(LANES) {
             let periods = first..day.periods.min(first + LANES);
             let opened = periods.zip(&mut buffers).map(|page @ (period, _)| {
                 Opened::new(day, evidence, places.as_deref(), page, self.overlooked)
@@ -101,19 +104,17 @@ impl Course<'_> {
     }
 
     /// For each period, the stores' outputs that are nearest to the blends' over the whole day.
-    fn fitted_stores(&self) -> Result<Vec<Vec<f64>>, Failure> {
-        let (stores, mut outputs) = (&self.day.stores, Vec::new());
-        self.aim(|first, lanes, _| {
-            // No fitting mends a blend that misses, and a day of such searches is slow.
-            if let Some(lane) = lanes.iter().position(|lane| lane.miss() > ALLOWED_MISS) {
-                return Err(Failure {
-                    period: first + lane,
+    /// `outputs` has the blends' for the first periods.
+    fn fitted_stores(&self, mut outputs: Vec<Vec<f64>>) -> Result<Vec<Vec<f64>>, Failure> {
+        self.aim(outputs.len(), |first, lanes, _| {
+            for (period, lane) in (first..).zip(lanes) {
+                // No fitting mends a blend that misses, and a day of such searches is slow.
+                outputs.push(lane.stores().ok_or_else(|| Failure {
+                    period,
                     limit: REACH.into(),
-                    shortfall_mw: lanes[lane].miss(),
-                });
+                    shortfall_mw: lane.miss(),
+                })?);
             }
-            let own = |lane: &Lane| stores.iter().map(|it| lane.outputs[it.device].re).collect();
-            outputs.extend(lanes.iter().map(own));
             Ok(())
         })?;
         fit_stores(self.day, &mut outputs, |_| 1.0);
@@ -129,7 +130,10 @@ impl Course<'_> {
     ) -> Result<(), Failure> {
         let day = self.day;
         let mut devices = Devices::new(day);
-        self.aim(|first, mut lanes, flows| {
+        self.aim(0, |first, mut lanes, flows| {
+            if done.blended.len() == first {
+                done.blended.extend(lanes.iter().map_while(Lane::stores));
+            }
             for (period, lane) in (first..).zip(&mut lanes) {
                 for (store, &power) in day
                     .stores

@@ -2,6 +2,7 @@
 
 use grid::{Complex, Day, Period};
 
+use super::ALLOWED_MISS;
 use super::blender::{Blender, Opened};
 use super::search::{self, Spot, Surface};
 use crate::FREE_NUDGE_MVA;
@@ -105,6 +106,12 @@ impl<'a> Lane<'a> {
     /// By how much its best spot misses, in MVA.
     pub fn miss(&self) -> f64 {
         self.best.1
+    }
+
+    /// Each store's output, unless its best spot misses.
+    pub fn stores(&self) -> Option<Vec<f64>> {
+        let outputs = self.day.stores.iter().map(|it| self.outputs[it.device].re);
+        (self.miss() <= ALLOWED_MISS).then(|| outputs.collect())
     }
 
     /// Whether a witness that a blend needed could not be read.
