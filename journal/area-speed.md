@@ -30,7 +30,7 @@ cores with AVX-512. Of these, only the power flows and blends depend on the vect
 | `now.csv` | 2 files, 50 kB | 0.3 | 0.5 |
 | the day's files | 200,000 numbers, 6 MB | 2.5 | 7 |
 
-So verification is about five times its roof. Reading only the witnesses that a blend needs is the next step there.
+So verification was about five times its roof. [A second pass](#a-second-pass) took a sixth to a third off it.
 
 ## What changed
 
@@ -57,7 +57,40 @@ mimalloc, preloaded, for the allocator's 6%. On 380 areas and 32 cores with AVX2
 
 Writing outputs over the files before last would save making files and pages, but a slow reader would see one change under it.
 
-## What is left
+## A second pass
 
-In a cycle with no weather, 95 periods are kept, yet the run's set-up works on all 96: 23 ms, in six pieces of 1 to 3 ms
-(the plan's flows, fingerprints, two models, the anchor, the centres). The one new period starts cold, for 13 ms.
+Figures are processor time in ms, for the scheduler's own setpoints in 48 realistic areas, with the evidence in memory. Old and new ran at once.
+On one shared core the mean fell from 19.0 to 16.1, and on separate ones from 15.4 to 10.3. The parts are from profiles.
+
+| change | gain |
+| --- | --- |
+| Witnesses borrow a page's bytes from a buffer that is used again | about 1 |
+| Injections are transposed in registers | 0.5 to 1 |
+| Energy limits are checked store by store for eight periods | about 1 |
+| Poles with a solver's noise for a weight are not decoded | 0.2 |
+| The slow search takes looser flows, and refits no far triangle | The slowest of 760 verifications: 65 to 54, then to 30 |
+| A second try takes the first one's blends | Lost in the noise. One area in 14 or so needs one |
+| Rows are rendered with a cursor and no branch on the number | About 7 to 4.3 alone, but no gain showed in a busy drill |
+| The day's files have their room reserved | Replacing 4 MB took 1.3 ms, not 5.2: ext4 writes a file out when it is renamed over another |
+| The folder is watched through `F_NOTIFY` | A tenth of the wake-ups. The storm's kernel time went from 47 to 40 an area |
+
+On a quiet 32-core machine with AVX2, publication to the last result went from 0.82–1.00 s to 0.70–0.95 s, against an aim of 0.25. Verifying is only half of that
+time. The rest is the first outputs, the calls, the registry, and the readings that the drill delivers in answer, at 1 to 3 ms each.
+
+**Not built.** Reading only the bundles that a blend needs would save about 1.7 ms, since it needs half of them, and would take a new form of page with a checksum
+for each. Opening the pages while the scheduler solves would save about 5, but they would be cold again, and on one machine it would slow the solve.
+
+**The allocator again.** It is 4.5% of a summary and 9% of a next cycle, at 170 ns a call. We took that for glibc's search, but it is mostly cache misses, which any allocator has:
+
+| allocator | share of a summary | of a next cycle | peak, MB |
+| --- | --- | --- | --- |
+| **glibc** | 4.5% | 9.2% | 66 |
+| a cache of freed blocks for each thread ([the patch](alternatives/area-block-cache.patch)), against 4.2% beside it | 4.6% | | 7 more |
+| mimalloc up to 1 kB | 4.6% | 6.5% | 71 |
+| mimalloc up to 8 kB | 3.5% | 6.9% | 75 |
+| mimalloc throughout | 3.2% | 5.6% | 137 |
+
+## Memory
+
+On saturated cores a realistic area peaks at 61 MB in the mean, of which 19 are the program's shared pages. The release's mean was 47. Of a 2,500-bus area's 40 MB of
+heap, the prover has 12, the tracer 6, the day's poles 4.5, the outer bound 3 and the day 2.7. The warm lanes for the next cycle add 1 to 2.

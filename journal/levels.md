@@ -55,8 +55,7 @@ emptied from a 1 MB cache by each proof, and its loops wait on divisions and roo
 The plain storm went from 14.0–17.4 s to 12.5–15.4 s on AVX2, where twice as fast was required. The realistic one went from 63–69 s to 25–26 s. Midway the plain storm was slower than
 the release's, at 15.9–17.0 s against 13.2–16.1. Half of its areas were still making a coarse summary, and spare threads took the areas' memory from 16 to 30 GB. Judging both later gave 13.6 s and 20 GB, in one run.
 
-The price is at an early gate: 3 s after an update, on two-core machines, 76 to 163 of 380 areas fall back where none did. We think that queued areas' missing coarse summaries are the cause. An area
-that knew when the gate closes could make one only then.
+The price is at an early gate: 3 s after an update, on two-core machines, 76 to 163 of 380 areas fall back where none did. Queued areas' missing coarse summaries were the cause, and [that is mended](early-gates.md).
 
 Making the outer bound the same on every processor, by emulating fused multiply-add in all complex lanes, failed: the tracer alone took over three minutes to compile. Play of 0.1% in the facets didn't help either. On ordinary areas the cause was
 tangents to the feed's rating at the polygon's corners, which now have fixed directions. The careful pass still differs, by up to 2% of the diameter.

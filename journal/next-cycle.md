@@ -54,4 +54,23 @@ The roofs are estimates.
 | the day's files | 6 MB | 2.5 | 14 |
 | the allocator | | | 18 |
 
-The next steps are to keep the last period's lanes, to move both models on by a period, and to read only the bundles that a blend needs.
+## Warm lanes
+
+A run now keeps its lanes as they stood after the day's first and last periods, and the next goes on from them if it has six periods or fewer to prove.
+A third of areas prove their first period again too. Processor time in ms, for the open periods and the links, old and new at once:
+
+| areas | cold | last period warm | both warm |
+| --- | --- | --- | --- |
+| twelve generated, mostly ordinary | 51 to 56 | 31 to 37 | 27 |
+| six hard ones, with a street mesh and long low-voltage grids | 167 to 211 | 92 to 120 | 62 |
+
+At full `energy_use` the new period keeps 0.994 to 1.010 of a cold day's area, where a cold start kept 0.958 to 1.004. At a twentieth of it the
+two are alike, except on one wide band with a thin set: 0.43 against 0.69, where its kept periods have 0.56.
+
+On a quiet 32-core machine with AVX2, the plain fleet's next cycle went from 3.95–4.90 s to 3.66–3.81 s, and its last summary from 2.4–3.0 s to 2.0–2.2 s. The solve was 0.15 s slower in those runs.
+
+## What is left
+
+Set-up is now the largest part, and none of its pieces is over 5% of the cycle's work: the prover's model 4 ms, the outer bound's 3, the tracer's 8, the plan's flows 5 and the
+fingerprints 3. The first two depend only on the wiring, but borrow the day. Keeping them needs their owned tables split from that borrow, so that no stale
+forecast can reach a proof. The plan is the same in only three quarters of the kept periods, so keeping its flows would save 2.5 ms.

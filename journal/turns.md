@@ -24,7 +24,7 @@ Only the last was built. Each claim reads 16 kB and writes 16 bytes for every 10
 first looked again after 8 ms for each round ahead of them. With the folder polling, that kept about
 0.55 of a core busy waking threads, so the wait now also grows with the time already spent.
 
-**Largest first**, because the storm ends with its last area, and a large area that is also slow needs
+**Largest first** (now [slowest first](early-gates.md#order-and-threads)), because the storm ends with its last area, and a large area that is also slow needs
 the earliest start. Smallest first would give a lower median.
 
 **Restless input goes last.** Nineteen areas updated five times a second would otherwise take about
