@@ -64,12 +64,12 @@ On one shared core the mean fell from 19.0 to 16.1, and on separate ones from 15
 
 | change | gain |
 | --- | --- |
-| Witnesses borrow a page's bytes from a buffer that is used again | about 1 |
+| Witnesses borrow a page's bytes from a buffer that is used again | about 0.5 |
 | Injections are transposed in registers | 0.5 to 1 |
 | Energy limits are checked store by store for eight periods | about 1 |
 | Poles with a solver's noise for a weight are not decoded | 0.2 |
 | The slow search takes looser flows, and refits no far triangle | The slowest of 760 verifications: 65 to 54, then to 30 |
-| A second try takes the first one's blends | Lost in the noise. One area in 14 or so needs one |
+| A second try takes the first one's blends | Lost in the noise. By the profile, under a tenth of areas need one |
 | Rows are rendered with a cursor and no branch on the number | About 7 to 4.3 alone, but no gain showed in a busy drill |
 | The day's files have their room reserved | Replacing 4 MB took 1.3 ms, not 5.2: ext4 writes a file out when it is renamed over another |
 | The folder is watched through `F_NOTIFY` | A tenth of the wake-ups. The storm's kernel time went from 47 to 40 an area |

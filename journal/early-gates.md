@@ -49,4 +49,4 @@ The same estimate orders the turns, in place of the number of buses and loops, w
 another thread while it would outlast the board's whole work by an eighth, so a street mesh on a two-core machine takes both cores at once. Before, it
 got a second only when a core fell idle. On 32 cores in a storm nothing spreads.
 
-The limit is four threads. With none, one mesh of a 380-area drill reached 578 MB, and six threads had given only 2 to 3 times the speed.
+The limit is four threads. With six, one mesh of a 380-area drill reached 578 MB, and they had given only 2 to 3 times the speed.

@@ -3,15 +3,10 @@
 use super::*;
 use crate::turns::Board;
 
-/// The summaries that it makes while another area has the only core for `busy`, and then the rest.
+/// What it makes behind another area that expects to have the only core for `busy`. If `is_early`,
+/// the other keeps the core until a first summary has come.
 async fn summaries(busy: Duration, gate: Option<Timestamp>, is_early: bool) -> Vec<Quality> {
-    let rig = Rig::with_readings();
-    rig.put("profiles.csv", &forecast([1.0; 96]));
-    let setting = Setting {
-        periods: 96,
-        ..setting(0)
-    };
-    let case = rig.station.input(&setting).await.study.unwrap().day;
+    let (rig, case) = Rig::with_whole_day().await;
     let mut solver = Solver::new(&rig.station.config);
     solver.board = Board::in_folder(&rig.folder, 1).patient();
     let mut other = solver.board.claim(busy);

@@ -88,6 +88,17 @@ impl Rig {
         rig
     }
 
+    async fn with_whole_day() -> (Self, Case) {
+        let rig = Self::with_readings();
+        rig.put("profiles.csv", &forecast([1.0; 96]));
+        let setting = Setting {
+            periods: 96,
+            ..setting(0)
+        };
+        let case = rig.station.input(&setting).await.study.unwrap().day;
+        (rig, case)
+    }
+
     fn put(&self, name: &str, text: &str) {
         let draft = self.folder.path().join("draft");
         fs::write(&draft, text).unwrap();
@@ -225,13 +236,7 @@ fn a_bad_area_toml_is_named() {
 
 #[tokio::test]
 async fn a_coarse_summary_comes_first_only_if_the_full_one_is_late() {
-    let rig = Rig::with_readings();
-    rig.put("profiles.csv", &forecast([1.0; 96]));
-    let setting = Setting {
-        periods: 96,
-        ..setting(0)
-    };
-    let case = rig.station.input(&setting).await.study.unwrap().day;
+    let (rig, case) = Rig::with_whole_day().await;
     let qualities = async || {
         let (sender, coarse) = oneshot::channel();
         let held_up = rig.station.solver.hold_up();
