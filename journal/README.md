@@ -17,6 +17,7 @@ the choice was made. Figures are those of the time. The [docs](../README.md) des
 | | [energy](energy.md) | How periods are linked |
 | | [storage-classes](storage-classes.md) | Classes of store, and plants that run free |
 | | [weak-poles](weak-poles.md) | Poles on weak networks |
+| | [storage-pace](storage-pace.md) | The pace of the poles, and the closed loop |
 | | [outer-bound](outer-bound.md) | How the error is bounded |
 | | [evidence](evidence.md) | How proofs are stored and read back |
 | Summaries | [tracer](tracer.md) | How witnesses are found |

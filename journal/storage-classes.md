@@ -48,8 +48,7 @@ Tracing poles in every third period, and not again after a slight slowing, cost 
 
 ## What is left
 
-`mixed-stores` stays under its aim: its patterns hold about 100 of 150 MWh, since stores behind tight limits get short ones. On weak networks the proof pulls the poles far,
-because a pole must have room for the whole rise along its edge to the rim. [Weak poles](weak-poles.md) has what we tried.
+[The pace of the poles](storage-pace.md) replaced the slowing by cuts. [Weak poles](weak-poles.md) has what we tried on weak networks.
 
 The referee once gave no verdict on `mixed-stores`, when its simplex left the set by over 1e-7. Twelve more draws stayed under 1e-8, and a coarser lattice was no better.
 

@@ -47,9 +47,7 @@ The pace of the test's small feeder shows the trade: the curtailing pole rose fr
 
 ## What is left
 
-[The figures](../docs/figures/storage.md) are far below the aim. `value` rose on `wide-band` and barely on `weak-feeders`, but `rolling`
-is below zero on both. It was not run before the change, so we don't know that the change helps there. We guess that the reference
-day spends stored energy to avoid curtailment, which a repeating day can't, but did not check it.
+[The figures](../docs/figures/storage.md) are far below the aim. [The pace of the poles](storage-pace.md) has what we learnt later.
 
 The room at the two ends of an edge from a pole to the rim must
 cover its whole rise, and every pole is in every cell. Poles that join only the near side of the rim would need far
