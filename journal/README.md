@@ -23,6 +23,7 @@ the choice was made. Figures are those of the time. The [docs](../README.md) des
 | Summaries | [tracer](tracer.md) | How witnesses are found |
 | | [summaries](summaries.md) | From witnesses to facets |
 | | [strained-networks](strained-networks.md) | The centre, loops in the tracer, and retries |
+| | [centres](centres.md) | Three centres, dents and tips |
 | | [levels](levels.md) | How far hierarchy goes, and where an update's time goes |
 | | [coarse](coarse.md) | The quick first summary |
 | | [thin-sets](thin-sets.md) | Sets with no inside |

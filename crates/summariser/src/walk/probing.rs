@@ -18,7 +18,7 @@ const TOP_MARGIN: Margin = Margin {
     current: 5e-4,
 };
 /// What an inner ring's voltages keep on a weak network, where they would be pulled too.
-const WEAK_MARGIN: f64 = 0.004;
+const WEAK_MARGIN: f64 = 0.002;
 /// What a probe adds to its margin for each unit of strain: about what the centre has. Room
 /// at the limits that bind costs less than a pull, which moves every device.
 const STRAIN_MARGIN: Margin = Margin {
