@@ -13,6 +13,7 @@ the choice was made. Figures are those of the time. The [docs](../README.md) des
 | | [power-flow](power-flow.md) | Which power flow, and its speed |
 | Proofs | [certificate](certificate.md) | How a cell is proved |
 | | [network-proof](network-proof.md) | The proof on weak and meshed networks, in levels |
+| | [laterals](laterals.md) | The prover's time on trees |
 | | [proof-review](proof-review.md) | What a review of the proof found |
 | | [energy](energy.md) | How periods are linked |
 | | [storage-classes](storage-classes.md) | Classes of store, and plants that run free |

@@ -1,4 +1,4 @@
-//! Times the cell prover alone, on a fixed sheet of 51 traced witnesses and 272 edges a period.
+//! Times the cell prover alone, on a fixed sheet of 55 witnesses a period, six of them poles.
 //!
 //! `cargo run --release -p flexgate-summariser --example proof`
 
@@ -12,7 +12,8 @@ use num_complex::Complex32;
 use tracer::{Goal, LANES, Ring, Task, Tracer, Witness};
 
 const RINGS: usize = 3;
-const POLES: [usize; 2] = [1 + RINGS * LANES, 2 + RINGS * LANES];
+/// The slots after the centre's and the rings'.
+const POLES: [usize; 6] = [49, 50, 51, 52, 53, 54];
 
 fn main() -> Result<(), Box<dyn Error>> {
     println!("buses  loops  median ms  mean pull of the rim");
