@@ -44,7 +44,7 @@ stores filled a line at the even centre's voltage, which left no low centre in a
 
 ## Dents and tips
 
-Against the largest convex subset of the pulled rim with its sags, the walls are within 0.3% in 28 of 30 periods. So choosing them better gains little.
+Against the largest convex subset of the pulled rim with its sags, the walls are within 0.4% in 28 of 30 periods. So choosing them better gains little.
 The named wide band still lost up to 15% of single periods. Rows are separate trials, on runs with one, three and five threads.
 
 | change | the wide band's worst period, against the best run | elsewhere | kept |
