@@ -10,6 +10,9 @@ pub const MAJOR_PERCENT: f32 = 1.0;
 /// What a section and a node of a mesh cost an iteration, against one bus of a walk.
 const SECTION_COST: usize = 6;
 const NODE_COST: usize = 25;
+/// An ordinary trunk has half as many sections in its trees, whatever the area's size. More mean long
+/// weak feeders, where steps on the trunk alone cost more than they save.
+const MOST_TRUNK_SECTIONS: usize = 200;
 
 /// Some of the model's sections, with their meshes.
 #[derive(Clone)]
@@ -74,8 +77,13 @@ impl Level {
         is_in(&self.nodes) | is_in(&self.trees) | is_in(&self.links)
     }
 
+    /// Whether steps on it alone pay.
+    pub fn is_small_part_of(&self, whole: &Self, sections: &[Section]) -> bool {
+        self.trees.len() <= MOST_TRUNK_SECTIONS && 2 * self.cost(sections) <= whole.cost(sections)
+    }
+
     /// About what an iteration on it costs.
-    pub fn cost(&self, sections: &[Section]) -> usize {
+    fn cost(&self, sections: &[Section]) -> usize {
         let members: usize = self
             .sections()
             .map(|index| sections[index].members.len())

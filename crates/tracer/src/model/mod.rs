@@ -30,9 +30,6 @@ pub(crate) use pairs::Pairs;
 use sections::Sections;
 pub(crate) use sections::{Member, Section};
 
-/// The most that a trunk may cost, as a share of the whole, for steps on it alone to pay.
-const SMALL_TRUNK: f32 = 0.6;
-
 /// What the search knows of a [`Day`]. Threads share one.
 pub struct Model {
     /// Each comes after its parent. The first `core` are the interface and the loops, a bus each.
@@ -138,8 +135,7 @@ impl Model {
             devices,
             carried_share: bounds.carried_share(&nodes),
             core: nodes.core,
-            has_small_trunk: trunk.cost(&sections) as f32
-                <= SMALL_TRUNK * whole.cost(&sections) as f32,
+            has_small_trunk: trunk.is_small_part_of(&whole, &sections),
             links: nodes
                 .core_lines
                 .iter()
