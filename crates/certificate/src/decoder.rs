@@ -1,5 +1,6 @@
 //! Reads one period's witnesses under its frame.
 
+use grid::lanes::C32s;
 use grid::{Day, Period};
 use num_complex::Complex32;
 
@@ -34,13 +35,30 @@ impl<'a> Decoder<'a> {
         self.ranges(witness.role).decode_into(positions, outputs);
     }
 
+    /// Each lane's positions under its role. `read` fills a list with the outputs of the devices from a given one on.
+    pub fn encode_lanes(
+        &mut self,
+        roles: &[Role],
+        steps: &[f32],
+        read: &dyn Fn(usize, &mut [C32s]),
+    ) -> Vec<Vec<i16>> {
+        let places = Vec::from_iter(roles.iter().map(|&role| self.place(role)));
+        let ranges = Vec::from_iter(places.iter().map(|&place| &self.known[place].1));
+        Ranges::encode_lanes(&ranges, steps, read)
+    }
+
     pub fn ranges(&mut self, role: Role) -> &Ranges {
+        let place = self.place(role);
+        &self.known[place].1
+    }
+
+    /// Where a role's ranges are, once they have been worked out.
+    fn place(&mut self, role: Role) -> usize {
         let found = self.known.iter().position(|(known, _)| *known == role);
-        let index = found.unwrap_or_else(|| {
+        found.unwrap_or_else(|| {
             let ranges = self.own.with_stores(self.day, &self.leeway.powers(role));
             self.known.push((role, ranges));
             self.known.len() - 1
-        });
-        &self.known[index].1
+        })
     }
 }

@@ -3,6 +3,8 @@
 //! A witness holds positions, not powers. Each says where a device stands within the range that the
 //! period and the witness's [`Role`] leave it, so every pattern of bits decodes to lawful outputs.
 
+mod lanes;
+
 use std::sync::Arc;
 
 use grid::lanes::dispatch;

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use certificate::outer::Hint;
 use certificate::{Role, Stage, Witness};
+use grid::lanes::C32s;
 use grid::{Complex, Day};
+use tracer::Outputs;
 
 /// The steps between positions: 248 to a range, and for large devices 1,984.
 const STEPS: [f32; 2] = [256.0, 32.0];
@@ -55,6 +57,19 @@ impl<'a> Scribe<'a> {
     /// The same to the last bit, for where the usual steps would be too wide.
     pub fn exact_positions(&mut self, role: Role, outputs: &[[f32; 2]]) -> Vec<i16> {
         (self.stage.ranges(role)).encode(outputs, &vec![1.0; outputs.len()])
+    }
+
+    /// The positions in each lane of a trace, under that lane's role.
+    pub fn positions_in_lanes(&mut self, roles: &[Role], outputs: Outputs) -> Vec<Vec<i16>> {
+        let read = |first, room: &mut [C32s]| outputs.read(first, room);
+        self.stage.decoder().encode_lanes(roles, self.steps, &read)
+    }
+
+    /// For a witness that has [those](Self::positions_in_lanes) in place of its outputs.
+    pub fn placed(&self, role: Role, traced: tracer::Witness<Vec<i16>>) -> Point {
+        let [p, q] = traced.exchange;
+        let ends: Arc<_> = traced.ends.into_iter().map(|end| end.outputs).collect();
+        Point::new(role, ends, Complex::new(p, q) * self.base_mva)
     }
 
     pub fn point(&mut self, role: Role, traced: &tracer::Witness) -> Point {

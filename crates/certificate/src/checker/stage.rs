@@ -74,6 +74,10 @@ impl<'a> Stage<'a> {
         self.decoder.leeway()
     }
 
+    pub fn decoder(&mut self) -> &mut Decoder<'a> {
+        &mut self.decoder
+    }
+
     pub fn ranges(&mut self, role: Role) -> &Ranges {
         self.decoder.ranges(role)
     }

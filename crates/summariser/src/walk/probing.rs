@@ -3,7 +3,7 @@
 use certificate::polygon::{dot, length};
 use certificate::{Role, Sheet};
 use grid::Complex;
-use tracer::{Margin, Task};
+use tracer::{Margin, Outputs, Task};
 
 use super::{Job, Walker};
 use crate::across::HOPELESS_SLACK;
@@ -58,7 +58,9 @@ impl Walker<'_> {
                 ..Task::new(period, probe.goal)
             });
             let tasks: Vec<Task> = tasks.collect();
-            let witnesses = self.across.tracer.trace(batch, &tasks);
+            let roles = Vec::from_iter(probes.iter().map(|it| Role::Share(levels[it.level])));
+            let write = |outputs: Outputs| scribe.positions_in_lanes(&roles, outputs);
+            let witnesses = self.across.tracer.trace_as(batch, &tasks, write);
             for (lane, (probe, witness)) in probes.iter_mut().zip(witnesses).enumerate() {
                 let is_hinted = hinted.contains(&sketch.points.len());
                 let hint = is_hinted.then(|| outer::hint(self.across.tracer.prices(lane)));
@@ -70,7 +72,7 @@ impl Walker<'_> {
                             witness.ends.iter().map(|end| end.exchange),
                             centre,
                         ) * base,
-                        ..scribe.point(Role::Share(levels[probe.level]), &witness)
+                        ..scribe.placed(roles[lane], witness)
                     },
                     false => sketch.centre.clone(),
                 };
