@@ -12,9 +12,6 @@ use crate::walk::Walker;
 
 /// A first sweep that moves a squared voltage by more than this started too far off to be used.
 const STALE: f32 = 0.035;
-/// Damping added where the trunk steps by itself. Its steps are cheap, and short ones keep the grids'
-/// linear model true.
-const GRIDS_DAMPING: f32 = 0.1;
 
 impl Search<'_> {
     /// Sweeps, and linearises the devices and limits there. A follower has its `leader`'s positions.
@@ -114,8 +111,7 @@ impl Search<'_> {
         let each = |value: fn(&Course) -> f32| F32s(courses.each_ref().map(value));
         self.devices.barrier = each(|course| course.plan.device_barrier * course.heat);
         self.limits.aim.barrier = each(|course| course.plan.limit_barrier * course.heat);
-        let extra = GRIDS_DAMPING * f32::from(self.model.has_small_trunk);
-        self.devices.damping = F32s(each(Course::damping).0.map(|damping| damping + extra));
+        self.devices.damping = each(Course::damping);
         dispatch!(simd => {
             let verdict = self.limits.judge(simd, self.model, level, &self.cells);
             let goal = self.goals.gap(simd, self.exchange.load(simd), self.cells[0].price.load(simd));
