@@ -115,7 +115,8 @@ impl Enclosure {
         };
         self.tube.fit_trunk(scene, &self.terms, widths)?;
         let turn = |place: usize| self.tube.buses[place].turns[0];
-        self.terms.of_meshes(model, witnesses, turn);
+        let is_ring = |mesh: usize| self.tube.meshes[mesh].ring.is_some();
+        self.terms.of_meshes(model, witnesses, (turn, is_ring));
         let (follower, judge, watchlist) =
             (&mut self.follower, &mut self.judge, &self.tube.watchlist);
         follower.begin(scene, &self.tube)?;

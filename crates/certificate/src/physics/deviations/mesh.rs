@@ -8,7 +8,7 @@ use super::below::Below;
 use super::sources::Sources;
 use super::strand::Carried;
 use super::sum::{Discs, Span, Sum};
-use crate::physics::lanes::{fit, fused, size};
+use crate::physics::lanes::{fit, fused, size, warm};
 use crate::physics::model::sweep::Sweep;
 use crate::physics::model::{Mesh, Outline, Reading};
 use crate::physics::terms::{Sums, unpack};
@@ -27,6 +27,8 @@ pub struct Pass<'a> {
     /// The terms of its kept buses if there is a group, and of every mesh's strands.
     kept: Option<&'a [[F32s; 4]]>,
     strands: &'a [Sums<F32s>],
+    /// Its own strands' places among those.
+    places: &'a [usize],
 }
 
 impl<'a> Pass<'a> {
@@ -37,6 +39,14 @@ impl<'a> Pass<'a> {
         let watched = Some(gain.watched.clone())
             .filter(|_| sources.reads_currents)
             .unwrap_or_default();
+        let kept = sources
+            .group
+            .map(|it| &it.kept[it.places[index].0..][..outline.kept]);
+        let (strands, places) = sources
+            .group
+            .map_or((&[][..], &[][..]), |it| (it.strands, &it.places[index].1));
+        warm(kept.unwrap_or_default().as_flattened());
+        places.iter().for_each(|&place| warm(&strands[place]));
         Self {
             sources,
             mesh,
@@ -45,8 +55,9 @@ impl<'a> Pass<'a> {
             outline,
             sweep: outline.sweep_with(!watched.is_empty()),
             watched,
-            kept: sources.group.map(|it| &it.kept[outline.first_kept..]),
-            strands: sources.group.map_or(&[], |it| it.strands),
+            kept,
+            places,
+            strands,
         }
     }
 }
@@ -95,7 +106,7 @@ impl Response {
             }
         }
         for (index, strand) in outline.strands.iter().enumerate() {
-            let mut own = Carried::new(&pass.strands[strand.place]);
+            let mut own = Carried::new(&pass.strands[pass.places[index]]);
             for host in &strand.hosts {
                 let flow = below.flow(simd, pass.sources, first + host.bus).disc;
                 own.add(
@@ -215,7 +226,7 @@ impl Response {
             let none = (F32::splat(simd, 0.0), F32::splat(simd, 0.0));
             let loss = sources.loss_with(simd, none, &gain.row, mesh.root);
             let ends = [self.at(strand.ends[0]), self.at(strand.ends[1])];
-            let given = (strand, gain, &pass.strands[strand.place]);
+            let given = (strand, gain, &pass.strands[pass.places[index]]);
             self.strands[index].steps(simd, given, (row, ends, loss), steps);
             most = most.max(self.most_in(simd, pass, index));
         }

@@ -10,14 +10,14 @@ use super::sweep::Deviations;
 use crate::physics::lanes::{fused, size};
 use crate::physics::model::Ring;
 use crate::physics::terms::unpack;
-use crate::physics::tube::Place;
+use crate::physics::tube::{Place, RingGain};
 
 /// Takes the mesh's place, and its term's three sums and X.
 #[inline(always)]
 pub fn follow<S: Simd>(
     simd: S,
     (sources, below): (&Sources, &mut Below),
-    (index, ring, [active, reactive, rise, peak]): (usize, &Ring, &[F32s; 4]),
+    (index, (ring, gain), [active, reactive, rise, peak]): (usize, (&Ring, &RingGain), &[F32s; 4]),
     found: &mut Deviations,
 ) {
     let (mesh, tube, round_up) = (
@@ -25,11 +25,7 @@ pub fn follow<S: Simd>(
         sources.tube,
         sources.model.round_up(),
     );
-    let (gain, contraction, zero) = (
-        &tube.meshes[index].ring,
-        tube.meshes[index].contraction,
-        F32::splat(simd, 0.0),
-    );
+    let (contraction, zero) = (tube.meshes[index].contraction, F32::splat(simd, 0.0));
     let (active, reactive) = (unpack(simd, active), unpack(simd, reactive));
     let most = ((active.0 + active.1) + (reactive.0 + reactive.1)) * (ring.slant * round_up);
 

@@ -3,7 +3,7 @@
 use grid::lanes::{C32, F32, F32s, Simd, prelude::*};
 
 use super::sum::{Discs, Interval, Span, Sum, interval};
-use crate::physics::lanes::{fused, prefetch_one, size, warm};
+use crate::physics::lanes::{fused, prefetch_one, size};
 use crate::physics::model::Model;
 use crate::physics::terms::{Sums, Terms, unpack};
 use crate::physics::tube::{Doubt, Gain, Tube};
@@ -30,20 +30,20 @@ pub struct Group<'a> {
     /// The same two for the next group, which a sweep asks for as it goes.
     ahead: (&'a [[F32s; 1]], &'a [[F32s; 3]]),
     pub rings: &'a [[F32s; 4]],
+    pub places: &'a [(usize, Vec<usize>)],
     pub kept: &'a [[F32s; 4]],
     pub strands: &'a [Sums<F32s>],
 }
 
 impl<'a> Group<'a> {
     pub fn new(terms: &'a Terms, group: usize) -> Self {
-        warm(terms.meshes.kept.of(group).as_flattened());
-        warm(terms.meshes.strands.of(group).as_flattened());
         let next = (group + 1) % terms.groups();
         Self {
             ahead: (terms.rows.of(next), terms.laterals.of(next)),
             rows: terms.rows.of(group),
             laterals: terms.laterals.of(group),
             rings: terms.rings.of(group),
+            places: &terms.meshes.places,
             kept: terms.meshes.kept.of(group),
             strands: terms.meshes.strands.of(group),
         }

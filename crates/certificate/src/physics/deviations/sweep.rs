@@ -110,10 +110,12 @@ impl Sweeper {
     }
 
     fn mesh(&mut self, sources: &Sources, index: usize, found: &mut Deviations) {
-        if let (Some(group), Some(ring)) = (sources.group, &sources.model.meshes[index].ring) {
+        let ring = (sources.model.meshes[index].ring.as_ref())
+            .zip(sources.tube.meshes[index].ring.as_ref());
+        if let (Some(group), Some((ring, gain))) = (sources.group, ring) {
             let (given, own) = (
                 (sources, &mut self.below),
-                (index, ring, &group.rings[ring.place]),
+                (index, (ring, gain), &group.rings[ring.place]),
             );
             return dispatch!(simd => ring::follow(simd, given, own, found));
         }

@@ -6,7 +6,7 @@ use grid::lanes::F32s;
 use super::sources::{Group, Sources};
 use super::sweep::{Deviations, Sweeper};
 use crate::physics::tests::pair::{Pair, with_all_pairs};
-use crate::physics::tube::Tube;
+use crate::physics::tube::{RingGain, Tube};
 
 /// Follows the first group of edges, with every given voltage at `swing`.
 fn follow(pair: &Pair, tube: &Tube, swing: f32) -> Deviations {
@@ -27,6 +27,10 @@ fn follow(pair: &Pair, tube: &Tube, swing: f32) -> Deviations {
     found
 }
 
+fn gain(tube: &mut Tube, mesh: usize) -> &mut RingGain {
+    tube.meshes[mesh].ring.as_mut().unwrap()
+}
+
 /// The width of a row's step, in the first lane.
 fn width(pair: &Pair, found: &Deviations, row: usize) -> f32 {
     let both = |row: usize| found.voltages[row][0].0[0] + found.voltages[row][1].0[0];
@@ -38,7 +42,7 @@ fn a_rings_gains_each_add_their_part() {
     let mut tried = 0;
     with_all_pairs(60, 2, |pair| {
         let (model, mut tube) = (pair.claim.model, pair.space.tube.clone());
-        let Some(index) = model.meshes.iter().rposition(|it| it.ring.is_some()) else {
+        let Some(index) = tube.meshes.iter().rposition(|it| it.ring.is_some()) else {
             return;
         };
         let (row, moved) = (model.meshes[index].rows.start, |found: &Deviations| {
@@ -48,24 +52,20 @@ fn a_rings_gains_each_add_their_part() {
         let first = moved(&follow(pair, &tube, 0.0));
 
         // |y_e| <= first + κ (|y_e| + |e/w| |y_w|), which a true solution may meet.
-        (
-            tube.meshes[index].contraction,
-            tube.meshes[index].ring.ratio,
-        ) = (0.5, 0.25);
+        tube.meshes[index].contraction = 0.5;
+        gain(&mut tube, index).ratio = 0.25;
         assert!(moved(&follow(pair, &tube, 0.0)) >= 2.0 * first);
         assert!(moved(&follow(pair, &tube, 1.0)) >= 2.0 * first + 0.25);
 
         // γ adds to a step either way.
         let before = width(pair, &follow(pair, &tube, 0.0), row);
-        tube.meshes[index].ring.row.per_flow += 10.0;
+        gain(&mut tube, index).row.per_flow += 10.0;
         assert!(width(pair, &follow(pair, &tube, 0.0), row) - before >= 0.99 * 40.0 * first);
 
         // No weighted sum has more than its peak times S, and turns that change add that again.
-        let (ring, steep) = (
-            model.meshes[index].ring.as_ref().unwrap(),
-            &mut tube.meshes[index],
-        );
-        (steep.contraction, steep.ring.steepness) = (0.0, steep.ring.steepness + 1.0);
+        let ring = model.meshes[index].ring.as_ref().unwrap();
+        tube.meshes[index].contraction = 0.0;
+        gain(&mut tube, index).steepness += 1.0;
         let [active, ..] = pair.space.terms.rings.of(pair.space.witnesses.batches())[ring.place];
         assert!(moved(&follow(pair, &tube, 0.0)) - first >= 0.9 * ring.rise.peak * active.0[0]);
         tried += usize::from(first > 0.0);
@@ -82,7 +82,7 @@ fn a_strands_own_e_move_its_steps() {
             .meshes
             .iter()
             .enumerate()
-            .filter(|it| it.1.ring.is_none())
+            .filter(|it| pair.space.tube.meshes[it.0].ring.is_none())
         {
             let Some(strand) = mesh.outline.strands.first() else {
                 continue;

@@ -11,7 +11,6 @@
 //! Each bus then gets a row with e as its flow, since its squared voltage is `w + 2 Re e + |e|²/w`.
 //! That row passes nothing on. The root gets its share of the currents.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -36,7 +35,7 @@ pub struct Mesh {
     pub ratings: Range<usize>,
     /// With every bus kept. It serves the states, and all that every blend has alike.
     pub whole: Outline,
-    /// It serves the terms, unless the mesh is a ring.
+    /// It serves the terms, unless a proof takes the mesh as a ring.
     pub outline: Outline,
     pub ring: Option<Ring>,
 }
@@ -71,7 +70,7 @@ pub fn meshes(
     }
     let mut indices = Vec::from_iter(0..layout.meshes.len());
     indices.sort_by_key(|&index| row_of[layout.meshes[index][1]]);
-    let (mut meshed, mut kept, mut rings) = (0, 0, 0);
+    let (mut meshed, mut rings) = (0, 0);
     let mesh = |index: usize| {
         let (buses, ratings) = (&layout.meshes[index], rated.of_meshes[index].clone());
         let places: BTreeMap<usize, usize> = buses.iter().copied().zip(0..).collect();
@@ -84,10 +83,7 @@ pub fn meshes(
             ([a, b], first..first + path.len() - 2)
         };
         let strands = Vec::from_iter(cuts.iter().flat_map(|it| &it[index]).map(strand));
-        let mut outline = Outline {
-            first_kept: kept,
-            ..Outline::new(given, &strands, true)?
-        };
+        let mut outline = Outline::new(given, &strands, true)?;
         for strand in &mut outline.strands {
             let hosts = strand
                 .members
@@ -110,10 +106,7 @@ pub fn meshes(
         });
         rings += usize::from(ring.is_some());
         let (first, count) = (row_of[buses[1]], buses.len() - 1);
-        (meshed, kept) = (
-            meshed + count,
-            kept + outline.kept * usize::from(ring.is_none()),
-        );
+        meshed += count;
         Ok(Mesh {
             root: row_of[buses[0]],
             rows: first..first + count,
@@ -125,13 +118,5 @@ pub fn meshes(
             ring,
         })
     };
-    let mut meshes: Vec<Mesh> = indices.into_iter().map(mesh).collect::<Result<_, _>>()?;
-    // Strands that are alike share lanes.
-    let outlined = meshes.iter_mut().filter(|it| it.ring.is_none());
-    let mut strands = Vec::from_iter(outlined.flat_map(|it| &mut it.outline.strands));
-    strands.sort_by_key(|strand| Reverse(strand.members.len()));
-    for (place, strand) in strands.into_iter().enumerate() {
-        strand.place = place;
-    }
-    Ok(meshes)
+    indices.into_iter().map(mesh).collect()
 }

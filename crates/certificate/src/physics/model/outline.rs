@@ -27,8 +27,6 @@ pub enum Reading {
 pub struct Outline {
     /// The number of its buses, but for the root. They are the mesh's first.
     pub kept: usize,
-    /// The place of the first among those of all meshes.
-    pub first_kept: usize,
     /// The longest come first.
     pub strands: Vec<Strand>,
     /// For each of the mesh's terminals.
@@ -79,7 +77,6 @@ impl Outline {
         let junctions = || Junctions::new(kept, &terminals, sweep.rounding as f32);
         Ok(Self {
             kept: count - 1,
-            first_kept: 0,
             strands: responses.iter().zip(first_terminal..).map(strand).collect(),
             readings,
             junctions: is_sharp.then(junctions).flatten(),

@@ -59,8 +59,6 @@ pub struct Strand {
     /// The slots of its ends in the outline's sweep, and that of e_a - e_b.
     pub ends: [usize; 2],
     pub across: usize,
-    /// Its place among the strands of all meshes.
-    pub place: usize,
     /// Its buses' places among the mesh's, but for the root.
     pub buses: Range<usize>,
     pub members: Vec<Member>,
@@ -161,7 +159,7 @@ impl Response {
         (shares, x)
     }
 
-    /// It has no hosts, and no places of its own yet.
+    /// It has no hosts, and no slot for e_a - e_b yet.
     pub fn strand(&self, pivots: &[Pivot]) -> Strand {
         let alphas = &self.blend[2..];
         let blends = [0, alphas.len() - 1].map(|it| alphas[it].centre.re.clamp(0.0, 1.0) as f32);

@@ -131,15 +131,15 @@ impl Terms {
         }
     }
 
-    /// A strand's sums have each bus's `turn` in them, so they wait for the tube.
+    /// A strand's sums have each bus's turn in them, so they wait for the tube. That also says which meshes are rings.
     pub fn of_meshes(
         &mut self,
         model: &Model,
         witnesses: &Witnesses,
-        turn: impl Fn(usize) -> Turn,
+        tube: (impl Fn(usize) -> Turn, impl Fn(usize) -> bool),
     ) {
         let batches = &witnesses.batches[..witnesses.batches()];
-        self.meshes.find((model, batches), &self.list, turn);
+        self.meshes.find((model, batches), &self.list, tube);
     }
 }
 

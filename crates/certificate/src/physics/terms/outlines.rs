@@ -1,5 +1,7 @@
 //! The terms in the meshes' outlines: one for each kept bus, and a few sums for each strand.
 
+use std::cmp::Reverse;
+
 use grid::lanes::{F32, dispatch, prelude::*};
 
 use super::interval::Packer;
@@ -16,31 +18,39 @@ pub struct Outlines {
     pub kept: Table<4>,
     /// For each strand, its [`super::Sums`].
     pub strands: Table<11>,
+    /// For each mesh: the place in those of its first kept bus, and of each strand.
+    pub places: Vec<(usize, Vec<usize>)>,
     blocks: Blocks,
     at_hand: Strands,
 }
 
 impl Outlines {
-    /// `turn` has each bus's, by its place.
+    /// `turn` has each bus's, by its place. It leaves out each mesh that `is_ring`.
     pub fn find(
         &mut self,
         (model, batches): (&Model, &[Batch]),
         terms: &[Term],
-        turn: impl Fn(usize) -> Turn,
+        (turn, is_ring): (impl Fn(usize) -> Turn, impl Fn(usize) -> bool),
     ) {
         let (mut kept, mut strands) = (Vec::new(), Vec::new());
-        for mesh in model.meshes.iter().filter(|it| it.ring.is_none()) {
-            kept.extend(
-                mesh.places
-                    .clone()
-                    .take(mesh.outline.kept)
-                    .map(|place| (mesh.root, place)),
-            );
-            strands.extend(mesh.outline.strands.iter().map(|strand| (mesh, strand)));
+        self.places
+            .resize_with(model.meshes.len(), Default::default);
+        for (index, mesh) in model.meshes.iter().enumerate().filter(|it| !is_ring(it.0)) {
+            self.places[index].0 = kept.len();
+            self.places[index].1.clear();
+            let places = mesh.places.clone().take(mesh.outline.kept);
+            kept.extend(places.map(|place| (mesh.root, place)));
+            strands.extend(mesh.outline.strands.iter().map(|strand| (index, strand)));
         }
-        strands.sort_by_key(|(_, strand)| strand.place);
-        self.kept.begin(terms, kept.len());
-        self.strands.begin(terms, strands.len());
+        // Strands that are alike share lanes. Each mesh's are in this order already.
+        strands.sort_by_key(|(_, strand)| Reverse(strand.members.len()));
+        for (place, &(mesh, _)) in strands.iter().enumerate() {
+            self.places[mesh].1.push(place);
+        }
+        let outlines = || model.meshes.iter().map(|it| &it.outline);
+        self.kept.begin(terms, outlines().map(|it| it.kept).sum());
+        self.strands
+            .begin(terms, outlines().map(|it| it.strands.len()).sum());
 
         let (given, packer) = ((batches, model.round_up()), Packer::new(model, 0.0));
         for (own, first) in kept.chunks(LANES).zip((0..).step_by(LANES)) {
@@ -59,6 +69,7 @@ impl Outlines {
         let mut space = Default::default();
         for (own, first) in strands.chunks(LANES).zip((0..).step_by(LANES)) {
             let lanes: [_; LANES] = std::array::from_fn(|lane| own[lane % own.len()]);
+            let lanes = lanes.map(|(mesh, strand)| (&model.meshes[mesh], strand));
             self.at_hand.take(&lanes, &turn);
             let roots = lanes.map(|(mesh, _)| mesh.root);
             dispatch!(simd => self.blocks.take(simd, given, &roots, &self.at_hand.places));

@@ -71,7 +71,8 @@ pub fn with_pair<T>(
         }
     }
     let mut network = Network::new(&case.day);
-    for mesh in model.meshes.iter().filter(|it| it.ring.is_some()) {
+    let meshes = model.meshes.iter().zip(&space.tube.meshes);
+    for (mesh, _) in meshes.filter(|it| it.1.ring.is_some()) {
         let bus = model.rows[mesh.rows.start].bus as usize;
         network.meshes[network.layout.mesh_of[bus].unwrap()].is_ring = true;
     }

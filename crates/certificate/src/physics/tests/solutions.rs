@@ -10,7 +10,7 @@ use crate::physics::reference::Row;
 fn the_middle_of_each_edge_solves_within_its_deviation() {
     let (mut rings, mut strands, mut nearest) = (0, 0, 0.0_f64);
     with_all_pairs(300, 12, |pair| {
-        let (model, case, skeleton) = (pair.claim.model, pair.case, pair.claim.skeleton);
+        let (case, skeleton) = (pair.case, pair.claim.skeleton);
         let found = pair.follow();
         let (noise, blends) = (&pair.space.follower.noise, pair.tube.blends);
         // Each edge's comes twice.
@@ -77,9 +77,9 @@ fn the_middle_of_each_edge_solves_within_its_deviation() {
                 );
             }
         }
-        for mesh in &model.meshes {
+        for mesh in &pair.space.tube.meshes {
             rings += usize::from(mesh.ring.is_some());
-            strands += usize::from(mesh.ring.is_none() && !mesh.outline.strands.is_empty());
+            strands += usize::from(mesh.ring.is_none() && !mesh.strands.is_empty());
         }
     });
     assert!(

@@ -144,14 +144,20 @@ fn a_strands_sums_hold_its_own_steps() {
     let (mut tried, street_grid) = (0, cases::generated(3));
     with_pair(&street_grid, false, |pair| {
         let (model, first_edge) = (pair.claim.model, pair.space.witnesses.batches() * LANES);
-        for mesh in model.meshes.iter().filter(|it| it.ring.is_none()) {
+        let (tube, outlines) = (&pair.space.tube, &pair.space.terms.meshes);
+        for (index, mesh) in model
+            .meshes
+            .iter()
+            .enumerate()
+            .filter(|it| tube.meshes[it.0].ring.is_none())
+        {
             let bus = |slot: usize| {
                 model.rows[slot
                     .checked_sub(1)
                     .map_or(mesh.root, |it| mesh.rows.start + it)]
                 .bus as usize
             };
-            for strand in &mesh.outline.strands {
+            for (strand, &place) in mesh.outline.strands.iter().zip(&outlines.places[index].1) {
                 let buses = Vec::from_iter(strand.buses.clone().map(|it| bus(1 + it)));
                 let exact = pair.network.strand(strand.ends.map(bus), &buses);
                 for (term, edge) in (first_edge..).zip(&pair.claim.skeleton.edges) {
@@ -166,7 +172,7 @@ fn a_strands_sums_hold_its_own_steps() {
                         )
                     };
                     let leaves = Vec::from_iter(buses.iter().map(leaves));
-                    let sums = pair.space.terms.meshes.strands.of(term / LANES)[strand.place];
+                    let sums = outlines.strands.of(term / LANES)[place];
                     let [.., most, first, last, radius] =
                         sums.map(|it| f64::from(it.0[term % LANES]));
                     for ((z, (_, variance)), along) in exact.z.iter().zip(&leaves).zip(strand.along)

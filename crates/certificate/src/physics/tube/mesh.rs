@@ -55,9 +55,9 @@ pub struct MeshGain {
     pub scales: [f32; 2],
     /// Its terminals' places in the watchlist.
     pub watched: Range<usize>,
-    /// It has these unless it is a ring.
+    /// It has these unless this proof takes it as a ring.
     pub strands: Vec<StrandGain>,
-    pub ring: RingGain,
+    pub ring: Option<RingGain>,
 }
 
 impl BusGain {

@@ -18,7 +18,7 @@ use std::ops::Range;
 use grid::lanes::F32s;
 
 use super::lanes::{LANES, UNIT, refill};
-use super::model::{Part, places};
+use super::model::{Part, Ring, places};
 use super::terms::Terms;
 use gain::Bounds;
 pub use gain::{Gain, TREE_RISE, most_rise};
@@ -210,16 +210,23 @@ impl Tube {
             &self.gains[0][mesh.rows.clone()],
             MeshGain { watched, ..gain },
         );
-        if let Some(ring) = &mesh.ring {
+        let is_tight = |ring: &&Ring| {
+            ring::is_tight(
+                ring,
+                (&terms.rings.ranges[ring.place], width),
+                (&self.watchlist, gain.watched.clone()),
+            )
+        };
+        if let Some(ring) = mesh.ring.as_ref().filter(is_tight) {
             let (range, extents) = (
                 &terms.rings.ranges[ring.place],
                 &terms.extents[mesh.places.clone()],
             );
-            gain.ring = RingGain::new(
+            gain.ring = Some(RingGain::new(
                 (mesh, ring, range),
                 (rows, gains, extents),
                 scene.model.round_up(),
-            );
+            ));
         } else {
             let strands = mesh.outline.strands.iter();
             gain.strands

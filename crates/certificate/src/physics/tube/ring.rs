@@ -3,14 +3,53 @@
 //! Each term becomes a current through its bus's turn 1/ν*. That is near 1, and changes along a branch
 //! about as u does, so what it adds to a weighted sum is bounded by parts too.
 
+use std::ops::Range;
+
 use grid::lanes::{F32, Simd};
 use num_complex::Complex32;
 
 use super::gain::Gain;
 use super::mesh::BusGain;
-use crate::physics::lanes::{FORMULA_ROUNDING, UNDERFLOW};
+use super::watch::{Place, Watchlist};
+use crate::physics::lanes::{FORMULA_ROUNDING, LANES, UNDERFLOW};
 use crate::physics::model::{Mesh, Norm, Ring, SPLIT};
 use crate::physics::terms::{Extent, RingRange};
+
+/// A ring's bound on a current has no sign. At the witnesses' greatest flows it may be this share of a
+/// rating, beyond twice the room that they leave there.
+const MOST_CURRENT: f32 = 0.1;
+
+/// Whether it would keep its e about within their `width`, and lose little at the currents that are watched.
+/// Either answer is sound.
+pub fn is_tight(
+    ring: &Ring,
+    (range, width): (&RingRange, f32),
+    (list, mut places): (&Watchlist, Range<usize>),
+) -> bool {
+    let (batches, crossed) = (
+        list.states.len() / list.len().max(1),
+        (range.size * range.peak).sqrt(),
+    );
+    // Half the worst edge has at most twice the size for its S.
+    let fits = 2.0 * ring.rise.whole * range.size <= width;
+    fits && places.all(|place| {
+        let Place::Terminal(terminal) = list.ratings[place].place else {
+            unreachable!("a mesh watches only its terminals");
+        };
+        let mut most = [0.0_f32; LANES];
+        for state in &list.states[place * batches..][..batches] {
+            for (lane, most) in most.iter_mut().enumerate() {
+                let [a, b, c, d, low, high] = state.each_ref().map(|it| it.0[lane]);
+                *most = most.max((a * a + b * b) * low).max((c * c + d * d) * high);
+            }
+        }
+        let (norm, room) = (
+            ring.terminals[terminal],
+            1.0 - most.into_iter().fold(0.0, f32::max).sqrt(),
+        );
+        norm.rest * range.size + norm.jump * crossed <= MOST_CURRENT + 2.0 * room
+    })
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RingGain {

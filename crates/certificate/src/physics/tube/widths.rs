@@ -42,7 +42,7 @@ impl Widths {
             // A ring's bound on its e has no sign.
             let (ratio, slope) = (
                 witnesses.mesh_ratio(mesh),
-                if mesh.ring.is_some() { 6.0 } else { 2.5 },
+                if mesh.ring.is_some() { 12.0 } else { 2.5 },
             );
             widths
                 .meshes
