@@ -99,6 +99,4 @@ term, and `confirm`'s own test of the pulls. Only the last has a test of its own
 
 - Gains for each edge, with the third vertex's share charged to the edges that have room. It is the only way that we
   see to the street grid's last 0.02.
-- A small ring is swept like any mesh, at about three times a branch's cost, and its states take 6 kB a bus. Summing
-  it like a lateral should save a third of a ringed area's time.
 - Letting a spoke trade room between its ends gains nothing while the rim has none.
