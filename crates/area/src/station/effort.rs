@@ -17,6 +17,8 @@ const MEMORY: usize = 8;
 pub struct Effort {
     /// What a period was expected to take.
     usual: Duration,
+    /// Whether no earlier run has shown that.
+    pub is_first: bool,
     pub worked: Duration,
     /// The periods that the run has to prove, and those of them that are not done.
     open: usize,
@@ -27,13 +29,17 @@ impl Effort {
     /// `usual` is what [`Self::per_period`] came to in an earlier run.
     pub fn expected(day: &Day, usual: Option<Duration>) -> Self {
         let buses = day.network.buses.len() + LOOPED_BUS * day.network.core;
-        Self::new(usual.unwrap_or(PER_BUS * buses as u32), day.periods)
+        Self {
+            is_first: usual.is_none(),
+            ..Self::new(usual.unwrap_or(PER_BUS * buses as u32), day.periods)
+        }
     }
 
     pub fn new(usual: Duration, open: usize) -> Self {
         let (worked, left) = (Duration::ZERO, open);
         Self {
             usual,
+            is_first: false,
             worked,
             open,
             left,

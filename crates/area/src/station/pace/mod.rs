@@ -18,6 +18,9 @@ const STRETCH: Duration = Duration::from_millis(10);
 const SPREAD_AFTER: Duration = Duration::from_millis(200);
 /// A thread with less than this to do gets no help. Another needs as much memory again, and starts cold.
 const SLOW_RUN: Duration = Duration::from_secs(1);
+/// The same for a process's first summary. Areas that start together come to the board over seconds,
+/// and those there first would all take threads, whose memory they then keep.
+const SLOW_FIRST_RUN: Duration = Duration::from_secs(4);
 /// More gain little.
 const MOST_THREADS: usize = 4;
 /// A full summary with no more periods than this left to prove is too quick to need a coarse one.
@@ -197,9 +200,10 @@ impl summariser::Progress for Pace<'_> {
     fn has_spare_core(&self) -> bool {
         let settled = (self.asked + SPREAD_AFTER).max(self.outlook.restless_until);
         let (left, board) = (self.time_left(), self.place.board);
+        let is_first = lock(&self.effort).is_first;
         let is_wanted = self.outlook.threads.is_none()
             && Instant::now() >= settled
-            && left > SLOW_RUN
+            && left > if is_first { SLOW_FIRST_RUN } else { SLOW_RUN }
             && board
                 .backlog()
                 .is_some_and(|backlog| left > backlog * 9 / 8);

@@ -91,6 +91,15 @@ fn a_quick_summary_keeps_to_one_thread() {
 }
 
 #[test]
+fn a_first_summary_must_be_slower_to_spread() {
+    let pace = pace(board(2), 2 * SLOW_RUN);
+    lock(&pace.effort).is_first = true;
+    assert!(!pace.has_spare_core());
+    lock(&pace.effort).is_first = false;
+    assert!(pace.has_spare_core());
+}
+
+#[test]
 fn a_summary_can_be_abandoned_while_it_waits() {
     let (board, asked) = (board(1), AtomicUsize::new(0));
     let _ahead = other(board, HOUR);
