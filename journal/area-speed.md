@@ -92,5 +92,9 @@ for each. Opening the pages while the scheduler solves would save about 5, but t
 
 ## Memory
 
+The peaks of 380 realistic areas added up to 31 GB with up to six threads, and to 26.6 with four. Most were set at the cold start, when the first areas on the board saw idle cores.
+A first summary now takes more threads only if it needs over 4 s. That brought the cold start's sum from 25.9 to 23.6 GB, and the whole drill's to 25.9, on a machine
+so loaded that every summary looked slow. **The release's 18 GB is still missed.**
+
 On saturated cores a realistic area peaks at 61 MB in the mean, of which 19 are the program's shared pages. The release's mean was 47. Of a 2,500-bus area's 40 MB of
 heap, the prover has 12, the tracer 6, the day's poles 4.5, the outer bound 3 and the day 2.7. The warm lanes for the next cycle add 1 to 2.
