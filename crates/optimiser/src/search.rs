@@ -107,7 +107,8 @@ impl Search {
                 break;
             }
             // Each bound is for its own linearisation, so the latest stands, not the highest.
-            let is_done = self.standing.update(joint.settle(), joint.lower_bound());
+            let (found, allowance) = (joint.settle(), self.standing.allowance(joint.cost));
+            let is_done = self.standing.update(found, joint.lower_bound(allowance));
             if is_done || halt == Halt::OutOfTime {
                 break;
             }

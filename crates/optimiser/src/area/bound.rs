@@ -14,6 +14,14 @@ const PROMISING_STEP: f64 = 0.5;
 /// A bound is tight once what is left of the gradient takes no more off it than this many barriers.
 const DOUBT_IN_BARRIERS: f64 = 300.0;
 
+/// How hard to work at the areas' bounds.
+#[derive(Clone, Copy)]
+pub struct Care {
+    pub barrier: f64,
+    /// An area's bound is also tight if the gradient takes no more off it than this.
+    pub harmless: f64,
+}
+
 /// Nothing in an area's set costs less.
 #[derive(Clone, Copy)]
 pub struct Least {
@@ -22,10 +30,11 @@ pub struct Least {
 }
 
 impl GroupIterate<'_> {
-    /// Raises the bound of each area that has a barrier to reach. It centres the area until a full
+    /// Raises each bound that is wanted. It centres the area until a full
     /// step would keep all of its multipliers in range, since such a step leaves no gradient.
-    fn raise_bounds(mut self, barriers: &[Option<f64>], bounds: &mut [Least]) {
-        let mut aims: Vec<_> = barriers.iter().map(|it| it.map(Aim::centre)).collect();
+    fn raise_bounds(mut self, care: Care, wanted: &[bool], bounds: &mut [Least]) {
+        let (aim, most_doubt) = (Aim::centre(care.barrier), DOUBT_IN_BARRIERS * care.barrier);
+        let mut aims: Vec<_> = wanted.iter().map(|it| it.then_some(aim)).collect();
         let (mut bends, mut last_steps) = (self.bends(), F64s::ZERO);
         for left in (0..MOST_CENTRING_STEPS).rev() {
             self.factor(&bends, 0.0);
@@ -42,7 +51,7 @@ impl GroupIterate<'_> {
                 for lane in lanes {
                     let (bound, doubt) = (&mut bounds[lane], doubts.0[lane]);
                     bound.cost = bound.cost.max(values.0[lane] - doubt);
-                    let done = aims[lane].take_if(|aim| doubt <= DOUBT_IN_BARRIERS * aim.target);
+                    let done = aims[lane].take_if(|_| doubt <= most_doubt.max(care.harmless));
                     bound.is_tight = done.is_some();
                 }
             }
@@ -107,8 +116,13 @@ impl GroupIterate<'_> {
         })
     }
 
-    /// Each area's bound at this iterate's prices, as tight as its barrier allows.
-    pub fn least_costs(&self, sets: &[(&AreaSet, Tariff)], barriers: &[Option<f64>]) -> Vec<Least> {
+    /// Each area's bound at this iterate's prices. Only those that `may_restart` get a second try.
+    pub fn least_costs(
+        &self,
+        sets: &[(&AreaSet, Tariff)],
+        care: Care,
+        may_restart: &[bool],
+    ) -> Vec<Least> {
         let mut bounds = vec![
             Least {
                 cost: f64::NEG_INFINITY,
@@ -116,19 +130,18 @@ impl GroupIterate<'_> {
             };
             sets.len()
         ];
-        self.clone().raise_bounds(barriers, &mut bounds);
-        let loose = barriers.iter().zip(&bounds);
-        let loose: Vec<_> = loose
-            .map(|(barrier, it)| barrier.filter(|_| !it.is_tight))
-            .collect();
-        if loose.iter().any(Option::is_some) {
+        self.clone()
+            .raise_bounds(care, &vec![true; sets.len()], &mut bounds);
+        let loose = may_restart.iter().zip(&bounds);
+        let loose: Vec<_> = loose.map(|(may, it)| *may && !it.is_tight).collect();
+        if loose.contains(&true) {
             // An area that is far from its best answer jams at so low a barrier, so it starts again.
             let mut fresh = Self::at_centres(self.group, sets, self.prices.clone(), 0.0);
-            let wanted_gap = |(barrier, (set, _)): (&Option<f64>, &(&AreaSet, Tariff))| {
-                barrier.map(|barrier| 2.0 * barrier * set.shape.facets.count() as f64)
+            let wanted_gap = |(is_loose, (set, _)): (&bool, &(&AreaSet, Tariff))| {
+                is_loose.then(|| 2.0 * care.barrier * set.shape.facets.count() as f64)
             };
             fresh.solve(loose.iter().zip(sets).map(wanted_gap).collect());
-            fresh.raise_bounds(&loose, &mut bounds);
+            fresh.raise_bounds(care, &loose, &mut bounds);
         }
         bounds
     }
@@ -166,7 +179,15 @@ mod tests {
 
         let mut stale = solved(-1.0);
         stale.prices = prices(1.0);
-        let bound = stale.least_costs(&offer, &[Some(1e-5)])[0].cost;
+        let care = Care {
+            barrier: 1e-5,
+            harmless: 0.0,
+        };
+        let bound = stale.least_costs(&offer, care, &[true])[0].cost;
+        assert!(cost - 0.5 <= bound && bound <= cost, "{bound} for {cost}");
+
+        // One that gets no second try still has a bound, or the whole day would have none.
+        let bound = solved(1.0).least_costs(&offer, care, &[false])[0].cost;
         assert!(cost - 0.5 <= bound && bound <= cost, "{bound} for {cost}");
     }
 }

@@ -17,6 +17,7 @@ mod triangle;
 use grid::Complex;
 use summary::Summary;
 
+pub(crate) use bound::Care;
 pub(crate) use group::Group;
 pub use group::{TEAM, grouped};
 pub(crate) use iterate::{Bends, GroupIterate};

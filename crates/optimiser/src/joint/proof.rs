@@ -5,11 +5,14 @@ use grid::Complex;
 use super::Joint;
 use super::coupling::{Changes, reconcile};
 use super::period::{Period, rises};
+use crate::area::Care;
 use crate::barrier::Aim;
 use crate::day::Candidate;
 
 /// The areas' part of the lower bound has this share of the barrier. A lower one is slower to reach.
 const BARRIER_SHARE: f64 = 0.25;
+/// Rounding in all of the areas' bounds may take this share of what may be left unproven.
+const HARMLESS_SHARE: f64 = 0.2;
 
 /// A lower bound on the cost of an hour of each period.
 pub struct Bound {
@@ -77,12 +80,15 @@ impl Joint<'_> {
     }
 
     /// The Lagrangian bound at the grid's present prices, or the floor if that is more.
-    pub fn lower_bound(&mut self) -> Bound {
+    pub fn lower_bound(&mut self, allowance: f64) -> Bound {
         let (day, prices) = (self.roster.day, self.prices());
-        let barrier = BARRIER_SHARE * self.reached;
+        let care = Care {
+            barrier: BARRIER_SHARE * self.reached,
+            harmless: HARMLESS_SHARE * allowance / day.flexible.len() as f64,
+        };
         let teams = day
             .crew
-            .map(&mut self.teams, |team| team.least_cost(&prices, barrier));
+            .map(&mut self.teams, |team| team.least_cost(&prices, care));
         let periods = day.crew.map(&self.periods, |period| {
             period.grid.lower_bound_with(&day.fixed[period.index])
         });

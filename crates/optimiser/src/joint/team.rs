@@ -3,7 +3,7 @@
 use grid::Complex;
 
 use super::corrector;
-use crate::area::{Bends, GroupIterate, Response};
+use crate::area::{Bends, Care, GroupIterate, Response};
 use crate::barrier::{Aim, Reach};
 use crate::lanes::C64s;
 use crate::roster::Team;
@@ -17,7 +17,7 @@ const CENTRING_SHARE: f64 = 0.85;
 const OFF_CENTRE_STEPS: [f64; 2] = [0.3, 0.45];
 /// Holds an area's exchanges while it centres itself.
 const HOLDING_DAMPING: f64 = 1.0;
-/// After this many proofs have left an area's bound loose, no more time is spent on it.
+/// After this many proofs have left an area's bound loose, it is no longer started again for one.
 const MOST_LOOSE_BOUNDS: usize = 2;
 
 /// Between steps it is already factored, and has its aim. That is done as it ends a step, while
@@ -78,15 +78,17 @@ impl<'a> TeamIterate<'a> {
 
     /// The least that the areas could pay at these prices, and the same if each whose bound won't
     /// tighten is taken to do its best already. It then harms only its own share of the savings.
-    pub fn least_cost(&mut self, prices: &[Vec<Complex>], barrier: f64) -> [f64; 2] {
-        let wanted = |loose: &usize| (*loose < MOST_LOOSE_BOUNDS).then_some(barrier);
-        let barriers: Vec<_> = self.loose_bounds.iter().map(wanted).collect();
-        let bounds = self.areas.least_costs(&self.team.offers(), &barriers);
+    pub fn least_cost(&mut self, prices: &[Vec<Complex>], care: Care) -> [f64; 2] {
+        let may_restart = self.loose_bounds.iter().map(|it| *it < MOST_LOOSE_BOUNDS);
+        let may_restart: Vec<_> = may_restart.collect();
+        let bounds = self
+            .areas
+            .least_costs(&self.team.offers(), care, &may_restart);
         let mut sums = [0.0; 2];
         for (lane, (area, least)) in self.team.members.iter().zip(bounds).enumerate() {
             let mut trusting = least.cost;
             self.loose_bounds[lane] += usize::from(!least.is_tight);
-            if self.loose_bounds[lane] >= MOST_LOOSE_BOUNDS {
+            if !least.is_tight && self.loose_bounds[lane] >= MOST_LOOSE_BOUNDS {
                 let point = self.areas.point(lane);
                 trusting = area.set.bill(&point, area.tariff, |t| prices[t][area.site]);
             }
