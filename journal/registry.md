@@ -240,3 +240,6 @@ Unused uploads are holes. Copying each cycle's accepted ones out would have writ
 
 The simulation, with bad input and seed 1058, found that a flipped bit in a record's head hid the payload from the next start, so the replica
 denied ever having had it. A scan now takes either the mark or the offset as the sign of a damaged record.
+
+On a fast disk the one writer was the limit, and nearly half of its time was starting writes and freeing pages. With those on a thread of their own, a copy
+went from 580 MB/s to 700 to 910. The plain file that it is held against gained too, so half is still missed. Direct writes would be next.

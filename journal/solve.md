@@ -82,3 +82,41 @@ changes). The multipliers of the search for the nearest point prove a range of p
 
 Of eight hostile summaries, links with no room added no steps, but their factor took six teams' time. A limit on that work replaced the
 limits on counts. A store with no end gave a cost of −4 × 10¹⁸, ended `Optimal`, and threw every other area. It is refused now.
+
+## One pass a step
+
+The aim was still 0.3 s on eight cores. **It is missed again:** 0.63 s became 0.55 s, while the savings proven rose from 99.94% to 99.98%.
+Wrong guess: that bytes were the whole roof. On Zen 5 a team's step takes 1.3 ms in the cache and about 2.2 ms from memory, and eight virtual
+cores draw 70 to 90 GB/s. Facets run at the arithmetic's roof. The links take four times theirs, in short dependent chains.
+
+Counts are on three fleets of 380, one of 40 and one of 1,520. Rounding alone moves a run by a step or two.
+
+| change | effect | kept |
+| --- | --- | --- |
+| Start from a point on the way to the nearest one, where the stores' multipliers balance their worth | 24 steps became 22, for no further work | yes |
+| Prove 99.96%, not 99.9% | One or two steps more, and often a second proof | yes |
+| Areas predict at unchanged prices, in the phase that ends the last step | One step more, but one pass over the teams and one search. 200 rounds became 150 | yes |
+| Nudge the areas into balance before settling | Their unequal steps left 0.2 MW at a bus, which cost half of the proven gap. At 1,520 areas, 29 steps became 24, with one proof | yes |
+| Centre a team after a step under 0.3, not 0.2, and less boldly | One pocket had jammed for ten steps in one run of four. None did in eight | yes |
+| No predictor, with the last step's second-order term (`alternatives/scheduler-lagged-corrector.patch`) | 28 steps against 22, each 0.7 of the work | no |
+| Predict at the last step's change in prices | 27 to 70 steps | no |
+| The links' factor in single precision | Never converged | no |
+| Clipping each facet's multiplier, or a centring step before the proof | No fewer steps | no |
+| Prefetching in every cold sweep | Nothing, on a quiet machine | no |
+
+Starting from the last cycle's prices and leaving out far facets were not built. The first has the head start's fault above, and facets are a sixth of the time.
+
+A loose bound had a worse fault. An area that two proofs left loose was no longer bounded at all, so a quarter of a small fleet's schedules had a
+useless bound. Rounding alone could cause that. Such an area now keeps its first try, and a doubt that can't matter counts as tight.
+
+## Around the solve
+
+| change | effect |
+| --- | --- |
+| Prepare summaries only in full teams, until the last few | They had come one or two at a time, and a team of one takes nearly as long as one of eight |
+| The standby only fetches until the gate closes | It prepares during the 0.35 s that a takeover waits anyway |
+| Setpoints on a grid, and schedules packed | 4.9 MB became 1.7 MB, for 12 ms of packing. Publishing on many machines fell only from about 0.3 s to 0.25 s |
+| Pack a column in one pass, and borrow its bytes | A summary is encoded in 2.1 ms, not 3.3, and decoded in 1.0, not 1.3 |
+
+Preparing is 15 steps to get inside a set and 26 to its nearest point, as many as the solve itself. Only `cost_on_plan` needs the last 20. Taking
+those after the schedule is in hand, or from the area, would halve it. Fetching and preparing also take turns, which leaves a backlog when a whole fleet saves within a second.
