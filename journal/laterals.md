@@ -57,6 +57,19 @@ its sites had been its prefetch. We weighed these on paper only:
 - Sites in 16 bits would halve their memory, but a thorough proof needs them exact, and so a second path.
 - The last period's losses can't be a start, since a proof must depend on its own period alone.
 
+## Summaries from a build with other bits
+
+`check` proves those by the thorough proof. Its network proof confirmed all 12 that `fc1ba1d` made for us, but only 9 of 12 from the build before this work.
+The others' facets weren't supported in some period. That is older than the segments: with the thorough proof forced, the commit before them refused its
+own summaries of six radial areas out of six. So **a later release may refuse this one's summaries**. The thorough proof's discs don't always lie within a
+lateral's, and facets with poles have no margin. We found no cure in the time, and landed none of these:
+
+| try | areas that pass |
+| --- | --- |
+| [the stored centres, with errors that hold the fresh discs](alternatives/proof-stored-centres.patch) | 1 of 4 |
+| errors stored 3% or 15% too large | 1 and 0 of 4 |
+| both, at 15%, which costs about 0.1% of the sets | 3 of 4 |
+
 ## What is left
 
 - The poles' edges are two thirds of all terms, and five sixths on a weak network. Their exchange needs one inner product with each row's sensitivity, and no sweep. Where
