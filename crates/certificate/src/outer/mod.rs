@@ -43,14 +43,14 @@ use search::{Search, aims};
 pub(crate) use stores::{Curbed, curbed};
 
 const LANES: usize = F32s::LANES;
-/// The laterals' share of the losses. It adds 0.01% of the diameter to an ordinary error, and twice the share saves no time.
+/// The laterals' share of the losses. It adds 0.01% of the diameter to an ordinary error. Twice the share
+/// would save a fifth of the first pass's time, but add up to 0.3% after the careful pass.
 const LATERAL_SHARE: f64 = 0.05;
 /// Ceilings that cost more than this share of the polygon's diameter call for the careful pass, which
 /// takes several times as long. They cost 0.1 to 0.4% on ordinary networks, and 1 to 11% on strained ones.
 const MOST_SLACK: f64 = 0.006;
-/// The careful pass takes another stage if the last took this share off the polygon's area.
-const LEAST_GAIN: f64 = 0.01;
-const MOST_STAGES: usize = 4;
+/// The careful pass needs this many only where the hints leave out a whole side of the region.
+const MOST_STAGES: usize = 10;
 
 /// What a search for the boundary learnt at one point. A wrong hint only loosens the bound.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -169,10 +169,15 @@ impl<'a> Bounder<'a> {
         if slack > MOST_SLACK * hull.diameter() {
             let aims = aims::widest(hints, &exchanges, &hull);
             let aims = Vec::from_iter(aims.iter().map(|(hint, outputs)| (hint, *outputs)));
+            // A line of the core takes several times as long as another.
+            let cost = 1.0 + 4.0 * self.lines.core_lines as f64 / self.lines.lines.len() as f64;
+            let outline = Polygon(exchanges);
+            let directions = Vec::from_iter(hints.iter().map(|(hint, _)| hint.unit()));
             self.refine(&problem, &aims, |curves| {
-                let area = hull.area();
-                hull = polygon::cut(hull.clone(), curves);
-                hull.area() < (1.0 - LEAST_GAIN) * area
+                let cut = polygon::cut(hull.clone(), curves);
+                let before = std::mem::replace(&mut hull, cut);
+
+                aims::is_worth_more([&before, &hull], (&outline, &directions), cost)
             });
         }
         let Polygon(hull) = hull;

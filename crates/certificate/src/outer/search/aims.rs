@@ -1,14 +1,23 @@
-//! Chooses the careful pass's directions. Safety doesn't depend on anything here.
+//! Chooses the careful pass's directions, and when it stops. Safety doesn't depend on anything here.
 
 use grid::{Complex, narrow};
 use num_complex::Complex32;
 
 use crate::outer::{Hint, Hinted, LANES};
 use crate::physics::disc::abs;
-use crate::polygon::{Polygon, dot, nearest_along};
+use crate::polygon::{Polygon, cross, dot, nearest_along};
 
 /// Two directions with a greater cosine than this would prove much the same, at one end of the band.
 const ALIKE: f64 = 0.9999;
+
+/// A stage pays if it takes this share off the hull's area.
+const LEAST_AREA: f64 = 0.01;
+/// It also pays if a wide gap to the hints' outline narrows by a step. Both are shares of the diameter.
+const WIDE_GAP: f64 = 0.05;
+const LEAST_STEP: f64 = 0.001;
+/// Or if that gap's cosine to every hint's direction is below this. Prices that start so far off take
+/// many stages to gain anything.
+const UNHINTED: f64 = 0.93;
 
 /// The directions in which the hull reaches furthest beyond the hints' exchanges, each with the hint
 /// to start from. They are the hints' own, and those from the exchanges' outline to the hull's corners.
@@ -17,15 +26,7 @@ pub fn widest<'a>(
     exchanges: &[Complex],
     hull: &Polygon,
 ) -> Vec<(Hint, &'a [Complex32])> {
-    let outwards = |&corner: &Complex| {
-        let chords = exchanges.iter().zip(exchanges.iter().cycle().skip(1));
-        let from_chord = |(&tail, &head): (&Complex, &Complex)| {
-            corner - tail - (head - tail) * nearest_along(tail, head, corner)
-        };
-        let ways = chords.map(from_chord).filter(|way| way.is_finite());
-        let way = ways.min_by(|one, other| one.norm_sqr().total_cmp(&other.norm_sqr()))?;
-        Some(way / abs(way))
-    };
+    let outwards = |&corner: &Complex| outwards(exchanges, corner).map(|way| way / abs(way));
     let reach = |points: &[Complex], direction| {
         let reaches = points.iter().map(|&point| dot(direction, point));
         reaches.fold(f64::MIN, f64::max)
@@ -40,19 +41,65 @@ pub fn widest<'a>(
 
     let mut aims: Vec<(Hint, _)> = Vec::new();
     for (_, direction) in gaps {
-        let cosines = own.iter().map(|&it| dot(it, direction)).zip(hints);
-        let nearest = cosines.max_by(|one, other| one.0.total_cmp(&other.0));
-        let (_, &(start, outputs)) = nearest.expect("a direction comes from a hint");
-        let is_alike =
-            |(aim, _): &(Hint, _)| aim.end == start.end && dot(aim.unit(), direction) > ALIKE;
-        if aims.len() < LANES && !aims.iter().any(is_alike) {
-            let Complex32 { re, im } = narrow(direction);
-            let hint = Hint {
-                direction: [re, im],
-                ..start.clone()
-            };
-            aims.push((hint, outputs));
+        // Either end of the band may be the one that binds, so start from the nearest hint on each side.
+        let nearest = |side: f64| {
+            let beside = own
+                .iter()
+                .zip(hints)
+                .filter(|(it, _)| side * cross(**it, direction) >= 0.0);
+            let cosines = beside.map(|(&it, hint)| (dot(it, direction), hint));
+            cosines.max_by(|one, other| one.0.total_cmp(&other.0))
+        };
+        let mut starts = Vec::from_iter([1.0, -1.0].into_iter().filter_map(nearest));
+        starts.sort_by(|one, other| other.0.total_cmp(&one.0));
+        for (_, &(start, outputs)) in starts {
+            let is_alike =
+                |(aim, _): &(Hint, _)| aim.end == start.end && dot(aim.unit(), direction) > ALIKE;
+            if aims.len() < LANES && !aims.iter().any(is_alike) {
+                let Complex32 { re, im } = narrow(direction);
+                let hint = Hint {
+                    direction: [re, im],
+                    ..start.clone()
+                };
+                aims.push((hint, outputs));
+            }
         }
     }
     aims
+}
+
+/// Whether a further stage is worth its time, when the last has cut one hull down to another.
+/// The `outline` has the hints' exchanges, and `directions` their own. On a tree a stage has a `cost` of 1.
+pub fn is_worth_more(
+    [before, after]: [&Polygon; 2],
+    (outline, directions): (&Polygon, &[Complex]),
+    cost: f64,
+) -> bool {
+    let widest = |hull: &Polygon| {
+        let ways = hull
+            .0
+            .iter()
+            .filter_map(|&corner| outwards(&outline.0, corner));
+        ways.max_by(|one, other| one.norm_sqr().total_cmp(&other.norm_sqr()))
+            .unwrap_or_default()
+    };
+    let (way, diameter) = (widest(after), after.diameter());
+    let (gap, step) = (abs(way), abs(widest(before)) - abs(way));
+    let hinted = directions
+        .iter()
+        .map(|&it| dot(it, way))
+        .fold(0.0, f64::max);
+    after.area() < (1.0 - LEAST_AREA) * before.area()
+        || gap > cost * WIDE_GAP * diameter
+            && (step > LEAST_STEP * diameter || hinted < UNHINTED * gap)
+}
+
+/// The shortest way from a closed path to a point.
+fn outwards(path: &[Complex], point: Complex) -> Option<Complex> {
+    let chords = path.iter().zip(path.iter().cycle().skip(1));
+    let from_chord = |(&tail, &head): (&Complex, &Complex)| {
+        point - tail - (head - tail) * nearest_along(tail, head, point)
+    };
+    let ways = chords.map(from_chord).filter(|way| way.is_finite());
+    ways.min_by(|one, other| one.norm_sqr().total_cmp(&other.norm_sqr()))
 }

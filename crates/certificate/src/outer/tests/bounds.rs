@@ -10,6 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::{SEEDS, Sample, confine, strained};
+use crate::outer::aims::is_worth_more;
 use crate::outer::polygon::{Curve, cut};
 use crate::outer::{Bounder, Hint, Hinted, LANES, Lines, Loops, Problem};
 use crate::polygon::{Polygon, dot};
@@ -122,6 +123,28 @@ fn random_prices(random: &mut impl Rng) -> Vec<(Limit, f32)> {
     [Limit::HighVoltage, Limit::LowVoltage, Limit::Current]
         .map(price)
         .into()
+}
+
+#[test]
+fn the_careful_pass_goes_on_while_a_wide_gap_may_narrow() {
+    let spiked = |tip: f64| {
+        let corners = [
+            (0.0, 0.0),
+            (1.0, 0.0),
+            (1.0, 1.0),
+            (0.51, 1.0),
+            (0.5, 1.0 + tip),
+            (0.49, 1.0),
+            (0.0, 1.0),
+        ];
+        Polygon(corners.map(|(p, q)| Complex::new(p, q)).into())
+    };
+    let goes_on = |hinted, tips: [f64; 2]| {
+        is_worth_more(tips.map(spiked).each_ref(), (&spiked(0.0), &[hinted]), 1.0)
+    };
+    let (along, across) = (Complex::I, Complex::ONE);
+    assert!(goes_on(across, [0.2, 0.2]) && goes_on(along, [0.1, 0.09]));
+    assert!(!goes_on(along, [0.2, 0.2]) && !goes_on(across, [0.04, 0.03]));
 }
 
 /// Those of two stages.
