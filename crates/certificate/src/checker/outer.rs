@@ -20,8 +20,20 @@ pub(super) struct Outer {
 }
 
 impl ProvenPeriod {
-    /// Swaps its outer bound for a `claimed` one, if that holds all of it to within `slack_mva`.
-    pub(crate) fn with_outer(mut self, claimed: &Facets, slack_mva: f64) -> Option<Self> {
+    /// Swaps its outer bound for a `claimed` one, if that holds all of it to within `slack_mva` and a `share` of its size.
+    pub(crate) fn with_outer(
+        mut self,
+        claimed: &Facets,
+        slack_mva: f64,
+        share: f64,
+    ) -> Option<Self> {
+        let size = self
+            .outer
+            .hull
+            .iter()
+            .map(|&it| length(it))
+            .fold(0.0, f64::max);
+        let slack_mva = slack_mva + share * size;
         self.outer.facets = claimed.values().as_chunks().0.to_vec();
         let holds = |&[p, q, bound]: &[f64; 3]| {
             let normal = Complex::new(p, q);

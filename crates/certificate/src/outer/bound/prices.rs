@@ -114,6 +114,8 @@ impl Prices {
         );
         for (index, price) in prices.iter().enumerate() {
             let price = price.load(simd).max(0.0);
+            let rounding = problem.lines.lines[index].rounding;
+            let most = problem.flows.ceilings[index].current.powi(2) * (1.0 + 2.0 * rounding);
             let (mut power, mut current, mut voltage) =
                 (C32::zero(simd), -price, F32::splat(simd, 0.0));
             for (row, price) in zip(totals.rows.get(index).into_iter().flatten(), of_totals) {
@@ -125,7 +127,7 @@ impl Prices {
                 power: power.into(),
                 current: current.into(),
                 voltage: voltage.into(),
-                constant: (price * problem.flows.ceilings[index].current.powi(2)).into(),
+                constant: (price * most).into(),
             };
         }
         let [active, reactive] = totals
@@ -152,9 +154,11 @@ impl Prices {
         }
     }
 
-    /// What the totals and the loops add to a lane's bound.
+    /// What the limits, the totals and the loops add to a lane's bound. Each limit's part has its own
+    /// allowance for rounding, and a second would be more than the bounds of evidence 4 leave room for.
     pub fn constant(&self, lane: usize) -> f64 {
-        f64::from(self.totals.0[lane]) + f64::from(self.loop_rounding.0[lane])
+        let limits = self.limits.iter().map(|it| f64::from(it.constant.0[lane]));
+        limits.sum::<f64>() + f64::from(self.totals.0[lane]) + f64::from(self.loop_rounding.0[lane])
     }
 
     #[inline(always)]
@@ -166,7 +170,7 @@ impl Prices {
             power: limit.power.load(simd),
             current: limit.current.load(simd),
             voltage: limit.voltage.load(simd),
-            constant: limit.constant.load(simd),
+            constant: F32::splat(simd, 0.0),
             flow: self.flows[line.slot].load(simd),
         };
         if let Some([of_angle, of_area]) = self.loops.get(index) {

@@ -11,6 +11,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::{SEEDS, Sample, confine, strained};
 use crate::outer::aims::is_worth_more;
+use crate::outer::bound::prices::Prices;
 use crate::outer::polygon::{Curve, cut};
 use crate::outer::{Bounder, Hint, Hinted, LANES, Lines, Loops, Problem};
 use crate::polygon::{Polygon, dot};
@@ -145,6 +146,15 @@ fn the_careful_pass_goes_on_while_a_wide_gap_may_narrow() {
     let (along, across) = (Complex::I, Complex::ONE);
     assert!(goes_on(across, [0.2, 0.2]) && goes_on(along, [0.1, 0.09]));
     assert!(!goes_on(along, [0.2, 0.2]) && !goes_on(across, [0.04, 0.03]));
+}
+
+/// The long sum would add its own allowance, which the bounds of evidence 4 leave no room for.
+#[test]
+fn a_priced_limit_adds_its_bound_outside_the_long_sum() {
+    let lines = Lines::new(&random_day(1, 1), 0.0).unwrap();
+    let (mut prices, end) = (Prices::new(&lines), &lines.ends[0][0]);
+    prices.price_limit(3, end, 2.0);
+    assert_eq!(prices.constant(3), 2.0 * f64::from(end.bound));
 }
 
 /// Those of two stages.
