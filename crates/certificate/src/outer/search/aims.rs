@@ -18,6 +18,9 @@ const LEAST_STEP: f64 = 0.001;
 /// Or if that gap's cosine to every hint's direction is below this. Prices that start so far off take
 /// many stages to gain anything.
 const UNHINTED: f64 = 0.93;
+/// A vast gap is rare, and gets some stages whatever they gain.
+const VAST_GAP: f64 = 0.08;
+const PATIENCE: usize = 5;
 
 /// The directions in which the hull reaches furthest beyond the hints' exchanges, each with the hint
 /// to start from. They are the hints' own, and those from the exchanges' outline to the hull's corners.
@@ -68,12 +71,12 @@ pub fn widest<'a>(
     aims
 }
 
-/// Whether a further stage is worth its time, when the last has cut one hull down to another.
+/// Whether a further stage is worth its time, when the last of some `stages` has cut one hull down to another.
 /// The `outline` has the hints' exchanges, and `directions` their own. On a tree a stage has a `cost` of 1.
 pub fn is_worth_more(
     [before, after]: [&Polygon; 2],
     (outline, directions): (&Polygon, &[Complex]),
-    cost: f64,
+    (stages, cost): (usize, f64),
 ) -> bool {
     let widest = |hull: &Polygon| {
         let ways = hull
@@ -90,6 +93,7 @@ pub fn is_worth_more(
         .map(|&it| dot(it, way))
         .fold(0.0, f64::max);
     after.area() < (1.0 - LEAST_AREA) * before.area()
+        || gap > VAST_GAP * diameter && stages < PATIENCE
         || gap > cost * WIDE_GAP * diameter
             && (step > LEAST_STEP * diameter || hinted < UNHINTED * gap)
 }

@@ -141,8 +141,18 @@ fn the_careful_pass_goes_on_while_a_wide_gap_may_narrow() {
         Polygon(corners.map(|(p, q)| Complex::new(p, q)).into())
     };
     let goes_on = |hinted, tips: [f64; 2]| {
-        is_worth_more(tips.map(spiked).each_ref(), (&spiked(0.0), &[hinted]), 1.0)
+        is_worth_more(
+            tips.map(spiked).each_ref(),
+            (&spiked(0.0), &[hinted]),
+            (9, 1.0),
+        )
     };
+    let vast = spiked(0.2);
+    assert!(is_worth_more(
+        [&vast; 2],
+        (&spiked(0.0), &[Complex::I]),
+        (1, 5.0)
+    ));
     let (along, across) = (Complex::I, Complex::ONE);
     assert!(goes_on(across, [0.2, 0.2]) && goes_on(along, [0.1, 0.09]));
     assert!(!goes_on(along, [0.2, 0.2]) && !goes_on(across, [0.04, 0.03]));
