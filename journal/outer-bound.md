@@ -126,4 +126,84 @@ the currents' limits and the feed's disc were caught. Three survived: no area on
 and a tenth less of a cap's slope in w. The tests' networks were then made to leave less slack, and those three were not tried again.
 
 What is left on weak feeders is the relaxation itself. A flow's polygon has corners that the voltage limits rule out, and the cap
-must still clear them. Splitting each feeder's head flow in two, and taking the worse half, is the next thing to try.
+must still clear them.
+
+## The same bound on every processor
+
+`check` refused three of six strained summaries when only one of the two processors had fused multiply-add. The careful pass magnified
+the rounding to 2% of the diameter, and the first pass has choices that could flip too.
+
+| option | verdict |
+| --- | --- |
+| keep the multipliers in the evidence | They are dense: a cap and a tangent for each line and lane, about 130 kB a period for 2,000 lines. Evidence 4 needs the search anyway. Not built |
+| let `check` search until it proves each claim | It may never get there. Not built |
+| never fuse | The core's sweep is shared with the prover, which fuses. Not built |
+| emulate fusing, as the prover does | Chosen. It failed before only because each emulation was inlined |
+
+The price is that the search is part of the stored format: a release that changes it must keep the old one for old evidence, as
+`Bounder::whole` does for version 4. One more trap showed in a test with two threads. The careful pass read one price that the first pass had left in
+its working space, which another thread may have taken. A test now runs each pass on used and on fresh space.
+
+A rewrite then refused 4 of 101 stored summaries of version 4, which our own 19 had not shown. It had moved the priced limits into the long sum, whose allowance for
+rounding is over `check`'s fixed slack on a large area. They are summed apart again. The order of the sums still moves a bound by up to 1.2 × 10⁻⁴ MVA, so version 4's slack now grows with the area.
+
+## Laterals
+
+A twentieth of a generated area's lines have four fifths of its losses. We expected three times the speed from leaving the rest out of the rounds, and got 1.3.
+
+| step, on ten ordinary areas | speed | median error, from 1.774 |
+| --- | --- | --- |
+| rounds on the trunk only, with a tenth of the losses in laterals | 1.2 | the same |
+| one fused sweep in a few cells, and discs for polygons | 1.34 | 1.802 |
+| all that hangs from one bus as one lateral, since short loops were mispredicted; a cheaper polygon cut | 1.53 | 1.802 |
+| one impedance for each lateral's losses in the trunk's state | the same | 1.790 |
+| a twentieth of the losses, for the careful pass's sake | about 1.3 | 1.785 |
+
+We guessed that memory was the limit, but a 500-bus area took as long for each line. The old loops ran 230 instructions for 45 useful ones, and the new one runs 175 for about 110.
+Half of the losses in laterals cost the first pass only 0.06, and 15% would make it 1.6 times as fast as at the start. But the careful pass has caps only in the trunk, and at a
+tenth `urban` went from 1.67 to 1.92. A second, deeper trunk for the careful pass would have both. It is the next thing to try.
+
+On loops, closing them in every other round of prices cost 0.006, and two rounds for the state 0.004. The table of shares is now built and used in lanes.
+
+| also tried in the careful pass | effect | kept |
+| --- | --- | --- |
+| rounds on the trunk only | three times as fast, but `long-lv` 6.2 for 3.8: its limits bind at leaves | no |
+| the steps' sizes in every third round | a tenth faster, and `weak-feeders` 8.0 for 7.2 | no |
+| closing the loops in every other round | `city-mesh` 7.0 for 6.3 | no |
+| prices for the laterals' currents | 0.01 | no |
+
+## Weak feeders: corridors
+
+Against Ipopt's regions, the gap was the outer bound's: 6.5 to 6.9 of `weak-feeders`' 7.1 to 7.6, and 5.7 to 5.9 of `city-mesh`'s 6.4 to 6.6.
+We solved one feeder's relaxation as a linear program. These are its gains in MVA, towards import and at 70 degrees from it, where the gaps were about 0.35 and 0.6.
+
+| what holds each line's (S, w) | gains |
+| --- | --- |
+| the exact polygon of S, by 16 linear programs a line | 0.19, 0.18 |
+| corridors from further in | 0.02, 0.10 |
+| those from further out | 0.06, 0.24 |
+| both | 0.10, 0.29 |
+| both, with the busbar's voltage known | 0.15, 0.29 |
+
+| step | `weak-feeders`' median |
+| --- | --- |
+| before | 7.2 |
+| corridors | 6.4 |
+| each polygon from its children's envelopes | 5.8 |
+| caps that start in the middle of their envelope and move a sixth as fast, and smaller steps for devices | 5.3 |
+| stages for as long as they pay | 5.1 |
+| a second fit from the smaller polygons (not kept) | 5.0 |
+
+We expected more varied aims to help, but near twins did better, since the best of several noisy bounds counts. The time that laterals saved on these areas went into the corridors and stages.
+
+`wide-band`'s worst periods had no hint for a whole side of the region. An aim that starts so far off gains nothing for 20 rounds, and needs 60. So the pass now goes on in that case. Doing
+so on a street mesh took five times as long for 0.1, so there only a gap over 8% gets further stages, five in all.
+
+## Street meshes: still 6
+
+At full import `city-mesh` loses 1.6 MW. The totals allow 1.5 more, the loops' areas 0.4 and the lines' ceilings 0.25. We expected offsets to take a fifth off the totals. They took 5%,
+since the voltages there are at their lower limits anyway, and the error fell by 0.25. The rest is Q: the ratings hold it near zero, but the totals let every device have its most.
+
+## Mutants
+
+Nineteen unsound mutants were tried on the corridors, envelopes, laterals, offsets and shares. One survived, a wrong sign where the totals restate a bus's power. It has a test of its own now.
