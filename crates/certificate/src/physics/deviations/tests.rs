@@ -68,6 +68,11 @@ fn a_rings_gains_each_add_their_part() {
         gain(&mut tube, index).steepness += 1.0;
         let [active, ..] = pair.space.terms.rings.of(pair.space.witnesses.batches())[ring.place];
         assert!(moved(&follow(pair, &tube, 0.0)) - first >= 0.9 * ring.rise.peak * active.0[0]);
+
+        // Turns that are further from 1 add that share of the whole sum.
+        let before = moved(&follow(pair, &tube, 0.0));
+        gain(&mut tube, index).turn += 1.0;
+        assert!(moved(&follow(pair, &tube, 0.0)) - before >= 0.9 * ring.rise.whole * active.0[0]);
         tried += usize::from(first > 0.0);
     });
     assert!(tried > 10, "only {tried} rings were tried");
