@@ -116,7 +116,7 @@ impl<'a> Tracer<'a> {
         }
     }
 
-    /// The Newton steps taken so far. Each serves all lanes at one end of the band.
+    /// The Newton steps that the whole area has taken so far. Each serves all lanes at one end of the band.
     pub fn steps(&self) -> usize {
         self.steps
     }

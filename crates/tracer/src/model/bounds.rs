@@ -3,7 +3,8 @@
 use grid::Day;
 use num_complex::Complex32;
 
-use super::nodes::{Line, Nodes};
+use super::lines::Line;
+use super::nodes::Nodes;
 
 /// A line can't reach its rating if this much of all that its subtree could draw or give is within it.
 const HEADROOM: f32 = 1.25;

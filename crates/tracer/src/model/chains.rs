@@ -1,6 +1,6 @@
 //! Shortens the chains of the core: runs of buses with two lines each, and nothing hanging from them.
 //!
-//! A node of the core costs ten times what a bus of a tree does. So each stretch of a chain keeps
+//! A node of the core costs many times what a bus of a tree does. So each stretch of a chain keeps
 //! only its middle bus as a node. The others share that node's price, and lie along its two **spans**.
 
 use grid::{Branch, Complex, Day};

@@ -6,14 +6,12 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use grid::{Branch, Complex, Day, Network, narrow};
+use grid::{Complex, Day, Network, narrow};
 use num_complex::Complex32;
 
 use super::chains::{Chains, Size, Span, sizes};
 use super::groups::Groups;
-
-/// The share of a line's limit that may be given up to save judging its ends one by one.
-const NEGLIGIBLE: f64 = 3e-4;
+use super::lines::{CoreLine, Line};
 
 /// The usual limits of voltage are a tenth either way.
 const USUAL_RANGE: f64 = 0.2;
@@ -59,110 +57,6 @@ pub struct Node {
     pub distance: f32,
     /// In the core, the last of that path's lines.
     pub way_in: Option<usize>,
-}
-
-/// What joins two nodes of the core: a branch, or several in a row.
-pub struct CoreLine {
-    pub from: usize,
-    pub to: usize,
-    pub tap: Complex,
-    pub impedance: Complex,
-    /// The least rating of its branches.
-    pub rating: f32,
-    /// Its branches, from the `to` end back, and the nodes between them.
-    pub lines: Vec<Line>,
-    pub inside: Vec<usize>,
-}
-
-/// A series impedance with a current limit at each end.
-#[derive(Clone, Copy)]
-pub struct Line {
-    pub branch: usize,
-    /// The same, which `f32` holds exactly.
-    pub site: f32,
-    pub impedance: Complex32,
-    /// Its ends, unless their currents are so alike that its rating will do for both.
-    pub ends: Option<[LineEnd; 2]>,
-    /// The series current that is sure to be within both limits. It may be infinite.
-    pub rating: f32,
-    /// One over its square.
-    pub inverse_rating: f32,
-}
-
-#[derive(Clone, Copy)]
-pub struct LineEnd {
-    /// It carries the series flow plus this, times `w`.
-    pub charging: Complex32,
-    /// One over its squared limit. Zero means no limit.
-    pub inverse_limit: f32,
-}
-
-impl Default for Line {
-    fn default() -> Self {
-        Self {
-            branch: 0,
-            site: 0.0,
-            impedance: Complex32::ZERO,
-            ends: None,
-            rating: f32::INFINITY,
-            inverse_rating: 0.0,
-        }
-    }
-}
-
-impl Line {
-    /// `ratio` refers the branch's to bus. The series flow runs towards that bus if `forward`.
-    fn new(index: usize, branch: &Branch, ratio: f64, forward: bool) -> Self {
-        let sign = if forward { 1.0 } else { -1.0 };
-        let charging = [
-            branch.shunts[0].conj() * (sign * ratio),
-            branch.shunts[1].conj() * (-sign * ratio),
-        ];
-        let limits = [branch.limits[0] * branch.tap.norm(), branch.limits[1]]
-            .map(|limit| limit * ratio.sqrt());
-        let sure = |end: usize| (limits[end] - 1.2 * charging[end].norm()).max(0.1 * limits[end]);
-        let end = |end: usize| LineEnd {
-            charging: narrow(charging[end]),
-            inverse_limit: limits[end].powi(-2) as f32,
-        };
-        let rating = sure(0).min(sure(1));
-        let are_alike = rating >= (1.0 - NEGLIGIBLE) * limits[0].min(limits[1]);
-        Self {
-            branch: index,
-            site: index as f32,
-            impedance: narrow(branch.impedance / ratio),
-            ends: (!are_alike).then(|| [end(0), end(1)]),
-            rating: rating as f32,
-            inverse_rating: rating.powi(-2) as f32,
-        }
-    }
-}
-
-impl CoreLine {
-    fn new(network: &Network, span: &Span, node_of: &[usize]) -> Self {
-        let branches = || span.branches.iter().map(|&index| &network.branches[index]);
-        let line = |(&index, &bus): (&usize, &usize)| {
-            let branch = &network.branches[index];
-            Line::new(index, branch, 1.0, branch.from == bus)
-        };
-        let lines: Vec<Line> = span
-            .branches
-            .iter()
-            .zip(&span.buses)
-            .map(line)
-            .rev()
-            .collect();
-        let inside = span.buses[1..lines.len()].iter().rev();
-        Self {
-            from: node_of[span.buses[0]],
-            to: node_of[span.buses[lines.len()]],
-            tap: branches().map(|branch| branch.tap).product(),
-            impedance: branches().map(|branch| branch.impedance).sum(),
-            rating: (lines.iter().map(|line| line.rating)).fold(f32::INFINITY, f32::min),
-            inside: inside.map(|&bus| node_of[bus]).collect(),
-            lines,
-        }
-    }
 }
 
 impl Nodes {

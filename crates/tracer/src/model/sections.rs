@@ -7,7 +7,8 @@ use num_complex::Complex32;
 
 use super::bounds::Bounds;
 use super::levels::MAJOR_PERCENT;
-use super::nodes::{Line, Nodes};
+use super::lines::Line;
+use super::nodes::Nodes;
 use super::partition::{Place, partition};
 
 /// Under load, a rise at the interface also lowers the losses, which adds a little to it.
