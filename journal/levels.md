@@ -1,54 +1,76 @@
 # Hierarchy inside an area
 
-Low-voltage grids are 94% of a generated area's buses and 84% of its devices, but an eighth of its flexible power. The aim was
-to prove each once a period, and to show it to the level above as a small set. An outside prototype lost under 0.3% of area that way, and
-estimated two to three times the speed.
+Low-voltage grids are 94% of a generated area's buses, but an eighth of its flexible power. An outside prototype showed each to the level
+above as a small set, lost under 0.3% of area, and estimated two to three times the speed.
 
-**The proof has levels** ([network-proof.md](network-proof.md)): a lateral's edges are bounded as a whole. **The witnesses don't.** Every
-device still has a position of its own, and every witness's flows are still solved at every bus. This entry says why, and what that leaves undone.
+**The proof has levels** ([network-proof.md](network-proof.md)), and so has **the tracer's step**. Its flows don't: every evaluation of the whole area
+still walks every bus. We aimed at a tracer twice as fast on radial areas, and three times on loops, and missed both.
+[The figures](../docs/figures/tracer.md) say by how much.
 
-## What a point of coverage costs
+More witnesses win coverage back, at about a tenth of an area's time for 0.1% of area. Each design had to beat that price.
 
-A typical period keeps 0.987, and the worst of a fleet about 0.980, so there is nothing to give away. More witnesses win coverage back. Halving the tolerance gains about 0.3% for
-1.4 times the time, and [dropping probes sooner](summaries.md) saved 9% for 0.1%. So 0.1% of area is worth about a tenth of the time.
+## Where the work is
+
+We split each unsettled lane's gap by where it arose, in two radial areas. The trunk held 84 to 90% of it after the first step, and 97% before.
+That trunk is a fifth of the sections and a fifteenth of the buses. So further steps walked every street to settle a few large plants.
 
 ## The options
 
-| design | speed | area lost | built |
+Times are the tracer's CPU over that of the rest of the same run, on eight radial areas and five with rings, old and new at once. The machine
+was overloaded, and that ratio is good to about 5%. Area is good to 0.02%.
+
+| design | result | area | kept |
 | --- | --- | --- | --- |
-| coarser sections in the tracer: 329 for 378 | 2% faster | 0.16% | measured, on six areas |
-| sections with no regard to their lines' shares | no faster | 0.25% | measured |
-| a reduced network for tracer and proof: two zones a grid, one row a zone, the losses' remainder as an error | about 3 times | about 0.6%: zones 0.15, rows 0.2, remainder 0.2 | estimated |
-| zones in the tracer only, with an exact walk for each witness | about 1.35 times | about 0.3% | estimated |
-| positions shared by a section's devices, in the evidence | 5% faster | next to none | estimated |
-| reusing the lists of outputs between traces | nothing | none | measured |
+| **the trunk takes several steps against the grids' linear response** | a third fewer steps and a fifth fewer sweeps, but only 0 to 4% faster: each step brings two of the trunk's | +0.03% radial, +0.04 to 0.07% rings | yes |
+| the same on long weak feeders and mains | 4 to 17% slower | the same | no |
+| a quiet subtree as one node in the step | a third of the sections, and 3% faster at most | the same | yes |
+| each low-voltage ring as a mesh of its own, which can be quiet | not measured by itself | the same | yes |
+| a quiet section as one node with a loss model, after a trace's first sweep | 5 to 8% slower | the same | no |
+| watching limits only within 3 to 7%, so that more is quiet | 2 to 4% faster, but a mend broke a limit by 0.0003 pu | the same | no |
+| sections twice as wide | 2% faster | −0.07% | no |
+| a grid's largest share: 0.5, 1 or 2% | 602, 626 and 699 steps | the same | 1% |
+| more damping, which keeps the linear model true | 5% fewer steps | −0.1% on SimBench grids, and after a cold start | no |
 
-At that price 0.6% costs 1.8 times the time to win back, and 0.3% costs 1.35. So the reduced network would gain about 1.6 times at equal coverage, and zones
-in the tracer nothing. The estimate of 0.6% is ours, and is twice the prototype's, which had 60 to 150 rows a grid and no stores.
+The loss model is `alternatives/tracer-lumped-sections.patch`. It lost because a section has only four buses, and remembering one takes as many
+cache lines as walking it. Only 35 to 55% of the sections are quiet in all sixteen lanes.
 
-Stores are the harder part. A pooled battery must move its members in fixed proportion for the rows to be linear. Its members have unlike charges, so each level
-of `energy_use` and each pole spreads its power differently, and rows and remainder must then be found for each of ten roles. That is half the cost of
-solving each witness exactly.
+We didn't build three more. A coarser model for inner rings could save 4%, since their own batches are a seventh of the time. Holding the
+follower's grids at the leader's dispatch could save 4%. A reduced network shared with the proof would lose about 0.6% of area, and
+need its rows again for each level of `energy_use` and each pole.
 
-**We didn't build the reduced network.** It is the largest gain that we know of in the main job, and the first thing to try next.
+## The roofline
 
-## Where an update's time goes
+One period of an area with 2,767 buses, 503 sections and 1,513 devices:
 
-One weather update of seven generated areas, with AVX-512, when the new proof and the classes of store had just been joined:
-
-| stage | share | of which |
+| part | times | thousands of vector operations each |
 | --- | --- | --- |
-| the proof | 38% | decoding and the first estimate 8, the witnesses' flows 7, the laterals' terms 5.5, the deviations 5 |
-| tracing the rings | 27% | sweeps 9, loading ranges 3.5, steps 3, writing outputs and positions 3.5 |
-| tracing the poles | 11% | |
-| the outer bound | 8% | |
-| packing and storing evidence | 4% | |
-| facets and their check | 5% | |
-| setting up, and the links | 5% | |
+| evaluating the whole | 13 | 125 |
+| stepping it | 7 | 90 |
+| an iteration on the trunk | 12 | 35 |
+| loading ranges | 3.5 | 35 |
+| mending | 6 | 20 |
+| encoding one end | 5.5 | 105 |
 
-The tracer's roof for 1,876 buses and 1,045 devices is about 1.8 million vector operations a period: 0.5 in the walk, 1.2 in the sections,
-and 0.1 in the devices. At 1.5 a cycle and 3 GHz that is 0.4 ms, and with AVX2 0.8 ms. It takes about 1.2 ms with AVX-512 on a quiet machine. Its 2.4 MB of state is
-emptied from a 1 MB cache by each proof, and its loops wait on divisions and roots. With AVX2 its share of the whole is the same, so no kernel of it is unfit for that.
+That is 3.5 million, by a count of the source. A core to itself does 5.8 fused operations a nanosecond, so the roof is 0.6 ms, and 1.2 ms with AVX2.
+The proof empties the cache between periods, and reading the tracer's 2.5 MB back took another 0.4 ms on the busy machine. A period takes 2.5 to 2.9 ms there.
+
+## The kernels
+
+| change | gain |
+| --- | --- |
+| no list grows within a sweep. One such call had made the compiler keep every sum in memory | with a pool for every section, 1.25 times on radial areas, of which the levels' extra passes gave back half |
+| meshes in `f32`, by differences, and eliminated subtree by subtree in reused blocks | a city mesh's step and sweep 1.6 to 1.9 times, with the next line |
+| longer stretches in chains, and ratings up to twofold apart in one | a quarter fewer nodes in a city mesh, 8% of a ring area's time |
+| encoding in lanes | 1% of an area's time |
+| reading all lists straight through at a period's start, by loads or by prefetches | nothing: it cost what it saved |
+| prefetching ahead within the walk | nothing |
+| a walk with no branch that changes between solves | nothing measurable. It is kept, as it is simpler |
+| taking losses one bus late | nothing |
+| calling an evaluation exact up to a move of 0.03, for 0.02 | 4% fewer steps, but a witness broke a limit by 0.003 pu |
+
+We guessed in turn at divisions, the chain of losses, branches and memory. Each is a part, and none is over a third. The walk takes 12 ns a bus when repeated at once, and 19 in its place.
+
+Next we would run all passes on one grid before the next, so that each section is read from the second cache once a sweep, not five times.
 
 ## What the whole cycle came to
 

@@ -295,7 +295,7 @@ sections", which also has the shared allowance.
 We didn't build three larger designs. Iterating on the medium-voltage trunk alone, with the streets as fixed
 responses, could save a tenth at most. Reducing the core's chains could save about 5% of a fleet's tracing. Two rings
 in one pass would give each loop two chains: AVX2 does twice the operations in 1.5 times the time, so we
-estimate a gain of 1.4, for twice the working memory. That is the one to try next.
+estimate a gain of 1.4, for twice the working memory. We didn't try it. [The next round](levels.md) built the first.
 
 ### Regions that only losses make
 

@@ -69,3 +69,12 @@ fn mending_works_through_loops_taps_and_phase_shifts() {
         assert_within_limits(&day, &walk(&day, true, |_, _| ()).0, 5e-3);
     }
 }
+
+#[test]
+fn the_grids_take_few_steps_while_the_trunk_settles() {
+    // Stepping both levels together takes about 320 and 250.
+    for (meshed, most) in [(false, 260), (true, 210)] {
+        let (_, steps) = walk(&congested(7, 1_500, meshed), true, |_, _| ());
+        assert!(steps < most, "{steps} steps");
+    }
+}
