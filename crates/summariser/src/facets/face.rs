@@ -13,6 +13,8 @@ const LAST_TURN: f64 = 0.0015;
 /// much nearer to 1. That is at most this share of the width behind it that costs no energy.
 const GIVEN_SAG: f64 = 0.08;
 const GIVEN_DEPTH: f64 = 0.05;
+/// A sag below this share of that width hardly holds a pole back, and is given less.
+const DEEP_SAG: f64 = 0.5;
 /// On a weak or resistive network the usual share would cost coverage, and other things hold the poles back.
 const WEAK_GIVEN_SAG: f64 = 0.02;
 /// A network is resistive if blends sag in P by this share of what they do in Q.
@@ -112,6 +114,7 @@ impl Face {
             true => WEAK_GIVEN_SAG,
             false => GIVEN_SAG,
         };
+        let share = share * (sag / (DEEP_SAG * depth)).min(1.0);
         let given = (share * sag).min(GIVEN_DEPTH * depth);
         (lattice.facet(normal, slope, least - given, poles), given)
     }
