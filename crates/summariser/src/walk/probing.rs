@@ -64,14 +64,13 @@ impl Walker<'_> {
             for (lane, (probe, witness)) in probes.iter_mut().zip(witnesses).enumerate() {
                 let is_hinted = hinted.contains(&sketch.points.len());
                 let hint = is_hinted.then(|| outer::hint(self.across.tracer.prices(lane)));
+                // An inner ring is too thin to judge its ends by their distance from the centre.
+                let ends = witness.ends.iter().map(|end| end.exchange);
+                let ends = ends.filter(|_| is_on_rim(probe));
                 let point = match witness.slack > HOPELESS_SLACK {
                     true => Point {
                         hint: hint.flatten(),
-                        exchange: place(
-                            witness.exchange,
-                            witness.ends.iter().map(|end| end.exchange),
-                            centre,
-                        ) * base,
+                        exchange: place(witness.exchange, ends, centre) * base,
                         ..scribe.placed(roles[lane], witness)
                     },
                     false => sketch.centre.clone(),
