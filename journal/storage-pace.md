@@ -55,3 +55,6 @@ On `wide-band` at night, a blend of the fast charging pole with a far corner of 
 of room and the centre 0.084. That is the network, not slack in the proof. Halving the pace, a dispatch for each end of the
 band and a wider margin all lost value. Poles need cells of their own, each with only nearby witnesses: rings at several paces, joined in
 three dimensions. That would about treble an area's time, and was not built.
+
+Its value also rests on the inner rings. When their witnesses were placed by their inner ends, as the rim's are, it fell
+from 0.40 to 0.09, and coverage showed nothing. So run `referee value` on a wide band after any change to the layout.
