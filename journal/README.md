@@ -1,7 +1,8 @@
 # The journal
 
 Each entry records one design decision: the problem, the options with their figures, what failed, and why
-the choice was made. Figures are those of the time. The [docs](../README.md) describe the present.
+the choice was made. Figures and words are those of the time: *anchor*, *rim* and *sheet* are now baseline, boundary and triangulation.
+The [docs](../README.md) describe the present.
 
 | part | entry | decides |
 | --- | --- | --- |

@@ -17,7 +17,7 @@ pub type Patterns = Arc<[Vec<f32>]>;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Frame {
     /// Its output when no energy is used.
-    pub anchor: Arc<[f64]>,
+    pub baseline: Arc<[f64]>,
     /// The energy that a whole share may take out of it.
     pub up: Arc<[f32]>,
     /// The energy that a whole share may put into it.
@@ -33,19 +33,19 @@ impl Frame {
         [&self.up, &self.down][side]
     }
 
-    /// Whether it has an anchor, allowances and patterns for so many stores.
+    /// Whether it has a baseline, allowances and patterns for so many stores.
     pub(crate) fn is_for(&self, stores: usize) -> bool {
         let is_whole = |list: &[f32]| {
             list.len() == stores && list.iter().all(|energy| (0.0..f32::MAX).contains(energy))
         };
-        (self.anchor.len() == stores && is_whole(&self.up) && is_whole(&self.down))
+        (self.baseline.len() == stores && is_whole(&self.up) && is_whole(&self.down))
             && self.patterns.len() <= MOST_CLASSES
             && self.patterns.iter().all(|pattern| is_whole(pattern))
     }
 
     /// The energy that each store is to gain at a pole.
     fn cycled(&self, rates: Rates) -> Vec<f64> {
-        let mut energies = vec![0.0; self.anchor.len()];
+        let mut energies = vec![0.0; self.baseline.len()];
         for (pattern, rate) in self.patterns.iter().zip(rates).filter(|it| it.1 != 0.0) {
             for (energy, &own) in energies.iter_mut().zip(pattern) {
                 *energy += f64::from(rate) * f64::from(own);
@@ -77,46 +77,48 @@ pub struct Leeway<'a> {
 }
 
 impl Leeway<'_> {
-    /// Whether its frame has a lawful anchor and allowances for each of the day's stores.
+    /// Whether its frame has a lawful baseline and allowances for each of the day's stores.
     pub(crate) fn is_lawful(&self) -> bool {
-        let is_within = |(&[low, high], anchor): (&[f64; 2], &f64)| (low..=high).contains(anchor);
-        self.frame.is_for(self.own.len()) && self.own.iter().zip(&*self.frame.anchor).all(is_within)
+        let is_within =
+            |(&[low, high], baseline): (&[f64; 2], &f64)| (low..=high).contains(baseline);
+        self.frame.is_for(self.own.len())
+            && self.own.iter().zip(&*self.frame.baseline).all(is_within)
     }
 
     /// Every store's range of power under a role, within its own range.
     pub fn powers(&self, role: Role) -> Vec<[f64; 2]> {
         let Frame {
-            anchor, up, down, ..
+            baseline, up, down, ..
         } = self.frame;
         let mut powers = self.own.clone();
-        let stores = (powers.iter_mut()).zip(anchor.iter().zip(&self.efficiencies));
+        let stores = (powers.iter_mut()).zip(baseline.iter().zip(&self.efficiencies));
         let times = |share: f32, energy: f32| f64::from(share) * f64::from(energy);
         let within = |[low, high]: [f64; 2], power: f64| power.max(low).min(high);
         dispatch!(_simd => match role {
             Role::Share(share) => {
-                for ((own, (&anchor, &efficiency)), (&up, &down)) in stores.zip(up.iter().zip(&**down)) {
-                    let low = anchor - times(share, down) / slope(efficiency, anchor);
-                    let high = after(efficiency, anchor, times(share, up));
+                for ((own, (&baseline, &efficiency)), (&up, &down)) in stores.zip(up.iter().zip(&**down)) {
+                    let low = baseline - times(share, down) / slope(efficiency, baseline);
+                    let high = after(efficiency, baseline, times(share, up));
                     *own = [within(*own, low), within(*own, high)];
                 }
             }
             Role::Pole(rates) => {
-                for ((own, (&anchor, &efficiency)), gain) in stores.zip(self.frame.cycled(rates)) {
-                    *own = [within(*own, after(efficiency, anchor, -gain)); 2];
+                for ((own, (&baseline, &efficiency)), gain) in stores.zip(self.frame.cycled(rates)) {
+                    *own = [within(*own, after(efficiency, baseline, -gain)); 2];
                 }
             }
         });
         powers
     }
 
-    /// How many times a pole's rates every store could follow: from its anchor, and from standing idle.
+    /// How many times a pole's rates every store could follow: from its baseline, and from standing idle.
     pub fn paces(&self, rates: Rates) -> [f64; 2] {
         let mut paces = [f64::INFINITY; 2];
         for (index, gain) in self.frame.cycled(rates).into_iter().enumerate() {
             if gain != 0.0 {
                 let drain = |output: f64| slope(self.efficiencies[index], output) * output;
                 let limit = drain(self.own[index][usize::from(gain < 0.0)]);
-                paces[0] = paces[0].min((drain(self.frame.anchor[index]) - limit) / gain);
+                paces[0] = paces[0].min((drain(self.frame.baseline[index]) - limit) / gain);
                 paces[1] = paces[1].min(-limit / gain);
             }
         }
@@ -128,18 +130,18 @@ impl Leeway<'_> {
     /// A store that gains some multiple of what the rates ask counts as gaining that multiple in each class.
     pub(crate) fn gains(&self, rates: Rates) -> Gains {
         let Frame {
-            anchor, patterns, ..
+            baseline, patterns, ..
         } = self.frame;
         let powers = self.powers(Role::Pole(rates));
         let (asked, count) = (self.frame.cycled(rates), powers.len());
         let (mut multiples, mut gains) = ([vec![0.0; count], vec![0.0; count]], Gains::default());
         dispatch!(_simd => {
-            let (anchor, asked, efficiencies) = (&anchor[..count], &asked[..count], &self.efficiencies[..count]);
+            let (baseline, asked, efficiencies) = (&baseline[..count], &asked[..count], &self.efficiencies[..count]);
             let [of_stock, of_room] = multiples.each_mut().map(|it| &mut it[..count]);
             for (index, &[power, _]) in powers.iter().enumerate() {
-                let (anchor, asked) = (anchor[index], asked[index]);
-                let (at_anchor, at_pole) = (slope(efficiencies[index], anchor), slope(efficiencies[index], power));
-                let (stock, room) = (at_anchor * anchor - at_pole * power, at_anchor * (power - anchor));
+                let (baseline, asked) = (baseline[index], asked[index]);
+                let (at_baseline, at_pole) = (slope(efficiencies[index], baseline), slope(efficiencies[index], power));
+                let (stock, room) = (at_baseline * baseline - at_pole * power, at_baseline * (power - baseline));
                 of_stock[index] = if asked == 0.0 { 1.0 } else { stock / asked };
                 of_room[index] = if asked == 0.0 { -1.0 } else { room / asked };
             }
@@ -174,12 +176,12 @@ fn least_gain(rate: f64, multiples: &[f64], pattern: &[f32]) -> f64 {
     least.into_iter().fold(f64::MAX, f64::min)
 }
 
-/// The output that drains a store by `drained` more than its anchor does.
+/// The output that drains a store by `drained` more than its baseline does.
 #[inline(always)]
-fn after(efficiency: f64, anchor: f64, drained: f64) -> f64 {
-    let energy = slope(efficiency, anchor) * anchor + drained;
+fn after(efficiency: f64, baseline: f64, drained: f64) -> f64 {
+    let energy = slope(efficiency, baseline) * baseline + drained;
     match drained {
-        0.0 => anchor,
+        0.0 => baseline,
         _ => energy / slope(efficiency, energy),
     }
 }

@@ -1,7 +1,7 @@
 //! Proves a region, and turns a setpoint into device outputs.
 //!
 //! The proof has three parts. [`physics`] proves that blends of witnesses keep the network's
-//! limits. The [`Sheet`] proves that those blends reach every point within the facets. The energy
+//! limits. The [`Triangulation`] proves that those blends reach every point within the facets. The energy
 //! links prove that no series empties or overfills a store. Only the [`Checker`], which runs all
 //! three, can make a [`Certified`] summary, so a bug elsewhere can cost coverage but never safety.
 
@@ -20,14 +20,14 @@ pub mod outer;
 mod packed;
 pub mod physics;
 mod recheck;
-mod sheet;
 mod spool;
+mod triangulation;
 mod witness;
 
 use summary::{Encoded, Summary};
 
 pub use checker::{
-    Checker, Draft, FREE_NUDGE_MVA, Planned, ProvenPeriod, ProvenSheet, Stage, least_use,
+    Checker, Draft, FREE_NUDGE_MVA, Planned, ProvenPeriod, ProvenTriangulation, Stage, least_use,
 };
 use decoder::Decoder;
 pub use dispatch::{ALLOWED_MISS, Failure, Refusal, complete, dispatch, verify, verify_while};
@@ -40,9 +40,9 @@ pub use figures::Rates;
 pub use fit::fit_stores;
 pub use frame::{Frame, Leeway, Patterns};
 pub use recheck::check;
-pub use sheet::{Cell, Corner, Edge, Facet, Planes, PoleView, Sheet};
 pub use spool::Spool;
 pub use summary::polygon;
+pub use triangulation::{Cell, Corner, Edge, Facet, Planes, PoleView, Triangulation};
 
 pub use witness::{Ranges, Role, Witness, power_range};
 

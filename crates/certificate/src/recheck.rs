@@ -12,7 +12,9 @@ use crate::energy::{Accounts, upgraded};
 use crate::evidence::Page;
 use crate::physics::Prover;
 use crate::polygon::length;
-use crate::{Certified, Checker, Corner, Draft, Evidence, Facet, ProvenPeriod, Rejected, Sheet};
+use crate::{
+    Certified, Checker, Corner, Draft, Evidence, Facet, ProvenPeriod, Rejected, Triangulation,
+};
 
 /// Each thread needs a prover's working space. With more, reading the files takes most of the time.
 const MOST_THREADS: usize = 8;
@@ -107,27 +109,32 @@ fn prove(
             .unpack(day.devices.len())
             .witnesses()
             .unwrap_or_default(),
-        triangles: page.sheet.triangles.clone(),
-        poles: page.sheet.poles.clone(),
+        triangles: page.triangulation.triangles.clone(),
+        poles: page.triangulation.poles.clone(),
         hints: page.hints,
     };
     let mut stage = checker.stage(index, &page.frame);
     if page.proved_powers != stage.proved_powers() {
         return Err(Rejected::period(index, CHANGED));
     }
-    // The release that made a sheet finds the same one. Another must prove its pulls afresh.
+    // The release that made a triangulation finds the same one. Another must prove its pulls afresh.
     let proven = match stage.prove(prover, draft.clone()) {
-        Ok(proven) if *proven.sheet() == page.sheet => proven,
+        Ok(proven) if *proven.triangulation() == page.triangulation => proven,
         _ => {
-            let pulls: Vec<f64> = page.sheet.corners.iter().map(|it| it.pull).collect();
+            let pulls: Vec<f64> = page
+                .triangulation
+                .corners
+                .iter()
+                .map(|it| it.pull)
+                .collect();
             stage.prove_with(prover, draft, Some(&pulls))?
         }
     };
-    if !agree(&page.sheet, proven.sheet()) {
+    if !agree(&page.triangulation, proven.triangulation()) {
         return Err(Rejected::period(index, CHANGED));
     }
     let facets = (claimed.facets.iter())
-        .filter_map(|row| Facet::from_row(row, page.sheet.poles.len()))
+        .filter_map(|row| Facet::from_row(row, page.triangulation.poles.len()))
         .collect();
     (checker
         .bound(proven, facets)?
@@ -135,8 +142,8 @@ fn prove(
     .ok_or(Rejected::Differs("its outer bound leaves too much out"))
 }
 
-/// Whether two sheets can both be true of the same pulled witnesses.
-fn agree(stored: &Sheet, fresh: &Sheet) -> bool {
+/// Whether two triangulations can both be true of the same pulled witnesses.
+fn agree(stored: &Triangulation, fresh: &Triangulation) -> bool {
     let corners_agree = |(one, other): (&Corner, &Corner)| {
         let gap = |end: usize| length(one.exchange[end] - other.exchange[end]);
         (one.pull, one.share) == (other.pull, other.share)
@@ -145,6 +152,6 @@ fn agree(stored: &Sheet, fresh: &Sheet) -> bool {
                 .iter()
                 .all(|&gap| gap <= one.error + other.error)
     };
-    let sizes = |it: &Sheet| (it.corners.len(), it.cells().count(), it.to_poles.len());
+    let sizes = |it: &Triangulation| (it.corners.len(), it.cells().count(), it.to_poles.len());
     sizes(stored) == sizes(fresh) && stored.corners.iter().zip(&fresh.corners).all(corners_agree)
 }

@@ -25,7 +25,7 @@ const CIRCLE_SHARE: f64 = 1.0 - 1e-6;
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(from = "StoredRole", into = "StoredRole")]
 pub enum Role {
-    /// Each store may leave its anchor by this share of its allowance, either way.
+    /// Each store may leave its baseline by this share of its allowance, either way.
     Share(f32),
     /// Each store gains these shares of its patterns.
     Pole(Rates),

@@ -63,9 +63,9 @@ impl Case {
         let (worst, centre) = tries.min_by(|a, b| a.0.total_cmp(&b.0))?;
         let mut witnesses = vec![[centre.clone(), centre]];
         // Close witnesses make the bounds tight, and far ones make them large.
-        let (spread, anchor) = ([1.0, 1.0, 0.2][seed as usize % 3], draw());
+        let (spread, baseline) = ([1.0, 1.0, 0.2][seed as usize % 3], draw());
         for slot in 1..=*faces.as_flattened().iter().chain(&POLES).max()? {
-            let low = blend(&anchor, &draw(), spread);
+            let low = blend(&baseline, &draw(), spread);
             let high = blend(&low, &draw(), if slot % 2 == 0 { 0.1 } else { 0.0 });
             witnesses.push([low, high]);
         }

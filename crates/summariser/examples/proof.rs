@@ -1,4 +1,4 @@
-//! Times the cell prover alone, on a fixed sheet of 55 witnesses a period, six of them poles.
+//! Times the cell prover alone, on a fixed triangulation of 55 witnesses a period, six of them poles.
 //!
 //! `cargo run --release -p flexgate-summariser --example proof`
 
@@ -16,7 +16,7 @@ const RINGS: usize = 3;
 const POLES: [usize; 6] = [49, 50, 51, 52, 53, 54];
 
 fn main() -> Result<(), Box<dyn Error>> {
-    println!("buses  loops  median ms  mean pull of the rim");
+    println!("buses  loops  median ms  mean pull of the boundary");
     for buses in [30, 500, 1750, 3000, 30_000] {
         time(&day(1, buses)?)?;
     }
@@ -49,8 +49,8 @@ fn time(day: &Day) -> Result<(), Box<dyn Error>> {
         let (figures, start) = (day.period(period), Instant::now());
         let proof = prover.prove(&figures, &mut outputs, &faces, &POLES)?;
         times.push(start.elapsed());
-        let rim = (0..LANES).map(|place| proof.vertex(slot(RINGS - 1, place)));
-        pulls += rim.map(|vertex| vertex.pull).sum::<f64>();
+        let boundary = (0..LANES).map(|place| proof.vertex(slot(RINGS - 1, place)));
+        pulls += boundary.map(|vertex| vertex.pull).sum::<f64>();
     }
     let (buses, loops) = (day.network.buses.len(), day.network.loops());
     times.sort();

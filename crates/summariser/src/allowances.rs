@@ -35,15 +35,15 @@ const BLOCK_IMPORTANCE: f64 = 12.0;
 /// How much even spacing counts against keeping the stores' range. Long edges cost coverage too.
 const SPACING_PRICE: f64 = 0.03;
 
-/// Each period's frame, given each period's anchor.
+/// Each period's frame, given each period's baseline.
 ///
 /// A store in no class may use all the headroom that it has for the rest of the day.
-pub fn frames(day: &Day, fleet: &Fleet, anchors: Vec<Vec<f64>>) -> Vec<Frame> {
-    let mut headroom = Headroom::new(day, &anchors.iter().map(|it| &it[..]).collect::<Vec<_>>());
+pub fn frames(day: &Day, fleet: &Fleet, baselines: Vec<Vec<f64>>) -> Vec<Frame> {
+    let mut headroom = Headroom::new(day, &baselines.iter().map(|it| &it[..]).collect::<Vec<_>>());
     let classes = Classes::new(&fleet.patterns);
     let mut shares = class_shares(fleet, &classes, &headroom);
     for (period, shares) in shares.iter_mut().enumerate() {
-        trim_chargers(day, fleet, period, &anchors[period], shares);
+        trim_chargers(day, fleet, period, &baselines[period], shares);
     }
     headroom.make_lasting();
     let first = day.period(0);
@@ -65,13 +65,13 @@ pub fn frames(day: &Day, fleet: &Fleet, anchors: Vec<Vec<f64>>) -> Vec<Frame> {
         };
         energies.into_iter().zip(&spans).map(allowance).collect()
     };
-    let frame = |(period, anchor): (usize, Vec<f64>)| Frame {
-        anchor: anchor.into(),
+    let frame = |(period, baseline): (usize, Vec<f64>)| Frame {
+        baseline: baseline.into(),
         up: allowances(period, 0),
         down: allowances(period, 1),
         patterns: fleet.patterns.clone(),
     };
-    anchors.into_iter().enumerate().map(frame).collect()
+    baselines.into_iter().enumerate().map(frame).collect()
 }
 
 /// Chargers can often move far less than their pattern in one period, and are booked no more than they need.
@@ -79,15 +79,15 @@ fn trim_chargers(
     day: &Day,
     fleet: &Fleet,
     period: usize,
-    anchor: &[f64],
+    baseline: &[f64],
     shares: &mut [PerClass; 2],
 ) {
     for class in fleet.chargers() {
         let mut needed = [0.0_f64; 2];
-        let members = day.stores.iter().zip(anchor).zip(&fleet.patterns[class]);
-        for ((store, anchor), &energy) in members.filter(|it| *it.1 > 0.0) {
+        let members = day.stores.iter().zip(baseline).zip(&fleet.patterns[class]);
+        for ((store, baseline), &energy) in members.filter(|it| *it.1 > 0.0) {
             let (least, most) = day.range(period, store.device);
-            let ways = [most - anchor, anchor - least];
+            let ways = [most - baseline, baseline - least];
             needed =
                 [0, 1].map(|side| needed[side].max(store.drain(ways[side]) / f64::from(energy)));
         }

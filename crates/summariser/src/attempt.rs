@@ -4,7 +4,8 @@ use std::cell::OnceCell;
 
 use certificate::physics::Prover;
 use certificate::{
-    Accounts, FREE_NUDGE_MVA, Facet, Frame, ProvenPeriod, ProvenSheet, Rejected, Sheet,
+    Accounts, FREE_NUDGE_MVA, Facet, Frame, ProvenPeriod, ProvenTriangulation, Rejected,
+    Triangulation,
 };
 
 use crate::facets::Chosen;
@@ -22,8 +23,8 @@ const STRAINED_PULL: f64 = 0.05;
 const SHRINKING: f32 = 0.7;
 const MOST_SHRINKS: i32 = 11;
 
-/// Hears of each sheet that is proved, with its sketch.
-pub type Learn<'a> = &'a mut dyn FnMut(&Sketch, &Sheet);
+/// Hears of each triangulation that is proved, with its sketch.
+pub type Learn<'a> = &'a mut dyn FnMut(&Sketch, &Triangulation);
 
 /// One thread's attempts, over a run of periods.
 pub struct Attempts<'a> {
@@ -48,7 +49,7 @@ pub struct Drafts<'a> {
 
 /// A period that is ready for the checker to bound.
 pub struct Attempt {
-    proven: ProvenSheet,
+    proven: ProvenTriangulation,
     facets: Vec<Facet>,
     /// Within its walls, in MVA².
     pub area: f64,
@@ -61,16 +62,16 @@ pub struct Attempt {
 }
 
 impl Attempt {
-    pub fn sheet(&self) -> &Sheet {
-        self.proven.sheet()
+    pub fn triangulation(&self) -> &Triangulation {
+        self.proven.triangulation()
     }
 
-    /// How far its sketch's rim was pulled in, on average.
-    pub fn rim_pull(&self, sketch: &Sketch) -> f64 {
-        let (Sheet { corners, poles, .. }, rim) =
-            (self.sheet(), &sketch.rings[sketch.rings.len() - 1]);
-        let corners = corners.iter().rev().skip(poles.len()).take(rim.len());
-        corners.map(|corner| corner.pull).sum::<f64>() / rim.len() as f64
+    /// How far its sketch's boundary was pulled in, on average.
+    pub fn boundary_pull(&self, sketch: &Sketch) -> f64 {
+        let (Triangulation { corners, poles, .. }, boundary) =
+            (self.triangulation(), &sketch.rings[sketch.rings.len() - 1]);
+        let corners = corners.iter().rev().skip(poles.len()).take(boundary.len());
+        corners.map(|corner| corner.pull).sum::<f64>() / boundary.len() as f64
     }
 
     /// Its area, marked down by the share of the day's energy that it takes from other periods.
@@ -165,9 +166,10 @@ impl Drafts<'_> {
         let period = scribe.stage.period();
         let proven = scribe.stage.prove(&mut self.prover, sketch.draft());
         let proven = proven.map_err(Setback::Rejected)?;
-        let sheet = proven.sheet();
-        learn(sketch, sheet);
-        let of_rings = &sheet.corners[..sheet.corners.len() - sheet.poles.len()];
+        let triangulation = proven.triangulation();
+        learn(sketch, triangulation);
+        let of_rings =
+            &triangulation.corners[..triangulation.corners.len() - triangulation.poles.len()];
         let mean_pull =
             of_rings.iter().map(|corner| corner.pull).sum::<f64>() / of_rings.len() as f64;
         let setback = || {
@@ -184,7 +186,7 @@ impl Drafts<'_> {
             facets,
             least_use: least,
             reach,
-        } = facets::choose(sheet, own_use, self.is_weak).ok_or_else(setback)?;
+        } = facets::choose(triangulation, own_use, self.is_weak).ok_or_else(setback)?;
         let least = if least > 0.0 {
             least * self.price(period)
         } else {

@@ -25,7 +25,7 @@ const CALM_MARGIN: Margin = Margin {
     current: 0.3,
 };
 
-/// The centres to choose from. The rim is pulled far in unless every blend with the centre is safe.
+/// The centres to choose from. The boundary is pulled far in unless every blend with the centre is safe.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Centre {
     /// Most of its room is below the ceilings, which is what blends break in a tree.
@@ -40,7 +40,7 @@ pub enum Centre {
 #[derive(Clone, Debug)]
 pub struct Known {
     /// The stores' outputs at which they hold.
-    pub anchor: Arc<[f64]>,
+    pub baseline: Arc<[f64]>,
     pub held: Arc<Traced>,
     pub low: Option<Arc<Traced>>,
 }
@@ -61,7 +61,7 @@ pub fn unless_known<T>(
 ) -> Result<Vec<T>, Error> {
     let picked = |(period, outputs): (usize, &Vec<f64>)| {
         let known = known.get(period)?.as_ref()?;
-        (*known.anchor == **outputs).then(|| pick(known))
+        (*known.baseline == **outputs).then(|| pick(known))
     };
     let picked: Vec<_> = outputs.iter().enumerate().map(picked).collect();
     let open = (0..outputs.len()).filter(|&period| picked[period].is_none());

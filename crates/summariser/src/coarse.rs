@@ -21,7 +21,7 @@ use crate::{Error, Run};
 const TIP_LEVEL: f32 = 0.125;
 const GROUND: Role = Role::Share(0.0);
 /// Each witness's direction in degrees, anticlockwise from that of most import, and whether it is a tip.
-const RIM: [(f64, bool); 6] = [
+const BOUNDARY: [(f64, bool); 6] = [
     (0.0, true),
     (45.0, false),
     (135.0, false),
@@ -52,7 +52,7 @@ struct Stance {
 impl Run<'_> {
     /// A smaller set than the full summary's, proved in the same way.
     pub fn coarse(&self) -> Result<Certified, Error> {
-        // It has no poles, and without them only an anchor on the plan has the plan at no cost.
+        // It has no poles, and without them only a baseline on the plan has the plan at no cost.
         if let Some(run) = self.without_classes() {
             return run?.coarse();
         }
@@ -60,15 +60,15 @@ impl Run<'_> {
         let mut keys: Vec<usize> = (0..day.periods).map(|period| self.key(period)).collect();
         keys.sort_unstable();
         keys.dedup();
-        let rims = self.trace_rims(&keys)?;
+        let boundaries = self.trace_boundaries(&keys)?;
 
         let mut attempts = Attempts::new(self, &self.frames, STANDING_USE, day.periods);
         let mut proven = Vec::new();
         for period in 0..day.periods {
             self.meter.pulse()?;
             let scribe = &mut self.scribe(period, &self.frames[period]);
-            let rim = &rims[keys.partition_point(|&key| key < self.key(period))];
-            let sketch = self.sketch(scribe, rim);
+            let boundary = &boundaries[keys.partition_point(|&key| key < self.key(period))];
+            let sketch = self.sketch(scribe, boundary);
             let attempt = attempts.prove(scribe, &sketch, &mut |_, _| ())?;
             proven.push(attempts.accept(attempt)?);
         }
@@ -84,8 +84,8 @@ impl Run<'_> {
         }
     }
 
-    /// Each key period's rim. A witness is missing where the tracer found nothing of use.
-    fn trace_rims(&self, keys: &[usize]) -> Result<Vec<Vec<Option<Stance>>>, Error> {
+    /// Each key period's boundary. A witness is missing where the tracer found nothing of use.
+    fn trace_boundaries(&self, keys: &[usize]) -> Result<Vec<Vec<Option<Stance>>>, Error> {
         let day = self.day;
         let has_headroom = |frame: &Frame| frame.up.iter().chain(&*frame.down).any(|it| *it > 0.0);
         let roles = match self.frames.iter().any(has_headroom) {
@@ -98,9 +98,9 @@ impl Run<'_> {
         };
         let powers: Vec<_> = keys.iter().zip(&figures).map(powers).collect();
         // One direction after another, so that a lane mostly moves only through time.
-        let items: Vec<usize> = (0..RIM.len() * keys.len()).collect();
+        let items: Vec<usize> = (0..BOUNDARY.len() * keys.len()).collect();
         let traced = Across::new(&self.model, &self.meter).trace(&items, |item| {
-            let (index, (degrees, is_tip)) = (item % keys.len(), RIM[item / keys.len()]);
+            let (index, (degrees, is_tip)) = (item % keys.len(), BOUNDARY[item / keys.len()]);
             let slack = self.centres[keys[index]].slack();
             let direction = Complex::cis(degrees.to_radians());
             Task {
@@ -115,7 +115,7 @@ impl Run<'_> {
                 ..Task::new(keys[index], Goal::Support([direction.re, direction.im]))
             }
         })?;
-        let rim = |(index, figures): (usize, &Period)| {
+        let boundary = |(index, figures): (usize, &Period)| {
             let mut scribe = self.scribe(keys[index], &self.frames[keys[index]]);
             let stance = |(Traced { witness, .. }, (_, is_tip)): (&Traced, (f64, bool))| {
                 let role = roles[usize::from(is_tip)];
@@ -128,13 +128,13 @@ impl Run<'_> {
                 })
             };
             let own = traced.iter().skip(index).step_by(keys.len());
-            own.zip(RIM).map(stance).collect()
+            own.zip(BOUNDARY).map(stance).collect()
         };
-        Ok(figures.iter().enumerate().map(rim).collect())
+        Ok(figures.iter().enumerate().map(boundary).collect())
     }
 
-    /// A key period's rim, read against one period's ranges.
-    fn sketch(&self, scribe: &mut Scribe, rim: &[Option<Stance>]) -> Sketch {
+    /// A key period's boundary, read against one period's ranges.
+    fn sketch(&self, scribe: &mut Scribe, boundary: &[Option<Stance>]) -> Sketch {
         let (centre, fixed) = (
             self.centre(scribe, Centre::Low),
             scribe.stage.figures().fixed.iter().sum(),
@@ -148,9 +148,9 @@ impl Run<'_> {
             let exchange = self.lossless_exchange(fixed, &outputs) + stance.losses;
             Point::new(stance.role, vec![stance.positions.clone()], exchange)
         };
-        let points: Vec<Point> = rim.iter().map(point).collect();
-        let grounded = (0..RIM.len()).filter(|&place| points[place].witness.role == GROUND);
-        let mut rings: Vec<Vec<usize>> = vec![grounded.collect(), (0..RIM.len()).collect()];
+        let points: Vec<Point> = boundary.iter().map(point).collect();
+        let grounded = (0..BOUNDARY.len()).filter(|&place| points[place].witness.role == GROUND);
+        let mut rings: Vec<Vec<usize>> = vec![grounded.collect(), (0..BOUNDARY.len()).collect()];
         rings.dedup();
         let mut sketch = Sketch {
             points,

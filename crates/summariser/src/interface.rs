@@ -1,7 +1,7 @@
 //! Keeps each period's centre within the limits on the exchange itself.
 //!
 //! The checker cuts every set down to those limits. What is left must hold a centre, so their room
-//! counts towards its slack, and the anchor moves the stores where nothing else can make room.
+//! counts towards its slack, and the baseline moves the stores where nothing else can make room.
 
 use certificate::Checker;
 use grid::{Complex, Day};

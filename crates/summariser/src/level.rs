@@ -1,10 +1,10 @@
-//! The day from which the anchor starts: each class's stores brought level, and then at rest.
+//! The day from which the baseline starts: each class's stores brought level, and then at rest.
 //!
 //! A class can only go as far as its fullest and its emptiest store allow. So in the first periods
 //! its stores trade energy until they hold like shares of their patterns. After that batteries stand
 //! idle and chargers keep to their plan, whatever they hold, and the poles do the rest.
 //!
-//! A new anchor calls for a new proof. So a levelling that an earlier run has begun goes on as it was,
+//! A new baseline calls for a new proof. So a levelling that an earlier run has begun goes on as it was,
 //! and only what it would leave undone is added, in as few periods as the pace allows.
 
 use std::cell::OnceCell;
@@ -14,7 +14,7 @@ use grid::{Day, Kind};
 
 use crate::classes::Fleet;
 
-/// A store within this share of its patterns is level enough, so a slight noise moves no anchor.
+/// A store within this share of its patterns is level enough, so a slight noise moves no baseline.
 const LEVEL: f64 = 0.004;
 /// The share of its power at which a battery makes up an end charge, as late as it can.
 const END_PACE: f64 = 0.5;

@@ -2,15 +2,15 @@
 //!
 //! Nothing here is trusted: the checker proves whatever this crate drafts. The steps are
 //!
-//! 1. classes of store (`classes`), and a day of their outputs that the network can carry (`level`, `anchor`);
+//! 1. classes of store (`classes`), and a day of their outputs that the network can carry (`level`, `baseline`);
 //! 2. how far the stores may leave it (`allowances`), and cycle around it (`poles`);
-//! 3. in each period, rings of witnesses placed by error (`layout`), joined into a sheet
+//! 3. in each period, rings of witnesses placed by error (`layout`), joined into a triangulation
 //!    (`sketch`), proved (`walk`), and wrapped in facets (`facets`). A set with no inside is nudged (`thin`).
 
 mod across;
 mod allowances;
-mod anchor;
 mod attempt;
+mod baseline;
 mod centres;
 mod classes;
 mod coarse;

@@ -1,4 +1,4 @@
-//! Passes on to the outer bound what the tracer learnt at the rim's witnesses.
+//! Passes on to the outer bound what the tracer learnt at the boundary's witnesses.
 
 use certificate::outer::Hint;
 use grid::Day;
@@ -30,7 +30,7 @@ pub fn hint(prices: Prices) -> Option<Hint> {
     })
 }
 
-/// How many of the rim's witnesses should have hints.
+/// How many of the boundary's witnesses should have hints.
 pub fn most_hints(day: &Day) -> usize {
     BATCH * (1 + usize::from(day.network.buses.len() <= SMALL_BUSES))
 }

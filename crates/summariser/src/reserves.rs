@@ -12,7 +12,7 @@ use num_complex::Complex32;
 
 use crate::Error;
 use crate::across::{Across, Traced};
-use crate::anchor::{self, Anchor};
+use crate::baseline::{self, Baseline};
 use crate::centres::Known;
 use crate::classes::Fleet;
 use crate::progress::Meter;
@@ -51,28 +51,29 @@ fn leave(
     }
 }
 
-/// Finds an anchor whose centres can carry a proof, and leaves in `model` the reserves that it took.
-pub fn anchor(
+/// Finds a baseline whose centres can carry a proof, and leaves in `model` the reserves that it took.
+pub fn baseline(
     checker: &Checker,
     model: &mut Arc<tracer::Model>,
     meter: &Meter,
     fleet: &Fleet,
     known: &[Option<Known>],
-) -> Result<Anchor, Error> {
-    let find =
-        |model: &tracer::Model| anchor::find(checker, &mut Across::new(model, meter), fleet, known);
-    let (mut anchor, mut prover) = (find(model)?, Prover::new(checker.model()));
+) -> Result<Baseline, Error> {
+    let find = |model: &tracer::Model| {
+        baseline::find(checker, &mut Across::new(model, meter), fleet, known)
+    };
+    let (mut baseline, mut prover) = (find(model)?, Prover::new(checker.model()));
     for raise in RAISES {
         let mut short = Vec::from_iter(0..checker.day().periods);
-        short.retain(|&period| !has_room(checker, &mut prover, period, &anchor.centres[period]));
+        short.retain(|&period| !has_room(checker, &mut prover, period, &baseline.centres[period]));
         if short.is_empty() {
             break;
         }
         let own = Arc::get_mut(model).expect("a model with reserves is not shared");
         leave(checker, own, short, raise);
-        anchor = find(model)?;
+        baseline = find(model)?;
     }
-    Ok(anchor)
+    Ok(baseline)
 }
 
 /// Drops each period's centre if it has too little room.

@@ -115,7 +115,7 @@ impl WarmStart {
 
 fn is_as_good(old: &Frame, fresh: &Frame) -> bool {
     let patterns = old.patterns.iter().zip(&*fresh.patterns);
-    old.anchor == fresh.anchor
+    old.baseline == fresh.baseline
         && (0..2).all(|side| offered(old.allowances(side), fresh.allowances(side)) >= ENOUGH)
         && old.patterns.len() == fresh.patterns.len()
         && patterns

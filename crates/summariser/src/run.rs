@@ -87,7 +87,7 @@ impl<'a> Run<'a> {
 
     pub(crate) fn known(&self, period: usize) -> Known {
         Known {
-            anchor: self.frames[period].anchor.clone(),
+            baseline: self.frames[period].baseline.clone(),
             held: self.centres[period].clone(),
             low: self.low[period].clone(),
         }
@@ -101,16 +101,16 @@ impl<'a> Run<'a> {
         meter: Arc<Meter<'a>>,
     ) -> Result<Self, Error> {
         let day = checker.day();
-        let anchor = reserves::anchor(&checker, &mut model, &meter, &fleet, known)?;
+        let baseline = reserves::baseline(&checker, &mut model, &meter, &fleet, known)?;
         let trace = |periods: &[usize]| {
             centres::low(
                 &mut Across::new(&model, &meter),
                 periods,
-                &anchor.outputs,
+                &baseline.outputs,
                 false,
             )
         };
-        let mut low = centres::unless_known(known, &anchor.outputs, |it| it.low.clone(), trace)?;
+        let mut low = centres::unless_known(known, &baseline.outputs, |it| it.low.clone(), trace)?;
         reserves::sift(&checker, &mut low);
         Ok(Self {
             low,
@@ -119,10 +119,10 @@ impl<'a> Run<'a> {
             checker,
             model,
             meter,
-            centres: anchor.centres,
-            frames: allowances::frames(day, &fleet, anchor.outputs),
+            centres: baseline.centres,
+            frames: allowances::frames(day, &fleet, baseline.outputs),
             fleet,
-            levelling: anchor.levelling,
+            levelling: baseline.levelling,
             steps: point::steps(day),
         })
     }
@@ -134,11 +134,14 @@ impl<'a> Run<'a> {
     /// A period's centre of some kind, if it has one.
     pub(crate) fn traced(&self, period: usize, kind: Centre) -> Option<&Traced> {
         let trace_calm = || {
-            let anchors: Vec<_> = self.frames.iter().map(|it| &it.anchor).collect();
-            let (periods, across) = (0..anchors.len(), &mut Across::new(&self.model, &self.meter));
+            let baselines: Vec<_> = self.frames.iter().map(|it| &it.baseline).collect();
+            let (periods, across) = (
+                0..baselines.len(),
+                &mut Across::new(&self.model, &self.meter),
+            );
             // It fails only once the run is cancelled.
-            let mut calm =
-                centres::low(across, &Vec::from_iter(periods), &anchors, true).unwrap_or_default();
+            let mut calm = centres::low(across, &Vec::from_iter(periods), &baselines, true)
+                .unwrap_or_default();
             reserves::sift(&self.checker, &mut calm);
             calm
         };
@@ -163,9 +166,10 @@ impl<'a> Run<'a> {
     pub(crate) fn on_plan(&self, scribe: &mut Scribe) -> Option<Point> {
         let (period, figures) = (scribe.stage.period(), scribe.stage.figures());
         let planned = self.checker.planned(period);
-        let mut stores = self.day.stores.iter().zip(&*self.frames[period].anchor);
-        let is_anchored = stores.all(|(store, anchor)| figures.plan[store.device].re == *anchor);
-        if !(planned.is_feasible && is_anchored) {
+        let mut stores = self.day.stores.iter().zip(&*self.frames[period].baseline);
+        let is_on_baseline =
+            stores.all(|(store, baseline)| figures.plan[store.device].re == *baseline);
+        if !(planned.is_feasible && is_on_baseline) {
             return None;
         }
         let outputs = figures.plan.iter().map(|it| [it.re as f32, it.im as f32]);

@@ -9,9 +9,9 @@ use crate::point::Point;
 
 /// A plan this far within a side, as a share of its length, is in the set without being a witness.
 const WELL_INSIDE: f64 = 0.01;
-/// Blends along a long edge stray far, which beside the rim costs reach. Further in it matters more
-/// that the sheet is convex, since a facet runs on beyond its own triangle.
-const RIM_LENGTH_PRICE: f64 = 0.04;
+/// Blends along a long edge stray far, which beside the boundary costs reach. Further in it matters more
+/// that the triangulation is convex, since a facet runs on beyond its own triangle.
+const BOUNDARY_LENGTH_PRICE: f64 = 0.04;
 const INNER_LENGTH_PRICE: f64 = 0.006;
 
 /// All the points of one period.
@@ -93,7 +93,7 @@ impl Sketch {
                 false => [ring(&pair[0], &exchange), ring(&pair[1], &exchange)],
             };
             let price = match level + 2 == self.rings.len() {
-                true => RIM_LENGTH_PRICE,
+                true => BOUNDARY_LENGTH_PRICE,
                 false => INNER_LENGTH_PRICE,
             };
             triangles.extend(join::band(&inner, &outer, price));

@@ -7,7 +7,7 @@ mod threads;
 
 use std::collections::VecDeque;
 
-use certificate::{Frame, ProvenPeriod, Role, Sheet};
+use certificate::{Frame, ProvenPeriod, Role, Triangulation};
 use grid::{Complex, PERIOD};
 use jiff::Timestamp;
 
@@ -134,7 +134,7 @@ impl<'a> Walker<'a> {
             self.resume(period);
         }
         let attempt = self.prove(period, poles)?;
-        if !self.is_weak() && poles::show_weakness(attempt.sheet()) {
+        if !self.is_weak() && poles::show_weakness(attempt.triangulation()) {
             self.attempts.drafts.is_weak = true;
             return Ok(());
         }
@@ -175,7 +175,7 @@ impl<'a> Walker<'a> {
     }
 
     /// A period that keeps too little of its outline has a probe astray, so it gets more goes with
-    /// the layout adapted to it. Each leaves more margin where the last proof pulled the rim in.
+    /// the layout adapted to it. Each leaves more margin where the last proof pulled the boundary in.
     /// Where losses can be made large, cold lanes also need several such goes to agree on which
     /// feeders import and which export.
     fn prove(&mut self, period: usize, poles: Vec<Pole>) -> Result<Attempt, Error> {
@@ -236,8 +236,8 @@ impl<'a> Walker<'a> {
             self.trace(scribe, sketch)?;
             if !is_resumed && round % 2 == 0 {
                 let (layout, base) = (&mut self.layout, self.job.run.day.network.base_mva);
-                let mut learn = |sketch: &Sketch, sheet: &Sheet| {
-                    learn(layout, base, self.is_first, sketch, sheet)
+                let mut learn = |sketch: &Sketch, triangulation: &Triangulation| {
+                    learn(layout, base, self.is_first, sketch, triangulation)
                 };
                 self.attempts
                     .drafts
@@ -256,8 +256,9 @@ impl<'a> Walker<'a> {
             sketch.include(plan);
         }
         let (layout, base) = (&mut self.layout, self.job.run.day.network.base_mva);
-        let mut learn =
-            |sketch: &Sketch, sheet: &Sheet| learn(layout, base, self.is_first, sketch, sheet);
+        let mut learn = |sketch: &Sketch, triangulation: &Triangulation| {
+            learn(layout, base, self.is_first, sketch, triangulation)
+        };
         let attempt = self.attempts.prove(scribe, sketch, &mut learn)?;
         let attempt = self.recentre(scribe, sketch, attempt);
         Ok((attempt.merit() / sketch.area(), attempt))

@@ -6,7 +6,7 @@ use summary::{Encoded, Facets, JsonFormat, Quality, Summary};
 use super::{Checker, FREE_NUDGE_MVA, ProvenPeriod};
 use crate::energy::{self, Accounts, Gains, Layout, Offer};
 use crate::polygon::{Polygon, dot};
-use crate::{Certified, Evidence, Facet, Frame, Rejected, Sheet};
+use crate::{Certified, Evidence, Facet, Frame, Rejected, Triangulation};
 
 /// How far above the least `energy_use` of a period its bound may be.
 const USE_PRECISION: f64 = 2e-6;
@@ -116,9 +116,9 @@ fn slice(facets: &[Facet], energy_use: f64) -> Polygon {
 }
 
 /// An `energy_use` whose slice isn't empty, and hardly more than the least such.
-pub fn least_use(sheet: &Sheet, facets: &[Facet]) -> Option<f64> {
+pub fn least_use(triangulation: &Triangulation, facets: &[Facet]) -> Option<f64> {
     // The centre usually lies within the lowest slice, which is quicker to see than that slice.
-    let has_centre = |it: &Facet| dot(it.normal, sheet.corners[0].exchange[0]) < it.bound;
+    let has_centre = |it: &Facet| dot(it.normal, triangulation.corners[0].exchange[0]) < it.bound;
     if facets.iter().all(has_centre) || !slice(facets, 0.0).0.is_empty() {
         return Some(0.0);
     }

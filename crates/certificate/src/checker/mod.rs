@@ -1,6 +1,6 @@
 //! The only way to a [`Certified`](crate::Certified) summary. Whatever it is given is a claim until proved here.
 //!
-//! On its [`Stage`], a period goes from a [`Draft`] to a [`ProvenSheet`] (the physics), and with its
+//! On its [`Stage`], a period goes from a [`Draft`] to a [`ProvenTriangulation`] (the physics), and with its
 //! facets to a [`ProvenPeriod`] (the geometry). [`Checker::certify`] then joins the periods (the energy).
 
 mod certify;
@@ -23,7 +23,7 @@ use crate::{Facet, Frame, Rejected, Spool};
 pub use certify::least_use;
 pub use draft::Draft;
 use outer::Outer;
-pub use stage::{ProvenSheet, Stage};
+pub use stage::{ProvenTriangulation, Stage};
 
 /// A nudge up to this size, in MVA, fits within the 1 kVA by which any exchange may miss.
 pub const FREE_NUDGE_MVA: f64 = 8e-4;
@@ -149,23 +149,23 @@ impl<'a> Checker<'a> {
     /// Checks a period's facets against its cells, and works out its outer bound from the hints.
     pub fn bound(
         &self,
-        proven: ProvenSheet,
+        proven: ProvenTriangulation,
         mut facets: Vec<Facet>,
     ) -> Result<ProvenPeriod, Rejected> {
-        let ProvenSheet {
+        let ProvenTriangulation {
             period,
             figures,
             inputs,
             frame,
             draft,
-            sheet,
+            triangulation,
             gains,
             hinted,
         } = proven;
         if self.inputs.get(period) != Some(&inputs) {
-            return Err(Rejected::Foreign("sheet"));
+            return Err(Rejected::Foreign("triangulation"));
         }
-        sheet
+        triangulation
             .supports(&facets)
             .map_err(|cause| Rejected::period(period, cause))?;
         let nudges = draft
@@ -175,15 +175,15 @@ impl<'a> Checker<'a> {
         let nudge_mva = nudges.fold(0.0, f64::max);
         let tolerance_mva = (nudge_mva - FREE_NUDGE_MVA).max(0.0);
         interface::cut(&mut facets, &self.day.exchange, tolerance_mva);
-        let least_use =
-            least_use(&sheet, &facets).ok_or(Rejected::period(period, "its set is empty"))?;
+        let least_use = least_use(&triangulation, &facets)
+            .ok_or(Rejected::period(period, "its set is empty"))?;
         let outer = self.outer(period, &figures, (&draft.hints, &hinted), nudge_mva);
         let witnesses = Packed::new(&draft.witnesses);
         let page = Page {
             proved_powers: proved_powers(self.day, &figures),
             frame,
             witnesses,
-            sheet,
+            triangulation,
             hints: draft.hints,
         };
         Ok(ProvenPeriod {

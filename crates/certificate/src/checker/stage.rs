@@ -10,7 +10,7 @@ use super::outer::hinted_outputs;
 use super::{Checker, Draft, proved_powers};
 use crate::energy::Gains;
 use crate::physics::{Proof, Prover, prefetch};
-use crate::{Corner, Decoder, Edge, Frame, Leeway, Ranges, Rejected, Role, Sheet};
+use crate::{Corner, Decoder, Edge, Frame, Leeway, Ranges, Rejected, Role, Triangulation};
 
 /// What a period's witnesses are written and read against. It is worked out once for all its drafts.
 pub struct Stage<'a> {
@@ -23,22 +23,22 @@ pub struct Stage<'a> {
 
 /// A draft whose every blend keeps the network's limits.
 #[derive(Clone, Debug)]
-pub struct ProvenSheet {
+pub struct ProvenTriangulation {
     pub(super) period: usize,
     pub(super) figures: Arc<Period>,
     pub(super) inputs: Digest,
     pub(super) frame: Frame,
     pub(super) draft: Draft,
-    pub(super) sheet: Sheet,
+    pub(super) triangulation: Triangulation,
     /// For each pole.
     pub(super) gains: Vec<Gains>,
     /// The outputs at which each hint was found.
     pub(super) hinted: Vec<Vec<Complex32>>,
 }
 
-impl ProvenSheet {
-    pub fn sheet(&self) -> &Sheet {
-        &self.sheet
+impl ProvenTriangulation {
+    pub fn triangulation(&self) -> &Triangulation {
+        &self.triangulation
     }
 }
 
@@ -83,7 +83,11 @@ impl<'a> Stage<'a> {
     }
 
     /// Proves the network's limits over every cell of a draft.
-    pub fn prove(&mut self, prover: &mut Prover, draft: Draft) -> Result<ProvenSheet, Rejected> {
+    pub fn prove(
+        &mut self,
+        prover: &mut Prover,
+        draft: Draft,
+    ) -> Result<ProvenTriangulation, Rejected> {
         self.prove_with(prover, draft, None)
     }
 
@@ -93,7 +97,7 @@ impl<'a> Stage<'a> {
         prover: &mut Prover,
         draft: Draft,
         pulls: Option<&[f64]>,
-    ) -> Result<ProvenSheet, Rejected> {
+    ) -> Result<ProvenTriangulation, Rejected> {
         let (day, period) = (self.checker.day, self.period);
         if !prover.is_for(&self.checker.model) {
             return Err(Rejected::Foreign("prover"));
@@ -123,7 +127,7 @@ impl<'a> Stage<'a> {
         let witness = |slot: usize| draft.witnesses.get(slot).cloned();
         let hinted = hinted_outputs(day, &mut self.decoder, &draft.hints, witness);
         let hinted = hinted.expect("the draft is well formed");
-        let sheet = sheet(
+        let triangulation = triangulation(
             &draft,
             &proof.map_err(|cause| Rejected::period(period, cause))?,
         );
@@ -131,10 +135,10 @@ impl<'a> Stage<'a> {
             let Role::Pole(rates) = draft.witnesses[pole].role else {
                 unreachable!("the draft is well formed");
             };
-            let kept = 1.0 - sheet.corners[pole].pull;
+            let kept = 1.0 - triangulation.corners[pole].pull;
             (self.leeway().gains(rates)).map(|side| side.map(|gain| gain * kept))
         });
-        Ok(ProvenSheet {
+        Ok(ProvenTriangulation {
             period,
             figures: self.figures.clone(),
             inputs: self.checker.inputs[period],
@@ -142,13 +146,13 @@ impl<'a> Stage<'a> {
             gains: gains.collect(),
             hinted,
             draft,
-            sheet,
+            triangulation,
         })
     }
 }
 
 /// What a proof says of a draft's exchanges.
-fn sheet(draft: &Draft, proof: &Proof) -> Sheet {
+fn triangulation(draft: &Draft, proof: &Proof) -> Triangulation {
     let edge = |j: u8, k: u8| {
         let edge = proof.edge(j.into(), k.into());
         Edge::new(edge.bend, edge.error_mva)
@@ -173,7 +177,7 @@ fn sheet(draft: &Draft, proof: &Proof) -> Sheet {
         }
     }
     let sides = |&[a, b, c]: &[u8; 3]| [edge(b, c), edge(c, a), edge(a, b)];
-    Sheet {
+    Triangulation {
         corners,
         triangles: draft.triangles.clone(),
         poles: draft.poles.clone(),

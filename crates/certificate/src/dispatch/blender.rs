@@ -9,7 +9,7 @@ use serde_bytes::Bytes;
 
 use super::search::Spot;
 use crate::packed::Unpacked;
-use crate::{Decoder, Evidence, Frame, PerPole, Sheet, Witness};
+use crate::{Decoder, Evidence, Frame, PerPole, Triangulation, Witness};
 
 /// Where a device stood at the proof: among the devices, and among the stores.
 type Place = (usize, Option<usize>);
@@ -30,7 +30,7 @@ pub fn places(day: &Day, evidence: &Evidence) -> Option<Vec<Option<Place>>> {
 /// The witnesses of one period, read against the devices and the forecast as they are now.
 pub struct Opened<'a> {
     pub figures: Period,
-    pub sheet: Sheet,
+    pub triangulation: Triangulation,
     frame: Frame,
     witnesses: Unpacked<&'a Bytes>,
     places: Option<&'a [Option<Place>]>,
@@ -49,7 +49,7 @@ impl<'a> Opened<'a> {
         let page = evidence.page_in(period, buffer)?;
         let mut opened = Self {
             figures: day.period(period),
-            sheet: page.sheet,
+            triangulation: page.triangulation,
             frame: page.frame,
             witnesses: page.witnesses.unpack(evidence.devices.len()),
             places,
@@ -104,15 +104,15 @@ impl<'a> Opened<'a> {
         let (old, plan) = (&self.frame, &self.figures.plan);
         let stores =
             || (day.stores.iter()).map(|it| (it, places[it.device].and_then(|place| place.1)));
-        let anchor =
-            stores().map(|(it, index)| index.map_or(plan[it.device].re, |at| old.anchor[at]));
+        let baseline =
+            stores().map(|(it, index)| index.map_or(plan[it.device].re, |at| old.baseline[at]));
         let allowances = |list: &[f32]| -> Vec<f32> {
             stores()
                 .map(|(_, index)| index.map_or(0.0, |at| list[at]))
                 .collect()
         };
         self.frame = Frame {
-            anchor: anchor.collect(),
+            baseline: baseline.collect(),
             up: allowances(&old.up).into(),
             down: allowances(&old.down).into(),
             patterns: old.patterns.iter().map(|it| allowances(it)).collect(),
@@ -122,7 +122,7 @@ impl<'a> Opened<'a> {
 
 /// Blends at one voltage and one set of pole weights, decoding each witness when first needed.
 pub struct Blender<'a> {
-    sheet: &'a Sheet,
+    triangulation: &'a Triangulation,
     opened: &'a Opened<'a>,
     decoder: Decoder<'a>,
     /// Each witness's outputs at this voltage.
@@ -136,10 +136,10 @@ pub struct Blender<'a> {
 impl<'a> Blender<'a> {
     pub fn new(day: &'a Day, opened: &'a Opened, along_band: f64, poles: PerPole) -> Self {
         Self {
-            sheet: &opened.sheet,
+            triangulation: &opened.triangulation,
             opened,
             decoder: Decoder::new(day, &opened.figures, &opened.frame),
-            decoded: vec![None; opened.sheet.corners.len()],
+            decoded: vec![None; opened.triangulation.corners.len()],
             is_damaged: false,
             along_band,
             poles,
@@ -149,13 +149,13 @@ impl<'a> Blender<'a> {
     /// The outputs at a spot, per unit, and what the imaginary device adds, in MVA.
     pub fn at(&mut self, spot: Spot) -> (Vec<Complex>, Complex) {
         let own = 1.0 - self.poles.iter().sum::<f64>();
-        let corners = self.sheet.triangles[spot.triangle]
+        let corners = self.triangulation.triangles[spot.triangle]
             .iter()
             .zip(spot.weights.map(|weight| own * weight));
         let (mut parts, mut centre, mut nudge) = (Vec::new(), 0.0, Complex::ZERO);
-        for (&corner, weight) in corners.chain(self.sheet.poles.iter().zip(self.poles)) {
+        for (&corner, weight) in corners.chain(self.triangulation.poles.iter().zip(self.poles)) {
             let index = usize::from(corner);
-            let pull = self.sheet.corners[index].pull;
+            let pull = self.triangulation.corners[index].pull;
             parts.push((index, weight * (1.0 - pull)));
             centre += weight * pull;
             nudge += self.opened.witnesses.nudge_mva(index) * weight;

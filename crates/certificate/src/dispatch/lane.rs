@@ -1,4 +1,4 @@
-//! Searches each period's sheet for the blend that makes its setpoint, with a period in each lane.
+//! Searches each period's triangulation for the blend that makes its setpoint, with a period in each lane.
 
 use grid::{Complex, Day, Period};
 
@@ -83,13 +83,13 @@ impl<'a> Lane<'a> {
         } else {
             0.0
         };
-        let poles = pole_weights(setpoint, opened.sheet.poles.len());
+        let poles = pole_weights(setpoint, opened.triangulation.poles.len());
         Self {
             day,
             voltage,
             figures: &opened.figures,
             blender: Blender::new(day, opened, along_band, poles),
-            surface: Surface::new(&opened.sheet, along_band, poles),
+            surface: Surface::new(&opened.triangulation, along_band, poles),
             target: Complex::new(setpoint[0], setpoint[1]),
             best: (Spot::default(), f64::INFINITY),
             is_stuck: false,

@@ -8,7 +8,7 @@ use super::rounding::{in_few_ratios, round_up};
 use super::{Classes, Gains, Headroom, Layout, MOST_POLES, PerClass};
 use crate::{Frame, Rejected};
 
-/// How far rounding may take an anchor past an energy limit, in per-unit hours.
+/// How far rounding may take a baseline past an energy limit, in per-unit hours.
 const ROUNDING: f64 = 1e-9;
 /// The share of a pattern, or of a store's own reserve, that is kept back for a reading's noise.
 const NOISE: f64 = 0.002;
@@ -158,13 +158,13 @@ impl<'a> Stores<'a> {
         {
             return Err(Rejected::Differs("its periods don't share their classes"));
         }
-        let anchors: Vec<&[f64]> = frames.iter().map(|frame| &*frame.anchor).collect();
+        let baselines: Vec<&[f64]> = frames.iter().map(|frame| &*frame.baseline).collect();
         Ok(Self {
             day,
             frames,
             classes,
             sizes,
-            headroom: Headroom::new(day, &anchors),
+            headroom: Headroom::new(day, &baselines),
         })
     }
 

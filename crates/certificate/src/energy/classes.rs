@@ -7,18 +7,18 @@ use grid::Day;
 use super::PerClass;
 use crate::Patterns;
 
-/// For each side and period, how far its anchor leaves each store from that energy limit.
+/// For each side and period, how far its baseline leaves each store from that energy limit.
 pub struct Headroom(pub [Vec<Vec<f64>>; 2]);
 
 impl Headroom {
-    /// `anchors` has every store's output for each period.
-    pub fn new(day: &Day, anchors: &[&[f64]]) -> Self {
-        let table = || vec![vec![0.0; day.stores.len()]; anchors.len()];
+    /// `baselines` has every store's output for each period.
+    pub fn new(day: &Day, baselines: &[&[f64]]) -> Self {
+        let table = || vec![vec![0.0; day.stores.len()]; baselines.len()];
         let (mut stocks, mut rooms) = (table(), table());
         for (index, store) in day.stores.iter().enumerate() {
             let mut energy = store.energy;
-            for (period, anchor) in anchors.iter().enumerate() {
-                energy -= store.drain(anchor[index]);
+            for (period, baseline) in baselines.iter().enumerate() {
+                energy -= store.drain(baseline[index]);
                 stocks[period][index] = energy - store.energy_min[period];
                 rooms[period][index] = store.energy_max[period] - energy;
             }

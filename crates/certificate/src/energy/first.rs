@@ -38,8 +38,8 @@ pub fn upgraded(day: &Day, frames: &[&Frame], first: &Summary) -> Option<Summary
         push_limits(&mut period.facets, LAYOUT);
         period.columns = LAYOUT.names();
     }
-    let anchors: Vec<&[f64]> = frames.iter().map(|frame| &*frame.anchor).collect();
-    let mut headroom = Headroom::new(day, &anchors);
+    let baselines: Vec<&[f64]> = frames.iter().map(|frame| &*frame.baseline).collect();
+    let mut headroom = Headroom::new(day, &baselines);
     headroom.make_lasting();
     let rooms = headroom.0[1][0].iter().zip(pattern);
     let rooms = rooms

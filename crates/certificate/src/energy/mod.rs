@@ -1,7 +1,7 @@
 //! The links that keep every store within its energy limits, whatever series is followed.
 //!
-//! Each store has an anchor: one day of outputs. Its *headroom* on each *side* is how far the
-//! anchor leaves it from that energy limit: its stock, and its room. A *class* is a pattern of
+//! Each store has a baseline: one day of outputs. Its *headroom* on each *side* is how far the
+//! baseline leaves it from that energy limit: its stock, and its room. A *class* is a pattern of
 //! energy over the stores, which the poles move in step.
 //!
 //! Each class has an account on each side, in MWh, and each side has a budget for the stores' own

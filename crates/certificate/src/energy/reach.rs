@@ -1,7 +1,7 @@
 //! How far each period's exchange can go with the real stores, which sets its `error_mva`.
 //!
 //! It starts from a series of further columns that meets every link, and changes one period as far
-//! as the rest of the day allows. In one such series the stores stay near their anchor. In another
+//! as the rest of the day allows. In one such series the stores stay near their baseline. In another
 //! the poles first bring each class to where `energy_use` has room both ways.
 
 use std::array::from_fn;

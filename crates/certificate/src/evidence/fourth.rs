@@ -4,12 +4,12 @@ use serde::Deserialize;
 
 use super::Page;
 use crate::packed::Packed;
-use crate::{Corner, Edge, Frame, Sheet};
+use crate::{Corner, Edge, Frame, Triangulation};
 
 pub const VERSION: u8 = 4;
 
 /// Each corner was followed by its edges to both poles.
-type StoredSheet = (
+type StoredTriangulation = (
     Vec<(Corner, [Edge; 2])>,
     Vec<[u8; 3]>,
     Vec<[Edge; 3]>,
@@ -17,7 +17,7 @@ type StoredSheet = (
 );
 
 /// The frame was followed by its pattern.
-type StoredPage<B> = (Frame, Vec<f32>, Packed<B>, StoredSheet, Vec<f32>);
+type StoredPage<B> = (Frame, Vec<f32>, Packed<B>, StoredTriangulation, Vec<f32>);
 
 /// A page without its hints, and the bytes that hold those.
 pub fn page<'a, B: Deserialize<'a>>(bytes: &'a [u8]) -> Option<(Page<B>, &'a [u8])> {
@@ -29,7 +29,7 @@ pub fn page<'a, B: Deserialize<'a>>(bytes: &'a [u8]) -> Option<(Page<B>, &'a [u8
     let to_poles = corners
         .iter()
         .flat_map(|it| it.1.into_iter().take(poles.len()));
-    let sheet = Sheet {
+    let triangulation = Triangulation {
         to_poles: to_poles.collect(),
         corners: corners.into_iter().map(|it| it.0).collect(),
         triangles,
@@ -39,7 +39,7 @@ pub fn page<'a, B: Deserialize<'a>>(bytes: &'a [u8]) -> Option<(Page<B>, &'a [u8
     let page = Page {
         frame,
         witnesses,
-        sheet,
+        triangulation,
         hints: Vec::new(),
         proved_powers,
     };

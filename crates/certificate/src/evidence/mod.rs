@@ -12,7 +12,7 @@ use summary::Digest;
 use crate::outer::Hint;
 use crate::packed::Packed;
 use crate::spool::{Blob, Saved};
-use crate::{Frame, Patterns, Rejected, Sheet, Spool};
+use crate::{Frame, Patterns, Rejected, Spool, Triangulation};
 
 const MAGIC: &[u8; 4] = b"FGEV";
 const VERSION: u8 = 5;
@@ -37,7 +37,7 @@ type Stored = (Digest, Vec<(String, Option<usize>)>, Vec<Saved>);
 pub(crate) struct Page<B = ByteBuf> {
     pub frame: Frame,
     pub witnesses: Packed<B>,
-    pub sheet: Sheet,
+    pub triangulation: Triangulation,
     /// Stored last, since only `check` reads them.
     #[serde(skip)]
     pub hints: Vec<(u8, Hint)>,

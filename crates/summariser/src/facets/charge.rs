@@ -1,15 +1,15 @@
 //! Charges each cell to the candidate that loses least by moving in until the cell clears it.
 
-use certificate::{Cell, Planes, Sheet};
+use certificate::{Cell, Planes, Triangulation};
 use grid::Complex;
 use grid::lanes::dispatch;
 
 use super::face::Face;
 use super::shape::Shape;
 
-/// The `energy_use` that one period can usually have, which wins back what a floor cuts off the rim.
+/// The `energy_use` that one period can usually have, which wins back what a floor cuts off the boundary.
 const USE_AT_HAND: f64 = 0.9;
-/// Room for a candidate's index. A sheet of 256 corners has fewer cells than this.
+/// Room for a candidate's index. A triangulation of 256 corners has fewer cells than this.
 const INDEX_BITS: u32 = 1023;
 
 /// How much more a cut counts where it takes from the period's whole reach, for a wall and for a
@@ -17,7 +17,7 @@ const INDEX_BITS: u32 = 1023;
 #[derive(Clone, Copy)]
 pub struct Weights {
     pub wall: f32,
-    pub rim: f32,
+    pub boundary: f32,
     pub ground: f32,
 }
 
@@ -25,10 +25,10 @@ pub struct Weights {
 struct Costs {
     /// The greatest height of any corner, at which it cuts nothing off.
     starts: Vec<f64>,
-    /// How far within that it starts to cut the rim, and the corners that use no energy.
-    to_rim: Vec<f32>,
+    /// How far within that it starts to cut the boundary, and the corners that use no energy.
+    to_boundary: Vec<f32>,
     to_ground: Vec<f32>,
-    rim_weights: Vec<f32>,
+    boundary_weights: Vec<f32>,
     ground_weight: f32,
 }
 
@@ -36,34 +36,35 @@ impl Costs {
     /// `heights` has every candidate's height at each corner in turn.
     #[inline(always)]
     fn new(
-        sheet: &Sheet,
+        triangulation: &Triangulation,
         shape: &Shape,
         faces: &[Face],
         heights: &[f64],
         weights: Weights,
     ) -> Self {
-        let rim = || shape.rim.iter().map(|edge| edge.corners[0]);
-        let top = rim().map(|slot| sheet.corner(slot).share);
+        let boundary = || shape.boundary.iter().map(|edge| edge.corners[0]);
+        let top = boundary().map(|slot| triangulation.corner(slot).share);
         let spare_use = (USE_AT_HAND - top.fold(0.0, f64::max)).max(0.0);
         let outline = || shape.outline.iter().copied();
-        let grounded = outline().filter(|&slot| sheet.corner(slot).share == 0.0);
+        let grounded = outline().filter(|&slot| triangulation.corner(slot).share == 0.0);
         let starts = highest(heights, faces.len(), outline());
-        let at_rim = highest(heights, faces.len(), rim());
+        let at_boundary = highest(heights, faces.len(), boundary());
         let at_ground = highest(heights, faces.len(), grounded);
-        let to_rim = |k: usize| (starts[k] - at_rim[k] + faces[k].slope * spare_use) as f32;
-        let rim_weight = |face: &Face| {
+        let to_boundary =
+            |k: usize| (starts[k] - at_boundary[k] + faces[k].slope * spare_use) as f32;
+        let boundary_weight = |face: &Face| {
             if face.slope == 0.0 {
                 weights.wall
             } else {
-                weights.rim
+                weights.boundary
             }
         };
         Self {
-            to_rim: (0..faces.len()).map(to_rim).collect(),
+            to_boundary: (0..faces.len()).map(to_boundary).collect(),
             to_ground: (starts.iter().zip(at_ground))
                 .map(|(start, at)| (start - at) as f32)
                 .collect(),
-            rim_weights: faces.iter().map(rim_weight).collect(),
+            boundary_weights: faces.iter().map(boundary_weight).collect(),
             ground_weight: weights.ground,
             starts,
         }
@@ -72,13 +73,13 @@ impl Costs {
     /// A function of a candidate and a height. Its slices of one length let a loop over it vectorise.
     #[inline(always)]
     fn curve(&self, count: usize) -> impl Fn(usize, f64) -> f32 {
-        let (starts, rim_weights) = (&self.starts[..count], &self.rim_weights[..count]);
-        let (to_rim, to_ground) = (&self.to_rim[..count], &self.to_ground[..count]);
+        let (starts, boundary_weights) = (&self.starts[..count], &self.boundary_weights[..count]);
+        let (to_boundary, to_ground) = (&self.to_boundary[..count], &self.to_ground[..count]);
         #[inline(always)]
         move |k, height| {
             let depth = (starts[k] - height) as f32;
             part(depth)
-                + rim_weights[k] * part(depth - to_rim[k])
+                + boundary_weights[k] * part(depth - to_boundary[k])
                 + self.ground_weight * part(depth - to_ground[k])
         }
     }
@@ -116,14 +117,14 @@ fn larger(one: f32, other: f32) -> f32 {
 /// Gives each cell to one of the candidates whose normals it `admits`, and returns those that have
 /// any. Cells that need the largest moves go first, so that the rest can often share them.
 pub fn charge(
-    sheet: &Sheet,
+    triangulation: &Triangulation,
     shape: &Shape,
     candidates: Vec<Face>,
     weights: Weights,
     cells: &[Cell],
     admits: impl Fn(&Cell, Complex) -> bool,
 ) -> Option<Vec<Face>> {
-    let mut auction = Auction::new(sheet, shape, candidates, weights);
+    let mut auction = Auction::new(triangulation, shape, candidates, weights);
     let mut order = Vec::with_capacity(cells.len());
     for cell in cells {
         order.push((auction.cheapest(cell, &admits)?.0, cell));
@@ -143,7 +144,7 @@ pub fn charge(
 
 /// Candidates, and what each would lose by taking a cell.
 struct Auction<'a> {
-    sheet: &'a Sheet,
+    triangulation: &'a Triangulation,
     candidates: Vec<Face>,
     costs: Costs,
     /// For each corner, every candidate's cost at that corner's height.
@@ -157,13 +158,18 @@ struct Auction<'a> {
 }
 
 impl<'a> Auction<'a> {
-    fn new(sheet: &'a Sheet, shape: &Shape, candidates: Vec<Face>, weights: Weights) -> Self {
+    fn new(
+        triangulation: &'a Triangulation,
+        shape: &Shape,
+        candidates: Vec<Face>,
+        weights: Weights,
+    ) -> Self {
         let count = candidates.len();
         let planes: Planes = candidates.iter().map(|it| (it.normal, it.slope)).collect();
-        let heights = sheet.corner_heights(&planes);
+        let heights = triangulation.corner_heights(&planes);
         let mut at_corners = vec![0.0; heights.len()];
         let costs = dispatch!(_simd => {
-            let costs = Costs::new(sheet, shape, &candidates, &heights, weights);
+            let costs = Costs::new(triangulation, shape, &candidates, &heights, weights);
             for first in (0..heights.len()).step_by(count.max(1)) {
                 let (row, heights) = (&mut at_corners[first..][..count], &heights[first..][..count]);
                 let cost = costs.curve(count);
@@ -179,7 +185,7 @@ impl<'a> Auction<'a> {
             false => part(it.worth as f32),
         };
         Self {
-            sheet,
+            triangulation,
             spent: candidates.iter().enumerate().map(spent).collect(),
             opening: candidates.iter().map(opening).collect(),
             at_least: vec![0; count],
@@ -216,7 +222,7 @@ impl<'a> Auction<'a> {
                 at_least[index] = u32::MAX;
                 let Face { normal, slope, .. } = self.candidates[index];
                 if admits(cell, normal) {
-                    let height = self.sheet.height(cell, normal, slope);
+                    let height = self.triangulation.height(cell, normal, slope);
                     let lost = loss(self.costs.at(index, height), spent[index], opening[index]);
                     if best.is_none_or(|best| lost < best.0) {
                         best = Some((lost, index, height));

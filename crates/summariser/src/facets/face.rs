@@ -1,7 +1,7 @@
 //! A plane on its way to becoming a facet.
 
 use certificate::polygon::{cross, dot, length};
-use certificate::{Cell, Facet, MOST_POLES, Sheet};
+use certificate::{Cell, Facet, MOST_POLES, Triangulation};
 use grid::Complex;
 
 use super::lattice::Lattice;
@@ -25,7 +25,7 @@ pub struct Face {
     pub slope: f64,
     /// It is used only to save moving another face in by this many MVA.
     pub worth: f64,
-    /// The triangles that must clear it, and the rim's edges that must clear its wall.
+    /// The triangles that must clear it, and the boundary's edges that must clear its wall.
     pub cells: Vec<Cell>,
     /// Their least height, or infinity.
     pub height: f64,
@@ -44,9 +44,9 @@ impl Face {
 
     /// Turns a wall that several edges share, until it stands furthest out at their middle. No
     /// edge's own direction need suit a side that has dents.
-    pub fn turn(&mut self, sheet: &Sheet, lattice: Lattice) {
+    pub fn turn(&mut self, triangulation: &Triangulation, lattice: Lattice) {
         let ends = self.cells.iter().flat_map(|edge| edge.corners);
-        let ends = ends.map(|slot| sheet.corner(slot).exchange[0]);
+        let ends = ends.map(|slot| triangulation.corner(slot).exchange[0]);
         let along = |a: &Complex, b: &Complex| cross(self.normal, a - b).total_cmp(&0.0);
         let (Some(first), Some(last)) = (ends.clone().min_by(along), ends.max_by(along)) else {
             return;
@@ -58,7 +58,10 @@ impl Face {
         while step > LAST_TURN {
             let turned = [step, -step].into_iter().find_map(|turn| {
                 let (normal, _) = lattice.plane(self.normal * Complex::new(1.0, turn), 0.0);
-                let heights = self.cells.iter().map(|it| sheet.height(it, normal, 0.0));
+                let heights = self
+                    .cells
+                    .iter()
+                    .map(|it| triangulation.height(it, normal, 0.0));
                 let height = heights.fold(f64::INFINITY, f64::min);
                 (merit(normal, height) > merit(self.normal, self.height))
                     .then_some((normal, height))
@@ -70,9 +73,9 @@ impl Face {
 
     /// The slope at which it would turn about its lowest corner to meet a wall, and how far it
     /// would then move in at its highest one.
-    pub fn leaning(&self, sheet: &Sheet, wall: f64) -> (f64, f64) {
+    pub fn leaning(&self, triangulation: &Triangulation, wall: f64) -> (f64, f64) {
         let corners = self.cells.iter().flat_map(|cell| cell.corners);
-        let shares = corners.map(|slot| sheet.corner(slot).share);
+        let shares = corners.map(|slot| triangulation.corner(slot).share);
         let (low, high) = shares.fold((1.0, 0.0), |(low, high), share| {
             (share.min(low), share.max(high))
         });
@@ -82,15 +85,20 @@ impl Face {
     }
 
     /// Its facet, and how far that has moved in for the poles' sake.
-    pub fn facet(&self, sheet: &Sheet, lattice: Lattice, is_weak: bool) -> (Facet, f64) {
+    pub fn facet(
+        &self,
+        triangulation: &Triangulation,
+        lattice: Lattice,
+        is_weak: bool,
+    ) -> (Facet, f64) {
         let Self { normal, slope, .. } = *self;
         let height = |cell: &Cell| match cell.corners[1] == cell.corners[2] {
-            true => sheet.height(cell, normal, 0.0) - slope,
-            false => sheet.height(cell, normal, slope),
+            true => triangulation.height(cell, normal, 0.0) - slope,
+            false => triangulation.height(cell, normal, slope),
         };
         let heights: Vec<f64> = self.cells.iter().map(height).collect();
         let least = heights.iter().copied().fold(f64::INFINITY, f64::min);
-        let view = sheet.pole_view(normal, true);
+        let view = triangulation.pole_view(normal, true);
         let poles = |bound: f64| {
             let mut poles = [f64::INFINITY; MOST_POLES];
             for (cell, height) in self.cells.iter().zip(&heights) {
@@ -100,15 +108,16 @@ impl Face {
             poles
         };
         let corners = self.cells.iter().flat_map(|cell| cell.corners);
-        let edges = corners.flat_map(|corner| sheet.to_poles(corner));
+        let edges = corners.flat_map(|corner| triangulation.to_poles(corner));
         let sag = edges
             .map(|edge| edge.sag(normal, normal.l1_norm()))
             .fold(0.0, f64::max);
-        let rings = &sheet.corners[..sheet.corners.len() - sheet.poles.len()];
+        let rings =
+            &triangulation.corners[..triangulation.corners.len() - triangulation.poles.len()];
         let ground = rings.iter().filter(|corner| corner.share == 0.0);
         let far_side = ground.map(|corner| corner.height(normal, 0.0));
         let depth = (least - far_side.fold(f64::MAX, f64::min)).max(0.0);
-        let bends = sheet.to_poles(0).iter().map(|edge| edge.bend());
+        let bends = triangulation.to_poles(0).iter().map(|edge| edge.bend());
         let bend: Complex = bends.sum();
         let share = match is_weak || bend.re.abs() > RESISTIVE * bend.im.abs() {
             true => WEAK_GIVEN_SAG,

@@ -1,6 +1,6 @@
-//! Chooses the facets that a proven sheet supports.
+//! Chooses the facets that a proven triangulation supports.
 //!
-//! The candidates are the planes of the sheet's own cells (`shape`). First the rim's edges are
+//! The candidates are the planes of the triangulation's own cells (`shape`). First the boundary's edges are
 //! charged to walls, then the triangles to walls or floors (`charge`), and a candidate with no
 //! cell is left out. Where a floor runs close beside its wall, one leaning facet serves for both.
 
@@ -10,7 +10,7 @@ mod lattice;
 mod shape;
 
 use certificate::polygon::{Polygon, dot};
-use certificate::{Cell, Facet, Sheet, least_use};
+use certificate::{Cell, Facet, Triangulation, least_use};
 use grid::Complex;
 
 use crate::layout::bearing;
@@ -23,17 +23,17 @@ use shape::Shape;
 const WALL_WORTH: f64 = 5e-4;
 /// The same for a face that bounds what costs no energy.
 const GROUND_WORTH: f64 = 5e-4;
-/// The same for a face that only says how much energy some distance from the anchor takes.
+/// The same for a face that only says how much energy some distance from the baseline takes.
 const FLOOR_WORTH: f64 = 6e-3;
-/// How far a floor may move in at the rim's level to serve as its wall too.
+/// How far a floor may move in at the boundary's level to serve as its wall too.
 const LEAN_WORTH: f64 = 0.02;
 
 /// An edge is level if its lower end has this share of the other's energy use.
 const LEVEL: f64 = 0.9;
 
 /// How much more a cut counts where it takes from the period's whole reach.
-const RIM_WEIGHT: f32 = 10.0;
-/// The same where a triangle moves a wall further in than the rim needs. More energy use wins back
+const BOUNDARY_WEIGHT: f32 = 10.0;
+/// The same where a triangle moves a wall further in than the boundary needs. More energy use wins back
 /// what a floor gives up, but never this.
 const WALL_WEIGHT: f32 = 100.0;
 /// The same where it takes from what costs no energy.
@@ -47,7 +47,7 @@ enum Care {
     Reach,
     /// Also what costs no energy, which may be thin already.
     Ground,
-    /// Also that the rim surrounds the set. In a thin one, an edge's cheapest wall may be the
+    /// Also that the boundary surrounds the set. In a thin one, an edge's cheapest wall may be the
     /// opposite one. But a short edge may run backwards, so its direction is a last resort.
     Winding,
 }
@@ -60,16 +60,16 @@ pub struct Chosen {
     pub reach: Polygon,
 }
 
-/// Facets that the sheet supports. It tries harder while their least use is over `enough`.
-/// `None` if the sheet is flat, or surrounds nothing.
-pub fn choose(sheet: &Sheet, enough: f64, is_weak: bool) -> Option<Chosen> {
-    let shape = Shape::new(sheet)?;
+/// Facets that the triangulation supports. It tries harder while their least use is over `enough`.
+/// `None` if the triangulation is flat, or surrounds nothing.
+pub fn choose(triangulation: &Triangulation, enough: f64, is_weak: bool) -> Option<Chosen> {
+    let shape = Shape::new(triangulation)?;
     let mut best: Option<Chosen> = None;
     for care in [Care::Reach, Care::Ground, Care::Winding] {
-        let facets = assign(sheet, &shape, care, is_weak)
-            .filter(|(facets, _)| sheet.supports(facets).is_ok());
+        let facets = assign(triangulation, &shape, care, is_weak)
+            .filter(|(facets, _)| triangulation.supports(facets).is_ok());
         if let Some((facets, reach)) = facets
-            && let Some(least) = least_use(sheet, &facets)
+            && let Some(least) = least_use(triangulation, &facets)
             && best.as_ref().is_none_or(|best| least < best.least_use)
         {
             best = Some(Chosen {
@@ -86,7 +86,7 @@ pub fn choose(sheet: &Sheet, enough: f64, is_weak: bool) -> Option<Chosen> {
 }
 
 fn assign(
-    sheet: &Sheet,
+    triangulation: &Triangulation,
     shape: &Shape,
     care: Care,
     is_weak: bool,
@@ -98,35 +98,50 @@ fn assign(
     };
     let lattice = Lattice::new(shape.radius, fineness.clamp(FINEST, 1.0));
     let mut weights = Weights {
-        wall: RIM_WEIGHT,
-        rim: RIM_WEIGHT,
+        wall: BOUNDARY_WEIGHT,
+        boundary: BOUNDARY_WEIGHT,
         ground,
     };
     let wall = |normal| Face::new(lattice.plane(normal, 0.0), WALL_WORTH * shape.radius);
     let walls = shape.walls().map(wall).collect();
-    let mut faces = charge(sheet, shape, walls, weights, &shape.rim, |edge, normal| {
-        let [tail, head, _] = edge.corners.map(|slot| sheet.corner(slot).exchange[0]);
-        care != Care::Winding || dot((tail - head) * Complex::I, normal) >= 0.0
-    })?;
+    let mut faces = charge(
+        triangulation,
+        shape,
+        walls,
+        weights,
+        &shape.boundary,
+        |edge, normal| {
+            let [tail, head, _] = edge
+                .corners
+                .map(|slot| triangulation.corner(slot).exchange[0]);
+            care != Care::Winding || dot((tail - head) * Complex::I, normal) >= 0.0
+        },
+    )?;
 
     for wall in faces
         .iter_mut()
         .filter(|wall| care == Care::Reach && wall.cells.len() > 1)
     {
-        wall.turn(sheet, lattice);
+        wall.turn(triangulation, lattice);
     }
 
-    let uses_energy = |cell: &Cell| cell.corners.iter().any(|&k| sheet.corner(k).share > 0.0);
-    let triangles: Vec<Cell> = sheet.cells().filter(uses_energy).collect();
-    let floors = floors(sheet, shape, lattice, &faces, &triangles);
+    let uses_energy = |cell: &Cell| {
+        cell.corners
+            .iter()
+            .any(|&k| triangulation.corner(k).share > 0.0)
+    };
+    let triangles: Vec<Cell> = triangulation.cells().filter(uses_energy).collect();
+    let floors = floors(triangulation, shape, lattice, &faces, &triangles);
     faces.extend(floors);
     weights.wall = WALL_WEIGHT;
-    let faces = charge(sheet, shape, faces, weights, &triangles, |_, _| true)?;
+    let faces = charge(triangulation, shape, faces, weights, &triangles, |_, _| {
+        true
+    })?;
 
-    let faces = lean(sheet, shape, lattice, faces);
+    let faces = lean(triangulation, shape, lattice, faces);
     let (mut facets, given): (Vec<Facet>, Vec<f64>) = faces
         .iter()
-        .map(|it| it.facet(sheet, lattice, is_weak))
+        .map(|it| it.facet(triangulation, lattice, is_weak))
         .unzip();
     let wall = |(facet, given): (&Facet, f64)| (facet.normal, facet.side(1.0).1 + given);
     let reach = Polygon::within(facets.iter().zip(given).map(wall));
@@ -136,19 +151,19 @@ fn assign(
     Some((facets, reach))
 }
 
-/// The sloping candidates. One on a level edge of the rim is made parallel to that edge's wall, so
+/// The sloping candidates. One on a level edge of the boundary is made parallel to that edge's wall, so
 /// that the two can merge.
 fn floors(
-    sheet: &Sheet,
+    triangulation: &Triangulation,
     shape: &Shape,
     lattice: Lattice,
     walls: &[Face],
     triangles: &[Cell],
 ) -> Vec<Face> {
-    let mut level_edges = vec![None; sheet.corners.len()];
+    let mut level_edges = vec![None; triangulation.corners.len()];
     for wall in walls {
         for &Cell { corners, .. } in &wall.cells {
-            let [tail, head, _] = corners.map(|slot| sheet.corner(slot).share);
+            let [tail, head, _] = corners.map(|slot| triangulation.corner(slot).share);
             if tail.min(head) > LEVEL * tail.max(head) {
                 level_edges[usize::from(corners[0])] = Some((corners[1], wall.normal));
             }
@@ -161,7 +176,10 @@ fn floors(
         let mut edges = edges.into_iter().flatten();
         let edge =
             edges.find(|(head, wall)| floor.corners.contains(head) && dot(*wall, normal) > 0.0);
-        let is_grounded = floor.corners.iter().any(|&k| sheet.corner(k).share == 0.0);
+        let is_grounded = floor
+            .corners
+            .iter()
+            .any(|&k| triangulation.corner(k).share == 0.0);
         let worth = if is_grounded {
             GROUND_WORTH
         } else {
@@ -176,12 +194,17 @@ fn floors(
 }
 
 /// Merges each wall into the parallel floor that gives up least for it, if that is little.
-fn lean(sheet: &Sheet, shape: &Shape, lattice: Lattice, faces: Vec<Face>) -> Vec<Face> {
+fn lean(
+    triangulation: &Triangulation,
+    shape: &Shape,
+    lattice: Lattice,
+    faces: Vec<Face>,
+) -> Vec<Face> {
     let (mut walls, mut floors): (Vec<_>, Vec<_>) =
         faces.into_iter().partition(|it| it.slope == 0.0);
     walls.retain_mut(|wall| {
         let parallel = floors.iter_mut().filter(|it| it.normal == wall.normal);
-        let offers = parallel.map(|floor| (floor.leaning(sheet, wall.height), floor));
+        let offers = parallel.map(|floor| (floor.leaning(triangulation, wall.height), floor));
         match offers.min_by(|a, b| a.0.1.total_cmp(&b.0.1)) {
             Some(((slope, lost), floor)) if lost < LEAN_WORTH * shape.radius => {
                 floor.slope = floor.slope.min(lattice.slope_below(slope).max(0.0));

@@ -1,7 +1,7 @@
 //! Which lane of the tracer each probe runs in.
 //!
 //! A batch costs as much for one probe as for sixteen, and as much as its slowest lane. So the
-//! rim's fine probes come first, the inner rings' rough ones fill up the lanes after them, and a
+//! boundary's fine probes come first, the inner rings' rough ones fill up the lanes after them, and a
 //! probe that would open another batch of its kind must be worth more than an ordinary one.
 
 use std::ops::Range;
@@ -18,12 +18,12 @@ const AMPLE_PROBES: f64 = 4.3;
 const STRAGGLERS: usize = 5;
 /// How many ordinary lanes each of those costs.
 const INNER_OPENING: f64 = 2.5;
-const RIM_OPENING: f64 = 1.3;
+const BOUNDARY_OPENING: f64 = 1.3;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Kind {
     Inner,
-    Rim,
+    Boundary,
 }
 
 /// The lanes' warm state. A probe's index is its lane, counted through all batches.
@@ -38,17 +38,18 @@ impl Layout {
 
     pub(super) fn kind(&self, level: usize) -> Kind {
         if level + 1 == self.levels {
-            Kind::Rim
+            Kind::Boundary
         } else {
             Kind::Inner
         }
     }
 
     pub(super) fn members(&self, kind: Kind) -> Range<usize> {
-        let rim = (self.probes).partition_point(|probe| self.kind(probe.level) == Kind::Rim);
+        let boundary =
+            (self.probes).partition_point(|probe| self.kind(probe.level) == Kind::Boundary);
         match kind {
-            Kind::Rim => 0..rim,
-            Kind::Inner => rim..self.probes.len(),
+            Kind::Boundary => 0..boundary,
+            Kind::Inner => boundary..self.probes.len(),
         }
     }
 
@@ -68,7 +69,7 @@ impl Layout {
         if count > ample.clamp(LANES, MOST_BATCHES * LANES) {
             f64::INFINITY
         } else if count > LANES && (1..=STRAGGLERS).contains(&(count % LANES)) {
-            [INNER_OPENING, RIM_OPENING][kind as usize]
+            [INNER_OPENING, BOUNDARY_OPENING][kind as usize]
         } else {
             1.0
         }

@@ -101,23 +101,23 @@ pub struct Outline {
 
 #[derive(Clone)]
 pub struct Layout {
-    /// Those of the rim, then those of the inner rings.
+    /// Those of the boundary, then those of the inner rings.
     probes: Vec<Probe>,
     batches: Batches,
     /// Blending two exchanges that are d apart lowers them by up to `loss × |d|² / 4`.
     pub loss: Complex,
     /// What all loads drew in the period that the probes were steered in.
     load: Complex,
-    /// The largest distance between two of the rim's probes, when last adapted.
+    /// The largest distance between two of the boundary's probes, when last adapted.
     diameter: f64,
-    /// The rim's area over that. A dent costs in proportion to its depth over this.
+    /// The boundary's area over that. A dent costs in proportion to its depth over this.
     width: f64,
     levels: usize,
     tolerance: f64,
 }
 
 impl Layout {
-    /// Evenly spread directions: a batch for the inner levels, and one and a half for the rim.
+    /// Evenly spread directions: a batch for the inner levels, and one and a half for the boundary.
     pub fn new(levels: usize, tolerance: f64) -> Self {
         let ring = |level: usize| {
             let count = if level + 1 == levels {
@@ -225,8 +225,9 @@ impl Layout {
     }
 
     fn measure_diameter(&self) -> f64 {
-        let rim = &self.probes[self.members(Kind::Rim)];
-        let pairs = (0..rim.len()).flat_map(|a| rim[..a].iter().map(move |b| (&rim[a], b)));
+        let boundary = &self.probes[self.members(Kind::Boundary)];
+        let pairs =
+            (0..boundary.len()).flat_map(|a| boundary[..a].iter().map(move |b| (&boundary[a], b)));
         let spans = pairs.map(|(a, b)| (a.point - b.point).norm_sqr());
         spans.fold(1e-12, f64::max).sqrt()
     }

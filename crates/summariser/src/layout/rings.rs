@@ -10,9 +10,9 @@ const SHORTEST_SIDE: f64 = 0.06;
 /// No side of the outermost ring is left longer than this share of the diameter, however flat.
 pub const LONGEST_SIDE: f64 = 0.33;
 
-/// How far a probe may lie within its neighbours' chord: as a share of the diameter, and on the rim of the width.
+/// How far a probe may lie within its neighbours' chord, as a share of the diameter. On the boundary it is of the width.
 const DEEPEST_HOLLOW: f64 = 0.01;
-const DEEPEST_IN_RIM: f64 = 0.008;
+const DEEPEST_IN_BOUNDARY: f64 = 0.008;
 /// In spreading probes, a straight side counts as turning by this much, since losses bend it.
 const LEAST_TURN: f64 = 0.2;
 
@@ -42,7 +42,7 @@ impl Layout {
         ring
     }
 
-    /// At most so many of the rim's probes, well spread. The first to go is the one whose
+    /// At most so many of the boundary's probes, well spread. The first to go is the one whose
     /// neighbours are closest, in place and in direction.
     pub fn spread(&self, most: usize) -> Vec<usize> {
         let mut ring = self.ring(self.levels - 1, &[]);
@@ -87,7 +87,7 @@ impl Layout {
         let worth = |place: usize| {
             let probes @ [before, own, after] = self.around(ring, place);
             let allowed = match (own.level == level, level + 1 == self.levels) {
-                (true, true) => DEEPEST_IN_RIM * self.width,
+                (true, true) => DEEPEST_IN_BOUNDARY * self.width,
                 (true, false) => DEEPEST_HOLLOW * self.diameter,
                 (false, _) => 0.0,
             };

@@ -119,7 +119,7 @@ impl Layout {
         }
         // With no lane free, a probe also makes way for one that would gain far more.
         let gaps = self.gaps(rings, weights);
-        let prices = [Kind::Inner, Kind::Rim].map(|kind| {
+        let prices = [Kind::Inner, Kind::Boundary].map(|kind| {
             let own = gaps.iter().filter(|gap| self.kind(gap.level) == kind);
             let offer = own.map(|gap| gap.worth / WORTH_ADDING).fold(0.0, f64::max);
             (offer.min(self.price_of_another(kind))).max(self.price_of_last(kind))
@@ -133,7 +133,7 @@ impl Layout {
 
     /// Splits the best gaps that are worth their lanes. Returns whether there were any.
     pub(super) fn fill_gaps(&mut self, rings: &[Vec<usize>], weights: &[f64], most: usize) -> bool {
-        let mut prices = [Kind::Inner, Kind::Rim].map(|kind| self.price_of_another(kind));
+        let mut prices = [Kind::Inner, Kind::Boundary].map(|kind| self.price_of_another(kind));
         let mut gaps = self.gaps(rings, weights);
         gaps.retain(|gap| gap.worth > WORTH_ADDING * prices[self.kind(gap.level) as usize]);
         gaps.sort_by(|a, b| b.worth.total_cmp(&a.worth));

@@ -6,7 +6,7 @@
 mod purpose;
 mod search;
 
-use certificate::{Frame, Role, Sheet};
+use certificate::{Frame, Role, Triangulation};
 use grid::Day;
 use tracer::Witness;
 
@@ -26,9 +26,12 @@ const WEAK_PULL: f64 = 0.5;
 pub type Pole = Option<(Role, Witness)>;
 
 /// Whether a proof shows the network to be weak.
-pub fn show_weakness(sheet: &Sheet) -> bool {
-    let pulls = sheet.poles.iter().map(|&pole| sheet.corner(pole).pull);
-    pulls.sum::<f64>() > WEAK_PULL * sheet.poles.len() as f64
+pub fn show_weakness(triangulation: &Triangulation) -> bool {
+    let pulls = triangulation
+        .poles
+        .iter()
+        .map(|&pole| triangulation.corner(pole).pull);
+    pulls.sum::<f64>() > WEAK_PULL * triangulation.poles.len() as f64
 }
 
 /// For each of `periods`, its poles. On a weak network they keep their voltages low wherever they
@@ -49,7 +52,7 @@ pub fn trace(
         Setting {
             period,
             leeway: frame.leeway(day, &figures),
-            anchor: &frame.anchor,
+            baseline: &frame.baseline,
             figures,
         }
     };

@@ -104,8 +104,8 @@ impl Purpose {
                     .then(|| self.way * fleet.paces[class])
             };
             let paces: Rates = std::array::from_fn(|class| pace(class).unwrap_or(0.0) as f32);
-            let [anchored, idle] = leeway.paces(paces);
-            let times = anchored.max(idle.min(haste * anchored));
+            let [from_baseline, idle] = leeway.paces(paces);
+            let times = from_baseline.max(idle.min(haste * from_baseline));
             for class in classes {
                 let pace = fleet.paces[class];
                 rates[class] = (self.way * (times * pace).clamp(0.0, most(pace).min(1.0))) as f32;

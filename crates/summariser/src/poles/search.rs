@@ -24,7 +24,7 @@ const WEAK_IMPORT: [f64; 2] = [0.5, 0.0];
 pub struct Setting<'a> {
     pub period: usize,
     pub figures: Period,
-    pub anchor: &'a [f64],
+    pub baseline: &'a [f64],
     pub leeway: Leeway<'a>,
 }
 
@@ -79,8 +79,10 @@ pub fn run_all(
             if is_carried && !search.purpose.releases() {
                 *least = least.min(spilt);
             }
-            let moves = powers.iter().zip(setting.anchor);
-            let moved: f64 = moves.map(|(power, anchor)| (power[0] - anchor).abs()).sum();
+            let moves = powers.iter().zip(setting.baseline);
+            let moved: f64 = moves
+                .map(|(power, baseline)| (power[0] - baseline).abs())
+                .sum();
             let spills = search.purpose.releases() && spilt - *least > MOST_SPILT * moved;
             let (passes, has_passed) = (is_carried && !spills, search.open[0] > SLOWEST);
             search.open[usize::from(!passes)] = pace;

@@ -1,7 +1,7 @@
 //! Runs a layout's probes, and tells it what their proof found.
 
 use certificate::polygon::{dot, length};
-use certificate::{Role, Sheet};
+use certificate::{Role, Triangulation};
 use grid::Complex;
 use tracer::{Margin, Outputs, Task};
 
@@ -47,13 +47,13 @@ impl Walker<'_> {
         let hinted = self.layout.spread(outer::most_hints(day));
         for (batch, probes) in self.layout.batches() {
             meter.pulse()?;
-            // Only the rim sets the coverage.
-            let is_on_rim = |probe: &Probe| probe.level + 1 == levels.len();
+            // Only the boundary sets the coverage.
+            let is_on_boundary = |probe: &Probe| probe.level + 1 == levels.len();
             let tasks = probes.iter().map(|probe| Task {
                 store_power: &powers[probe.level],
-                margin: margin(probe, is_on_rim(probe), is_weak),
-                one_dispatch: !is_on_rim(probe) && !is_weak,
-                rough: !is_on_rim(probe),
+                margin: margin(probe, is_on_boundary(probe), is_weak),
+                one_dispatch: !is_on_boundary(probe) && !is_weak,
+                rough: !is_on_boundary(probe),
                 hasty: true,
                 ..Task::new(period, probe.goal)
             });
@@ -66,7 +66,7 @@ impl Walker<'_> {
                 let hint = is_hinted.then(|| outer::hint(self.across.tracer.prices(lane)));
                 // An inner ring is too thin to judge its ends by their distance from the centre.
                 let ends = witness.ends.iter().map(|end| end.exchange);
-                let ends = ends.filter(|_| is_on_rim(probe));
+                let ends = ends.filter(|_| is_on_boundary(probe));
                 let point = match witness.slack > HOPELESS_SLACK {
                     true => Point {
                         hint: hint.flatten(),
@@ -95,8 +95,8 @@ fn place(counts: [f64; 2], ends: impl Iterator<Item = [f64; 2]>, centre: Complex
     ends.map(complex).find(is_better).unwrap_or(counts)
 }
 
-fn margin(probe: &Probe, is_on_rim: bool, is_weak: bool) -> Margin {
-    let usual = match (is_on_rim, is_weak) {
+fn margin(probe: &Probe, is_on_boundary: bool, is_weak: bool) -> Margin {
+    let usual = match (is_on_boundary, is_weak) {
         (true, _) => TOP_MARGIN,
         (false, true) => Margin {
             voltage: WEAK_MARGIN,
@@ -110,23 +110,32 @@ fn margin(probe: &Probe, is_on_rim: bool, is_weak: bool) -> Margin {
     }
 }
 
-/// Tells the layout how far the proof pulled the rings, and how much its blends sag along the rim.
-pub fn learn(layout: &mut Layout, base: f64, is_first: bool, sketch: &Sketch, sheet: &Sheet) {
+/// Tells the layout how far the proof pulled the rings, and how much its blends sag along the boundary.
+pub fn learn(
+    layout: &mut Layout,
+    base: f64,
+    is_first: bool,
+    sketch: &Sketch,
+    triangulation: &Triangulation,
+) {
     let ring = &sketch.rings[sketch.rings.len() - 1];
-    let first_slot = sheet.corners.len() - sheet.poles.len() - ring.len();
-    // Lanes that are still settling get pulled for other reasons, and the rim can't spare the margin.
+    let first_slot = triangulation.corners.len() - triangulation.poles.len() - ring.len();
+    // Lanes that are still settling get pulled for other reasons, and the boundary can't spare the margin.
     let strained = if is_first {
         first_slot
     } else {
-        sheet.corners.len()
+        triangulation.corners.len()
     };
-    for (corner, probe) in sheet.corners[1..strained].iter().zip(sketch.order()) {
+    for (corner, probe) in triangulation.corners[1..strained]
+        .iter()
+        .zip(sketch.order())
+    {
         layout.note_pull(probe, corner.pull);
     }
     let (mut bends, mut squares) = (Complex::ZERO, f64::MIN_POSITIVE);
-    for edge in sheet.rim() {
+    for edge in triangulation.boundary() {
         let ([tail, head, _], side) = (edge.corners, edge.sides[2]);
-        let pulled = [tail, head].map(|slot| sheet.corner(slot).pull);
+        let pulled = [tail, head].map(|slot| triangulation.corner(slot).pull);
         let places = [tail, head].map(|slot| usize::from(slot) - first_slot);
         let [tail, head] = places.map(|place| &sketch.points[ring[place]]);
         let chord = head.exchange - tail.exchange;

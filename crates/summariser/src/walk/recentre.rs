@@ -1,4 +1,4 @@
-//! Changes to another kind of centre when the proof pulls the rim far in.
+//! Changes to another kind of centre when the proof pulls the boundary far in.
 //!
 //! A pull only helps where blends with the centre are safe. Where they aren't, the witness goes a
 //! third of the way in, and no margin or retry can mend that.
@@ -9,7 +9,7 @@ use crate::centres::Centre;
 use crate::point::Scribe;
 use crate::sketch::Sketch;
 
-/// A rim that is pulled in by more, on average, may have the wrong centre. Ordinary ones stay under a fifth of it.
+/// A boundary that is pulled in by more, on average, may have the wrong centre. Ordinary ones stay under a fifth of it.
 const FAR_PULL: f64 = 0.007;
 /// What another centre must gain, as a share of the area.
 const WORTH_CHANGING: f64 = 0.004;
@@ -25,7 +25,7 @@ impl Walker<'_> {
         mut best: Attempt,
     ) -> Attempt {
         let (run, period, first) = (self.job.run, scribe.stage.period(), self.centre);
-        if period < self.recentre_from || best.is_nudged || best.rim_pull(sketch) < FAR_PULL {
+        if period < self.recentre_from || best.is_nudged || best.boundary_pull(sketch) < FAR_PULL {
             return best;
         }
         let has_first = run.traced(period, first).is_some();

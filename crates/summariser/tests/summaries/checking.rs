@@ -108,7 +108,7 @@ fn damaged_evidence_is_unreadable() {
 
 fn frame() -> Frame {
     Frame {
-        anchor: [0.0].into(),
+        baseline: [0.0].into(),
         up: [0.1].into(),
         down: [0.1].into(),
         patterns: Default::default(),
@@ -173,7 +173,7 @@ fn tampered_witnesses_no_longer_support_the_facets() {
         &|_, draft| draft.witnesses.swap(1, 2),
         &|_, draft| draft.triangles.truncate(3),
         &|_, draft| draft.triangles[0][1] = 9,
-        &|frame, _| frame.anchor = [1.0].into(),
+        &|frame, _| frame.baseline = [1.0].into(),
         &|frame, _| frame.up = [].into(),
     ];
     for (index, tamper) in tampers.into_iter().enumerate() {
@@ -203,7 +203,7 @@ fn periods_that_together_need_more_energy_than_there_is_are_refused() {
 }
 
 #[test]
-fn another_checkers_prover_or_sheet_is_refused() {
+fn another_checkers_prover_or_triangulation_is_refused() {
     let mut files = feeder::files(&[BATTERY]);
     let strong = feeder::day_of(&files);
     files.network = String::from_utf8(files.network)
@@ -218,5 +218,5 @@ fn another_checkers_prover_or_sheet_is_refused() {
 
     let proven = of_strong.stage(0, &frame).prove(&mut prover, diamond());
     let refusal = of_weak.bound(proven.unwrap(), square(&strong, 0, 0.51));
-    assert_eq!(refusal.unwrap_err(), Rejected::Foreign("sheet"));
+    assert_eq!(refusal.unwrap_err(), Rejected::Foreign("triangulation"));
 }

@@ -1,4 +1,4 @@
-//! Finds the spot on a sheet whose blend makes a given exchange.
+//! Finds the spot on a triangulation whose blend makes a given exchange.
 
 mod quarter;
 
@@ -6,7 +6,7 @@ use grid::Complex;
 pub use quarter::quarter;
 
 use crate::polygon::{cross, nearest_along};
-use crate::{Cell, PerPole, Sheet};
+use crate::{Cell, PerPole, Triangulation};
 
 /// Weights on one triangle's corners.
 pub type Weights = [f64; 3];
@@ -109,35 +109,35 @@ fn first_found<T>(mut best: (T, f64), mut others: impl Iterator<Item = (T, f64)>
     best
 }
 
-/// The model of a whole sheet, at one voltage and one set of pole weights.
+/// The model of a whole triangulation, at one voltage and one set of pole weights.
 pub struct Surface(Vec<Patch>);
 
 impl Surface {
     /// `along_band` runs from 0 at the band's low end to 1 at its high end.
-    pub fn new(sheet: &Sheet, along_band: f64, poles: PerPole) -> Self {
+    pub fn new(triangulation: &Triangulation, along_band: f64, poles: PerPole) -> Self {
         let exchange = |corner: u8| {
-            let [low, high] = sheet.corners[usize::from(corner)].exchange;
+            let [low, high] = triangulation.corners[usize::from(corner)].exchange;
             low + (high - low) * along_band
         };
         let own = 1.0 - poles.iter().sum::<f64>();
         let bends = |corner: u8| {
-            let edges = sheet.to_poles(corner).iter().zip(poles);
+            let edges = triangulation.to_poles(corner).iter().zip(poles);
             edges
                 .map(|(edge, weight)| edge.bend() * weight)
                 .sum::<Complex>()
         };
         // Each edge between two poles is met from both its ends.
         let of_pole = |(&pole, weight): (&u8, f64)| (exchange(pole) + bends(pole) / 2.0) * weight;
-        let of_poles: Complex = sheet.poles.iter().zip(poles).map(of_pole).sum();
+        let of_poles: Complex = triangulation.poles.iter().zip(poles).map(of_pole).sum();
         let joined = |corner: u8| (exchange(corner) + bends(corner)) * own + of_poles;
-        let mut known = vec![None; sheet.corners.len()];
+        let mut known = vec![None; triangulation.corners.len()];
         let mut joined =
             |corner: u8| *known[usize::from(corner)].get_or_insert_with(|| joined(corner));
         let patch = |cell: Cell| Patch {
             corners: cell.corners.map(&mut joined),
             bends: cell.sides.map(|side| side.bend() * (own * own)),
         };
-        Self(sheet.cells().map(patch).collect())
+        Self(triangulation.cells().map(patch).collect())
     }
 
     pub fn triangles(&self) -> usize {
@@ -197,7 +197,7 @@ impl Surface {
         best
     }
 
-    /// The spot that the model puts nearest to `aim`. Where the sheet folds, it stays with `last`.
+    /// The spot that the model puts nearest to `aim`. Where the triangulation folds, it stays with `last`.
     pub fn locate(&self, aim: Complex, last: Spot) -> Spot {
         let nearest = |triangle: usize| {
             let (weights, miss) = self.0[triangle].nearest(aim);
@@ -273,14 +273,14 @@ mod tests {
                 .map(|(p, q)| Complex::new(p, q + shift)),
             bends: [Complex::new(0.0, bend); 3],
         };
-        let sheet = |off, bend| {
+        let triangulation = |off, bend| {
             Surface(
                 (0..8)
                     .map(|k| patch(0.003 * f64::from(k) + off, bend))
                     .collect(),
             )
         };
-        let (mut model, truth) = (sheet(0.0, 0.0), sheet(0.006, 0.001));
+        let (mut model, truth) = (triangulation(0.0, 0.0), triangulation(0.006, 0.001));
         let target = truth.at(Spot {
             triangle: 2,
             weights: [0.3, 0.3, 0.4],

@@ -1,4 +1,4 @@
-//! The last resort, which trusts no model of the sheet.
+//! The last resort, which trusts no model of the triangulation.
 
 use grid::Complex;
 
@@ -31,7 +31,7 @@ impl Piece {
     }
 }
 
-/// The slow, sure search for thin or folded sheets: quarters the triangles again and again by true
+/// The slow, sure search for thin or folded triangulations: quarters the triangles again and again by true
 /// power flows, keeping the `beam` pieces nearest to the target. Returns the best spot and its miss.
 pub fn quarter(
     triangles: usize,

@@ -1,6 +1,6 @@
 //! One period's proven cells. `support` says which facets they allow.
 //!
-//! The witnesses are the corners of a sheet of triangles. A dispatch blends one triangle's corners
+//! The witnesses are the corners of a triangulation of triangles. A dispatch blends one triangle's corners
 //! with the poles, at weights y, and leaves it 1 - sum y. The physics has proved that every
 //! such blend keeps the network's limits, and that with weights m its exchange is within
 //! `sum m_k error_k + sum m_j m_k error_jk` of `sum m_k exchange_k + sum m_j m_k bend_jk`.
@@ -71,7 +71,7 @@ impl Edge {
     }
 }
 
-/// Normals and slopes, laid out for [`Sheet::corner_heights`].
+/// Normals and slopes, laid out for [`Triangulation::corner_heights`].
 pub struct Planes {
     in_p: Vec<f64>,
     in_q: Vec<f64>,
@@ -97,7 +97,7 @@ pub struct Cell {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Sheet {
+pub struct Triangulation {
     /// One for each witness. The first is the centre.
     pub corners: Vec<Corner>,
     /// All turn the same way.
@@ -109,7 +109,7 @@ pub struct Sheet {
     pub(crate) to_poles: Vec<Edge>,
 }
 
-impl Sheet {
+impl Triangulation {
     #[inline]
     pub fn corner(&self, slot: u8) -> &Corner {
         &self.corners[usize::from(slot)]
@@ -128,7 +128,7 @@ impl Sheet {
     }
 
     /// The directed edges that are left once opposite ones have cancelled.
-    pub fn rim(&self) -> Vec<Cell> {
+    pub fn boundary(&self) -> Vec<Cell> {
         let count = self.corners.len();
         let place = |tail: u8, head: u8| usize::from(tail) * count + usize::from(head);
         let mut surplus = vec![0_i32; count * count];
@@ -138,19 +138,19 @@ impl Sheet {
                 surplus[place(head, tail)] -= 1;
             }
         }
-        let mut rim = Vec::new();
+        let mut boundary = Vec::new();
         for (&[a, b, c], sides) in self.triangles.iter().zip(&self.sides) {
             for ((tail, head), &side) in [(b, c), (c, a), (a, b)].into_iter().zip(sides) {
                 if surplus[place(tail, head)] > 0 {
                     surplus[place(tail, head)] -= 1;
-                    rim.push(Cell {
+                    boundary.push(Cell {
                         corners: [tail, head, head],
                         sides: [Edge::default(), side, side],
                     });
                 }
             }
         }
-        rim
+        boundary
     }
 
     /// The least height over a cell, with no pole in play.

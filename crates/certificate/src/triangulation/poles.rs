@@ -15,13 +15,13 @@ use std::array::from_fn;
 
 use grid::Complex;
 
-use super::{Cell, Sheet};
-use crate::energy::{MOST_POLES, PerPole};
+use super::{Cell, Triangulation};
+use crate::figures::{MOST_POLES, PerPole};
 
-/// A sheet's poles along one normal.
+/// A triangulation's poles along one normal.
 #[derive(Clone)]
 pub struct PoleView<'a> {
-    sheet: &'a Sheet,
+    triangulation: &'a Triangulation,
     normal: Complex,
     heights: PerPole,
     /// The two poles whose edge sags most, and that sag.
@@ -31,7 +31,7 @@ pub struct PoleView<'a> {
     rests: PerPole,
 }
 
-impl Sheet {
+impl Triangulation {
     /// Without `has_places`, every place is 0. That is better only for a few cells.
     pub fn pole_view(&self, normal: Complex, has_places: bool) -> PoleView<'_> {
         let count = self.poles.len();
@@ -53,7 +53,7 @@ impl Sheet {
             (0..count).map(rest).fold(0.0, f64::max) / 2.0
         };
         PoleView {
-            sheet: self,
+            triangulation: self,
             normal,
             heights,
             axis,
@@ -77,11 +77,11 @@ impl PoleView<'_> {
     pub fn heights(&self, cell: &Cell, spare: f64) -> PerPole {
         let mut sags = PerPole::default();
         for corner in cell.corners {
-            for (most, edge) in sags.iter_mut().zip(self.sheet.to_poles(corner)) {
+            for (most, edge) in sags.iter_mut().zip(self.triangulation.to_poles(corner)) {
                 *most = most.max(edge.sag(self.normal, self.normal.l1_norm()));
             }
         }
-        let (own, count) = (place(self.axis, &sags), self.sheet.poles.len());
+        let (own, count) = (place(self.axis, &sags), self.triangulation.poles.len());
         let across: PerPole = from_fn(|pole| {
             let along = (self.places[pole] - own).powi(2);
             (sags[pole] - along - self.rests[pole]).max(0.0).sqrt()
@@ -130,7 +130,7 @@ mod tests {
                 let [(one, noise), (other, more)]: [(f64, f64); 2] = [points[j], points[k]];
                 Edge::new((-(one - other).powi(2)).into(), if j == k { 0.0 } else { noise * more })
             };
-            let sheet = Sheet {
+            let triangulation = Triangulation {
                 corners: vec![Corner::default(); count],
                 triangles: Vec::new(),
                 sides: Vec::new(),
@@ -138,7 +138,7 @@ mod tests {
                 to_poles: (0..count).flat_map(|j| (1..count).map(move |k| edge(j, k))).collect(),
             };
             let cell = Cell { corners: [0; 3], sides: Default::default() };
-            let lowered = sheet.pole_view(Complex::ONE, has_places).heights(&cell, spare);
+            let lowered = triangulation.pole_view(Complex::ONE, has_places).heights(&cell, spare);
             let total: f64 = weights[..count].iter().sum();
             let weight = |k: usize| weights[k] / total;
             let pairs = (0..count).flat_map(|j| (0..j).map(move |k| (j, k)));

@@ -1,8 +1,9 @@
 //! One inequality of a period's set.
 
 use grid::Complex;
+use summary::columns::{Layout, POLES, USE};
 
-use crate::energy::{Layout, MOST_POLES, POLES, PerPole, USE};
+use crate::figures::{MOST_POLES, PerPole};
 
 /// `normal · (P, Q) - slope × energy_use + poles · (the poles' weights) <= bound`.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -1,16 +1,16 @@
-//! Proves that a sheet's blends reach every point within some facets.
+//! Proves that a triangulation's blends reach every point within some facets.
 //!
 //! A cell *clears* a facet if none of its blends lies strictly inside that facet. A facet's *wall*
 //! is where it stands when `energy_use` has its greatest value, 1 - sum y. The facets are safe if
 //!
-//! 1. every edge of the sheet's rim clears a wall;
-//! 2. those walls' normals turn through a nonzero angle on the way round the rim; and
+//! 1. every edge of the triangulation's boundary clears a wall;
+//! 2. those walls' normals turn through a nonzero angle on the way round the boundary; and
 //! 3. every triangle clears a facet.
 //!
 //! Take a point inside all facets, and fix its poles' weights and interface voltage. More `energy_use` only
 //! relaxes a facet, so the point is inside all walls too. By 1, the vector from the point to the
-//! rim's exchange is always within a right angle of the local wall's normal, so by 2 it winds round
-//! the point. The exchange is continuous on the sheet, so some blend makes exactly that point. By 3,
+//! boundary's exchange is always within a right angle of the local wall's normal, so by 2 it winds round
+//! the point. The exchange is continuous on the triangulation, so some blend makes exactly that point. By 3,
 //! that blend uses no more energy than the point declares.
 
 use std::cell::OnceCell;
@@ -19,10 +19,10 @@ use std::iter::successors;
 use grid::Complex;
 use grid::lanes::dispatch;
 
-use super::{Cell, Facet, PoleView, Sheet};
+use super::{Cell, Facet, PoleView, Triangulation};
 use crate::polygon::{cross, dot};
 
-impl Sheet {
+impl Triangulation {
     /// Whether a cell clears a facet, or with `is_wall` its wall.
     fn clears<'a>(
         &'a self,
@@ -70,24 +70,24 @@ impl Sheet {
         }
         let mut walls = facets.to_vec();
         walls.retain(|facet| facet.normal != Complex::ZERO);
-        let (rim, wall_of) = (self.rim(), self.finder(&walls, true));
+        let (boundary, wall_of) = (self.boundary(), self.finder(&walls, true));
         let mut leaving = vec![None; self.corners.len()];
         let mut normals = Vec::new();
-        for edge in &rim {
+        for edge in &boundary {
             let wall = wall_of(edge);
             let normal = wall.ok_or("its facets reach beyond the witnesses")?.normal;
             let tail = usize::from(edge.corners[0]);
             if leaving[tail].replace(normal).is_some() {
-                return Err("the rim of its triangles crosses itself");
+                return Err("the boundary of its triangles crosses itself");
             }
             normals.push(normal);
         }
         let turn = |(edge, &before): (&Cell, &Complex)| {
             let head = usize::from(edge.corners[1]);
-            let after = leaving[head].expect("a rim is made of closed loops");
+            let after = leaving[head].expect("a boundary is made of closed loops");
             cross(before, after).atan2(dot(before, after))
         };
-        let angle: f64 = rim.iter().zip(&normals).map(turn).sum();
+        let angle: f64 = boundary.iter().zip(&normals).map(turn).sum();
         if angle.abs() > std::f64::consts::PI {
             Ok(())
         } else {
@@ -117,16 +117,16 @@ mod tests {
     use crate::{Corner, Edge, MOST_POLES};
 
     /// A square at half of all energy use round a centre at none, and two poles that sag by 0.1.
-    fn pyramid() -> Sheet {
+    fn pyramid() -> Triangulation {
         let corner = |(p, q, share)| Corner {
             exchange: [Complex::new(p, q); 2],
             share,
             ..Corner::default()
         };
-        let rim = [(1.0, 0.0), (0.0, 1.0), (-1.0, 0.0), (0.0, -1.0)].map(|(p, q)| (p, q, 0.5));
+        let boundary = [(1.0, 0.0), (0.0, 1.0), (-1.0, 0.0), (0.0, -1.0)].map(|(p, q)| (p, q, 0.5));
         let centre = (0.0, 0.0, 0.0);
-        let corners = [&[centre][..], &rim, &[centre; 2]].concat();
-        Sheet {
+        let corners = [&[centre][..], &boundary, &[centre; 2]].concat();
+        Triangulation {
             corners: corners.into_iter().map(corner).collect(),
             triangles: vec![[0, 1, 2], [0, 2, 3], [0, 3, 4], [0, 4, 1]],
             sides: vec![[Edge::default(); 3]; 4],
@@ -148,7 +148,7 @@ mod tests {
             pyramid().supports(&facets).is_ok()
         };
         assert!(supports(1.0, 0.1, -0.01));
-        assert!(!supports(1.02, 0.1, -0.01), "it passes the rim");
+        assert!(!supports(1.02, 0.1, -0.01), "it passes the boundary");
         assert!(!supports(0.9, 0.2, 0.01), "it passes the centre");
         assert!(!supports(1.0, 0.035, -0.01), "it ignores the poles' sag");
         assert!(!supports(-1.0, 0.1, -0.01), "it is widest at no energy use");

@@ -1,4 +1,4 @@
-//! Finds the anchor: a day of store outputs under which every period has a dispatch with slack.
+//! Finds the baseline: a day of store outputs under which every period has a dispatch with slack.
 //!
 //! It keeps to `level`'s day wherever the network allows. Otherwise it alternates two projections: each
 //! troubled period moves its stores as little as the network needs, and each store then changes its
@@ -22,7 +22,7 @@ const MOST_ROUNDS: usize = 24;
 /// How much more readily a store changes in an untroubled period.
 const GIVE: f64 = 200.0;
 
-pub struct Anchor {
+pub struct Baseline {
     /// For each period, each store's output.
     pub outputs: Vec<Vec<f64>>,
     /// Those of the first half of the day, before the network had a say. The rest may hold an end charge.
@@ -39,7 +39,7 @@ pub fn find(
     across: &mut Across,
     fleet: &Fleet,
     known: &[Option<Known>],
-) -> Result<Anchor, Error> {
+) -> Result<Baseline, Error> {
     match search(checker, across, fleet, known, &[]) {
         Err(Error::Infeasible { .. }) => search(checker, across, fleet, known, &AIMS),
         outcome => outcome,
@@ -52,20 +52,20 @@ fn search(
     fleet: &Fleet,
     known: &[Option<Known>],
     firm_aims: &'static [f64],
-) -> Result<Anchor, Error> {
+) -> Result<Baseline, Error> {
     let day = checker.day();
     let outputs = level::outputs(day, fleet);
     let trace = |periods: &[usize]| centres::held(checker, across, periods, &outputs, firm_aims);
-    let mut anchor = Anchor {
+    let mut baseline = Baseline {
         centres: centres::unless_known(known, &outputs, |it| it.held.clone(), trace)?,
         levelling: outputs[..day.periods / 2].to_vec(),
         outputs,
         firm_aims,
     };
-    if anchor.below(AMPLE_SLACK).is_empty() {
-        return Ok(anchor);
+    if baseline.below(AMPLE_SLACK).is_empty() {
+        return Ok(baseline);
     }
-    let hopeless = anchor.below(LEAST_SLACK);
+    let hopeless = baseline.below(LEAST_SLACK);
     let free = centres::roomiest(checker, across, &hopeless, firm_aims, |period| {
         Task::new(period, Goal::Centre)
     })?;
@@ -75,24 +75,27 @@ fn search(
     for aim in AIMS {
         let enough = AMPLE_SLACK.min(aim / 2.0);
         for _ in 0..MOST_ROUNDS {
-            let before = anchor.shortfall(enough);
+            let before = baseline.shortfall(enough);
             if before == 0.0 {
-                return Ok(anchor);
+                return Ok(baseline);
             }
-            anchor.relieve(checker, across, fleet, [enough, aim], &mut troubled)?;
-            if anchor.shortfall(enough) > 0.98 * before {
+            baseline.relieve(checker, across, fleet, [enough, aim], &mut troubled)?;
+            if baseline.shortfall(enough) > 0.98 * before {
                 break;
             }
         }
-        if anchor.below(LEAST_SLACK).is_empty() {
-            return Ok(anchor);
+        if baseline.below(LEAST_SLACK).is_empty() {
+            return Ok(baseline);
         }
     }
-    refuse_if_broken(checker, anchor.centres.iter().map(Arc::as_ref).enumerate())?;
-    Ok(anchor)
+    refuse_if_broken(
+        checker,
+        baseline.centres.iter().map(Arc::as_ref).enumerate(),
+    )?;
+    Ok(baseline)
 }
 
-impl Anchor {
+impl Baseline {
     fn below(&self, slack: f64) -> Vec<usize> {
         (0..self.centres.len())
             .filter(|&period| self.centres[period].slack() < slack)
