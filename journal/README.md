@@ -15,6 +15,7 @@ The [docs](../README.md) describe the present.
 | Proofs | [certificate](certificate.md) | How a cell is proved |
 | | [network-proof](network-proof.md) | The proof on weak and meshed networks, in levels |
 | | [laterals](laterals.md) | The prover's time on trees |
+| | [meshes](meshes.md) | The prover's time on rings and street meshes |
 | | [proof-review](proof-review.md) | What a review of the proof found |
 | | [energy](energy.md) | How periods are linked |
 | | [storage-classes](storage-classes.md) | Classes of store, and plants that run free |
@@ -33,6 +34,7 @@ The [docs](../README.md) describe the present.
 | | [live-inputs](live-inputs.md) | How outputs are guarded against new and bad input |
 | | [area-speed](area-speed.md) | Where an area's time goes, around its summary |
 | | [next-cycle](next-cycle.md) | What is kept when the window moves on |
+| | [early-gates](early-gates.md) | When to make a coarse summary |
 | | [turns](turns.md) | Many areas on one machine |
 | | [ties](ties.md) | Ties that switch while an area isn't listening |
 | Registry | [ledger](ledger.md) | The rules of the exchange |

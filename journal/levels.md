@@ -80,4 +80,4 @@ the release's, at 15.9–17.0 s against 13.2–16.1. Half of its areas were stil
 The price is at an early gate: 3 s after an update, on two-core machines, 76 to 163 of 380 areas fall back where none did. Queued areas' missing coarse summaries were the cause, and [that is mended](early-gates.md).
 
 Making the outer bound the same on every processor, by emulating fused multiply-add in all complex lanes, failed: the tracer alone took over three minutes to compile. Play of 0.1% in the facets didn't help either. On ordinary areas the cause was
-tangents to the feed's rating at the polygon's corners, which now have fixed directions. The careful pass still differs, by up to 2% of the diameter.
+tangents to the feed's rating at the polygon's corners, which now have fixed directions. [A later change](outer-bound.md) gave the careful pass the same bits too.
