@@ -12,9 +12,11 @@ SLACK_NS = 2e8
 
 def outages(record: Record) -> Iterator[tuple[str, float, float]]:
     """Each process that a fault stopped, with when it surely was stopped."""
+    heals = [call.sent for call in record.calls("event", event="heal")]
     for call in record.calls("event"):
         if call["event"] in FAULTS and "hit" in call.answer:
-            yield call.answer["hit"], call.done, call.sent + 1e9 * float(call["value"]) - SLACK_NS
+            due = call.sent + 1e9 * float(call["value"]) - SLACK_NS
+            yield call.answer["hit"], call.done, min([due, *(at for at in heals if at > call.sent)])
 
 
 def within(call: Call, start: float, end: float) -> bool:

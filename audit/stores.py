@@ -29,7 +29,7 @@ def packed(pack: Path) -> Iterator[tuple[str, int]]:
 
 def true_time(record: Record, replica: str, stamp: int) -> float:
     """A replica stamps its records by its own clock, which the drill may have set wrong."""
-    jumps = record.calls("event", event="clock", target=replica)
+    jumps = [c for c in record.calls("event", event="clock") if c.answer.get("hit") == replica]
     offsets = [0.0, *(1e9 * float(call["value"]) for call in jumps)]
     starts = [0.0, *(call.sent for call in jumps)]
     ends = [*(call.done + CLOCK_LAG_NS for call in jumps), math.inf]
