@@ -102,6 +102,8 @@ impl Follower {
         let both =
             |strays: &F32s| strays.0[NOISE] + strays.0[DOUBT] + scene.witnesses.any_misfits()[0];
         self.steady = self.found.strays(model).map(both).collect();
+        // So is the rise. The reach has the trunk's misfit, but not the laterals'.
+        self.steady[1] += scene.witnesses.lateral_misfits[1];
         self.most = [(); 2].map(|()| vec![F32s::ZERO; self.steady.len()]);
         self.is_finite().then_some(())
     }

@@ -158,6 +158,40 @@ fn figure_of_eight(seed: u64) -> Day {
     area.day(&Conditions::new(area.forecast.start, 1)).unwrap()
 }
 
+/// A ring of 40 loads that a coupler closes. Its devices are at the interface.
+pub fn ring_of_loads() -> Case {
+    let mut files = random_area(0);
+    let mut case = matpower::Case::parse("network.m", &files.network).unwrap();
+    let first = case.buses[0].id;
+    let bus = |index: u64| matpower::Bus {
+        id: first + index,
+        kind: matpower::BusKind::Load,
+        load: Complex::new(0.2, 0.05),
+        v_min: 0.9,
+        v_max: 1.1,
+        ..matpower::Bus::default()
+    };
+    let branch = |from: usize| matpower::Branch {
+        from,
+        to: (from + 1) % 41,
+        impedance: match from {
+            20 => Complex::new(0.0, 1e-7),
+            _ => Complex::new(0.05, 0.05),
+        },
+        ratio: 1.0,
+        in_service: true,
+        ..matpower::Branch::default()
+    };
+    case.buses = (0..41).map(bus).collect();
+    case.buses[0].kind = matpower::BusKind::Reference;
+    (case.base_mva, case.branches) = (100.0, (0..41).map(branch).collect());
+    files.network = case.to_text("network").into();
+    let area = Area::parse(&files).unwrap();
+    let mut day = area.day(&Conditions::new(area.forecast.start, 1)).unwrap();
+    day.devices.iter_mut().for_each(|it| it.bus = 0);
+    Case::new("a ring of loads".into(), day, 2, 1.0)
+}
+
 /// Generated areas at noon, which have laterals of every size, and meshes within meshes.
 pub fn generated(seed: u64) -> Case {
     let kinds = [

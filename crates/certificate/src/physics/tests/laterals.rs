@@ -11,6 +11,7 @@ use crate::physics::lanes::LANES;
 use crate::physics::model::{Line, UNLIKENESS};
 use crate::physics::reference::lateral::{self, LateralRow};
 use crate::physics::terms::unpack;
+use crate::physics::tube::{Scene, most_rise};
 
 /// Generated areas. In half of them a cable may be unlike its neighbours, and loads are uneven.
 fn case(seed: u64) -> Case {
@@ -160,4 +161,23 @@ fn a_laterals_scatter_holds_that_of_its_segments() {
         }
     });
     assert!(merged > 300, "only {merged} rows joined a segment");
+}
+
+/// The tube is round the voltages that the states took as given, so it must hold a misfit either way.
+#[test]
+fn a_laterals_misfit_counts_against_the_tubes_rise() {
+    let test = |pair: &mut Pair| {
+        let (model, period, space) = (pair.claim.model, pair.claim.period, &mut pair.space);
+        assert!(space.follower.strays(model).is_some());
+        space.witnesses.lateral_misfits = [0.0, most_rise(model)];
+        let witnesses = &space.witnesses;
+        let scene = Scene {
+            model,
+            period,
+            witnesses,
+        };
+        space.follower.begin(scene, &space.tube).unwrap();
+        assert!(space.follower.strays(model).is_none());
+    };
+    with_pair(&case(0), false, test).unwrap();
 }

@@ -5,7 +5,7 @@ use grid::widen;
 use num_complex::Complex32;
 
 use super::cases;
-use super::pair::{Pair, with_all_pairs};
+use super::pair::{Pair, with_all_pairs, with_pair};
 use crate::physics::lanes::LANES;
 use crate::physics::model::Model;
 use crate::physics::tube::Scene;
@@ -13,58 +13,65 @@ use crate::physics::tube::Scene;
 /// A mesh that has settled leaves too little for the test of the noise to see.
 #[test]
 fn the_noise_covers_a_mesh_that_has_not_settled() {
-    let mut tried = 0;
-    with_all_pairs(
-        60,
-        0,
-        |Pair {
-             claim,
-             space,
-             widths,
-             tube,
-             ..
-         }| {
-            let (model, period, witnesses) = (claim.model, claim.period, &mut space.witnesses);
+    let (mut tried, mut outer) = (0, 0);
+    with_all_pairs(60, 0, |pair| {
+        let (model, settled) = (pair.claim.model, pair.space.witnesses.clone());
+        // One at a time, so that the flows that reach it from the others stay as they were.
+        for (index, mesh) in model.meshes.iter().enumerate() {
+            let witnesses = &mut pair.space.witnesses;
+            witnesses.clone_from(&settled);
             let trunk = &mut witnesses.batches[1].trunk;
-            for rises in &mut trunk.meshes.rises {
+            for rises in &mut trunk.meshes.rises[mesh.places.clone()] {
                 rises[0].re.0[0] += 0.05;
             }
             trunk.finish((model, witnesses.injections.of(1)), &mut witnesses.scratch);
-            let witnesses = &space.witnesses;
-            space.terms.of_trunk(model, witnesses);
-            let scene = Scene {
-                model,
-                period,
-                witnesses,
-            };
-            space.tube.fit_trunk(scene, &space.terms, widths).unwrap();
+            refit(pair).unwrap();
 
-            let trunk = &witnesses.batches[1].trunk;
-            // The flows that reach a mesh from another have moved too.
-            let is_last = |mesh: &&_| {
-                model
-                    .meshes
-                    .last()
-                    .is_some_and(|it| std::ptr::eq(it, *mesh))
-            };
-            for mesh in model.meshes.iter().filter(is_last) {
-                for (row, place) in mesh.rows.clone().zip(mesh.places.clone()) {
-                    let [e, i] = [&trunk.meshes.rises, &trunk.meshes.currents]
-                        .map(|it| widen(it[place][0].lane(0)));
-                    let own = i + e.conj() * i / f64::from(trunk.squares[mesh.root][0].0[0]);
-                    let exact =
-                        tube.blends.witnesses[LANES][0][model.rows[row].bus as usize].injected;
-                    let noise = f64::from(space.tube.buses[place].noise);
-                    assert!(
-                        noise > 0.9 * (own - exact).norm(),
-                        "{noise} for {own} and {exact}"
-                    );
-                    tried += usize::from((own - exact).norm() > 1e-3);
-                }
+            let trunk = &pair.space.witnesses.batches[1].trunk;
+            for (row, place) in mesh.rows.clone().zip(mesh.places.clone()) {
+                let [e, i] = [&trunk.meshes.rises, &trunk.meshes.currents]
+                    .map(|it| widen(it[place][0].lane(0)));
+                let own = i + e.conj() * i / f64::from(trunk.squares[mesh.root][0].0[0]);
+                let exact = &pair.tube.blends.witnesses[LANES][0][model.rows[row].bus as usize];
+                let (miss, noise) = (own - exact.injected, pair.space.tube.buses[place].noise);
+                assert!(f64::from(noise) > 0.9 * miss.norm(), "{noise} for {miss}");
+                tried += usize::from(miss.norm() > 1e-3);
+                outer += usize::from(miss.norm() > 1e-3 && index + 1 < model.meshes.len());
             }
-        },
+        }
+    });
+    assert!(
+        tried > 100 && outer > 10,
+        "only {tried} buses were tried, {outer} of them in an outer mesh"
     );
-    assert!(tried > 100, "only {tried} buses were tried");
+}
+
+/// Fits the tube to states that have been changed.
+fn refit(pair: &mut Pair) -> Option<()> {
+    let (model, period, space) = (pair.claim.model, pair.claim.period, &mut pair.space);
+    let witnesses = &space.witnesses;
+    space.terms.of_trunk(model, witnesses);
+    let scene = Scene {
+        model,
+        period,
+        witnesses,
+    };
+    space.tube.fit_trunk(scene, &space.terms, &pair.widths)
+}
+
+/// A coupler's conductance multiplies the rounding in a ring's bound. With loads alone in the ring, its
+/// model can't foresee that.
+#[test]
+fn a_coupler_in_a_ring_of_loads_leaves_the_exchange_sharp() {
+    let case = cases::ring_of_loads();
+    let [own, thorough] = [false, true].map(|is_thorough| {
+        let error = |pair: &mut Pair| {
+            let found = pair.space.exchanges(pair.claim.skeleton);
+            found.vertices[0].1 + found.noise.1
+        };
+        with_pair(&case, is_thorough, error).unwrap()
+    });
+    assert!(own < 2.0 * thorough, "{own} for {thorough}");
 }
 
 /// A street grid's junctions must bound each current's response, and by much less than the sweep does.

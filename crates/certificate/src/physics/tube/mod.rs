@@ -217,17 +217,18 @@ impl Tube {
                 (&self.watchlist, gain.watched.clone()),
             )
         };
-        if let Some(ring) = mesh.ring.as_ref().filter(is_tight) {
+        gain.ring = mesh.ring.as_ref().filter(is_tight).and_then(|ring| {
             let (range, extents) = (
                 &terms.rings.ranges[ring.place],
                 &terms.extents[mesh.places.clone()],
             );
-            gain.ring = Some(RingGain::new(
+            RingGain::new(
                 (mesh, ring, range),
                 (rows, gains, extents),
                 scene.model.round_up(),
-            ));
-        } else {
+            )
+        });
+        if gain.ring.is_none() {
             let strands = mesh.outline.strands.iter();
             gain.strands
                 .extend(strands.map(|it| StrandGain::new(it, rows, gains)));

@@ -18,6 +18,9 @@ use crate::physics::terms::{Extent, RingRange};
 /// A ring's bound on a current has no sign. At the witnesses' greatest flows it may be this share of a
 /// rating, beyond twice the room that they leave there.
 const MOST_CURRENT: f32 = 0.1;
+/// What rounding adds to each term's S may be this many times the buses' own noise, plus this share of its size.
+const FLOOR_PER_NOISE: f32 = 4.0;
+const FLOOR_PER_SIZE: f32 = 1.0 / 16.0;
 
 /// Whether it would keep its e about within their `width`, and lose little at the currents that are watched.
 /// Either answer is sound.
@@ -69,12 +72,13 @@ pub struct RingGain {
 }
 
 impl RingGain {
-    /// Takes the gains and the extents of all its buses.
+    /// Takes the gains and the extents of all its buses. `None` if rounding would cost much, as it does
+    /// where a coupler closes a ring of loads.
     pub fn new(
         (mesh, ring, range): (&Mesh, &Ring, &RingRange),
         (rows, buses, extents): (&[Gain], &[BusGain], &[Extent]),
         round_up: f32,
-    ) -> Self {
+    ) -> Option<Self> {
         let (mut own, mut stretch) = (Self::default(), 1.0_f32);
         for (row, bus) in rows.iter().zip(buses) {
             let turn = &bus.turns[0];
@@ -97,7 +101,8 @@ impl RingGain {
         own.floor = range.per_square * rounded * round_up * round_up;
         own.peak_floor = range.per_square * FORMULA_ROUNDING * range.peak;
         own.balance = ((range.size + UNDERFLOW) / (range.peak + UNDERFLOW)).sqrt();
-        own
+        let noise: f32 = buses.iter().map(|it| it.noise).sum();
+        (own.floor <= FLOOR_PER_NOISE * noise + FLOOR_PER_SIZE * range.size).then_some(own)
     }
 
     /// A bound on the root of S X, which is linear in both so that terms add up.
