@@ -134,3 +134,31 @@ holds both, and is the one that the derivation gives, so the test is no weaker.
 - The tracer, the summariser and the searches for prices are not trusted, and were not read. Nor were `packed` and `spool`.
 - The second sweep for forecast error is the reviewer's own, so it has had the tests and no review.
 - No network had over 400 buses, and all were MATPOWER cases.
+
+## A fourth review, of segments, strands and rings
+
+This is a model's review, by one that wrote none of the code. It ends at the commit "Say baseline, boundary and triangulation".
+It derived again the segments and their rounding, the laterals' misfits and ε, the two rises, the meshes' residuals, strands,
+the ratings' screen and rings. It also read `Leeway::gains` and `witness/lanes.rs`. It found no unsafe set.
+
+| test | size | result |
+| --- | --- | --- |
+| `tests/shapes`, with rings of up to 24 buses, parallel branches, negative r and x, phase shifts and a band of ±0.1 | 38,000 networks, 513,000 limits | every blend beyond a limit caused a pull. The nearest exchange among those solved twice used 0.9995 of its bound |
+| the middle of every edge, solved | 6,060 cases, as rings and as strands | all within their deviations |
+
+Two thirds of the first row, and all of the second, had the tests of looseness switched off. Every mesh that can be a ring was one,
+or else every mesh had the longest strands, and every subtree that can be a lateral was one.
+
+At first some exchanges missed their bounds by far. Newton's method had found a collapsed solution, with a voltage of 0.23 pu at most.
+Those 1,904 blends were solved again by the grid's own iteration, and all held.
+
+| finding | fate |
+| --- | --- |
+| The test of the tube's rise left out a lateral's upward misfit. It matters only where the rise is within that misfit of its bound | Fixed, with a test |
+| A coupler that closes a ring of loads multiplies the ring's rounding. The exchange's error was 17 kVA on 100 MVA, 127 times the thorough proof's | Fixed, with a test. Such a ring takes its outline. None of 200 generated rings does |
+| The test of unsettled meshes had come to check only the last mesh | It checks each in turn |
+
+The junctions' test is as strict as before. The idle device changes no tolerance, and no thorough proof's meshes.
+
+Not checked: the two fixes and the rewritten test have had no review, and the mutants were not run. Rounding was counted by hand.
+The solved networks were small, and the outer bound, the energy links and `check` were not read.
