@@ -1,7 +1,7 @@
 """Makes each bound of the network proof unsound in turn, and requires a test to fail.
 
-Each list here names expressions and what replaces them. One copy of the crate holds them all, and an
-environment variable switches one on. Give some words to run only the mutants that have one.
+Each list here names expressions and what replaces them. One copy of the crate holds them all, and
+an environment variable switches one on. Give some words to run only the mutants that have one.
 """
 
 import json
