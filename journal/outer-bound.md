@@ -207,3 +207,24 @@ since the voltages there are at their lower limits anyway, and the error fell by
 ## Mutants
 
 Nineteen unsound mutants were tried on the corridors, envelopes, laterals, offsets and shares. One survived, a wrong sign where the totals restate a bus's power. It has a test of its own now.
+
+## A second model's review
+
+A model that wrote none of this derived the laterals, corridors, envelopes, caps, offsets, totals and shares again, and held the code against them. It found no unsound step.
+It read the allowances for rounding term by term, but did not count their units.
+
+The tests had no negative resistance or reactance, no unrated line, and no core with a second block of shares. `tests/awkward.rs` now has these, with far taps, large shunts and prices that
+aren't numbers. In 20,000 such networks of up to 14 buses, and over 800 with each branch cut in four, no bound cut off one of Newton's states. Three traps were the test's own:
+
+- Changing a `Day`'s taps leaves its scaling stale. The leaks then keep the bound sound but loose, so the test changes the case file.
+- A collapsed state gives a lower voltage limit below zero, which no area can have. Those networks are skipped.
+- With a band, the feed's disc at the low end may cut off a state at the high end, as the theorem allows.
+
+| replaced test | verdict |
+| --- | --- |
+| caps | As strict: the same inequality on four times the networks, with four times the caps that must touch |
+| totals | As strict: the old one also judged each part by itself |
+| careful pass | It ran twelve rounds as before, but the pass now runs up to sixty. It now judges all ten stages |
+
+The slack for evidence 4 is a share of the largest exchange, not of the polygon's width, and the user's manual didn't state it. It does now. The checker finds that polygon itself, and the claim must
+hold it, so evidence can't buy more slack. The slack is by facet, so on a polygon thinner than twice the slack, nearly parallel facets could cut off more along its length. The fixed slack always allowed that.

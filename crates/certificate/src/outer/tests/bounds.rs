@@ -13,7 +13,7 @@ use super::{SEEDS, Sample, confine, strained};
 use crate::outer::aims::is_worth_more;
 use crate::outer::bound::prices::Prices;
 use crate::outer::polygon::{Curve, cut};
-use crate::outer::{Bounder, Hint, Hinted, LANES, Lines, Loops, Problem};
+use crate::outer::{Bounder, Hint, Hinted, LANES, Lines, Loops, MOST_STAGES, Problem};
 use crate::polygon::{Polygon, dot};
 
 #[test]
@@ -42,10 +42,10 @@ fn short_loops_price_each_line_as_the_trees_loops_do() {
 }
 
 /// From none of the hanging lines to all of them, but for the interface's own.
-const SHARES: [f64; 3] = [0.0, 0.3, 2.0];
+pub const SHARES: [f64; 3] = [0.0, 0.3, 2.0];
 
 /// One towards each of sixteen directions, from the sample that goes furthest.
-fn hints(
+pub fn hints(
     samples: &[Sample],
     mut prices: impl FnMut() -> Vec<(Limit, f32)>,
 ) -> [(Hint, &[Complex32]); LANES] {
@@ -114,7 +114,7 @@ fn a_bound_does_not_depend_on_those_found_before_it() {
     }
 }
 
-fn random_prices(random: &mut impl Rng) -> Vec<(Limit, f32)> {
+pub fn random_prices(random: &mut impl Rng) -> Vec<(Limit, f32)> {
     let price = |limit: fn(usize) -> Limit| {
         (
             limit(random.random_range(0..14)),
@@ -169,13 +169,35 @@ fn a_priced_limit_adds_its_bound_outside_the_long_sum() {
 
 /// Those of two stages.
 fn careful_curves(bounder: &Bounder, problem: &Problem, hints: &[Hinted]) -> Vec<Curve> {
-    let (mut all, mut stages) = (Vec::new(), 0);
+    staged_curves(bounder, problem, hints, 2)
+}
+
+pub fn staged_curves(
+    bounder: &Bounder,
+    problem: &Problem,
+    hints: &[Hinted],
+    stages: usize,
+) -> Vec<Curve> {
+    let (mut all, mut done) = (Vec::new(), 0);
     bounder.refine(problem, hints, |curves| {
         all.extend(curves);
-        stages += 1;
-        stages < 2
+        done += 1;
+        done < stages
     });
     all
+}
+
+/// The furthest that any state is beyond a bound for its own end of the band. Both lists alternate between the ends.
+pub fn most_excess(curves: &[Curve], samples: &[Sample]) -> f64 {
+    let counted = curves
+        .iter()
+        .enumerate()
+        .filter(|it| it.1.bound.is_finite());
+    let excesses = counted.flat_map(|(index, curve)| {
+        let own = samples.iter().skip(index % 2).step_by(2);
+        own.map(|it| curve.excess(it.solution.exchange))
+    });
+    excesses.fold(f64::MIN, f64::max)
 }
 
 /// With few states the limits leave little else, so the bounds close in on those.
@@ -200,6 +222,11 @@ fn no_careful_bound_cuts_off_a_state_and_many_come_closer_than_the_first() {
         let most = excesses.fold(f64::MIN, f64::max);
         assert!(most <= 0.0, "seed {seed}: a bound cuts off {most}");
         touching += usize::from(most > -1e-4);
+        let most = most_excess(
+            &staged_curves(&bounder, &problem, &hints, MOST_STAGES),
+            &samples,
+        );
+        assert!(most <= 0.0, "seed {seed}: a later stage cuts off {most}");
 
         let tangents = problem.feed_tangents(&Vec::from_iter(exchanges.iter().map(|it| it * 9.0)));
         let excesses = tangents

@@ -1,5 +1,6 @@
 //! The ceilings and the bounds, against Newton's method on networks with heavy losses.
 
+mod awkward;
 mod bounds;
 mod ceilings;
 
@@ -42,8 +43,12 @@ fn sample(random: &mut impl Rng, day: &Day) -> Option<[Sample; 2]> {
 }
 
 /// A weak network, and some states that keep its limits. They reach each rating, and come within a margin of each voltage limit.
-fn strained(seed: u64, count: usize, [band, margin]: [f64; 2]) -> (Day, Vec<Sample>) {
-    let (mut day, random) = (random_day(seed, 1), &mut ChaCha8Rng::seed_from_u64(seed));
+fn strained(seed: u64, count: usize, widths: [f64; 2]) -> (Day, Vec<Sample>) {
+    strain(random_day(seed, 1), seed, count, widths)
+}
+
+fn strain(mut day: Day, seed: u64, count: usize, [band, margin]: [f64; 2]) -> (Day, Vec<Sample>) {
+    let random = &mut ChaCha8Rng::seed_from_u64(seed);
     day.band[1] = day.band[0] + band;
     // The shunts shrink to match, which leaves the voltages with no load as they were.
     for branch in &mut day.network.branches {
