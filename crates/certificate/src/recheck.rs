@@ -136,10 +136,9 @@ fn prove(
     let facets = (claimed.facets.iter())
         .filter_map(|row| Facet::from_row(row, page.triangulation.poles.len()))
         .collect();
-    (checker
-        .bound(proven, facets)?
-        .with_outer(&claimed.outer, SLACK_MVA, slack))
-    .ok_or(Rejected::Differs("its outer bound leaves too much out"))
+    let proven = checker.bound(proven, facets)?;
+    (checker.with_outer(index, proven, &claimed.outer, (SLACK_MVA, slack)))
+        .ok_or(Rejected::Differs("its outer bound leaves too much out"))
 }
 
 /// Whether two triangulations can both be true of the same pulled witnesses.

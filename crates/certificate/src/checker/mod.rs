@@ -177,7 +177,7 @@ impl<'a> Checker<'a> {
         interface::cut(&mut facets, &self.day.exchange, tolerance_mva);
         let least_use = least_use(&triangulation, &facets)
             .ok_or(Rejected::period(period, "its set is empty"))?;
-        let outer = self.outer(period, &figures, (&draft.hints, &hinted), nudge_mva);
+        let outer = self.outer(period, &figures, (&draft.hints, &hinted), nudge_mva, &[]);
         let witnesses = Packed::new(&draft.witnesses);
         let page = Page {
             proved_powers: proved_powers(self.day, &figures),

@@ -138,16 +138,18 @@ impl<'a> Bounder<'a> {
     /// # Panics
     /// If a hint comes with fewer outputs than there are devices.
     pub fn facets(&self, period: &Period, hints: &[Hinted], tolerance_mva: f64) -> Vec<[f64; 3]> {
-        self.enclose(period, &[], hints, tolerance_mva).0
+        self.enclose(period, &[], hints, tolerance_mva, &[]).0
     }
 
     /// The facets, and in MVA the corners of the tighter polygon that they are rounded out from.
+    /// It spares no effort in the `disputed` unit directions.
     pub(crate) fn enclose(
         &self,
         period: &Period,
         curbed: &[Curbed],
         hints: &[Hinted],
         tolerance_mva: f64,
+        disputed: &[Complex],
     ) -> (Vec<[f64; 3]>, Vec<Complex>) {
         let problem = self.problem(period, curbed, tolerance_mva);
 
@@ -179,6 +181,14 @@ impl<'a> Bounder<'a> {
 
                 stages += 1;
                 aims::is_worth_more([&before, &hull], (&outline, &directions), (stages, cost))
+            });
+        }
+        if !disputed.is_empty() {
+            let aims = aims::towards(hints, disputed.iter().copied());
+            let aims = Vec::from_iter(aims.iter().map(|(hint, outputs)| (hint, *outputs)));
+            self.refine(&problem, &aims, |curves| {
+                hull = polygon::cut(hull.clone(), curves);
+                true
             });
         }
         let Polygon(hull) = hull;

@@ -34,16 +34,24 @@ pub fn widest<'a>(
         let reaches = points.iter().map(|&point| dot(direction, point));
         reaches.fold(f64::MIN, f64::max)
     };
-    let own = Vec::from_iter(hints.iter().map(|(hint, _)| hint.unit()));
-    let directions = (own.iter().copied()).chain(hull.0.iter().filter_map(outwards));
+    let own = hints.iter().map(|(hint, _)| hint.unit());
+    let directions = own.chain(hull.0.iter().filter_map(outwards));
     let mut gaps: Vec<(f64, Complex)> = directions
         .filter(|direction| direction.is_finite())
         .map(|it| (reach(&hull.0, it) - reach(exchanges, it), it))
         .collect();
     gaps.sort_by(|one, other| other.0.total_cmp(&one.0));
+    towards(hints, gaps.into_iter().map(|(_, direction)| direction))
+}
 
+/// As many of these unit `directions` as fit the lanes, each with the hint to start from.
+pub fn towards<'a>(
+    hints: &[Hinted<'a>],
+    directions: impl Iterator<Item = Complex>,
+) -> Vec<(Hint, &'a [Complex32])> {
+    let own = Vec::from_iter(hints.iter().map(|(hint, _)| hint.unit()));
     let mut aims: Vec<(Hint, _)> = Vec::new();
-    for (_, direction) in gaps {
+    for direction in directions {
         // Either end of the band may be the one that binds, so start from the nearest hint on each side.
         let nearest = |side: f64| {
             let beside = own

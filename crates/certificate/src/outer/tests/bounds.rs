@@ -114,6 +114,28 @@ fn a_bound_does_not_depend_on_those_found_before_it() {
     }
 }
 
+#[test]
+fn a_disputed_side_is_drawn_in_and_cuts_off_no_state() {
+    let mut tighter = 0;
+    for seed in 0..SEEDS {
+        let (day, samples) = strained(seed, 20, [0.0, 0.02]);
+        let (bounder, period) = (Bounder::whole(&day).unwrap(), day.period(0));
+        let hints = hints(&samples, Vec::new);
+        let hints = Vec::from_iter(hints.iter().map(|(hint, outputs)| (hint, *outputs)));
+        let side = Complex::cis(seed as f64);
+        let [usual, disputed] = [&[][..], &[side]].map(|disputed| {
+            let (_, hull) = bounder.enclose(&period, &[], &hints, 0.0, disputed);
+            let reaches = hull.iter().map(|&it| dot(side, it) / day.network.base_mva);
+            reaches.fold(f64::MIN, f64::max)
+        });
+        let holds = |it: &Sample| dot(side, it.solution.exchange) <= disputed;
+        assert!(samples.iter().all(holds), "seed {seed}");
+        assert!(disputed <= usual + 1e-12, "seed {seed}");
+        tighter += u64::from(disputed < usual - 1e-5);
+    }
+    assert!(tighter > SEEDS / 2, "{tighter} are tighter");
+}
+
 pub fn random_prices(random: &mut impl Rng) -> Vec<(Limit, f32)> {
     let price = |limit: fn(usize) -> Limit| {
         (
