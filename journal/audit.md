@@ -305,3 +305,56 @@ areas and 500 simulation seeds broke no promise.
 
 **Not checked:** 380 areas, several machines, the release build, live gates, the physics of a certified set, upgrades,
 backups, access and the console. No drill yet judges the outputs in force while a fault lasts, so only unit tests guard the first two fixes.
+
+## A model's audit of the changes since `22fb6b9`
+
+The auditor wrote none of the code that it judged, but for the two fixes marked below.
+
+| further promise | source | check |
+| --- | --- | --- |
+| A standby that has only fetched summaries can publish, and a packed schedule keeps every bit on a replica that copied it | scheduler.md, promise 4 | `standby` |
+| A coarse summary that an early gate names can be verified, after a kill too | area.md | `early`, on sample and strained areas |
+| The last of several files is the one in force, however they arrive | area.md | `bursts` |
+| A cycle that goes on from the last one's work rests on the newest input | area.md | `onward` |
+| A search by looser flows gives no output that breaks a limit | area.md, summaries.md | The drill's replay, and `referee safety` |
+| What 0.1.0 stored still opens, and its proofs still check | the changelog | The upgrade below, and 101 of its summaries |
+
+| finding | cause | fix |
+| --- | --- | --- |
+| A new scheduler couldn't have published to old replicas, which the upgrade steps asked for | Packed schedules. Found by reading | Schedulers are upgraded with the replicas |
+| `check` refused 4 of 101 summaries from 0.1.0 | A second allowance for rounding in the outer bound | It is gone, and evidence 4 has a slack of 10⁻⁵ of the polygon's size |
+| It then still refused 3 of 354 archives, which share one period | One facet in 11,700 periods was 1.3 kVA tighter than the fresh bound. No other was over 0.1 kVA. Why the two searches parted is not known | A careful pass is aimed at such a facet. The auditor's, with the slack unchanged |
+| The default drill reported a lower bound of −1,816,750 for a cost of 156,878, in 5 of 26 cycles | The solve ended with only its floor | Fixed in the optimiser: 0 of 16 cycles |
+| `explain --cycle 1` said that no gate from cycle 1 on had put an area on fallback, when later ones had | It had looked at one cycle | It says so. The auditor's |
+
+The Python checker raised seven alarms in two bad-input drills, and was wrong: it knew neither `heal` nor a `clock` event aimed at
+`leader`. Its own scenarios have neither. It now reads both, which a separate review found as strict. The records were judged again, not played again.
+
+| changed test | verdict |
+| --- | --- |
+| The fault tests of the drill, registry, scheduler and simulation | Unchanged. A drill whose gates all wait now makes a coarse summary only for a full one of over a minute, so `early` covers those |
+| An area's turns and pace | As strict. Claims rank by time in place of buses, and their leases can't lapse in a slow test. The rule for more threads changed, and its test with it |
+| `each_role_may_make_exactly_the_documented_calls` | The same assertion, read from a table that is now by role. The auditor made this change |
+| `classes.rs`, `steadiness.rs` and `processors.rs`, which are no fault tests | The same limit in MW; an exact count of threads in place of a range; two more kinds of area |
+
+### The pass after the last fixes, at `de5dbab`
+
+Each was played once on the release build, on two to four cores of a busy machine.
+
+| what | seeds | count | findings |
+| --- | --- | --- | --- |
+| All 21 scenarios with 4 to 96 areas, and ten generated drills with 10 to 48 realistic areas, five of them with bad input | 13,001 to 13,047 | 34 drills, 26,726 calls, 270 schedules, 6,729 sets of outputs | none |
+| The simulation, plain and with bad input | 200 from 13,000,000 and 100 from 13,100,000 | 3,122 schedules | none |
+| The exchange of 0.1.0's deployment guide, with eight areas, upgraded while it ran. A replica was killed as it started, and then each lost its disk | | 41 schedules audited, 16 of them 0.1.0's | none |
+| `reprove` on the archives of two such upgrades, and `check` on summaries from 0.1.0 | | 732 and 101 | none |
+| `check` with AVX2 and with no vectors, of full and coarse summaries made with AVX-512 | | 144 | none |
+| `referee safety --series 4` on 15 sample, strained and hard areas, with real and ample stores | | 24,384 points | none. A 16th area has no feasible day, and is refused |
+
+The same drills and simulation at `584c8ec`, on seeds from 12,001 and 12,000,000, broke no promise either. On generated fleets the Python checker
+judges the seven promises, the formats and the replicas' disks, and leaves the rest to the drill's own.
+
+**Still seen:** on the audit's three-bus grid with 24 sample areas, which is overloaded on plan, most solves end `Stopped`, within 1.2% of their bound.
+Under early gates a few had a bound over 10% below the cost. At `22fb6b9` some ended so too.
+
+**Not checked:** 380 areas, several machines, gates on a real quarter-hour and so an area's forecast of the gate, inputs on a network file system,
+coverage, restoring a backup, access rules beyond their test, and outputs while a fault lasts.
