@@ -29,6 +29,21 @@ pub fn replace(path: &Path, bytes: impl AsRef<[u8]>) -> Result<()> {
     written.with_context(name(path))
 }
 
+/// The same, and it outlasts a power cut.
+pub fn replace_durably(path: &Path, bytes: impl AsRef<[u8]>) -> Result<()> {
+    let draft = path.with_added_extension("new");
+    fs::write(&draft, bytes).with_context(name(path))?;
+    sync(&draft)?;
+    fs::rename(&draft, path).with_context(name(path))?;
+    sync(path)
+}
+
+/// Syncs a file, and its name.
+pub fn sync(path: &Path) -> Result<()> {
+    let sync = |path: &Path| File::open(path)?.sync_all();
+    (path.ancestors().take(2).try_for_each(sync)).with_context(name(path))
+}
+
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
     let mut file = BufWriter::new(File::create(path).with_context(name(path))?);
     serde_json::to_writer(&mut file, value).with_context(name(path))?;

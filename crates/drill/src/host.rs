@@ -155,7 +155,10 @@ impl Host {
                 (input.join(name), grid::read_file(new)?)
             }
         };
-        files::replace(&file, bytes)
+        match self.layout.is_durable {
+            true => files::replace_durably(&file, bytes),
+            false => files::replace(&file, bytes),
+        }
     }
 
     pub fn corrupt(&self, replica: Node) -> Result<()> {

@@ -57,6 +57,9 @@ pub trait Addresses: Sync {
 pub struct Layout {
     pub root: PathBuf,
     pub fleet: Fleet,
+    /// Whether the machine may lose power, so that inputs and records must be synced. What the
+    /// processes store is left to them.
+    pub is_durable: bool,
 }
 
 /// Empties `root` of an earlier drill, and keeps others out until the returned file is closed.
@@ -82,7 +85,11 @@ pub fn claim(root: &Path) -> Result<File> {
 impl Layout {
     pub fn new(root: &Path, fleet: Fleet) -> Result<Self> {
         let root = std::path::absolute(root).with_context(files::name(root))?;
-        Ok(Self { root, fleet })
+        Ok(Self {
+            root,
+            fleet,
+            is_durable: false,
+        })
     }
 
     pub fn evidence(&self) -> promises::Folder {
@@ -145,6 +152,7 @@ impl Layout {
             replicas: replicas.to_vec(),
             identity: Credentials(folder.join(KEYS)),
             history: Some(self.own_history()),
+            sync_history: self.is_durable,
         }
     }
 
@@ -159,6 +167,7 @@ impl Layout {
             replicas: addresses.replicas(None),
             identity: Credentials(KEYS.into()),
             history: None,
+            sync_history: false,
         };
         let config = toml::to_string(&BTreeMap::from([("registry", registry)]))?;
         files::replace(&self.admin_config(), config)?;
@@ -195,6 +204,7 @@ impl Layout {
             replicas,
             identity: Credentials(KEYS.into()),
             history: Some(format!("../../history/{}.jsonl", self.stem(node)).into()),
+            sync_history: self.is_durable,
         }
     }
 

@@ -97,7 +97,7 @@ pub async fn play(stage: Arc<Stage>, origin: Instant, last: Milestone) -> Result
     let (failures, mut failed) = mpsc::unbounded_channel();
     let mut player = Player {
         stage,
-        history: History::file(&layout.own_history(), "event")?.into(),
+        history: History::file(&layout.own_history(), "event", layout.is_durable)?.into(),
         failures,
         origin,
         gate: (open - 1, ready(()).boxed().shared()),

@@ -114,7 +114,10 @@ impl Spread {
         os::raise_open_file_limit()?;
         Ok(Self {
             placement: Placement::read(hosts, &fleet)?,
-            layout: Layout::new(root, fleet)?.into(),
+            layout: Arc::new(Layout {
+                is_durable: true,
+                ..Layout::new(root, fleet)?
+            }),
             options,
         })
     }
@@ -129,6 +132,18 @@ impl Spread {
     pub async fn run(&self, machine: &str) -> Result<()> {
         let host = self.host(machine)?;
         self.layout.copy_inputs(host.nodes())?;
+        for node in host
+            .nodes()
+            .filter(|node| !matches!(node, Node::Replica(_)))
+        {
+            let history = self.layout.history(node);
+            files::append(&history)?;
+            let inputs = files::list(&self.layout.folder(node).join(layout::INPUT));
+            inputs
+                .iter()
+                .chain([&history])
+                .try_for_each(|file| files::sync(file))?;
+        }
         let settings = plant::Settings {
             start: self.layout.fleet.start()?,
             charge_noise: self.options.charge_noise,

@@ -107,6 +107,7 @@ impl Cluster {
             replicas: self.members.iter().map(|it| it.address.clone()).collect(),
             identity: self.keys(identity),
             history: None,
+            sync_history: false,
         };
         Client::connect(&connection).unwrap().giving_up_after(LIMIT)
     }

@@ -83,6 +83,7 @@ impl Cluster {
             replicas: self.replicas.iter().map(|it| it.0.clone()).collect(),
             identity: self.issue("area:a"),
             history: None,
+            sync_history: false,
         };
         Client::connect(&connection).unwrap()
     }

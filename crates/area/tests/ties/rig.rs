@@ -208,6 +208,7 @@ impl Rig {
             replicas: Vec::new(),
             identity: Credentials("unused".into()),
             history: None,
+            sync_history: false,
         };
         let mut config = Config::new(folder.into(), folder.join("state"), unused);
         let tie = "t".into();

@@ -51,6 +51,7 @@ impl Flaw {
 /// Delivers files to one area's folder.
 pub struct Courier {
     folder: PathBuf,
+    is_durable: bool,
     /// Flaws overlap, so one may be listed twice.
     flaws: Vec<Flaw>,
     /// Each half-written file, and the rest of it.
@@ -58,8 +59,9 @@ pub struct Courier {
 }
 
 impl Courier {
-    pub fn new(folder: PathBuf) -> Self {
+    pub fn new(folder: PathBuf, is_durable: bool) -> Self {
         Self {
+            is_durable,
             folder,
             flaws: Vec::new(),
             unfinished: BTreeMap::new(),
@@ -112,6 +114,9 @@ impl Courier {
             return Ok(());
         }
         let path = self.folder.join(name);
+        if self.is_durable && self.flaws.is_empty() {
+            return files::replace_durably(&path, bytes);
+        }
         self.write(&path, bytes).with_context(files::name(&path))
     }
 

@@ -77,7 +77,7 @@ impl Site {
             own: Bank::new(start).into(),
             forecast: model.forecast.clone(),
             meter: Meter::new(exchange, branches),
-            courier: Courier::new(home.join(INPUT)),
+            courier: Courier::new(home.join(INPUT), layout.is_durable),
             delivered: None,
             told: Vec::new(),
             overruns: Vec::new(),
@@ -221,6 +221,15 @@ impl Site {
     /// Lets the period that the outputs are for pass. Only the last file says which a hold is for.
     fn follow(&mut self, plant: &Plant, has_all: bool) -> Result<()> {
         let folder = self.home.join(OUTPUTS);
+        // Outputs aren't synced, so a power cut may blank them until the area writes them again.
+        let is_blank = |name| fs::metadata(folder.join(name)).is_ok_and(|it| it.len() == 0);
+        if self.layout.is_durable
+            && ["setpoints.csv", "schedule.json", "now.csv"]
+                .into_iter()
+                .any(is_blank)
+        {
+            return Ok(());
+        }
         let setpoints = read_table(&folder.join("setpoints.csv"), &["time"], |row| {
             Ok((
                 row.time("time")?,

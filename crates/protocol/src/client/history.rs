@@ -20,13 +20,14 @@ pub struct History {
 
 impl History {
     /// Appends JSON lines to a file, which several processes may share.
-    pub fn file(path: &Path, name: &str) -> anyhow::Result<Self> {
+    pub fn file(path: &Path, name: &str, syncs: bool) -> anyhow::Result<Self> {
         let file = OpenOptions::new().create(true).append(true).open(path);
         let file = file.with_context(|| format!("can't open {}", path.display()))?;
         let prefix = format!("{name}-{:012x}", rand::random::<u64>() >> 16);
         Ok(Self::new(prefix, move |mut line| {
             line["at_ns"] = (Timestamp::now().as_nanosecond() as i64).into();
-            (&file).write_all(format!("{line}\n").as_bytes())
+            (&file).write_all(format!("{line}\n").as_bytes())?;
+            if syncs { file.sync_data() } else { Ok(()) }
         }))
     }
 

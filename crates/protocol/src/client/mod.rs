@@ -43,6 +43,10 @@ pub struct Connection {
     /// A file to record calls in.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub history: Option<PathBuf>,
+    /// Makes that record outlast a power cut. It is off since it costs each call two syncs. A drill on
+    /// several machines turns it on (`journal/many-machines.md`).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub sync_history: bool,
 }
 
 impl Connection {
@@ -59,6 +63,7 @@ impl Connection {
             replicas: connection.replicas,
             identity: Credentials(folder.join(connection.identity.0)),
             history: (connection.history).map(|file| folder.join(file)),
+            sync_history: connection.sync_history,
         })
     }
 }
@@ -87,7 +92,9 @@ impl Client {
         let transport = Arc::new(Vetted::new(connection)?);
         let name = connection.identity.holder()?.identity.name;
         let history = connection.history.as_ref();
-        let history = history.map(|path| History::file(path, &name)).transpose()?;
+        let history = history
+            .map(|path| History::file(path, &name, connection.sync_history))
+            .transpose()?;
         let addresses = connection.replicas.clone();
         Ok(Self::new(transport, addresses, history, rand::random()))
     }

@@ -105,6 +105,7 @@ impl Site {
             replicas: self.addresses(),
             identity: self.issue(role, name)?,
             history: None,
+            sync_history: false,
         })
     }
 

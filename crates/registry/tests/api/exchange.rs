@@ -120,6 +120,7 @@ impl Exchange {
             replicas: vec![self.address.clone()],
             identity,
             history: None,
+            sync_history: false,
         };
         let client = Client::connect(&connection).unwrap();
         client.giving_up_after(Duration::from_secs(60))

@@ -166,6 +166,7 @@ impl Rig {
                 .issue(&identity.parse().unwrap(), &folder)
                 .unwrap(),
             history: None,
+            sync_history: false,
         }
     }
 }

@@ -74,6 +74,7 @@ impl Rig {
             replicas: Vec::new(),
             identity: Credentials("unused".into()),
             history: None,
+            sync_history: false,
         };
         let mut config = Config::new(folder.path().into(), folder.path().join("state"), registry);
         config.archive = Some(folder.path().join("archive"));
