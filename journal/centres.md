@@ -65,7 +65,8 @@ outside the region. Its neighbours then looked hollow, and were dropped.
 ## Retries
 
 Stopping when two tries agree, and taking an incurable loss as usual at once, saved 3% of the proofs and lost 0.1%. Neither was kept.
-Allowing a try half of the usual loss saves a sixth of a strained area's proofs for 0.1%, and leaves its worst period as it was.
+Allowing a try half of the usual loss saved a sixth of the proofs for 0.1%, and seemed to leave the worst periods as they were. We kept it, until a fresh
+weak area had a coverage of 0.907. On the weakest networks a loss then excuses the next one: that area's worst period kept 0.90 of its outline with it, and 0.95 without. It went again.
 
 ## The time round the kernels
 

@@ -8,8 +8,6 @@
 const UNUSUAL: f64 = 0.3;
 /// Or this many times what periods usually differ by, if that is more. So few are tried again on any network.
 const SPREADS: f64 = 1.5;
-/// Or this share of what they usually lose beyond the tolerance. Where that is much, tries gain little.
-const OF_USUAL_LOSS: f64 = 0.5;
 /// With each further try it may lose this many tolerances more, so only deep losses get many.
 const EASING: f64 = 0.1;
 /// A try that gains fewer tolerances than this is in vain.
@@ -48,10 +46,7 @@ pub struct Tries {
 impl Tries {
     /// Starts from a first try that `kept` so much.
     pub fn new(kept: f64, usual: Option<Usual>, tolerance: f64, is_cold: bool) -> Self {
-        let least = |Usual { kept, spread }| {
-            let of_loss = OF_USUAL_LOSS * (1.0 - kept - tolerance);
-            kept - (UNUSUAL * tolerance).max(SPREADS * spread).max(of_loss)
-        };
+        let least = |it: Usual| it.kept - (UNUSUAL * tolerance).max(SPREADS * it.spread);
         Self {
             usual,
             tolerance,
