@@ -84,6 +84,9 @@ the whole, so we didn't reorder the walk.
 
 ## What is left
 
-a187's plants could raise its voltages far past any limit, and no centre has safe spokes there. It keeps 0.93 on average, and 0.74 to 0.9 in
-its first seven hours. Only the pulls and the poles need spokes. A proof without them would have to tell the tracer each witness's shortfall, so that
+a187's plants could raise its voltages far past any limit, and no centre has safe spokes there. It keeps 0.93 on average. Its worst period keeps 0.84 with
+ample energy, and kept 0.74 with its real stores in one run. Only the pulls and the poles need spokes. A proof without them would have to tell the tracer each witness's shortfall, so that
 a margin takes the pull's place.
+
+The referee's simplex solver left a set by 10⁻⁶ in one of about 870 series, and by over 10⁻⁸ in a few more. That tail is about five times as large as before the poles ran at their
+present pace. Pole weights on a lattice 4 or 16 times as coarse were no better.
