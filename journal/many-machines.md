@@ -27,9 +27,11 @@ replicas on three sites. [The figures](../docs/figures/many-machines.md) are of 
 
 Power loss on replicas, cut sites, one-way cuts, lost packets, slow disks and wiped or replaced replicas have broken no promise in any run.
 
-The last run also cut the power of an operator and of a scheduler, for the first time, and **it fails**. The drill's inputs, its plant's state and the
+One run also cut the power of an operator and of a scheduler, for the first time, and **it failed**, with 514 findings. The drill's inputs, its plant's state and the
 clients' records are all unsynced, and came back empty. The processes refused to start on empty inputs, and `spread` gave up on them. With the inputs put back by hand, the
-scheduler started, but the operator's `spread` then stopped on an empty JSON file. It was not run again. All three must be synced first, and the same faults then played.
+scheduler started, but the operator's `spread` then stopped on an empty JSON file. `spread` now syncs inputs and records, and its plant skips outputs that a power cut has blanked. A model that didn't write that change checked it, and played the
+faults again. That run passed. Its plan was rebuilt from the logs, so some targets and durations differ. The lost site cost 0.7 s in the first run, and two deaf replicas 1.7 s for the whole gate; we don't know why
+both took longer in the second. The notes of when outputs were written are still unsynced, so that one timing is wrong after a power cut.
 An area on a real machine would stay down in the same way until its control system delivered its inputs again.
 
 ## Found beside the runs
