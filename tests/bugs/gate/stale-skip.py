@@ -1,0 +1,55 @@
+#!/usr/bin/env python3
+"""The registry goes down just after a gate, and is back 16 minutes later. The scheduler runs throughout.
+
+The minutes pass by moving every process's clock together. --control restarts the scheduler with the registry.
+"""
+
+import time
+
+from lib import CONTROL, Cluster, Stuck, expect, main, unix
+
+
+def check():
+    cluster = Cluster(areas=4, scheduler_config="[clock]\npublish_within_s = 5")
+    scheduler, due = cluster.schedulers[0], cluster.first_start - 300
+    for name in cluster.replicas + [scheduler]:
+        cluster.shift_clock(name, 0)
+    cluster.stop(*cluster.replicas)
+    cluster.start(*cluster.replicas)
+    # A hard day takes about a second to solve, which leaves time to kill the replicas in.
+    cluster.deliver(
+        scheduler, "outages.csv", "element,row,from,until\ngenerator,2,,\ngenerator,4,,\n"
+    )
+    expect("the registry", cluster.cycle)
+    cluster.go_live([scheduler])
+
+    def set_clocks(now):
+        for name in cluster.replicas + [scheduler]:
+            cluster.shift_clock(name, now - time.time())
+
+    set_clocks(due - 20)
+    time.sleep(2.5)
+    cluster.close()
+    time.sleep(0.15)
+    cluster.stop(*cluster.replicas)
+    time.sleep(8)
+    if CONTROL:
+        cluster.stop(scheduler)
+    set_clocks(due + 16 * 60)
+    cluster.start(*cluster.replicas, *([scheduler] if CONTROL else []))
+    if expect("cycle 1 to end", lambda: cluster.ended(1)).HasField("schedule"):
+        raise Stuck("the schedule was published before the outage")
+    time.sleep(6)
+    if not (ended := cluster.ended(2)):
+        return (
+            True,
+            f"one skip, to a gate {unix(cluster.cycle().start) - 300 - due - 16 * 60:.0f} s ahead",
+        )
+    open_s = unix(ended.cycle.closed_at) - unix(ended.cycle.opened_at)
+    return (
+        False,
+        f"after the skip the next gate stood open for {open_s:.2f} s, and put {ended.schedule.on_fallback} of 4 healthy areas on fallback",
+    )
+
+
+main(check)

@@ -1,0 +1,44 @@
+#!/usr/bin/env python3
+"""Two regulated busbars, each at its own voltage within the band and each with the dispatch for that voltage, must make the exchange.
+
+In the control they have the same voltage.
+"""
+
+from lib import *
+
+BAND = [1.0, 1.04]
+
+
+def test(folder, is_control):
+    s = town(
+        [battery("far", 4, 8, 3, 400), battery("near", 3, 4, 3, 400)],
+        {"interface_voltage_pu": BAND, "regulated_substation": True},
+        periods=1,
+    )
+    s["buses"] = [[0.0, 0.0, 0.9, 1.1]] * 3 + [[0.0, 0.0, 0.96, 1.06]]
+    s["branches"] = [[1, busbar, 0.01, 0.3, 0.0, 40.0, 1.0, 0.0] for busbar in (2, 3)] + [
+        [2, 4, 1.0, 0.6, 0.0, 10.0, 0.0, 0.0]
+    ]
+    summary, model, worst = certified(s, folder), Model(s), (0, "")
+    sections = np.array([[0, 1, 0, 1], [0, 0, 1, 0]])
+    for angle in np.radians(np.arange(0, 360, 30)):
+        series = summary.series(summary.extreme(np.exp([1j * angle])))
+        made = {}
+        for v in BAND:
+            outputs, text = dispatch(model, folder / "area", folder / "summary", series, v)
+            if outputs is None:
+                raise NoVerdict(text)
+            made[v] = model.flow((model.fixed + outputs @ model.C) * sections, v)[2]
+        for one, other in zip(BAND, BAND if is_control else BAND[::-1]):
+            miss = abs(made[one][0] + made[other][1] - series[0])
+            worst = max(
+                worst,
+                (
+                    miss,
+                    f"with the busbars at {one} and {other} pu, the certified {series[0]:.2f} MVA is missed by {miss:.4f} MVA",
+                ),
+            )
+    return worst[0] > 1.001e-3 + summary.tolerance[0], worst[1]
+
+
+main(test)

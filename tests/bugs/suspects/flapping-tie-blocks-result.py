@@ -1,0 +1,43 @@
+#!/usr/bin/env python3
+"""A neighbour's tie contact chatters, so its ties.csv changes five times a second. The area is 100 ms from the registry.
+
+--control has one switch only.
+"""
+
+import threading
+import time
+
+from lib import CONTROL, Cluster, Link, calls, main, until
+
+
+def check():
+    cluster = Cluster()
+    area, neighbour = cluster.areas
+    cluster.configure_area(area, ports=[Link(port, 0.1).port for port in cluster.ports.values()])
+    cluster.go_live()
+    over = threading.Event()
+
+    def chatter():
+        for count in range(1 if CONTROL else 10**6):
+            cluster.switch(neighbour, "t001", (neighbour, area)[count % 2], time.time())
+            if over.wait(0.2):
+                return
+
+    threading.Thread(target=chatter, daemon=True).start()
+    try:
+        time.sleep(1)
+        cycles = []
+        for _ in range(3):
+            cycles.append(cluster.gate())
+            until(lambda: cycles[-1] not in cluster.view(area).owed, 12)
+        request = calls.ListReportsRequest(span=calls.Span(first_cycle=1, limit=100), area=area)
+        reported = [
+            it.cycle for it in cluster.admin.call("ListReports", request, calls.Reports).items
+        ]
+    finally:
+        over.set()
+    line = f"{area} reported {len(reported)} of {len(cycles)} schedules in time, with {cluster.view(area).ties['t001'].revision} switches"
+    return len(reported) == len(cycles), line
+
+
+main(check)
