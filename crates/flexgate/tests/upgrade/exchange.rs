@@ -8,10 +8,11 @@ use std::time::{Duration, Instant};
 use ledger::{Overview, Verdict};
 use protocol::pki::Authority;
 use protocol::{Client, Connection, Span};
+use rstest::rstest;
 use summary::{Basis, Digest, Quality};
 use tokio::net::TcpSocket;
 
-use crate::stored::{HISTORY, Stored};
+use crate::stored::{FIRST, Release, SECOND, Stored};
 
 const AREAS: [&str; 2] = ["east", "west"];
 /// It was open when the files were saved, with a full summary of each area.
@@ -143,10 +144,10 @@ impl Exchange {
 
     async fn assert_whole(&self) {
         let history = self.history().await;
-        for (found, stored) in history.lines().zip(HISTORY.lines()) {
+        for (found, stored) in history.lines().zip(self.stored.history.lines()) {
             assert_eq!(found, stored);
         }
-        assert_eq!(history.lines().count(), HISTORY.lines().count());
+        assert_eq!(history.lines().count(), self.stored.history.lines().count());
         for (_, id) in self.stored.schedules() {
             let said = self.stored.succeed(&format!("audit {id} --timeout 120"));
             assert!(said.contains("meet every facet and link"), "{said}");
@@ -250,9 +251,12 @@ async fn carry_on(stored: Stored) -> Exchange {
     exchange
 }
 
+#[rstest]
 #[tokio::test]
-async fn an_old_exchange_carries_on_and_its_history_outlives_a_restart_and_a_wipe() {
-    let mut exchange = carry_on(Stored::unpack()).await;
+async fn an_old_exchange_carries_on_and_its_history_outlives_a_restart_and_a_wipe(
+    #[values(FIRST, SECOND)] release: Release,
+) {
+    let mut exchange = carry_on(Stored::unpack(release)).await;
     exchange.stop();
     fs::remove_dir_all(exchange.stored.path("registry-3/state")).unwrap();
     exchange.run_replicas();
@@ -269,9 +273,10 @@ async fn an_old_exchange_carries_on_and_its_history_outlives_a_restart_and_a_wip
     }
 }
 
+#[rstest]
 #[tokio::test]
-async fn an_old_backup_restores_and_takes_a_later_one() {
-    let stored = Stored::unpack();
+async fn an_old_backup_restores_and_takes_a_later_one(#[values(FIRST, SECOND)] release: Release) {
+    let stored = Stored::unpack(release);
     for n in 1..=3 {
         fs::remove_dir_all(stored.path(&format!("registry-{n}/state"))).unwrap();
         stored.succeed(&format!("admin restore backup registry-{n}/state"));

@@ -2,35 +2,38 @@
 
 use grid::table::Table;
 use grid::{Area, Complex, Conditions};
+use rstest::rstest;
 
-use crate::stored::{HISTORY, Stored};
+use crate::stored::{FIRST, Release, SECOND, Stored};
 
-#[test]
-fn an_old_summary_folder_is_proved_again() {
-    let said = Stored::unpack().succeed("check east/input --summary summarized");
+#[rstest]
+fn an_old_summary_folder_is_proved_again(#[values(FIRST, SECOND)] release: Release) {
+    let said = Stored::unpack(release).succeed("check east/input --summary summarized");
     assert!(said.contains("full summary of east: 8 periods"), "{said}");
 }
 
 /// There a fresh proof has least to spare over the old one.
-#[test]
-fn old_summaries_of_street_grids_are_proved_again() {
-    let stored = Stored::street_grids();
+#[rstest]
+fn old_summaries_of_street_grids_are_proved_again(#[values(FIRST, SECOND)] release: Release) {
+    let stored = Stored::street_grids(release);
     for area in ["plain", "doubted"] {
         let said = stored.succeed(&format!("check {area} --summary {area}/summarized"));
         assert!(said.contains("Proved the full summary"), "{said}");
     }
 }
 
-#[test]
-fn an_old_summary_folder_is_drawn() {
-    let stored = Stored::unpack();
+#[rstest]
+fn an_old_summary_folder_is_drawn(#[values(FIRST, SECOND)] release: Release) {
+    let stored = Stored::unpack(release);
     stored.succeed("plot summarized/summary.json --out plot.svg");
     assert!(stored.read("plot.svg").contains("<svg"));
 }
 
-#[test]
-fn an_old_summary_folder_gives_outputs_that_make_the_exchange() {
-    let stored = Stored::unpack();
+#[rstest]
+fn an_old_summary_folder_gives_outputs_that_make_the_exchange(
+    #[values(FIRST, SECOND)] release: Release,
+) {
+    let stored = Stored::unpack(release);
     stored.succeed(
         "dispatch east/input --summary summarized --setpoints setpoints.csv --out new.csv",
     );
@@ -55,9 +58,9 @@ fn an_old_summary_folder_gives_outputs_that_make_the_exchange() {
     }
 }
 
-#[test]
-fn old_evidence_audits_with_the_old_proof() {
-    let stored = Stored::unpack();
+#[rstest]
+fn old_evidence_audits_with_the_old_proof(#[values(FIRST, SECOND)] release: Release) {
+    let stored = Stored::unpack(release);
     for (cycle, id) in stored.schedules() {
         let Some(areas) = [(3, 1), (16, 2)].iter().find(|it| it.0 == cycle) else {
             continue;
@@ -76,12 +79,14 @@ fn old_evidence_audits_with_the_old_proof() {
     }
 }
 
-#[test]
-fn an_old_archive_proves_every_summary_that_a_schedule_named() {
-    let stored = Stored::unpack();
+#[rstest]
+fn an_old_archive_proves_every_summary_that_a_schedule_named(
+    #[values(FIRST, SECOND)] release: Release,
+) {
+    let stored = Stored::unpack(release);
     for (cycle, _) in stored.schedules() {
         let named = format!("part {cycle} east ");
-        let line = HISTORY.lines().find(|line| line.starts_with(&named));
+        let line = stored.history.lines().find(|line| line.starts_with(&named));
         let digest = line.unwrap().split(' ').nth(4).unwrap();
         let said = stored.succeed(&format!("reprove east/archive/cycle-{cycle}.proof"));
         assert!(said.contains(&format!("digest {digest}")), "{said}");

@@ -6,33 +6,60 @@ use std::process::Command;
 
 use tempfile::TempDir;
 
-pub struct Stored(TempDir);
+/// What one release left behind.
+pub struct Release {
+    stored: &'static [u8],
+    street_grids: &'static [u8],
+    /// What that release itself read from the stored exchange: one line a record.
+    history: &'static str,
+}
+
+macro_rules! release {
+    ($commit:literal) => {
+        Release {
+            stored: include_bytes!(concat!($commit, "/stored.tar.xz")),
+            street_grids: include_bytes!(concat!($commit, "/street-grids.tar.xz")),
+            history: include_str!(concat!($commit, "/history.txt")),
+        }
+    };
+}
+
+pub const FIRST: Release = release!("fc1ba1d");
+pub const SECOND: Release = release!("0e0760a");
+
+pub struct Stored {
+    folder: TempDir,
+    pub history: &'static str,
+}
 
 impl Stored {
-    pub fn unpack() -> Self {
-        Self::of(include_bytes!("fc1ba1d/stored.tar.xz"))
+    pub fn unpack(release: Release) -> Self {
+        Self::of(release.stored, release.history)
     }
 
     /// Two generated areas, `plain` and `doubted`. Each has what that release's `summarize --periods 1`
     /// wrote, in `summarized`.
-    pub fn street_grids() -> Self {
-        Self::of(include_bytes!("fc1ba1d/street-grids.tar.xz"))
+    pub fn street_grids(release: Release) -> Self {
+        Self::of(release.street_grids, "")
     }
 
     /// Every file gets the present time, so no input is past its age limit.
-    fn of(archive: &[u8]) -> Self {
-        let stored = Self(TempDir::new().unwrap());
+    fn of(archive: &[u8], history: &'static str) -> Self {
+        let stored = Self {
+            folder: TempDir::new().unwrap(),
+            history,
+        };
         let packed = stored.path("stored.tar.xz");
         fs::write(&packed, archive).unwrap();
         let mut tar = Command::new("tar");
         tar.args(["--extract", "--touch", "--no-same-owner", "--file"]);
-        let status = tar.arg(packed).current_dir(&stored.0).status();
+        let status = tar.arg(packed).current_dir(&stored.folder).status();
         assert!(status.unwrap().success());
         stored
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
-        self.0.path().join(name)
+        self.folder.path().join(name)
     }
 
     pub fn read(&self, name: &str) -> String {
@@ -50,7 +77,7 @@ impl Stored {
 
     pub fn command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_flexgate"));
-        command.args(arguments.split(' ')).current_dir(&self.0);
+        command.args(arguments.split(' ')).current_dir(&self.folder);
         command
     }
 
@@ -64,6 +91,3 @@ impl Stored {
         stdout
     }
 }
-
-/// What was read from the stored exchange by the release that stored it: one line a record.
-pub const HISTORY: &str = include_str!("fc1ba1d/history.txt");
