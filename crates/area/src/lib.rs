@@ -13,10 +13,12 @@ mod station;
 mod status;
 mod turns;
 
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
-use anyhow::ensure;
+use anyhow::{anyhow, ensure};
 use disk::RealDisk;
+use futures::FutureExt;
 use grid::Day;
 use ledger::AreaView;
 use protocol::{Client, Role};
@@ -28,8 +30,12 @@ use station::Station;
 pub use status::{Alarm, Saved, Status, status_path};
 pub use turns::pass_over;
 
-/// Runs one area. It returns only when the area must stop.
+/// Runs one area. It returns only when the area must stop, and then its outputs are withdrawn.
 pub fn run(config: Config) -> anyhow::Result<()> {
+    start(&config).inspect_err(|cause| station::stop_early(&config, &format!("{cause:#}")))
+}
+
+fn start(config: &Config) -> anyhow::Result<()> {
     let identity = config.registry.identity.holder()?.identity;
     ensure!(
         identity.role == Role::Area,
@@ -46,7 +52,7 @@ pub fn run(config: Config) -> anyhow::Result<()> {
         .build()?;
     let stopped = runtime.block_on(async {
         let client = Client::connect(&config.registry)?;
-        serve(&identity.name, &client, &config).await
+        serve(&identity.name, &client, config).await
     });
     runtime.shutdown_background();
     stopped
@@ -63,9 +69,14 @@ pub fn present_day(config: &Config, view: &AreaView) -> anyhow::Result<Arc<Day>>
 pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Result<()> {
     let disk = Arc::new(RealDisk::open(&config.state)?);
     let station = Station::open(area, config)?;
-    api::start(config, &station).await?;
-    tokio::select! {
-        Err(stop) = agent::run(area, client, disk, &station, config.coarse) => Err(stop.into()),
-        never = station.keep_up(client) => match never {},
-    }
+    let work = async {
+        api::start(config, &station).await?;
+        tokio::select! {
+            Err(stop) = agent::run(area, client, disk, &station, config.coarse) => Err(stop.into()),
+            never = station.keep_up(client) => match never {},
+        }
+    };
+    let stopped = AssertUnwindSafe(work).catch_unwind().await;
+    let stopped = stopped.unwrap_or_else(|_| Err(anyhow!("one of its tasks has crashed")));
+    stopped.inspect_err(|cause| station.stop(&format!("{cause:#}")))
 }

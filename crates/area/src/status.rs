@@ -79,6 +79,22 @@ impl fmt::Display for Alarm {
 }
 
 impl Status {
+    pub(crate) fn fresh() -> Self {
+        Self {
+            format: 1,
+            pid: std::process::id(),
+            ..Self::default()
+        }
+    }
+
+    /// Not synced: it describes a running process, so it means nothing after a crash.
+    pub(crate) fn write(&self, state: &Path) -> std::io::Result<()> {
+        let path = status_path(state);
+        let draft = path.with_extension("draft");
+        std::fs::write(&draft, serde_json::to_vec_pretty(self)?)?;
+        std::fs::rename(draft, path)
+    }
+
     /// Why the devices may not be following the schedule that passed.
     pub(crate) fn danger(&self) -> Option<String> {
         let alarm = self.alarm.as_ref().map(Alarm::to_string);

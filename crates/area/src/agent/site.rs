@@ -25,7 +25,16 @@ pub struct Setting {
     pub dispute: Option<String>,
     /// When the open gate is due, if gates keep to the clock.
     pub gate: Option<Timestamp>,
+    /// Whether the periods pass by the clock. A trial's pass in its forecast's time.
+    pub is_live: bool,
+    /// When each tie that has switched last did.
+    pub switches: BTreeMap<String, Timestamp>,
+    /// The last cycle with a result, and the earliest that its outputs can have been followed.
+    pub reported: Option<(u64, Timestamp)>,
 }
+
+/// A cycle that opens further than this from its first period is a trial's.
+const LIVE_WITHIN: SignedDuration = SignedDuration::from_hours(24);
 
 impl Setting {
     /// For the present cycle.
@@ -40,6 +49,19 @@ impl Setting {
             switched_at: view.ties.values().map(|tie| tie.switched_at).max(),
             dispute: disputed.map(|(id, tie)| tie.dispute(id)),
             gate: (view.last_ended.as_ref()).and_then(|it| next_gate(&it.cycle, view.cycle.start)),
+            is_live: view.cycle.start.duration_since(view.cycle.opened_at).abs() < LIVE_WITHIN,
+            switches: (view.ties.iter())
+                .filter(|(_, tie)| tie.switched_at > Timestamp::UNIX_EPOCH)
+                .map(|(id, tie)| (id.clone(), tie.switched_at))
+                .collect(),
+            reported: view.status.last_report.as_ref().map(|report| {
+                let from = match &view.last_ended {
+                    _ if report.verification.verdict == Verdict::Unverifiable => Timestamp::MAX,
+                    Some(ended) if ended.cycle.number == report.cycle => ended.cycle.start,
+                    _ => Timestamp::MIN,
+                };
+                (report.cycle, from)
+            }),
         }
     }
 }

@@ -3,6 +3,7 @@
 mod aim;
 mod charge;
 mod effort;
+mod exit;
 mod followed;
 mod inputs;
 mod meter;
@@ -35,6 +36,7 @@ use tokio::sync::{Notify, oneshot, watch};
 use crate::agent::{Files, Input, Pass, Progress, Proof, Rejection, Setting, Site};
 use crate::turns::{Claim, Urgency};
 use crate::{Config, Status};
+pub use exit::stop_early;
 use followed::Followed;
 use orders::Orders;
 use solver::Solver;
@@ -50,6 +52,8 @@ pub struct Station {
     config: Config,
     state: RealDisk,
     outputs: PathBuf,
+    share: exit::Share,
+    is_stopped: AtomicBool,
     opened: Instant,
     solver: Arc<Solver>,
     changes: watch::Sender<()>,
@@ -77,22 +81,18 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 impl Station {
     pub fn open(area: &str, config: &Config) -> anyhow::Result<Arc<Self>> {
         let (area, ties) = (area.to_owned(), config.ties.clone());
-        let outputs = config.outputs.clone();
-        let outputs = outputs.unwrap_or_else(|| config.state.join("outputs"));
+        let outputs = exit::outputs_folder(config);
         let state = RealDisk::open(&config.state)?;
-        let status = Status {
-            format: 1,
-            pid: std::process::id(),
-            ..Status::default()
-        };
         RealDisk::open(&outputs)?;
         let solver = Solver::new(config);
         Ok(Arc::new(Self {
             area: area.clone(),
             inbox: Inbox::open(config.folder.clone(), inputs::Reader { area, ties }),
-            status: watch::Sender::new(status),
+            status: watch::Sender::new(Status::fresh()),
             instructed: watch::Sender::new(()),
             config: config.clone(),
+            share: exit::Share::take(&outputs)?,
+            is_stopped: false.into(),
             outputs,
             opened: Instant::now(),
             orders: Mutex::new(Orders::load(&state, &solver.pages).map(Arc::new)),

@@ -54,6 +54,9 @@ impl Station {
     /// Brings the aims, the alarm and the files of single periods up to date. It blocks.
     pub(super) fn steer(&self) -> io::Result<Option<(Arc<Orders>, Arc<Aim>)>> {
         let Steering { newest, running } = &mut *lock(&self.steering);
+        if self.is_stopped.load(SeqCst) {
+            return Ok(None);
+        }
         let (orders, ties) = (lock(&self.orders).clone(), lock(&self.ties).clone());
         let (Some(orders), Some(ties)) = (orders, ties) else {
             self.withdraw_unguarded()?;

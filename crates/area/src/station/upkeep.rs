@@ -132,20 +132,14 @@ impl Station {
         }
     }
 
-    /// Not synced: it describes a running process, so it means nothing after a crash.
     async fn write_status(self: &Arc<Self>) -> Infallible {
         let mut statuses = self.status.subscribe();
         let mut written = None;
         loop {
             let status = statuses.borrow_and_update().clone();
             if written.as_ref() != Some(&status) {
-                let json = serde_json::to_vec_pretty(&status).expect("a status is plain data");
-                let write = self.blocking(move |station| {
-                    let path = crate::status_path(&station.config.state);
-                    let draft = path.with_extension("draft");
-                    std::fs::write(&draft, json)?;
-                    std::fs::rename(draft, path)
-                });
+                let copy = status.clone();
+                let write = self.blocking(move |station| copy.write(&station.config.state));
                 if let Err(error) = write.await {
                     tracing::warn!(%error, "the status could not be written");
                     sleep(TICK).await;

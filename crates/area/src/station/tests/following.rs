@@ -243,3 +243,16 @@ fn the_checker_refuses_outputs_that_do_not_hold_a_fallback() {
     assert_eq!(cause(0.5, 0.5, -0.5), "the energy limit of shed");
     assert!(cause(2.0, 0.3, -1.8).contains("branch"));
 }
+
+#[tokio::test]
+async fn an_area_that_stops_withdraws_its_outputs_unless_a_twin_keeps_them() {
+    let rig = Rig::with_readings();
+    rig.pass(-2.0).await;
+    stop_early(&rig.station.config, "its port is taken");
+    assert_near(&given(&rig, "now.csv"), &[2.5]);
+    rig.station.stop("it is revoked");
+    rig.put("profiles.csv", &forecast([0.9; 4]));
+    rig.guard();
+    assert!(given(&rig, "now.csv").is_empty() && given(&rig, "devices.csv").is_empty());
+    assert!(rig.read("state/status.json").contains("it is revoked"));
+}

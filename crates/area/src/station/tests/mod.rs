@@ -52,6 +52,9 @@ fn setting(later: i32) -> Setting {
         switched_at: None,
         dispute: None,
         gate: None,
+        is_live: false,
+        switches: Default::default(),
+        reported: None,
     }
 }
 
