@@ -7,7 +7,7 @@ use std::{fs, io};
 use anyhow::{Context, ensure};
 use certificate::{Certified, Evidence};
 use disk::{Format, RealDisk};
-use grid::{AreaFiles, Conditions, Edition};
+use grid::{AreaFiles, Conditions, Standing};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use summary::{Digest, Summary};
@@ -82,7 +82,7 @@ pub(crate) fn keep(
 
 /// Proves an archived summary again, from the inputs archived with it. Also gives the digest by
 /// which a schedule names it.
-pub fn reprove(file: &Path) -> anyhow::Result<(Certified, Edition, Digest)> {
+pub fn reprove(file: &Path) -> anyhow::Result<(Certified, Standing, Digest)> {
     let name = file.display().to_string();
     let bytes = fs::read(file).with_context(|| name.clone())?;
     let private = Private::decode(&name, &bytes)?;
@@ -102,8 +102,11 @@ pub fn reprove(file: &Path) -> anyhow::Result<(Certified, Edition, Digest)> {
         "{name}: its pages are damaged, or not those that it names"
     );
     let summary = Summary::decode(&origin.summary)?;
-    let (certified, edition) = origin.files.prove_stored(&origin.conditions, |day| {
-        anyhow::Ok(certificate::check(day, summary.clone(), evidence.clone())?)
-    })?;
-    Ok((certified, edition, Digest::of(&origin.summary)))
+    let edition = evidence.edition();
+    let (certified, standing) = origin
+        .files
+        .prove_stored(edition, &origin.conditions, |day| {
+            anyhow::Ok(certificate::check(day, summary.clone(), evidence.clone())?)
+        })?;
+    Ok((certified, standing, Digest::of(&origin.summary)))
 }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use certificate::{Certified, Evidence};
-use grid::{Area, AreaFiles, Conditions, Day, Edition};
+use grid::{AreaFiles, Conditions, Day, Edition, Standing};
 use summary::Summary;
 
 pub const SUMMARY: &str = "summary.json";
@@ -21,18 +21,29 @@ pub struct Folders {
 }
 
 impl Folders {
-    /// The summary, with its area over the same periods. Nothing in it has been proved yet.
+    /// The summary, with its area over the same periods. It is proved only if an earlier release
+    /// made it and read the files otherwise, since its margins may then be too small.
     pub fn read(&self) -> anyhow::Result<(Day, Summary, Evidence)> {
         let (summary, evidence, conditions) = self.saved()?;
-        let day = Area::read(&self.area)?.day(&conditions)?;
+        let files = AreaFiles::read(&self.area)?;
+        let day = files.day_as(Edition::Current, &conditions)?;
         self.check_area(&day, &summary)?;
+        let is_same = |then: Day| then.digest() == day.digest();
+        if evidence.edition() < Edition::Current
+            && !(files.day_as(evidence.edition(), &conditions)).is_ok_and(is_same)
+        {
+            certificate::check(&day, summary.clone(), evidence.clone()).context(
+                "an earlier release made this summary, and read the area's files otherwise: \
+                 summarize the area again",
+            )?;
+        }
         Ok((day, summary, evidence))
     }
 
     /// Proves the summary again, for the files as the release that made it read them.
-    pub fn prove(&self) -> anyhow::Result<(Certified, Edition)> {
+    pub fn prove(&self) -> anyhow::Result<(Certified, Standing)> {
         let (summary, evidence, conditions) = self.saved()?;
-        AreaFiles::read(&self.area)?.prove_stored(&conditions, |day| {
+        AreaFiles::read(&self.area)?.prove_stored(evidence.edition(), &conditions, |day| {
             self.check_area(day, &summary)?;
             Ok(certificate::check(day, summary.clone(), evidence.clone())?)
         })
@@ -60,8 +71,8 @@ impl Folders {
 }
 
 /// Warns of a proof that holds only as an earlier release read the files.
-pub fn warn_of(edition: Edition) {
-    if let Some(caveat) = edition.caveat() {
+pub fn warn_of(standing: Standing) {
+    if let Some(caveat) = standing.caveat() {
         anstream::eprintln!("warning: {caveat}");
     }
 }

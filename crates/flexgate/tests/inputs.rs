@@ -106,7 +106,7 @@ fn a_summary_of_files_that_now_read_differently_still_checks_but_is_not_dispatch
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/first-reading");
     let (is_proved, said) = flexgate(&folder, "check area --summary saved");
     assert!(
-        is_proved && said.contains("as the first release read them"),
+        is_proved && said.contains("as an earlier release read them"),
         "{said}"
     );
     let (succeeded, said) = flexgate(
@@ -114,6 +114,23 @@ fn a_summary_of_files_that_now_read_differently_still_checks_but_is_not_dispatch
         "dispatch area --summary saved --setpoints x --out y",
     );
     assert!(!succeeded && said.contains("mpc.branch_currents"), "{said}");
+}
+
+#[test]
+fn check_refuses_a_summary_once_the_files_state_a_limit_that_it_passes() {
+    let folder = tempfile::tempdir().unwrap();
+    let run = |arguments: &str| flexgate(folder.path(), arguments);
+    assert!(run("generate --areas 1 --buses 40 --out fleet").0);
+    assert!(run("summarize fleet/areas/a001 --periods 1 --out saved").0);
+    let check = || run("check fleet/areas/a001 --summary saved");
+    assert!(check().0);
+    // The first release passed over the reference generator's limits.
+    let case = folder.path().join("fleet/areas/a001/network.m");
+    let limited = std::fs::read_to_string(&case).unwrap() + "mpc.gen(1, 9:10) = [0.01 -0.01];\n";
+    std::fs::write(case, limited).unwrap();
+    assert!(run("validate fleet/areas/a001").0);
+    let (is_proved, said) = check();
+    assert!(!is_proved, "{said}");
 }
 
 #[test]

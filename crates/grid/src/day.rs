@@ -6,7 +6,8 @@ use jiff::Timestamp;
 use serde::Serialize;
 
 use crate::{
-    Complex, ExchangeLimits, ForecastError, Kind, Network, PERIOD, PERIOD_HOURS, PowerFlow, Store,
+    Complex, Edition, ExchangeLimits, ForecastError, Kind, Network, PERIOD, PERIOD_HOURS,
+    PowerFlow, Store,
 };
 
 /// Loads and limits are kept as ratings and profiles, which are small, and [`Day::period`]
@@ -14,6 +15,8 @@ use crate::{
 #[derive(Clone, Debug)]
 pub struct Day {
     pub area: String,
+    /// How its files were read. It is no part of the digest.
+    pub edition: Edition,
     pub start: Timestamp,
     pub periods: usize,
     /// The lowest and highest interface voltage. They are equal where the area states no band.

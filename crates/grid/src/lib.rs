@@ -31,7 +31,7 @@ mod text;
 pub use area::{Area, AreaFiles, Conditions, DEVICE_COLUMNS, ForecastError, Settings, Survey};
 pub use day::{Day, Flexible, Period};
 pub use device::{Device, Kind, Profile};
-pub use edition::Edition;
+pub use edition::{Edition, Standing};
 pub use error::{Error, Problem, Result};
 pub use exchange::ExchangeLimits;
 pub use flow::{Entry, Factor, PowerFlow};

@@ -6,8 +6,6 @@ use super::Page;
 use crate::packed::Packed;
 use crate::{Corner, Edge, Frame, Triangulation};
 
-pub const VERSION: u8 = 4;
-
 /// Each corner was followed by its edges to both poles.
 type StoredTriangulation = (
     Vec<(Corner, [Edge; 2])>,

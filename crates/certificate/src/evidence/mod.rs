@@ -4,7 +4,7 @@ mod fourth;
 
 use std::path::Path;
 
-use grid::Day;
+use grid::{Day, Edition};
 use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteBuf, Bytes};
 use summary::Digest;
@@ -15,12 +15,18 @@ use crate::spool::{Blob, Saved};
 use crate::{Frame, Patterns, Rejected, Spool, Triangulation};
 
 const MAGIC: &[u8; 4] = b"FGEV";
-const VERSION: u8 = 5;
+/// Each version that can be read, with the meaning that its release gave to an area's files.
+const VERSIONS: [(u8, Edition); 3] = [
+    (4, Edition::First),
+    (5, Edition::Second),
+    (6, Edition::Current),
+];
 const DAMAGED: Rejected = Rejected::Unreadable("it is damaged");
 
 /// What an area needs to prove its summary again, and to follow setpoints within it.
 #[derive(Clone, Debug)]
 pub struct Evidence {
+    edition: Edition,
     pub(crate) summary: Digest,
     /// The id of each flexible device, and its index among the stores.
     pub(crate) devices: Vec<(String, Option<usize>)>,
@@ -79,6 +85,7 @@ impl Page {
 impl Evidence {
     pub(crate) fn new(day: &Day, summary: Digest, frame: &Frame, pages: Vec<Blob>) -> Self {
         Self {
+            edition: Edition::Current,
             summary,
             devices: day
                 .devices
@@ -90,9 +97,14 @@ impl Evidence {
         }
     }
 
+    /// How the release that made it read an area's files, and so by whose rules it is judged.
+    pub fn edition(&self) -> Edition {
+        self.edition
+    }
+
     /// Whether its proof held plants below their forecast, as that of version 4 did.
     pub(crate) fn is_held_firm(&self) -> bool {
-        self.patterns.is_none()
+        self.edition == Edition::First
     }
 
     /// Whether the day has the proof's devices, and as many periods.
@@ -149,11 +161,11 @@ impl Evidence {
     fn encode(&self, save: fn(&Blob) -> Option<Saved>) -> Result<Vec<u8>, Rejected> {
         let pages: Option<_> = self.pages.iter().map(save).collect();
         let stored: Stored = (self.summary, self.devices.clone(), pages.ok_or(DAMAGED)?);
+        let version = VERSIONS.iter().find(|it| it.1 == self.edition);
+        let header = [&MAGIC[..], &[version.expect("each edition has one").0]].concat();
         let bytes = match &self.patterns {
-            Some(patterns) => {
-                postcard::to_extend(&(stored, patterns), [&MAGIC[..], &[VERSION]].concat())
-            }
-            None => postcard::to_extend(&stored, [&MAGIC[..], &[fourth::VERSION]].concat()),
+            Some(patterns) => postcard::to_extend(&(stored, patterns), header),
+            None => postcard::to_extend(&stored, header),
         };
         let mut bytes = bytes.expect("a vector accepts any bytes");
         bytes.extend(Digest::of(&bytes).0);
@@ -162,12 +174,11 @@ impl Evidence {
 
     /// Reads either form. An index needs the `folder` that its pages were spooled to.
     pub fn from_bytes(bytes: &[u8], folder: Option<&Path>) -> Result<Self, Rejected> {
-        let (version, body) = match bytes.strip_prefix(MAGIC) {
-            Some([version @ (fourth::VERSION | VERSION), body @ ..]) => (*version, body),
-            Some([_, ..]) => {
-                return Err(Rejected::Unreadable("it needs another version of flexgate"));
-            }
-            _ => return Err(Rejected::Unreadable("it is another kind of file")),
+        let Some([version, body @ ..]) = bytes.strip_prefix(MAGIC) else {
+            return Err(Rejected::Unreadable("it is another kind of file"));
+        };
+        let Some(&(_, edition)) = VERSIONS.iter().find(|it| it.0 == *version) else {
+            return Err(Rejected::Unreadable("it needs another version of flexgate"));
         };
         let ((summary, devices, pages), rest): (Stored, _) = match bytes.split_last_chunk() {
             Some((content, checksum)) if Digest::of(content).0 == *checksum => {
@@ -175,9 +186,10 @@ impl Evidence {
             }
             _ => return Err(DAMAGED),
         };
-        let patterns = (version == VERSION).then(|| postcard::from_bytes(rest));
+        let patterns = (edition > Edition::First).then(|| postcard::from_bytes(rest));
         let pages: Option<_> = pages.into_iter().map(|page| page.open(folder)).collect();
         Ok(Self {
+            edition,
             summary,
             devices,
             patterns: patterns.transpose().map_err(|_| DAMAGED)?,

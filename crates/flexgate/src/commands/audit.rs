@@ -143,8 +143,8 @@ impl Evidence {
 
 /// Returns the area whose summary it proved.
 fn prove_again(schedule: &Schedule, proof: &Path) -> Result<String> {
-    let (certified, edition, digest) = area::reprove(proof)?;
-    crate::saved::warn_of(edition);
+    let (certified, standing, digest) = area::reprove(proof)?;
+    crate::saved::warn_of(standing);
     let (summary, _) = certified.into_parts();
     ensure!(
         schedule.part(&summary.area).and_then(named) == Some(digest),

@@ -11,8 +11,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let (certified, edition) = args.folders.prove()?;
-    saved::warn_of(edition);
+    let (certified, standing) = args.folders.prove()?;
+    saved::warn_of(standing);
     println!("Proved {}", saved::describe(certified.summary()));
     Ok(())
 }

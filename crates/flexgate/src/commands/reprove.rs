@@ -11,8 +11,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let (certified, edition, digest) = area::reprove(&args.file)?;
-    crate::saved::warn_of(edition);
+    let (certified, standing, digest) = area::reprove(&args.file)?;
+    crate::saved::warn_of(standing);
     let summary = certified.summary();
     println!(
         "proved {} periods of {} from {}, with digest {digest}",

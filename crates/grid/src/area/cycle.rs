@@ -43,6 +43,7 @@ impl Area {
         let row = |period: usize| series.iter().map(|column| column[period]).collect();
         Ok(Day {
             area: self.settings.id.clone(),
+            edition: self.circuit.edition,
             start: conditions.start,
             periods: conditions.periods,
             band: self.band(),
@@ -65,7 +66,7 @@ impl Area {
         };
         let values = column.values[rows].iter();
         Ok(match self.circuit.edition {
-            Edition::Current => values.map(|&it| role.clip(it)).collect(),
+            Edition::Second | Edition::Current => values.map(|&it| role.clip(it)).collect(),
             Edition::First => values.copied().collect(),
         })
     }

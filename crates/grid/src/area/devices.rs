@@ -55,7 +55,7 @@ pub(super) fn read(
         if let Some(kind) = problems.keep(kind(row)) {
             let mut cells = Cells { row, problems };
             let mut device = cells.device(kind, node);
-            if circuit.is_none_or(|it| it.edition == Edition::Current) {
+            if circuit.is_none_or(|it| it.edition >= Edition::Second) {
                 cells.rare(&mut device);
             }
             devices.push(device);

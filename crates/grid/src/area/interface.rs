@@ -24,7 +24,7 @@ impl Area {
     pub(super) fn regulation(&self) -> Option<Regulation> {
         let (settings, circuit) = (&self.settings, &self.circuit);
         let is_shown = || {
-            circuit.edition == Edition::Current
+            circuit.edition >= Edition::Second
                 && settings.band.is_some()
                 && circuit.has_tap_changers()
         };

@@ -92,7 +92,7 @@ impl Uses {
                     problems.add(Error::new(DEVICES, place, cause));
                 }
                 (Ok(Some(column)), _, Some(range))
-                    if edition == Edition::Current
+                    if edition >= Edition::Second
                         && !factors.contains(&std::ptr::from_ref(column)) =>
                 {
                     problems.keep(forecast.check_share(column, range, device));

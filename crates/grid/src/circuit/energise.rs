@@ -61,7 +61,7 @@ impl Circuit {
             }
             let highest = if bus == 0 { band[1] } else { buses[bus].v_max };
             let is_overloaded = |end: usize| drawn.ends[end].norm() * highest > branch.limits[end];
-            if self.edition == Edition::Current && (0..2).any(is_overloaded) {
+            if self.edition >= Edition::Second && (0..2).any(is_overloaded) {
                 let cause = "it joins no two buses, yet draws more current than its limit";
                 return Err(Error::new(&self.file, &branch.name, cause));
             }

@@ -37,7 +37,7 @@ impl Case {
         self.add_generators(&mut circuit, &mut problems);
         for (branch, row) in self.branches.iter().zip(1..) {
             let mut link = self.link(branch, row);
-            if edition == Edition::Current {
+            if edition >= Edition::Second {
                 keep_angle(branch, &mut link, &mut circuit);
             }
             circuit.links.push(link);
@@ -52,7 +52,7 @@ impl Case {
         let tables = unread
             .copied()
             .chain(others.map(|it| (&**it, "equipment or limits")));
-        for (name, holds) in tables.filter(|_| edition == Edition::Current) {
+        for (name, holds) in tables.filter(|_| edition >= Edition::Second) {
             let cause = format!(
                 "it may hold {holds}, and isn't modelled. If it doesn't matter, end the file with mpc.{name} = [];"
             );

@@ -137,7 +137,7 @@ impl Reader {
             ..plain(row, self.both_ends(row)?, impedance / size)
         };
         // pandapower's optimal power flow takes sn_mva as its rating.
-        if self.circuit.edition == Edition::Current {
+        if self.circuit.edition >= Edition::Second {
             branch.limits = [size; 2];
         }
         self.circuit.links.push(Link::new(branch, [in_service; 2]));

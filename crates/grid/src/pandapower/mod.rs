@@ -67,7 +67,7 @@ struct Reader {
 pub(crate) fn read(file: &str, bytes: &[u8], edition: Edition) -> Result<Circuit> {
     let text = json::without_python_words(&text::decode(file, bytes, limits::FILE_BYTES)?);
     let net = Net::parse(file, &text)?;
-    if edition == Edition::Current {
+    if edition >= Edition::Second {
         series::refuse_any(&net)?;
     }
     circuit(&net, edition)
@@ -198,7 +198,7 @@ impl Reader {
         }
         self.kilovolts[position] = row.positive("vn_kv")?;
         let mut stated = [row.optional("min_vm_pu")?, row.optional("max_vm_pu")?];
-        if self.circuit.edition == Edition::Current {
+        if self.circuit.edition >= Edition::Second {
             stated = [0, 1].map(|end| stated[end].filter(|&it| it != FILLED_VOLTAGE_LIMITS[end]));
         }
         self.buses_without_limits += usize::from(stated.contains(&None));
@@ -212,7 +212,7 @@ impl Reader {
             return Ok(());
         };
         self.external_grids += 1;
-        if self.circuit.edition == Edition::Current {
+        if self.circuit.edition >= Edition::Second {
             let range = |name: &str| {
                 let least = row
                     .bound(&format!("min_{name}"))?

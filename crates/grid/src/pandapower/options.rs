@@ -60,7 +60,7 @@ fn matters(option: &str, net: &Net, reader: &Reader) -> Result<bool> {
         "neglect_open_switch_branches" => Ok(links.iter().any(|it| it.closed[0] != it.closed[1])),
         "enforce_p_lims" => any(&devices, &|row| is_clipped(row, "p_mw")),
         "enforce_q_lims" => any(&devices, &|row| is_clipped(row, "q_mvar")),
-        "calculate_voltage_angles" => Ok(reader.circuit.edition == Edition::Current
+        "calculate_voltage_angles" => Ok(reader.circuit.edition >= Edition::Second
             && !shifts_cancel(links, reader.circuit.nodes.len())),
         _ => Ok(true),
     }

@@ -63,7 +63,7 @@ impl Reader {
         let inductive = (whole * whole - real * real).max(0.0).sqrt();
         // Version 2 takes a negative current as capacitive.
         let is_capacitive =
-            whole < 0.0 && self.is_version_2 && self.circuit.edition == Edition::Current;
+            whole < 0.0 && self.is_version_2 && self.circuit.edition >= Edition::Second;
         Ok(Complex::new(
             real,
             if is_capacitive { inductive } else { -inductive },

@@ -1,6 +1,6 @@
 //! Whatever holds equipment or a limit is modelled or refused by name, unless it changes nothing.
 
-use flexgate_grid::{Area, Edition, Error};
+use flexgate_grid::{Area, Edition, Error, Standing};
 use serde_json::{Value, json};
 
 use crate::net::{Net, town};
@@ -315,13 +315,35 @@ fn a_stored_proof_gets_the_day_that_the_first_release_read() {
     let lowest = |day: &flexgate_grid::Day| {
         Ok::<_, Error>((day.network.buses[1].v_min, day.exchange.sides().count()))
     };
+    let periods = all_periods(&area);
     assert_eq!(
-        files.prove_stored(&all_periods(&area), lowest),
-        Ok(((0.5, 0), Edition::First))
+        files.prove_stored(Edition::First, &periods, lowest),
+        Ok(((0.5, 0), Standing::Outdated))
     );
     let files = town().area().files();
     assert_eq!(
-        files.prove_stored(&all_periods(&area), lowest),
-        Ok(((0.9, 0), Edition::Current))
+        files.prove_stored(Edition::Second, &periods, lowest),
+        Ok(((0.9, 0), Standing::Current))
+    );
+}
+
+#[test]
+fn a_stored_proof_is_never_tried_under_another_edition() {
+    let files = town().set("ext_grid", "max_p_mw", 6).area().files();
+    let periods = all_periods(&town().area().area());
+    let needs_no_limit = |day: &flexgate_grid::Day| match day.exchange.sides().count() {
+        0 => Ok(()),
+        _ => Err(Error::new("summary", "", "it passes a limit")),
+    };
+    for edition in [Edition::Second, Edition::Current] {
+        assert!(
+            files
+                .prove_stored(edition, &periods, needs_no_limit)
+                .is_err()
+        );
+    }
+    assert_eq!(
+        files.prove_stored(Edition::First, &periods, needs_no_limit),
+        Ok(((), Standing::Outdated))
     );
 }
