@@ -1,4 +1,4 @@
-//! An area's state, and the rules for its small writes: start, declare, withdraw, alarm and report.
+//! An area's state, and the rules for its small writes: start, withdraw, alarm and report.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,8 +12,8 @@ use crate::outcome::require;
 use crate::owed::Owed;
 use crate::record::Step;
 use crate::{
-    Declare, Enrol, EventKind, Fallback, Ledger, Outcome, Record, Refusal, Reply, Report, Rule,
-    SetAlarms, Stamp, Standing, Start, Terms, Version, Withdraw,
+    Enrol, EventKind, Fallback, Ledger, Outcome, Record, Refusal, Reply, Report, Rule, SetAlarms,
+    Stamp, Standing, Start, Terms, Verdict, Version, Withdraw,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -126,15 +126,12 @@ impl Area {
         self.terms = Terms { limits, ..terms };
     }
 
-    pub fn take_fallback(&mut self, declare: Declare, step: &mut Step) -> Outcome {
-        let [p, q] = declare.fallback.base;
-        let detail = format!(
-            "declared a base of {p:.3} MW and {q:.3} Mvar, metered at {}",
-            declare.fallback.metered_at
-        );
-        self.fallback = declare.fallback;
-        self.tell(&declare.stamp.area, step, EventKind::Declared, detail);
-        Ok(Reply::Done)
+    /// Only a new cause wakes the area.
+    pub fn refuse_fallback(&mut self, id: &str, refusal: &Refusal, step: &mut Step) {
+        let detail = format!("its fallback was refused: {refusal}");
+        if self.refused_fallback.replace(detail.clone()).as_ref() != Some(&detail) {
+            self.tell(id, step, EventKind::Refused, detail);
+        }
     }
 
     fn check_incarnation(&self, incarnation: u64) -> Result<(), Refusal> {
@@ -230,27 +227,6 @@ impl Ledger {
         Ok(Reply::Done)
     }
 
-    /// The last in the log wins, whatever its date, so no wrong date can stick.
-    pub(crate) fn declare(&mut self, declare: Declare, step: &mut Step) -> Outcome {
-        let (id, fallback) = (&declare.stamp.area, &declare.fallback);
-        let reached = self.check_reached("the meter reading is dated", fallback.metered_at, step);
-        let area = self.writer(&declare.stamp)?;
-        let admitted = reached.and(fallback.check_within(&area.terms.limits()));
-        area.check_ties(declare.ties_revision)?;
-        if !advance(&mut area.fallback_counter, &declare.stamp)? {
-            return admitted.map(|()| Reply::Repeat);
-        }
-        if let Err(refusal) = admitted {
-            let detail = format!("its fallback was refused: {refusal}");
-            if area.refused_fallback.replace(detail.clone()).as_ref() != Some(&detail) {
-                area.tell(id, step, EventKind::Refused, detail);
-            }
-            return Err(refusal);
-        }
-        area.refused_fallback = None;
-        area.take_fallback(declare, step)
-    }
-
     pub(crate) fn withdraw(&mut self, withdraw: Withdraw, step: &mut Step) -> Outcome {
         let area = self.writer(&withdraw.stamp)?;
         if !advance(&mut area.summary_counter, &withdraw.stamp)? {
@@ -283,14 +259,29 @@ impl Ledger {
         Ok(Reply::Done)
     }
 
-    /// The first result stands. Reports carry no counter, since their order doesn't matter.
+    /// That a schedule couldn't be verified is true under any ties, so a neighbour's switches can't
+    /// keep it from being said.
     pub(crate) fn report(&mut self, report: Report, step: &mut Step) -> Outcome {
+        let is_owed = self.area(&report.area)?.owed.has(report.cycle);
+        let needs_ties = !is_owed || report.verification.verdict != Verdict::Unverifiable;
+        self.take_report(report, needs_ties, step)
+    }
+
+    /// The first result stands. Reports carry no counter, since their order doesn't matter.
+    pub(crate) fn take_report(
+        &mut self,
+        report: Report,
+        needs_ties: bool,
+        step: &mut Step,
+    ) -> Outcome {
         let verification = &report.verification;
         verification.nearest_safe.map_or(Ok(()), check_exchange)?;
         let area = self.caller(&report.area)?;
         area.check_incarnation(report.incarnation)?;
         // For a repeat too, since its answer lets the area follow what it has verified.
-        area.check_ties(report.ties_revision)?;
+        if needs_ties {
+            area.check_ties(report.ties_revision)?;
+        }
         if !area.owed.remove(report.cycle) {
             return Ok(Reply::Repeat);
         }

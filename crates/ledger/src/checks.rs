@@ -14,10 +14,14 @@ impl Command {
     /// Refuses an area's write that is too large, which must happen before it reaches the log.
     pub fn check_size(&self) -> Result<(), Refusal> {
         match self {
-            Self::Declare(declare) => declare.fallback.check(),
+            Self::Declare(declare, _) | Self::DeclareV4(declare) => declare.fallback.check(),
             Self::Withdraw(withdraw) => check_text(&withdraw.cause),
-            Self::Report(report) => check_text(&report.verification.detail),
-            Self::Switch(_, switch) => check_name(&switch.tie).and(check_name(&switch.feeder)),
+            Self::Report(report) | Self::ReportV4(report) => {
+                check_text(&report.verification.detail)
+            }
+            Self::Switch(_, switch) | Self::SwitchV4(_, switch) => {
+                check_name(&switch.tie).and(check_name(&switch.feeder))
+            }
             Self::Submit(submit) => {
                 let ties = &submit.version.ties;
                 require!(

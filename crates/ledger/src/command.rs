@@ -32,22 +32,22 @@ impl Entry {
         match &self.command {
             Command::Submit(submit) => Some(submit.version.digest),
             Command::OldSubmit(_, version) => Some(version.digest),
-            Command::Publish(publish) => Some(publish.payload),
+            Command::Publish(publish, _) | Command::PublishV4(publish) => Some(publish.payload),
             _ => None,
         }
     }
 }
 
-/// Every command may be repeated safely. Add new ones at the end: the log stores the position.
+/// A copy of a command may come at any later time, and does no harm. Add new ones at the end: the log stores the position.
 ///
 /// An entry must always come to what it first did. So a rule that changes gets a new command, and
-/// the `Old` one is only ever read from a log.
+/// the `Old` one (of log version 3) or the `V4` one is only ever read from a log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
     Begin(Begin),
     OldEnrol(Enrol),
-    AddTie(AddTie),
-    SetStanding(SetStanding),
+    AddTieV4(AddTie),
+    SetStandingV4(SetStanding),
     Revoke(Revoke),
     /// Puts an administrator's upkeep on the timeline.
     Note(String),
@@ -56,19 +56,30 @@ pub enum Command {
     Withdraw(Withdraw),
     OldSubmit(Stamp, Version),
     OldSwitch(Switch),
-    Report(Report),
+    ReportV4(Report),
     Delay(Delay),
     Close(Close),
-    Publish(Publish),
+    PublishV4(Publish),
     Skip(Skip),
-    Enrol(Enrol),
-    Declare(Declare),
+    EnrolV4(Enrol),
+    DeclareV4(Declare),
     Submit(Submit),
     /// Takes the place of a submit that failed [`crate::Ledger::vet`], and says why.
     Reject(Stamp, String),
+    SwitchV4(Option<String>, Switch),
+    SetAlarms(SetAlarms),
+    /// With the ledger's revision before it was first sent.
+    Enrol(Enrol, u64),
+    /// The same.
+    SetStanding(SetStanding, u64),
+    AddTie(AddTie),
+    /// With whether its base is the meter's own figure, sections and all.
+    Declare(Declare, bool),
     /// With the neighbour that reports it, or `None` for an administrator.
     Switch(Option<String>, Switch),
-    SetAlarms(SetAlarms),
+    Report(Report),
+    /// With its deadline.
+    Publish(Publish, Option<Timestamp>),
 }
 
 /// Opens cycle 1.
@@ -112,7 +123,7 @@ pub struct Enrol {
 /// An area's metered exchange, split so that a section that moves is counted once.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Fallback {
-    /// (P, Q) without any tie section.
+    /// (P, Q) without any tie section, unless its declaration says that it is whole.
     pub base: [f64; 2],
     /// What each tie's section adds to (P, Q) when this area feeds it.
     pub sections: BTreeMap<String, [f64; 2]>,

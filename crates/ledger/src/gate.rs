@@ -15,7 +15,8 @@ use crate::{
 };
 
 /// Without a bound, a stream of withdrawals would starve publishing. Whatever changes after the
-/// last refreeze is caught when the area verifies its setpoints.
+/// last refreeze is caught when the area verifies its setpoints. An administrator's orders are not,
+/// so they always count. Each takes a version or an area out, so they too come to an end.
 pub const MAX_REFREEZES: u32 = 2;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -40,6 +41,14 @@ impl Cycle {
     pub fn latest_time(&self, now: Timestamp) -> Timestamp {
         let after = |time: Timestamp, span| time.checked_add(span).unwrap_or(time);
         after(self.start, PERIOD).max(after(now, SignedDuration::from_mins(5)))
+    }
+
+    /// Nothing can have happened after it was reported.
+    pub(crate) fn no_later_than(&self, dated: Timestamp, reported: Timestamp) -> Timestamp {
+        match self.keeps_time(reported) {
+            true => dated.min(reported),
+            false => dated,
+        }
     }
 
     /// Whether it is about the present, so that the plant's times can be compared with `now`.
@@ -195,16 +204,21 @@ impl Ledger {
 
     /// Freezes again the areas that have gone stale since the gate, and returns whether there were
     /// any. Doing so only when a schedule arrives spends one refreeze on a whole solve's changes.
-    fn refreeze(&mut self, step: &mut Step) -> bool {
-        let Some(mut frozen) = self.frozen.take_if(|f| f.refreezes < MAX_REFREEZES) else {
+    fn refreeze(&mut self, is_ordered: bool, step: &mut Step) -> bool {
+        let is_allowed = |it: &mut Frozen| is_ordered || it.refreezes < MAX_REFREEZES;
+        let Some(mut frozen) = self.frozen.take_if(is_allowed) else {
             return false;
         };
+        let members = frozen.areas.len();
+        if is_ordered {
+            (frozen.areas).retain(|id, _| self.areas[id].standing != Standing::Retired);
+        }
         let stale = frozen.areas.iter().filter(|&(id, area)| {
             let lost = area.basis.version().is_some() && area.basis != self.areas[id].basis();
             lost || area.ties != self.feeders(id)
         });
         let stale = self.freeze(stale.map(|(id, _)| id), step);
-        let count = stale.len();
+        let count = stale.len() + members - frozen.areas.len();
         if count > 0 {
             frozen.areas.extend(stale);
             frozen.refreezes += 1;
@@ -215,7 +229,39 @@ impl Ledger {
         count > 0
     }
 
-    pub(crate) fn publish(&mut self, publish: Publish, step: &mut Step) -> Outcome {
+    /// Whether an administrator has undone any of the frozen state.
+    fn is_overruled(&self) -> bool {
+        let mut frozen = self.frozen.iter().flat_map(|it| &it.areas);
+        frozen.any(|(id, then)| {
+            let now = &self.areas[id];
+            let is_stopped =
+                self.ordered.get(id) > Some(&self.cycle_revision) && now.basis() != then.basis;
+            now.standing == Standing::Retired || is_stopped && then.basis.version().is_some()
+        })
+    }
+
+    pub(crate) fn publish(
+        &mut self,
+        publish: Publish,
+        deadline: Option<Timestamp>,
+        step: &mut Step,
+    ) -> Outcome {
+        if let (Some(deadline), Ok(_)) = (deadline, self.frozen(publish.cycle)) {
+            require!(
+                step.at <= deadline,
+                Schedule,
+                "the schedule came after its deadline, {deadline:.0}"
+            );
+        }
+        self.take_schedule(publish, self.is_overruled(), step)
+    }
+
+    pub(crate) fn take_schedule(
+        &mut self,
+        publish: Publish,
+        is_ordered: bool,
+        step: &mut Step,
+    ) -> Outcome {
         let last = self.last_ended.as_ref().and_then(|e| e.schedule.as_ref());
         if last.is_some_and(|last| last.id == publish.schedule_id) {
             return Ok(Reply::Repeat);
@@ -225,7 +271,7 @@ impl Ledger {
         frozen.check_versions(&publish.versions)?;
         let next = next_start(&frozen.cycle, 1)?;
         require!(
-            !self.refreeze(step),
+            !self.refreeze(is_ordered, step),
             Refrozen,
             "summaries went stale after the gate, so the cycle has been frozen again"
         );

@@ -9,15 +9,18 @@ mod bounds;
 mod checks;
 mod command;
 mod enrolment;
+mod fallback;
 mod frozen;
 mod gate;
 mod old_rules;
+mod orders;
 mod outcome;
 mod owed;
 mod record;
 mod snapshot;
 mod submit;
 mod terms;
+mod tie;
 mod ties;
 mod view;
 
@@ -34,10 +37,11 @@ pub use outcome::{Outcome, Refusal, Reply, Rule};
 pub use record::{Event, EventKind, Record, Shelf};
 pub use submit::MAX_BYTES_PER_CYCLE;
 pub use terms::{ForecastError, Limits, MAX_PRICE, Terms};
-pub use ties::{Sighting, Tie};
+pub use tie::{Sighting, Spell, Tie};
 pub use view::{AreaStatus, AreaView, Overview};
 
 use area::Area;
+use fallback::Reading;
 use outcome::require;
 use record::Step;
 
@@ -58,6 +62,10 @@ pub struct Ledger {
     revision: u64,
     /// The revision at which the cycle last opened or closed, which concerns every area.
     cycle_revision: u64,
+    /// By area, the revision of the last order about it.
+    ordered: BTreeMap<String, u64>,
+    /// By area.
+    readings: BTreeMap<String, Reading>,
 }
 
 impl Ledger {
@@ -85,16 +93,16 @@ impl Ledger {
         command.check_size()?;
         match command {
             Command::Begin(begin) => self.begin(begin, step),
-            Command::Enrol(enrol) => self.enrol(enrol, step),
+            Command::Enrol(enrol, seen) => self.order_enrolment(enrol, seen, step),
             Command::AddTie(tie) => self.add_tie(tie, step),
-            Command::SetStanding(change) => self.set_standing(change, step),
+            Command::SetStanding(change, seen) => self.order_standing(change, seen, step),
             Command::Revoke(revoke) => self.revoke(revoke, step),
             Command::Note(note) => {
                 step.announce(EventKind::Upkeep, note);
                 Ok(Reply::Done)
             }
             Command::Start(start) => self.start(start, step),
-            Command::Declare(declare) => self.declare(declare, step),
+            Command::Declare(declare, is_whole) => self.declare(declare, is_whole, step),
             Command::Withdraw(withdraw) => self.withdraw(withdraw, step),
             Command::Submit(submit) => self.submit(submit, step),
             Command::Reject(stamp, cause) => self.reject(stamp, cause, step),
@@ -103,12 +111,19 @@ impl Ledger {
             Command::Report(report) => self.report(report, step),
             Command::Delay(delay) => self.delay(delay, step),
             Command::Close(close) => self.close(close, step),
-            Command::Publish(publish) => self.publish(publish, step),
+            Command::Publish(publish, deadline) => self.publish(publish, deadline, step),
             Command::Skip(skip) => self.skip(skip, step),
             Command::OldEnrol(enrol) => self.old_enrol(enrol, step),
             Command::OldDeclare(declare) => self.old_declare(declare, step),
             Command::OldSubmit(stamp, version) => self.old_submit(stamp, version, step),
             Command::OldSwitch(switch) => self.old_switch(switch, step),
+            Command::EnrolV4(enrol) => self.enrol(enrol, step),
+            Command::AddTieV4(tie) => self.join(tie, step),
+            Command::SetStandingV4(change) => self.set_standing(change, step),
+            Command::DeclareV4(declare) => self.declare_v4(declare, step),
+            Command::SwitchV4(by, switch) => self.switch_v4(by, switch, step),
+            Command::ReportV4(report) => self.take_report(report, true, step),
+            Command::PublishV4(publish) => self.take_schedule(publish, false, step),
         }
     }
 }

@@ -15,10 +15,18 @@ impl Owed {
         }
     }
 
+    fn run_of(&self, cycle: u64) -> Option<usize> {
+        let holds = |&(first, last): &(u64, u64)| first <= cycle && cycle <= last;
+        self.0.iter().position(holds)
+    }
+
+    pub fn has(&self, cycle: u64) -> bool {
+        self.run_of(cycle).is_some()
+    }
+
     /// Returns whether the cycle was owed.
     pub fn remove(&mut self, cycle: u64) -> bool {
-        let holds = |&(first, last): &(u64, u64)| first <= cycle && cycle <= last;
-        let Some(index) = self.0.iter().position(holds) else {
+        let Some(index) = self.run_of(cycle) else {
             return false;
         };
         let (first, last) = self.0[index];

@@ -1,20 +1,21 @@
-//! The ledger's stored form, and reading the one that log version 3 held.
+//! The ledger's stored form, and reading those that log versions 3 and 4 held.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::Timestamp;
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use summary::FallbackReason;
 
 use crate::area::Area;
 use crate::owed::Owed;
 use crate::{
-    Cycle, Ended, Enrol, Fallback, Frozen, Ledger, Report, Revoke, Settings, Standing, Terms, Tie,
-    Version,
+    Cycle, Ended, Enrol, Fallback, Frozen, Ledger, Report, Revoke, Settings, Sighting, Standing,
+    Terms, Tie, Version,
 };
 
-/// An old ledger starts with its number of periods, which is never 0. Then comes the log's version.
-const HEADER: [u8; 2] = [0, 4];
+/// Version 3 starts with its number of periods, which is never 0. Then comes the log's version.
+const HEADER: [u8; 2] = [0, 5];
 
 impl Ledger {
     pub fn encode(&self) -> Vec<u8> {
@@ -23,21 +24,23 @@ impl Ledger {
 
     /// Also gives the bytes that follow it.
     pub fn decode(bytes: &[u8]) -> postcard::Result<(Self, &[u8])> {
-        match bytes.strip_prefix(&HEADER) {
-            Some(bytes) => postcard::take_from_bytes(bytes),
-            None => postcard::take_from_bytes::<Old>(bytes).map(|(old, rest)| (old.into(), rest)),
+        match bytes {
+            [0, 4, rest @ ..] => Old::<Area, TieV4>::decode(rest),
+            [0, 5, rest @ ..] => postcard::take_from_bytes(rest),
+            [0, ..] => Err(postcard::Error::DeserializeBadEncoding),
+            _ => Old::<OldArea, OldTie>::decode(bytes),
         }
     }
 }
 
 #[derive(Deserialize)]
-struct Old {
+struct Old<A, T> {
     settings: Settings,
     cycle: Option<Cycle>,
     frozen: Option<Frozen>,
     last_ended: Option<Ended>,
-    areas: BTreeMap<String, OldArea>,
-    ties: BTreeMap<String, (String, String, u64, u64, Timestamp)>,
+    areas: BTreeMap<String, A>,
+    ties: BTreeMap<String, T>,
     revoked: BTreeMap<String, Revoke>,
     revision: u64,
     cycle_revision: u64,
@@ -63,27 +66,48 @@ struct OldArea {
     changed_at: Timestamp,
 }
 
-impl From<Old> for Ledger {
-    fn from(old: Old) -> Self {
-        let tie = |(feeder, neighbour, revision, token, switched_at)| Tie {
-            feeder,
-            neighbour,
-            revision,
-            token,
-            switched_at,
-            disputed: false,
-            reports: BTreeMap::new(),
-        };
-        Self {
+#[derive(Deserialize)]
+struct OldTie(String, String, u64, u64, Timestamp);
+
+#[derive(Deserialize)]
+struct TieV4(OldTie, bool, BTreeMap<String, Sighting>);
+
+impl<A: Into<Area> + DeserializeOwned, T: Into<Tie> + DeserializeOwned> Old<A, T> {
+    fn decode(bytes: &[u8]) -> postcard::Result<(Ledger, &[u8])> {
+        let (old, rest) = postcard::take_from_bytes::<Self>(bytes)?;
+        let ledger = Ledger {
             settings: old.settings,
             cycle: old.cycle,
             frozen: old.frozen,
             last_ended: old.last_ended,
             areas: (old.areas.into_iter().map(|(id, it)| (id, it.into()))).collect(),
-            ties: old.ties.into_iter().map(|(id, it)| (id, tie(it))).collect(),
+            ties: (old.ties.into_iter().map(|(id, it)| (id, it.into()))).collect(),
             revoked: old.revoked,
             revision: old.revision,
             cycle_revision: old.cycle_revision,
+            ..Ledger::default()
+        };
+        Ok((ledger, rest))
+    }
+}
+
+impl From<OldTie> for Tie {
+    fn from(OldTie(feeder, neighbour, revision, token, switched_at): OldTie) -> Self {
+        Self {
+            revision,
+            token,
+            switched_at,
+            ..Self::new(feeder, neighbour)
+        }
+    }
+}
+
+impl From<TieV4> for Tie {
+    fn from(TieV4(old, disputed, reports): TieV4) -> Self {
+        Self {
+            disputed,
+            reports,
+            ..old.into()
         }
     }
 }

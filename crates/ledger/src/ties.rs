@@ -1,67 +1,40 @@
-//! Feeder sections that either of two neighbours can feed, and the fallbacks that follow from them.
+//! The rules for feeder sections that either of two neighbours can feed.
 
 use std::collections::BTreeMap;
 
 use jiff::{SignedDuration, Timestamp};
-use serde::{Deserialize, Serialize};
 use summary::{FallbackReason, PERIOD};
 
 use crate::checks::MAX_TIES_PER_AREA;
 use crate::outcome::require;
 use crate::record::Step;
 use crate::{
-    AddTie, EventKind, Ledger, Outcome, Refusal, Reply, Rule, Standing, Switch, check_name,
+    AddTie, EventKind, Ledger, Outcome, Refusal, Reply, Rule, Sighting, Spell, Standing, Switch,
+    Tie, check_name,
 };
 
 /// How far ahead of the registry's clock a plant's may be, and still count as right.
 const CLOCK_TOLERANCE: SignedDuration = SignedDuration::from_secs(5);
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Tie {
-    pub feeder: String,
-    /// The area that could feed it instead.
-    pub neighbour: String,
-    /// Counts its switches.
-    pub revision: u64,
-    /// The token of the last switch.
-    pub token: u64,
-    /// A meter reading from after this was taken with the present feeder.
-    pub switched_at: Timestamp,
-    /// Its reports don't settle which area feeds it, so neither may save a summary.
-    pub disputed: bool,
-    /// Each neighbour's last report that had a time.
-    pub reports: BTreeMap<String, Sighting>,
-}
-
-/// One neighbour's word that `feeder` has fed a tie since `at`.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Sighting {
-    pub feeder: String,
-    pub at: Timestamp,
-}
-
-impl Tie {
-    pub fn joins(&self, area: &str) -> bool {
-        self.feeder == area || self.neighbour == area
-    }
-
-    /// Whether this is the last that `area` reported, so that reporting it again does nothing.
-    pub fn has_report(&self, area: &str, feeder: &str, at: Option<Timestamp>) -> bool {
-        let last = self.reports.get(area);
-        last.is_some_and(|last| last.feeder == feeder && Some(last.at) == at)
-    }
-
-    pub fn dispute(&self, id: &str) -> String {
-        format!(
-            "the reports of tie {id} disagree on whether {} or {} feeds it: a switch dated after \
-             {:.0}, or an administrator, settles that",
-            self.feeder, self.neighbour, self.switched_at
-        )
-    }
-}
-
 impl Ledger {
     pub(crate) fn add_tie(&mut self, add: AddTie, step: &mut Step) -> Outcome {
+        let (id, feeder) = (add.tie.clone(), add.feeder.clone());
+        let reply = self.join(add, step)?;
+        let tie = &self.ties[&id];
+        // Once it has switched, its first feeder no longer matters.
+        require!(
+            tie.feeder == feeder || tie.revision > 0,
+            Ties,
+            "tie {id} was added with {} as its feeder: `admin set-feeder` changes that",
+            tie.feeder
+        );
+        if reply == Reply::Done {
+            self.meet_section(&feeder, &id);
+        }
+        Ok(reply)
+    }
+
+    pub(crate) fn join(&mut self, add: AddTie, step: &mut Step) -> Outcome {
         let AddTie {
             tie: id,
             feeder,
@@ -89,38 +62,60 @@ impl Ledger {
                 "area {area} already has {MAX_TIES_PER_AREA} ties"
             );
         }
-        let tie = Tie {
-            feeder,
-            neighbour,
-            revision: 0,
-            token: 0,
-            switched_at: Timestamp::UNIX_EPOCH,
-            disputed: false,
-            reports: BTreeMap::new(),
-        };
+        let tie = Tie::new(feeder, neighbour);
         self.set_tie(id, tie, step)
     }
 
-    /// The feeder follows the order of the log. Where the times say otherwise, either a clock is
-    /// wrong or the news is late, and nothing can tell which. So the tie is then disputed.
     pub(crate) fn switch(
         &mut self,
         by: Option<String>,
         switch: Switch,
         step: &mut Step,
     ) -> Outcome {
-        let reported = |tie: &Tie| {
+        let is_known = |tie: &Tie| {
             (by.as_ref()).is_some_and(|area| tie.has_report(area, &switch.feeder, switch.at))
         };
-        if self.ties.get(&switch.tie).is_some_and(reported) {
+        if self.ties.get(&switch.tie).is_some_and(is_known) {
             return Ok(Reply::Repeat);
         }
-        let Some(mut tie) = self.tie_to_switch(&switch)? else {
+        let Some(tie) = self.tie_to_switch(&switch)? else {
             return Ok(Reply::Repeat);
         };
+        let (id, feeder, was_disputed) = (&switch.tie, &switch.feeder, tie.disputed);
+        let mut tie = tie.with_spells();
+        let at = self.judge(&mut tie, by.as_deref(), &switch, step)?;
+        self.pin_reading(&tie.feeder);
+        self.pin_reading(&tie.neighbour);
+        match (by, at) {
+            (Some(area), Some(at)) => tie.file(&area, &tie.reports[&area].clone(), at),
+            (None, Some(at)) => tie.begin(Spell::new(feeder, Some(at))),
+            (_, None) if *feeder == tie.feeder => {}
+            // It corrects the last switch, and is no new one.
+            (None, None) if was_disputed => tie.begin(Spell::new(feeder, tie.last_began())),
+            (_, None) => {
+                let now = self
+                    .present(step.cycle)?
+                    .keeps_time(step.at)
+                    .then_some(step.at);
+                self.keeping_readings(id, &mut tie, |tie| tie.begin(Spell::new(feeder, now)));
+            }
+        }
+        self.keeping_readings(id, &mut tie, Tie::forget_old_spells);
+        self.set_tie(switch.tie, tie, step)
+    }
+
+    /// Where a report's time contradicts the order of the log, either a clock is wrong or the news
+    /// is late, and nothing can tell which. So the tie is then disputed. Returns when it switched.
+    pub(crate) fn judge(
+        &self,
+        tie: &mut Tie,
+        by: Option<&str>,
+        switch: &Switch,
+        step: &Step,
+    ) -> Result<Option<Timestamp>, Refusal> {
         let cycle = self.present(step.cycle)?;
         let early = format!("tie {} can't have switched at", switch.tie);
-        let (Some(dated), Some(area)) = (switch.at, &by) else {
+        let (Some(dated), Some(area)) = (switch.at, by) else {
             require!(
                 by.is_none() || !self.settings.live,
                 Malformed,
@@ -129,14 +124,10 @@ impl Ledger {
             (switch.at).map_or(Ok(()), |at| self.check_reached(&early, at, step))?;
             let unstuck = tie.switched_at.min(cycle.start).min(step.at);
             (tie.switched_at, tie.disputed) = (switch.at.unwrap_or(unstuck), false);
-            return self.move_section(switch, tie, step);
+            return Ok(switch.at);
         };
         self.check_reached(&early, dated, step)?;
-        // It can't have happened after it was reported.
-        let at = match cycle.keeps_time(step.at) {
-            true => dated.min(step.at),
-            false => dated,
-        };
+        let at = cycle.no_later_than(dated, step.at);
         let moves = switch.feeder != tie.feeder;
         let is_fast = dated.duration_since(at) > CLOCK_TOLERANCE;
         // A fast clock could make late news look newer than what the neighbour has just reported.
@@ -149,9 +140,8 @@ impl Ledger {
         } || (moves && is_fast && follows_neighbour);
         tie.switched_at = tie.switched_at.max(at);
         let feeder = switch.feeder.clone();
-        tie.reports
-            .insert(area.clone(), Sighting { feeder, at: dated });
-        self.move_section(switch, tie, step)
+        (tie.reports).insert(area.to_owned(), Sighting { feeder, at: dated });
+        Ok(Some(at))
     }
 
     /// `None` for a repeat.
@@ -184,33 +174,8 @@ impl Ledger {
         }))
     }
 
-    pub(crate) fn move_section(
-        &mut self,
-        switch: Switch,
-        mut tie: Tie,
-        step: &mut Step,
-    ) -> Outcome {
-        if tie.feeder != switch.feeder {
-            std::mem::swap(&mut tie.feeder, &mut tie.neighbour);
-        }
-        // The news may come late. A reading from after the switch has the section where it now
-        // is, so that area's fallback stays as it was read.
-        let read_since = [&tie.feeder, &tie.neighbour]
-            .into_iter()
-            .filter(|area| (switch.at).is_some_and(|at| self.areas[*area].fallback.metered_at > at))
-            .map(|area| (area.clone(), self.fallback_exchange(area)))
-            .collect::<Vec<_>>();
-        self.set_tie(switch.tie, tie, step)?;
-        for (area, read) in read_since {
-            let moved = self.fallback_exchange(&area);
-            let base = &mut self.area_mut(&area)?.fallback.base;
-            *base = [0, 1].map(|axis| base[axis] + (read[axis] - moved[axis]));
-        }
-        Ok(Reply::Done)
-    }
-
     /// Both summaries go stale in the same step as the tie changes, so no gate sees a mix.
-    fn set_tie(&mut self, id: String, tie: Tie, step: &mut Step) -> Outcome {
+    pub(crate) fn set_tie(&mut self, id: String, tie: Tie, step: &mut Step) -> Outcome {
         for name in [&tie.feeder, &tie.neighbour] {
             let area = self.area_mut(name)?;
             area.ties.insert(id.clone());
@@ -237,20 +202,5 @@ impl Ledger {
     pub(crate) fn feeders(&self, area: &str) -> BTreeMap<String, String> {
         let feeder = |(id, tie): (&String, &Tie)| (id.clone(), tie.feeder.clone());
         self.ties_of(area).map(feeder).collect()
-    }
-
-    /// An area's declared base, plus the sections that it feeds now. If it has declared no load
-    /// for a section, its neighbour's figure stands in, as far as its own limits allow.
-    pub(crate) fn fallback_exchange(&self, area: &str) -> [f64; 2] {
-        let declared = |area: &str, tie| self.areas[area].fallback.sections.get(tie);
-        let sum = self
-            .ties_of(area)
-            .filter(|(_, tie)| tie.feeder == area)
-            .filter_map(|(id, tie)| declared(area, id).or(declared(&tie.neighbour, id)))
-            .fold(self.areas[area].fallback.base, |[p, q], load| {
-                [p + load[0], q + load[1]]
-            });
-        let limits = self.areas[area].terms.limits;
-        limits.map_or(sum, |limits| limits.nearest(sum))
     }
 }

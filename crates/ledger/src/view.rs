@@ -39,7 +39,7 @@ pub struct AreaStatus {
     pub basis: Basis,
     /// Its highest acknowledged version, current or not.
     pub last_version: Option<Version>,
-    /// Its declared base, plus the tie sections that it feeds.
+    /// Its last reading, plus the tie sections gained since, less those lost.
     pub fallback: [f64; 2],
     pub metered_at: Timestamp,
     pub results_owed: u64,
@@ -163,6 +163,10 @@ impl Ledger {
             let limits = Limits::UNSTATED;
             format!("its enrolment states no limits, so it is held to {limits}: enrol it again")
         });
+        let (exchange, limits) = (self.true_exchange(id), area.terms.limits);
+        let what = "its fallback is cut down: with its tie sections it is";
+        let clamped = limits.and_then(|it| it.require(what, exchange).err());
+        let findings = refusals.cloned().chain(disputes).chain(unstated);
         AreaStatus {
             area: id.to_owned(),
             operator: area.operator.clone(),
@@ -178,7 +182,7 @@ impl Ledger {
             changed_at: area.changed_at,
             waiting_since: area.waiting_since,
             alarms: area.alarms.clone(),
-            findings: refusals.cloned().chain(disputes).chain(unstated).collect(),
+            findings: findings.chain(clamped.map(|it| it.detail)).collect(),
         }
     }
 }

@@ -34,6 +34,18 @@ pub trait Call: Message {
     const METHOD: &'static str;
 }
 
+/// A request, and the optional field of its message that it has no place for.
+#[derive(Clone, Debug, PartialEq)]
+pub struct With<C, T>(pub C, pub T);
+
+impl<C: Call, T> Call for With<C, T>
+where
+    Self: Message,
+{
+    type Reply = C::Reply;
+    const METHOD: &'static str = C::METHOD;
+}
+
 macro_rules! calls {
     ($($name:ident($request:ty) -> $reply:ty;)*) => {
         $(impl Call for $request {

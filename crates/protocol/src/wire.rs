@@ -145,6 +145,13 @@ macro_rules! message {
     };
 }
 
+/// Unpacks a field, and names it in any error.
+macro_rules! field {
+    ($field:ident) => {
+        Wire::unpack($field).map_err(|cause| format!("{}: {cause}", stringify!($field)))?
+    };
+}
+
 macro_rules! structs {
     ($($type:ident = $wire:ident { $($field:ident),* })*) => {$(
         impl Wire<pb::$wire> for $type {
@@ -152,8 +159,7 @@ macro_rules! structs {
                 pb::$wire { $($field: self.$field.pack()),* }
             }
             fn unpack(pb::$wire { $($field),* }: pb::$wire) -> Result<Self, String> {
-                Ok(Self { $($field: Wire::unpack($field)
-                    .map_err(|cause| format!("{}: {cause}", stringify!($field)))?),* })
+                Ok(Self { $($field: field!($field)),* })
             }
         }
         required!($type, pb::$wire);
@@ -169,7 +175,8 @@ structs! {
     Limits = Limits { p_mw, q_mvar }
     ForecastError = ForecastError { load, solar }
     Fallback = Fallback { base, sections, metered_at }
-    Tie = Tie { feeder, neighbour, revision, token, switched_at, disputed, reports }
+    Tie = Tie { feeder, neighbour, revision, token, switched_at, disputed, reports, spells }
+    Spell = Spell { feeder, since, reporter, dated }
     Sighting = Sighting { feeder, at }
     Version = Version {
         number, cycle, ties, terms, digest, bytes, quality, start, periods, error_mva
@@ -192,7 +199,6 @@ structs! {
 
     Stamp = Stamp { area, incarnation, counter }
     Start = StartRequest { area, previous, token }
-    Declare = DeclareRequest { stamp, ties_revision, fallback }
     Withdraw = WithdrawRequest { stamp, uncertified, cause }
     SetAlarms = SetAlarmsRequest { stamp, alarms }
     Upload = SubmitRequest { stamp, submission }
@@ -200,12 +206,9 @@ structs! {
     Switch = SwitchRequest { tie, feeder, at, revision, token }
     Delay = DelayRequest { cycle, seconds, cause }
     Close = CloseRequest { cycle }
-    Offer = PublishRequest { refreezes, payload }
     Skip = SkipRequest { cycle, advance, cause }
     Begin = BeginRequest { start, settings }
-    Enrol = EnrolRequest { area, operator, terms, fallback }
     AddTie = AddTieRequest { tie, feeder, neighbour }
-    SetStanding = SetStandingRequest { area, standing, note }
     Revoke = RevokeRequest { serial, expires, note, notice }
 
     Done = Done {}
@@ -240,6 +243,37 @@ structs! {
     AddReplica = AddReplicaRequest { id, address }
     RemoveReplica = RemoveReplicaRequest { id }
     ForceJoin = ForceJoinRequest { note }
+}
+
+/// Requests with an optional field that their type lacks. Alone, the type leaves that field out.
+macro_rules! extended {
+    ($($type:ident = $wire:ident { $($field:ident),* } + $more:ident: $kind:ty;)*) => {$(
+        impl Wire<pb::$wire> for With<$type, $kind> {
+            fn pack(self) -> pb::$wire {
+                let With($type { $($field),* }, $more) = self;
+                pb::$wire { $($field: $field.pack(),)* $more: $more.pack() }
+            }
+            fn unpack(pb::$wire { $($field,)* $more }: pb::$wire) -> Result<Self, String> {
+                Ok(With($type { $($field: field!($field)),* }, field!($more)))
+            }
+        }
+        message!(With<$type, $kind>, pb::$wire);
+
+        impl Message for $type {
+            fn encode(self) -> Bytes {
+                With(self, <$kind>::default()).encode()
+            }
+            fn decode(bytes: Bytes) -> Result<Self, Error> {
+                With::<Self, $kind>::decode(bytes).map(|with| with.0)
+            }
+        }
+    )*};
+}
+extended! {
+    Declare = DeclareRequest { stamp, ties_revision, fallback } + whole: bool;
+    Offer = PublishRequest { refreezes, payload } + deadline: Option<Timestamp>;
+    Enrol = EnrolRequest { area, operator, terms, fallback } + seen: Option<u64>;
+    SetStanding = SetStandingRequest { area, standing, note } + seen: Option<u64>;
 }
 
 impl Wire<pb::Basis> for Basis {

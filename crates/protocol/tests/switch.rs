@@ -61,12 +61,15 @@ impl Transport for Forgetful {
 async fn a_repeated_switch_never_undoes_the_neighbours_later_one() {
     let registry = Arc::new(Forgetful(Mutex::default()));
     let enrol = |area: &str| {
-        Command::Enrol(Enrol {
-            area: area.into(),
-            operator: "o".into(),
-            terms: Default::default(),
-            fallback: Default::default(),
-        })
+        Command::Enrol(
+            Enrol {
+                area: area.into(),
+                operator: "o".into(),
+                terms: Default::default(),
+                fallback: Default::default(),
+            },
+            0,
+        )
     };
     let begin = Command::Begin(Begin {
         start: Timestamp::UNIX_EPOCH,

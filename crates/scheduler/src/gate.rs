@@ -108,7 +108,9 @@ impl Gate {
     ) -> anyhow::Result<Option<Made>> {
         let cycle = &overview.cycle;
         let Some(clock) = &self.clock else {
-            return Ok(self.keep_trying(overview, Clock::solve_time(None)).await);
+            return Ok(self
+                .keep_trying(overview, Clock::solve_time(None), None)
+                .await);
         };
         let deadline = clock.deadline(cycle, self.time.correct(closed_at).await);
         let left = deadline.duration_since(self.time.now().await);
@@ -117,7 +119,7 @@ impl Gate {
             // After a pause both may be ready, and the deadline must win.
             biased;
             () = self.time.sleep_until(deadline) => {}
-            made = self.keep_trying(overview, solve_time) => return Ok(made),
+            made = self.keep_trying(overview, solve_time, Some(deadline)) => return Ok(made),
         }
         let cause = format!("no schedule was published by its deadline, {deadline:.0}");
         tracing::error!(cycle = cycle.number, cause, "skipping the cycle");
@@ -129,10 +131,15 @@ impl Gate {
         Ok(None)
     }
 
-    async fn keep_trying(&self, overview: &Overview, solve_time: Duration) -> Option<Made> {
+    async fn keep_trying(
+        &self,
+        overview: &Overview,
+        solve_time: Duration,
+        deadline: Option<Timestamp>,
+    ) -> Option<Made> {
         let seen = Instant::now();
         loop {
-            match self.publish(overview, seen, solve_time).await {
+            match self.publish(overview, seen, solve_time, deadline).await {
                 Ok(made) => return made,
                 Err(error) => match error.downcast_ref().and_then(protocol::Error::rule) {
                     Some(Rule::Cycle) => return None,
@@ -155,6 +162,7 @@ impl Gate {
         overview: &Overview,
         seen: Instant,
         solve_time: Duration,
+        deadline: Option<Timestamp>,
     ) -> anyhow::Result<Option<Made>> {
         let make = async {
             let mut is_active = self.is_active.clone();
@@ -177,7 +185,7 @@ impl Gate {
         } = solved;
         let schedule = plan::schedule(&inputs, &frozen, parts, &outcome);
         let made_s = seen.elapsed().as_secs_f64();
-        self.client.publish(&frozen, &schedule).await?;
+        self.client.publish_by(&frozen, &schedule, deadline).await?;
         let published_s = seen.elapsed().as_secs_f64();
         self.metrics.record(&schedule, &outcome, published_s);
         self.metrics.solved_ahead.inc_by(began_ahead.into());

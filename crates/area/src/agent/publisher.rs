@@ -111,8 +111,13 @@ impl<S: Site> Work<'_, S> {
     /// Returns once the task no longer matches the registry or the input.
     async fn outdated(&self) {
         let mut views = self.agent.views.subscribe();
+        let earlier = self.sent.version.load(Relaxed);
         let moved_on = views.wait_for(|view| {
-            view.cycle.number != self.task.cycle || view.ties_revision != self.task.ties
+            // A new enrolment can withdraw what this work has saved.
+            let is_own = (view.status.last_version.as_ref()).is_some_and(|it| it.number > earlier);
+            view.cycle.number != self.task.cycle
+                || view.ties_revision != self.task.ties
+                || is_own && view.status.basis == Basis::Fallback(FallbackReason::Withdrawn)
         });
         let changed = async {
             let mut changes = self.agent.site.changes();

@@ -30,12 +30,15 @@ pub fn fallback(base_mw: f64, sections: BTreeMap<String, f64>) -> Fallback {
 }
 
 pub fn enrol(area: &str, fallback: Fallback) -> Command {
-    Command::Enrol(Enrol {
-        area: area.into(),
-        operator: "op".into(),
-        terms: Terms::default(),
-        fallback,
-    })
+    Command::Enrol(
+        Enrol {
+            area: area.into(),
+            operator: "op".into(),
+            terms: Terms::default(),
+            fallback,
+        },
+        u64::MAX,
+    )
 }
 
 pub fn version(number: u64, cycle: u64, ties: BTreeMap<String, String>) -> Version {
@@ -69,14 +72,17 @@ pub fn publish<'a>(
     versions: impl IntoIterator<Item = (&'a str, Option<u64>)>,
 ) -> Command {
     let versions = versions.into_iter();
-    Command::Publish(Publish {
-        cycle,
-        refreezes,
-        schedule_id: Digest::of(name.as_bytes()),
-        payload: Digest::of(name.as_bytes()),
-        scheduler: name.into(),
-        versions: versions.map(|(area, it)| (area.into(), it)).collect(),
-    })
+    Command::Publish(
+        Publish {
+            cycle,
+            refreezes,
+            schedule_id: Digest::of(name.as_bytes()),
+            payload: Digest::of(name.as_bytes()),
+            scheduler: name.into(),
+            versions: versions.map(|(area, it)| (area.into(), it)).collect(),
+        },
+        None,
+    )
 }
 
 pub fn report(

@@ -60,7 +60,7 @@ fn a_live_exchange_needs_the_band_and_the_forecast_error() {
             terms,
             fallback: Fallback::default(),
         };
-        apply(&mut ledger, Command::Enrol(enrol)).map_err(|refusal| refusal.detail)
+        apply(&mut ledger, Command::Enrol(enrol, u64::MAX)).map_err(|refusal| refusal.detail)
     };
     let mut terms = Terms::default();
     assert!(

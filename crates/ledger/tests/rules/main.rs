@@ -1,6 +1,7 @@
 //! The rules, as transcripts and under a model checker.
 
 mod commands;
+mod fallbacks;
 mod limits;
 mod model;
 mod old_log;

@@ -1,7 +1,27 @@
-//! Entries from log version 3 keep their outcomes, and what they left can be put right.
+//! Entries from log versions 3 and 4 keep their outcomes, and what they left can be put right.
 
 use crate::commands::*;
 use flexgate_ledger::*;
+use summary::Digest;
+
+/// `log-4.bin` has 1,200 random entries, the digest of the outcomes and records that `0e0760a` made of
+/// them, and its snapshots after 600 and after all.
+#[test]
+fn a_log_of_version_4_replays_to_the_same_records_from_any_snapshot() {
+    let (entries, digest, middle, end): (Vec<Entry>, Digest, &[u8], &[u8]) =
+        postcard::from_bytes(include_bytes!("log-4.bin")).unwrap();
+    let replay = |mut ledger: Ledger, entries: &[Entry]| {
+        let mut records = Vec::new();
+        let outcomes = entries
+            .iter()
+            .map(|it| ledger.apply(it.clone(), &mut records));
+        let left = postcard::to_stdvec(&(Vec::from_iter(outcomes), records)).unwrap();
+        (ledger, Digest::of(&left))
+    };
+    let [middle, end] = [middle, end].map(|it| Ledger::decode(it).unwrap().0);
+    assert_eq!(replay(Ledger::default(), &entries), (end.clone(), digest));
+    assert_eq!(replay(middle, &entries[600..]).0, end);
+}
 
 fn stamp(counter: u64) -> Stamp {
     Stamp {
@@ -54,7 +74,7 @@ fn what_an_old_log_accepted_stands_until_an_administrator_puts_it_right() {
         (2100.0, Some(u64::MAX - 1))
     );
 
-    apply(&mut ledger, Command::Enrol(application())).unwrap();
+    apply(&mut ledger, Command::Enrol(application(), 0)).unwrap();
     let status = ledger.view("a").unwrap().status;
     assert_eq!(
         (status.fallback[0], status.terms.supply_voltage_pu),

@@ -31,6 +31,10 @@ transcripts! {
     late_writes_and_twins,
     refreezing,
     administration,
+    late_orders,
+    orders_after_the_gate,
+    readings,
+    readings_and_disputes,
     no_clock_can_stick,
     one_area_harms_only_itself
 }
@@ -40,6 +44,7 @@ fn play(transcript: &str) {
         ledger: begun(Settings::default()),
         records: Vec::new(),
         writes: 0,
+        marks: BTreeMap::new(),
     };
     for (line, number) in transcript.lines().zip(1..) {
         if !line.is_empty() && !line.starts_with('#') {
@@ -104,6 +109,8 @@ struct Player {
     ledger: Ledger,
     records: Vec<Record>,
     writes: u64,
+    /// The revisions that `look NAME` saw.
+    marks: BTreeMap<String, u64>,
 }
 
 impl Player {
@@ -113,6 +120,12 @@ impl Player {
         let view = |area| self.ledger.view(area).unwrap();
         match words.plain[..] {
             ["cycle"] => format!("{} from {}", cycle.number, cycle.start),
+            ["look", mark] => {
+                self.marks.insert(mark.into(), self.ledger.revision());
+                "ok".into()
+            }
+            ["standing", area] => view(area).status.standing.to_string(),
+            ["changed", area, mark] => (view(area).revision > self.marks[mark]).to_string(),
             ["show", area] => describe(view(area).status.basis, view(area).status.fallback),
             ["troubles", area] => join(view(area).status.troubles().cloned()),
             ["feeder", tie] => match self.ledger.tie(tie).unwrap() {
@@ -154,13 +167,18 @@ impl Player {
                 self.ledger.view(area).map_or(0, |it| it.ties_revision),
             )
         };
+        let seen = words.options.get("seen");
+        let seen = seen.map_or(self.ledger.revision(), |&mark| self.marks[mark]);
         match words.plain[..] {
-            ["enrol", area] => Command::Enrol(Enrol {
-                area: area.into(),
-                operator: "op".into(),
-                terms: words.terms(),
-                fallback: words.fallback(),
-            }),
+            ["enrol", area] => Command::Enrol(
+                Enrol {
+                    area: area.into(),
+                    operator: "op".into(),
+                    terms: words.terms(),
+                    fallback: words.fallback(),
+                },
+                seen,
+            ),
             ["tie", tie, feeder, neighbour] => Command::AddTie(AddTie {
                 tie: tie.into(),
                 feeder: feeder.into(),
@@ -171,11 +189,14 @@ impl Player {
                 previous: words.get("previous", incarnation(area)),
                 token: words.get("token", self.writes),
             }),
-            ["declare", area] => Command::Declare(Declare {
-                stamp: stamp(area),
-                ties_revision: ties(area),
-                fallback: words.fallback(),
-            }),
+            [verb @ ("declare" | "read"), area] => Command::Declare(
+                Declare {
+                    stamp: stamp(area),
+                    ties_revision: ties(area),
+                    fallback: words.fallback(),
+                },
+                verb == "read",
+            ),
             [verb @ ("withdraw" | "give-up"), area] => Command::Withdraw(Withdraw {
                 stamp: stamp(area),
                 uncertified: verb == "give-up",
@@ -223,7 +244,10 @@ impl Player {
                 let refreezes = self.ledger.frozen(cycle).map_or(0, |it| it.refreezes);
                 let areas = words.options.iter().filter(|(key, _)| key.len() == 1);
                 let versions = areas.map(|(&area, version)| (area, version.parse().ok()));
-                publish(name, cycle, words.get("refreezes", refreezes), versions)
+                match publish(name, cycle, words.get("refreezes", refreezes), versions) {
+                    Command::Publish(publish, _) => Command::Publish(publish, words.time()),
+                    other => other,
+                }
             }
             ["skip"] => Command::Skip(Skip {
                 cycle,
@@ -241,17 +265,20 @@ impl Player {
                 note: "lost".into(),
                 notice: None,
             }),
-            [order, area] => Command::SetStanding(SetStanding {
-                area: area.into(),
-                standing: match order {
-                    "release" => Standing::Active,
-                    "hold" => Standing::Held,
-                    "revoke" => Standing::Revoked,
-                    "retire" => Standing::Retired,
-                    _ => panic!("unknown command {order}"),
+            [order, area] => Command::SetStanding(
+                SetStanding {
+                    area: area.into(),
+                    standing: match order {
+                        "release" => Standing::Active,
+                        "hold" => Standing::Held,
+                        "revoke" => Standing::Revoked,
+                        "retire" => Standing::Retired,
+                        _ => panic!("unknown command {order}"),
+                    },
+                    note: "as agreed".into(),
                 },
-                note: "as agreed".into(),
-            }),
+                seen,
+            ),
             _ => panic!("unknown command {:?}", words.plain),
         }
     }

@@ -25,7 +25,7 @@ pub use history::History;
 pub use session::Session;
 pub use survey::Survey;
 
-use crate::calls::{Call, Message, Offer};
+use crate::calls::{Call, Message, Offer, With};
 use crate::{Credentials, Error, Transport};
 use retry::Replicas;
 use vetting::Vetted;
@@ -134,6 +134,15 @@ impl Client {
         reply.unwrap_or_else(|_| Err(Error::Unknown(format!("{address} did not answer in time"))))
     }
 
+    /// Gives an enrolment or a standing. `seen` is a revision read since the sender decided on it,
+    /// and keeps any copy of this order from undoing a later one.
+    pub async fn order<C>(&self, order: C, seen: u64) -> Result<(), Error>
+    where
+        With<C, Option<u64>>: Call,
+    {
+        self.call(With(order, Some(seen))).await.map(drop)
+    }
+
     /// Closes a cycle's gate, if it is still open, and returns what is frozen now.
     pub async fn close(&self, cycle: u64) -> Result<Frozen, Error> {
         let line = json!({"op": "close", "cycle": cycle});
@@ -143,18 +152,28 @@ impl Client {
     /// Publishes a schedule made for `frozen`. After [`Rule::Refrozen`], read [`Self::frozen`] and
     /// try again. [`Rule::Cycle`] means that the cycle has already ended.
     pub async fn publish(&self, frozen: &Frozen, schedule: &Schedule) -> Result<(), Error> {
+        self.publish_by(frozen, schedule, None).await
+    }
+
+    /// The same, but the registry refuses it after `deadline`.
+    pub async fn publish_by(
+        &self,
+        frozen: &Frozen,
+        schedule: &Schedule,
+        deadline: Option<Timestamp>,
+    ) -> Result<(), Error> {
         let cycle = schedule.header().cycle;
         let line = json!({"op": "publish", "cycle": cycle, "schedule_id": schedule.id()});
         let offer = Offer {
             refreezes: frozen.refreezes,
             payload: schedule.encode().into(),
         };
-        self.write(line, offer).await.map(drop)
+        self.write(line, With(offer, deadline)).await.map(drop)
     }
 
     /// Records that `feeder` has fed a tie since `at`. The caller is `area`, one of its neighbours.
     ///
-    /// With a time it is safe to repeat, at any time: the registry knows each area's last report.
+    /// With a time it is safe to repeat, at any time: the registry knows the tie's last switches.
     /// Without one it fails with [`Rule::Ties`] if the tie switched the other way meanwhile. Don't
     /// try again then: a lost attempt may have worked, and the neighbour then switched back.
     pub async fn switch(

@@ -11,7 +11,7 @@ use ledger::{
 use serde_json::json;
 use summary::{Digest, ScheduleId};
 
-use crate::calls::Upload;
+use crate::calls::{Upload, With};
 use crate::{Client, Error, Submission};
 
 /// Stamps an area's writes. Cheap to clone, and clones share one counter.
@@ -65,6 +65,16 @@ impl Session {
             fallback,
         };
         self.client.call(declare).await.map(drop)
+    }
+
+    /// Declares a meter reading whole: its `base` holds whichever sections the area fed then.
+    pub async fn declare_reading(&self, reading: Fallback) -> Result<(), Error> {
+        let declare = Declare {
+            stamp: self.stamp(),
+            ties_revision: 0,
+            fallback: reading,
+        };
+        self.client.call(With(declare, true)).await.map(drop)
     }
 
     /// Makes the summary stale. `uncertified` says that no new one is coming for the present input.

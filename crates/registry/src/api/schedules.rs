@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 
+use jiff::Timestamp;
 use ledger::{Command, Ledger, Publish, Published};
 use planted::Bug;
 use protocol::calls::{
-    Done, Encoded, ListCycles, Offer, ReadSchedule, ReadSetpoints, Receive, Setpoints,
+    Done, Encoded, ListCycles, Offer, ReadSchedule, ReadSetpoints, Receive, Setpoints, With,
 };
 use protocol::{Error, Span};
 use summary::{Schedule, ScheduleId};
@@ -35,7 +36,8 @@ impl Schedules {
 }
 
 impl Visit<'_> {
-    pub async fn publish(self, Offer { refreezes, payload }: Offer) -> Result<Done, Error> {
+    pub async fn publish(self, offer: With<Offer, Option<Timestamp>>) -> Result<Done, Error> {
+        let With(Offer { refreezes, payload }, deadline) = offer;
         let schedule = Arc::new(Schedule::decode(&payload).map_err(Error::invalid)?);
         let (schedule_id, cycle) = (schedule.id(), schedule.header().cycle);
         // The cycle and its refreezes name one frozen state, so this replica's own copy will do if
@@ -77,7 +79,7 @@ impl Visit<'_> {
             versions: parts.map(|p| (p.area.clone(), p.basis.version())).collect(),
         };
         _ = self.service.schedules.slot(schedule_id).set(schedule);
-        let published = self.propose(Command::Publish(publish), Some(stored));
+        let published = self.propose(Command::Publish(publish, deadline), Some(stored));
         published.await.map(|_| Done {})
     }
 

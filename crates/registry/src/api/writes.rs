@@ -2,9 +2,9 @@
 
 use ledger::{
     Close, Command, Cycle, Declare, Frozen, Ledger, Limits, Refusal, Reply, Report, Rule,
-    SetAlarms, Start, Submit, Switch, Verification, Version, Withdraw,
+    SetAlarms, Start, Submit, Switch, Terms, Verification, Version, Withdraw,
 };
-use protocol::calls::{Done, ListReports, Upload};
+use protocol::calls::{Done, ListReports, Upload, With};
 use protocol::{Error, Role, Span};
 use summary::{Digest, Summary};
 
@@ -37,14 +37,31 @@ impl Visit<'_> {
         self.propose(command(call), None).await.map(|_| Done {})
     }
 
+    /// A caller that names no revision is taken to have seen the present one.
+    pub async fn order<C>(
+        self,
+        With(order, seen): With<C, Option<u64>>,
+        command: fn(C, u64) -> Command,
+    ) -> Result<Done, Error> {
+        let seen = match seen {
+            Some(seen) => seen,
+            None => self.read(|ledger| Ok(ledger.revision())).await?,
+        };
+        self.propose(command(order, seen), None)
+            .await
+            .map(|_| Done {})
+    }
+
     pub async fn start(self, start: Start) -> Result<Done, Error> {
         self.check_is(&start.area)?;
         self.commit(start, Command::Start).await
     }
 
-    pub async fn declare(self, declare: Declare) -> Result<Done, Error> {
+    pub async fn declare(self, With(declare, whole): With<Declare, bool>) -> Result<Done, Error> {
         self.check_is(&declare.stamp.area)?;
-        self.commit(declare, Command::Declare).await
+        self.propose(Command::Declare(declare, whole), None)
+            .await
+            .map(|_| Done {})
     }
 
     pub async fn withdraw(self, withdraw: Withdraw) -> Result<Done, Error> {
@@ -68,7 +85,10 @@ impl Visit<'_> {
             number: submission.version,
             cycle: submission.cycle,
             ties: submission.ties,
-            terms: submission.terms,
+            terms: Terms {
+                limits: None,
+                ..submission.terms
+            },
             bytes: payload.len() as u64,
             quality: summary.quality,
             start: periods[0].start,

@@ -17,13 +17,10 @@ use crate::rule::{Ballot, Position, ReplicaId};
 /// The version covers the layout of the ledger, its entries and its records too.
 pub const FORMAT: Format = Format {
     name: "registry log",
-    version: 4,
+    version: 5,
 };
-/// Its entries are among the present ones, and the ledger knows its snapshots by their first byte.
-const OLD_FORMAT: Format = Format {
-    version: 3,
-    ..FORMAT
-};
+/// Their entries are among the present ones, and the ledger knows its snapshots by their first bytes.
+const OLD_VERSIONS: [u32; 2] = [4, 3];
 
 /// The encoded state machine, and where in the log it stands.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -117,10 +114,15 @@ impl Image {
 
     /// Reads the log file up to any damage. What follows is lost, as if the disk were an old one.
     pub fn load(disk: &dyn Disk) -> io::Result<Self> {
-        let changes = Log::read(disk, LOG_FILE, FORMAT).or_else(|error| match error.kind() {
-            ErrorKind::Unsupported => Log::read(disk, LOG_FILE, OLD_FORMAT).or(Err(error)),
-            _ => Err(error),
-        });
+        let mut changes = Log::read(disk, LOG_FILE, FORMAT);
+        for version in OLD_VERSIONS {
+            changes = changes.or_else(|error| match error.kind() {
+                ErrorKind::Unsupported => {
+                    Log::read(disk, LOG_FILE, Format { version, ..FORMAT }).or(Err(error))
+                }
+                _ => Err(error),
+            });
+        }
         let changes = match changes {
             Err(error) if error.kind() == ErrorKind::InvalidData => {
                 tracing::warn!(%error, "starting as if the disk were empty");

@@ -161,9 +161,16 @@ impl Revocation {
                 standing: Standing::Revoked,
                 note: note.clone(),
             };
-            match client.call(lock_out).await {
+            let order = async {
+                client
+                    .order(lock_out, client.overview().await?.revision)
+                    .await
+            };
+            match order.await {
                 Ok(_) => println!("{} is on fallback until `admin release`", identity.name),
-                Err(error) if error.rule() == Some(ledger::Rule::NotEnrolled) => {}
+                Err(error) if error.rule() == Some(ledger::Rule::NotEnrolled) => {
+                    println!("{error}")
+                }
                 Err(error) => return Err(error.into()),
             }
             Ok(())

@@ -65,7 +65,7 @@ pub enum Command {
         tie: String,
         /// The area that feeds it
         feeder: String,
-        /// When it switched, so that earlier meter readings are passed over
+        /// When it switched [default: now, or with the disputed report]
         #[arg(long, value_name = "TIME")]
         at: Option<Timestamp>,
         #[command(flatten)]
@@ -152,14 +152,14 @@ impl Command {
                 neighbour,
                 cluster,
             } => cluster.run(async |client| {
-                let done = format!("tie {tie} joins {feeder} and {neighbour}");
                 let add = AddTie {
-                    tie,
-                    feeder,
-                    neighbour,
+                    tie: tie.clone(),
+                    feeder: feeder.clone(),
+                    neighbour: neighbour.clone(),
                 };
                 client.call(add).await?;
-                println!("{done}");
+                let now = &client.view(&feeder).await?.ties[&tie].feeder;
+                println!("tie {tie} joins {feeder} and {neighbour}, and is fed by {now}");
                 Ok(())
             }),
             Self::SetFeeder {
@@ -203,11 +203,11 @@ fn enrol(files: &[PathBuf], operator: &str, cluster: &Cluster) -> Result<()> {
     let applications = files.iter().map(|file| with_text(file, read));
     let applications = applications.collect::<Result<Vec<_>>>()?;
     cluster.run(async |client| {
-        let enrolled = client.overview().await?.areas;
+        let seen = client.overview().await?;
         for (file, enrol) in files.iter().zip(applications) {
             let (file, area) = (file.display(), enrol.area.clone());
             // Otherwise one operator could apply for another's area, and then read its summaries.
-            let owner = enrolled.iter().find(|it| it.area == area);
+            let owner = seen.areas.iter().find(|it| it.area == area);
             if let Some(owner) = owner.filter(|it| it.operator != operator) {
                 ensure!(
                     owner.standing == Standing::Retired,
@@ -216,7 +216,10 @@ fn enrol(files: &[PathBuf], operator: &str, cluster: &Cluster) -> Result<()> {
                 );
             }
             let limits = enrol.terms.limits();
-            client.call(enrol).await.with_context(|| file.to_string())?;
+            client
+                .order(enrol, seen.revision)
+                .await
+                .with_context(|| file.to_string())?;
             println!("enrolled {area}, for {limits}");
         }
         Ok(())
@@ -231,9 +234,11 @@ impl Ruling {
             standing,
             note: self.order.note,
         };
-        self.order
-            .cluster
-            .run(async |client| Ok(client.call(change).await?))?;
+        self.order.cluster.run(async |client| {
+            Ok(client
+                .order(change, client.overview().await?.revision)
+                .await?)
+        })?;
         println!("{done}");
         Ok(())
     }

@@ -1,0 +1,198 @@
+//! An area's fallback: its last reading, plus the sections gained since, less those lost.
+//!
+//! Nobody edits the reading. The figure is derived from it and from each tie's switches, so the
+//! order in which those arrive doesn't matter.
+
+use std::collections::BTreeMap;
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use summary::PERIOD;
+
+use crate::area::advance;
+use crate::outcome::require;
+use crate::record::Step;
+use crate::{Declare, EventKind, Fallback, Ledger, Outcome, Refusal, Reply, Stamp, Tie};
+
+/// How to take an area's [`Fallback`]. An area without one has a base that holds no section.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Reading {
+    /// The declaration that brought it. `None` for an enrolment's.
+    stamp: Option<Stamp>,
+    /// Its date, or when it was declared if that is earlier.
+    at: Timestamp,
+    /// Its date was plainly not in the future, so no earlier reading may replace it.
+    is_past: bool,
+    /// Its base is the meter's own figure.
+    is_whole: bool,
+    /// By tie, how often to add the section to the base to get what the meter read.
+    taken_out: BTreeMap<String, i32>,
+}
+
+impl Ledger {
+    /// `is_whole` says that the base holds the sections that the area fed when it was read.
+    pub(crate) fn declare(&mut self, declare: Declare, is_whole: bool, step: &mut Step) -> Outcome {
+        let (id, fallback) = (&declare.stamp.area.clone(), &declare.fallback);
+        let area = self.writer(&declare.stamp)?;
+        if !is_whole {
+            area.check_ties(declare.ties_revision)?;
+        }
+        let is_fresh = advance(&mut area.fallback_counter, &declare.stamp)?;
+        let last = self.readings.get(id);
+        if last.is_some_and(|last| last.stamp.as_ref() == Some(&declare.stamp)) {
+            return Ok(Reply::Repeat);
+        }
+        let admitted = self.admit_fallback(id, fallback, is_whole, step);
+        if let (true, Err(refusal)) = (is_fresh, &admitted) {
+            self.area_mut(id)?.refuse_fallback(id, refusal, step);
+        }
+        admitted?;
+        let counter = declare.stamp.counter;
+        require!(is_fresh, Overtaken, "write {counter} does not stand");
+        let held = self.areas[id].fallback.metered_at;
+        require!(
+            fallback.metered_at >= held || !self.readings.get(id).is_some_and(|it| it.is_past),
+            Overtaken,
+            "the meter reading is dated {}, and a later one stands, from {held}",
+            fallback.metered_at
+        );
+
+        let (cycle, dated) = (self.present(step.cycle)?, fallback.metered_at);
+        let mut reading = Reading {
+            stamp: Some(declare.stamp.clone()),
+            at: cycle.no_later_than(dated, step.at),
+            is_past: dated <= step.at && dated.duration_since(cycle.start) <= PERIOD,
+            is_whole,
+            taken_out: BTreeMap::new(),
+        };
+        // An area that restarts declares its last reading again.
+        if let Some(last) = self.readings.get(id).filter(|_| dated == held) {
+            reading.at = reading.at.min(last.at);
+        }
+        let ([p, q], what) = (fallback.base, if is_whole { "reading" } else { "base" });
+        let detail = format!("declared a {what} of {p:.3} MW and {q:.3} Mvar, metered at {dated}");
+        self.telling_neighbours(id, step, |ledger, step| {
+            let area = ledger.area_mut(id)?;
+            (area.fallback, area.refused_fallback) = (declare.fallback, None);
+            area.tell(id, step, EventKind::Declared, detail);
+            ledger.keep_reading(id, reading);
+            Ok(Reply::Done)
+        })
+    }
+
+    fn admit_fallback(
+        &self,
+        id: &str,
+        fallback: &Fallback,
+        is_whole: bool,
+        step: &Step,
+    ) -> Result<(), Refusal> {
+        self.check_reached("the meter reading is dated", fallback.metered_at, step)?;
+        let limits = self.areas[id].terms.limits();
+        fallback.check_within(&limits)?;
+        let fed = self.ties_of(id);
+        let fed = fed.filter(|(_, tie)| !is_whole && tie.feeder == id);
+        let loads = fed.filter_map(|(name, _)| fallback.sections.get(name));
+        let sum = loads.fold(fallback.base, |sum, load| add(sum, 1, *load));
+        limits.require("the fallback is", sum)
+    }
+
+    /// A neighbour may rest on this area's figure for a section, and its watchers must then hear.
+    pub(crate) fn telling_neighbours(
+        &mut self,
+        id: &str,
+        step: &mut Step,
+        change: impl FnOnce(&mut Self, &mut Step) -> Outcome,
+    ) -> Outcome {
+        let others = self.ties_of(id).map(|(_, tie)| tie.other(id).to_owned());
+        let before = Vec::from_iter(others.map(|it| (self.fallback_exchange(&it), it)));
+        let reply = change(self, step)?;
+        for (exchange, other) in before {
+            if self.fallback_exchange(&other) != exchange {
+                self.area_mut(&other)?.revision = step.revision;
+            }
+        }
+        Ok(reply)
+    }
+
+    /// Notes which sections the area's present base was split under.
+    fn keep_reading(&mut self, id: &str, mut reading: Reading) {
+        let ties = self.ties_of(id).filter(|_| !reading.is_whole);
+        let fed = ties.map(|(name, tie)| (name.clone(), self.fed_when_read(id, &reading, tie)));
+        reading.taken_out = fed.collect();
+        self.readings.insert(id.to_owned(), reading);
+    }
+
+    /// Call it before the area's ties change.
+    pub(crate) fn pin_reading(&mut self, id: &str) {
+        if !self.readings.contains_key(id) {
+            let reading = Reading {
+                stamp: None,
+                at: self.areas[id].fallback.metered_at,
+                is_past: false,
+                is_whole: false,
+                taken_out: BTreeMap::new(),
+            };
+            self.keep_reading(id, reading);
+        }
+    }
+
+    /// A meter that was read before its area's tie was added held the section all the same. Only a
+    /// base that was split with the tie in mind lacks it.
+    pub(crate) fn meet_section(&mut self, feeder: &str, tie: &str) {
+        let has_figure = self.areas[feeder].fallback.sections.contains_key(tie);
+        if let Some(reading) = self.readings.get_mut(feeder) {
+            let lacks = !reading.is_whole && (has_figure || reading.stamp.is_none());
+            reading.taken_out.insert(tie.to_owned(), lacks.into());
+        }
+    }
+
+    /// Changes a tie's switches in a way that says nothing new about the readings in hand.
+    pub(crate) fn keeping_readings(
+        &mut self,
+        id: &str,
+        tie: &mut Tie,
+        edit: impl FnOnce(&mut Tie),
+    ) {
+        let before = tie.clone();
+        edit(tie);
+        for area in [&tie.feeder, &tie.neighbour] {
+            let mut reading = self.readings[area].clone();
+            let [was, is] = [&before, tie].map(|tie| self.fed_when_read(area, &reading, tie));
+            *reading.taken_out.entry(id.to_owned()).or_default() += is - was;
+            self.readings.insert(area.clone(), reading);
+        }
+    }
+
+    fn fed_when_read(&self, area: &str, reading: &Reading, tie: &Tie) -> i32 {
+        let dated = self.areas[area].fallback.metered_at;
+        (tie.feeder_when(area, dated, reading.at) == area).into()
+    }
+
+    /// What the area exchanges now, whatever its limits. If it has declared no load for a section,
+    /// its neighbour's figure stands in.
+    pub(crate) fn true_exchange(&self, area: &str) -> [f64; 2] {
+        let declared = |area: &str, tie| self.areas[area].fallback.sections.get(tie);
+        let sections = self.ties_of(area).filter_map(|(id, tie)| {
+            let held = self.readings.get(area).map_or(0, |reading| {
+                self.fed_when_read(area, reading, tie) - reading.taken_out.get(id).unwrap_or(&0)
+            });
+            let gained = i32::from(tie.feeder == area) - held;
+            let load = declared(area, id).or(declared(tie.other(area), id))?;
+            (gained != 0).then_some((gained, *load))
+        });
+        let base = self.areas[area].fallback.base;
+        sections.fold(base, |sum, (gained, load)| add(sum, gained, load))
+    }
+
+    /// The same, as far as its limits allow.
+    pub(crate) fn fallback_exchange(&self, area: &str) -> [f64; 2] {
+        let sum = self.true_exchange(area);
+        let limits = self.areas[area].terms.limits;
+        limits.map_or(sum, |limits| limits.nearest(sum))
+    }
+}
+
+fn add(sum: [f64; 2], times: i32, load: [f64; 2]) -> [f64; 2] {
+    [0, 1].map(|axis| sum[axis] + f64::from(times) * load[axis])
+}
