@@ -1,0 +1,36 @@
+"""One bit of an archived page goes bad, while the area's `state` still has that page intact.
+Can the summaries that are archived afterwards be proved again?"""
+
+import time
+
+from lib import CONTROL, Exchange, main, say
+
+
+def trial():
+    x = Exchange(ties=False)
+    x.go_live()
+    x.cycle()
+    pack = max((x.top / "a001/archive/pages").iterdir(), key=lambda it: it.stat().st_size)
+    if not CONTROL:
+        data = bytearray(pack.read_bytes())
+        data[len(data) // 2] ^= 1
+        pack.write_bytes(data)
+        say(f"flipped one bit of {pack.relative_to(x.top)}")
+    lost = []
+    for _ in range(4):
+        cycle, schedule = x.cycle()
+        if x.run("audit", schedule, "--proof", f"a001/archive/cycle-{cycle}.proof")[0]:
+            lost.append(cycle)
+    say(x.run("reprove", f"a001/archive/cycle-{cycle}.proof")[1])
+    time.sleep(1)
+    status = (x.top / "a001/state/status.json").read_text()
+    if not lost:
+        return True, "every later summary is proved again"
+    say(" ".join(status.split()))
+    return (
+        False,
+        f"cycles {lost} were verified on sound pages after the damage, and each was archived unprovable",
+    )
+
+
+main(trial)

@@ -1,0 +1,50 @@
+"""An area is handed to another operator, as `admin enrol` says: "to hand it over, retire it first".
+The old operator's machine is still there. In the control its certificate is also revoked."""
+
+import re
+import shutil
+
+from lib import CONTROL, Client, Exchange, RegistryError, calls, main, say, until
+
+
+def trial():
+    x = Exchange(ties=False)
+    x.go_live()
+    x.cycle()
+    shutil.copytree(x.top / "a002/input", x.top / "new/input")
+    shutil.copy(x.top / "a002/config.toml", x.top / "new")
+    settings = x.top / "new/input/area.toml"
+    settings.write_text(re.sub(r"(?m)^operator = .*", 'operator = "buyer"', settings.read_text()))
+    x.must("admin", "apply", "new/input", "--base", "2,0.5", "--out", "buyer.toml")
+    _, text = x.run("admin", "enrol", "buyer.toml", "--operator", "buyer", quiet=False)
+    if CONTROL or "revoke" in text:
+        x.must("admin", "revoke", "area:a002", "--ca", "ca", "--note", "sold", quiet=False)
+    x.must("admin", "retire", "a002", "--note", "sold", quiet=False)
+    x.running["a002"].wait(10)
+    if x.run("admin", "enrol", "buyer.toml", "--operator", "buyer", quiet=False)[0]:
+        return True, "the handover is refused while the old certificate stands"
+    x.issue("new", "area:a002")
+    x.must("admin", "release", "a002", "--note", "under its new operator", quiet=False)
+    x.areas.append("new")
+    x.start("new")
+    x.await_summaries("a002")
+    digest = x.status_of("a002").basis.summary.digest
+    try:
+        with Client(x.top / "a002/config.toml", 5) as old:
+            read = bool(
+                old.call("Fetch", calls.FetchRequest(digests=[digest]), calls.Payloads).payloads
+            )
+    except RegistryError:
+        read = False
+    x.start("a002")  # as its systemd unit does
+    ousted = bool(until(lambda: x.running["new"].poll() is not None, 6))
+    say("the buyer's log ends:", (x.top / "new/log").read_text().splitlines()[-1])
+    if not (read or ousted):
+        return True, "the old operator is locked out"
+    return (
+        False,
+        f"the seller's key read the buyer's summary: {read}; the seller's process ended the buyer's: {ousted}",
+    )
+
+
+main(trial)
