@@ -1,5 +1,6 @@
 //! What an area declares to the registry besides its summary: its terms and its fallback.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::Context;
@@ -60,42 +61,98 @@ pub fn first_fallback(
     let mut conditions = Conditions::new(start, 1);
     let closed = ties.iter().map(|tie| (tie.branch, fed.contains(&tie.tie)));
     conditions.branches.extend(closed);
-    split(area, &conditions, ties, (start, plan(area, &conditions)?))
+    let sections = sections(area, &conditions, ties)?;
+    let loads = sections.iter().filter(|(tie, _)| fed.contains(*tie));
+    let less = |[p, q]: [f64; 2], (_, load): (_, &[f64; 2])| [p - load[0], q - load[1]];
+    Ok(Fallback {
+        base: loads.fold(plan(area, &conditions)?, less),
+        sections,
+        metered_at: start,
+    })
 }
 
-/// Splits a metered exchange into a base and each tie section's load, which is what closing the
-/// tie adds to the plan's exchange in the first period of `conditions`.
-pub(crate) fn split(
+/// Each tie section's load, which is what closing the tie adds to the plan's exchange in the first
+/// period of `conditions`. A section that stands behind another counts as its own, and only so.
+pub(crate) fn sections(
     area: &Area,
     conditions: &Conditions,
     ties: &[Tie],
-    (metered_at, mut base): (Timestamp, [f64; 2]),
-) -> anyhow::Result<Fallback> {
+) -> anyhow::Result<BTreeMap<String, [f64; 2]>> {
+    let behind = buses_behind(area, conditions, ties)?;
+    let mut plans = BTreeMap::new();
     let mut sections = BTreeMap::new();
-    let as_it_is = match ties {
-        [] => [0.0; 2],
-        _ => plan(area, conditions)?,
-    };
-    for tie in ties {
-        let closed = conditions.branches.get(&tie.branch) == Some(&true);
-        let mut other = conditions.clone();
-        other.branches.insert(tie.branch, !closed);
-        let other = plan(area, &other)?;
-        let change = [0, 1].map(|axis| other[axis] - as_it_is[axis]);
-        if closed {
-            base = [0, 1].map(|axis| base[axis] + change[axis]);
+    for (tie, own) in ties.iter().zip(&behind) {
+        let mut state = conditions.clone();
+        for (other, theirs) in ties.iter().zip(&behind) {
+            if own.is_subset(theirs) != theirs.is_subset(own) && !own.is_disjoint(theirs) {
+                state.branches.insert(other.branch, own.is_subset(theirs));
+            }
         }
-        let load = if closed { change.map(|x| -x) } else { change };
-        sections.insert(tie.tie.clone(), load);
+        let mut exchange = |closed| {
+            state.branches.insert(tie.branch, closed);
+            anyhow::Ok(match plans.entry(state.branches.clone()) {
+                Entry::Occupied(known) => *known.get(),
+                Entry::Vacant(place) => *place.insert(plan(area, &state)?),
+            })
+        };
+        let (with, without) = (exchange(true)?, exchange(false)?);
+        sections.insert(tie.tie.clone(), [0, 1].map(|it| with[it] - without[it]));
     }
-    Ok(Fallback {
-        base,
-        sections,
-        metered_at,
-    })
+    Ok(sections)
+}
+
+/// The buses that each tie alone cuts off. One tie needs none, having no other to stand behind.
+fn buses_behind(
+    area: &Area,
+    conditions: &Conditions,
+    ties: &[Tie],
+) -> anyhow::Result<Vec<BTreeSet<String>>> {
+    if ties.len() < 2 {
+        return Ok(vec![BTreeSet::new(); ties.len()]);
+    }
+    let live = |open: Option<usize>| {
+        let mut state = conditions.clone();
+        (state.branches).extend(ties.iter().map(|it| (it.branch, Some(it.branch) != open)));
+        let buses = area.day(&state)?.network.buses.into_iter();
+        anyhow::Ok(BTreeSet::from_iter(buses.map(|bus| bus.name)))
+    };
+    let all = live(None)?;
+    ties.iter()
+        .map(|tie| Ok(&all - &live(Some(tie.branch))?))
+        .collect()
 }
 
 fn plan(area: &Area, conditions: &Conditions) -> anyhow::Result<[f64; 2]> {
     let exchange = area.day(conditions)?.plan_exchange(0);
     exchange.with_context(|| format!("the plan has no power flow at {}", conditions.start))
+}
+
+#[test]
+fn a_section_behind_another_counts_once_whichever_ties_are_closed() {
+    let network = "mpc.version = '2'; mpc.baseMVA = 10;
+mpc.bus = [1 3 0 0 0 0 1 1 0 20 1 1.1 0.9; 2 1 1 0 0 0 1 1 0 20 1 1.1 0.9; 3 1 2 0 0 0 1 1 0 20 1 1.1 0.9;
+  4 1 1 0 0 0 1 1 0 20 1 1.1 0.9];
+mpc.gen = [1 0 0 99 -99 1 10 1 99 -99];
+mpc.branch = [1 2 0.001 0.001 0 9 0 0 0 0 1 -360 360; 2 3 0.001 0.001 0 9 0 0 0 0 1 -360 360;
+  1 4 0.001 0.001 0 9 0 0 0 0 1 -360 360];";
+    let area = Area::parse(&grid::AreaFiles {
+        settings: "id = 'a'\noperator = 'o'\nnetwork = 'network.m'".into(),
+        network: network.into(),
+        devices: None,
+        profiles: "time\n2027-06-01T12:00:00Z\n".into(),
+    });
+    let area = area.unwrap();
+    let ties = [("inner", 1), ("outer", 2)].map(|(tie, branch)| Tie {
+        tie: tie.into(),
+        branch,
+    });
+    for fed in [&[][..], &["inner"], &["inner", "outer"]] {
+        let fed = fed.iter().map(|it| it.to_string()).collect();
+        let found = first_fallback(&area, area.forecast.start, &ties, &fed).unwrap();
+        let loads = [found.base, found.sections["inner"], found.sections["outer"]];
+        assert_eq!(
+            loads.map(|[p, _]| (p * 100.0).round()),
+            [100.0, 100.0, 200.0]
+        );
+    }
 }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use disk::Disk;
-use ledger::{AreaView, Fallback, Rule};
+use ledger::{AreaView, Fallback, Limits, Rule};
 use protocol::{Client, Error, Session};
 use summary::Delivery;
 use tokio::sync::{Mutex, watch};
@@ -35,8 +35,9 @@ struct Agent<'a, S> {
     settled: watch::Sender<u64>,
     /// The last cycle whose gate it saw closed and, once that wait is over, any schedule that came.
     awaited: watch::Sender<(u64, Option<Option<Delivery>>)>,
-    /// The last fallback that the registry answered. Locked while it declares another.
-    declared: Mutex<Option<Fallback>>,
+    /// The last reading that the registry answered, and the limits that the area then had.
+    /// Locked while it declares another.
+    declared: Mutex<Option<(Fallback, Option<Limits>)>>,
 }
 
 /// Runs an area until it must stop, because a twin has taken over or it may not call.
@@ -90,11 +91,16 @@ impl<S: Site> Agent<'_, S> {
     }
 
     async fn declare_fallbacks(&self) -> Result<Infallible, Error> {
-        let mut changes = self.site.changes();
+        let (mut changes, mut views) = (self.site.changes(), self.views.subscribe());
         loop {
             changes.mark_unchanged();
+            let limits = self.view().status.terms.limits;
             self.declare_newest().await?;
-            changes.changed().await.ok();
+            tokio::select! {
+                biased;
+                _ = changes.changed() => {}
+                _ = views.wait_for(|view| view.status.terms.limits != limits) => {}
+            }
         }
     }
 
@@ -118,26 +124,19 @@ impl<S: Site> Agent<'_, S> {
     /// Returns once the registry has the newest usable meter reading.
     async fn declare_newest(&self) -> Result<(), Error> {
         let mut declared = self.declared.lock().await;
-        loop {
-            let setting = Setting::of(&self.view());
-            let fallback = self.site.fallback(&setting).await;
-            let Some(fallback) = fallback.filter(|it| Some(it) != declared.as_ref()) else {
-                return Ok(());
-            };
-            let ties = setting.ties_revision;
-            match persist(|| self.session.declare(ties, fallback.clone())).await {
-                Err(error) if error.rule() == Some(Rule::Ties) => {
-                    let mut views = self.views.subscribe();
-                    views.wait_for(|view| view.ties_revision != ties).await.ok();
-                }
-                outcome => {
-                    *declared = Some(fallback);
-                    self.site
-                        .fallback_refused(outcome.as_ref().err().map(Error::to_string));
-                    return survive(outcome).map(drop);
-                }
-            }
+        let view = self.view();
+        let Some(reading) = self.site.fallback(&Setting::of(&view)).await else {
+            return Ok(());
+        };
+        // New limits may let in a reading that the old ones refused.
+        let newest = Some((reading.clone(), view.status.terms.limits));
+        if newest == *declared {
+            return Ok(());
         }
+        let outcome = persist(|| self.session.declare_reading(reading.clone())).await;
+        *declared = newest;
+        (self.site).fallback_refused(outcome.as_ref().err().map(Error::to_string));
+        survive(outcome).map(drop)
     }
 }
 

@@ -4,13 +4,17 @@
 //! switched since. So a view that was held up costs another verification, and never a wrong result.
 
 use std::convert::Infallible;
+use std::time::Duration;
 
-use ledger::{Ended, Verdict, Verification};
+use ledger::{Ended, Rule, Verdict, Verification};
 use protocol::Error;
 use summary::{Basis, Delivery};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::{Agent, Pass, RETRY, Rejection, Setting, Site, persist, survive};
+
+/// How long a result waits for the ties to stand still.
+const SWITCHING: Duration = Duration::from_secs(5);
 
 const PASSED: Verification = Verification {
     verdict: Verdict::Passed,
@@ -22,17 +26,28 @@ impl<S: Site> Agent<'_, S> {
     pub(super) async fn report_results(&self) -> Result<Infallible, Error> {
         let mut views = self.views.subscribe();
         let mut reported = Vec::new();
+        // How often a switch has put off the next result, and when one first did.
+        let mut put_off: Option<(u32, Instant)> = None;
         loop {
             let view = views.borrow_and_update().clone();
             reported.retain(|cycle| view.owed.contains(cycle));
             let owed = view.owed.iter().find(|cycle| !reported.contains(*cycle));
             let outcome = if *self.settled.borrow() < view.cycle.number {
+                let is_patient =
+                    put_off.is_none_or(|(times, since)| times < 3 || since.elapsed() < SWITCHING);
                 let outcome = match &view.last_ended {
-                    Some(ended) => self.settle(ended, &view.owed).await,
+                    Some(ended) => self.settle(ended, &view.owed, is_patient).await,
                     None => Ok(None),
                 };
-                if outcome.is_ok() {
-                    self.settled.send_replace(view.cycle.number);
+                match &outcome {
+                    Ok(_) => {
+                        self.settled.send_replace(view.cycle.number);
+                        put_off = None;
+                    }
+                    Err(error) if error.rule() == Some(Rule::Ties) => {
+                        put_off.get_or_insert((0, Instant::now())).0 += 1;
+                    }
+                    Err(_) => {}
                 }
                 outcome
             } else if let Some(&cycle) = owed {
@@ -52,7 +67,12 @@ impl<S: Site> Agent<'_, S> {
     }
 
     /// Deals with the cycle that ended last. Returns it if a result was reported.
-    async fn settle(&self, ended: &Ended, owed: &[u64]) -> Result<Option<u64>, Error> {
+    async fn settle(
+        &self,
+        ended: &Ended,
+        owed: &[u64],
+        is_patient: bool,
+    ) -> Result<Option<u64>, Error> {
         let cycle = ended.cycle.number;
         let view = self.view();
         let setting = Setting {
@@ -72,11 +92,23 @@ impl<S: Site> Agent<'_, S> {
 
         let delivery = self.receive(cycle).await?;
         let outcome = self.verify(&setting, &delivery).await;
+        if is_patient && self.site.awaits_switch(&setting) {
+            return Err(Rule::Ties.refuse("a switch is not yet saved").into());
+        }
         let own = match &outcome {
             Ok(_) => PASSED,
             Err(rejection) => rejection.verification.clone(),
         };
-        let passed = self.report(&delivery, view.ties_revision, own).await? == Verdict::Passed;
+        let stands = match self.report(&delivery, view.ties_revision, own).await {
+            Err(error) if !is_patient && error.rule() == Some(Rule::Ties) => {
+                let restless = Rejection::unverifiable("its ties keep switching").verification;
+                let (session, id) = (&self.session, delivery.id());
+                let report = || session.report(cycle, id, view.ties_revision, restless.clone());
+                persist(report).await?.verdict
+            }
+            stands => stands?,
+        };
+        let passed = stands == Verdict::Passed;
         let expired = self.view().cycle.number > cycle + 1;
         let pass = outcome.map_or_else(|_| Pass::Earlier(delivery.into()), Pass::Checked);
         let pass = (passed && !expired).then_some(pass);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use grid::PERIOD;
 use jiff::{SignedDuration, Timestamp};
-use ledger::{AreaView, Cycle, Fallback, Terms, Verdict, Verification};
+use ledger::{AreaView, Cycle, Fallback, Terms, Tie, Verdict, Verification};
 use summary::{Delivery, Digest};
 use tokio::sync::{oneshot, watch};
 
@@ -19,8 +19,8 @@ pub struct Setting {
     pub feeders: BTreeMap<String, String>,
     /// Names that state of the ties to the registry.
     pub ties_revision: u64,
-    /// When the last of them switched.
-    pub switched_at: Option<Timestamp>,
+    /// What the registry knows of them.
+    pub ties: BTreeMap<String, Tie>,
     /// Why nobody knows who feeds one of them.
     pub dispute: Option<String>,
     /// When the open gate is due, if gates keep to the clock.
@@ -46,7 +46,7 @@ impl Setting {
             periods: view.cycle.periods as usize,
             feeders: ties.map(|(id, t)| (id.clone(), t.feeder.clone())).collect(),
             ties_revision: view.ties_revision,
-            switched_at: view.ties.values().map(|tie| tie.switched_at).max(),
+            ties: view.ties.clone(),
             dispute: disputed.map(|(id, tie)| tie.dispute(id)),
             gate: (view.last_ended.as_ref()).and_then(|it| next_gate(&it.cycle, view.cycle.start)),
             is_live: view.cycle.start.duration_since(view.cycle.opened_at).abs() < LIVE_WITHIN,
@@ -186,7 +186,12 @@ pub trait Site: Send + Sync {
         None
     }
 
-    /// The exchange as last metered, if that was under known ties.
+    /// Whether the plant has reported a switch that `setting` has yet to show.
+    fn awaits_switch(&self, _setting: &Setting) -> bool {
+        false
+    }
+
+    /// The exchange as last metered, with whichever tie sections it held.
     fn fallback(&self, setting: &Setting) -> impl Future<Output = Option<Fallback>> + Send;
 
     /// Says why the registry refused the last fallback, or that it didn't.

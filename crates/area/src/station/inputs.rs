@@ -12,6 +12,7 @@ use jiff::Timestamp;
 use summary::Digest;
 
 use super::charge::Charges;
+use super::switches::{Delivered, Switch};
 use crate::Tie;
 
 pub const FORECAST: &str = AreaFiles::PROFILES;
@@ -39,8 +40,7 @@ pub struct Inputs {
     pub charges: Arc<Charges>,
     pub branches: BTreeMap<usize, bool>,
     pub outages: BTreeSet<String>,
-    /// Ties to switch in the registry, each with when it switched and its new feeder.
-    pub switches: BTreeMap<String, (Timestamp, String)>,
+    pub switches: Delivered,
     /// Whether `ties.csv` has any.
     pub has_new_switches: bool,
 }
@@ -101,7 +101,13 @@ impl Reader {
                 self.switch(row)
             })
         };
-        let (saved, new) = (switches(SAVED_SWITCHES)?, switches(TIE_SWITCHES)?);
+        // A power cut can blank the area's own receipt, which says nothing that the registry lacks.
+        let is_blank = |file: &inbox::File| file.bytes.iter().all(|byte| *byte == 0);
+        let saved = match files.get(SAVED_SWITCHES).is_some_and(is_blank) {
+            true => BTreeMap::new(),
+            false => switches(SAVED_SWITCHES)?,
+        };
+        let new = switches(TIE_SWITCHES)?;
         let same_charges = previous.filter(|(before, inputs)| {
             is_same(files, before, CHARGE) && Arc::ptr_eq(&inputs.area.devices, &area.devices)
         });
@@ -118,7 +124,7 @@ impl Reader {
             })?,
             outages: outages.into_keys().collect(),
             has_new_switches: !new.is_empty(),
-            switches: saved.into_iter().chain(new).collect(),
+            switches: Delivered::after(previous.map(|it| &it.1.switches), saved, new),
             area,
         };
         if !inputs.branches.is_empty() {
@@ -145,12 +151,16 @@ impl Reader {
         }
     }
 
-    fn switch(&self, row: Row) -> Result<(String, (Timestamp, String))> {
+    fn switch(&self, row: Row) -> Result<(String, Switch)> {
         if !self.ties.iter().any(|tie| tie.tie == row.text("tie")) {
             return Err(row.bad_cell("tie", "which is not in this area's config file"));
         }
-        let switch = (row.time("time")?, row.text("feeder").into());
-        Ok((row.text("tie").into(), switch))
+        let switch = Switch {
+            tie: row.text("tie").into(),
+            at: row.time("time")?,
+            feeder: row.text("feeder").into(),
+        };
+        Ok((switch.tie.clone(), switch))
     }
 }
 

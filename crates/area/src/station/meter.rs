@@ -1,10 +1,9 @@
 //! Turns the newest meter reading into a fallback.
 //!
-//! The file that was delivered last counts, whatever earlier ones said, so no wrong time can stick.
-//! A reading includes the tie sections that the area fed when it was taken. Split by any other
-//! state of the ties, it would count a section twice or not at all.
+//! A reading is declared whole, with each tie section's load beside it. Only the registry knows
+//! every switch, so it alone says which sections the reading holds.
 
-use grid::PERIOD;
+use grid::{Conditions, PERIOD};
 use jiff::Timestamp;
 use ledger::Fallback;
 
@@ -19,14 +18,14 @@ pub type Reading = (Timestamp, [f64; 2]);
 
 #[derive(Default)]
 pub struct Meter {
-    /// The last reading that was used, with the ties' revision and what came of them.
-    last: Option<((Reading, u64), Fallback)>,
+    /// The last reading that was used, and what came of it.
+    last: Option<(Reading, Fallback)>,
     /// The most that the area could exchange, when that was last worked out.
     most_mw: f64,
 }
 
 impl Station {
-    /// Gives the same answer until the reading or a tie changes. It blocks.
+    /// Gives the same answer until the reading changes. It blocks.
     pub(super) fn metered(&self, setting: &Setting) -> Option<Fallback> {
         let inputs = self.inbox.snapshot().value.clone().ok()?;
         // The clock matters only while cycles are held up.
@@ -35,34 +34,28 @@ impl Station {
         let future =
             future.map(|time| format!("{METER}: a reading is dated {time}, in the future"));
         let reading = inputs.meter.range(..=latest).next_back();
-        // One from before the last switch is passed over. The last declaration stays right, since
-        // the registry moves its sections. After a later switch, the registry refuses this one.
-        let reading = reading
-            .filter(|(time, _)| Some(**time) > setting.switched_at && setting.dispute.is_none());
-        let fallback = reading.map(|(&time, &it)| self.split(&inputs, setting, (time, it)));
+        let fallback = reading.map(|(&time, &it)| self.with_sections(&inputs, setting, (time, it)));
         let fallback = fallback.transpose();
         self.refuse(METER, fallback.clone().err().or(future));
         fallback.ok()?
     }
 
-    fn split(
+    fn with_sections(
         &self,
         inputs: &Inputs,
         setting: &Setting,
         reading: Reading,
     ) -> Result<Fallback, String> {
-        let (mut meter, key) = (lock(&self.meter), (reading, setting.ties_revision));
-        if let Some((_, fallback)) = meter.last.as_ref().filter(|it| it.0 == key) {
-            return Ok(fallback.clone());
-        }
         let (time, [p, q]) = reading;
         if setting.start.duration_since(time) > LONGEST_PROJECTION {
             return Err(format!(
                 "{METER}: the last reading is from {time}, over 2 hours before the first period"
             ));
         }
-        let mut conditions = self.network(inputs, setting)?;
-        conditions.periods = 1;
+        let mut meter = lock(&self.meter);
+        if let Some((_, fallback)) = meter.last.as_ref().filter(|it| it.0 == reading) {
+            return Ok(fallback.clone());
+        }
         if p.abs().max(q.abs()) > meter.most_mw {
             let limits = crate::limits(&inputs.area).map_err(|error| format!("{error:#}"))?;
             meter.most_mw = limits.p_mw[1];
@@ -74,8 +67,27 @@ impl Station {
         }
         // Each tie takes a power flow on another network, and readings come as others verify.
         let _turn = (!self.config.ties.is_empty()).then(|| self.await_turn(Urgency::Errand));
-        let split = crate::enrolment::split(&inputs.area, &conditions, &self.config.ties, reading);
-        let fallback = split.map_err(|error| format!("{error:#}"))?;
-        Ok(meter.last.insert((key, fallback)).1.clone())
+        let mut conditions = Conditions {
+            branches: inputs.branches.clone(),
+            out_of_service: inputs.outages.clone(),
+            ..Conditions::new(setting.start, 1)
+        };
+        let is_fed = |tie| setting.feeders.get(tie) == Some(&self.area);
+        let ties = &self.config.ties;
+        (conditions.branches).extend(ties.iter().map(|it| (it.branch, is_fed(&it.tie))));
+        // The reading is the exchange all the same. Without a figure, the neighbour's stands in.
+        let sections =
+            crate::enrolment::sections(&inputs.area, &conditions, ties).unwrap_or_else(|error| {
+                tracing::warn!("the tie sections' loads can't be worked out: {error:#}");
+                (meter.last.as_ref())
+                    .map(|it| it.1.sections.clone())
+                    .unwrap_or_default()
+            });
+        let fallback = Fallback {
+            base: [p, q],
+            sections,
+            metered_at: time,
+        };
+        Ok(meter.last.insert((reading, fallback)).1.clone())
     }
 }

@@ -100,7 +100,7 @@ impl Station {
             changes: watch::Sender::new(()),
             stir: Notify::new(),
             ties: Mutex::default(),
-            switches: Mutex::default(),
+            switches: switches::Switches::load(&state).into(),
             meter: Mutex::default(),
             unused: Mutex::default(),
             last_case: Mutex::default(),
@@ -240,6 +240,11 @@ impl Site for Arc<Station> {
 
     fn alarm(&self) -> Option<String> {
         self.status.borrow().danger()
+    }
+
+    fn awaits_switch(&self, setting: &Setting) -> bool {
+        let inputs = self.inbox.snapshot().value.clone();
+        inputs.is_ok_and(|inputs| lock(&self.switches).are_ahead(&inputs, setting))
     }
 
     async fn fallback(&self, setting: &Setting) -> Option<Fallback> {

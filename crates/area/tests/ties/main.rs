@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ledger::{AreaView, Declare, Report, Verdict};
 use protocol::calls::Call;
-use rig::{Rig, before_noon};
+use rig::{Rig, before_noon, until};
 use tokio::time::sleep;
 
 impl Rig {
@@ -25,6 +25,11 @@ impl Rig {
             traffic.holding = false;
             traffic.held.clear();
         });
+    }
+
+    /// `a`'s plant says who has fed the tie since `at`.
+    fn report(&self, feeder: &str, at: jiff::Timestamp) {
+        self.put("ties.csv", format!("time,tie,feeder\n{at},t,{feeder}"));
     }
 
     async fn await_call(&self, method: &'static str) {
@@ -71,14 +76,14 @@ async fn a_reading_from_after_an_unheard_switch_is_declared_under_the_new_feeder
     rig.switch("b", before_noon(8)).await;
     rig.meter(before_noon(7), 0.7);
     rig.await_call(Declare::METHOD).await;
-    assert_fallback(&rig.view_once(|_| true).await, 0.6);
+    assert_fallback(&rig.view_once(|_| true).await, 0.7);
     rig.release_watch();
     let view = rig.view_once(|it| it.status.metered_at == before_noon(7));
     assert_fallback(&view.await, 0.7);
 }
 
 #[tokio::test]
-async fn a_reading_from_before_a_switch_is_not_declared_after_it() {
+async fn a_reading_from_before_a_switch_counts_without_the_section_that_has_gone() {
     let rig = Rig::start().await;
     rig.hold_watch();
     rig.switch("b", before_noon(8)).await;
@@ -89,7 +94,7 @@ async fn a_reading_from_before_a_switch_is_not_declared_after_it() {
         let version = view.status.last_version.as_ref();
         version.is_some_and(|version| version.ties["t"] == "b")
     };
-    assert_fallback(&rig.view_once(is_after_switch).await, 0.6);
+    assert_fallback(&rig.view_once(is_after_switch).await, 0.9);
 }
 
 #[tokio::test]
@@ -231,4 +236,120 @@ async fn reports_that_disagree_withdraw_the_outputs_with_an_alarm_in_the_registr
     rig.status_once(|it| it.saved.is_some() && it.alarm.is_none())
         .await;
     assert!(is_told());
+}
+
+#[tokio::test]
+async fn readings_count_while_a_tie_is_disputed() {
+    let rig = Rig::start().await;
+    rig.switch("b", before_noon(6)).await;
+    rig.report("a", before_noon(8));
+    rig.view_once(|it| it.ties["t"].disputed).await;
+    rig.status_once(|it| {
+        it.uncertified
+            .as_ref()
+            .is_some_and(|it| it.contains("disagree"))
+    })
+    .await;
+    rig.meter(before_noon(5), 1.2);
+    assert_fallback(
+        &rig.view_once(|it| it.status.metered_at == before_noon(5))
+            .await,
+        1.2,
+    );
+}
+
+#[tokio::test]
+async fn switches_that_a_cut_holds_up_all_arrive_even_after_a_restart() {
+    let mut rig = Rig::start().await;
+    rig.traffic.send_modify(|it| it.is_cut = true);
+    for (feeder, minutes) in [("b", 9), ("a", 8), ("b", 7)] {
+        let before = std::fs::read(rig.path("state/switches")).ok();
+        rig.report(feeder, before_noon(minutes));
+        until(|| std::fs::read(rig.path("state/switches")).ok() != before).await;
+    }
+    rig.stop_area().await;
+    rig.traffic.send_modify(|it| it.is_cut = false);
+    rig.run_area();
+    let view = rig
+        .view_once(|it| it.ties["t"].switched_at == before_noon(7))
+        .await;
+    assert_eq!(
+        (view.ties["t"].revision, view.ties["t"].disputed),
+        (3, false)
+    );
+}
+
+#[tokio::test]
+async fn a_restart_with_saved_switches_costs_no_result_and_replays_none() {
+    let mut rig = Rig::start().await;
+    for (feeder, minutes) in [("b", 9), ("a", 8)] {
+        rig.report(feeder, before_noon(minutes));
+        rig.view_once(|it| it.ties["t"].feeder == feeder).await;
+    }
+    rig.stop_area().await;
+    // Its disk is rolled back to before the second.
+    std::fs::remove_file(rig.path("ties.csv")).ok();
+    rig.put(
+        "ties.saved.csv",
+        format!("time,tie,feeder\n{},t,b", before_noon(9)),
+    );
+    rig.publish_fallbacks().await;
+    rig.run_area();
+    let view = rig.view_once(|it| it.owed.is_empty()).await;
+    assert_eq!(
+        view.status.last_report.unwrap().verification.verdict,
+        Verdict::Passed
+    );
+    assert_eq!((&*view.ties["t"].feeder, view.ties["t"].revision), ("a", 2));
+}
+
+#[tokio::test]
+async fn a_receipt_that_a_power_cut_blanked_costs_nothing() {
+    let mut rig = Rig::start().await;
+    rig.stop_area().await;
+    rig.put("ties.saved.csv", String::new());
+    rig.publish_fallbacks().await;
+    rig.run_area();
+    let report = rig
+        .view_once(|it| it.owed.is_empty())
+        .await
+        .status
+        .last_report;
+    assert_eq!(report.unwrap().verification.verdict, Verdict::Passed);
+}
+
+#[tokio::test]
+async fn a_new_enrolment_brings_back_a_refused_reading_and_a_withdrawn_summary() {
+    let rig = Rig::start().await;
+    let version = |view: &AreaView| view.status.last_version.as_ref().unwrap().number;
+    let admin = rig.client("admin:admin");
+    let release = ledger::SetStanding {
+        area: "a".into(),
+        standing: ledger::Standing::Active,
+        note: String::new(),
+    };
+    admin.call(release).await.unwrap();
+    let enrol = |mva| ledger::Enrol {
+        area: "a".into(),
+        operator: "o".into(),
+        terms: ledger::Terms {
+            limits: Some(ledger::Limits::either_way(mva)),
+            ..Default::default()
+        },
+        fallback: Default::default(),
+    };
+    let is_full = |view: &AreaView| view.status.waiting_since.is_none();
+    let before = version(&rig.view_once(is_full).await);
+    admin.call(enrol(4.0)).await.unwrap();
+    rig.view_once(|it| version(it) > before && is_full(it))
+        .await;
+
+    rig.meter(before_noon(5), 4.5);
+    rig.view_once(|it| !it.status.findings.is_empty()).await;
+    admin.call(enrol(9.0)).await.unwrap();
+    assert_fallback(
+        &rig.view_once(|it| it.status.metered_at == before_noon(5))
+            .await,
+        4.5,
+    );
 }

@@ -21,6 +21,7 @@ use registry::{Lanes, Replica, Surroundings, Tuning};
 use summary::{Costs, Header, Part, Schedule};
 use tempfile::TempDir;
 use tokio::sync::watch;
+use tokio::task::JoinHandle;
 
 const NETWORK: &str = "mpc.version = '2'; mpc.baseMVA = 10;
 mpc.bus = [1 3 0 0 0 0 1 1 0 20 1 1.1 0.9; 2 1 0.5 0 0 0 1 1 0 20 1 1.1 0.9;
@@ -47,6 +48,8 @@ pub struct Traffic {
     pub holding: bool,
     /// The view in each such answer.
     pub held: Vec<AreaView>,
+    /// No call gets through.
+    pub is_cut: bool,
     /// How long a declaration takes to arrive.
     pub declaration_lag: Duration,
     /// The method of each call that has been answered or refused.
@@ -67,6 +70,11 @@ impl Transport for Line {
         request: Bytes,
     ) -> BoxFuture<'a, Result<Bytes, Error>> {
         Box::pin(async move {
+            self.traffic
+                .subscribe()
+                .wait_for(|it| !it.is_cut)
+                .await
+                .ok();
             if method == Declare::METHOD {
                 let lag = self.traffic.borrow().declaration_lag;
                 tokio::time::sleep(lag).await;
@@ -95,19 +103,22 @@ pub struct Rig {
     folder: TempDir,
     service: Arc<OnceLock<Service>>,
     pub traffic: watch::Sender<Traffic>,
+    area: Option<JoinHandle<()>>,
 }
 
 impl Rig {
     /// Returns once the area has saved a summary, and declared its reading of 2.6 MW.
     pub async fn start() -> Self {
-        let rig = Self {
+        let mut rig = Self {
+            area: None,
             folder: tempfile::tempdir().unwrap(),
             service: Arc::default(),
             traffic: watch::Sender::default(),
         };
         rig.start_replica().await;
         rig.enrol().await;
-        rig.start_area();
+        rig.write_inputs();
+        rig.run_area();
         rig.view_once(|view| {
             view.status.metered_at == before_noon(10) && view.status.last_version.is_some()
         })
@@ -189,7 +200,7 @@ impl Rig {
         admin.call(hold).await.unwrap();
     }
 
-    fn start_area(&self) {
+    fn write_inputs(&self) {
         let times = (0..4).map(|period| format!("{}\n", before_noon(0) + PERIOD * period));
         let files = AreaFiles {
             settings: "id = 'a'\noperator = 'o'\nnetwork = 'network.m'".into(),
@@ -204,6 +215,16 @@ impl Rig {
             format!("time,id,mwh\n{},shed,1", before_noon(10)),
         );
         self.meter(before_noon(10), 2.6);
+    }
+
+    pub async fn stop_area(&mut self) {
+        let area = self.area.take().unwrap();
+        area.abort();
+        area.await.ok();
+    }
+
+    pub fn run_area(&mut self) {
+        let folder = self.folder.path();
         let unused = Connection {
             replicas: Vec::new(),
             identity: Credentials("unused".into()),
@@ -214,7 +235,8 @@ impl Rig {
         let tie = "t".into();
         config.ties = vec![Tie { tie, branch: 2 }];
         let client = Self::client_on(self.line("area:a", self.traffic.clone()));
-        tokio::spawn(async move { flexgate_area::serve("a", &client, &config).await.unwrap() });
+        let serve = async move { flexgate_area::serve("a", &client, &config).await.unwrap() };
+        self.area = Some(tokio::spawn(serve));
     }
 
     pub fn path(&self, name: &str) -> std::path::PathBuf {
@@ -286,6 +308,15 @@ impl Rig {
         })
         .await
     }
+}
+
+pub async fn until(holds: impl Fn() -> bool) {
+    soon(async {
+        while !holds() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    })
+    .await;
 }
 
 async fn soon<T>(future: impl Future<Output = T>) -> T {

@@ -175,7 +175,12 @@ impl Visit<'_> {
             span: Span::cycles(cycle, cycle),
             area: Some(area),
         };
-        let first = self.list_reports(first).await?.items.pop();
+        // This call's own first attempt may be the one that stands.
+        let first = self.list_reports(first).await.map_err(|error| match error {
+            Error::Unavailable(cause) => Error::Unknown(cause),
+            other => other,
+        });
+        let first = first?.items.pop();
         let absent = || Error::NotFound(format!("the schedule of cycle {cycle} has no such area"));
         Ok(first.ok_or_else(absent)?.verification)
     }

@@ -49,7 +49,7 @@ fn setting(later: i32) -> Setting {
         periods: 2,
         feeders: Default::default(),
         ties_revision: 0,
-        switched_at: None,
+        ties: Default::default(),
         dispute: None,
         gate: None,
         is_live: false,

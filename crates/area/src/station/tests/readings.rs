@@ -149,6 +149,8 @@ fn a_wrong_meter_row_is_refused_and_the_next_right_one_wins() {
     }
     let both = metered("2072-06-01T11:55:00Z,1,0\n2027-06-01T11:50:00Z,-1.3,0");
     assert_eq!(both.0, Some(-1.3));
+    // A stuck meter's row grows old like any other.
+    assert_eq!(rig.station.metered(&setting(9)), None);
 }
 
 #[tokio::test]
