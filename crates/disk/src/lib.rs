@@ -28,7 +28,18 @@ pub trait Disk: Send + Sync + 'static {
     /// The whole file, or `None` if there is no such file.
     fn read(&self, path: &str) -> io::Result<Option<Vec<u8>>>;
 
-    /// Parts of a file, each cut short where the file ends. A missing file is an error.
+    /// [`Disk::read`], with zeros for any sectors that can't be read.
+    fn salvage(&self, path: &str) -> io::Result<Option<Vec<u8>>> {
+        self.read(path)
+    }
+
+    /// How long a file is, or `None` if there is no such file.
+    fn length(&self, path: &str) -> io::Result<Option<u64>> {
+        Ok(self.read(path)?.map(|bytes| bytes.len() as u64))
+    }
+
+    /// Parts of a file, each cut short where the file ends. A missing file is an error, and a
+    /// sector that can't be read is one of kind [`io::ErrorKind::InvalidData`].
     fn read_spans(&self, path: &str, spans: &[Range<u64>]) -> io::Result<Vec<Vec<u8>>>;
 
     /// [`Disk::read_spans`], for one part.
@@ -42,6 +53,13 @@ pub trait Disk: Send + Sync + 'static {
     /// Writes at an offset, creating the file and its folders if need be.
     fn write(&self, path: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
+    /// [`Disk::write`], to a file that must reach the offset. One that has been deleted or cut
+    /// short is an error, since what was written before would otherwise seem to be there.
+    fn extend(&self, path: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        check_reach(self.length(path)?.ok_or(io::ErrorKind::NotFound)?, offset)?;
+        self.write(path, offset, bytes)
+    }
+
     /// Writes at the end of a file, creating it and its folders if need be. Calls may overlap.
     fn append(&self, path: &str, bytes: &[u8]) -> io::Result<()>;
 
@@ -51,6 +69,11 @@ pub trait Disk: Send + Sync + 'static {
     /// Says that part of a file won't be read soon. What is unwritten starts on its way to the
     /// disk, and the rest leaves the page cache.
     fn evict(&self, _path: &str, _span: Range<u64>) {}
+
+    /// Drops a synced file from the page cache, so that a read shows what the disk holds.
+    fn uncache(&self, _path: &str) -> io::Result<()> {
+        Ok(())
+    }
 
     /// Makes everything written to the file so far durable.
     fn sync(&self, path: &str) -> io::Result<()>;
@@ -69,6 +92,13 @@ pub trait Disk: Send + Sync + 'static {
 
     /// Runs blocking work where it holds up no other task.
     fn spawn(&self, work: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()>;
+}
+
+fn check_reach(length: u64, offset: u64) -> io::Result<()> {
+    match length < offset {
+        true => Err(io::Error::other("the file has been cut short")),
+        false => Ok(()),
+    }
 }
 
 /// Runs blocking disk calls from async code. The work may finish even if the future is dropped.

@@ -28,13 +28,22 @@ impl Log {
         path: &str,
         format: Format,
     ) -> io::Result<Vec<T>> {
-        let Some(bytes) = disk.read(path)? else {
+        let Some(bytes) = disk.salvage(path)? else {
             return Ok(Vec::new());
         };
         let mut rest = format.skip_header(path, &bytes)?;
         std::iter::from_fn(|| take_frame(&mut rest))
             .map(|frame| parse(path, frame))
             .collect()
+    }
+
+    /// Whether a sound record follows one that isn't. A crash tears only the last, so that is damage.
+    pub fn has_gap(disk: &dyn Disk, path: &str) -> io::Result<bool> {
+        let bytes = disk.salvage(path)?.unwrap_or_default();
+        let mut rest = &bytes[..];
+        while take_frame(&mut rest).is_some() {}
+        let is_record = |mut it: &[u8]| !it.starts_with(&[0; 4]) && take_frame(&mut it).is_some();
+        Ok((0..rest.len()).any(|at| is_record(&rest[at..])))
     }
 
     /// Replaces the file with these records, atomically and durably.
@@ -66,7 +75,7 @@ impl Log {
     /// Adds records durably, with one sync for all. After an error, create the log afresh.
     pub fn append<T: Serialize>(&mut self, disk: &dyn Disk, records: &[T]) -> io::Result<()> {
         let bytes = frames(Vec::new(), records)?;
-        disk.write(&self.path, self.end, &bytes)?;
+        disk.extend(&self.path, self.end, &bytes)?;
         self.end += bytes.len() as u64;
         disk.sync(&self.path)
     }

@@ -11,8 +11,12 @@ use std::sync::mpsc::{Sender, channel};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use rustix::fs::{Advice, FallocateFlags, fadvise};
+use rustix::io::Errno;
 
-use crate::Disk;
+use crate::{Disk, check_reach};
+
+/// The least that a disk fails to read.
+const SECTOR_BYTES: usize = 512;
 
 /// Starting writes and freeing pages is half of the work of a long copy, so it has its own thread.
 static EVICTIONS: LazyLock<Sender<(PathBuf, Range<u64>)>> = LazyLock::new(|| {
@@ -59,6 +63,14 @@ impl Disk for RealDisk {
         self.at(path, |path| if_found(fs::read(path)))
     }
 
+    fn salvage(&self, path: &str) -> io::Result<Option<Vec<u8>>> {
+        self.at(path, |path| if_found(File::open(path).and_then(salvage)))
+    }
+
+    fn length(&self, path: &str) -> io::Result<Option<u64>> {
+        self.at(path, |path| if_found(fs::metadata(path).map(|it| it.len())))
+    }
+
     fn read_spans(&self, path: &str, spans: &[Range<u64>]) -> io::Result<Vec<Vec<u8>>> {
         self.at(path, |path| {
             let file = File::open(path)?;
@@ -73,6 +85,14 @@ impl Disk for RealDisk {
     fn write(&self, path: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.at(path, |path| {
             create(path, File::options().write(true))?.write_all_at(bytes, offset)
+        })
+    }
+
+    fn extend(&self, path: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.at(path, |path| {
+            let file = File::options().write(true).open(path)?;
+            check_reach(file.metadata()?.len(), offset)?;
+            file.write_all_at(bytes, offset)
         })
     }
 
@@ -93,6 +113,12 @@ impl Disk for RealDisk {
 
     fn evict(&self, path: &str, span: Range<u64>) {
         _ = EVICTIONS.send((self.root.join(path), span));
+    }
+
+    fn uncache(&self, path: &str) -> io::Result<()> {
+        self.at(path, |path| {
+            Ok(fadvise(File::open(path)?, 0, None, Advice::DontNeed)?)
+        })
     }
 
     fn sync(&self, path: &str) -> io::Result<()> {
@@ -147,12 +173,36 @@ fn create(path: &Path, options: &mut OpenOptions) -> io::Result<File> {
 fn read_span(file: &File, span: &Range<u64>) -> io::Result<Vec<u8>> {
     let (mut bytes, mut filled) = (vec![0; (span.end - span.start) as usize], 0);
     while filled < bytes.len() {
-        match file.read_at(&mut bytes[filled..], span.start + filled as u64)? {
-            0 => bytes.truncate(filled),
-            count => filled += count,
+        match file.read_at(&mut bytes[filled..], span.start + filled as u64) {
+            Ok(0) => bytes.truncate(filled),
+            Ok(count) => filled += count,
+            Err(error) if is_bad_sector(&error) => {
+                return Err(io::Error::new(ErrorKind::InvalidData, error));
+            }
+            Err(error) => return Err(error),
         }
     }
     Ok(bytes)
+}
+
+/// A read stops short at a bad sector, and fails only if it starts there.
+fn salvage(file: File) -> io::Result<Vec<u8>> {
+    let (mut bytes, mut filled) = (vec![0; file.metadata()?.len() as usize], 0);
+    while filled < bytes.len() {
+        match file.read_at(&mut bytes[filled..], filled as u64) {
+            Ok(0) => bytes.truncate(filled),
+            Ok(count) => filled += count,
+            Err(error) if is_bad_sector(&error) => {
+                filled = (filled + 1).next_multiple_of(SECTOR_BYTES)
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(bytes)
+}
+
+fn is_bad_sector(error: &io::Error) -> bool {
+    Errno::from_io_error(error) == Some(Errno::IO)
 }
 
 /// Creates a folder and its parents so that they survive a power cut.

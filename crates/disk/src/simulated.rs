@@ -24,6 +24,8 @@ struct State {
     max_latency: Duration,
     /// How many more calls may change the disk before the power fails, if it is going to.
     calls_left: Option<u32>,
+    /// The next sync that has writes to save in a file under this path fails.
+    failing_sync: Option<String>,
     random: ChaCha8Rng,
 }
 
@@ -31,20 +33,34 @@ struct State {
 struct File {
     synced: Arc<Vec<u8>>,
     unsynced: Vec<(usize, Vec<u8>)>,
+    /// Writes whose sync failed. As on Linux, they can be read, but no later sync saves them.
+    stranded: Vec<(usize, Vec<u8>)>,
+    unreadable: Range<usize>,
 }
 
 impl File {
     fn contents(&self) -> Vec<u8> {
         let mut contents = Vec::clone(&self.synced);
-        for (offset, bytes) in &self.unsynced {
+        for (offset, bytes) in self.stranded.iter().chain(&self.unsynced) {
             overlay(&mut contents, *offset, bytes);
         }
         contents
     }
 
     fn len(&self) -> usize {
-        let ends = self.unsynced.iter().map(|(at, bytes)| at + bytes.len());
+        let cached = self.stranded.iter().chain(&self.unsynced);
+        let ends = cached.map(|(at, bytes)| at + bytes.len());
         ends.fold(self.synced.len(), usize::max)
+    }
+
+    fn check_readable(&self, span: Range<usize>) -> io::Result<()> {
+        match span.start < self.unreadable.end && self.unreadable.start < span.end {
+            true => Err(io::Error::new(
+                ErrorKind::InvalidData,
+                "a sector can't be read",
+            )),
+            false => Ok(()),
+        }
     }
 
     fn sync(&mut self) {
@@ -79,6 +95,7 @@ impl SimulatedDisk {
             capacity: u64::MAX,
             max_latency,
             calls_left: None,
+            failing_sync: None,
             random: ChaCha8Rng::seed_from_u64(seed),
         };
         Self {
@@ -93,6 +110,7 @@ impl SimulatedDisk {
     pub fn after_power_cut(&self) -> Self {
         let mut state = self.state();
         let mut files = state.files.clone();
+        files.values_mut().for_each(|file| file.stranded.clear());
         for file in files.values_mut().filter(|file| !file.unsynced.is_empty()) {
             let kept = state.random.random_range(1..=file.unsynced.len());
             let kept = if state.random.random() { kept } else { 0 };
@@ -105,9 +123,43 @@ impl SimulatedDisk {
         Self::holding(files, state.random.random(), state.max_latency)
     }
 
+    /// A copy with only what is synced. Unlike a power cut, it draws no random number.
+    pub fn synced(&self) -> Self {
+        let mut files = self.state().files.clone();
+        for file in files.values_mut() {
+            (file.unsynced, file.stranded) = Default::default();
+        }
+        Self::holding(files, 0, Duration::ZERO)
+    }
+
     /// Lets this many more calls change the disk, and fails all later ones.
     pub fn fail_after(&self, calls: u32) {
         self.state().calls_left = Some(calls);
+    }
+
+    /// Fails the next sync that has something to save, of a file whose path starts with `prefix`.
+    pub fn fail_next_sync(&self, prefix: &str) {
+        self.state().failing_sync = Some(prefix.into());
+    }
+
+    /// Cuts a file short, durably.
+    pub fn truncate(&self, path: &str, length: u64) {
+        if let Some(file) = self.state().files.get_mut(path) {
+            file.sync();
+            Arc::make_mut(&mut file.synced).truncate(length as usize);
+        }
+    }
+
+    /// Makes part of a file unreadable, for as long as the file lasts.
+    pub fn spoil(&self, path: &str, span: Range<u64>) {
+        if let Some(file) = self.state().files.get_mut(path) {
+            file.unreadable = span.start as usize..span.end as usize;
+        }
+    }
+
+    /// Deletes every file, under whatever process is running.
+    pub fn wipe(&self) {
+        self.state().files.clear();
     }
 
     /// Limits the total size of the files. `None` lifts the limit.
@@ -151,17 +203,34 @@ impl SimulatedDisk {
 
 impl Disk for SimulatedDisk {
     fn read(&self, path: &str) -> io::Result<Option<Vec<u8>>> {
-        Ok(self.state().files.get(path).map(File::contents))
+        let read = |file: &File| file.check_readable(0..file.len()).map(|()| file.contents());
+        self.state().files.get(path).map(read).transpose()
+    }
+
+    fn salvage(&self, path: &str) -> io::Result<Option<Vec<u8>>> {
+        Ok(self.state().files.get(path).map(|file| {
+            let mut contents = file.contents();
+            let Range { start, end } = file.unreadable;
+            (contents.iter_mut().take(end).skip(start)).for_each(|byte| *byte = 0);
+            contents
+        }))
+    }
+
+    fn length(&self, path: &str) -> io::Result<Option<u64>> {
+        Ok(self.state().files.get(path).map(|file| file.len() as u64))
     }
 
     fn read_spans(&self, path: &str, spans: &[Range<u64>]) -> io::Result<Vec<Vec<u8>>> {
         let state = self.state();
         let file = state.files.get(path).ok_or(ErrorKind::NotFound)?;
-        let overlaid = (!file.unsynced.is_empty()).then(|| file.contents());
+        let overlaid = (file.unsynced.len() + file.stranded.len() > 0).then(|| file.contents());
         let contents = overlaid.as_ref().unwrap_or(&file.synced);
         let within = |offset: u64| contents.len().min(offset as usize);
-        let read = |span: &Range<u64>| contents[within(span.start)..within(span.end)].to_vec();
-        Ok(spans.iter().map(read).collect())
+        let read = |span: &Range<u64>| {
+            let span = within(span.start)..within(span.end);
+            (file.check_readable(span.clone())).map(|()| contents[span].to_vec())
+        };
+        spans.iter().map(read).collect()
     }
 
     fn exists(&self, path: &str) -> io::Result<bool> {
@@ -186,13 +255,42 @@ impl Disk for SimulatedDisk {
 
     /// The space stays taken.
     fn erase(&self, path: &str, span: Range<u64>) -> io::Result<()> {
-        let zeros = vec![0; self.read_span(path, span.clone())?.len()];
-        self.write(path, span.start, &zeros)
+        let end = span.end.min(self.length(path)?.ok_or(ErrorKind::NotFound)?);
+        match span.start < end {
+            true => self.write(path, span.start, &vec![0; (end - span.start) as usize]),
+            false => Ok(()),
+        }
+    }
+
+    fn uncache(&self, path: &str) -> io::Result<()> {
+        (self
+            .state()
+            .files
+            .get_mut(path)
+            .ok_or(ErrorKind::NotFound)?
+            .stranded)
+            .clear();
+        Ok(())
     }
 
     fn sync(&self, path: &str) -> io::Result<()> {
-        let mut state = self.change()?;
-        state.files.get_mut(path).ok_or(ErrorKind::NotFound)?.sync();
+        let State {
+            files,
+            failing_sync,
+            ..
+        } = &mut *self.change()?;
+        let file = files.get_mut(path).ok_or(ErrorKind::NotFound)?;
+        let is_due = |prefix: &mut String| path.starts_with(&**prefix) && !file.unsynced.is_empty();
+        if failing_sync.take_if(is_due).is_some() {
+            file.stranded.append(&mut file.unsynced);
+            return Err(io::Error::other("the simulated disk could not write"));
+        }
+        // What is synced later hides an earlier write that was stranded in its place.
+        let covers = |old: &(usize, Vec<u8>), new: &(usize, Vec<u8>)| {
+            new.0 <= old.0 && old.0 + old.1.len() <= new.0 + new.1.len()
+        };
+        (file.stranded).retain(|old| !file.unsynced.iter().any(|new| covers(old, new)));
+        file.sync();
         Ok(())
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use ledger::{Command, Entry, Outcome};
+use openraft::async_runtime::WatchReceiver;
 use openraft::errors::ClientWriteError;
 use openraft::raft::WriteOption;
 use serde::{Deserialize, Serialize};
@@ -13,8 +14,8 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::Unavailable;
 use crate::consensus::{Proposal, Raft, Types};
+use crate::payloads::Holders;
 use crate::peers::Peers;
-use crate::rule::Fingerprint;
 
 /// The least time between groups of areas' writes. A group costs five syncs and sixteen messages
 /// whatever its size. A write that comes after a lull goes at once.
@@ -24,7 +25,7 @@ const GAP: Duration = Duration::from_millis(25);
 pub enum Written {
     /// With the length of the log up to the entry.
     Applied(Box<Outcome>, u64),
-    /// A replica has started since the payload was stored, and its copy may have gone with its disk.
+    /// Those that stored the payload are no majority now: they have started again, or aren't members.
     StoreAgain,
 }
 
@@ -32,8 +33,8 @@ type Answer = oneshot::Sender<Result<Written, Unavailable>>;
 
 pub struct Appender {
     peers: Arc<Peers>,
-    /// Each with the boots under which its payload was stored, if it has one.
-    waiting: Mutex<Vec<(Entry, Option<Fingerprint>, Answer)>>,
+    /// Each with the holders of its payload, if it has one.
+    waiting: Mutex<Vec<(Entry, Option<Holders>, Answer)>>,
     any: Notify,
     urgent: Notify,
 }
@@ -51,15 +52,12 @@ impl Appender {
     pub async fn write(
         &self,
         entry: Entry,
-        stored_under: Option<Fingerprint>,
+        holders: Option<Holders>,
     ) -> Result<Written, Unavailable> {
         let (answer, written) = oneshot::channel();
         let is_urgent = !comes_in_storms(&entry.command);
-        (self.waiting.lock().unwrap_or_else(PoisonError::into_inner)).push((
-            entry,
-            stored_under,
-            answer,
-        ));
+        (self.waiting.lock().unwrap_or_else(PoisonError::into_inner))
+            .push((entry, holders, answer));
         if is_urgent {
             self.urgent.notify_one();
         }
@@ -73,7 +71,7 @@ impl Appender {
         loop {
             self.any.notified().await;
             _ = timeout_at(due, self.urgent.notified()).await;
-            let (entries, answers) = self.take_group();
+            let (entries, answers) = self.take_group(raft);
             if entries.is_empty() {
                 continue;
             }
@@ -102,12 +100,14 @@ impl Appender {
         }
     }
 
-    fn take_group(&self) -> (Vec<Proposal>, Vec<Answer>) {
+    fn take_group(&self, raft: &Raft) -> (Vec<Proposal>, Vec<Answer>) {
+        let members = (raft.server_metrics().borrow_watched().membership_config).clone();
+        let voters = members.membership().get_joint_config();
         let waiting = &mut *self.waiting.lock().unwrap_or_else(PoisonError::into_inner);
-        let (boots, mut group) = (self.peers.fingerprint(), (Vec::new(), Vec::new()));
-        for (entry, stored_under, answer) in waiting.drain(..) {
+        let mut group = (Vec::new(), Vec::new());
+        for (entry, holders, answer) in waiting.drain(..) {
             // A starting replica fetches what the log names, which must then include this entry.
-            match stored_under.is_none_or(|it| it == boots) {
+            match holders.is_none_or(|it| it.are_majority(voters, &self.peers)) {
                 true => group.extend([(Proposal(entry), answer)]),
                 false => _ = answer.send(Ok(Written::StoreAgain)),
             }

@@ -6,16 +6,17 @@ use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::RaftError;
-use openraft::{BasicNode, ChangeMembers, ReadPolicy};
+use openraft::{BasicNode, ChangeMembers, Precondition, ReadPolicy};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::Unavailable;
 use crate::appender::{Appender, Written};
 use crate::barrier::{Barrier, Barriers, PATIENCE};
-use crate::consensus::{Node, Raft, replaced};
+use crate::consensus::{LogId, Node, Raft, replaced};
+use crate::payloads::Holders;
 use crate::peers::{Peers, call};
-use crate::rule::{Fingerprint, ReplicaId};
+use crate::rule::ReplicaId;
 
 const RETRY: Duration = Duration::from_millis(20);
 /// The least time between two requests to confirm reads. Each costs a round of heartbeats.
@@ -23,11 +24,12 @@ const READ_GAP: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Task {
-    /// With the boots under which its payload was stored, if it has one.
-    Write(Box<ledger::Entry>, Option<Fingerprint>),
+    /// With the holders of its payload, if it has one.
+    Write(Box<ledger::Entry>, Option<Holders>),
     /// Confirm the leadership, and say how many entries a read must see.
     Read,
-    ChangeMembers(Change),
+    /// Only if the membership is still the one of this entry, which the change was judged by.
+    ChangeMembers(Change, Option<LogId>),
 }
 call!(Task -> Result<Done, Unavailable>, Control, 5);
 
@@ -68,19 +70,23 @@ impl Leader {
     pub async fn write(
         &self,
         entry: ledger::Entry,
-        stored_under: Option<Fingerprint>,
+        holders: Option<Holders>,
     ) -> Result<ledger::Outcome, Unavailable> {
-        match self.ask(Task::Write(Box::new(entry), stored_under)).await? {
+        match self.ask(Task::Write(Box::new(entry), holders)).await? {
             Done::Written(Written::Applied(outcome, _)) => Ok(*outcome),
             Done::Written(Written::StoreAgain) => Err(Unavailable::because(
-                "a replica started while the payload was being stored",
+                "the replicas changed while the payload was being stored",
             )),
             _ => Err(Unavailable::in_doubt("the leader did some other task")),
         }
     }
 
-    pub async fn change_members(&self, change: Change) -> Result<(), Unavailable> {
-        self.ask(Task::ChangeMembers(change)).await.map(drop)
+    pub async fn change_members(
+        &self,
+        change: Change,
+        seen: Option<LogId>,
+    ) -> Result<(), Unavailable> {
+        self.ask(Task::ChangeMembers(change, seen)).await.map(drop)
     }
 
     /// For a read that has something else to wait for first.
@@ -139,7 +145,7 @@ impl Leader {
                 Err(failure) => failure,
             };
             in_doubt |= failure.in_doubt && !matches!(task, Task::Read);
-            let is_final = in_doubt && matches!(task, Task::ChangeMembers(_));
+            let is_final = in_doubt && matches!(task, Task::ChangeMembers(..));
             if is_final || Instant::now() + RETRY >= deadline {
                 return Err(Unavailable {
                     in_doubt,
@@ -165,16 +171,24 @@ impl Leader {
     pub async fn lead(&self, task: Task) -> Result<Done, Unavailable> {
         let raft = self.node.raft()?;
         match task {
-            Task::Write(entry, boots) => {
-                self.appender.write(*entry, boots).await.map(Done::Written)
-            }
+            Task::Write(entry, holders) => self
+                .appender
+                .write(*entry, holders)
+                .await
+                .map(Done::Written),
             Task::Read => {
                 let read = raft.get_read_linearizer(ReadPolicy::ReadIndex).await;
                 let read = read.map_err(|_| Unavailable::no_leader())?;
                 Ok(Done::MustSee(read.read_log_id().index() + 1))
             }
-            Task::ChangeMembers(change) => {
-                match raft.change_membership(change.into_raft(), false).await {
+            Task::ChangeMembers(change, last_membership_log_id) => {
+                let unchanged = [Precondition::LastMembershipLogId {
+                    last_membership_log_id,
+                }];
+                match raft
+                    .change_membership_if(change.into_raft(), false, unchanged)
+                    .await
+                {
                     Ok(_) => Ok(Done::Changed),
                     Err(RaftError::APIError(error)) => Err(error.into()),
                     Err(stopped) => Err(Unavailable::in_doubt(stopped)),

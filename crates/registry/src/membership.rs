@@ -5,20 +5,39 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use openraft::async_runtime::WatchReceiver;
 use protocol::Member;
+use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::Unavailable;
-use crate::consensus::{Membership, Node};
+use crate::consensus::{LogId, Membership, Node};
 use crate::leader::{Change, Leader};
 use crate::payloads::{IsWhole, Repair};
-use crate::peers::Peers;
+use crate::peers::{Peers, call};
 use crate::recovery::Recovery;
-use crate::rule::{ReplicaId, is_majority};
+use crate::rule::{ReplicaId, is_majority, must_all_know};
 
 /// How long a call waits for its effect. Each of them can be repeated, and then carries on.
 const WAIT: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(20);
+/// A removal is refused after this long. A replica that lacks nothing can say so within a second.
+const WHOLE_WITHIN: Duration = Duration::from_secs(3);
+
+/// Asks a running replica which entry sets the members in the log on its disk.
+#[derive(Serialize, Deserialize)]
+pub struct StoredMembers;
+call!(StoredMembers -> Option<LogId>, Control, 5);
+
+/// The cluster at one moment. A change that is judged by it applies only to these members.
+struct Seen {
+    members: Membership,
+    set_by: Option<LogId>,
+    /// The length of a log that holds all that had been acknowledged.
+    entries: u64,
+}
 
 pub struct Members {
     node: Arc<Node>,
@@ -56,73 +75,127 @@ impl Members {
         let me = self.node.id;
         ensure!(members.contains_key(&me), "replica {me} is not listed");
         self.recovery.found(members).await?;
-        let serving = until(|| async { self.leader.catch_up().await.is_ok() }).await;
+        let serving = until(WAIT, || async { self.leader.catch_up().await.is_ok() }).await;
         serving.context("the cluster is formed, but has no leader yet")
     }
 
     /// Adds a running replica. It votes only once it holds the log and every payload.
     pub async fn add_replica(&self, id: ReplicaId, address: String) -> anyhow::Result<()> {
         ensure!(id > 0, "replicas are numbered from 1");
-        match self.members().await?.get_node(&id) {
+        let mut seen = self.look().await?;
+        match seen.members.get_node(&id) {
             Some(node) => ensure!(node.addr == address, "replica {id} is at {}", node.addr),
-            None => self.change(Change::AddLearner(id, address.clone())).await?,
+            None => {
+                (self.change(Change::AddLearner(id, address.clone()), &seen)).await?;
+                seen = self.look().await?;
+            }
         }
         self.peers.learn_addresses([(id, address)]);
-        let whole = until(|| async { self.is_whole(id).await }).await;
+        let whole = until(WAIT, || self.is_whole(id, seen.entries)).await;
         whole.with_context(|| format!("replica {id} hasn't copied the history yet: ask again"))?;
-        Ok(self.change(Change::Promote(id)).await?)
+        let voters: BTreeSet<_> = seen.members.voter_ids().collect();
+        if !voters.contains(&id) && must_all_know(voters.len()) {
+            for voter in voters {
+                let knows = until(WHOLE_WITHIN, || self.has_stored(voter, &seen)).await;
+                knows.with_context(|| {
+                    format!("replica {id} can't vote while replica {voter} is away: start that one or remove it, and ask again")
+                })?;
+            }
+        }
+        Ok(self.change(Change::Promote(id), &seen).await?)
     }
 
     /// Removes a replica, provided that those that stay can do without it.
     pub async fn remove_replica(&self, id: ReplicaId) -> anyhow::Result<()> {
-        let members = self.members().await?;
-        let staying: BTreeSet<_> = members.voter_ids().filter(|&other| other != id).collect();
-        if members.voter_ids().any(|voter| voter == id) {
+        let seen = self.look().await?;
+        let voters = || seen.members.voter_ids();
+        let staying = [BTreeSet::from_iter(voters().filter(|&other| other != id))];
+        if voters().any(|voter| voter == id) {
+            let entries = seen.entries;
+            let is_whole = |other| async move {
+                let whole = until(WHOLE_WITHIN, || self.is_whole(other, entries)).await;
+                whole.map(|()| other)
+            };
+            let mut answers: FuturesUnordered<_> =
+                staying[0].iter().copied().map(is_whole).collect();
             let mut whole = BTreeSet::new();
-            for &other in &staying {
-                whole.extend(self.is_whole(other).await.then_some(other));
+            while !is_majority(&staying, |id| whole.contains(&id)) {
+                let Some(answer) = answers.next().await else {
+                    bail!("without replica {id}, no majority is running and holds every payload");
+                };
+                whole.extend(answer);
             }
-            if !is_majority(&[staying], |id| whole.contains(&id)) {
-                bail!("without replica {id}, no majority is running and holds every payload");
-            }
-            self.change(Change::Demote(id)).await?;
-        } else if members.get_node(&id).is_some() {
-            self.change(Change::Forget(id)).await?;
+            self.change(Change::Demote(id), &seen).await?;
+        } else if seen.members.get_node(&id).is_some() {
+            self.change(Change::Forget(id), &seen).await?;
         }
         Ok(())
     }
 
-    /// Makes this starting replica join with the answers that it can get, though they are too few.
+    /// Makes this starting replica join with the answers that it can get, though they are too few,
+    /// and with it as many others as a majority takes. It returns once the cluster serves.
     ///
     /// Whatever was acknowledged and is held only by the silent replicas is lost.
-    pub async fn force_join(&self) -> anyhow::Result<()> {
+    pub async fn force_join(&self) {
         self.recovery.force();
-        let joined = until(|| async { self.node.has_joined() }).await;
-        joined.context("the order stands, but the replica is still copying what it lacks")
-    }
-
-    async fn members(&self) -> Result<Membership, Unavailable> {
-        self.leader.catch_up().await?;
-        self.node.membership()
-    }
-
-    async fn change(&self, change: Change) -> Result<(), Unavailable> {
-        self.leader.change_members(change).await
-    }
-
-    async fn is_whole(&self, id: ReplicaId) -> bool {
-        if id == self.node.id {
-            return self.repair.missing() == Some(0);
+        while !self.node.has_joined() {
+            sleep(POLL).await;
         }
-        self.peers.call(id, IsWhole).await.unwrap_or(false)
+        loop {
+            self.recovery.pass_on_override().await;
+            if self.leader.catch_up().await.is_ok() {
+                return;
+            }
+        }
+    }
+
+    /// The answer to [`StoredMembers`].
+    pub async fn stored(&self) -> anyhow::Result<Option<LogId>> {
+        let set_by = self.see()?.set_by;
+        self.node.log.flush().await?;
+        Ok(set_by)
+    }
+
+    async fn look(&self) -> Result<Seen, Unavailable> {
+        self.leader.catch_up().await?;
+        self.see()
+    }
+
+    fn see(&self) -> Result<Seen, Unavailable> {
+        let metrics = self.node.raft()?.server_metrics();
+        let stored = metrics.borrow_watched().membership_config.clone();
+        Ok(Seen {
+            members: stored.membership().clone(),
+            set_by: *stored.log_id(),
+            entries: *self.node.machine.progress().borrow(),
+        })
+    }
+
+    async fn change(&self, change: Change, seen: &Seen) -> Result<(), Unavailable> {
+        self.leader.change_members(change, seen.set_by).await
+    }
+
+    async fn is_whole(&self, id: ReplicaId, entries: u64) -> bool {
+        if id == self.node.id {
+            return self.repair.is_whole(IsWhole(entries)).await;
+        }
+        self.peers.call(id, IsWhole(entries)).await.unwrap_or(false)
+    }
+
+    async fn has_stored(&self, id: ReplicaId, seen: &Seen) -> bool {
+        let set_by = match id == self.node.id {
+            true => self.stored().await.ok(),
+            false => self.peers.call(id, StoredMembers).await.ok(),
+        };
+        set_by == Some(seen.set_by)
     }
 }
 
-async fn until<F: Future<Output = bool>>(holds: impl Fn() -> F) -> Option<()> {
+async fn until<F: Future<Output = bool>>(limit: Duration, holds: impl Fn() -> F) -> Option<()> {
     let poll = async {
         while !holds().await {
             sleep(POLL).await;
         }
     };
-    timeout(WAIT, poll).await.ok()
+    timeout(limit, poll).await.ok()
 }

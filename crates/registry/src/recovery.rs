@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use planted::Bug;
 use protocol::Revoked;
@@ -16,19 +17,22 @@ use summary::Digest;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::Unavailable;
 use crate::consensus::{Image, LogStore, Node, State};
-use crate::payloads::{Fetcher, Spreader, Stocktake};
+use crate::payloads::{Fetcher, Stocktake};
 use crate::peers::{Peers, call};
-use crate::rule::{Answer, Choice, ReplicaId, Round};
+use crate::rule::{Answer, Choice, ReplicaId, Round, is_majority};
 use crate::store::Purpose;
+use crate::{Unavailable, WallClock};
 
 const RETRY: Duration = Duration::from_millis(100);
 const REPORT_EVERY: Duration = Duration::from_secs(10);
+/// How long restored replicas wait for the rest of their backup's members.
+const RESTORED_WAIT: Duration = Duration::from_secs(10);
 
-/// An override skips this many terms, so that a replica that returns later with entries which the
-/// others never saw can't have the better log.
-const OVERRIDE_TERMS: u64 = 1 << 20;
+/// Passes an administrator's override on to another waiting replica.
+#[derive(Serialize, Deserialize)]
+pub struct Override;
+call!(Override -> (), Control, 1);
 
 /// Asks a replica what it holds.
 #[derive(Serialize, Deserialize)]
@@ -56,7 +60,8 @@ pub struct Recovery {
     node: Arc<Node>,
     peers: Arc<Peers>,
     fetcher: Arc<Fetcher>,
-    spreader: Arc<Spreader>,
+    stocktake: Arc<Stocktake>,
+    clock: Arc<WallClock>,
     revoked: Revoked,
     /// Held while recovery or the forming of a cluster may replace the log.
     starting: Mutex<()>,
@@ -71,7 +76,8 @@ impl Recovery {
         node: &Arc<Node>,
         peers: &Arc<Peers>,
         fetcher: &Arc<Fetcher>,
-        spreader: &Arc<Spreader>,
+        stocktake: &Arc<Stocktake>,
+        clock: &Arc<WallClock>,
         revoked: Revoked,
     ) -> Self {
         Self {
@@ -80,7 +86,8 @@ impl Recovery {
             node: node.clone(),
             peers: peers.clone(),
             fetcher: fetcher.clone(),
-            spreader: spreader.clone(),
+            stocktake: stocktake.clone(),
+            clock: clock.clone(),
             revoked,
             starting: Mutex::new(()),
             forced: AtomicBool::new(false),
@@ -102,6 +109,24 @@ impl Recovery {
         self.forced.store(true, Ordering::Relaxed);
     }
 
+    /// Tells as many waiting replicas to do the same as it takes for a majority to run. The rest
+    /// then join by the ordinary rule.
+    pub async fn pass_on_override(&self) {
+        let ask = |id| async move { Some((id, self.peers.call(id, Recover).await.ok()?)) };
+        let answers = join_all(self.peers.others().into_iter().map(ask)).await;
+        let (running, waiting): (Vec<_>, Vec<_>) =
+            (answers.into_iter().flatten()).partition(|(_, it)| it.answer.running);
+        let mut running = BTreeSet::from_iter(running.iter().map(|it| it.0).chain([self.id]));
+        let voters = self.log.voters();
+        for (id, _) in waiting {
+            let is_needed = voters.iter().any(|set| set.contains(&id))
+                && !is_majority(&voters, |id| running.contains(&id));
+            if is_needed && self.peers.call(id, Override).await.is_ok() {
+                running.insert(id);
+            }
+        }
+    }
+
     /// Gives this replica the log of a new cluster, unless any of them has a log. All must answer.
     pub async fn found(&self, members: BTreeMap<ReplicaId, String>) -> anyhow::Result<()> {
         let _turn = self.starting.lock().await;
@@ -120,7 +145,10 @@ impl Recovery {
         if round.best_so_far().is_none() {
             let silent = self.silent_in(&round);
             ensure!(silent.is_empty(), "replicas {silent:?} don't answer");
-            self.log.adopt(Image::founding(members)?).await?;
+            let mut image = Image::founding(members)?;
+            // A disk of an earlier cluster with the same certificates may yet turn up.
+            image.ballot = image.ballot.in_a_new_era((self.clock)());
+            self.log.adopt(image).await?;
             tracing::info!("formed a new cluster");
         }
         Ok(())
@@ -129,6 +157,7 @@ impl Recovery {
     /// Returns once this replica holds all that it may have forgotten.
     pub async fn recover(&self) -> io::Result<()> {
         self.recover_log().await?;
+        self.peers.save_boots(&self.fetcher.store.disk).await;
         let replayed = self.log.image().replay()?;
         replayed.state.tell_revocations(&self.revoked);
         if !Bug::VoteBeforePayloads.is_planted() {
@@ -136,7 +165,7 @@ impl Recovery {
             self.recover_payloads(pages, replayed.recent_payloads().collect())
                 .await;
         }
-        self.fetcher.mark_recovered();
+        self.stocktake.end_recovery();
         Ok(())
     }
 
@@ -144,11 +173,11 @@ impl Recovery {
     /// ends however busy the cluster is. A replica gives out payloads whether it runs or not, so
     /// those that start together never wait for each other here.
     async fn recover_payloads(&self, pages: Vec<Digest>, recent: Vec<Digest>) {
-        // All disks fill together, so it may take the reserve to get a majority running.
-        let stocktake = Stocktake::load(&self.fetcher, &self.spreader, Purpose::Schedule).await;
         let mut next_report = Instant::now();
         loop {
-            let lack = stocktake.sweep(pages.clone(), recent.clone()).await;
+            // All disks fill together, so it may take the reserve to get a majority running.
+            let sweep = (self.stocktake).sweep(pages.clone(), recent.clone(), Purpose::Schedule);
+            let lack = sweep.await;
             if lack.delayed == 0 || self.forced.load(Ordering::Relaxed) {
                 if lack.total() > 0 {
                     tracing::error!(count = lack.total(), "joining without some payloads");
@@ -164,16 +193,15 @@ impl Recovery {
     }
 
     async fn recover_log(&self) -> io::Result<()> {
-        let mut next_report = Instant::now() + REPORT_EVERY;
+        let began = Instant::now();
+        let mut next_report = began + REPORT_EVERY;
         loop {
             let turn = self.starting.lock().await;
             let forced = self.forced.load(Ordering::Relaxed);
+            self.peers.unsettle();
             let round = self.ask_around().await;
-            let choice = match round.safe_choice() {
-                None if forced => round.best_so_far().map(overriding),
-                choice => choice,
-            };
-            if let Some(choice) = choice
+            if let Some(choice) = self.choose(&round, forced, began.elapsed())
+                && self.peers.settle(round.boots())
                 && let Some(image) = self.copy(&round, choice, forced).await?
             {
                 tracing::info!(
@@ -181,10 +209,6 @@ impl Recovery {
                     index = choice.last.index,
                     "recovered"
                 );
-                // A newly formed cluster has one entry, which only one replica holds at first.
-                if choice.last.index > 0 && round.majority_is_empty(choice) {
-                    tracing::warn!("most disks are empty: whatever only they held is lost");
-                }
                 return self.log.adopt(image).await;
             }
             drop(turn);
@@ -194,6 +218,27 @@ impl Recovery {
             }
             sleep(RETRY).await;
         }
+    }
+
+    /// Where acknowledged entries may be given up, a new era begins. Otherwise a disk that turned
+    /// up with them could have the better log, and undo all that came since.
+    fn choose(&self, round: &Round, forced: bool, waited: Duration) -> Option<Choice> {
+        let restored = || round.restored_choice().filter(|_| waited > RESTORED_WAIT);
+        let mut choice = match round.safe_choice().or_else(restored) {
+            // A newly formed cluster has one entry, which only one replica holds at first.
+            Some(choice) if choice.last.index > 0 && round.majority_is_empty(choice) => {
+                tracing::warn!("most disks are empty: whatever only they held is lost");
+                choice
+            }
+            None if forced => round.best_so_far().inspect(|_| {
+                tracing::warn!(
+                    "joining on an administrator's override: whatever only the silent replicas hold is lost"
+                );
+            })?,
+            choice => return choice,
+        };
+        choice.ballot = choice.ballot.in_a_new_era((self.clock)());
+        Some(choice)
     }
 
     /// Asks the other replicas until the answers are enough, or all have answered or failed.
@@ -241,7 +286,7 @@ impl Recovery {
         image.ballot = image.ballot.max(choice.ballot);
         if let Some(snapshot) = &image.snapshot {
             let archive = State::decode(&snapshot.state)?.archive;
-            if let Err(error) = self.fetcher.fetch_archive(&archive).await {
+            if let Err(error) = self.fetcher.fetch_archive(&archive, &image.voters()).await {
                 tracing::warn!(%error, "part of the archive is out of reach");
                 return Ok(forced.then_some(image));
             }
@@ -291,14 +336,4 @@ impl Recovery {
             );
         }
     }
-}
-
-fn overriding(mut choice: Choice) -> Choice {
-    tracing::warn!(
-        source = choice.source,
-        index = choice.last.index,
-        "joining on an administrator's override: whatever only the silent replicas hold is lost"
-    );
-    choice.ballot.term += OVERRIDE_TERMS;
-    choice
 }

@@ -2,11 +2,12 @@
 //!
 //! No part knows of this type. Each holds only the parts that are made before it here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::io;
 use std::ops::{Deref, RangeInclusive};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use disk::Disk;
@@ -20,12 +21,15 @@ use crate::containment::Containment;
 use crate::health::Vitals;
 use crate::leader::Leader;
 use crate::membership::Members;
-use crate::payloads::{self, Fetcher, Missing, Purpose, Repair, Spreader, Stored};
-use crate::peers::{Lanes, Peers};
+use crate::payloads::{self, Fetcher, Missing, Purpose, Repair, Spreader, Stocktake, Stored};
+use crate::peers::{Lanes, Peers, begin_life};
 use crate::recovery::Recovery;
 use crate::rule::ReplicaId;
 use crate::store::Store;
 use crate::{Tuning, Unavailable};
+
+/// How long a starting replica that can't write its log still answers, since others may wait for it.
+const LAST_ANSWERS: Duration = Duration::from_secs(3);
 
 /// Everything that a replica takes from the world, so that a simulation can stand in for it.
 pub struct Surroundings {
@@ -82,8 +86,9 @@ impl Replica {
             revoked,
             ..
         } = world;
-        let (log, log_writer) = LogStore::open(id, disk.clone(), tuning.log_room_bytes).await?;
-        let peers = Arc::new(Peers::new(id, boot, world.addresses, world.lanes));
+        let log = LogStore::open(id, disk.clone(), tuning.log_room_bytes);
+        let ((log, log_writer), life) = futures::try_join!(log, begin_life(&disk, id, boot))?;
+        let peers = Arc::new(Peers::new(life, world.addresses, world.lanes));
         peers.learn_addresses(log.addresses());
         let clock = Clock::new(world.clock);
         let store = Store::open(disk, clock.own.clone(), &tuning).await?;
@@ -103,12 +108,14 @@ impl Replica {
         let leader = Arc::new(Leader::new(node.clone(), peers.clone()));
         let fetcher = Arc::new(Fetcher::new(id, store.clone(), peers.clone(), log));
         let spreader = Spreader::new(id, store.clone(), peers.clone(), tuning.spreading_bytes);
-        let repair = Arc::new(Repair::new(fetcher.clone(), spreader.clone(), machine));
+        let stocktake = Arc::new(Stocktake::new(fetcher.clone(), spreader.clone()));
+        let repair = Arc::new(Repair::new(fetcher.clone(), stocktake.clone(), machine));
         let recovery = Arc::new(Recovery::new(
             &node,
             &peers,
             &fetcher,
-            &spreader,
+            &stocktake,
+            &clock.own,
             revoked.clone(),
         ));
         let replica = Self(Arc::new(Parts {
@@ -130,11 +137,16 @@ impl Replica {
         let run = async move {
             // A task of its own, so that no other work delays a sync.
             let log_writer = tokio::spawn(log_writer);
-            tokio::select! {
+            let error = tokio::select! {
                 biased;
+                ousted = own.peers.ousted() => return ousted,
                 stopped = log_writer => stopped.unwrap_or_else(io::Error::other),
                 Err(error) = own.run(boot as u64, &tuning) => error,
+            };
+            if !own.has_joined() {
+                tokio::time::sleep(LAST_ANSWERS).await;
             }
+            error
         };
         Ok((replica, run))
     }
@@ -151,7 +163,7 @@ impl Replica {
         tokio::spawn(async move {
             while own.catch_up().await.is_err() {}
             tokio::join!(
-                own.repair.keep_whole(),
+                own.repair.keep_whole(|| own.catch_up()),
                 own.repair.scrub(),
                 payloads::remove_unused_uploads(&own.fetcher, &own.node.machine)
             )
@@ -164,6 +176,11 @@ impl Replica {
     /// Whether recovery is over, so that it may vote.
     pub fn has_joined(&self) -> bool {
         self.node.has_joined()
+    }
+
+    /// The voters as its log has them: one set, or two while they are being changed.
+    pub fn voters(&self) -> Vec<BTreeSet<ReplicaId>> {
+        self.node.log.voters()
     }
 
     /// This replica's own account of itself. It knows nothing of schedulers or the time.
@@ -190,7 +207,7 @@ impl Replica {
             certificate: Some(certificate),
             command,
         };
-        self.leader.write(entry, stored.map(|it| it.boots)).await
+        self.leader.write(entry, stored.map(|it| it.holders)).await
     }
 
     /// Waits until [`Replica::peek`] shows everything that was acknowledged before this call.

@@ -10,9 +10,10 @@ use crate::clock::Time;
 use crate::consensus::{Append, Ask, HandOver, Install, Sound, State};
 use crate::containment::Check;
 use crate::leader::Task;
+use crate::membership::StoredMembers;
 use crate::payloads::{Fetch, IsWhole, Upload};
 use crate::peers::{Call, PREFIX};
-use crate::recovery::{CopyLog, Recover};
+use crate::recovery::{CopyLog, Override, Recover};
 
 /// Answers other replicas itself, and passes every other call to the client API.
 pub struct Front<Clients> {
@@ -76,16 +77,19 @@ fn route<'a>(own: &'a Replica, method: &str, body: Bytes) -> BoxFuture<'a, Resul
         call: Install => {
             own.node.raft()?;
             let archive = State::decode(&call.1.state)?.archive;
-            own.fetcher.fetch_archive(&archive).await?;
+            let voters = call.1.meta.last_membership.membership().get_joint_config();
+            own.fetcher.fetch_archive(&archive, voters).await?;
             own.node.install(call).await?
         },
         _call: Recover => own.recovery.answer()?,
         _call: CopyLog => own.node.log.image(),
+        _call: Override => own.recovery.force(),
+        _call: StoredMembers => own.members.stored().await?,
         task: Task => own.leader.lead(task).await,
         upload: Upload => own.spreader.keep(upload).await?,
         call: Fetch => own.fetcher.answer(call).await?,
         call: Check => own.containment.check_share(call.0).await?,
-        _call: IsWhole => own.repair.missing() == Some(0),
+        call: IsWhole => own.repair.is_whole(call).await,
         _call: Time => (own.clock.own)(),
     }
 }

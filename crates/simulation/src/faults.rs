@@ -8,14 +8,16 @@ use disk::Disk;
 use protocol::Role;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
-use registry::PAYLOAD_FOLDER;
+use registry::{LOG_FILE, PAYLOAD_FOLDER};
 use tokio::task::JoinHandle;
 
+use crate::probes::unsound;
 use crate::world::{AREAS, RESERVE_BYTES, replica_name};
 use crate::{Loss, World};
 
 const LONGEST_FAULT: Duration = Duration::from_secs(4);
 const DISK_LATENCY: Duration = Duration::from_millis(2);
+const SECTOR_BYTES: u64 = 512;
 /// How long a healed cluster gets to finish the calls that were made before.
 const SETTLE_LIMIT: Duration = Duration::from_secs(60);
 
@@ -34,9 +36,20 @@ enum Fault {
     CorruptPayload,
     BackUp,
     ReplaceReplica,
+    /// A stopped replica's pack is cut short.
+    TearPack,
+    /// A sector of a pack turns to zeros.
+    ZeroSector,
+    /// A power cut leaves a sector of a pack or of the log unreadable.
+    BadSector,
+    /// A pack's sync fails, but what it should have saved can still be read.
+    FailSync,
+    WipeWhileRunning,
+    /// An empty replica starts on another machine, under a number that is in use.
+    Twin,
 }
 
-const FAULTS: [Fault; 13] = [
+const FAULTS: [Fault; 20] = [
     Fault::Kill(Loss::Unsynced),
     Fault::Kill(Loss::Rollback),
     Fault::Kill(Loss::Wipe),
@@ -50,6 +63,13 @@ const FAULTS: [Fault; 13] = [
     Fault::CorruptPayload,
     Fault::BackUp,
     Fault::ReplaceReplica,
+    Fault::Kill(Loss::Process),
+    Fault::TearPack,
+    Fault::ZeroSector,
+    Fault::BadSector,
+    Fault::FailSync,
+    Fault::WipeWhileRunning,
+    Fault::Twin,
 ];
 
 pub struct Faults {
@@ -63,6 +83,8 @@ pub struct Faults {
     /// The replicas with a damaged payload, which may go unread until the run ends.
     damaged: BTreeSet<String>,
     replaced: Option<u64>,
+    /// The twin, the machine whose number it took, and when it is switched off.
+    twin: Option<(String, String, Duration)>,
     calls: Vec<JoinHandle<()>>,
 }
 
@@ -80,6 +102,7 @@ impl Faults {
             lost: BTreeSet::new(),
             damaged: BTreeSet::new(),
             replaced: None,
+            twin: None,
             calls: Vec::new(),
         }
     }
@@ -90,10 +113,13 @@ impl Faults {
         for (name, _) in self.repairs.extract_if(.., |_, due| *due <= now) {
             repair(world, &name);
         }
+        self.end_twin(world, now);
+        // The disk must bear the replica out, and a process that outlived its log has yet to notice.
         let is_whole = |name: &String| {
-            world
-                .health(name)
-                .is_some_and(|it| it.payloads_missing == 0)
+            let machine = &world.machines[name];
+            (world.health(name)).is_some_and(|it| it.payloads_missing == 0)
+                && !machine.doomed
+                && unsound(&machine.disk, world.saved.keys().copied().collect()).is_empty()
         };
         self.lost.retain(|name| !is_whole(name));
         match world.random.random_range(0..40) {
@@ -116,9 +142,10 @@ impl Faults {
     }
 
     /// Puts everything right, and waits for the calls under way.
-    pub fn heal(self, world: &mut World) {
+    pub fn heal(mut self, world: &mut World) {
         tracing::info!(now = ?world.now(), "healing");
         world.network.lock().mishaps = 0.0;
+        self.end_twin(world, Duration::MAX);
         self.repairs.keys().for_each(|name| repair(world, name));
         for site in world.sites.values() {
             site.change_weather(false, Duration::from_millis(100));
@@ -131,6 +158,16 @@ impl Faults {
         }
         if let Some(old) = self.replaced {
             world.kill(&replica_name(old), Loss::Wipe);
+        }
+    }
+
+    fn end_twin(&mut self, world: &mut World, now: Duration) {
+        if let Some((twin, first, _)) = self.twin.take_if(|it| it.2 <= now) {
+            world.kill(&twin, Loss::Wipe);
+            world.machine(&twin).number = world.replicas + 1;
+            // The disk that counted for the number is gone.
+            world.harm(&first);
+            repair(world, &first);
         }
     }
 
@@ -158,9 +195,13 @@ impl Faults {
         let may_fail = !is_replica || 2 * (others_failed as u64 + 1) < world.replicas;
         let luck = world.random.random_range(0..12);
         match fault {
-            Fault::Kill(loss) if loss != Loss::Unsynced && may_fail => {
+            Fault::Kill(loss) if matches!(loss, Loss::Rollback | Loss::Wipe) && may_fail => {
                 world.kill(target, loss);
                 self.lost.extend(is_replica.then(|| target.to_owned()));
+            }
+            // A disk that has been made to fail is mended only by a power cut.
+            Fault::Kill(Loss::Process) if !world.machines[target].doomed => {
+                world.kill(target, Loss::Process);
             }
             Fault::Kill(_) => world.kill(target, Loss::Unsynced),
             Fault::DieWhileWriting => {
@@ -197,15 +238,57 @@ impl Faults {
                 world.machine(target).doomed = true;
             }
             Fault::CorruptPayload if is_replica && may_fail => {
-                world.disk(target).corrupt(PAYLOAD_FOLDER);
+                world.rot(target).corrupt(PAYLOAD_FOLDER);
                 self.damaged.insert(target.into());
             }
             Fault::CorruptPayload if !is_replica => _ = world.disk(target).corrupt(""),
             Fault::BackUp => world.back_up(target),
-            Fault::ReplaceReplica if self.replaced.is_none() => {
+            Fault::ReplaceReplica if self.replaced.is_none() && self.twin.is_none() => {
                 let old = world.random.random_range(1..=world.replicas);
                 self.calls.push(world.replace_replica(old));
                 self.replaced = Some(old);
+            }
+            Fault::FailSync if is_replica => world.disk(target).fail_next_sync(PAYLOAD_FOLDER),
+            _ if is_replica && may_fail => self.harm(world, fault, target),
+            _ => {}
+        }
+    }
+
+    /// The faults that cost a replica's disk.
+    fn harm(&mut self, world: &mut World, fault: Fault, target: &str) {
+        match fault {
+            Fault::TearPack => {
+                world.kill(target, Loss::Unsynced);
+                if let Some((pack, at)) = spot_in_a_pack(world, target) {
+                    world.harm(target).truncate(&pack, at);
+                    self.lost.insert(target.into());
+                }
+            }
+            Fault::ZeroSector => {
+                if let Some((pack, at)) = spot_in_a_pack(world, target) {
+                    let disk = world.rot(target);
+                    _ = (disk.erase(&pack, at..at + SECTOR_BYTES)).and(disk.sync(&pack));
+                    self.damaged.insert(target.into());
+                }
+            }
+            Fault::BadSector => {
+                world.kill(target, Loss::Unsynced);
+                let in_log = (LOG_FILE.to_owned(), world.random.random_range(0..2000));
+                let in_pack = spot_in_a_pack(world, target).filter(|_| world.random.random());
+                let (path, at) = in_pack.unwrap_or(in_log);
+                world.rot(target).spoil(&path, at..at + SECTOR_BYTES);
+                self.damaged.insert(target.into());
+            }
+            Fault::WipeWhileRunning => {
+                world.harm(target).wipe();
+                world.doom(target);
+                self.lost.insert(target.into());
+            }
+            Fault::Twin if self.replaced.is_none() && self.twin.is_none() => {
+                let twin = world.start_twin(world.machines[target].number);
+                let until = world.now() + LONGEST_FAULT.mul_f64(world.random.random());
+                self.twin = Some((twin, target.into(), until));
+                self.damaged.insert(target.into());
             }
             _ => {}
         }
@@ -215,6 +298,20 @@ impl Faults {
         let lasts = LONGEST_FAULT.mul_f64(world.random.random::<f64>().powi(3));
         self.repairs.insert(name, world.now() + lasts);
     }
+}
+
+fn spot_in_a_pack(world: &mut World, name: &str) -> Option<(String, u64)> {
+    let disk = world.machines[name].disk.clone();
+    let pack = disk
+        .list(PAYLOAD_FOLDER)
+        .ok()?
+        .into_iter()
+        .choose(&mut world.random)?;
+    let path = format!("{PAYLOAD_FOLDER}/{pack}");
+    let at = world
+        .random
+        .random_range(0..disk.length(&path).ok()??.max(1));
+    Some((path, at))
 }
 
 fn repair(world: &mut World, name: &str) {

@@ -1,4 +1,6 @@
-//! Looks inside the replicas for evidence about promise 7, which clients seldom see.
+//! Looks inside the replicas for evidence about promises 1 and 7, which clients seldom see.
+
+use std::time::Duration;
 
 use disk::SimulatedDisk;
 use promises::{Probe, Promise, Violation};
@@ -6,6 +8,20 @@ use registry::{Holding, Packs};
 use summary::Digest;
 
 use crate::World;
+
+/// How long a replica may say that it lacks nothing, after that has stopped being true.
+const CLAIM_LAGS: Duration = Duration::from_millis(3100);
+const CHECK_CLAIM_EVERY: Duration = Duration::from_secs(2);
+/// A disk that is harmed this shortly before a payload is seen to be saved may have had a copy.
+const SAVING_TAKES: Duration = Duration::from_secs(10);
+
+/// Those of the payloads that would not be intact on a replica's disk after a power cut.
+pub fn unsound(disk: &SimulatedDisk, mut digests: Vec<Digest>) -> Vec<Digest> {
+    let disk = &disk.synced();
+    let packs = Packs::read(disk).expect("a simulated disk can always be read");
+    digests.retain(|&digest| !matches!(packs.holding(disk, digest), Holding::Intact(_)));
+    digests
+}
 
 /// Those of the payloads that a replica's disk has no copy of, good or damaged.
 pub fn absent(disk: &SimulatedDisk, mut digests: Vec<Digest>) -> Vec<Digest> {
@@ -32,14 +48,69 @@ impl World {
         }
     }
 
+    /// Each newly acknowledged payload must be on enough voters' disks to outlast any allowed loss.
     pub(crate) fn note_saved(&mut self) {
-        let leader = self.leader();
-        let leader = leader.and_then(|name| self.replica(&name));
-        if let Some(now) = leader.and_then(|it| it.peek(|ledger| ledger.overview(|_| true))) {
-            let versions = now.areas.into_iter().filter_map(|it| it.last_version);
-            self.saved.extend(versions.map(|version| version.digest));
-            let schedule = now.last_ended.and_then(|ended| ended.schedule);
-            self.saved.extend(schedule.map(|it| it.payload));
+        let Some(leader) = self.leader().and_then(|name| self.replica(&name)) else {
+            return;
+        };
+        let Some(state) = leader.peek(|ledger| ledger.overview(|_| true)) else {
+            return;
+        };
+        let versions = state.areas.into_iter().filter_map(|it| it.last_version);
+        let schedule = state.last_ended.and_then(|ended| ended.schedule);
+        let digests = (versions.map(|it| it.digest)).chain(schedule.map(|it| it.payload));
+        let new: Vec<_> = digests.filter(|it| !self.saved.contains_key(it)).collect();
+        if new.is_empty() {
+            return;
+        }
+        let (voters, now) = (leader.voters().remove(0), self.now());
+        let lacked_by = |&id: &u64| {
+            // A twin takes the number over.
+            let own = self.machines.values().rfind(|it| it.number == id);
+            let machine = own.expect("a voter has a machine");
+            let was_harmed = machine.harmed_at.is_some_and(|at| now < at + SAVING_TAKES);
+            match was_harmed || machine.has_rot {
+                true => Vec::new(),
+                false => unsound(&machine.disk, new.clone()),
+            }
+        };
+        let lacks: Vec<_> = voters.iter().flat_map(lacked_by).collect();
+        for digest in new {
+            let copies = voters.len() - lacks.iter().filter(|&&it| it == digest).count();
+            if 2 * copies < voters.len() {
+                self.on_disks.push(Violation {
+                    promise: Promise::Saved,
+                    evidence: format!("{digest} was saved on only {copies} of {voters:?}"),
+                });
+            }
+            self.saved.insert(digest, now);
+        }
+    }
+
+    /// A replica that says that it lacks nothing must hold all but the very latest payloads.
+    pub(crate) fn check_claims(&mut self) {
+        let now = self.now();
+        for name in Vec::from_iter(self.machines.keys().cloned()) {
+            let claims = (self.health(&name)).is_some_and(|it| it.payloads_missing == 0);
+            let machine = self.machines.get_mut(&name).expect("it was just listed");
+            let Some(running) = machine.running.as_mut().filter(|it| !it.paused) else {
+                continue;
+            };
+            (running.claim_checked_at).take_if(|at| !claims || now > *at + CHECK_CLAIM_EVERY);
+            let may_not_know = (machine.harmed_at).is_some_and(|at| now < at + CLAIM_LAGS);
+            if !claims || may_not_know || machine.has_rot || running.claim_checked_at.is_some() {
+                continue;
+            }
+            running.claim_checked_at = Some(now);
+            let owed = self.saved.iter().filter(|(_, at)| now > **at + CLAIM_LAGS);
+            let lacking = unsound(&machine.disk, owed.map(|it| *it.0).collect());
+            self.on_disks
+                .extend(lacking.first().map(|digest| Violation {
+                    promise: Promise::Recovery,
+                    evidence: format!(
+                        "at {now:?}, {name} said that it lacked nothing, without {digest}"
+                    ),
+                }));
         }
     }
 
@@ -52,13 +123,10 @@ impl World {
             if running.server.get().is_some_and(|(it, _)| it.has_joined()) {
                 let owed = Vec::from_iter(std::mem::take(&mut running.owed));
                 let mut lacking = absent(&machine.disk, owed).into_iter();
-                self.early_votes
-                    .extend(lacking.next().map(|digest| Violation {
-                        promise: Promise::Recovery,
-                        evidence: format!(
-                            "{name} joined without {digest}, saved before it started"
-                        ),
-                    }));
+                self.on_disks.extend(lacking.next().map(|digest| Violation {
+                    promise: Promise::Recovery,
+                    evidence: format!("{name} joined without {digest}, saved before it started"),
+                }));
             }
         }
     }

@@ -92,7 +92,7 @@ impl World {
             end,
         };
         let mut violations = promises::check(&record);
-        violations.extend(self.early_votes);
+        violations.extend(self.on_disks);
         violations.extend(outside_their_sets(&record.end, &payloads));
         Verdict {
             violations,

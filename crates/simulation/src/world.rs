@@ -39,6 +39,8 @@ pub enum Loss {
     /// It goes back to what [`World::back_up`] last saw.
     Rollback,
     Wipe,
+    /// Only the process dies, and the page cache outlives it.
+    Process,
 }
 
 pub(crate) struct Machine {
@@ -49,6 +51,32 @@ pub(crate) struct Machine {
     pub running: Option<Running>,
     /// Whether its disk has been made to fail, so that its process may stop by itself.
     pub doomed: bool,
+    /// The number that a replica runs under.
+    pub number: u64,
+    /// The replicas that its config lists.
+    listed: BTreeMap<u64, String>,
+    /// When its disk last lost something that was synced.
+    pub harmed_at: Option<Duration>,
+    /// Whether its disk has damage that shows only when it is read.
+    pub has_rot: bool,
+}
+
+impl Machine {
+    fn new(role: Role, number: u64, replicas: u64, random: &mut ChaCha8Rng) -> Self {
+        Self {
+            role,
+            disk: Arc::new(SimulatedDisk::new(random.random())),
+            backup: SimulatedDisk::new(random.random()),
+            skew: Arc::default(),
+            running: None,
+            doomed: false,
+            number,
+            // No config lists a spare, so its address must be learnt from the cluster.
+            listed: (1..=replicas).map(|id| (id, replica_name(id))).collect(),
+            harmed_at: None,
+            has_rot: false,
+        }
+    }
 }
 
 pub(crate) struct Running {
@@ -59,6 +87,8 @@ pub(crate) struct Running {
     /// The payloads that a replica must hold before it votes. Emptied once that has been checked.
     pub owed: BTreeSet<Digest>,
     pub paused: bool,
+    /// When its claim to lack no payload was last checked, if it has stood since.
+    pub claim_checked_at: Option<Duration>,
     /// Set once a replica has read its disk.
     pub server: Rc<OnceCell<(Replica, Front<Service>)>>,
 }
@@ -75,9 +105,10 @@ pub struct World {
     pub(crate) conductor: Process,
     pub(crate) history: Arc<Mutex<String>>,
     pub(crate) probes: Vec<Probe>,
-    /// The payloads that a replica has been seen to acknowledge.
-    pub(crate) saved: BTreeSet<Digest>,
-    pub(crate) early_votes: Vec<Violation>,
+    /// The payloads that a replica has been seen to acknowledge, and when.
+    pub(crate) saved: BTreeMap<Digest, Duration>,
+    /// What the disks show that no client has seen.
+    pub(crate) on_disks: Vec<Violation>,
     /// What went wrong that no history shows.
     pub(crate) failures: Vec<String>,
     tuning: Tuning,
@@ -88,20 +119,10 @@ impl World {
     pub fn new(seed: u64, replicas: u64) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let roles = (1..=replicas + 1)
-            .map(|id| (replica_name(id), Role::Replica))
-            .chain(SCHEDULERS.map(|name| (name.into(), Role::Scheduler)))
-            .chain(AREAS.map(|name| (name.into(), Role::Area)));
-        let machine = |(name, role)| {
-            let machine = Machine {
-                role,
-                disk: Arc::new(SimulatedDisk::new(random.random())),
-                backup: SimulatedDisk::new(random.random()),
-                skew: Arc::default(),
-                running: None,
-                doomed: false,
-            };
-            (name, machine)
-        };
+            .map(|id| (replica_name(id), Role::Replica, id))
+            .chain(SCHEDULERS.map(|name| (name.into(), Role::Scheduler, 0)))
+            .chain(AREAS.map(|name| (name.into(), Role::Area, 0)));
+        let machine = |(name, role, id)| (name, Machine::new(role, id, replicas, &mut random));
         Self {
             machines: roles.map(machine).collect(),
             network: SharedNetwork::new(random.random()),
@@ -110,8 +131,8 @@ impl World {
             conductor: Process::new("conductor", random.random(), Duration::ZERO),
             history: Arc::default(),
             probes: Vec::new(),
-            saved: BTreeSet::new(),
-            early_votes: Vec::new(),
+            saved: BTreeMap::new(),
+            on_disks: Vec::new(),
             failures: Vec::new(),
             tuning: Tuning {
                 snapshot_every: [10, 40, 5000][random.random_range(0..3)],
@@ -178,28 +199,73 @@ impl World {
             }
         };
         let started_ns = self.network.lock().stamp_ns();
-        let owed = self.saved.clone();
+        let owed = self.saved.keys().copied().collect();
         self.machine(name).running = Some(Running {
             process,
             main,
             started_ns,
             owed,
             paused: false,
+            claim_checked_at: None,
             server,
         });
     }
 
     /// Cuts a machine's power.
     pub fn kill(&mut self, name: &str, loss: Loss) {
-        let seed = self.random.random();
+        let (seed, now) = (self.random.random(), self.now());
         let machine = self.machine(name);
         (machine.running, machine.doomed) = (None, false);
-        machine.disk = Arc::new(match loss {
-            Loss::Unsynced => machine.disk.after_power_cut(),
-            Loss::Rollback => machine.backup.after_power_cut(),
-            Loss::Wipe => SimulatedDisk::new(seed),
-        });
+        machine.disk = match loss {
+            Loss::Process => machine.disk.clone(),
+            Loss::Unsynced => machine.disk.after_power_cut().into(),
+            Loss::Rollback => machine.backup.after_power_cut().into(),
+            Loss::Wipe => SimulatedDisk::new(seed).into(),
+        };
+        if matches!(loss, Loss::Rollback | Loss::Wipe) {
+            machine.harmed_at = Some(now);
+        }
         self.network.lock().reset_connections(name);
+    }
+
+    /// Adds one more machine that could be a replica, with a number of its own, unless it is there.
+    pub fn add_spare(&mut self, id: u64) {
+        let machine = Machine::new(Role::Replica, id, self.replicas, &mut self.random);
+        self.machines.entry(replica_name(id)).or_insert(machine);
+    }
+
+    /// Edits the replicas that a config lists, for the next start.
+    pub fn config(&mut self, name: &str) -> &mut BTreeMap<u64, String> {
+        &mut self.machine(name).listed
+    }
+
+    /// Starts the spare, with an empty disk, under a number that another machine has.
+    pub fn start_twin(&mut self, id: u64) -> String {
+        let spare = replica_name(self.replicas + 1);
+        self.kill(&spare, Loss::Wipe);
+        self.machine(&spare).number = id;
+        self.harm(&replica_name(id));
+        self.start(&spare);
+        spare
+    }
+
+    /// A disk to damage. The checks allow it time to find that out, and to mend it.
+    pub fn harm(&mut self, name: &str) -> &SimulatedDisk {
+        let now = self.now();
+        let machine = self.machine(name);
+        machine.harmed_at = Some(now);
+        &machine.disk
+    }
+
+    /// A disk to damage in a way that only a read can find.
+    pub fn rot(&mut self, name: &str) -> &SimulatedDisk {
+        self.machine(name).has_rot = true;
+        self.harm(name)
+    }
+
+    /// Lets a process stop by itself, as one must that can't write its log.
+    pub fn doom(&mut self, name: &str) {
+        self.machine(name).doomed = true;
     }
 
     pub fn set_paused(&mut self, name: &str, paused: bool) {
@@ -248,11 +314,12 @@ impl World {
 
     /// The replica that leads in the highest term.
     pub fn leader(&self) -> Option<String> {
-        let healths = self.machines.keys().filter_map(|name| self.health(name));
-        let leading = healths.filter(|health| health.serving && health.leader == Some(health.id));
-        leading
-            .max_by_key(|health| health.term)
-            .map(|health| replica_name(health.id))
+        let term = |name: &String| {
+            let health = self.health(name)?;
+            (health.serving && health.leader == Some(health.id)).then_some(health.term)
+        };
+        let leading = (self.machines.keys()).filter_map(|name| Some((term(name)?, name)));
+        leading.max().map(|(_, name)| name.clone())
     }
 
     pub fn run_for(&mut self, time: Duration) {
@@ -314,16 +381,26 @@ impl World {
         }
         self.conductor.step(now);
         for (name, cause) in stopped {
-            if !self.machines[&name].doomed {
+            let machine = &self.machines[&name];
+            // One that has lost its disk can't tell late word of its last life from a twin.
+            let is_ousted = cause.contains("another process") && machine.harmed_at.is_some();
+            let has_twin = (self.machines.iter()).any(|(other, it)| {
+                *other != name && it.number == machine.number && it.running.is_some()
+            });
+            if !(machine.doomed || is_ousted) {
                 self.failures
                     .push(format!("{name} stopped by itself: {cause}"));
             }
             self.kill(&name, Loss::Unsynced);
+            if is_ousted && !has_twin {
+                self.start(&name);
+            }
         }
         self.check_joiners();
         if (now.as_millis() / TICK.as_millis()).is_multiple_of(PROBE_EVERY_TICKS) {
             self.probe();
             self.note_saved();
+            self.check_claims();
             self.network.lock().cancel_abandoned();
         }
         self.network.lock().now += TICK;
@@ -357,17 +434,13 @@ impl World {
     }
 
     fn surroundings(&mut self, name: &str) -> Surroundings {
-        let id = (1..=self.replicas + 1).find(|&id| replica_name(id) == name);
         let socket = self
             .network
             .socket(Caller::simulated(Identity::new(Role::Replica, name)));
         let (network, skew) = (self.network.clone(), self.machines[name].skew.clone());
         Surroundings {
-            id: id.expect("it is a replica"),
-            // No config lists the spare, so its address must be learnt from the cluster.
-            addresses: (1..=self.replicas)
-                .map(|id| (id, replica_name(id)))
-                .collect(),
+            id: self.machines[name].number,
+            addresses: self.machines[name].listed.clone(),
             disk: self.machines[name].disk.clone(),
             lanes: Lanes {
                 control: socket.clone(),

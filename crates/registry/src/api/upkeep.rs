@@ -1,11 +1,18 @@
 //! An administrator's calls about the cluster itself. Each change goes on the timeline.
 
+use std::time::Duration;
+
 use ledger::{Command, MAX_TEXT_BYTES};
 use protocol::Error;
 use protocol::calls::{AddReplica, Done, ForceJoin, Form, RemoveReplica};
+use tokio::time::{sleep, timeout};
 
 use super::Visit;
 use crate::Unavailable;
+
+/// How long the caller of an override waits for its effect.
+const JOINING: Duration = Duration::from_secs(10);
+const RETRY: Duration = Duration::from_millis(200);
 
 impl Visit<'_> {
     pub async fn form(self, Form { members }: Form) -> Result<Done, Error> {
@@ -51,9 +58,25 @@ impl Visit<'_> {
         let note = &note[..note.floor_char_boundary(MAX_TEXT_BYTES)];
         let (id, by) = (self.replica.id, &self.caller.identity);
         tracing::warn!(%by, note, "told to join without waiting for the other replicas");
-        self.replica.members.force_join().await.map_err(explain)?;
-        self.note(format!("forced replica {id} to join: {note}"))
-            .await
+        let note = format!("{by} forced replica {id} to join: {note}");
+        let note = Command::Note(note[..note.floor_char_boundary(MAX_TEXT_BYTES)].into());
+        let (replica, serial) = (self.replica.clone(), self.caller.serial.clone());
+        // The order stands when its caller has gone, and so must its note.
+        let order = tokio::spawn(async move {
+            replica.members.force_join().await;
+            while (replica.propose(note.clone(), serial.clone(), None).await).is_err() {
+                sleep(RETRY).await;
+            }
+        });
+        match (timeout(JOINING, order).await, self.replica.has_joined()) {
+            (Ok(_), _) => Ok(Done {}),
+            (_, true) => Err(Error::Unknown(
+                "it has joined, but no majority of the replicas serves yet".into(),
+            )),
+            (_, false) => Err(Error::invalid(
+                "the order stands, but the replica is still copying what it lacks",
+            )),
+        }
     }
 
     async fn note(self, what: String) -> Result<Done, Error> {

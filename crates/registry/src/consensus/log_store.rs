@@ -171,6 +171,11 @@ impl LogStore {
         _ = saved.wait_for(|saved| saved.ballot >= ballot).await;
     }
 
+    /// Waits until all that it holds is synced. Call it only once Raft has started.
+    pub async fn flush(&self) -> io::Result<()> {
+        self.change_durably(|_| Change::Append(Vec::new())).await
+    }
+
     /// Replaces everything. This comes before Raft starts, and makes the file ready for appends.
     pub async fn adopt(&self, image: Image) -> io::Result<()> {
         let ballot = image.ballot;

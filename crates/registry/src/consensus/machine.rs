@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
@@ -16,6 +17,8 @@ use super::waiters::{Changes, Topic, Waiters};
 use super::{Entry, LogId, LogStore, Snapshot, Types};
 use crate::archive::Archive;
 use crate::store::Store;
+
+const RETRY: Duration = Duration::from_secs(1);
 
 /// What a snapshot holds. Its size depends on the fleet, and hardly on the length of the history.
 #[derive(Clone, Default)]
@@ -200,7 +203,11 @@ impl RaftSnapshotBuilder<Types> for Machine {
     async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Bytes>> {
         let snapshot = self.applied().snapshot()?;
         // Until now the log could have produced these pages again.
-        self.store.save_pages().await?;
+        // An error here would stop Raft, and the log can do without a snapshot for a while.
+        while let Err(error) = self.store.save_pages().await {
+            tracing::warn!(%error, "a snapshot waits for pages of history to be saved");
+            tokio::time::sleep(RETRY).await;
+        }
         self.log.save_snapshot(snapshot.clone()).await?;
         Ok(snapshot.into())
     }

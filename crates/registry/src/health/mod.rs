@@ -102,10 +102,10 @@ impl Vitals {
         let members = members
             .unwrap_or_else(|_| self.node.log.addresses())
             .into_iter();
+        let shortfall = self.repair.shortfall();
         let mut health = Health {
             id: self.node.id,
-            // Until it has looked, a replica counts as lacking something.
-            payloads_missing: self.repair.missing().unwrap_or(1),
+            payloads_missing: shortfall.wanted + shortfall.lost,
             members: members
                 .map(|(id, address)| Member { id, address })
                 .collect(),
@@ -151,7 +151,7 @@ impl Vitals {
             )
         } else if !health.serving {
             Some("no leader is in touch")
-        } else if health.payloads_missing > 0 {
+        } else if self.repair.shortfall().wanted > 0 {
             Some("fetching payloads that it lacks")
         } else if self.store.is_down_to_reserve() {
             Some("the disk is nearly full, so summaries are refused")

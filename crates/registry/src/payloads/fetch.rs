@@ -3,10 +3,10 @@
 //! An acknowledged payload was synced by a majority, and a replica that loses its copy fetches it
 //! again before it runs. So if a running majority never had a payload, it was never acknowledged.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -47,12 +47,16 @@ impl From<Missing> for io::Error {
     }
 }
 
+/// For each replica that answered, whether it can vouch that it never had each payload asked for.
+pub(super) struct Denials(BTreeMap<ReplicaId, Vec<bool>>);
+
 pub struct Fetcher {
     pub store: Arc<Store>,
     me: ReplicaId,
     peers: Arc<Peers>,
     log: LogStore,
-    recovered: AtomicBool,
+    /// The count of the store's losses that it has made good. `u64::MAX` until it has recovered.
+    recovered_from: AtomicU64,
 }
 
 impl Fetcher {
@@ -62,13 +66,13 @@ impl Fetcher {
             me,
             peers,
             log,
-            recovered: AtomicBool::new(false),
+            recovered_from: AtomicU64::new(u64::MAX),
         }
     }
 
-    /// Call it once this replica has fetched all that it may have lost before it started.
-    pub fn mark_recovered(&self) {
-        self.recovered.store(true, Relaxed);
+    /// Call it once this replica has fetched all that this many [`Store::losses`] may have taken.
+    pub(super) fn mark_recovered(&self, losses: u64) {
+        self.recovered_from.store(losses, SeqCst);
     }
 
     /// The bytes of a payload that the log names. If they had to be fetched, they are saved here.
@@ -80,18 +84,20 @@ impl Fetcher {
     ///
     /// A gate may be waiting, so if this disk is slow the other replicas are asked as well.
     pub async fn look_up(&self, digest: Digest) -> Result<Bytes, Missing> {
-        let elsewhere = sleep(PATIENCE).then(|()| self.fetch_one(digest, false));
+        let wanted = [digest];
+        let elsewhere = sleep(PATIENCE).then(|()| self.fetch_some(&wanted, PATIENCE));
         tokio::select! {
             biased;
             found = self.find(digest, |own| matches!(own, Holding::Damaged)) => found,
-            Ok(payload) = elsewhere => Ok(payload.bytes().clone()),
+            Ok(payloads) = elsewhere => Ok(payloads[0].bytes().clone()),
         }
     }
 
     pub async fn answer(&self, Fetch(digests): Fetch) -> io::Result<Vec<Holding>> {
         // Read first, since recovery may end while the disk is being searched.
-        let recovered = self.recovered.load(Relaxed);
+        let recovered_from = self.recovered_from.load(SeqCst);
         let mut holdings = self.store.holdings(digests, ANSWER_BYTES).await?;
+        let recovered = recovered_from == self.store.losses();
         for holding in &mut holdings {
             if !recovered && *holding == Holding::Nothing {
                 *holding = Holding::NotYet;
@@ -106,7 +112,7 @@ impl Fetcher {
             Some(Holding::Intact(bytes)) => return Ok(bytes),
             own => own.unwrap_or(Holding::Damaged),
         };
-        let payload = self.fetch_one(digest, own == Holding::Nothing).await?;
+        let payload = self.fetch_one(digest).await?;
         let bytes = payload.bytes().clone();
         if saves(&own)
             && let Err(error) = self.store.put(vec![payload], Purpose::Summary).await
@@ -116,36 +122,41 @@ impl Fetcher {
         Ok(bytes)
     }
 
-    async fn fetch_one(&self, digest: Digest, never_had: bool) -> Result<Payload, Missing> {
-        match self.fetch_some(&[digest], never_had, PATIENCE).await {
+    async fn fetch_one(&self, digest: Digest) -> Result<Payload, Missing> {
+        match self.fetch_some(&[digest], PATIENCE).await {
             Ok(mut found) => Ok(found.remove(0)),
-            Err(mut missing) => Err(missing.remove(0)),
+            Err(denials) => Err(self
+                .judge(&[digest], denials, &self.voters())
+                .await
+                .remove(0)),
         }
     }
 
-    /// Some of the payloads, or else why each can't be had. This replica `never_had` them if it
-    /// can vouch for that.
+    pub(super) fn voters(&self) -> Vec<BTreeSet<ReplicaId>> {
+        self.log.voters()
+    }
+
+    /// Some of the payloads, or else what the other replicas said of them.
     ///
     /// It asks the others in turn, the least busy first, so that a quick link carries more, and gives each this
     /// `patience` before it asks the next as well.
     pub(super) async fn fetch_some(
         &self,
         digests: &[Digest],
-        never_had: bool,
         patience: Duration,
-    ) -> Result<Vec<Payload>, Vec<Missing>> {
+    ) -> Result<Vec<Payload>, Denials> {
         let mut others = self.peers.others();
         let first = usize::from(digests[0].0[0]) % others.len().max(1);
         others.rotate_left(first);
         others.sort_by_key(|&id| (!self.peers.is_in_touch(id), self.peers.load(id)));
         let ask = async |id| (id, self.peers.call(id, Fetch(digests.to_vec())).await);
         let (mut others, mut calls) = (others.into_iter().map(ask), FuturesUnordered::new());
-        let mut never_had = BTreeMap::from([(self.me, vec![never_had; digests.len()])]);
+        let mut never_had = BTreeMap::new();
         loop {
             calls.extend(others.next());
             match timeout(patience, calls.next()).await {
                 Ok(Some((id, Ok(holdings)))) => {
-                    let nothing = holdings.iter().map(|it| *it == Holding::Nothing).collect();
+                    let nothing = denied(&holdings);
                     // A task of its own, so that the hashing of many answers can overlap.
                     let asked: Vec<_> = digests.iter().copied().zip(holdings).collect();
                     let found = tokio::spawn(async { intact(asked) })
@@ -160,15 +171,31 @@ impl Fetcher {
                 _ => {}
             }
         }
-        let voters = self.log.voters();
-        let judge = |(index, &digest): (usize, &Digest)| match are_enough(&voters, |id| {
+        Err(Denials(never_had))
+    }
+
+    /// Why each of the payloads can't be had.
+    pub(super) async fn judge(
+        &self,
+        digests: &[Digest],
+        Denials(mut never_had): Denials,
+        voters: &[BTreeSet<ReplicaId>],
+    ) -> Vec<Missing> {
+        if let Ok(own) = self.answer(Fetch(digests.to_vec())).await {
+            never_had.insert(self.me, denied(&own));
+        }
+        let judge = |(index, &digest): (usize, &Digest)| match are_enough(voters, |id| {
             never_had.get(&id)?.get(index).copied()
         }) {
             true => Missing::ForGood(digest),
             false => Missing::ForNow(digest),
         };
-        Err(digests.iter().enumerate().map(judge).collect())
+        digests.iter().enumerate().map(judge).collect()
     }
+}
+
+fn denied(holdings: &[Holding]) -> Vec<bool> {
+    holdings.iter().map(|it| *it == Holding::Nothing).collect()
 }
 
 fn intact(answers: Vec<(Digest, Holding)>) -> Vec<Payload> {

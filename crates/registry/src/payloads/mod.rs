@@ -9,7 +9,7 @@ mod unused;
 
 pub use fetch::{Fetch, Fetcher, Missing};
 pub use repair::{IsWhole, Repair};
-pub use spread::{Spreader, Stored, Upload};
+pub use spread::{Holders, Spreader, Stored, Upload};
 pub use stocktake::Stocktake;
 pub use unused::remove_unused_uploads;
 

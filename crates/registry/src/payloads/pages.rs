@@ -1,5 +1,6 @@
 //! The archive's pages, as payloads.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -9,15 +10,18 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ledger::{Record, Shelf};
 use summary::Digest;
 
-use super::Fetcher;
+use super::{Fetcher, Missing};
 use crate::archive::{self, Archive, Page};
 use crate::consensus::Machine;
-use crate::store::Purpose;
+use crate::rule::ReplicaId;
+use crate::store::{Payload, Purpose};
 
 /// How long one replica has to supply a few pages before the next is asked as well.
 const PATIENCE: Duration = Duration::from_millis(300);
 const PAGES_A_CALL: usize = 8;
 const CALLS_AT_ONCE: usize = 4;
+
+type Voters = [BTreeSet<ReplicaId>];
 
 impl Fetcher {
     /// The newest `limit` records on a shelf that are about these cycles and that `keep` picks,
@@ -39,32 +43,53 @@ impl Fetcher {
         Page::decode(digest, &self.get(digest).await?)
     }
 
-    /// Fetches the archive's missing pages, which must come before taking another's snapshot.
-    ///
-    /// A page is saved only after all that it links to, so one that is here ends the search.
-    pub async fn fetch_archive(&self, archive: &Archive) -> io::Result<()> {
-        self.store.save_pages().await?;
-        self.fetch_pages(archive.pages().collect()).await
+    /// [`Self::page`], which fails unless this replica then has the page too.
+    pub(super) async fn keep_page(&self, digest: Digest) -> io::Result<Page> {
+        let bytes = self.get(digest).await?;
+        let page = Page::decode(digest, &bytes)?;
+        if !self.store.absent(vec![digest]).await?.is_empty() {
+            (self.store.put(vec![Payload::new(bytes)], Purpose::Page)).await?;
+        }
+        Ok(page)
     }
 
-    async fn fetch_pages(&self, pages: Vec<Digest>) -> io::Result<()> {
+    /// Fetches the archive's missing pages, which must come before taking another's snapshot.
+    ///
+    /// A page is saved only after all that it links to, so one that is here ends the search. One
+    /// that none of the snapshot's `voters` has is left out, since no wait would bring it back.
+    pub async fn fetch_archive(&self, archive: &Archive, voters: &Voters) -> io::Result<()> {
+        self.store.save_pages().await?;
+        self.fetch_pages(archive.pages().collect(), voters).await
+    }
+
+    async fn fetch_pages(&self, pages: Vec<Digest>, voters: &Voters) -> io::Result<()> {
         let absent = self.store.absent(pages).await?;
         let lots: Vec<_> = absent.chunks(PAGES_A_CALL).map(<[_]>::to_vec).collect();
-        let fetches = stream::iter(lots).map(|lot| self.fetch_lot(lot));
+        let fetches = stream::iter(lots).map(|lot| self.fetch_lot(lot, voters));
         fetches.buffer_unordered(CALLS_AT_ONCE).try_collect().await
     }
 
-    fn fetch_lot(&self, mut wanted: Vec<Digest>) -> BoxFuture<'_, io::Result<()>> {
+    fn fetch_lot<'a>(
+        &'a self,
+        mut wanted: Vec<Digest>,
+        voters: &'a Voters,
+    ) -> BoxFuture<'a, io::Result<()>> {
         Box::pin(async move {
             while !wanted.is_empty() {
-                let fetched = self.fetch_some(&wanted, false, PATIENCE).await;
-                let pages = fetched.map_err(|mut missing| missing.remove(0))?;
+                let pages = match self.fetch_some(&wanted, PATIENCE).await {
+                    Ok(pages) => pages,
+                    Err(denials) => {
+                        let mut missing = self.judge(&wanted, denials, voters).await.into_iter();
+                        let delayed = missing.find(|it| matches!(it, Missing::ForNow(_)));
+                        return delayed.map_or(Ok(()), |it| Err(it.into()));
+                    }
+                };
                 for page in &pages {
                     let (linked, _) = Page::decode(page.digest(), page.bytes())?.contents();
-                    self.fetch_pages(linked).await?;
+                    self.fetch_pages(linked, voters).await?;
                     wanted.retain(|&it| it != page.digest());
                 }
-                self.store.put(pages, Purpose::Schedule).await?;
+                self.store.put(pages, Purpose::Page).await?;
             }
             Ok(())
         })

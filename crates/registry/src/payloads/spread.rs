@@ -19,7 +19,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use crate::peers::{Peers, call};
-use crate::rule::{Fingerprint, ReplicaId, is_majority};
+use crate::rule::{Boot, ReplicaId, is_majority};
 use crate::store::{Destination, Payload, Purpose, Store};
 
 /// How many bytes may still be on their way to slow replicas after a majority has them.
@@ -29,21 +29,31 @@ const ARRIVING: usize = 4;
 /// How long the chosen replicas have before the others are sent a copy after all.
 const PATIENCE: Duration = Duration::from_millis(200);
 
-/// A payload that no entry names yet. The answer is the digest of what was synced.
+/// A payload that no entry names yet. The answer is the digest of what was synced, and by whom.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Upload {
     purpose: Purpose,
     destination: Destination,
     bytes: Bytes,
 }
-call!(Upload -> Digest, Bulk, 10);
+call!(Upload -> (Digest, Boot), Bulk, 10);
 
 /// A payload that a majority has synced.
-#[derive(Clone, Copy)]
 pub struct Stored {
     pub digest: Digest,
-    /// The starts that were known before any copy was sent.
-    pub boots: Fingerprint,
+    pub holders: Holders,
+}
+
+/// The processes that have synced a payload.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Holders(Vec<Boot>);
+
+impl Holders {
+    /// A replica that has started since doesn't count: its copy may have gone with its disk.
+    pub fn are_majority(&self, voters: &[BTreeSet<ReplicaId>], peers: &Peers) -> bool {
+        let holds = |id, &boot: &Boot| boot.replica == id && peers.is_latest(boot);
+        is_majority(voters, |id| self.0.iter().any(|boot| holds(id, boot)))
+    }
 }
 
 pub struct Spreader {
@@ -125,10 +135,9 @@ impl Spreader {
                 is_summary && self.arriving.available_permits() == 0,
             ),
         };
-        let boots = self.peers.fingerprint();
         let mut unsent = self.best_last(voters);
         let (mut copies, mut failures) = (FuturesUnordered::new(), Vec::new());
-        let (mut hoped_for, mut holders) = (BTreeSet::new(), BTreeSet::new());
+        let (mut hoped_for, mut holders) = (BTreeSet::new(), Holders::default());
         loop {
             while !(sparing && is_majority(voters, |id| hoped_for.contains(&id)))
                 && let Some(id) = unsent.pop()
@@ -139,11 +148,15 @@ impl Spreader {
                 copies.push(copy.map(move |copied| (id, copied, token)));
             }
             match timeout(PATIENCE, copies.next()).await {
-                Ok(Some((id, Ok(digest), _))) => {
-                    holders.insert(id);
-                    if is_majority(voters, |id| holders.contains(&id)) {
+                Ok(Some((_, Ok((digest, boot)), _))) => {
+                    holders.0.push(boot);
+                    if holders.are_majority(voters, &self.peers) {
                         self.finish_later(copies.count(), size);
-                        return Ok(Stored { digest, boots });
+                        return Ok(Stored { digest, holders });
+                    }
+                    if !self.peers.is_latest(boot) {
+                        hoped_for.remove(&boot.replica);
+                        failures.push(format!("replica {} is starting", boot.replica));
                     }
                 }
                 Ok(Some((id, Err(error), _))) => {
@@ -173,7 +186,7 @@ impl Spreader {
         everyone
     }
 
-    async fn put_on(self: Arc<Self>, id: ReplicaId, upload: Upload) -> io::Result<Digest> {
+    async fn put_on(self: Arc<Self>, id: ReplicaId, upload: Upload) -> io::Result<(Digest, Boot)> {
         match id == self.me {
             true => self.keep(upload).await,
             false => self.peers.call(id, upload).await,
@@ -181,10 +194,10 @@ impl Spreader {
     }
 
     /// Syncs this replica's own copy.
-    pub async fn keep(&self, upload: Upload) -> io::Result<Digest> {
+    pub async fn keep(&self, upload: Upload) -> io::Result<(Digest, Boot)> {
         let payload = Payload::new(upload.bytes);
         let digest = payload.digest();
         let saving = (self.store).put_upload(payload, upload.purpose, upload.destination);
-        saving.await.map(|()| digest)
+        saving.await.map(|()| (digest, self.peers.own_boot()))
     }
 }

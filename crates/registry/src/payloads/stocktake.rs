@@ -5,10 +5,9 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use disk::{Format, offload};
 use futures::future::{BoxFuture, join_all};
 use futures::{StreamExt, stream};
 use summary::Digest;
@@ -17,14 +16,8 @@ use tokio::time::Instant;
 
 use super::fetch::PATIENCE;
 use super::{Fetcher, Missing, Spreader};
-use crate::store::Purpose;
+use crate::store::{Inventory, Purpose};
 
-/// Lists the pages beneath which nothing is missing, so that a start needn't walk the history.
-const WHOLE_FILE: &str = "whole-pages";
-const WHOLE_FORMAT: Format = Format {
-    name: "whole pages",
-    version: 1,
-};
 /// How many answers may be on their way, or waiting for the disk.
 const FETCHES: usize = 24;
 const DIGESTS_A_CALL: usize = 256;
@@ -34,22 +27,27 @@ const PAGES_AT_ONCE: usize = 6;
 const SAVE_EVERY: Duration = Duration::from_secs(10);
 
 /// What is known to be on this disk, so that no sweep looks for it again.
-pub struct Stocktake<'a> {
-    fetcher: &'a Fetcher,
-    spreader: &'a Spreader,
-    /// Decides how full the disk may get.
-    purpose: Purpose,
+pub struct Stocktake {
+    fetcher: Arc<Fetcher>,
+    spreader: Arc<Spreader>,
     turns: Semaphore,
     state: Mutex<State>,
-    /// What the file holds, and when that was last looked to.
-    saved: tokio::sync::Mutex<(BTreeSet<Digest>, Instant)>,
+    /// What the disk's inventory says, and when that was last looked to.
+    saved: tokio::sync::Mutex<(Inventory, Instant)>,
 }
 
 #[derive(Default)]
 struct State {
-    whole: BTreeSet<Digest>,
+    /// The count of the store's losses when the rest was learnt.
+    losses: u64,
+    known: Inventory,
     recent: BTreeSet<Digest>,
+    /// Damaged payloads that no replica has. Only a walk tells whether the history names them.
+    beyond_repair: BTreeSet<Digest>,
+    /// Of the sweep under way.
     lack: Lack,
+    /// How many payloads that sweep has found absent, and has yet to ask for or get.
+    fetching: u64,
     /// How long the latest fetch took.
     pace: Duration,
 }
@@ -57,77 +55,137 @@ struct State {
 /// What a sweep couldn't get.
 #[derive(Default)]
 pub struct Lack {
-    /// How many payloads no replica has.
-    pub lost: u64,
+    /// The payloads that no replica has.
+    pub lost: BTreeSet<Digest>,
     /// How many may yet be had.
     pub delayed: u64,
     /// Why the last of those wasn't.
     pub cause: String,
+    /// The count of the store's losses that the sweep allowed for.
+    pub losses: u64,
 }
 
 impl Lack {
     pub fn total(&self) -> u64 {
-        self.lost + self.delayed
+        self.lost.len() as u64 + self.delayed
     }
 
     fn count(&mut self, error: &io::Error, payloads: usize) {
         match error.get_ref().and_then(|cause| cause.downcast_ref()) {
-            Some(Missing::ForGood(_)) => self.lost += payloads as u64,
+            Some(&Missing::ForGood(digest)) => _ = self.lost.insert(digest),
             _ => (self.delayed, self.cause) = (self.delayed + payloads as u64, error.to_string()),
         }
     }
 }
 
-impl<'a> Stocktake<'a> {
-    pub async fn load(fetcher: &'a Fetcher, spreader: &'a Spreader, purpose: Purpose) -> Self {
-        let disk = &fetcher.store.disk;
-        let saved = offload(disk, |disk| WHOLE_FORMAT.load(disk, WHOLE_FILE)).await;
-        let whole: BTreeSet<_> = saved.ok().flatten().unwrap_or_default();
+impl State {
+    fn start_afresh(&mut self, losses: u64) {
+        self.known = Inventory {
+            lost: std::mem::take(&mut self.known.lost),
+            ..Inventory::default()
+        };
+        self.recent.clear();
+        self.losses = losses;
+    }
+}
+
+impl Stocktake {
+    pub fn new(fetcher: Arc<Fetcher>, spreader: Arc<Spreader>) -> Self {
+        let known = fetcher.store.inventory_at_start.clone();
         Self {
             fetcher,
             spreader,
-            purpose,
             turns: Semaphore::new(FETCHES),
-            saved: (whole.clone(), Instant::now()).into(),
+            saved: (known.clone(), Instant::now()).into(),
             state: Mutex::new(State {
-                whole,
+                known,
                 ..State::default()
             }),
         }
     }
 
-    /// Fetches the `recent` payloads and all that is beneath the pages, newest first.
-    pub async fn sweep(&self, pages: Vec<Digest>, recent: Vec<Digest>) -> Lack {
+    /// Call it once the replica has all that it will wait for before it joins.
+    pub fn end_recovery(&self) {
+        self.fetcher.mark_recovered(self.state().losses);
+        // Checking it first would keep every replica out at once, for as long as that takes.
+        if self.state().known.is_unchecked {
+            self.fetcher.store.suspect_a_loss();
+        }
+    }
+
+    /// How many payloads the sweep under way knows to be absent, apart from those that are lost.
+    pub fn wanted(&self) -> u64 {
+        let state = self.state();
+        state.fetching + state.lack.delayed
+    }
+
+    /// Whether a payload was found damaged that may yet be mended.
+    pub fn has_damage(&self) -> bool {
+        !self.to_mend().is_empty()
+    }
+
+    fn to_mend(&self) -> Vec<Digest> {
+        let (mut damaged, state) = (self.fetcher.store.damaged(), self.state());
+        damaged.retain(|it| !state.known.lost.contains(it) && !state.beyond_repair.contains(it));
+        damaged
+    }
+
+    async fn mend(&self, purpose: Purpose) {
+        let named = self.state().lack.lost.clone();
+        self.fetch_absent(self.to_mend(), purpose).await;
+        let state = &mut *self.state();
+        for digest in state.lack.lost.extract_if(.., |it| !named.contains(it)) {
+            state.beyond_repair.insert(digest);
+            self.fetcher.store.suspect_a_loss();
+        }
+    }
+
+    /// Fetches the `recent` payloads, all that is beneath the pages, newest first, and whatever was
+    /// found damaged. The purpose decides how full the disk may get. Calls must not overlap.
+    pub async fn sweep(&self, pages: Vec<Digest>, recent: Vec<Digest>, purpose: Purpose) -> Lack {
+        let losses = self.fetcher.store.losses();
+        if losses != self.state().losses {
+            self.state().start_afresh(losses);
+            self.save(Duration::ZERO).await;
+        }
         let mut new = recent.clone();
         new.retain(|it| !self.state().recent.contains(it));
-        let is_whole = self.fetch_absent(new).await & self.complete_all(&pages).await;
+        let is_whole =
+            self.fetch_absent(new, purpose).await & self.complete_all(&pages, purpose).await;
         if is_whole {
             let state = &mut *self.state();
-            (state.whole, state.recent) = (BTreeSet::from_iter(pages), BTreeSet::from_iter(recent));
+            (state.known.whole, state.recent) =
+                (pages.into_iter().collect(), recent.into_iter().collect());
+        }
+        self.mend(purpose).await;
+        let lack = std::mem::take(&mut self.state().lack);
+        if lack.delayed == 0 {
+            self.state().known.lost = lack.lost.clone();
         }
         self.save(Duration::ZERO).await;
-        std::mem::take(&mut self.state().lack)
+        Lack { losses, ..lack }
     }
 
     /// These three return whether nothing is lacking.
-    async fn complete_all(&self, pages: &[Digest]) -> bool {
-        let each: Vec<_> = pages.iter().rev().map(|&it| self.complete(it)).collect();
-        let each = stream::iter(each).buffer_unordered(PAGES_AT_ONCE);
+    async fn complete_all(&self, pages: &[Digest], purpose: Purpose) -> bool {
+        let each = pages.iter().rev().map(|&it| self.complete(it, purpose));
+        let each = stream::iter(each.collect::<Vec<_>>()).buffer_unordered(PAGES_AT_ONCE);
         each.collect::<Vec<_>>().await.into_iter().all(|it| it)
     }
 
-    fn complete(&self, page: Digest) -> BoxFuture<'_, bool> {
+    fn complete(&self, page: Digest, purpose: Purpose) -> BoxFuture<'_, bool> {
         Box::pin(async move {
-            if self.state().whole.contains(&page) {
+            if self.state().known.whole.contains(&page) {
                 return true;
             }
-            let (linked, named) = match self.fetcher.page(page).await {
+            let (linked, named) = match self.fetcher.keep_page(page).await {
                 Ok(page) => page.contents(),
                 Err(error) => return self.lacks(&error, 1),
             };
-            let is_whole = self.fetch_absent(named).await & self.complete_all(&linked).await;
+            let is_whole =
+                self.fetch_absent(named, purpose).await & self.complete_all(&linked, purpose).await;
             if is_whole {
-                let whole = &mut self.state().whole;
+                let whole = &mut self.state().known.whole;
                 linked.iter().for_each(|page| _ = whole.remove(page));
                 whole.insert(page);
             }
@@ -136,36 +194,56 @@ impl<'a> Stocktake<'a> {
         })
     }
 
-    async fn fetch_absent(&self, digests: Vec<Digest>) -> bool {
+    async fn fetch_absent(&self, digests: Vec<Digest>, purpose: Purpose) -> bool {
         let absent = match self.fetcher.store.absent(digests).await {
             Ok(absent) => absent,
             Err(error) => return self.lacks(&error, 1),
         };
         let lots = absent.chunks(DIGESTS_A_CALL).map(<[_]>::to_vec);
-        let lots = join_all(lots.map(|lot| self.fetch_lot(lot))).await;
+        let lots = join_all(lots.map(|lot| self.fetch_lot(lot, purpose))).await;
         lots.into_iter().all(|it| it)
     }
 
-    async fn fetch_lot(&self, mut wanted: Vec<Digest>) -> bool {
-        while !wanted.is_empty() {
-            let _turn = self.turns.acquire().await;
-            self.spreader.let_uploads_pass().await;
-            // On a slow link, asking two replicas for the same bytes would only slow it further.
-            let (patience, began) = (3 * (self.state().pace + PATIENCE), Instant::now());
-            let payloads = match self.fetcher.fetch_some(&wanted, false, patience).await {
-                Ok(payloads) => payloads,
-                Err(missing) => {
-                    (missing.into_iter()).for_each(|it| _ = self.lacks(&it.into(), 1));
-                    return false;
-                }
-            };
-            self.state().pace = began.elapsed();
-            let found: BTreeSet<_> = payloads.iter().map(|it| it.digest()).collect();
-            if let Err(error) = self.fetcher.store.put(payloads, self.purpose).await {
-                return self.lacks(&error, wanted.len());
-            }
-            wanted.retain(|it| !found.contains(it));
+    async fn fetch_lot(&self, mut wanted: Vec<Digest>, purpose: Purpose) -> bool {
+        let mut counted = 0;
+        let mut count = |wanted: &[Digest]| {
+            let state = &mut *self.state();
+            let now = wanted
+                .iter()
+                .filter(|it| !state.known.lost.contains(it))
+                .count() as u64;
+            state.fetching = state.fetching + now - std::mem::replace(&mut counted, now);
+        };
+        count(&wanted);
+        while !wanted.is_empty() && self.fetch_more(&mut wanted, purpose).await {
+            count(&wanted);
         }
+        count(&[]);
+        wanted.is_empty()
+    }
+
+    /// Takes what one answer brings off the list, and returns whether that was anything.
+    async fn fetch_more(&self, wanted: &mut Vec<Digest>, purpose: Purpose) -> bool {
+        let _turn = self.turns.acquire().await;
+        self.spreader.let_uploads_pass().await;
+        // On a slow link, asking two replicas for the same bytes would only slow it further.
+        let (patience, began) = (3 * (self.state().pace + PATIENCE), Instant::now());
+        let payloads = match self.fetcher.fetch_some(wanted, patience).await {
+            Ok(payloads) => payloads,
+            Err(denials) => {
+                let voters = self.fetcher.voters();
+                for missing in self.fetcher.judge(wanted, denials, &voters).await {
+                    self.lacks(&missing.into(), 1);
+                }
+                return false;
+            }
+        };
+        self.state().pace = began.elapsed();
+        let found: BTreeSet<_> = payloads.iter().map(|it| it.digest()).collect();
+        if let Err(error) = self.fetcher.store.put(payloads, purpose).await {
+            return self.lacks(&error, wanted.len());
+        }
+        wanted.retain(|it| !found.contains(it));
         true
     }
 
@@ -174,11 +252,21 @@ impl<'a> Stocktake<'a> {
         let Ok(mut saved) = self.saved.try_lock() else {
             return;
         };
-        if saved.1.elapsed() >= at_most_every && saved.0 != self.state().whole {
-            let whole = self.state().whole.clone();
-            *saved = (whole.clone(), Instant::now());
-            let save = move |disk: &dyn disk::Disk| WHOLE_FORMAT.save(disk, WHOLE_FILE, &whole);
-            _ = offload(&self.fetcher.store.disk, save).await;
+        if saved.1.elapsed() >= at_most_every && saved.0 != self.state().known {
+            let (known, losses) = {
+                let state = self.state();
+                (state.known.clone(), state.losses)
+            };
+            saved.1 = Instant::now();
+            if (self
+                .fetcher
+                .store
+                .save_inventory(known.clone(), losses)
+                .await)
+                .is_ok()
+            {
+                saved.0 = known;
+            }
         }
     }
 

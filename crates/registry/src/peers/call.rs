@@ -1,5 +1,6 @@
 //! The form of a call between replicas. Each part of a replica defines the calls that it makes.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
@@ -35,7 +36,7 @@ macro_rules! call {
     ($name:ident -> $reply:ty, $lane:ident, $seconds:literal $(, $method:item)?) => {
         impl $crate::peers::Call for $name {
             type Reply = $reply;
-            const METHOD: &'static str = concat!("/flexgate.peer.v4/", stringify!($name));
+            const METHOD: &'static str = concat!("/flexgate.peer.v5/", stringify!($name));
             const LANE: $crate::peers::Lane = $crate::peers::Lane::$lane;
             const TIMEOUT: std::time::Duration = std::time::Duration::from_secs($seconds);
             $($method)?
@@ -50,9 +51,16 @@ pub struct Envelope<C> {
     pub to: ReplicaId,
     /// If given, the request is served only under exactly these boots.
     pub under: Option<Fingerprint>,
-    /// The sender's boots in full, for a receiver that lacks some.
-    pub boots: Option<Boots>,
+    /// For a receiver that lacks some of the sender's boots.
+    pub news: Option<News>,
     pub call: C,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct News {
+    pub boots: Boots,
+    /// The members' addresses. An empty replica's config may list only replicas that have gone.
+    pub addresses: BTreeMap<ReplicaId, String>,
 }
 
 #[derive(Serialize, Deserialize)]

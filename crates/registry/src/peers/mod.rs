@@ -1,6 +1,7 @@
 //! Calls to other replicas, and what this one knows of their addresses and boots.
 
 mod call;
+mod former;
 #[cfg(test)]
 mod tests;
 
@@ -11,19 +12,23 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use bytes::Bytes;
+use disk::{Disk, offload};
 use protocol::{Error, Transport};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, SetOnce};
 use tokio::time::timeout;
 
 pub(crate) use call::call;
 pub use call::{Call, Lane, PREFIX};
+pub use former::begin_life;
 
-use crate::rule::{Ballot, Boots, Campaign, Fingerprint, ReplicaId};
-use call::{Envelope, Response};
+use crate::rule::{Ballot, Boot, Boots, Campaign, Fingerprint, Life, Ousted, ReplicaId};
+use call::{Envelope, News, Response};
 
 /// A call's timeout allows for a link as slow as this. A connection notices by itself when its far
 /// end is dead, so only a replica that answers some calls and sits on others costs the whole time.
 const BYTES_A_SECOND: f64 = 250e3;
+/// A leader ignores an order to stand that meets its victory, so a void ballot is looked for again.
+const VOID_EVERY: Duration = Duration::from_millis(100);
 
 /// A transport for each [`Lane`].
 pub struct Lanes {
@@ -38,12 +43,15 @@ pub struct Peers {
     listed: BTreeSet<ReplicaId>,
     known: Mutex<Known>,
     new_boot: Notify,
+    ousted: SetOnce<Ousted>,
 }
 
 struct Known {
-    boots: Boots,
+    life: Life,
     campaign: Campaign,
     addresses: BTreeMap<ReplicaId, String>,
+    /// The addresses as the cluster holds them, whatever the config says.
+    members: BTreeMap<ReplicaId, String>,
     /// The replicas whose latest call failed.
     out_of_touch: BTreeSet<ReplicaId>,
     /// The bytes of the calls under way on each connection, which a new call may wait behind.
@@ -51,24 +59,21 @@ struct Known {
 }
 
 impl Peers {
-    pub fn new(
-        me: ReplicaId,
-        boot: u128,
-        addresses: BTreeMap<ReplicaId, String>,
-        lanes: Lanes,
-    ) -> Self {
+    pub fn new(life: Life, addresses: BTreeMap<ReplicaId, String>, lanes: Lanes) -> Self {
         Self {
-            me,
+            me: life.own().replica,
             lanes,
             listed: addresses.keys().copied().collect(),
             known: Mutex::new(Known {
-                boots: Boots::new(boot),
+                life,
+                members: BTreeMap::new(),
                 campaign: Campaign::default(),
                 addresses,
                 out_of_touch: BTreeSet::new(),
                 under_way: BTreeMap::new(),
             }),
             new_boot: Notify::new(),
+            ousted: SetOnce::new(),
         }
     }
 
@@ -85,10 +90,13 @@ impl Peers {
 
     /// Takes addresses from the cluster's membership, for replicas that the config doesn't list.
     pub fn learn_addresses(&self, addresses: impl IntoIterator<Item = (ReplicaId, String)>) {
-        let unlisted = addresses
-            .into_iter()
-            .filter(|(id, _)| !self.listed.contains(id));
-        self.known().addresses.extend(unlisted);
+        let mut known = self.known();
+        for (id, address) in addresses {
+            if !self.listed.contains(&id) {
+                known.addresses.insert(id, address.clone());
+            }
+            known.members.insert(id, address);
+        }
     }
 
     pub fn is_in_touch(&self, id: ReplicaId) -> bool {
@@ -102,23 +110,53 @@ impl Peers {
     }
 
     pub fn fingerprint(&self) -> Fingerprint {
-        self.known().boots.fingerprint()
+        self.known().life.boots().fingerprint()
+    }
+
+    pub fn own_boot(&self) -> Boot {
+        self.known().life.own()
+    }
+
+    /// See [`Boots::is_latest`].
+    pub fn is_latest(&self, boot: Boot) -> bool {
+        self.known().life.boots().is_latest(boot)
+    }
+
+    /// Ends the asking around, provided that these are still the boots.
+    pub fn settle(&self, boots: Fingerprint) -> bool {
+        let life = &mut self.known().life;
+        life.is_settled = life.boots().fingerprint() == boots;
+        life.is_settled
+    }
+
+    /// Call it before asking around again.
+    pub fn unsettle(&self) {
+        self.known().life.is_settled = false;
+    }
+
+    /// Keeps this replica's boots for its next start.
+    pub async fn save_boots(&self, disk: &Arc<dyn Disk>) {
+        let life = self.known().life.clone();
+        _ = offload(disk, move |disk| former::save(disk, &life)).await;
+    }
+
+    /// Waits until another process has taken this one's number.
+    pub async fn ousted(&self) -> io::Error {
+        io::Error::other(self.ousted.wait().await.to_string())
     }
 
     /// See [`Campaign::tag`].
     pub fn tag(&self, ballot: Ballot) -> Option<Fingerprint> {
-        let Known {
-            boots, campaign, ..
-        } = &mut *self.known();
-        campaign.tag(ballot, boots.fingerprint())
+        let Known { life, campaign, .. } = &mut *self.known();
+        campaign.tag(ballot, life.boots().fingerprint())
     }
 
     /// Waits until a new boot has made this replica's latest ballot void, and returns that ballot.
     pub async fn void_ballot(&self) -> Ballot {
         loop {
-            self.new_boot.notified().await;
-            let known = self.known();
-            if let Some(ballot) = known.campaign.void_ballot(known.boots.fingerprint()) {
+            _ = timeout(VOID_EVERY, self.new_boot.notified()).await;
+            let Known { life, campaign, .. } = &*self.known();
+            if let Some(ballot) = campaign.void_ballot(life.boots().fingerprint()) {
                 return ballot;
             }
         }
@@ -148,7 +186,7 @@ impl Peers {
         let mut envelope = Envelope {
             to,
             under,
-            boots: None,
+            news: None,
             call,
         };
         loop {
@@ -158,11 +196,11 @@ impl Peers {
                 Response::Failed(reason) => return Err(io::Error::other(reason)),
                 Response::OtherBoots(theirs) => self.learn_boots(&theirs),
             }
-            let ours = self.known().boots.clone();
-            if Some(ours.fingerprint()) != under || envelope.boots.is_some() {
+            let ours = self.news();
+            if Some(ours.boots.fingerprint()) != under || envelope.news.is_some() {
                 return Err(io::Error::other("a replica has started again"));
             }
-            envelope.boots = Some(ours);
+            envelope.news = Some(ours);
         }
     }
 
@@ -204,12 +242,17 @@ impl Peers {
     ) -> Result<Bytes, Error> {
         let envelope: Envelope<C> = postcard::from_bytes(&body).map_err(Error::invalid)?;
         drop(body);
-        if let Some(boots) = &envelope.boots {
-            self.learn_boots(boots);
+        if let Some(news) = envelope.news {
+            self.learn_boots(&news.boots);
+            let known = &mut self.known().addresses;
+            for (id, address) in news.addresses {
+                known.entry(id).or_insert(address);
+            }
         }
         let (me, to, under) = (self.me, envelope.to, envelope.under);
         let refusal = || {
-            let boots = &self.known().boots;
+            let known = self.known();
+            let boots = known.life.boots();
             let differ = under.is_some_and(|under| under != boots.fingerprint());
             differ.then(|| Response::OtherBoots(boots.clone()))
         };
@@ -229,9 +272,19 @@ impl Peers {
         encode(&refusal().unwrap_or(response)).map_err(Error::invalid)
     }
 
+    fn news(&self) -> News {
+        let known = self.known();
+        News {
+            boots: known.life.boots().clone(),
+            addresses: known.members.clone(),
+        }
+    }
+
     fn learn_boots(&self, boots: &Boots) {
-        if self.known().boots.learn(boots) {
-            self.new_boot.notify_one();
+        match self.known().life.learn(boots) {
+            Ok(true) => self.new_boot.notify_one(),
+            Ok(false) => {}
+            Err(ousted) => _ = self.ousted.set(ousted),
         }
     }
 

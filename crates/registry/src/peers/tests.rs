@@ -29,7 +29,11 @@ impl Transport for SlowLink {
 async fn a_timeout_allows_for_the_message_and_for_those_before_it() {
     let link = Arc::new(SlowLink::default());
     let (control, bulk) = (link.clone(), link);
-    let peers = Peers::new(1, 1, [(2, String::new())].into(), Lanes { control, bulk });
+    let peers = Peers::new(
+        Life::begin(1, 1, &[]),
+        [(2, String::new())].into(),
+        Lanes { control, bulk },
+    );
     let send = |bytes| peers.call(2, Send(vec![0; bytes].into()));
     let sent = join_all([20 << 20, 4 << 20, 1000].map(send)).await;
     assert!(sent.iter().all(Result::is_ok));

@@ -1,64 +1,38 @@
 //! When a starting replica may join, and with whose log. There is no I/O here.
 //!
 //! A replica can't tell from its own disk that it was rolled back, so every start counts as a
-//! possible loss of everything that it voted for or acknowledged. Two rules make that safe.
+//! possible loss of everything that it voted for or acknowledged. Three rules make that safe.
 //!
 //! 1. **Every quorum is gathered under one set of boots.** Each start draws a boot. Two replicas
 //!    deal with each other only while they know the same [`Boots`], and a ballot is good only under
 //!    the set with which it was first sent ([`Campaign`]).
 //! 2. **A starting replica asks around first** ([`Round`]). It takes the best log and the highest
 //!    ballot from a running majority, or else from all the others.
+//! 3. **One process counts for each number** ([`Life`]). One that has asked around, and then hears of
+//!    another start under its own number, stops.
 //!
 //! Take any quorum that counted the replica before it started again. That quorum shares another
 //! member with the replicas that answered. The member played its part before it learnt of the new
 //! boot, since afterwards it would have refused. So its answer holds whatever the quorum decided.
 
+mod boots;
+#[cfg(test)]
+mod members_model;
 #[cfg(test)]
 mod model;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
+
+pub use boots::{Boot, Boots, Fingerprint, Life, Ousted};
 
 /// A replica's number, from 1.
 pub type ReplicaId = u64;
 
-/// Stands for a set of boots in messages, which therefore don't grow with every restart.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Fingerprint(u128);
-
-/// The starts that a replica has heard of. Each is a random number.
-///
-/// The set needn't be saved: a replica that forgets it has a new boot, which no earlier set holds.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Boots {
-    all: BTreeSet<u128>,
-    fingerprint: Fingerprint,
-}
-
-impl Boots {
-    pub fn new(own: u128) -> Self {
-        Self {
-            all: BTreeSet::from([own]),
-            fingerprint: Fingerprint(own),
-        }
-    }
-
-    pub fn fingerprint(&self) -> Fingerprint {
-        self.fingerprint
-    }
-
-    /// Adds another replica's boots, and says whether any was new.
-    pub fn learn(&mut self, other: &Self) -> bool {
-        let before = self.all.len();
-        for &boot in &other.all {
-            if self.all.insert(boot) {
-                self.fingerprint.0 ^= boot;
-            }
-        }
-        self.all.len() > before
-    }
-}
+/// An era has 2 to this power terms, far more than a cluster's elections use.
+const ERA_BITS: u32 = 20;
 
 /// A candidate and its term. Ballots are totally ordered, and a replica only ever moves up.
 #[derive(
@@ -67,6 +41,26 @@ impl Boots {
 pub struct Ballot {
     pub term: u64,
     pub candidate: ReplicaId,
+}
+
+impl Ballot {
+    /// A history that is abandoned is followed by one of a later era.
+    pub fn era(self) -> u64 {
+        self.term >> ERA_BITS
+    }
+
+    /// A ballot that outranks whatever an abandoned history can have reached.
+    ///
+    /// The time sets apart two that start from one backup, or from nothing. It names replica 0,
+    /// which doesn't exist, and no entry is ever written under it: only an election's winner makes
+    /// its log the better one.
+    pub fn in_a_new_era(self, now: Timestamp) -> Self {
+        let by_the_clock = u64::try_from(now.as_second()).unwrap_or(0) << ERA_BITS;
+        Self {
+            term: by_the_clock.max(self.term + (1 << ERA_BITS)),
+            candidate: 0,
+        }
+    }
 }
 
 /// Ties a replica's own ballot to one set of boots, for its election and for all its leadership.
@@ -156,6 +150,21 @@ impl Round {
         are_enough(voters, running).then_some(choice)
     }
 
+    /// The choice, if a majority answers, and all that do hold one backup, just restored.
+    ///
+    /// Whatever the silent ones hold has been given up, and they may have been replaced since.
+    pub fn restored_choice(&self) -> Option<Choice> {
+        let choice = self.best_so_far().filter(|it| it.last.index > 0)?;
+        let is_restored = |answer: &Answer| {
+            answer.last == Some(choice.last)
+                && answer.ballot.candidate == 0
+                && answer.ballot.era() > choice.last.written_under.era()
+        };
+        let voters = &self.answers[&choice.source].voters;
+        let all_are = self.answers.values().all(is_restored);
+        (all_are && is_majority(voters, |id| self.has_heard(id))).then_some(choice)
+    }
+
     /// Whether a majority has no log at all, so that acknowledged entries may be gone with them.
     pub fn majority_is_empty(&self, choice: Choice) -> bool {
         let empty = |id| self.answers.get(&id).is_some_and(|it| it.last.is_none());
@@ -180,8 +189,16 @@ pub fn are_enough(
     voters: &[BTreeSet<ReplicaId>],
     remembers: impl Fn(ReplicaId) -> Option<bool>,
 ) -> bool {
-    is_majority(voters, |id| remembers(id) == Some(true))
-        || voters.iter().flatten().all(|&id| remembers(id).is_some())
+    let all_answer = || voters.iter().flatten().all(|&id| remembers(id).is_some());
+    is_majority(voters, |id| remembers(id) == Some(true)) || (!voters.is_empty() && all_answer())
+}
+
+/// Whether each of this many voters must have stored who the voters are, before one is added.
+///
+/// That holds when the cluster may then lose one more disk. One of three that slept through the
+/// growth to five would otherwise join two lost disks, and find that all its voters had answered.
+pub fn must_all_know(voters: usize) -> bool {
+    voters.is_multiple_of(2)
 }
 
 /// Whether `counts` holds for more than half of each set of voters.

@@ -3,14 +3,14 @@
 //! Each leader writes one entry. A request, once sent, may arrive at any time and any number of
 //! times, even after its sender has died. An answer is counted at once, but the decision that rests
 //! on it may come any time later, which covers answers that are slow.
+//!
+//! Nodes are named by machine. One machine beyond the replicas may start as a twin of the last.
 
 use std::collections::BTreeSet;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use super::{
-    Answer, Ballot, Boots, Campaign, Fingerprint, Position, ReplicaId, Round, is_majority,
-};
+use super::{Answer, Ballot, Campaign, Fingerprint, Life, Position, ReplicaId, Round, is_majority};
 
 const SAFE: &str = "no committed entry is lost";
 const USEFUL: &str = "an entry commits after a recovery";
@@ -24,6 +24,8 @@ enum Flaw {
     BallotSurvivesBoots,
     /// Replicas that are still starting count towards the majority.
     StartingReplicasVouch,
+    /// A boot doesn't say whose it is, so a twin goes unnoticed.
+    BootsHaveNoNumber,
 }
 
 #[derive(Clone, Copy)]
@@ -42,7 +44,7 @@ type Log = Vec<(Ballot, u128)>;
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Node {
     boot: u128,
-    boots: Boots,
+    life: Life,
     campaign: Campaign,
     ballot: Ballot,
     log: Log,
@@ -51,6 +53,7 @@ struct Node {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Role {
+    Stopped,
     Starting(Round),
     Follower,
     Candidate(BTreeSet<ReplicaId>),
@@ -105,14 +108,32 @@ impl State {
     }
 }
 
+impl Node {
+    fn boots(&self) -> Fingerprint {
+        self.life.boots().fingerprint()
+    }
+
+    fn is_running(&self) -> bool {
+        !matches!(self.role, Role::Starting(_) | Role::Stopped)
+    }
+}
+
 impl Cluster {
+    fn machines(&self) -> std::ops::RangeInclusive<ReplicaId> {
+        1..=self.restarts.iter().copied().fold(self.replicas, u64::max)
+    }
+
+    fn number(&self, machine: ReplicaId) -> ReplicaId {
+        machine.min(self.replicas)
+    }
+
     fn voters(&self) -> Vec<BTreeSet<ReplicaId>> {
         vec![(1..=self.replicas).collect()]
     }
 
     fn answer(&self, node: &Node) -> Answer {
         Answer {
-            running: !matches!(node.role, Role::Starting(_)),
+            running: node.is_running(),
             ballot: node.ballot,
             last: position(&node.log),
             voters: self.voters(),
@@ -124,7 +145,7 @@ impl Cluster {
             running: self.flaw == Flaw::StartingReplicasVouch,
             ..self.answer(node)
         };
-        node.role = Role::Starting(Round::new(id, node.boots.fingerprint(), own));
+        node.role = Role::Starting(Round::new(self.number(id), node.boots(), own));
     }
 
     fn send(&self, state: &mut State, id: ReplicaId) -> Option<()> {
@@ -135,7 +156,7 @@ impl Cluster {
         let request = Request {
             ballot: node.ballot,
             boot: node.boot,
-            under: node.campaign.tag(node.ballot, node.boots.fingerprint())?,
+            under: node.campaign.tag(node.ballot, node.boots())?,
             log: node.log.clone(),
             is_append: matches!(node.role, Role::Leader(_)),
         };
@@ -149,14 +170,12 @@ impl Cluster {
         let id = *self.candidates.get(state.elections)?;
         state.elections += 1;
         let node = state.node(id);
-        if matches!(node.role, Role::Starting(_)) {
-            return None;
-        }
+        node.is_running().then_some(())?;
         node.ballot = Ballot {
             term: node.ballot.term + 1,
-            candidate: id,
+            candidate: self.number(id),
         };
-        node.role = Role::Candidate([id].into());
+        node.role = Role::Candidate([self.number(id)].into());
         self.send(state, id)
     }
 
@@ -165,10 +184,13 @@ impl Cluster {
         state.restarts += 1;
         let boot = 1 << state.restarts;
         let node = state.node(id);
-        (node.boot, node.campaign, node.boots) = (boot, Campaign::default(), Boots::new(1));
-        if self.flaw != Flaw::NoBoots {
-            node.boots.learn(&Boots::new(boot));
-        }
+        (node.boot, node.campaign) = (boot, Campaign::default());
+        let (number, former) = (self.number(id), [node.life.own()]);
+        node.life = match self.flaw {
+            Flaw::NoBoots => Life::begin(number, 1, &[]),
+            Flaw::BootsHaveNoNumber => Life::begin(100 + boot as u64, boot, &[]),
+            _ => Life::begin(number, boot, if wiped { &[] } else { &former }),
+        };
         if wiped {
             (node.ballot, node.log) = Default::default();
         }
@@ -181,9 +203,9 @@ impl Cluster {
         let request = state.sent[request].clone();
         let node = state.node(to);
         let (theirs, own) = (position(&request.log), position(&node.log));
-        let accepted = to != request.ballot.candidate
-            && !matches!(node.role, Role::Starting(_))
-            && request.under == node.boots.fingerprint()
+        let accepted = self.number(to) != request.ballot.candidate
+            && node.is_running()
+            && request.under == node.boots()
             && request.ballot >= node.ballot
             && (request.is_append || theirs >= own);
         if !accepted {
@@ -194,11 +216,11 @@ impl Cluster {
         if request.is_append && theirs != own {
             node.log = request.log;
         }
-        let sender = state.node(request.ballot.candidate);
-        if (sender.ballot, sender.boot) == (request.ballot, request.boot) {
+        let is_sender = |it: &&mut Node| (it.ballot, it.boot) == (request.ballot, request.boot);
+        for sender in state.nodes.iter_mut().filter(is_sender) {
             match (&mut sender.role, request.is_append) {
                 (Role::Candidate(counted), false) | (Role::Leader(counted), true) => {
-                    counted.insert(to);
+                    counted.insert(self.number(to));
                 }
                 _ => {}
             }
@@ -207,24 +229,28 @@ impl Cluster {
     }
 
     fn meet(&self, state: &mut State, first: ReplicaId, second: ReplicaId) -> Option<()> {
+        let is_up = |state: &mut State, id| state.node(id).role != Role::Stopped;
+        (is_up(state, first) && is_up(state, second)).then_some(())?;
         for (id, other) in [(first, second), (second, first)] {
-            let theirs = state.node(other).boots.clone();
+            let theirs = state.node(other).life.boots().clone();
             let node = state.node(id);
-            if node.boots.learn(&theirs) {
-                match node.role {
-                    Role::Starting(_) => self.start_round(id, node),
-                    Role::Candidate(_) | Role::Leader(_) => _ = self.send(state, id),
-                    Role::Follower => {}
+            match (node.life.learn(&theirs), &node.role) {
+                (Err(_), _) => {
+                    node.role = Role::Stopped;
+                    return Some(());
                 }
+                (Ok(true), Role::Starting(_)) => self.start_round(id, node),
+                (Ok(true), Role::Candidate(_) | Role::Leader(_)) => _ = self.send(state, id),
+                _ => {}
             }
         }
         let mut answer = self.answer(state.node(second));
         answer.running |= self.flaw == Flaw::StartingReplicasVouch;
-        let boots = state.node(second).boots.fingerprint();
+        let boots = state.node(second).boots();
         if let Role::Starting(round) = &mut state.node(first).role
-            && !round.has_heard(second)
+            && !round.has_heard(self.number(second))
         {
-            round.record(second, boots, answer);
+            round.record(self.number(second), boots, answer);
         }
         Some(())
     }
@@ -236,18 +262,23 @@ impl Cluster {
         match node.role {
             Role::Starting(round) => {
                 let choice = round.safe_choice()?;
-                let source = state.node(choice.source).clone();
-                let unchanged = source.boots.fingerprint() == round.boots();
-                (unchanged && position(&source.log) >= Some(choice.last)).then_some(())?;
+                let is_source = |&it: &ReplicaId| {
+                    self.number(it) == choice.source
+                        && state.nodes[it as usize - 1].boots() == round.boots()
+                };
+                let source = self.machines().find(is_source)?;
+                let source = state.node(source).clone();
+                (position(&source.log) >= Some(choice.last)).then_some(())?;
                 let node = state.node(id);
                 (node.log, node.role) = (source.log, Role::Follower);
                 node.ballot = choice.ballot.max(source.ballot);
+                node.life.is_settled = true;
             }
             Role::Candidate(votes) => {
                 carried(votes).then_some(())?;
                 let node = state.node(id);
                 node.log.push((node.ballot, node.boot));
-                node.role = Role::Leader([id].into());
+                node.role = Role::Leader([self.number(id)].into());
                 self.send(state, id);
             }
             Role::Leader(acknowledged) => {
@@ -258,25 +289,36 @@ impl Cluster {
                     state.lost_an_entry = true;
                 }
             }
-            Role::Follower => return None,
+            Role::Follower | Role::Stopped => return None,
         }
         Some(())
     }
 
-    /// Whether the replica before `id` is its twin in every way, so that trying one covers both.
+    /// Whether the replica before `id` is like it in every way, so that trying one covers both.
     fn mirrors_previous(&self, state: &State, id: ReplicaId) -> bool {
-        let plain = |id| id > 0 && !self.candidates.contains(&id) && !self.restarts.contains(&id);
+        let is_active = |it: &ReplicaId| {
+            let mut active = self.candidates.iter().chain(self.restarts);
+            active.any(|&active| self.number(active) == self.number(*it))
+        };
+        let plain = |id| id > 0 && !is_active(&id);
+        let looks = |id: ReplicaId| {
+            let node = &state.nodes[id as usize - 1];
+            (
+                node.boots(),
+                &node.campaign,
+                node.ballot,
+                &node.log,
+                &node.role,
+            )
+        };
         let alike = |node: &Node| match &node.role {
             Role::Candidate(set) | Role::Leader(set) => {
                 set.contains(&id) == set.contains(&(id - 1))
             }
             Role::Starting(round) => !round.has_heard(id) && !round.has_heard(id - 1),
-            Role::Follower => true,
+            Role::Follower | Role::Stopped => true,
         };
-        plain(id)
-            && plain(id - 1)
-            && state.nodes[id as usize - 1] == state.nodes[id as usize - 2]
-            && state.nodes.iter().all(alike)
+        plain(id) && plain(id - 1) && looks(id) == looks(id - 1) && state.nodes.iter().all(alike)
     }
 
     fn loses_data(self) -> bool {
@@ -301,17 +343,28 @@ impl Model for Cluster {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let node = Node {
-            boot: 1,
-            boots: Boots::new(1),
-            campaign: Campaign::default(),
-            ballot: Ballot::default(),
-            log: vec![Default::default()],
-            role: Role::Follower,
+        let founder = |id| Life::begin(self.number(id), 1, &[]);
+        let node = |id| {
+            let mut life = founder(id);
+            (1..=self.replicas).for_each(|other| _ = life.learn(founder(other).boots()));
+            life.is_settled = true;
+            let is_twin = id > self.replicas;
+            Node {
+                boot: 1,
+                life,
+                campaign: Campaign::default(),
+                ballot: Ballot::default(),
+                log: vec![Default::default()],
+                role: if is_twin {
+                    Role::Stopped
+                } else {
+                    Role::Follower
+                },
+            }
         };
         vec![State {
-            committed: node.log.clone(),
-            nodes: vec![node; self.replicas as usize],
+            committed: vec![Default::default()],
+            nodes: self.machines().map(node).collect(),
             sent: Vec::new(),
             elections: 0,
             restarts: 0,
@@ -323,10 +376,14 @@ impl Model for Cluster {
         actions.push(Action::Stand);
         actions.extend([false, true].map(|wiped| Action::Restart { wiped }));
         let active = |id| self.candidates.contains(&id) || self.restarts.contains(&id);
-        for to in (1..=self.replicas).filter(|&id| !self.mirrors_previous(state, id)) {
+        for to in self
+            .machines()
+            .filter(|&id| !self.mirrors_previous(state, id))
+        {
             actions.push(Action::Decide(to));
             actions.extend((0..state.sent.len()).map(|request| Action::Deliver { request, to }));
-            let callers = (1..=self.replicas).filter(|&from| from != to && active(from));
+            let is_caller = |&from: &_| self.number(from) != self.number(to) && active(from);
+            let callers = self.machines().filter(is_caller);
             actions.extend(callers.map(|from| Action::Meet(from, to)));
         }
     }
@@ -348,9 +405,11 @@ impl Model for Cluster {
             Property::always(SAFE, |cluster: &Self, state: &State| {
                 // Such a majority could elect a leader that lacks the entry.
                 let votes_without_it = |id: ReplicaId| {
-                    let node = &state.nodes[id as usize - 1];
-                    !matches!(node.role, Role::Starting(_))
-                        && !node.log.starts_with(&state.committed)
+                    let own = cluster.machines().filter(|&it| cluster.number(it) == id);
+                    let own = own.map(|it| &state.nodes[it as usize - 1]);
+                    let mut up = own.filter(|it| it.role != Role::Stopped).peekable();
+                    up.peek().is_some()
+                        && up.all(|it| it.is_running() && !it.log.starts_with(&state.committed))
                 };
                 !state.lost_an_entry && !is_majority(&cluster.voters(), votes_without_it)
             }),
@@ -388,6 +447,22 @@ fn a_wiped_leader_never_reuses_its_ballot() {
 #[test]
 fn five_replicas_lose_nothing_when_a_voter_is_wiped() {
     assert!(!cluster(5, &[1, 2], &[3]).loses_data());
+}
+
+#[test]
+fn a_twin_never_counts_beside_the_process_that_it_replaces() {
+    let twins = cluster(3, &[1, 2], &[4]);
+    assert!(!twins.loses_data());
+    let flaw = Flaw::BootsHaveNoNumber;
+    assert!(Cluster { flaw, ..twins }.loses_data());
+}
+
+#[test]
+#[ignore = "takes minutes of processor time"]
+fn twins_lose_nothing_though_they_start_together_or_are_forgotten() {
+    assert!(!cluster(3, &[1, 2], &[4, 3]).loses_data());
+    assert!(!cluster(3, &[4, 3], &[4]).loses_data());
+    assert!(!cluster(3, &[1, 2], &[3, 1, 2, 4]).loses_data());
 }
 
 #[test]

@@ -5,13 +5,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Mutex, MutexGuard, PoisonError, RwLock};
 
 use disk::Disk;
 use summary::Digest;
 
 use super::index::{Damaged, INDEX_FOLDER, Index};
-use super::pack::{self, Entry, Place};
+use super::pack::{self, Entry, Place, Scan};
 
 pub struct Catalogue {
     /// In the order of their packs. A look-up holds the lock, so that no file goes while it reads.
@@ -20,7 +21,13 @@ pub struct Catalogue {
     recent: Mutex<BTreeMap<u32, BTreeSet<Entry>>>,
     /// An index that is to be made again.
     damaged: Mutex<Option<Index>>,
+    /// Where each pack that was read at the start has its first gap, if it has one.
+    pub gaps: BTreeMap<u32, u32>,
+    /// How often it has been found that records may be gone, with no telling which.
+    pub losses: AtomicU64,
 }
+
+pub type Scanner = fn(&dyn Disk, u32) -> io::Result<Scan>;
 
 /// Where one payload may be.
 #[derive(Clone, Default)]
@@ -31,11 +38,13 @@ pub struct Found {
 }
 
 impl Catalogue {
-    /// With the number of the first pack that it has not seen. It changes nothing on the disk.
-    pub fn read(disk: &dyn Disk) -> io::Result<(Self, u32)> {
+    /// With the number of the first pack that it has not seen.
+    pub fn read(disk: &dyn Disk, scanner: Scanner) -> io::Result<(Self, u32)> {
         let (mut indexes, mut recent, mut next) = (Vec::new(), BTreeMap::new(), 1);
+        let mut gaps = BTreeMap::new();
         let mut scan = |pack| {
-            let entries = pack::scan(disk, pack)?;
+            let Scan { entries, first_gap } = scanner(disk, pack)?;
+            gaps.extend(first_gap.map(|gap| (pack, gap)));
             recent.insert(pack, BTreeSet::from_iter(entries));
             io::Result::Ok(())
         };
@@ -47,7 +56,8 @@ impl Catalogue {
                 indexes.push(index);
             }
         }
-        while disk.exists(&pack::path(next))? {
+        let last = pack::last(disk)?;
+        while next <= last {
             scan(next)?;
             next += 1;
         }
@@ -55,19 +65,32 @@ impl Catalogue {
             indexes: RwLock::new(indexes),
             recent: Mutex::new(recent),
             damaged: Mutex::default(),
+            gaps,
+            losses: AtomicU64::new(0),
         };
         Ok((catalogue, next))
     }
 
-    /// Syncs what a killed process may have left in the page cache, and removes its leftovers.
+    /// Removes what a killed process has left of its indexing.
     pub fn settle(&self, disk: &dyn Disk) -> io::Result<()> {
-        for (&pack, _) in lock(&self.recent).iter().filter(|it| !it.1.is_empty()) {
-            disk.sync(&pack::path(pack))?;
-        }
         let used: Vec<_> = self.indexes().into_iter().map(Index::path).collect();
         let names = disk.list(INDEX_FOLDER)?.into_iter();
         let paths = names.map(|name| format!("{INDEX_FOLDER}/{name}"));
         (paths.filter(|it| !used.contains(it))).try_for_each(|it| disk.remove(&it))
+    }
+
+    /// Reads the packs of an index that was found damaged, and says whether there was one. This is
+    /// for a folder that mustn't be written to.
+    pub fn bypass_damaged(&self, disk: &dyn Disk) -> io::Result<bool> {
+        let Some(index) = lock(&self.damaged).take() else {
+            return Ok(false);
+        };
+        for pack in index.first..=index.last {
+            self.add(pack, pack::scan(disk, pack)?.entries);
+        }
+        let mut indexes = self.indexes.write().unwrap_or_else(PoisonError::into_inner);
+        indexes.retain(|&it| it != index);
+        Ok(true)
     }
 
     /// Notes a pack, and any records that have been synced in it.
@@ -125,7 +148,10 @@ impl Catalogue {
             let damaged = lock(&self.damaged).take();
             if let Some(index) = damaged.filter(|it| self.indexes().contains(it)) {
                 tracing::warn!(path = index.path(), "making a damaged index again");
-                self.put_in(disk, rebuild(disk, index.first, index.last)?)?;
+                let mut has_gaps = false;
+                let rebuilt = Self::rebuild(disk, index.first, index.last, &mut has_gaps)?;
+                self.put_in(disk, rebuilt)?;
+                self.losses.fetch_add(has_gaps.into(), SeqCst);
                 *lock(&self.damaged) = None;
             }
             let indexes = self.indexes();
@@ -161,21 +187,21 @@ impl Catalogue {
         let indexes = self.indexes.read().unwrap_or_else(PoisonError::into_inner);
         indexes.clone()
     }
-}
 
-/// Indexes these packs from their own records, with only one pack's entries in memory at a time.
-fn rebuild(disk: &dyn Disk, first: u32, last: u32) -> io::Result<Index> {
-    if first == last {
-        return Index::create(disk, first, pack::scan(disk, first)?);
+    /// Indexes these packs from their own records, with one pack's entries in memory at a time.
+    fn rebuild(disk: &dyn Disk, first: u32, last: u32, has_gaps: &mut bool) -> io::Result<Index> {
+        if first == last {
+            let Scan { entries, first_gap } = pack::scan(disk, first)?;
+            *has_gaps |= first_gap.is_some();
+            return Index::create(disk, first, entries);
+        }
+        let middle = first.midpoint(last);
+        let older = Self::rebuild(disk, first, middle, has_gaps)?;
+        let newer = Self::rebuild(disk, middle + 1, last, has_gaps)?;
+        let merged = older.merge(disk, newer)?;
+        disk.remove(&older.path())?;
+        disk.remove(&newer.path()).map(|()| merged)
     }
-    let middle = first.midpoint(last);
-    let (older, newer) = (
-        rebuild(disk, first, middle)?,
-        rebuild(disk, middle + 1, last)?,
-    );
-    let merged = older.merge(disk, newer)?;
-    disk.remove(&older.path())?;
-    disk.remove(&newer.path()).map(|()| merged)
 }
 
 pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -125,10 +125,12 @@ impl Index {
         digests.iter().zip(homes).zip(buckets).map(search).collect()
     }
 
-    /// A file that has gone reads as damaged.
+    /// A file that has gone, or has a sector that can't be read, reads as damaged.
     fn read(self, disk: &dyn Disk, spans: &[Range<u64>]) -> io::Result<Vec<Vec<u8>>> {
         match disk.read_spans(&self.path(), spans) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(vec![Vec::new(); spans.len()]),
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData) => {
+                Ok(vec![Vec::new(); spans.len()])
+            }
             read => read,
         }
     }

@@ -4,6 +4,7 @@
 
 mod catalogue;
 mod index;
+mod inventory;
 mod loose;
 mod pack;
 mod packs;
@@ -14,6 +15,7 @@ mod writer;
 
 use std::collections::BTreeSet;
 use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -24,6 +26,7 @@ use summary::Digest;
 use tokio::time::sleep;
 
 pub use index::INDEX_FOLDER;
+pub use inventory::Inventory;
 pub use packs::{Packs, Source};
 pub use uploads::Destination;
 
@@ -65,7 +68,7 @@ impl Payload {
 pub enum Holding {
     Intact(Bytes),
     Damaged,
-    /// It has no record, but it is still recovering, so it may have had one.
+    /// It has no record, but it has yet to make good a loss, so it may have had one.
     NotYet,
     Nothing,
 }
@@ -77,11 +80,16 @@ pub enum Purpose {
     Summary,
     /// May use the reserve, apart from a last quarter that is kept for the log.
     Schedule,
+    /// A page of history takes the place of entries in the log, so it may use that quarter too.
+    Page,
 }
 
 pub struct Store {
     pub disk: Arc<dyn Disk>,
+    pub inventory_at_start: Inventory,
     packs: Arc<Packs>,
+    /// How many packs have been checked, in turn.
+    checked: AtomicUsize,
     writer: Arc<Writer>,
     /// Archive pages that wait for the next snapshot, each before the page that links to it.
     pages: Mutex<Vec<Payload>>,
@@ -95,11 +103,17 @@ impl Store {
         tuning: &Tuning,
     ) -> io::Result<Arc<Self>> {
         let pack_bytes = tuning.pack_bytes;
-        let packs = Arc::new(offload(&disk, move |disk| Packs::open(disk, pack_bytes)).await?);
+        let opened = offload(&disk, move |disk| {
+            let packs = Packs::open(disk, pack_bytes)?;
+            Ok((Inventory::open(disk, &packs), Arc::new(packs)))
+        });
+        let (inventory_at_start, packs) = opened.await?;
         let store = Arc::new(Self {
             writer: Writer::start(disk.clone(), packs.clone(), clock, tuning.reserve_bytes),
             disk,
+            inventory_at_start,
             packs,
+            checked: AtomicUsize::new(0),
             pages: Mutex::default(),
         });
         let own = store.clone();
@@ -148,12 +162,41 @@ impl Store {
         Ok(both.map(|(kept, stored)| kept.unwrap_or(stored)).collect())
     }
 
-    /// See [`Packs::absent`].
-    pub async fn absent(&self, digests: Vec<Digest>) -> io::Result<Vec<Digest>> {
+    /// See [`Packs::absent`]. A page that waits for the next snapshot is not absent.
+    pub async fn absent(&self, mut digests: Vec<Digest>) -> io::Result<Vec<Digest>> {
+        let kept: BTreeSet<_> = lock(&self.pages).iter().map(|it| it.digest).collect();
+        let damaged = self.damaged();
+        digests.retain(|it| !kept.contains(it) || damaged.contains(it));
         if digests.is_empty() {
             return Ok(digests);
         }
         (self.on_disk(|packs, disk| Ok(packs.absent(disk, digests)))).await
+    }
+
+    /// The payloads that a read has found damaged, until they are written again.
+    pub fn damaged(&self) -> Vec<Digest> {
+        self.packs.damaged()
+    }
+
+    /// How often it has been found that payloads may be gone, with no telling which. What was
+    /// known of this disk before the count last rose is void.
+    pub fn losses(&self) -> u64 {
+        self.packs.losses()
+    }
+
+    pub fn suspect_a_loss(&self) {
+        self.packs.suspect_a_loss();
+    }
+
+    /// Looks at the next `count` packs, and counts a loss if one has gone or shrunk.
+    pub async fn check_packs(&self, count: usize) -> io::Result<()> {
+        let after = self.checked.fetch_add(count, Relaxed);
+        (self.on_disk(move |packs, disk| packs.check(disk, after, count))).await
+    }
+
+    /// Saves what was learnt after this many losses. Calls must not overlap.
+    pub async fn save_inventory(&self, inventory: Inventory, losses: u64) -> io::Result<()> {
+        (self.on_disk(move |packs, disk| inventory.save(disk, packs, losses))).await
     }
 
     /// Makes a newly filled archive page readable, without waiting for the disk.
@@ -166,7 +209,7 @@ impl Store {
         let pages = lock(&self.pages).clone();
         for page in pages {
             let digest = page.digest;
-            self.put(vec![page], Purpose::Schedule).await?;
+            self.put(vec![page], Purpose::Page).await?;
             lock(&self.pages).retain(|page| page.digest != digest);
         }
         Ok(())

@@ -4,7 +4,8 @@
 //! "FGPL" | its own offset, u32 | length, u32 | when it was written, i64 ns | digest | the bytes
 //! ```
 //!
-//! Numbers are little-endian. A record that was removed is all zeros.
+//! Numbers are little-endian. A record that was removed keeps its head, marked "FGRM", so zeros
+//! anywhere else are damage.
 
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -22,6 +23,7 @@ const FORMAT: Format = Format {
     version: 1,
 };
 const MARK: &[u8; 4] = b"FGPL";
+const REMOVED: &[u8; 4] = b"FGRM";
 const HEAD_BYTES: usize = 52;
 /// Records are written in pieces of about this size, which stay in the processor's cache.
 const PIECE_BYTES: usize = 1 << 20;
@@ -39,6 +41,13 @@ pub type Entry = (Digest, Place);
 
 pub fn path(pack: u32) -> String {
     format!("{PAYLOAD_FOLDER}/{pack:08}.pack")
+}
+
+/// The number of the last pack, or 0 if there is none.
+pub fn last(disk: &dyn Disk) -> io::Result<u32> {
+    let number = |name: String| name.strip_suffix(".pack")?.parse().ok();
+    let numbers = disk.list(PAYLOAD_FOLDER)?.into_iter().filter_map(number);
+    Ok(numbers.max().unwrap_or(0))
 }
 
 /// Starts an empty pack, and returns its length.
@@ -97,7 +106,7 @@ impl End {
                 entries.push((payload.digest, place));
                 end = place.span().end.try_into().map_err(io::Error::other)?;
             }
-            disk.write(&path, written, &self.piece)?;
+            disk.extend(&path, written, &self.piece)?;
             // The disk then works on this piece while the next is being copied.
             evict(written..end.into());
         }
@@ -120,35 +129,66 @@ fn push(out: &mut Vec<u8>, offset: u32, payload: &Payload, now: Timestamp) {
     out.put_slice(&payload.bytes);
 }
 
-/// The records of a whole pack. It reads past holes, tears and damage.
-pub fn scan(disk: &dyn Disk, pack: u32) -> io::Result<Vec<Entry>> {
-    let bytes = disk.read(&path(pack))?.unwrap_or_default();
+/// What a whole pack was found to hold.
+pub struct Scan {
+    pub entries: Vec<Entry>,
+    /// Where the first bytes are that belong to no sound record.
+    pub first_gap: Option<u32>,
+}
+
+/// Reads a whole pack, past holes, tears, damage and sectors that can't be read.
+pub fn scan(disk: &dyn Disk, pack: u32) -> io::Result<Scan> {
+    let bytes = disk.salvage(&path(pack))?.unwrap_or_default();
     match FORMAT.decode::<()>(&path(pack), &bytes) {
         Err(error) if error.kind() == ErrorKind::Unsupported => return Err(error),
         _ => {}
     }
-    let (mut entries, mut at) = (Vec::new(), 0);
+    let (mut entries, mut first_gap, mut at) = (Vec::new(), None, FORMAT.encode(&())?.len());
     while let Some(head) = bytes.get(at..at + HEAD_BYTES) {
         let offset = at as u32;
         let signs = signs_of_a_record(head, offset);
-        if signs == 0 {
-            at += 1;
-            continue;
-        }
-        let (digest, place) = parse_head(head, pack, offset);
-        let body = bytes.get(at + HEAD_BYTES..place.span().end as usize);
-        let actual = body.filter(|_| signs == 2).map(Digest::of);
-        if actual == Some(digest) {
-            entries.push((digest, place));
-            at = place.span().end as usize;
-        } else {
+        if signs > 0 {
+            let (digest, place) = parse_head(head, pack, offset);
+            let end = place.span().end as usize;
+            let body = bytes.get(at + HEAD_BYTES..end);
+            // Until its bytes are zeros, the length of a removed record can't be trusted.
+            if is_removed(head, offset) && body.is_some_and(|it| it.iter().all(|&it| it == 0)) {
+                at = end;
+                continue;
+            }
+            let actual = body.filter(|_| signs == 2).map(Digest::of);
+            if actual == Some(digest) {
+                entries.push((digest, place));
+                at = end;
+                continue;
+            }
             // The damage may be in the digest itself. Either way, the replica mustn't deny it.
             let damaged = Place { length: 0, ..place };
             entries.extend(actual.into_iter().chain([digest]).map(|it| (it, damaged)));
-            at += 1;
         }
+        first_gap.get_or_insert(offset);
+        at += 1;
     }
-    Ok(entries)
+    let first_gap = first_gap.or((at != bytes.len()).then_some(at.min(bytes.len()) as u32));
+    Ok(Scan { entries, first_gap })
+}
+
+/// [`scan`], of what is really on the disk.
+///
+/// A killed process may have left writes in the page cache. If their sync fails, or failed in an
+/// earlier start, they can still be read from there, and later syncs succeed without them.
+pub fn scan_durable(disk: &dyn Disk, pack: u32) -> io::Result<Scan> {
+    if disk.exists(&path(pack))? {
+        if let Err(error) = disk.sync(&path(pack)) {
+            tracing::warn!(%error, "the end of a pack may be lost");
+        }
+        disk.uncache(&path(pack))?;
+    }
+    scan(disk, pack)
+}
+
+fn is_removed(head: &[u8], offset: u32) -> bool {
+    head.len() >= HEAD_BYTES && head.starts_with(REMOVED) && head[4..8] == offset.to_le_bytes()
 }
 
 /// A sound record has both. The offset keeps a payload's own bytes from passing for one.
@@ -178,7 +218,7 @@ impl Place {
         let Ok(record) = disk.read_span(&path(self.pack), self.span()) else {
             return Holding::Damaged;
         };
-        if record.starts_with(&[0; HEAD_BYTES]) {
+        if is_removed(&record, self.offset) {
             Holding::Nothing
         } else if self.heads(&record, digest) && Digest::of(&record[HEAD_BYTES..]) == digest {
             Holding::Intact(Bytes::from(record).slice(HEAD_BYTES..))
@@ -191,6 +231,13 @@ impl Place {
     pub fn has(self, disk: &dyn Disk, digest: Digest) -> bool {
         let head = Self { length: 0, ..self }.span();
         (disk.read_span(&path(self.pack), head)).is_ok_and(|head| self.heads(&head, digest))
+    }
+
+    /// Gives the record's space back.
+    pub fn remove(self, disk: &dyn Disk) -> io::Result<()> {
+        let Range { start, end } = self.span();
+        disk.extend(&path(self.pack), start, REMOVED)?;
+        disk.erase(&path(self.pack), start + HEAD_BYTES as u64..end)
     }
 
     fn heads(self, record: &[u8], digest: Digest) -> bool {

@@ -10,8 +10,8 @@ use disk::Disk;
 use jiff::Timestamp;
 use summary::Digest;
 
-use super::catalogue::{Catalogue, Found, lock};
-use super::pack::{self, End};
+use super::catalogue::{Catalogue, Found, Scanner, lock};
+use super::pack::{self, End, Place};
 use super::{Holding, Payload, loose};
 
 /// The payloads in a replica's state folder or in a backup.
@@ -21,6 +21,10 @@ pub struct Packs {
     pack_bytes: u32,
     /// Whether there are payloads in files of their own, as earlier releases stored them.
     has_loose: AtomicBool,
+    /// How long each pack is known to be, from the first on.
+    lengths: Mutex<Vec<u32>>,
+    /// The payloads that were read, and found damaged, and have not been written again.
+    damaged: Mutex<BTreeSet<Digest>>,
 }
 
 /// Where some payloads come from.
@@ -37,21 +41,30 @@ pub enum Source {
 impl Packs {
     /// For reading alone, even beside a running replica. It doesn't see what is stored later.
     pub fn read(disk: &dyn Disk) -> io::Result<Self> {
+        Self::load(disk, pack::scan)
+    }
+
+    fn load(disk: &dyn Disk, scanner: Scanner) -> io::Result<Self> {
         // A loose file goes only once a pack has its payload, so they are looked for first.
         let has_loose = AtomicBool::new(loose::any(disk)?);
-        let (catalogue, pack) = Catalogue::read(disk)?;
+        let (catalogue, pack) = Catalogue::read(disk, scanner)?;
+        let lengths = (1..pack).map(|pack| length(disk, pack));
         Ok(Self {
             catalogue,
             end: Mutex::new(End::at(pack)),
             pack_bytes: 0,
             has_loose,
+            lengths: Mutex::new(lengths.collect::<io::Result<_>>()?),
+            damaged: Mutex::default(),
         })
     }
 
     /// For the one process that writes to the folder. A pack is full at `pack_bytes`.
     pub fn open(disk: &dyn Disk, pack_bytes: u32) -> io::Result<Self> {
-        let packs = Self::read(disk)?;
-        packs.catalogue.settle(disk)?;
+        let packs = Self::load(disk, pack::scan_durable)?;
+        if let Err(error) = packs.catalogue.settle(disk) {
+            tracing::warn!(%error, "unused index files could not be removed");
+        }
         Ok(Self {
             pack_bytes,
             ..packs
@@ -74,8 +87,16 @@ impl Packs {
             for (&digest, found) in digests.iter().zip(self.catalogue.find(disk, digests)) {
                 let holding = best(disk, digest, &found, loose.take());
                 match &holding {
-                    Holding::Intact(payload) => bytes += payload.len(),
-                    Holding::Damaged => tracing::warn!(%digest, "a stored payload is damaged"),
+                    Holding::Intact(payload) => {
+                        bytes += payload.len();
+                        lock(&self.damaged).remove(&digest);
+                    }
+                    Holding::Nothing => _ = lock(&self.damaged).remove(&digest),
+                    // A damaged index is made again, and says nothing of the payload.
+                    Holding::Damaged if found.is_in_doubt => {}
+                    Holding::Damaged if lock(&self.damaged).insert(digest) => {
+                        tracing::warn!(%digest, "a stored payload is damaged");
+                    }
                     _ => {}
                 }
                 holdings.push(holding);
@@ -87,24 +108,104 @@ impl Packs {
         holdings
     }
 
-    /// Those of the payloads that it has no record of. The others' bytes are not checked.
+    /// [`Self::holding`], with the packs themselves read in place of any index that is damaged.
+    pub fn salvage(&self, disk: &dyn Disk, digest: Digest) -> io::Result<Holding> {
+        loop {
+            let holding = self.holding(disk, digest);
+            if holding != Holding::Damaged || !self.catalogue.bypass_damaged(disk)? {
+                return Ok(holding);
+            }
+        }
+    }
+
+    /// Those of the payloads that it has no record of, or has found damaged. No bytes are checked.
     pub fn absent(&self, disk: &dyn Disk, mut digests: Vec<Digest>) -> Vec<Digest> {
+        let is_damaged = |digest: &Digest| lock(&self.damaged).contains(digest);
         if self.has_loose.load(SeqCst) {
-            digests.retain(|&it| !disk.exists(&loose::path(it)).unwrap_or(false));
+            digests.retain(|it| is_damaged(it) || !disk.exists(&loose::path(*it)).unwrap_or(false));
         }
         let mut found = self.catalogue.find(disk, &digests).into_iter();
         digests.retain(|&digest| {
             let places = found.next().unwrap_or_default().places;
-            !places.iter().any(|place| place.has(disk, digest))
+            is_damaged(&digest) || !places.iter().any(|&it| self.has(disk, it, digest))
         });
         digests
     }
 
+    /// A pack that was cut short may keep the head of its last record.
+    fn has(&self, disk: &dyn Disk, place: Place, digest: Digest) -> bool {
+        let length = lock(&self.lengths).get(place.pack as usize - 1).copied();
+        length.is_some_and(|it| place.span().end <= it.into()) && place.has(disk, digest)
+    }
+
+    fn places(&self, disk: &dyn Disk, digest: Digest) -> Vec<Place> {
+        let mut places = self.catalogue.find(disk, &[digest]).remove(0).places;
+        places.retain(|it| it.has(disk, digest));
+        places
+    }
+
     /// The file and the span of each record of a payload.
     pub fn records(&self, disk: &dyn Disk, digest: Digest) -> Vec<(String, Range<u64>)> {
-        let places = self.catalogue.find(disk, &[digest]).remove(0).places;
-        let there = places.into_iter().filter(|it| it.has(disk, digest));
-        there.map(|it| (pack::path(it.pack), it.span())).collect()
+        let places = self.places(disk, digest).into_iter();
+        places.map(|it| (pack::path(it.pack), it.span())).collect()
+    }
+
+    pub(super) fn damaged(&self) -> Vec<Digest> {
+        lock(&self.damaged).iter().copied().collect()
+    }
+
+    /// How often it has been found that records may be gone, with no telling which.
+    pub(super) fn losses(&self) -> u64 {
+        self.catalogue.losses.load(SeqCst)
+    }
+
+    pub(super) fn suspect_a_loss(&self) {
+        self.catalogue.losses.fetch_add(1, SeqCst);
+    }
+
+    /// How long each pack is. Read [`Self::losses`] afterwards, to know that none had shrunk.
+    pub(super) fn lengths(&self) -> Vec<u32> {
+        lock(&self.lengths).clone()
+    }
+
+    /// Whether the packs were as long as this when they were opened, and sound as far as was seen.
+    pub(super) fn have_kept(&self, lengths: &[u32]) -> bool {
+        let now = self.lengths();
+        let gap = |pack| self.catalogue.gaps.get(&pack).copied().unwrap_or(u32::MAX);
+        let has_kept = |(pack, &length): (u32, &u32)| {
+            length <= gap(pack).min(now.get(pack as usize - 1).copied().unwrap_or(0))
+        };
+        (1..).zip(lengths).all(has_kept)
+    }
+
+    /// Looks for packs that have gone or shrunk, among `count` that follow `after`, going round.
+    pub(super) fn check(&self, disk: &dyn Disk, after: usize, count: usize) -> io::Result<()> {
+        let packs = lock(&self.lengths).len();
+        (0..count.min(packs)).try_for_each(|step| {
+            let pack = (after % packs + step) % packs + 1;
+            self.check_length(disk, pack as u32)
+        })
+    }
+
+    fn check_length(&self, disk: &dyn Disk, pack: u32) -> io::Result<()> {
+        let known = lock(&self.lengths)[pack as usize - 1];
+        let now = length(disk, pack)?;
+        if now < known {
+            tracing::error!(
+                path = pack::path(pack),
+                "a pack has gone, or has been cut short"
+            );
+            let mut lengths = lock(&self.lengths);
+            lengths[pack as usize - 1] = now;
+            self.suspect_a_loss();
+        }
+        Ok(())
+    }
+
+    fn note_length(&self, pack: u32, length: u32) {
+        let lengths = &mut *lock(&self.lengths);
+        lengths.resize(lengths.len().max(pack as usize), 0);
+        lengths[pack as usize - 1] = length;
     }
 
     /// Saves payloads durably, with one sync for all, apart from those that it has.
@@ -127,13 +228,27 @@ impl Packs {
             seen.insert(payload.digest) && !matches!(holding(), Holding::Intact(_))
         };
         let needed: Vec<_> = payloads.iter().zip(found).filter(is_needed).collect();
-        if needed.is_empty() {
-            return Ok(());
+        if !needed.is_empty() {
+            self.append(disk, end, needed.into_iter().map(|it| it.0), source, now)?;
         }
+        lock(&self.damaged).retain(|it| !seen.contains(it));
+        Ok(())
+    }
+
+    fn append<'a>(
+        &self,
+        disk: &dyn Disk,
+        end: &mut End,
+        payloads: impl Iterator<Item = &'a Payload>,
+        source: Source,
+        now: Timestamp,
+    ) -> io::Result<()> {
         let start = self.make_room(disk, end)?;
-        let payloads = needed.into_iter().map(|it| it.0);
         match end.append(disk, start, payloads, source, now) {
-            Ok(entries) => self.catalogue.add(end.pack, entries),
+            Ok(entries) => {
+                self.note_length(end.pack, end.length.unwrap_or(start));
+                self.catalogue.add(end.pack, entries);
+            }
             Err(error) => {
                 // After a failed sync they could be read back, and yet not be on the disk.
                 _ = disk.erase(&pack::path(end.pack), start.into()..u32::MAX.into());
@@ -149,16 +264,22 @@ impl Packs {
 
     /// The offset for the next record.
     fn make_room(&self, disk: &dyn Disk, end: &mut End) -> io::Result<u32> {
-        if let Some(length) = end.length {
-            return Ok(length);
+        if let Some(known) = end.length {
+            if length(disk, end.pack)? >= known {
+                return Ok(known);
+            }
+            self.check_length(disk, end.pack)?;
+            end.close();
         }
-        // A start sees no packs beyond one that is missing.
+        // A failed attempt may have left one.
         while disk.exists(&pack::path(end.pack))? {
-            disk.sync(&pack::path(end.pack))?;
-            self.catalogue.add(end.pack, pack::scan(disk, end.pack)?);
+            let entries = pack::scan_durable(disk, end.pack)?.entries;
+            self.note_length(end.pack, length(disk, end.pack)?);
+            self.catalogue.add(end.pack, entries);
             end.pack += 1;
         }
         let length = pack::create(disk, end.pack)?;
+        self.note_length(end.pack, length);
         self.catalogue.add(end.pack, Vec::new());
         Ok(*end.length.insert(length))
     }
@@ -169,8 +290,8 @@ impl Packs {
             if self.has_loose.load(SeqCst) {
                 disk.remove(&loose::path(digest))?;
             }
-            for (path, span) in self.records(disk, digest) {
-                disk.erase(&path, span)?;
+            for place in self.places(disk, digest) {
+                place.remove(disk)?;
             }
         }
         Ok(())
@@ -205,6 +326,11 @@ impl Packs {
     pub(super) fn look_for_loose(&self, disk: &dyn Disk) -> io::Result<()> {
         loose::any(disk).map(|any| self.has_loose.store(any, SeqCst))
     }
+}
+
+fn length(disk: &dyn Disk, pack: u32) -> io::Result<u32> {
+    let length = disk.length(&pack::path(pack))?.unwrap_or(0);
+    length.try_into().map_err(io::Error::other)
 }
 
 /// An intact copy if there is one, and otherwise whether there was any.

@@ -141,6 +141,23 @@ fn a_damaged_or_missing_index_is_made_again_and_denies_no_payload_meanwhile() {
 }
 
 #[test]
+fn a_record_whose_sync_failed_is_written_again_though_it_can_be_read() {
+    let (disk, all) = (SimulatedDisk::new(0), payloads(0..2));
+    add(&Packs::open(&disk, PACK_BYTES).unwrap(), &disk, &all[..1]).unwrap();
+    // A process is killed between its write and its sync, and the next one's sync fails.
+    let (path, later) = (pack::path(1), SimulatedDisk::new(0));
+    add(&Packs::open(&later, PACK_BYTES).unwrap(), &later, &all).unwrap();
+    let written = later.read(&path).unwrap().unwrap();
+    disk.write(&path, 0, &written).unwrap();
+    disk.fail_next_sync(PAYLOAD_FOLDER);
+    _ = Packs::open(&disk, PACK_BYTES);
+
+    add(&Packs::open(&disk, PACK_BYTES).unwrap(), &disk, &all).unwrap();
+    let disk = disk.after_power_cut();
+    assert_eq!(lacking(&Packs::read(&disk).unwrap(), &disk, &all), 0);
+}
+
+#[test]
 fn a_repeat_takes_no_space_and_a_removal_gives_it_back() {
     use std::os::unix::fs::MetadataExt;
     let folder = tempfile::tempdir().unwrap();

@@ -38,13 +38,23 @@ impl Destination {
 
     /// Lists an upload, with no sync: a line that is lost or torn only leaves its payload in place.
     pub(super) fn note(self, disk: &dyn Disk, digest: Digest) -> io::Result<()> {
-        disk.append(&self.path(), format!("\n{digest}").as_bytes())
+        disk.append(&self.path(), format!("\n{}", self.line(digest)).as_bytes())
     }
 
     pub(super) fn uploads(self, disk: &dyn Disk) -> io::Result<Vec<Digest>> {
         let list = disk.read(&self.path())?.unwrap_or_default();
         let list = String::from_utf8_lossy(&list);
-        Ok(list.lines().filter_map(|line| line.parse().ok()).collect())
+        let listed = |line: &str| {
+            let digest = line.split_once(' ')?.0.parse().ok()?;
+            (line == self.line(digest)).then_some(digest)
+        };
+        Ok(list.lines().filter_map(listed).collect())
+    }
+
+    /// After a power cut a list can show the blocks of an earlier one, so each line names its own.
+    fn line(self, digest: Digest) -> String {
+        let seal = Digest::of(format!("{digest} {}", self.path()).as_bytes());
+        format!("{digest} {seal:.16}")
     }
 
     pub(super) fn path(self) -> String {

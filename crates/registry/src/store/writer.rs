@@ -77,7 +77,7 @@ impl Writer {
         _ = self.queue.send(Write {
             _room: match purpose {
                 Purpose::Summary => room.await.ok(),
-                Purpose::Schedule => None,
+                Purpose::Schedule | Purpose::Page => None,
             },
             payloads,
             bytes,
@@ -92,6 +92,7 @@ impl Writer {
         let keep_free = match purpose {
             Purpose::Summary => self.reserve_bytes,
             Purpose::Schedule => self.reserve_bytes / 4,
+            Purpose::Page => 0,
         };
         if free < keep_free.saturating_add(bytes as u64) {
             let message = "the disk's last free space is kept for the log and for schedules";
@@ -152,7 +153,7 @@ impl Writer {
             (Some(_), _) => Source::Unknown,
             _ if bytes < HISTORY_BYTES => Source::Repair,
             (None, Purpose::Summary) => Source::Repair,
-            (None, Purpose::Schedule) => Source::History,
+            (None, Purpose::Schedule | Purpose::Page) => Source::History,
         };
         let source = batch.iter().map(source).min().unwrap_or(Source::Unknown);
         let added = packs.add(disk, &payloads, source, self.now());

@@ -1,7 +1,9 @@
 //! Faults and upkeep played in a set order, each followed by the full check of the promises.
 
 mod clocks;
+mod damage;
 mod elections;
+mod members;
 mod payloads;
 mod polls;
 mod slow_disks;
@@ -289,7 +291,7 @@ fn full_disks_refuse_summaries_but_still_take_the_schedule() {
 fn a_damaged_payload_is_repaired_when_it_is_read() {
     let mut world = world(10, 3);
     let digest = payloads::latest_summary(&mut world);
-    payloads::damage(&world, REPLICAS[0], digest);
+    payloads::damage(&mut world, REPLICAS[0], digest);
     let replica = world.replica(REPLICAS[0]).unwrap().clone();
     let read = world.call(LONG, async move { replica.payload(digest).await });
     assert_eq!(Digest::of(&read.unwrap().unwrap()), digest);
@@ -333,7 +335,7 @@ fn a_backup_that_meets_a_damaged_payload_fails() {
     let (mut world, backup) = (world(13, 3), SimulatedDisk::new(0));
     // Not any payload will do, since a backup leaves out the losing scheduler's upload.
     let digest = payloads::latest_summary(&mut world);
-    payloads::damage(&world, REPLICAS[0], digest);
+    payloads::damage(&mut world, REPLICAS[0], digest);
     let error = copy_state(world.disk(REPLICAS[0]), &backup).unwrap_err();
     assert!(error.to_string().contains(&digest.to_string()));
     assert!(!backup.exists(LOG_FILE).unwrap());

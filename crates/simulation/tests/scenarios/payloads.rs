@@ -32,13 +32,13 @@ fn holds(world: &World, name: &str, digest: Digest) -> bool {
 }
 
 /// Edits each record of a payload on a replica's disk, durably.
-fn edit(
-    world: &World,
+pub fn edit(
+    world: &mut World,
     name: &str,
     digest: Digest,
     how: fn(&dyn Disk, &str, Range<u64>) -> io::Result<()>,
 ) {
-    let disk = world.disk(name);
+    let disk = world.rot(name);
     let records = Packs::read(disk).unwrap().records(disk, digest);
     assert!(!records.is_empty());
     for (path, span) in records {
@@ -46,16 +46,20 @@ fn edit(
     }
 }
 
-pub fn damage(world: &World, name: &str, digest: Digest) {
+pub fn damage(world: &mut World, name: &str, digest: Digest) {
     edit(world, name, digest, |disk, path, span| {
         disk.write(path, span.end - 3, b"rot")
     });
 }
 
-fn remove(world: &World, name: &str, digest: Digest) {
-    edit(world, name, digest, |disk, path, span| {
-        disk.erase(path, span)
-    });
+/// Leaves a replica as if it had never had a payload.
+pub fn remove(world: &mut World, name: &str, digest: Digest) {
+    let disk = world.rot(name);
+    let packs = Packs::read(disk).unwrap();
+    let records = packs.records(disk, digest);
+    assert!(!records.is_empty());
+    packs.remove(disk, &[digest]).unwrap();
+    records.iter().for_each(|it| disk.sync(&it.0).unwrap());
 }
 
 /// Each record starts with this mark, and has its digest 20 bytes on.
@@ -94,7 +98,7 @@ fn a_wiped_replica_waits_for_the_only_good_copy_of_a_payload() {
     let mut world = world(20, 5);
     let digest = latest_summary(&mut world);
     for name in &REPLICAS[1..4] {
-        damage(&world, name, digest);
+        damage(&mut world, name, digest);
     }
     world.set_cut(REPLICAS[4], true);
     restart(&mut world, &REPLICAS[..1], Loss::Wipe);
@@ -189,7 +193,7 @@ fn a_payload_that_is_lost_everywhere_keeps_no_replica_out() {
     let mut world = world(22, 5);
     let digest = latest_summary(&mut world);
     for name in REPLICAS {
-        remove(&world, name, digest);
+        remove(&mut world, name, digest);
     }
     for restarting in [&REPLICAS[..], &REPLICAS[..1]] {
         restart(&mut world, restarting, Loss::Unsynced);
@@ -206,10 +210,10 @@ fn a_digest_is_not_found_only_if_no_silent_replica_can_have_it() {
     let digest = latest_summary(&mut world);
     world.kill(REPLICAS[4], Loss::Unsynced);
     for name in &REPLICAS[..2] {
-        remove(&world, name, digest);
+        remove(&mut world, name, digest);
     }
     for name in &REPLICAS[2..4] {
-        damage(&world, name, digest);
+        damage(&mut world, name, digest);
     }
     let mut fetch = |digest| {
         let admin = world.admin().giving_up_after(LONG / 2);
@@ -352,7 +356,7 @@ fn a_page_whose_only_file_is_damaged_is_made_again_from_the_other_logs() {
     let close = async move { admin.call_at(&address, Close { cycle: 0 }).await };
     world.call(Duration::from_millis(500), close);
     for digest in only_copies {
-        damage(&world, &leader, digest);
+        damage(&mut world, &leader, digest);
     }
     restart(&mut world, &REPLICAS[..3], Loss::Unsynced);
     assert_clean(world);

@@ -1,0 +1,35 @@
+//! This replica's latest boots, kept on its disk so that a start doesn't take one for a rival's.
+
+use std::io;
+use std::sync::Arc;
+
+use disk::{Disk, Format, offload};
+
+use crate::rule::{Boot, Life, ReplicaId};
+
+pub const BOOTS_FILE: &str = "boots";
+const FORMAT: Format = Format {
+    name: "boots",
+    version: 1,
+};
+const KEPT: usize = 64;
+
+/// A new life, which is on the disk before any other replica hears of it.
+pub async fn begin_life(disk: &Arc<dyn Disk>, me: ReplicaId, process: u128) -> io::Result<Life> {
+    offload(disk, move |disk| {
+        let former = FORMAT.load(disk, BOOTS_FILE).ok().flatten();
+        let mut former: Vec<Boot> = former.unwrap_or_default();
+        // The folder may be a copy of another replica's.
+        former.retain(|boot| boot.replica == me);
+        let life = Life::begin(me, process, &former);
+        _ = save(disk, &life);
+        Ok(life)
+    })
+    .await
+}
+
+/// No promise rests on the file, so a disk that can't take it need stop no start.
+pub(super) fn save(disk: &dyn Disk, life: &Life) -> io::Result<()> {
+    let own = life.boots().of(life.own().replica);
+    FORMAT.save(disk, BOOTS_FILE, &Vec::from_iter(own.rev().take(KEPT)))
+}

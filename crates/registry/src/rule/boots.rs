@@ -1,0 +1,128 @@
+//! The starts that a replica has heard of, and which process holds each replica's number.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use summary::Digest;
+
+use super::ReplicaId;
+
+/// Stands for a set of boots in messages, which therefore don't grow with every restart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Fingerprint(u128);
+
+/// One start of a replica. Of those with one number, the greatest holds it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Boot {
+    pub replica: ReplicaId,
+    generation: u64,
+    /// Drawn at random by the process.
+    process: u128,
+}
+
+/// The starts that a replica has heard of.
+///
+/// The set needn't be saved: a replica that forgets it has a new boot, which no earlier set holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Boots {
+    all: BTreeSet<Boot>,
+    fingerprint: Fingerprint,
+}
+
+impl Boots {
+    pub fn fingerprint(&self) -> Fingerprint {
+        self.fingerprint
+    }
+
+    /// Those of one replica, oldest first.
+    pub fn of(&self, replica: ReplicaId) -> impl DoubleEndedIterator<Item = Boot> {
+        let bound = |generation, process| Boot {
+            replica,
+            generation,
+            process,
+        };
+        (self.all.range(bound(0, 0)..=bound(u64::MAX, u128::MAX))).copied()
+    }
+
+    /// Whether this is the start that holds its number.
+    pub fn is_latest(&self, boot: Boot) -> bool {
+        self.of(boot.replica).next_back() == Some(boot)
+    }
+
+    fn insert(&mut self, boot: Boot) {
+        if self.all.insert(boot) {
+            let parts = [boot.replica.into(), boot.generation.into(), boot.process];
+            let hash = Digest::of(parts.map(u128::to_le_bytes).as_flattened()).0;
+            self.fingerprint.0 ^= u128::from_le_bytes(std::array::from_fn(|at| hash[at]));
+        }
+    }
+}
+
+/// Another process has started under this one's number, and may have counted in its place.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "another process has started as replica {0}: if this machine was replaced, keep it stopped \
+     and revoke its certificate"
+)]
+pub struct Ousted(ReplicaId);
+
+/// What one process knows of boots. Its own is always the latest of its number, so two processes
+/// with one number never know the same set, and never count in the same quorum.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Life {
+    own: Boot,
+    boots: Boots,
+    /// Whether it has finished asking around.
+    pub is_settled: bool,
+}
+
+impl Life {
+    /// Word of a `former` boot can still be on its way. Knowing them only spares a needless stop.
+    pub fn begin(replica: ReplicaId, process: u128, former: &[Boot]) -> Self {
+        let mut life = Self {
+            own: Boot {
+                replica,
+                generation: 0,
+                process,
+            },
+            boots: Boots::default(),
+            is_settled: false,
+        };
+        former.iter().for_each(|&boot| life.boots.insert(boot));
+        life.take_the_number();
+        life
+    }
+
+    pub fn own(&self) -> Boot {
+        self.own
+    }
+
+    pub fn boots(&self) -> &Boots {
+        &self.boots
+    }
+
+    /// Adds another replica's boots, and says whether any was new.
+    ///
+    /// A settled process that hears of a rival has missed whatever that one acknowledged, whichever
+    /// came first. It takes in nothing, so those that know of the rival never deal with it again.
+    pub fn learn(&mut self, other: &Boots) -> Result<bool, Ousted> {
+        let me = self.own.replica;
+        let is_known = |boot: Boot| self.boots.of(me).any(|it| it.process == boot.process);
+        let mut news = other.of(me).filter(|it| !self.boots.all.contains(it));
+        if self.is_settled && news.any(|boot| boot > self.own || !is_known(boot)) {
+            return Err(Ousted(me));
+        }
+        let before = self.boots.all.len();
+        other.all.iter().for_each(|&boot| self.boots.insert(boot));
+        self.take_the_number();
+        Ok(self.boots.all.len() > before)
+    }
+
+    fn take_the_number(&mut self) {
+        let latest = self.boots.of(self.own.replica).next_back();
+        if let Some(latest) = latest.filter(|&it| it != self.own) {
+            self.own.generation = latest.generation + 1;
+        }
+        self.boots.insert(self.own);
+    }
+}

@@ -1,0 +1,152 @@
+//! Replicas that are added, removed, replaced or forced, and machines that come back afterwards.
+
+use std::time::Duration;
+
+use flexgate_simulation::{Loss, World};
+use ledger::Stamp;
+use protocol::calls::{AddReplica, ForceJoin, Upload};
+use protocol::{Error, Role, Span, Submission};
+use summary::{Digest, Summary};
+
+use crate::damage::{is_intact, remove_replica};
+use crate::payloads::{latest_summary, remove};
+use crate::{LONG, REPLICAS, assert_clean, restart, serves_within, world};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+pub fn add_replica(world: &mut World, id: u64) -> Result<(), Error> {
+    let (admin, address) = (world.admin(), format!("registry-{id}"));
+    world.add_spare(id);
+    world.start(&address);
+    let adding = async move { admin.call(AddReplica { id, address }).await.map(drop) };
+    world.call(2 * LONG, adding).unwrap()
+}
+
+#[test]
+fn a_removed_replica_acknowledges_nothing_that_only_former_members_hold() {
+    let mut world = world(40, 3);
+    let leader = world.leader().unwrap();
+    let followers: Vec<_> = (1..=3).filter(|&id| REPLICAS[id - 1] != leader).collect();
+    for (&old, new) in followers.iter().zip(4..) {
+        remove_replica(&mut world, old as u64).unwrap();
+        add_replica(&mut world, new).unwrap();
+    }
+    latest_summary(&mut world);
+    world.kill("a1", Loss::Unsynced);
+    let (area, taker) = (world.client(Role::Area, "a1"), REPLICAS[followers[0] - 1]);
+    let answer = world.call(LONG, async move {
+        area.start("a1").await?;
+        let status = area.view("a1").await?.status;
+        let last = status.last_version.unwrap();
+        let mut summary = Summary::decode(&area.fetch(&[last.digest]).await?[0]).unwrap();
+        summary.periods[0].error_mva += 1.0;
+        let upload = Upload {
+            stamp: Stamp {
+                area: "a1".into(),
+                incarnation: status.incarnation,
+                counter: 1,
+            },
+            submission: Submission {
+                version: last.number + 1,
+                cycle: last.cycle,
+                ties: last.ties,
+                terms: last.terms,
+                payload: summary.encode_naming(Digest::of(b"a stand-in")).into(),
+            },
+        };
+        Ok::<_, Error>(area.call_at(taker, upload).await)
+    });
+    let refusal = answer.unwrap().unwrap().unwrap_err();
+    assert!(refusal.is_transient(), "{refusal}");
+}
+
+#[test]
+fn a_cluster_grows_to_five_only_once_every_member_knows_of_the_fourth() {
+    let mut world = world(41, 3);
+    world.run_for(2 * SECOND);
+    REPLICAS[1..3].iter().for_each(|name| world.back_up(name));
+    world.kill(REPLICAS[0], Loss::Unsynced);
+    add_replica(&mut world, 4).unwrap();
+    if let Err(refusal) = add_replica(&mut world, 5) {
+        assert!(refusal.to_string().contains("while replica 1 is away"));
+        world.start(REPLICAS[0]);
+        assert!(serves_within(&mut world, REPLICAS[0], LONG));
+        add_replica(&mut world, 5).unwrap();
+        world.kill(REPLICAS[0], Loss::Unsynced);
+    }
+    world.run_cycle().unwrap();
+
+    (REPLICAS[3..].iter()).for_each(|name| world.kill(name, Loss::Unsynced));
+    world.kill(REPLICAS[1], Loss::Wipe);
+    world.kill(REPLICAS[2], Loss::Rollback);
+    REPLICAS[..3].iter().for_each(|name| world.start(name));
+    world.run_for(LONG);
+    assert_eq!(world.leader(), None);
+    REPLICAS[3..].iter().for_each(|name| world.start(name));
+    assert_clean(world);
+}
+
+#[test]
+fn a_machine_that_was_replaced_while_it_was_cut_off_stops_when_it_returns() {
+    let mut world = world(42, 3);
+    world.set_cut(REPLICAS[2], true);
+    let twin = world.start_twin(3);
+    world.config(REPLICAS[1]).insert(3, twin.clone());
+    restart(&mut world, &REPLICAS[1..2], Loss::Unsynced);
+    assert!(serves_within(&mut world, REPLICAS[1], LONG));
+    world.run_cycle().unwrap();
+
+    world.set_cut(REPLICAS[2], false);
+    world.run_for(LONG);
+    assert!(world.replica(REPLICAS[2]).is_none() && world.replica(&twin).is_some());
+    world.config(REPLICAS[0]).insert(3, twin);
+    restart(&mut world, &REPLICAS[..1], Loss::Unsynced);
+    assert_clean(world);
+}
+
+#[test]
+fn an_empty_replica_finds_the_members_though_its_config_lists_none() {
+    let mut world = world(43, 3);
+    world.config(REPLICAS[0]).clear();
+    restart(&mut world, &REPLICAS[..1], Loss::Wipe);
+    assert!(serves_within(&mut world, REPLICAS[0], LONG));
+    assert_clean(world);
+}
+
+#[test]
+fn one_override_brings_back_four_replicas_of_five_and_is_on_the_timeline() {
+    let mut world = world(44, 5);
+    world.kill(REPLICAS[4], Loss::Unsynced);
+    restart(&mut world, &REPLICAS[..4], Loss::Unsynced);
+    assert!(!serves_within(&mut world, REPLICAS[0], 2 * SECOND));
+    let admin = world.admin();
+    let timeline = world.call(LONG, async move {
+        let note = "its site is flooded".into();
+        admin.call_at(REPLICAS[0], ForceJoin { note }).await?;
+        admin.timeline(None, Span::newest(20)).await
+    });
+    let timeline = timeline.unwrap().unwrap();
+    assert!(timeline.iter().any(|it| it.detail.contains("flooded")));
+    assert!(
+        REPLICAS[..4]
+            .iter()
+            .all(|it| serves_within(&mut world, it, LONG))
+    );
+    world.start(REPLICAS[4]);
+    assert_clean(world);
+}
+
+#[test]
+fn a_payload_that_is_lost_for_good_ends_no_upkeep() {
+    let mut world = world(45, 3);
+    let digest = latest_summary(&mut world);
+    world.run_cycle().unwrap();
+    (REPLICAS[..3].iter()).for_each(|name| remove(&mut world, name, digest));
+    restart(&mut world, &REPLICAS[..3], Loss::Unsynced);
+    world.run_for(LONG);
+    world.kill(REPLICAS[2], Loss::Wipe);
+    remove_replica(&mut world, 3).unwrap();
+    add_replica(&mut world, 4).unwrap();
+    assert!(!is_intact(&world, REPLICAS[3], digest));
+    assert_eq!(world.health(REPLICAS[3]).unwrap().payloads_missing, 1);
+}
