@@ -400,6 +400,12 @@ impl Model for Cluster {
         (next != *state).then_some(next)
     }
 
+    /// Twins that start together can take the number from each other for ever.
+    fn within_boundary(&self, state: &State) -> bool {
+        let draws = |node: &Node| node.life.boots().of(self.replicas).count();
+        state.nodes.iter().all(|node| draws(node) <= 5)
+    }
+
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(SAFE, |cluster: &Self, state: &State| {
@@ -459,10 +465,20 @@ fn a_twin_never_counts_beside_the_process_that_it_replaces() {
 
 #[test]
 #[ignore = "takes minutes of processor time"]
-fn twins_lose_nothing_though_they_start_together_or_are_forgotten() {
+fn twins_lose_nothing_though_they_start_together() {
     assert!(!cluster(3, &[1, 2], &[4, 3]).loses_data());
+}
+
+#[test]
+#[ignore = "takes minutes of processor time"]
+fn twins_lose_nothing_though_both_stand() {
     assert!(!cluster(3, &[4, 3], &[4]).loses_data());
-    assert!(!cluster(3, &[1, 2], &[3, 1, 2, 4]).loses_data());
+}
+
+#[test]
+#[ignore = "takes minutes of processor time"]
+fn twins_lose_nothing_though_the_first_is_forgotten() {
+    assert!(!cluster(3, &[4, 3], &[1, 2, 4]).loses_data());
 }
 
 #[test]
