@@ -420,7 +420,7 @@ impl Model for Cluster {
                 !state.lost_an_entry && !is_majority(&cluster.voters(), votes_without_it)
             }),
             Property::sometimes(USEFUL, |_, state: &State| {
-                let rejoined = |node: &Node| node.boot > 1 && node.role == Role::Follower;
+                let rejoined = |node: &Node| node.boot > 1 && node.is_running();
                 state.committed.len() > 1 && state.nodes.iter().any(rejoined)
             }),
         ]
@@ -472,7 +472,7 @@ fn twins_lose_nothing_though_they_start_together() {
 #[test]
 #[ignore = "takes minutes of processor time"]
 fn twins_lose_nothing_though_both_stand() {
-    assert!(!cluster(3, &[4, 3], &[4]).loses_data());
+    assert!(!cluster(3, &[3, 4, 1], &[4]).loses_data());
 }
 
 #[test]
