@@ -159,3 +159,22 @@ fn a_pandapower_file_becomes_an_area_and_then_a_fleet() {
     );
     assert!(read("fleet/interfaces.csv").contains("\neast,"));
 }
+
+#[test]
+fn a_log_that_cannot_be_written_harms_nothing() {
+    let folder = tempfile::tempdir().unwrap();
+    let code = |arguments: &str| {
+        let full = std::fs::File::options().write(true).open("/dev/full");
+        let mut command = Command::new(env!("CARGO_BIN_EXE_flexgate"));
+        let command = command.current_dir(&folder).args(arguments.split(' '));
+        command
+            .stderr(full.unwrap())
+            .output()
+            .unwrap()
+            .status
+            .code()
+    };
+    assert_eq!(code("validate nowhere"), Some(1));
+    assert_eq!(code("generate --areas 2 --buses 40 --out fleet"), Some(0));
+    assert_eq!(code("drill fleet --replicas 1"), Some(0));
+}
