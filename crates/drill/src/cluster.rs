@@ -12,7 +12,7 @@ use crate::enrolment::Enrolment;
 use crate::events::{Blow, Node, Target};
 use crate::fleet::Fleet;
 use crate::host::Host;
-use crate::layout::{self, Addresses, Layout};
+use crate::layout::{Addresses, Layout};
 use crate::links::{Flow, Links, Port};
 use crate::player::Stage;
 use crate::{Options, os};
@@ -84,7 +84,7 @@ impl Cluster {
     ) -> Result<Self> {
         os::raise_open_file_limit()?;
         let enrolment = Enrolment::read(&fleet)?;
-        let claim = layout::claim(root)?;
+        let claim = crate::claim::claim(root)?;
         let links = Links::default();
         let routes = Routes::new(&fleet, &links).await?;
         let layout = Arc::new(Layout::new(root, fleet)?);

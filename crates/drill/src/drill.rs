@@ -16,7 +16,7 @@ use crate::host::Host;
 use crate::player::{Stage, play};
 use crate::readback::read_back;
 use crate::report::{Notes, Report};
-use crate::{Options, POLL, files};
+use crate::{Options, POLL, claim, files};
 
 /// How long areas get to note an acknowledgement that the registry has already given.
 const NOTING_LIMIT: Duration = Duration::from_secs(3);
@@ -47,6 +47,7 @@ pub async fn drill(fleet: &Path, out: &Path, export: bool, options: &Options) ->
     };
     cluster.run(work).await?;
     let report = judge(&folder, false)?;
+    claim::note(&folder.0, "report.json")?;
     report.save(&folder)?;
     Ok(report)
 }
@@ -60,6 +61,10 @@ pub(crate) async fn take_notes(
 ) -> Result<()> {
     let host = &stage.control.host;
     let (folder, roles) = (host.layout.evidence(), host.usage().await);
+    let exported = export.then_some(claim::SUMMARIES);
+    for name in ["final.json", Notes::FILE].into_iter().chain(exported) {
+        claim::note(&folder.0, name)?;
+    }
     let read = read_back(&stage.control.client, &folder, export);
     let (totals, outside) = match stage.patience.wait("reading back", read).await {
         Ok(read) => read,
@@ -80,7 +85,7 @@ pub(crate) async fn take_notes(
 /// Judges a drill again from the files that it left.
 pub fn recheck(folder: &Path) -> Result<Report> {
     let folder = Folder(folder.into());
-    let exported = folder.summaries().exists();
+    let exported = claim::has_export(&folder.0);
     let report = judge(&folder, exported)?;
     if !exported {
         tracing::warn!("with no exported summaries, the drill's own check of the setpoints stands");

@@ -4,11 +4,10 @@
 //! paths, so the whole can be copied to other machines.
 
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result};
 use protocol::pki::Authority;
 use protocol::{Connection, Credentials, Identity, Role};
 use rayon::prelude::*;
@@ -36,16 +35,6 @@ const TRANSMISSION_FILES: [&str; 4] = [
 /// The forecasts set a drill's time, so no input grows old.
 const NO_AGE_LIMIT_S: u64 = 10 * 365 * 24 * 3600;
 const ADMIN: &str = "admin";
-/// What a drill writes, and so what the next one in the same folder replaces.
-const WRITTEN: [&str; 7] = [
-    "cluster",
-    "history",
-    "summaries",
-    "final.json",
-    "notes.json",
-    "probes.jsonl",
-    "report.json",
-];
 
 /// How the processes find the replicas.
 pub trait Addresses: Sync {
@@ -60,26 +49,6 @@ pub struct Layout {
     /// Whether the machine may lose power, so that inputs and records must be synced. What the
     /// processes store is left to them.
     pub is_durable: bool,
-}
-
-/// Empties `root` of an earlier drill, and keeps others out until the returned file is closed.
-///
-/// Only a folder that a drill has marked as its own is ever cleared.
-pub fn claim(root: &Path) -> Result<File> {
-    let marker = root.join(".drill");
-    let taken = WRITTEN.iter().find(|name| root.join(name).exists());
-    if let (Some(name), false) = (taken, marker.exists()) {
-        bail!("{} is in the way", root.join(name).display());
-    }
-    files::create_folder(root)?;
-    let lock = files::append(&marker)?;
-    ensure!(
-        lock.try_lock().is_ok(),
-        "another cluster is running in {}",
-        root.display()
-    );
-    (WRITTEN.iter()).try_for_each(|name| files::remove(&root.join(name)))?;
-    Ok(lock)
 }
 
 impl Layout {

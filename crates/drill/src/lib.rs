@@ -3,6 +3,7 @@
 //! A drill runs the same role commands and makes the same administrative calls as a deployment.
 //! It leaves a folder from which the `promises` crate, or anyone else, can judge it again.
 
+mod claim;
 mod cluster;
 mod control;
 mod drill;

@@ -124,7 +124,7 @@ impl Spread {
 
     /// Writes every process's keys and config, and starts nothing.
     pub fn prepare(&self) -> Result<()> {
-        let _claim = layout::claim(&self.layout.root)?;
+        let _claim = crate::claim::claim(&self.layout.root)?;
         self.layout.write_configs(&self.placement, &self.options)
     }
 
