@@ -258,10 +258,18 @@ impl Evaluator<'_, '_> {
     /// Looks for a comma before the closing parenthesis. A wrong answer ends in a syntax error.
     fn has_second_subscript(&self) -> bool {
         let mut depth = 0_usize;
-        for byte in self.scanner.rest().bytes() {
-            match byte {
+        let mut rest = self.scanner.rest().as_bytes();
+        while let [byte, after @ ..] = rest {
+            let is_continued = rest.starts_with(b"...");
+            rest = after;
+            match *byte {
+                // The rest of the line is a comment, whose brackets would send this to the file's end.
+                _ if is_continued || b"%#".contains(byte) => {
+                    let comment = rest.iter().take_while(|it| !b"\r\n".contains(it));
+                    rest = &rest[comment.count()..];
+                }
                 b'(' | b'[' => depth += 1,
-                b',' | b')' | b']' if depth == 0 => return byte == b',',
+                b',' | b')' | b']' if depth == 0 => return *byte == b',',
                 b')' | b']' => depth -= 1,
                 _ => {}
             }

@@ -35,10 +35,16 @@ impl<T> Reloading<T> {
     pub fn current(&self) -> Arc<T> {
         let now = fingerprint(&self.credentials);
         let mut loaded = self.loaded.lock().expect("loading doesn't panic");
-        if std::mem::replace(&mut loaded.0, now) != now {
+        if loaded.0 != now {
             match load(&self.credentials, self.build) {
-                Ok(settings) => loaded.1 = settings,
-                Err(error) => tracing::warn!("keeping the old certificate: {error:#}"),
+                Ok(settings) => *loaded = (now, settings),
+                Err(error) => {
+                    tracing::warn!("keeping the old certificate: {error:#}");
+                    // A read that failed may work the next time.
+                    if !error.chain().any(|cause| cause.is::<std::io::Error>()) {
+                        loaded.0 = now;
+                    }
+                }
             }
         }
         loaded.1.clone()
