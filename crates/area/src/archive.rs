@@ -1,12 +1,11 @@
 //! The private part of a summary, and proving it again long after.
 
-use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::{Context, ensure};
 use certificate::{Certified, Evidence};
-use disk::{Format, RealDisk};
+use disk::{Disk, Format, RealDisk};
 use grid::{AreaFiles, Conditions, Standing};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -19,6 +18,11 @@ const FORMAT: Format = Format {
 
 /// The folder that holds pages of evidence, in an area's state and in its archive.
 pub(crate) const PAGES: &str = "pages";
+
+/// How an area marks the folders that are its own.
+pub(crate) fn owner(area: &str) -> String {
+    format!("area {area}")
+}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Private {
@@ -53,31 +57,59 @@ pub(crate) fn proof_digest(files: Digest, conditions: &Conditions, evidence: &[u
     Digest::of(&parts.expect("these types always encode"))
 }
 
-/// Archives a summary's encoded private part, after the files that its `evidence` is in. They are
-/// copied by the kernel, and only once, though many cycles may share them.
+/// Archives a summary's encoded private part, after the files in `pages` that its evidence is in.
+/// Where some of that is lost for good, it keeps the rest.
 pub(crate) fn keep(
     archive: &Path,
+    area: &str,
     cycle: u64,
     private: &[u8],
-    evidence: &Evidence,
+    pages: &Path,
 ) -> io::Result<()> {
-    let folder = archive.join(PAGES);
-    let pages = RealDisk::open(&folder)?;
-    for file in BTreeSet::from_iter(evidence.files()) {
-        let name = file.file_name().unwrap_or_default().to_string_lossy();
-        // A file only grows, as it does when a full summary follows an archived coarse one.
-        let copied = folder.join(&*name).metadata().map_or(0, |copy| copy.len());
-        if copied < file.metadata()?.len() {
-            disk::replace_with(&pages, &name, |draft| {
-                fs::copy(file, folder.join(draft)).map(drop)
-            })?;
+    disk::mark(archive, &owner(area))?;
+    let (disk, folder) = (RealDisk::open(archive)?, archive.join(PAGES));
+    let (copies, originals) = (RealDisk::open(&folder)?, RealDisk::open(pages)?);
+    let index = Private::decode("the proof", private)?.evidence;
+    let is_intact =
+        |folder| Evidence::from_bytes(&index, Some(folder)).is_ok_and(|it| it.is_intact());
+    let mut names = originals.list("")?;
+    names.retain(|name| refers_to(&index, name));
+    let length = |path: PathBuf| path.metadata().map(|file| file.len());
+    let copy = |name: &String| {
+        disk::replace_with(&copies, name, |draft| {
+            fs::copy(pages.join(name), folder.join(draft)).map(drop)
+        })
+    };
+    // Many cycles may share a file, which is copied once. It grows, though, when a full summary
+    // follows a coarse one.
+    for name in &names {
+        if length(folder.join(name)).unwrap_or(0) < length(pages.join(name))? {
+            copy(name)?;
         }
     }
-    disk::replace(
-        &RealDisk::open(archive)?,
-        &format!("cycle-{cycle}.proof"),
-        private,
-    )
+    if !is_intact(&folder) {
+        match is_intact(pages) {
+            true => names.iter().try_for_each(copy)?,
+            false => tracing::error!(cycle, "some of a proof's pages were lost before archiving"),
+        }
+    }
+    let name = format!("cycle-{cycle}.proof");
+    match disk.read(&name)? {
+        Some(earlier) if earlier == private => return Ok(()),
+        // A registry that is restored from a backup uses some cycles' numbers again.
+        Some(earlier) => {
+            let aside = format!("cycle-{cycle}-{:.12}.proof", Digest::of(&earlier));
+            disk.rename(&name, &aside)?;
+        }
+        None => {}
+    }
+    disk::replace(&disk, &name, private)
+}
+
+/// Whether a proof, or its index of evidence, has pages in the file of that name. Such names are
+/// random and are stored as they are, so this needs no file opened and holds for damaged proofs too.
+pub(crate) fn refers_to(proof: &[u8], pack: &str) -> bool {
+    memchr::memmem::find(proof, pack.as_bytes()).is_some()
 }
 
 /// Proves an archived summary again, from the inputs archived with it. Also gives the digest by

@@ -3,15 +3,21 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+use anyhow::ensure;
+use disk::{Claim, is_same_folder};
+use grid::AreaFiles;
 use protocol::Connection;
 use serde::{Deserialize, Serialize};
+
+use crate::archive::{self, PAGES};
+use crate::station::outputs_folder;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
     /// The area folder. Live inputs are dropped into it.
     pub folder: PathBuf,
-    /// Where it keeps proofs and results.
+    /// Where it keeps proofs, results and the inputs in force.
     pub state: PathBuf,
     /// Where it writes what to follow. Default: `outputs` in `state`.
     pub outputs: Option<PathBuf>,
@@ -47,6 +53,33 @@ fn yes() -> bool {
 impl Config {
     pub(crate) fn threads(&self) -> usize {
         self.threads.unwrap_or(1).max(1)
+    }
+
+    pub(crate) fn check_outputs(&self) -> anyhow::Result<()> {
+        let outputs = outputs_folder(self);
+        ensure!(
+            !is_same_folder(&outputs, &self.folder) && !outputs.join(AreaFiles::SETTINGS).exists(),
+            "outputs can't go to {}, an area's folder: one would replace its {}",
+            outputs.display(),
+            AreaFiles::DEVICES
+        );
+        Ok(())
+    }
+
+    /// Makes sure that nothing which this area writes or removes is another's.
+    pub(crate) fn claim_folders(&self, area: &str) -> anyhow::Result<Claim> {
+        self.check_outputs()?;
+        if let Some(folder) = &self.archive {
+            ensure!(
+                !is_same_folder(&folder.join(PAGES), &self.state.join(PAGES)),
+                "archive and state must differ, since old evidence is removed from state"
+            );
+        }
+        let claim = Claim::take([&self.state, &outputs_folder(self)], &archive::owner(area))?;
+        for folder in self.archive.iter() {
+            disk::mark(folder, &archive::owner(area))?;
+        }
+        Ok(claim)
     }
 
     /// The defaults, as a file with only the required keys gives them.

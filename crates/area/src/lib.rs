@@ -32,6 +32,8 @@ pub use turns::pass_over;
 
 /// Runs one area. It returns only when the area must stop, and then its outputs are withdrawn.
 pub fn run(config: Config) -> anyhow::Result<()> {
+    // Even to withdraw outputs from such a folder would replace an input.
+    config.check_outputs()?;
     start(&config).inspect_err(|cause| station::stop_early(&config, &format!("{cause:#}")))
 }
 
@@ -60,13 +62,15 @@ fn start(config: &Config) -> anyhow::Result<()> {
 
 /// The day that the area would certify now, with its live inputs and the registry's ties.
 pub fn present_day(config: &Config, view: &AreaView) -> anyhow::Result<Arc<Day>> {
-    let station = Station::open(&view.status.area, config)?;
-    let case = station.case(&station.inbox.snapshot(), &agent::Setting::of(view));
+    let setting = agent::Setting::of(view);
+    let station = Station::glance(&view.status.area, config, &setting)?;
+    let case = station.case(&station.inbox.snapshot(), &setting);
     Ok(case.map_err(anyhow::Error::msg)?.day)
 }
 
 /// As [`run`], within the caller's runtime and through any client.
 pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Result<()> {
+    let _claim = config.claim_folders(area)?;
     let disk = Arc::new(RealDisk::open(&config.state)?);
     let station = Station::open(area, config)?;
     let work = async {
@@ -74,6 +78,7 @@ pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Resu
         tokio::select! {
             Err(stop) = agent::run(area, client, disk, &station, config.coarse) => Err(stop.into()),
             never = station.keep_up(client) => match never {},
+            cause = station.inbox.failed() => Err(anyhow!(cause)),
         }
     };
     let stopped = AssertUnwindSafe(work).catch_unwind().await;

@@ -10,6 +10,9 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use summary::{Digest, Quality};
 
+/// The fault that leaves the devices without orders.
+pub(crate) const OUTPUTS: &str = "outputs";
+
 pub fn status_path(state: &Path) -> PathBuf {
     state.join("status.json")
 }
@@ -35,8 +38,11 @@ pub struct Status {
     pub warnings: BTreeMap<String, String>,
     /// Set while the outputs are withdrawn, because the period being followed can't be carried.
     pub alarm: Option<Alarm>,
-    /// Why the outputs or the state can't be written.
+    /// Why the outputs, the state or the archive can't be written.
     pub fault: Option<String>,
+    /// The cause of each fault, by what can't be saved.
+    #[serde(skip)]
+    unsaved: BTreeMap<&'static str, String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -98,7 +104,19 @@ impl Status {
     /// Why the devices may not be following the schedule that passed.
     pub(crate) fn danger(&self) -> Option<String> {
         let alarm = self.alarm.as_ref().map(Alarm::to_string);
-        self.fault.clone().or(alarm)
+        self.unsaved.get(OUTPUTS).cloned().or(alarm)
+    }
+
+    /// Sets or clears one fault. Returns whether that is news.
+    pub(crate) fn set_unsaved(&mut self, what: &'static str, cause: Option<String>) -> bool {
+        let before = self.unsaved.remove(what);
+        if let (None, Some(cause)) = (&before, &cause) {
+            tracing::error!("{cause}");
+        }
+        self.unsaved.extend(cause.clone().map(|it| (what, it)));
+        let first = self.unsaved.get(OUTPUTS).or(self.unsaved.values().next());
+        self.fault = first.cloned();
+        before != cause
     }
 
     /// The most pressing thing that needs an operator, if any does.
@@ -109,6 +127,7 @@ impl Status {
             .then(|| "it has not reached the registry".into());
         let refused = self.refused.values().next().cloned();
         self.danger()
+            .or(self.fault.clone())
             .or(self.uncertified.clone())
             .or(refused)
             .or(waiting)

@@ -1,21 +1,30 @@
 //! Where pages of evidence go as they are proved. A large area's day is tens of megabytes, most of
 //! which is never read again, so a running area keeps it in files.
 //!
-//! Nothing is synced. A page that a power cut loses fails its checksum, and the area then reports that
-//! it can't verify.
+//! Whoever saves evidence that refers to these files syncs them.
 
 use std::borrow::Cow;
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use summary::Digest;
+
+const PREFIX: &str = "pages-";
+const RANDOM_LETTERS: usize = 12;
+
+/// How many times this process has each pack open.
+fn open_packs() -> MutexGuard<'static, BTreeMap<PathBuf, usize>> {
+    static OPEN: Mutex<BTreeMap<PathBuf, usize>> = Mutex::new(BTreeMap::new());
+    OPEN.lock().unwrap_or_else(PoisonError::into_inner)
+}
 
 thread_local! {
     /// A day's pages are in a few packs. With a descriptor for each page, the process's table of
@@ -40,6 +49,10 @@ impl Drop for Pack {
     fn drop(&mut self) {
         if !self.is_kept.load(Relaxed) {
             fs::remove_file(&self.path).ok();
+        }
+        let mut open = open_packs();
+        if let Some(count @ 2..) = open.remove(&self.path) {
+            open.insert(self.path.clone(), count - 1);
         }
     }
 }
@@ -76,12 +89,24 @@ impl Spool {
     /// Spools to a new file in `folder`.
     pub fn in_folder(folder: &Path) -> io::Result<Self> {
         fs::create_dir_all(folder)?;
-        let (file, path) = tempfile::Builder::new()
-            .prefix("pages-")
-            .rand_bytes(12)
-            .tempfile_in(folder)?
-            .keep()?;
+        let mut builder = tempfile::Builder::new();
+        let builder = builder.prefix(PREFIX).rand_bytes(RANDOM_LETTERS);
+        let (file, path) = builder.tempfile_in(std::path::absolute(folder)?)?.keep()?;
         Ok(Self(Some(Pack::new(path, file, false))))
+    }
+
+    /// The names of the packs in `folder` of which no evidence in this process has a page. One that
+    /// [`Self::in_folder`] is making at that moment may be among them.
+    pub fn idle_in(folder: &Path) -> Vec<String> {
+        let folder = std::path::absolute(folder).unwrap_or_default();
+        let files = folder.read_dir().into_iter().flatten().flatten();
+        let mut names = Vec::from_iter(files.filter_map(|it| it.file_name().into_string().ok()));
+        let open = open_packs();
+        names.retain(|name| {
+            name.strip_prefix(PREFIX).map(str::len) == Some(RANDOM_LETTERS)
+                && !open.contains_key(&folder.join(name))
+        });
+        names
     }
 
     /// A page that the disk won't take stays in memory.
@@ -104,6 +129,7 @@ impl Spool {
 
 impl Pack {
     fn new(path: PathBuf, file: File, is_kept: bool) -> Arc<Self> {
+        *open_packs().entry(path.clone()).or_default() += 1;
         Arc::new(Self {
             path,
             file,
@@ -182,7 +208,7 @@ impl Saved {
                 Self::At(Place { digest, ..place }).open(folder)
             }
             Self::At(place) => {
-                let path = folder?.join(&place.file);
+                let path = std::path::absolute(folder?.join(&place.file)).ok()?;
                 let last = LAST_OPENED.with_borrow(Weak::upgrade);
                 let pack = match last.filter(|pack| pack.path == path) {
                     Some(pack) => pack,

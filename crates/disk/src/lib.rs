@@ -4,6 +4,7 @@
 //! any two calls. [`Format`] keeps one value in a file that is replaced whole, and [`Log`] keeps a
 //! growing series of records.
 
+mod claim;
 mod format;
 mod log;
 mod real;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 
+pub use claim::{Claim, is_same_folder, mark};
 pub use format::Format;
 pub use log::Log;
 pub use real::RealDisk;

@@ -1,7 +1,7 @@
 //! The local HTTP API: `PUT /inputs/NAME`, beside a role's own routes, all behind one token.
 
 use std::fs::OpenOptions;
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -14,6 +14,7 @@ use axum::http::header::AUTHORIZATION;
 use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::routing::put;
+use disk::{Disk, RealDisk};
 use tokio::net::TcpListener;
 
 use crate::{Inbox, Reader};
@@ -21,19 +22,20 @@ use crate::{Inbox, Reader};
 /// The name of the token's file in a role's state folder.
 pub const TOKEN_FILE: &str = "api-token";
 
-/// Reads the token in `state`. The first call makes one that only its owner can read.
+/// Reads the token in `state`. If it is missing or damaged, makes one that only its owner can read.
 pub fn token(state: &Path) -> io::Result<String> {
-    let path = state.join(TOKEN_FILE);
-    match std::fs::read_to_string(&path) {
-        Ok(token) if !token.trim().is_empty() => return Ok(token.trim().to_owned()),
-        Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
-        _ => {}
+    let disk = RealDisk::open(state)?;
+    let saved = disk.read(TOKEN_FILE)?.unwrap_or_default();
+    let saved = saved.trim_ascii();
+    if !saved.is_empty() && saved.iter().all(|byte| (b' '..=b'~').contains(byte)) {
+        return Ok(String::from_utf8_lossy(saved).into());
     }
     let token = format!("{:032x}", rand::random::<u128>());
-    std::fs::create_dir_all(state)?;
-    let mut options = OpenOptions::new();
-    let mut file = options.write(true).create(true).mode(0o600).open(&path)?;
-    writeln!(file, "{token}")?;
+    disk::replace_with(&disk, TOKEN_FILE, |draft| {
+        let mut options = OpenOptions::new();
+        let options = options.write(true).create_new(true).mode(0o600);
+        writeln!(options.open(state.join(draft))?, "{token}")
+    })?;
     Ok(token)
 }
 

@@ -1,10 +1,97 @@
 //! Live input files, dropped in a folder or sent to a local API.
 //!
-//! Both ways end in the same folder, so an input survives a restart. A file counts only once it
-//! is valid together with all the others. Until then the last good one stays in force.
+//! One judgement puts a file in force, whichever way it came: it must be valid together with all the
+//! others. Until then the last good one stays in force. The set in force is saved, so a restart
+//! doesn't change it.
 
 pub mod api;
 mod bell;
 mod folder;
+mod inbox;
+mod judge;
+mod saved;
 
-pub use folder::{File, Files, Inbox, Reader, Snapshot};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+pub use folder::is_alike;
+pub use inbox::Inbox;
+
+#[derive(Clone, Debug)]
+pub struct File {
+    pub bytes: Arc<[u8]>,
+    /// When it was last modified, but no later than when it arrived.
+    pub delivered: SystemTime,
+}
+
+impl PartialEq for File {
+    /// Files are compared at every poll, and nearly always share their bytes.
+    fn eq(&self, other: &Self) -> bool {
+        self.delivered == other.delivered
+            && (Arc::ptr_eq(&self.bytes, &other.bytes) || self.bytes == other.bytes)
+    }
+}
+
+/// By name. A file that isn't there has no entry.
+pub type Files = BTreeMap<String, File>;
+
+/// What it means when a file is not in the folder.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Absence {
+    /// Nothing can go wrong without it, so it may come and go.
+    Harmless,
+    /// It says that there is nothing to list, so it is believed only of a deliberate removal.
+    Meaningful,
+    /// Once it has been in force, it can only be replaced.
+    Mistaken,
+}
+
+/// What a role makes of its input files.
+pub trait Reader: Send + Sync + 'static {
+    type Value: Send + Sync + 'static;
+
+    /// The files to watch, given those that have been read so far.
+    fn names(&self, files: &Files) -> Vec<String>;
+
+    fn absence(&self, name: &str) -> Absence;
+
+    /// Whether a file called `other` was probably meant to be the missing `name`.
+    fn is_misnamed(&self, name: &str, other: &str) -> bool {
+        is_alike(name, other)
+    }
+
+    /// Validates a whole set of files. `previous` is the set in force, to save work.
+    fn parse(
+        &self,
+        files: &Files,
+        previous: Option<(&Files, &Self::Value)>,
+    ) -> Result<Self::Value, String>;
+
+    /// Judges a file that has just arrived, in a set that parses, by what changes with time. A file
+    /// that is in force is not judged again, even after a restart.
+    fn admit(
+        &self,
+        _name: &str,
+        _value: &Self::Value,
+        _previous: Option<&Self::Value>,
+    ) -> Result<(), String> {
+        Ok(())
+    }
+}
+
+/// The inputs in force.
+pub struct Snapshot<T> {
+    /// Until some set has been valid, whatever the folder holds.
+    pub files: Files,
+    /// An error until some set of files has been valid.
+    pub value: Result<Arc<T>, String>,
+    /// Each file whose state in the folder is not in force, with the cause.
+    pub refused: BTreeMap<String, String>,
+}
+
+impl<T> Snapshot<T> {
+    fn in_force(&self) -> Option<(&Files, &T)> {
+        Some((&self.files, self.value.as_deref().ok()?))
+    }
+}

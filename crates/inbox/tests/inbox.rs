@@ -3,35 +3,103 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicI32, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use flexgate_inbox::{Files, Inbox, Reader, api};
+use flexgate_inbox::{Absence, Files, Inbox, Reader, api};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
-/// Sums the numbers in `a`, which is required, and `b` and `c`.
-struct Sum;
+/// Sums the numbers in `a`, which is required, and `b` and `c`, which are not.
+#[derive(Default)]
+struct Sum {
+    /// A file can't arrive that brings the sum to this.
+    unlucky: AtomicI32,
+    /// Nothing is parsed while it is held.
+    gate: Arc<Mutex<()>>,
+}
 
 impl Reader for Sum {
     type Value = i32;
 
-    fn names(&self, _: &Path) -> Vec<String> {
-        ["a", "b", "c"].map(String::from).into()
+    fn names(&self, _: &Files) -> Vec<String> {
+        ["a", "b.csv", "c"].map(String::from).into()
+    }
+
+    fn absence(&self, name: &str) -> Absence {
+        match name {
+            "a" => Absence::Mistaken,
+            "c" => Absence::Harmless,
+            _ => Absence::Meaningful,
+        }
     }
 
     fn parse(&self, files: &Files, _: Option<(&Files, &i32)>) -> Result<i32, String> {
+        drop(self.gate.lock());
         files.get("a").ok_or("a is missing")?;
         let numbers = files.iter().map(|(name, file)| {
-            let number = String::from_utf8_lossy(&file.bytes).parse::<i32>();
+            assert_ne!(*file.bytes, *b"crash");
+            let number = String::from_utf8_lossy(&file.bytes).trim().parse::<i32>();
             number.map_err(|_| format!("{name} is not a number"))
         });
         numbers.sum()
     }
+
+    fn admit(&self, _: &str, sum: &i32, _: Option<&i32>) -> Result<(), String> {
+        match *sum == self.unlucky.load(SeqCst) {
+            true => Err("it is unlucky".into()),
+            false => Ok(()),
+        }
+    }
 }
 
-fn drop_files(inbox: &Inbox<Sum>, folder: &Path, files: &[(&str, &str)]) -> (i32, Vec<String>) {
+fn open(folder: &Path) -> Arc<Inbox<Sum>> {
+    Inbox::open(folder, &folder.join("state"), Sum::default())
+}
+
+/// A folder and a state apart from it, with 1 in `a` and 10 in `b.csv`.
+struct Rig {
+    top: tempfile::TempDir,
+    folder: std::path::PathBuf,
+    inbox: Arc<Inbox<Sum>>,
+}
+
+impl Rig {
+    fn new() -> Self {
+        let top = tempfile::tempdir().unwrap();
+        let folder = top.path().join("input");
+        fs::create_dir(&folder).unwrap();
+        let inbox = Inbox::open(&folder, top.path(), Sum::default());
+        drop_files(&inbox, &folder, &[("a", "1\n"), ("b.csv", "10\n")]);
+        Self { top, folder, inbox }
+    }
+
+    fn restart(&mut self) {
+        self.inbox.sync().unwrap();
+        self.inbox = Inbox::open(&self.folder, self.top.path(), Sum::default());
+    }
+
+    fn put(&self, files: &[(&str, &str)]) -> (i32, Vec<String>) {
+        drop_files(&self.inbox, &self.folder, files)
+    }
+
+    async fn await_sum(&self, sum: i32) {
+        let mut snapshots = self.inbox.subscribe();
+        let seen = snapshots.wait_for(|it| it.value == Ok(sum.into()) && it.refused.is_empty());
+        timeout(STUCK, seen).await.unwrap().unwrap();
+    }
+}
+
+/// Only so that a broken test ends.
+const STUCK: Duration = Duration::from_mins(5);
+
+fn drop_files(
+    inbox: &Arc<Inbox<Sum>>,
+    folder: &Path,
+    files: &[(&str, &str)],
+) -> (i32, Vec<String>) {
     for (name, text) in files {
         fs::write(folder.join("draft"), text).unwrap();
         fs::rename(folder.join("draft"), folder.join(name)).unwrap();
@@ -45,28 +113,27 @@ fn drop_files(inbox: &Inbox<Sum>, folder: &Path, files: &[(&str, &str)]) -> (i32
 #[test]
 fn a_bad_file_is_refused_and_blocks_no_other() {
     let folder = tempfile::tempdir().unwrap();
-    let inbox = Inbox::open(folder.path().into(), Sum);
+    let inbox = open(folder.path());
     assert_eq!(inbox.snapshot().value, Err("a is missing".into()));
     let put = |files| drop_files(&inbox, folder.path(), files);
     let bad = |name| format!("{name} is not a number");
 
-    assert_eq!(put(&[("a", "1"), ("b", "10")]), (11, vec![]));
-    assert_eq!(put(&[("b", "x"), ("a", "2")]), (12, vec![bad("b")]));
-    assert_eq!(put(&[("c", "y")]), (12, vec![bad("b"), bad("c")]));
-    assert_eq!(put(&[("a", "3")]), (13, vec![bad("b"), bad("c")]));
-    assert_eq!(put(&[("b", "20"), ("c", "100")]), (123, vec![]));
+    assert_eq!(put(&[("a", "1"), ("b.csv", "10")]), (11, vec![]));
+    assert_eq!(put(&[("b.csv", "x"), ("a", "2")]), (12, vec![bad("b.csv")]));
+    assert_eq!(put(&[("c", "y")]), (12, vec![bad("b.csv"), bad("c")]));
+    assert_eq!(put(&[("a", "3")]), (13, vec![bad("b.csv"), bad("c")]));
+    assert_eq!(put(&[("b.csv", "20"), ("c", "100")]), (123, vec![]));
 }
 
 #[tokio::test]
 async fn a_file_is_noticed_whether_it_is_renamed_in_or_written_in_place() {
     let folder = tempfile::tempdir().unwrap();
-    let inbox = Inbox::open(folder.path().into(), Sum);
+    let inbox = open(folder.path());
     let (draft, file) = (folder.path().join("draft"), folder.path().join("a"));
     let noticed = async |sum| {
         let mut snapshots = inbox.subscribe();
         let seen = snapshots.wait_for(|it| it.value == Ok(Arc::new(sum)));
-        // The limit is only so that a broken test ends.
-        timeout(Duration::from_mins(5), seen).await.is_ok()
+        timeout(STUCK, seen).await.is_ok()
     };
     fs::write(&draft, "1").unwrap();
     fs::rename(&draft, &file).unwrap();
@@ -78,19 +145,142 @@ async fn a_file_is_noticed_whether_it_is_renamed_in_or_written_in_place() {
 }
 
 #[test]
-fn a_restart_leaves_out_a_bad_file() {
+fn with_no_saved_set_only_a_harmless_file_is_left_out() {
     let folder = tempfile::tempdir().unwrap();
-    fs::write(folder.path().join("a"), "1").unwrap();
-    fs::write(folder.path().join("b"), "x").unwrap();
-    let snapshot = Inbox::open(folder.path().into(), Sum).snapshot();
-    assert_eq!(snapshot.value, Ok(Arc::new(1)));
-    assert_eq!(snapshot.refused["b"], "b is not a number");
+    for (name, text) in [("a", "1"), ("b.csv", "x"), ("c", "y")] {
+        fs::write(folder.path().join(name), text).unwrap();
+    }
+    let inbox = open(folder.path());
+    assert_eq!(inbox.snapshot().value, Err("b.csv is not a number".into()));
+    let mended = drop_files(&inbox, folder.path(), &[("b.csv", "10")]);
+    assert_eq!(mended, (11, vec!["c is not a number".into()]));
+}
+
+#[test]
+fn no_accident_and_no_restart_after_it_changes_what_is_in_force() {
+    type Accident = fn(&Path) -> std::io::Result<()>;
+    let accidents: [(Accident, &str); 8] = [
+        (|b| fs::rename(b.with_file_name("bad"), b), "not a number"),
+        (|b| fs::rename(b.with_file_name("crash"), b), "crashed"),
+        (
+            |b| fs::rename(b, b.with_file_name("B.CSV")),
+            "there is \"B.CSV",
+        ),
+        (
+            |b| fs::rename(b.with_file_name("link"), b),
+            "can't be followed",
+        ),
+        (
+            |b| fs::remove_file(b).and(fs::create_dir(b)),
+            "not a plain file",
+        ),
+        (
+            |b| fs::remove_file(b.with_file_name("a")),
+            "a: it is missing",
+        ),
+        (|b| fs::remove_dir_all(b.with_file_name("")), "No such file"),
+        (
+            |b| fs::remove_dir_all(b.with_file_name("")).and(fs::create_dir(b.with_file_name(""))),
+            "missing with other files",
+        ),
+    ];
+    for (accident, cause) in accidents {
+        let mut rig = Rig::new();
+        rig.put(&[("bad", "x"), ("crash", "crash")]);
+        std::os::unix::fs::symlink("nowhere", rig.folder.join("link")).unwrap();
+        let before = rig.inbox.snapshot().files.clone();
+        accident(&rig.folder.join("b.csv")).unwrap();
+        for _ in 0..2 {
+            let (sum, refused) = rig.put(&[]);
+            assert!(sum == 11 && refused.concat().contains(cause), "{refused:?}");
+            assert_eq!(rig.inbox.snapshot().files, before);
+            rig.restart();
+        }
+    }
+}
+
+#[test]
+fn a_folder_that_is_filled_again_keeps_its_lists_until_they_come() {
+    let rig = Rig::new();
+    for name in ["a", "b.csv"] {
+        fs::remove_file(rig.folder.join(name)).unwrap();
+    }
+    rig.put(&[]);
+    let (sum, refused) = rig.put(&[("a", "2")]);
+    assert_eq!((sum, refused.len()), (12, 1));
+    assert_eq!(rig.put(&[("b.csv", "20")]), (22, vec![]));
+}
+
+#[tokio::test]
+async fn a_list_that_is_removed_alone_is_lifted() {
+    let mut rig = Rig::new();
+    fs::remove_file(rig.folder.join("b.csv")).unwrap();
+    rig.await_sum(1).await;
+    rig.restart();
+    assert_eq!(rig.put(&[]), (1, vec![]));
+}
+
+#[test]
+fn a_row_that_is_half_written_in_place_waits_for_its_end() {
+    let rig = Rig::new();
+    let began = std::time::Instant::now();
+    fs::write(rig.folder.join("b.csv"), "2").unwrap();
+    let found = rig.put(&[]);
+    assert!(found == (11, vec![]) || began.elapsed() >= Duration::from_secs(2));
+}
+
+#[test]
+fn a_sent_file_is_judged_as_a_dropped_one_and_again_when_asked() {
+    let rig = Rig::new();
+    rig.inbox.reader().unlucky.store(13, SeqCst);
+    assert_eq!(rig.inbox.deliver("a", b"3"), Err("it is unlucky".into()));
+    assert_eq!(fs::read(rig.folder.join("a")).unwrap(), b"1\n");
+    assert_eq!(rig.put(&[("a", "3")]), (11, vec!["it is unlucky".into()]));
+    rig.inbox.reader().unlucky.store(0, SeqCst);
+    rig.inbox.judge_again();
+    assert_eq!(rig.put(&[]), (13, vec![]));
+}
+
+#[test]
+fn of_two_files_that_are_valid_only_apart_one_is_refused() {
+    let rig = Rig::new();
+    rig.inbox.reader().unlucky.store(22, SeqCst);
+    for _ in 0..20 {
+        let sent = std::thread::scope(|scope| {
+            let a = scope.spawn(|| rig.inbox.deliver("a", b"2").is_ok());
+            (rig.inbox.deliver("b.csv", b"20").is_ok(), a.join().unwrap())
+        });
+        assert!(sent.0 != sent.1 && rig.inbox.snapshot().refused.is_empty());
+        rig.put(&[("a", "1"), ("b.csv", "10")]);
+    }
+}
+
+#[tokio::test]
+async fn a_reader_that_is_stuck_is_reported_until_it_goes_on() {
+    let rig = Rig::new();
+    let gate = rig.inbox.reader().gate.clone();
+    let held = gate.lock();
+    let (sum, refused) = rig.put(&[("a", "2")]);
+    assert!(sum == 11 && refused[0].contains("has taken over"));
+    drop(held);
+    rig.await_sum(12).await;
+}
+
+#[test]
+fn a_damaged_token_is_replaced() {
+    let folder = tempfile::tempdir().unwrap();
+    for damaged in [[0; 33], [0xb0; 33]] {
+        fs::write(folder.path().join(api::TOKEN_FILE), damaged).unwrap();
+        let token = api::token(folder.path()).unwrap();
+        assert!(u128::from_str_radix(&token, 16).is_ok());
+        assert_eq!(api::token(folder.path()).unwrap(), token);
+    }
 }
 
 #[tokio::test]
 async fn the_api_saves_only_valid_files_from_the_token_holder() {
     let folder = tempfile::tempdir().unwrap();
-    let inbox = Inbox::open(folder.path().into(), Sum);
+    let inbox = open(folder.path());
     let token = api::token(folder.path()).unwrap();
     let file = folder.path().join(api::TOKEN_FILE).metadata().unwrap();
     assert_eq!(file.permissions().mode() & 0o777, 0o600);
@@ -114,7 +304,7 @@ async fn the_api_saves_only_valid_files_from_the_token_holder() {
     };
 
     assert!(put("guess", "a", "1").await.starts_with("HTTP/1.1 401"));
-    assert!(put(&token, "..%2Fa", "1").await.contains("are a, b, c"));
+    assert!(put(&token, "..%2Fa", "1").await.contains("are a, b.csv, c"));
     assert!(put(&token, "a", "7").await.starts_with("HTTP/1.1 200"));
     assert!(put(&token, "a", "x").await.contains("a is not a number"));
     assert_eq!(inbox.snapshot().value, Ok(Arc::new(7)));

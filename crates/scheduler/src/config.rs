@@ -14,7 +14,7 @@ pub struct Config {
     /// Holds `transmission.m`, `interfaces.csv`, and perhaps `profiles.csv` and `outages.csv`.
     /// Live inputs are dropped into it.
     pub folder: PathBuf,
-    /// Where it keeps the local API's token.
+    /// Where it keeps the inputs in force, and the local API's token.
     pub state: PathBuf,
     /// Where it writes generator schedules and flows. Without it, none are written.
     pub outputs: Option<PathBuf>,

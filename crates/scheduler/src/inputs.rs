@@ -7,7 +7,7 @@ use std::path::Path;
 use grid::matpower::Case;
 use grid::table::{Row, Table};
 use grid::{Error, Forecast, PERIOD};
-use inbox::{Files, Inbox, Reader};
+use inbox::{Absence, Files, Inbox, Reader};
 use jiff::Timestamp;
 use optimiser::{Bus, Outlook, Transmission};
 
@@ -41,7 +41,7 @@ enum Element {
 impl Inputs {
     /// Reads a scheduler's folder, or a fleet's, once.
     pub fn read(folder: &Path) -> anyhow::Result<std::sync::Arc<Self>> {
-        let snapshot = Inbox::open(folder.to_owned(), InputReader).snapshot();
+        let snapshot = Inbox::glance(folder, None, InputReader).snapshot();
         let refusal = snapshot.refused.values().next().cloned();
         refusal
             .map_or(snapshot.value.clone(), Err)
@@ -162,13 +162,60 @@ pub(crate) struct InputReader;
 impl Reader for InputReader {
     type Value = Inputs;
 
-    fn names(&self, _: &Path) -> Vec<String> {
+    fn names(&self, _: &Files) -> Vec<String> {
         [CASE, INTERFACES, PROFILES, OUTAGES]
             .map(String::from)
             .to_vec()
     }
 
+    fn absence(&self, name: &str) -> Absence {
+        match name {
+            PROFILES | OUTAGES => Absence::Meaningful,
+            _ => Absence::Mistaken,
+        }
+    }
+
     fn parse(&self, files: &Files, _: Option<(&Files, &Inputs)>) -> Result<Inputs, String> {
         Inputs::parse(files).map_err(|error| error.to_string())
+    }
+}
+
+#[test]
+fn a_restart_after_any_refused_file_finds_the_same_inputs_in_force() {
+    const GRID: &str = "mpc.version = '2'; mpc.baseMVA = 100;
+        mpc.bus = [1 3 0 0 0 0 1 1 0 110 1 1.1 0.9; 2 1 5 0 0 0 1 1 0 110 1 1.1 0.9];
+        mpc.gen = [1 0 0 99 -99 1 100 1 99 0; 2 0 0 99 -99 1 100 1 99 0];
+        mpc.branch = [1 2 0.01 0.1 0 90 0 0 0 0 1 -360 360];
+        mpc.gencost = [2 0 0 2 10 0; 2 0 0 2 10 0];";
+    let good = [
+        (CASE, GRID),
+        (INTERFACES, "area,bus\na,2"),
+        (PROFILES, "time,load\n2027-06-01T12:00:00Z,0.5"),
+        (OUTAGES, "element,row,from,until\ngenerator,2,,"),
+    ];
+    let start = "2027-06-01T12:00:00Z".parse().unwrap();
+    for (name, text) in good {
+        let mistyped = format!("{text}\noops,(");
+        for bad in [Some(&*mistyped), Some(""), Some("\0\0\0"), None] {
+            let [folder, state, lost] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+            let path = |name| folder.path().join(name);
+            let open =
+                |state: &tempfile::TempDir| Inbox::open(folder.path(), state.path(), InputReader);
+            for (name, text) in good {
+                std::fs::write(path(name), text).unwrap();
+            }
+            open(&state).sync().unwrap();
+            std::fs::remove_file(path(name)).unwrap();
+            if let Some(bad) = bad {
+                std::fs::write(path(name), bad).unwrap();
+                assert!(open(&lost).snapshot().value.is_err(), "{name}: {bad}");
+            }
+            let snapshot = open(&state).snapshot();
+            assert_eq!(Vec::from_iter(snapshot.refused.keys()), [name]);
+            let inputs = snapshot.value.clone().unwrap();
+            let outlook = inputs.outlooks(start, 1).unwrap().remove(0);
+            assert!(inputs.bus("a").is_some());
+            assert_eq!((outlook.load, outlook.generators_out), (0.5, vec![1]));
+        }
     }
 }

@@ -19,11 +19,12 @@ mod time;
 
 use std::sync::Arc;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use inbox::Inbox;
 use protocol::Client;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 
 pub use clock::Clock;
 pub use config::Config;
@@ -39,26 +40,28 @@ use sets::Cache;
 use solver::Solver;
 use time::Time;
 
-/// Runs until the process is stopped. It fails only while starting.
+/// Runs until the process is stopped. It fails while starting, or if one of its tasks dies.
 pub fn run(config: Config) -> anyhow::Result<()> {
     grow_heaps_in_large_steps();
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    runtime
-        .worker_threads(4)
-        .enable_all()
-        .build()?
-        .block_on(serve(config))
+    let runtime = runtime.worker_threads(4).enable_all().build()?;
+    let stopped = runtime.block_on(serve(config));
+    runtime.shutdown_background();
+    stopped
 }
 
 async fn serve(config: Config) -> anyhow::Result<()> {
     config.clock.iter().try_for_each(Clock::validate)?;
-    let inbox = Inbox::open(config.folder.clone(), InputReader);
+    let own = [&config.state].into_iter().chain(&config.outputs);
+    let _claim = disk::Claim::take(own, "a scheduler")?;
+    let inbox = Inbox::open(&config.folder, &config.state, InputReader);
     let inputs = inbox.snapshot().value.clone().map_err(anyhow::Error::msg);
     inputs.with_context(|| format!("can't use {}", config.folder.display()))?;
     let client = Client::connect(&config.registry)?;
     let name = config.registry.identity.holder()?.identity.name;
     let metrics = Metrics::default();
-    serve_locally(&config, &inbox, &metrics).await?;
+    let mut tasks = JoinSet::new();
+    serve_locally(&config, &inbox, &metrics, &mut tasks).await?;
 
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let threads = config.threads.unwrap_or(cores).max(1);
@@ -70,9 +73,10 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         time: time.clone(),
         metrics: metrics.clone(),
     };
-    tokio::spawn(heartbeat.run(client.clone(), config.registry.replicas.clone()));
+    let beating = heartbeat.run(client.clone(), config.registry.replicas.clone());
+    tasks.spawn(async move { _ = beating.await });
     let solver = Arc::new(Solver::new(
-        inbox,
+        inbox.clone(),
         Cache::new(client.clone(), threads)?,
         threads,
     ));
@@ -84,7 +88,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         metrics: metrics.clone(),
         is_active: is_active.clone(),
     };
-    tokio::spawn(async move {
+    tasks.spawn(async move {
         loop {
             let Err(error) = lookout.follow().await;
             tracing::error!("can't follow the fleet: {error:#}");
@@ -101,36 +105,37 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         metrics,
         writing: Default::default(),
     };
-    match gate.run().await {}
+    // Going on without one of them would keep the standby from taking over.
+    tokio::select! {
+        never = gate.run() => match never {},
+        cause = inbox.failed() => bail!(cause),
+        _ = tasks.join_next() => bail!("one of its tasks has crashed"),
+    }
 }
 
 async fn serve_locally(
     config: &Config,
     inbox: &Arc<Inbox<InputReader>>,
     metrics: &Metrics,
+    tasks: &mut JoinSet<()>,
 ) -> anyhow::Result<()> {
     if let Some(address) = config.listen {
-        let token =
-            std::fs::create_dir_all(&config.state).and_then(|()| inbox::api::token(&config.state));
+        let token = inbox::api::token(&config.state);
         let token =
             token.with_context(|| format!("can't keep a token in {}", config.state.display()))?;
         let listener = TcpListener::bind(address)
             .await
             .with_context(|| format!("can't listen on {address}"))?;
         let (inbox, routes) = (inbox.clone(), outputs::routes(config.outputs.clone()));
-        tokio::spawn(async move { inbox::api::serve(listener, &token, inbox, routes).await });
+        tasks.spawn(async move { _ = inbox::api::serve(listener, &token, inbox, routes).await });
     }
     if let Some(address) = config.metrics {
         let (inbox, refused) = (inbox.clone(), metrics.inputs_refused.clone());
         let health = move || {
             let snapshot = inbox.snapshot();
             refused.set(snapshot.refused.len() as i64);
-            snapshot
-                .refused
-                .values()
-                .next()
-                .cloned()
-                .map_or(Ok(()), Err)
+            let refusal = snapshot.refused.values().next().cloned();
+            (refusal.or(inbox.unsaved().borrow().clone())).map_or(Ok(()), Err)
         };
         protocol::metrics::serve(address, metrics.registry(), health).await?;
     }

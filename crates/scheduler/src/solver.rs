@@ -74,6 +74,13 @@ impl Solver {
     }
 
     pub async fn solve(&self, frozen: &Arc<Frozen>, time: Duration) -> anyhow::Result<Solved> {
+        // A file dropped a moment ago counts, and what is published on must outlast a power cut.
+        let inbox = self.inbox.clone();
+        spawn_blocking(move || {
+            inbox.scan();
+            inbox.sync().ok();
+        })
+        .await?;
         let (inputs, job) = (self.inputs()?, self.close(frozen.cycle.number));
         if let Some(job) = job.filter(|job| job.is_for(&inputs, frozen)) {
             // Only the solve shows which summaries are unusable, and so which fallbacks count.

@@ -1,6 +1,7 @@
 //! An area's dealings with the registry. It reaches the world only through [`Client`], [`Disk`]
 //! and [`Site`], so that a simulation can run it unchanged.
 
+mod archiver;
 mod publisher;
 mod reporter;
 mod site;
@@ -17,6 +18,7 @@ use summary::Delivery;
 use tokio::sync::{Mutex, watch};
 
 pub use site::{Files, Input, Pass, Progress, Proof, Rejection, Setting, Site, Study};
+pub(crate) use store::PROOFS;
 use store::Store;
 
 /// The pause after a call or a write fails for a reason that time may cure.

@@ -35,6 +35,8 @@ struct Sent {
     version: AtomicU64,
     /// The cycle for which the registry may hold a current summary, or 0.
     current_in: AtomicU64,
+    /// No earlier cycle's proof is waiting to be archived.
+    archived_before: AtomicU64,
 }
 
 impl<S: Site> Agent<'_, S> {
@@ -43,7 +45,16 @@ impl<S: Site> Agent<'_, S> {
         let sent = Sent {
             version: last_version.map_or(0, |last| last.number).into(),
             current_in: 0.into(),
+            archived_before: 0.into(),
         };
+        tokio::select! {
+            biased;
+            stop = self.answer_tasks(&sent) => stop,
+            never = self.archive_proofs(&sent.archived_before) => match never {},
+        }
+    }
+
+    async fn answer_tasks(&self, sent: &Sent) -> Result<Infallible, Error> {
         loop {
             let view = self.settled_view().await;
             let setting = Setting::of(&view);
@@ -56,7 +67,7 @@ impl<S: Site> Agent<'_, S> {
             self.site.progress(input.files, Progress::Working);
             let work = Work {
                 agent: self,
-                sent: &sent,
+                sent,
                 task,
                 setting,
                 told: Mutex::new((input.files, Progress::Working)),
@@ -228,14 +239,12 @@ impl<S: Site> Work<'_, S> {
     ) -> Result<(), Error> {
         let (cycle, store) = (self.task.cycle, &self.agent.store);
         let summary = Digest::of(&proof.summary);
-        // The proof goes first, so that no schedule can name a summary that can't be verified.
-        while let Err(error) = store.save_proof(cycle, summary, &proof.private).await {
-            tracing::warn!(%error, "the proof could not be saved");
-            sleep(RETRY).await;
-        }
-        drop(proof.private);
         // If this summary goes stale, the area must not fall back on an exchange from before it.
         self.agent.declare_newest().await?;
+        // A proof must be kept once it may have been sent, so none is saved that can't be.
+        if self.agent.view().cycle.closed_at.is_some() {
+            return pending().await;
+        }
         let mut submission = Submission {
             version: 0,
             cycle,
@@ -244,12 +253,18 @@ impl<S: Site> Work<'_, S> {
             payload: proof.summary.into(),
         };
         loop {
+            // The proof goes first, so that no schedule can name a summary that can't be verified.
+            let may_be_named = !self.save_proof(summary, &proof.private).await;
             submission.version = self.sent.version.fetch_add(1, Relaxed) + 1;
             self.sent.current_in.store(cycle, Relaxed);
             match self.agent.session.submit(submission.clone()).await {
                 Err(error) if is_late(&error) => return pending().await,
                 Ok(()) => break,
-                Err(error) if will_stand(&error) => self.await_leave(error.to_string()).await?,
+                Err(error) if will_stand(&error) => {
+                    let is_spent = |at, own| (at, own) == (cycle, summary) && !may_be_named;
+                    store.remove_proofs(is_spent).await;
+                    self.await_leave(error.to_string()).await?;
+                }
                 outcome => drop(survive(outcome)?),
             }
             sleep(RETRY).await;
@@ -262,8 +277,32 @@ impl<S: Site> Work<'_, S> {
             quality,
             at: protocol::clock::now(),
         }));
-        store.keep_only_proof(cycle, summary).await;
+        // No schedule yet to be verified can name an earlier one.
+        let archived_before = self.sent.archived_before.load(Relaxed);
+        let is_spent = |at, other| match at == cycle {
+            true => other != summary,
+            false => at < archived_before || !self.agent.site.has_archive(),
+        };
+        store.remove_proofs(is_spent).await;
+        self.agent.site.proofs_removed();
         Ok(())
+    }
+
+    /// Tries until it can. Returns whether it is new.
+    async fn save_proof(&self, summary: Digest, private: &[u8]) -> bool {
+        let Agent { store, site, .. } = self.agent;
+        loop {
+            let saved = store.save_proof(self.task.cycle, summary, private).await;
+            let cause = saved.as_ref().err();
+            site.fault(
+                "proof",
+                cause.map(|it| format!("a proof can't be saved: {it}")),
+            );
+            match saved {
+                Ok(is_new) => return is_new,
+                Err(_) => sleep(RETRY).await,
+            }
+        }
     }
 
     /// Says why the summary was refused, and waits until the registry might think otherwise.

@@ -1,6 +1,7 @@
 //! Everything physical about an area, as its agent sees it. A simulation supplies its own.
 
 use std::collections::BTreeMap;
+use std::io;
 
 use grid::PERIOD;
 use jiff::{SignedDuration, Timestamp};
@@ -177,6 +178,26 @@ pub trait Site: Send + Sync {
         setting: &Setting,
         pass: Option<Pass<Self::Checked>>,
     ) -> impl Future<Output = ()> + Send;
+
+    /// Whether it keeps the proof of each summary that a schedule named.
+    fn has_archive(&self) -> bool {
+        false
+    }
+
+    /// Keeps one for good. After an error it is asked again.
+    fn archive(
+        &self,
+        _cycle: u64,
+        _private: Vec<u8>,
+    ) -> impl Future<Output = io::Result<()>> + Send {
+        async { Ok(()) }
+    }
+
+    /// Whatever only those proofs needed can go too.
+    fn proofs_removed(&self) {}
+
+    /// Says why something can't be saved, or that it can.
+    fn fault(&self, _what: &'static str, _cause: Option<String>) {}
 
     /// Whether [`Site::follow`] has already dealt with the cycle that starts then.
     fn has_followed(&self, start: Timestamp) -> bool;

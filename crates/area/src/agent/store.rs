@@ -1,6 +1,7 @@
-//! What an area keeps on its own disk. It can lose all of it and still answer truthfully, so
-//! nothing is synced: a kill loses nothing, and a checksum shows what a power cut has torn.
+//! What an area keeps on its own disk. It can lose all of it and still answer truthfully. Only proofs
+//! are synced, since nothing could make one again.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -11,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde_bytes::ByteBuf;
 use summary::{Digest, ScheduleId};
 
-const PROOFS: &str = "proofs";
+pub const PROOFS: &str = "proofs";
 const RESULTS: &str = "results";
 /// A day's. The registry has them all.
 const RESULTS_KEPT: usize = 96;
@@ -31,10 +32,41 @@ fn proof_name(cycle: u64, summary: Digest) -> String {
     format!("{cycle:020}-{summary}")
 }
 
+/// The cycle and the digest that name one of its files or their drafts. Other files are not its own.
+fn parse_name(name: &str) -> Option<(u64, Digest)> {
+    let (cycle, digest) = name.trim_end_matches(".draft").split_once('-')?;
+    Some((cycle.parse().ok()?, digest.parse().ok()?))
+}
+
 impl Store {
-    pub async fn save_proof(&self, cycle: u64, summary: Digest, proof: &[u8]) -> io::Result<()> {
+    /// Returns whether it is new.
+    pub async fn save_proof(&self, cycle: u64, summary: Digest, proof: &[u8]) -> io::Result<bool> {
         let path = format!("{PROOFS}/{}", proof_name(cycle, summary));
-        self.save(PROOF, path, ByteBuf::from(proof)).await
+        let proof = ByteBuf::from(proof);
+        offload(&self.0, move |disk| {
+            let is_new = !disk.exists(&path)?;
+            PROOF.save(disk, &path, &proof).map(|()| is_new)
+        })
+        .await
+    }
+
+    /// The cycles that it has proofs for.
+    pub async fn cycles(&self) -> io::Result<BTreeSet<u64>> {
+        let names = offload(&self.0, |disk| disk.list(PROOFS)).await?;
+        Ok(names
+            .iter()
+            .filter_map(|it| Some(parse_name(it)?.0))
+            .collect())
+    }
+
+    /// Unlike [`Self::proof`], this tells a failed read from a proof that is lost or damaged.
+    pub async fn read_proof(&self, cycle: u64, summary: Digest) -> io::Result<Option<Vec<u8>>> {
+        let path = format!("{PROOFS}/{}", proof_name(cycle, summary));
+        offload(&self.0, move |disk| {
+            let proof = disk.read(&path)?;
+            Ok(proof.and_then(|it| PROOF.decode(&path, &it).ok().map(ByteBuf::into_vec)))
+        })
+        .await
     }
 
     pub async fn proof(&self, cycle: u64, summary: Digest) -> Option<Vec<u8>> {
@@ -42,17 +74,16 @@ impl Store {
         self.load(PROOF, path).await.map(ByteBuf::into_vec)
     }
 
-    /// Once a summary is acknowledged, no schedule yet to be verified can name an earlier one.
-    pub async fn keep_only_proof(&self, cycle: u64, summary: Digest) {
-        let kept = proof_name(cycle, summary);
-        self.remove(PROOFS, |names| names.retain(|name| *name != kept))
-            .await;
+    /// Removes those that `is_spent` picks, by cycle and summary.
+    pub async fn remove_proofs(&self, is_spent: impl Fn(u64, Digest) -> bool) {
+        let is_spent = |name: &String| parse_name(name).is_some_and(|it| is_spent(it.0, it.1));
+        self.remove(PROOFS, |names| names.retain(is_spent)).await;
     }
 
     pub async fn remove_old_results(&self) {
-        let cycle = |name: &String| name.split('-').next()?.parse::<u64>().ok();
         self.remove(RESULTS, |names| {
-            names.sort_by_key(cycle);
+            names.retain(|name| parse_name(name).is_some());
+            names.sort_by_key(|name| parse_name(name).map(|it| it.0));
             names.truncate(names.len().saturating_sub(RESULTS_KEPT));
         })
         .await;
@@ -127,14 +158,25 @@ mod tests {
     #[tokio::test]
     async fn only_the_newest_results_are_kept() {
         let store = Store(Arc::new(SimulatedDisk::new(1)));
-        for cycle in 1..=200 {
-            store
-                .0
-                .write(&format!("{RESULTS}/{cycle}-id"), 0, b"")
-                .unwrap();
+        let id = Digest::of(b"");
+        let names = (1..=200).map(|cycle| format!("{cycle}-{id}"));
+        for name in names.chain(["1-notes.txt".into()]) {
+            store.0.write(&format!("{RESULTS}/{name}"), 0, b"").unwrap();
         }
         store.remove_old_results().await;
         let names = store.0.list(RESULTS).unwrap();
-        assert_eq!((names.len(), &*names[0]), (RESULTS_KEPT, "105-id"));
+        assert_eq!(names.len(), RESULTS_KEPT + 1);
+        assert_eq!(names[..2], ["1-notes.txt".into(), format!("105-{id}")]);
+    }
+
+    #[tokio::test]
+    async fn a_saved_proof_outlasts_a_power_cut() {
+        for seed in 0..20 {
+            let (disk, summary) = (Arc::new(SimulatedDisk::new(seed)), Digest::of(b""));
+            let store = Store(disk.clone());
+            store.save_proof(1, summary, b"proof").await.unwrap();
+            let store = Store(Arc::new(disk.after_power_cut()));
+            assert_eq!(store.proof(1, summary).await.unwrap(), b"proof");
+        }
     }
 }

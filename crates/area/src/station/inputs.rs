@@ -2,18 +2,18 @@
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::path::Path;
 use std::sync::Arc;
 
 use grid::table::{Row, Table};
 use grid::{Area, AreaFiles, Conditions, Error, Result};
-use inbox::Files;
+use inbox::{Absence, Files};
 use jiff::Timestamp;
 use summary::Digest;
 
+use super::arrival::Arrivals;
 use super::charge::Charges;
 use super::switches::{Delivered, Switch};
-use crate::Tie;
+use crate::{Config, Tie};
 
 pub const FORECAST: &str = AreaFiles::PROFILES;
 pub const METER: &str = "meter.csv";
@@ -49,17 +49,46 @@ pub struct Reader {
     /// The area that this process's certificate names.
     pub area: String,
     pub ties: Vec<Tie>,
+    pub arrivals: Arrivals,
 }
 
 impl inbox::Reader for Reader {
     type Value = Inputs;
 
-    fn names(&self, folder: &Path) -> Vec<String> {
-        let settings = grid::read_file(&folder.join(AreaFiles::SETTINGS));
-        let network = settings.and_then(|settings| AreaFiles::network_file(&settings));
+    fn names(&self, files: &Files) -> Vec<String> {
+        let settings = files.get(AreaFiles::SETTINGS);
+        let network = settings.and_then(|it| AreaFiles::network_file(&it.bytes).ok());
         let model = [AreaFiles::SETTINGS, AreaFiles::DEVICES, FORECAST];
         let names = model.into_iter().chain(LIVE).map(String::from);
         names.chain(network).collect()
+    }
+
+    fn absence(&self, name: &str) -> Absence {
+        match name {
+            METER | CHARGE | TIE_SWITCHES | SAVED_SWITCHES => Absence::Harmless,
+            SWITCHING | OUTAGES => Absence::Meaningful,
+            _ => Absence::Mistaken,
+        }
+    }
+
+    fn is_misnamed(&self, name: &str, other: &str) -> bool {
+        match name {
+            AreaFiles::DEVICES => AreaFiles::may_hold_devices(other),
+            _ => inbox::is_alike(name, other),
+        }
+    }
+
+    fn admit(
+        &self,
+        name: &str,
+        inputs: &Inputs,
+        previous: Option<&Inputs>,
+    ) -> std::result::Result<(), String> {
+        match (name, previous) {
+            (FORECAST, Some(previous)) => self.arrivals.admit_forecast(inputs, previous),
+            (METER, _) => self.arrivals.admit_meter(inputs, previous),
+            _ => Ok(()),
+        }
     }
 
     fn parse(
@@ -73,6 +102,14 @@ impl inbox::Reader for Reader {
 }
 
 impl Reader {
+    pub fn new(area: &str, config: &Config) -> Self {
+        Self {
+            area: area.into(),
+            ties: config.ties.clone(),
+            arrivals: Arrivals::default(),
+        }
+    }
+
     fn read(&self, files: &Files, previous: Option<(&Files, &Inputs)>) -> Result<Inputs> {
         let (area, digest) = model(files, previous)?;
         if area.settings.id != self.area {
@@ -82,12 +119,7 @@ impl Reader {
             );
             return Err(Error::new(AreaFiles::SETTINGS, "", cause));
         }
-        let meter = keyed(files, METER, &["time", "p_mw", "q_mvar"], |row| {
-            Ok((
-                row.time("time")?,
-                [row.number("p_mw")?, row.number("q_mvar")?],
-            ))
-        })?;
+        let meter = meter(files)?;
         let ids = LazyCell::new(|| HashSet::<_>::from_iter(area.devices.iter().map(|it| &*it.id)));
         let outages = keyed(files, OUTAGES, &["id"], |row| {
             match ids.contains(row.text("id")) {
@@ -162,6 +194,14 @@ impl Reader {
         };
         Ok((switch.tie.clone(), switch))
     }
+}
+
+/// It needs no other file, so the meter counts even while they are bad.
+pub fn meter(files: &Files) -> Result<BTreeMap<Timestamp, [f64; 2]>> {
+    keyed(files, METER, &["time", "p_mw", "q_mvar"], |row| {
+        let exchange = [row.number("p_mw")?, row.number("q_mvar")?];
+        Ok((row.time("time")?, exchange))
+    })
 }
 
 pub fn area_files(files: &Files) -> Result<AreaFiles> {

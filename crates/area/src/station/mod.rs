@@ -1,6 +1,7 @@
 //! A real area: its input folder, its solver and its outputs.
 
 mod aim;
+mod arrival;
 mod charge;
 mod effort;
 mod exit;
@@ -10,6 +11,7 @@ mod meter;
 mod orders;
 mod outputs;
 mod pace;
+mod pages;
 mod rows;
 mod solver;
 mod steering;
@@ -30,13 +32,13 @@ use disk::RealDisk;
 use inbox::Inbox;
 use jiff::Timestamp;
 use ledger::Fallback;
-use summary::{Delivery, Quality};
+use summary::Delivery;
 use tokio::sync::{Notify, oneshot, watch};
 
 use crate::agent::{Files, Input, Pass, Progress, Proof, Rejection, Setting, Site};
 use crate::turns::{Claim, Urgency};
 use crate::{Config, Status};
-pub use exit::stop_early;
+pub use exit::{outputs_folder, stop_early};
 use followed::Followed;
 use orders::Orders;
 use solver::Solver;
@@ -80,14 +82,26 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 impl Station {
     pub fn open(area: &str, config: &Config) -> anyhow::Result<Arc<Self>> {
-        let (area, ties) = (area.to_owned(), config.ties.clone());
+        let reader = inputs::Reader::new(area, config);
+        Self::with(Inbox::open(&config.folder, &config.state, reader), config)
+    }
+
+    /// One that only looks, beside the area's own process.
+    pub fn glance(area: &str, config: &Config, setting: &Setting) -> anyhow::Result<Arc<Self>> {
+        let reader = inputs::Reader::new(area, config);
+        reader.arrivals.note(setting);
+        let inbox = Inbox::glance(&config.folder, Some(&config.state), reader);
+        Self::with(inbox, config)
+    }
+
+    fn with(inbox: Arc<Inbox<inputs::Reader>>, config: &Config) -> anyhow::Result<Arc<Self>> {
         let outputs = exit::outputs_folder(config);
         let state = RealDisk::open(&config.state)?;
         RealDisk::open(&outputs)?;
         let solver = Solver::new(config);
         Ok(Arc::new(Self {
-            area: area.clone(),
-            inbox: Inbox::open(config.folder.clone(), inputs::Reader { area, ties }),
+            area: inbox.reader().area.clone(),
+            inbox,
             status: watch::Sender::new(Status::fresh()),
             instructed: watch::Sender::new(()),
             config: config.clone(),
@@ -173,11 +187,6 @@ impl Site for Arc<Station> {
     }
 
     fn progress(&self, files: Files, progress: Progress) {
-        if matches!(&progress, Progress::Saved(saved) if saved.quality == Quality::Full) {
-            let orders = lock(&self.orders).clone();
-            self.solver
-                .remove_other_pages(orders.as_ref().and_then(|it| it.evidence()));
-        }
         let (saved, uncertified) = match progress {
             Progress::Working => (None, None),
             Progress::Saved(saved) => (Some(saved), None),
@@ -232,6 +241,29 @@ impl Site for Arc<Station> {
         self.stir.notify_one();
     }
 
+    fn has_archive(&self) -> bool {
+        self.config.archive.is_some()
+    }
+
+    async fn archive(&self, cycle: u64, private: Vec<u8>) -> std::io::Result<()> {
+        self.blocking(move |station| {
+            let (area, pages) = (&station.area, &station.solver.pages);
+            (station.config.archive.iter())
+                .try_for_each(|folder| crate::archive::keep(folder, area, cycle, &private, pages))
+        })
+        .await
+    }
+
+    fn proofs_removed(&self) {
+        let solver = self.solver.clone();
+        tokio::task::spawn_blocking(move || solver.packs.remove_unused());
+    }
+
+    fn fault(&self, what: &'static str, cause: Option<String>) {
+        self.status
+            .send_if_modified(|status| status.set_unsaved(what, cause));
+    }
+
     fn has_followed(&self, start: Timestamp) -> bool {
         lock(&self.orders)
             .as_ref()
@@ -249,8 +281,11 @@ impl Site for Arc<Station> {
 
     async fn fallback(&self, setting: &Setting) -> Option<Fallback> {
         let setting = setting.clone();
-        self.blocking(move |station| station.metered(&setting))
-            .await
+        self.blocking(move |station| {
+            station.note_first_cycle(&setting);
+            station.metered(&setting)
+        })
+        .await
     }
 
     fn fallback_refused(&self, cause: Option<String>) {

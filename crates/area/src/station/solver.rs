@@ -1,12 +1,12 @@
 //! Runs the summariser on a thread that can be abandoned, and that yields to more urgent work.
 
-use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use certificate::{Certified, Evidence, Spool};
+use anyhow::ensure;
+use certificate::{Certified, Evidence};
 use jiff::Timestamp;
 use summariser::{Error, Run, Settings, WarmStart};
 use summary::Digest;
@@ -14,6 +14,7 @@ use tokio::sync::oneshot;
 
 use super::effort::Effort;
 use super::pace::{Outlook, Pace, SHORT_RUN};
+use super::pages::{Damaged, Pages};
 use super::study::Case;
 use super::{inputs, lock};
 use crate::Config;
@@ -35,8 +36,9 @@ pub struct Solver {
     /// The folder that evidence is spooled to.
     pub pages: PathBuf,
     pub board: Board,
-    /// The files that the last full summary needs, until the others have been removed.
-    needed: Mutex<Option<BTreeSet<PathBuf>>>,
+    pub packs: Pages,
+    /// The last coarse summary's, which keeps its pages while its proof is on the way to the disk.
+    coarse: Mutex<Option<Evidence>>,
     /// The last full summary, until another is begun, and the last other day that it covered.
     proved: Mutex<Option<(Case, Certified, Digest)>>,
     settings: Settings,
@@ -51,12 +53,6 @@ pub struct Solver {
     per_period: Mutex<Option<Duration>>,
 }
 
-/// The names of the files that hold its pages.
-pub fn page_files(evidence: &Evidence) -> BTreeSet<PathBuf> {
-    let names = evidence.files().filter_map(Path::file_name);
-    names.map(PathBuf::from).collect()
-}
-
 impl Solver {
     pub fn new(config: &Config) -> Self {
         let mut settings = Settings::default();
@@ -65,7 +61,8 @@ impl Solver {
         Self {
             pages: config.state.join(PAGES),
             board: Board::of_this_machine(),
-            needed: Mutex::default(),
+            packs: Pages::new(&config.state),
+            coarse: Mutex::default(),
             proved: Mutex::default(),
             settings,
             threads: config.threads.map(|_| config.threads()),
@@ -75,20 +72,6 @@ impl Solver {
             began: Mutex::default(),
             per_period: Mutex::default(),
         }
-    }
-
-    /// Call once the last full summary is saved, when no schedule can name an earlier one. The
-    /// pages of the schedule being `followed` stay too.
-    pub fn remove_other_pages(&self, followed: Option<&Evidence>) {
-        let Some(mut needed) = lock(&self.needed).take() else {
-            return;
-        };
-        needed.extend(followed.into_iter().flat_map(page_files));
-        let files = self.pages.read_dir().into_iter().flatten().flatten();
-        let others = files.filter(|file| !needed.contains(Path::new(&file.file_name())));
-        // Listed now, since the next run may begin before they are gone.
-        let others: Vec<_> = others.map(|file| file.path()).collect();
-        tokio::task::spawn_blocking(|| others.into_iter().try_for_each(std::fs::remove_file));
     }
 
     pub fn effort(&self, case: &Case) -> Effort {
@@ -120,21 +103,33 @@ impl Solver {
         let (solver, effort) = (self.clone(), self.effort(&case));
         let (sender, receiver) = oneshot::channel();
         *lock(&self.proved) = None;
+        *lock(&self.coarse) = None;
         std::thread::spawn(move || {
             crate::os::work_in_background();
-            let (claim, is_abandoned) = (solver.board.claim(effort.time_left()), || {
-                sender.is_closed()
+            let is_abandoned = || sender.is_closed();
+            let attempt = |coarse| {
+                let claim = solver.board.claim(effort.time_left());
+                let pace = Pace::new(claim, effort, outlook, &is_abandoned);
+                let full = solver.solve(&case, &pace, coarse)?;
+                // Waiting for the disk takes no turn.
+                drop(pace);
+                ensure!(!is_abandoned(), Error::Cancelled);
+                Ok((solver.pack(&full, &case)?, full))
+            };
+            let outcome = attempt(coarse).or_else(|error| match error.is::<Damaged>() {
+                true => {
+                    tracing::warn!("{error}, so every period is proved again");
+                    *lock(&solver.warm) = WarmStart::default();
+                    attempt(None)
+                }
+                false => Err(error),
             });
-            let pace = Pace::new(claim, effort, outlook, &is_abandoned);
-            let outcome = solver
-                .solve(&case, &pace, coarse)
-                .and_then(|full| Ok((solver.pack(&full, &case)?, full, case)));
+            let outcome = outcome.map(|(proof, full)| (proof, full, case));
             sender.send(outcome).ok();
         });
         let crashed = |_| Err(anyhow::anyhow!("the summariser stopped unexpectedly"));
         let outcome = receiver.await.unwrap_or_else(crashed);
         let (proof, full, case) = outcome.map_err(|error| format!("{error:#}"))?;
-        *lock(&self.needed) = Some(page_files(full.evidence()));
         let digest = case.digest;
         *lock(&self.proved) = Some((case, full, digest));
         Ok(proof)
@@ -174,9 +169,10 @@ impl Solver {
         mut coarse: Option<oneshot::Sender<Proof>>,
     ) -> anyhow::Result<Certified> {
         let mut warm = lock(&self.warm);
+        self.packs.remove_unused();
         pace.set_up();
         pace.await_turn()?;
-        let spool = Spool::in_folder(&self.pages).unwrap_or_default();
+        let spool = self.packs.spool();
         let run = Run::resuming(&case.day, spool.clone(), pace, &mut warm)?;
         let full = run.begin_full(&self.settings, &mut warm);
         let is_long = full.open_periods() > SHORT_RUN;
@@ -231,6 +227,7 @@ impl Solver {
             *sender = Some(taken);
             return;
         }
+        *lock(&self.coarse) = coarse.as_ref().ok().map(|it| it.evidence().clone());
         match coarse
             .map_err(Into::into)
             .and_then(|it| self.pack(&it, case))
@@ -242,6 +239,7 @@ impl Solver {
 
     fn pack(&self, certified: &Certified, case: &Case) -> anyhow::Result<Proof> {
         let evidence = certified.evidence().to_index()?;
+        self.packs.secure(certified.evidence())?;
         let inputs = case.snapshot.value.clone().map_err(anyhow::Error::msg)?;
         let proof = archive::proof_digest(inputs.files, &case.conditions, &evidence);
         let summary = certified.encoded().naming(proof);

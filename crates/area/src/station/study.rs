@@ -55,6 +55,7 @@ impl Case {
 impl Station {
     /// The input to certify from. It blocks.
     pub(super) fn study(&self, setting: &Setting) -> Input<Case> {
+        self.note_cycle(setting);
         let snapshot = self.inbox.snapshot();
         let study = || {
             let inputs = self.trusted(&snapshot, setting)?;

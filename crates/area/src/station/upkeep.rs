@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 use super::inputs::{CHARGE, FORECAST, METER};
 use super::{Station, lock};
 use crate::Status;
+use crate::agent::Site;
 
 /// How often ages are checked, and a failed write or call is tried again.
 pub const TICK: Duration = Duration::from_secs(1);
@@ -28,6 +29,15 @@ impl Station {
             never = self.guard_outputs() => never,
             never = self.watch_certificate() => never,
             never = self.write_status() => never,
+            never = self.report_unsaved_inputs() => never,
+        }
+    }
+
+    async fn report_unsaved_inputs(self: &Arc<Self>) -> Infallible {
+        let mut unsaved = self.inbox.unsaved();
+        loop {
+            self.fault("inputs", unsaved.borrow_and_update().clone());
+            unsaved.changed().await.ok();
         }
     }
 
@@ -112,9 +122,8 @@ impl Station {
     }
 
     fn set_fault(&self, fault: Option<String>) {
-        if self.status.borrow().fault != fault {
-            fault.iter().for_each(|fault| tracing::error!("{fault}"));
-            self.status.send_modify(|status| status.fault = fault);
+        let set = |status: &mut Status| status.set_unsaved(crate::status::OUTPUTS, fault);
+        if self.status.send_if_modified(set) {
             self.changes.send_replace(());
         }
     }
@@ -140,8 +149,10 @@ impl Station {
             if written.as_ref() != Some(&status) {
                 let copy = status.clone();
                 let write = self.blocking(move |station| copy.write(&station.config.state));
-                if let Err(error) = write.await {
-                    tracing::warn!(%error, "the status could not be written");
+                let cause = write.await.err();
+                let cause = cause.map(|it| format!("the status can't be written: {it}"));
+                self.fault("status", cause.clone());
+                if cause.is_some() {
                     sleep(TICK).await;
                     continue;
                 }

@@ -9,7 +9,7 @@ use super::aim::Aim;
 use super::orders::Orders;
 use super::{Station, lock};
 use crate::agent::{Rejection, Setting};
-use crate::archive::{self, Private};
+use crate::archive::Private;
 
 /// A schedule that passed, with the outputs that it passed on.
 pub type Passed = (Orders, Aim);
@@ -22,10 +22,10 @@ impl Station {
         delivery: Delivery,
         private: Option<Vec<u8>>,
     ) -> Result<Passed, Rejection> {
-        let cycle = delivery.header.cycle;
-        let evidence = private.map(|bytes| self.unpack(cycle, &bytes)).transpose();
+        let evidence = private.map(|bytes| self.unpack(&bytes)).transpose();
         let evidence = evidence.map_err(|error| Rejection::unverifiable(format!("{error:#}")))?;
         // A file dropped a moment ago is part of the input as it is now.
+        self.note_cycle(setting);
         self.inbox.scan();
         let snapshot = self.inbox.snapshot();
         let case = self.trusted(&snapshot, setting).and_then(|inputs| {
@@ -66,16 +66,11 @@ impl Station {
         Ok((orders, aim))
     }
 
-    /// Archives a named summary's private part, and takes the evidence out of it.
-    fn unpack(&self, cycle: u64, bytes: &[u8]) -> anyhow::Result<Evidence> {
+    /// Takes the evidence out of a summary's private part.
+    fn unpack(&self, bytes: &[u8]) -> anyhow::Result<Evidence> {
         let private = Private::decode("the proof", bytes)?;
-        let evidence = Evidence::from_bytes(&private.evidence, Some(&self.solver.pages))?;
-        if let Some(folder) = &self.config.archive
-            && let Err(error) = archive::keep(folder, cycle, bytes, &evidence)
-        {
-            tracing::warn!(%error, "a proof could not be archived");
-        }
-        Ok(evidence)
+        let pages = Some(&*self.solver.pages);
+        Ok(Evidence::from_bytes(&private.evidence, pages)?)
     }
 }
 

@@ -48,6 +48,11 @@ impl AreaFiles {
     pub const DEVICES: &str = DEVICES;
     pub const PROFILES: &str = PROFILES;
 
+    /// Whether a file of that name may have been meant as `devices.csv`.
+    pub fn may_hold_devices(name: &str) -> bool {
+        name.to_lowercase().starts_with("device")
+    }
+
     /// The name that the settings give to the network file.
     pub fn network_file(settings: &[u8]) -> Result<String> {
         settings::network_file(settings)
@@ -210,7 +215,7 @@ fn read_devices(folder: &Path) -> Result<Option<Vec<u8>>> {
     let mut names = entries
         .flatten()
         .map(|entry| entry.file_name().to_string_lossy().into_owned());
-    match names.find(|name| name.to_lowercase().starts_with("device")) {
+    match names.find(|name| AreaFiles::may_hold_devices(name)) {
         Some(name) => Err(Error::new(
             DEVICES,
             "",

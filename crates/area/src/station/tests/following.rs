@@ -25,6 +25,7 @@ async fn a_pass_is_followed_archived_and_verified_again() {
     let setpoints = rig.read("state/outputs/setpoints.csv");
     assert!(setpoints.contains("12:15:00Z,-2"));
     assert_near(&given(&rig, "devices.csv"), &[2.5; 2]);
+    rig.station.archive(1, proof.private.clone()).await.unwrap();
     // The archive needs nothing from the area's state, and may be moved.
     let moved = tempfile::tempdir().unwrap();
     fs::rename(rig.folder.path().join("archive"), moved.path().join("old")).unwrap();
@@ -48,15 +49,9 @@ async fn a_pass_is_followed_archived_and_verified_again() {
 
     // Saving the next summary must not take the followed one's pages with it.
     rig.station.summarise(&next, None).await.unwrap();
-    let stray = rig.station.solver.pages.join("stray");
+    let stray = rig.station.solver.pages.join("pages-000000000000");
     fs::write(&stray, "").unwrap();
-    let saved = crate::Saved {
-        version: 2,
-        cycle: 2,
-        quality: Quality::Full,
-        at: start(),
-    };
-    rig.station.progress(input.files, Progress::Saved(saved));
+    rig.station.proofs_removed();
     while stray.exists() {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }

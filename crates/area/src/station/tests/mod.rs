@@ -2,6 +2,8 @@
 
 mod coarse;
 mod following;
+mod in_force;
+mod proofs;
 mod readings;
 
 use std::cell::Cell;
@@ -11,7 +13,7 @@ use std::time::{Duration, SystemTime};
 use grid::{AreaFiles, PERIOD};
 use ledger::{Verdict, Verification};
 use protocol::{Connection, Credentials};
-use summary::{Basis, Costs, Digest, FallbackReason, Header, Part, Schedule};
+use summary::{Basis, Costs, Digest, FallbackReason, Header, Part, Quality, Schedule};
 use tempfile::TempDir;
 
 use super::*;
@@ -123,6 +125,7 @@ impl Rig {
     }
 
     fn restart(&mut self) {
+        self.station.inbox.sync().ok();
         self.station = Station::open("a", &self.station.config).unwrap();
     }
 

@@ -129,19 +129,28 @@ fn a_wrong_meter_row_is_refused_and_the_next_right_one_wins() {
     let metered = |rows: &str| {
         rig.put("meter.csv", &format!("time,p_mw,q_mvar\n{rows}"));
         let fallback = rig.station.metered(&setting(0)).map(|it| it.base[0]);
-        (
-            fallback,
-            rig.status().refused.remove("meter.csv").unwrap_or_default(),
-        )
+        let refused = rig
+            .station
+            .inbox
+            .snapshot()
+            .refused
+            .get("meter.csv")
+            .cloned();
+        (fallback, refused.unwrap_or_default())
     };
     let wrong = [
         ("2072-06-01T11:55:00Z,1,0", "in the future"),
         ("2007-06-01T11:55:00Z,1,0", "over 2 hours"),
         ("2027-06-01T11:56:00Z,-1500,0", "is it in kW?"),
     ];
+    rig.digest().unwrap();
+    metered("2027-06-01T11:55:00Z,-1.4,0");
     for (row, cause) in wrong {
         let (fallback, refused) = metered(row);
-        assert!(fallback.is_none() && refused.contains(cause), "{refused}");
+        assert!(
+            fallback == Some(-1.4) && refused.contains(cause),
+            "{refused}"
+        );
         assert_eq!(
             metered("2027-06-01T11:56:00Z,-1.4,0"),
             (Some(-1.4), "".into())

@@ -1,0 +1,123 @@
+//! The checks that a forecast or a meter's file must pass to displace the last good one. They depend
+//! on the cycle, so a file that fails them is judged again when that moves.
+
+use std::sync::Mutex;
+
+use grid::{Forecast, PERIOD};
+use jiff::{Timestamp, TimestampRound, Unit};
+use protocol::clock::now;
+
+use super::charge::LONGEST_PROJECTION;
+use super::inputs::{FORECAST, Inputs, METER};
+use super::{Station, lock};
+use crate::agent::Setting;
+
+/// What an exchange schedules, unless the registry says otherwise.
+const USUAL_PERIODS: usize = 96;
+
+#[derive(Default)]
+pub struct Arrivals {
+    /// The start and the periods of the latest cycle heard of.
+    cycle: Mutex<Option<(Timestamp, usize)>>,
+    /// The most that the area could exchange, when that was last worked out.
+    most_mw: Mutex<f64>,
+}
+
+impl Station {
+    /// It blocks.
+    pub(super) fn note_cycle(&self, setting: &Setting) {
+        if self.inbox.reader().arrivals.note(setting) {
+            self.inbox.judge_again();
+        }
+    }
+
+    /// The open cycle may be ahead of one that has yet to be verified, with its own forecast.
+    pub(super) fn note_first_cycle(&self, setting: &Setting) {
+        let is_first = lock(&self.inbox.reader().arrivals.cycle).is_none();
+        if is_first {
+            self.note_cycle(setting);
+        }
+    }
+}
+
+impl Arrivals {
+    /// Returns whether that is news.
+    pub fn note(&self, setting: &Setting) -> bool {
+        let mut cycle = lock(&self.cycle);
+        let is_news = cycle.is_none_or(|(start, periods)| {
+            setting.start > start || setting.start == start && setting.periods != periods
+        });
+        if is_news {
+            *cycle = Some((setting.start, setting.periods));
+        }
+        is_news
+    }
+
+    /// It must have the cycle's periods, or as many of them as the forecast in force has.
+    pub fn admit_forecast(&self, inputs: &Inputs, previous: &Inputs) -> Result<(), String> {
+        let (new, old) = (&inputs.area.forecast, &previous.area.forecast);
+        let cycle = *lock(&self.cycle);
+        let (start, periods) = cycle.unwrap_or((Timestamp::MIN, USUAL_PERIODS));
+        // An area that is cut off, or has just started, knows only an old cycle or none.
+        let next = TimestampRound::new().smallest(Unit::Minute).increment(15);
+        let next = (now() + PERIOD / 2).round(next).unwrap_or(start);
+        let fits_clock = |first| start + PERIOD < now() && new.rows(first, periods).is_ok();
+        let spans_old = new.rows(old.start, old.periods).is_ok();
+        if spans_old || fits_clock(next) || fits_clock(next + PERIOD) {
+            return Ok(());
+        }
+        if cycle.is_none() {
+            return Err(format!(
+                "{FORECAST}: it doesn't cover the day ahead, and the cycle is not yet known"
+            ));
+        }
+        match covered(new, start) >= covered(old, start).clamp(1, periods.max(1)) {
+            true => Ok(()),
+            false => (new.rows(start, periods).map(drop)).map_err(|error| error.to_string()),
+        }
+    }
+
+    /// It must have a reading that can be declared.
+    pub fn admit_meter(&self, inputs: &Inputs, previous: Option<&Inputs>) -> Result<(), String> {
+        let Some(last) = inputs.meter.keys().next_back() else {
+            return Err(format!("{METER} has no reading"));
+        };
+        let start = match *lock(&self.cycle) {
+            Some((start, _)) => start,
+            // It displaces nothing, and is judged again before it is declared.
+            None if previous.is_none_or(|it| it.meter.is_empty()) => return Ok(()),
+            None => now(),
+        };
+        // The clock matters only while cycles are held up.
+        let reading = inputs
+            .meter
+            .range(..=(start + PERIOD).max(now()))
+            .next_back();
+        let (&time, &[p, q]) =
+            reading.ok_or_else(|| format!("{METER}: a reading is dated {last}, in the future"))?;
+        if start.duration_since(time) > LONGEST_PROJECTION {
+            return Err(format!(
+                "{METER}: the last reading is from {time}, over 2 hours before the first period"
+            ));
+        }
+        let mut most_mw = lock(&self.most_mw);
+        if p.abs().max(q.abs()) > *most_mw {
+            // A network that has no limits to work out is no fault of the meter's.
+            let Ok(limits) = crate::limits(&inputs.area) else {
+                return Ok(());
+            };
+            *most_mw = limits.p_mw[1];
+        }
+        if p.abs().max(q.abs()) > *most_mw {
+            return Err(format!(
+                "{METER}: {p} MW and {q} Mvar is far beyond this area's devices: is it in kW?"
+            ));
+        }
+        Ok(())
+    }
+}
+
+/// How many periods it has from `start` on.
+fn covered(forecast: &Forecast, start: Timestamp) -> usize {
+    (forecast.rows(start, 1)).map_or(0, |rows| forecast.periods - rows.start)
+}

@@ -1,0 +1,79 @@
+//! Which files are in force, after bad ones and restarts.
+
+use super::*;
+
+#[test]
+fn a_restart_after_any_refused_file_finds_the_same_inputs_in_force() {
+    let meter = |row| format!("time,p_mw,q_mvar\n{row}");
+    let tomorrow = forecast([1.0; 20]).replace("06-01", "06-02");
+    // With whether the area can still certify.
+    let bad = [
+        ("profiles.csv", "time,sun\n2027-06-01T12:0".into(), true),
+        ("profiles.csv", forecast([1.0]), true),
+        ("profiles.csv", tomorrow, true),
+        ("meter.csv", meter(""), true),
+        ("meter.csv", meter("2027-06-01T11:56:00Z,-1500,0"), true),
+        ("meter.csv", meter("2072-06-01T11:56:00Z,-1,0"), true),
+        ("meter.csv", meter("2007-06-01T11:56:00Z,-1,0"), true),
+        ("charge.csv", "time,i".into(), true),
+        ("area.toml", String::new(), false),
+        ("network.m", "\0\0\0".into(), false),
+        ("devices.csv", format!("{DEVICES}\noops"), false),
+        ("outages.csv", "id\nfram".into(), false),
+        ("switching.csv", "branch,closed\n9,0".into(), false),
+    ];
+    for (name, text, lasts) in bad {
+        let mut rig = Rig::with_readings();
+        rig.put("outages.csv", "id\nfarm");
+        let (digest, before) = (rig.digest().unwrap(), rig.station.inbox.snapshot());
+        let sent = rig.station.inbox.deliver(name, text.as_bytes());
+        assert!(sent.is_err(), "{name}: {text}");
+        rig.put(name, &text);
+        for _ in 0..2 {
+            assert_eq!(rig.digest().ok(), lasts.then_some(digest), "{name}: {text}");
+            let snapshot = rig.station.inbox.snapshot();
+            assert!(snapshot.refused.contains_key(name), "{name}: {text}");
+            // Their times too, so that no age is refreshed.
+            assert_eq!(snapshot.files, before.files, "{name}: {text}");
+            assert_eq!(rig.station.metered(&setting(0)).unwrap().base[0], -1.5);
+            rig.restart();
+        }
+    }
+}
+
+#[test]
+fn a_forecast_that_came_early_is_taken_when_its_cycle_does() {
+    let rig = Rig::with_readings();
+    rig.digest().unwrap();
+    let later = forecast([0.5; 20]).replace(&format!("{},0.5\n", start()), "");
+    rig.put("profiles.csv", &later);
+    assert!(!rig.station.inbox.snapshot().refused.is_empty());
+    let case = rig.station.study(&setting(1)).study.unwrap().day;
+    assert_eq!(case.area.forecast.start, start() + PERIOD);
+}
+
+#[test]
+fn a_list_that_is_misnamed_or_gone_leaves_nothing_to_certify() {
+    for (name, other, is_known_anew) in [
+        ("devices.csv", "Devices.csv", true),
+        ("devices.csv", "elsewhere", false),
+        ("outages.csv", "Outage.csv.txt", true),
+    ] {
+        let mut rig = Rig::with_readings();
+        rig.put("outages.csv", "id");
+        let path = |name| rig.folder.path().join(name);
+        fs::rename(path(name), path(other)).unwrap();
+        rig.station.inbox.scan();
+        for _ in 0..2 {
+            assert!(rig.digest().unwrap_err().starts_with(name));
+            rig.restart();
+        }
+        let mut config = rig.station.config.clone();
+        config.state = rig.folder.path().join("new state");
+        let study = Station::open("a", &config)
+            .unwrap()
+            .study(&setting(0))
+            .study;
+        assert_eq!(study.is_err(), is_known_anew);
+    }
+}

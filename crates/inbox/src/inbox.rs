@@ -1,0 +1,290 @@
+//! Keeping the right files in force, and noticing when that can't be done.
+
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::thread;
+use std::time::{Duration, SystemTime};
+
+use disk::RealDisk;
+use tokio::sync::watch;
+
+use crate::bell::Bell;
+use crate::folder::{Folder, Found, STANDING};
+use crate::saved::Saved;
+use crate::{File, Files, Reader, Snapshot, judge};
+
+/// How often every file is looked at regardless, in case one was written in place or over a network.
+const POLL: Duration = Duration::from_millis(400);
+/// After this many polls with no look at the folder finished, its files are no longer trusted.
+const STUCK_AFTER: u32 = 25;
+/// After this many, only a new process may help.
+const LOST_AFTER: u32 = 60 * STUCK_AFTER;
+/// Stands for every file, among those that are refused.
+const WHOLE_FOLDER: &str = "folder";
+
+pub struct Inbox<R: Reader> {
+    path: PathBuf,
+    reader: R,
+    /// The folder, and what was last judged of it. Held for a whole scan or delivery.
+    scanned: Mutex<(Folder, Option<Found>)>,
+    scans: AtomicU64,
+    /// Whether refused files are to be judged again, though they have not changed.
+    is_in_doubt: AtomicBool,
+    snapshots: watch::Sender<Arc<Snapshot<R::Value>>>,
+    saved: Mutex<Option<Saved>>,
+    unsaved: watch::Sender<Option<String>>,
+    /// Wakes the thread that saves. A slow disk must not keep a file out of force.
+    save_soon: mpsc::SyncSender<()>,
+    failure: watch::Sender<Option<String>>,
+}
+
+/// What these locks guard is checked against the disk at each use, so a panic spoils nothing.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl<R: Reader> Inbox<R> {
+    /// Starts from the files saved in `state`, and watches the folder until the inbox is dropped.
+    pub fn open(folder: &Path, state: &Path, reader: R) -> Arc<Self> {
+        let (inbox, calls) = Self::new(folder, Some(state), reader);
+        let [watching, saving, guarding] = [(); 3].map(|()| Arc::downgrade(&inbox));
+        let folder = folder.to_owned();
+        let workers = [
+            thread::spawn(move || Self::watch(&watching, &folder)),
+            thread::spawn(move || Self::keep_saved(&saving, &calls)),
+        ];
+        thread::spawn(move || Self::guard(&guarding, &workers));
+        inbox.scan();
+        inbox
+    }
+
+    /// What a role with that folder and `state` would have in force. It writes and watches nothing.
+    pub fn glance(folder: &Path, state: Option<&Path>, reader: R) -> Arc<Self> {
+        let (inbox, _) = Self::new(folder, state, reader);
+        lock(&inbox.saved).take();
+        inbox.take_in(&mut lock(&inbox.scanned));
+        inbox
+    }
+
+    fn new(folder: &Path, state: Option<&Path>, reader: R) -> (Arc<Self>, mpsc::Receiver<()>) {
+        let mut saved = state.map(|state| Saved::new(folder, state));
+        let files = saved.as_mut().and_then(Saved::load);
+        let value = match &files {
+            Some(files) => judge::parse(&reader, files, None)
+                .inspect_err(|cause| tracing::warn!(cause, "the saved inputs no longer fit")),
+            None => Err(format!("{} has not been read", folder.display())),
+        };
+        let first = Snapshot {
+            files: files.unwrap_or_default(),
+            value: value.map(Arc::new),
+            refused: Default::default(),
+        };
+        let (save_soon, calls) = mpsc::sync_channel(1);
+        let inbox = Self {
+            path: folder.into(),
+            reader,
+            scanned: Mutex::new((Folder::new(folder.into()), None)),
+            scans: 0.into(),
+            is_in_doubt: false.into(),
+            snapshots: watch::Sender::new(first.into()),
+            saved: saved.into(),
+            unsaved: watch::Sender::new(None),
+            save_soon,
+            failure: watch::Sender::new(None),
+        };
+        (inbox.into(), calls)
+    }
+
+    fn watch(inbox: &Weak<Self>, folder: &Path) {
+        let bell = Bell::on(folder);
+        while let Some(inbox) = inbox.upgrade() {
+            let mut scanned = lock(&inbox.scanned);
+            inbox.take_in(&mut scanned);
+            let is_unsettled = scanned.0.is_unsettled();
+            drop(scanned);
+            drop(inbox);
+            bell.wait(if is_unsettled { STANDING } else { POLL });
+        }
+    }
+
+    /// It also tries again after a failure, and notices a copy that has been removed.
+    fn keep_saved(inbox: &Weak<Self>, calls: &mpsc::Receiver<()>) {
+        while calls.recv_timeout(5 * POLL) != Err(RecvTimeoutError::Disconnected)
+            && let Some(inbox) = inbox.upgrade()
+        {
+            inbox.sync().ok();
+        }
+    }
+
+    /// It counts its own polls, so a process that was paused doesn't take itself for stuck.
+    fn guard(inbox: &Weak<Self>, workers: &[thread::JoinHandle<()>]) {
+        let (mut seen, mut polls) = (0, 0);
+        while let Some(inbox) = inbox.upgrade() {
+            let scans = inbox.scans.load(SeqCst);
+            (seen, polls) = (scans, if scans == seen { polls + 1 } else { 0 });
+            let (folder, waited) = (inbox.path.display(), (POLL * polls).as_secs());
+            let stuck = || format!("reading {folder} has taken over {waited} s");
+            if polls == STUCK_AFTER {
+                tracing::error!("{}", stuck());
+                inbox.snapshots.send_modify(|snapshot| {
+                    let mut refused = snapshot.refused.clone();
+                    refused.insert(WHOLE_FOLDER.into(), stuck());
+                    *snapshot = Arc::new(Snapshot {
+                        files: snapshot.files.clone(),
+                        value: snapshot.value.clone(),
+                        refused,
+                    });
+                });
+            } else if polls == LOST_AFTER {
+                inbox.failure.send_replace(Some(stuck()));
+            } else if workers.iter().any(|it| it.is_finished()) {
+                let cause = format!("a thread that watches {folder} has crashed");
+                inbox.failure.send_replace(Some(cause));
+            }
+            drop(inbox);
+            thread::sleep(POLL);
+        }
+    }
+
+    pub fn reader(&self) -> &R {
+        &self.reader
+    }
+
+    pub fn snapshot(&self) -> Arc<Snapshot<R::Value>> {
+        self.snapshots.borrow().clone()
+    }
+
+    pub fn subscribe(&self) -> watch::Receiver<Arc<Snapshot<R::Value>>> {
+        self.snapshots.subscribe()
+    }
+
+    /// Why the files in force would not outlast a restart.
+    pub fn unsaved(&self) -> watch::Receiver<Option<String>> {
+        self.unsaved.subscribe()
+    }
+
+    /// Returns, with the cause, only once no more input will be noticed. The process must then end.
+    pub async fn failed(&self) -> String {
+        let mut failure = self.failure.subscribe();
+        let cause = failure.wait_for(Option::is_some).await;
+        cause.ok().and_then(|it| it.clone()).unwrap_or_default()
+    }
+
+    /// Returns once the files in force would outlast a power cut. It blocks.
+    pub fn sync(&self) -> Result<(), String> {
+        let (mut saved, snapshot) = (lock(&self.saved), self.snapshot());
+        let (Some(saved), Some((files, _))) = (saved.as_mut(), snapshot.in_force()) else {
+            return Ok(());
+        };
+        let outcome = (saved.save(files))
+            .map_err(|error| format!("the inputs in force can't be saved: {error}"));
+        let cause = outcome.clone().err();
+        self.unsaved.send_if_modified(|before| {
+            if let (None, Some(cause)) = (&before, &cause) {
+                tracing::error!("{cause}");
+            }
+            std::mem::replace(before, cause.clone()) != cause
+        });
+        outcome
+    }
+
+    /// Returns once a file is valid, in the folder and in force. After an error, nothing has
+    /// changed. It blocks.
+    pub fn deliver(&self, name: &str, bytes: &[u8]) -> Result<(), String> {
+        if let Some(cause) = self.snapshot().refused.get(WHOLE_FOLDER) {
+            return Err(cause.clone());
+        }
+        let mut scanned = lock(&self.scanned);
+        self.take_in(&mut scanned);
+        let (old, mut found) = (self.snapshot(), scanned.1.clone().unwrap_or_default());
+        let mut names = [&old.files, &found.files]
+            .map(|it| self.reader.names(it))
+            .concat();
+        if !names.iter().any(|it| it == name) {
+            names.sort();
+            names.dedup();
+            return Err(format!("the inputs are {}", names.join(", ")));
+        }
+        let file = File {
+            bytes: bytes.into(),
+            delivered: SystemTime::now(),
+        };
+        found.files.insert(name.into(), file.clone());
+        found.unreadable.remove(name);
+        let mut new = judge::accept(&self.reader, &found, |it| it == name, &old);
+        new.value.clone()?;
+        if let Some(cause) = new.refused.get(name) {
+            return Err(cause.clone());
+        }
+        // Making the folder again would hide that it is out of reach.
+        let written = (self.path.metadata())
+            .and_then(|_| RealDisk::open(&self.path))
+            .and_then(|folder| disk::replace(&folder, name, bytes));
+        written.map_err(|error| format!("it could not be saved: {error}"))?;
+        // The next scan must find the very file that was judged, with the time that it has on disk.
+        let written = scanned.0.look(&self.reader, &old.files).files.remove(name);
+        if let Some(written) = written.filter(|it| it.bytes == file.bytes) {
+            found.files.insert(name.into(), written.clone());
+            new.files.insert(name.into(), written);
+        }
+        scanned.1 = Some(found);
+        self.snapshots.send_replace(new.into());
+        drop(scanned);
+        // It is synced in the folder, so it outlasts a restart even if this fails.
+        self.sync().ok();
+        Ok(())
+    }
+
+    /// Takes in whatever has changed since the last scan. It blocks, unless the folder is stuck.
+    pub fn scan(self: &Arc<Self>) {
+        let (inbox, (scanning, ended)) = (self.clone(), mpsc::channel::<()>());
+        let is_stuck = || self.snapshot().refused.contains_key(WHOLE_FOLDER);
+        if !is_stuck() {
+            thread::spawn(move || {
+                inbox.take_in(&mut lock(&inbox.scanned));
+                drop((inbox, scanning));
+            });
+            while ended.recv_timeout(POLL) == Err(RecvTimeoutError::Timeout) && !is_stuck() {}
+        }
+    }
+
+    /// Call when [`Reader::admit`] may have changed its mind. It blocks.
+    pub fn judge_again(self: &Arc<Self>) {
+        self.is_in_doubt.store(true, SeqCst);
+        if !self.snapshot().refused.is_empty() {
+            self.scan();
+        }
+    }
+
+    fn take_in(&self, (folder, judged): &mut (Folder, Option<Found>)) {
+        let (old, none) = (self.snapshot(), Files::new());
+        let in_force = old.in_force().map_or(&none, |(files, _)| files);
+        let found = folder.look(&self.reader, in_force);
+        let is_in_doubt = self.is_in_doubt.swap(false, SeqCst) && !old.refused.is_empty();
+        if is_in_doubt || judged.as_ref() != Some(&found) || old.refused.contains_key(WHOLE_FOLDER)
+        {
+            let before = judged.take().unwrap_or_default().files;
+            let is_fresh = |name: &str| before.get(name) != found.files.get(name);
+            let new = judge::accept(&self.reader, &found, is_fresh, &old);
+            for (name, cause) in &new.refused {
+                if is_fresh(name) || old.refused.get(name) != Some(cause) {
+                    tracing::warn!(file = name, cause, "an input was refused");
+                }
+            }
+            for name in in_force.keys().filter(|it| !new.files.contains_key(*it)) {
+                if self.reader.absence(name) == crate::Absence::Meaningful {
+                    tracing::warn!(
+                        file = name,
+                        "an input was removed, and is no longer in force"
+                    );
+                }
+            }
+            *judged = Some(found);
+            self.snapshots.send_replace(new.into());
+            self.save_soon.try_send(()).ok();
+        }
+        self.scans.fetch_add(1, SeqCst);
+    }
+}
