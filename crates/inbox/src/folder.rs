@@ -74,8 +74,14 @@ impl Folder {
         self.entries.values().any(|it| it.unfinished.is_some())
     }
 
-    /// Reads what has changed, and whatever could not be read before.
-    pub fn look(&mut self, reader: &impl Reader, in_force: &Files) -> Found {
+    /// Reads what has changed, and whatever could not be read before. A file that has been `sent`
+    /// stands in for the folder's.
+    pub fn look(
+        &mut self,
+        reader: &impl Reader,
+        in_force: &Files,
+        sent: Option<(&str, &File)>,
+    ) -> Found {
         let listing = self.list();
         let (mut found, mut missing) = (Found::default(), Vec::new());
         let mut names = BTreeSet::new();
@@ -83,6 +89,10 @@ impl Folder {
         for _ in 0..2 {
             for name in reader.names(&found.files) {
                 if !names.insert(name.clone()) {
+                    continue;
+                }
+                if let Some((_, file)) = sent.filter(|it| it.0 == name) {
+                    found.files.insert(name, file.clone());
                     continue;
                 }
                 let entry = self.entries.entry(name.clone()).or_default();
@@ -97,7 +107,7 @@ impl Folder {
                 }
             }
         }
-        self.entries.retain(|name, _| names.contains(name));
+        (self.entries).retain(|name, _| names.contains(name) || sent.is_some());
         if let Ok((identity, others)) = listing {
             let is_same = self.identity.replace(identity) == Some(identity);
             let others = Vec::from_iter(others.iter().filter(|it| !names.contains(*it)));

@@ -198,7 +198,7 @@ impl<R: Reader> Inbox<R> {
         }
         let mut scanned = lock(&self.scanned);
         self.take_in(&mut scanned);
-        let (old, mut found) = (self.snapshot(), scanned.1.clone().unwrap_or_default());
+        let (old, found) = (self.snapshot(), scanned.1.clone().unwrap_or_default());
         let mut names = [&old.files, &found.files]
             .map(|it| self.reader.names(it))
             .concat();
@@ -211,8 +211,9 @@ impl<R: Reader> Inbox<R> {
             bytes: bytes.into(),
             delivered: SystemTime::now(),
         };
-        found.files.insert(name.into(), file.clone());
-        found.unreadable.remove(name);
+        // It may name other files than the one that it replaces does.
+        let in_force = old.in_force().map(|it| it.0.clone()).unwrap_or_default();
+        let mut found = scanned.0.look(&self.reader, &in_force, Some((name, &file)));
         let mut new = judge::accept(&self.reader, &found, |it| it == name, &old);
         new.value.clone()?;
         if let Some(cause) = new.refused.get(name) {
@@ -224,7 +225,11 @@ impl<R: Reader> Inbox<R> {
             .and_then(|folder| disk::replace(&folder, name, bytes));
         written.map_err(|error| format!("it could not be saved: {error}"))?;
         // The next scan must find the very file that was judged, with the time that it has on disk.
-        let written = scanned.0.look(&self.reader, &old.files).files.remove(name);
+        let written = scanned
+            .0
+            .look(&self.reader, &in_force, None)
+            .files
+            .remove(name);
         if let Some(written) = written.filter(|it| it.bytes == file.bytes) {
             found.files.insert(name.into(), written.clone());
             new.files.insert(name.into(), written);
@@ -261,7 +266,7 @@ impl<R: Reader> Inbox<R> {
     fn take_in(&self, (folder, judged): &mut (Folder, Option<Found>)) {
         let (old, none) = (self.snapshot(), Files::new());
         let in_force = old.in_force().map_or(&none, |(files, _)| files);
-        let found = folder.look(&self.reader, in_force);
+        let found = folder.look(&self.reader, in_force, None);
         let is_in_doubt = self.is_in_doubt.swap(false, SeqCst) && !old.refused.is_empty();
         if is_in_doubt || judged.as_ref() != Some(&found) || old.refused.contains_key(WHOLE_FOLDER)
         {

@@ -20,6 +20,9 @@ use crate::Saved;
 /// How long a summary that was refused for what it is waits before it is offered again.
 const REFUSED_FOR: Duration = Duration::from_mins(1);
 
+/// How long a withdrawal may go unanswered before the area's own status says so.
+const CUT_OFF_AFTER: Duration = Duration::from_secs(5);
+
 /// One question put to the area. Any difference calls for a new summary.
 #[derive(Clone, PartialEq)]
 struct Task {
@@ -223,8 +226,20 @@ impl<S: Site> Work<'_, S> {
 
     async fn withdraw(&self, uncertified: bool, cause: &str) -> Result<(), Error> {
         let withdraw = || self.agent.session.withdraw(uncertified, cause);
-        while survive(persist(withdraw).await)?.is_none() {
-            sleep(RETRY).await;
+        let mut withdrawn = pin!(async {
+            while survive(persist(withdraw).await)?.is_none() {
+                sleep(RETRY).await;
+            }
+            Ok::<_, Error>(())
+        });
+        match timeout(CUT_OFF_AFTER, &mut withdrawn).await {
+            Ok(done) => done?,
+            Err(_) => {
+                let cause = format!("{cause}, and it has not reached the registry");
+                self.tell(Progress::Uncertified(cause));
+                withdrawn.await?;
+                self.tell(Progress::Working);
+            }
         }
         self.sent.current_in.store(0, Relaxed);
         Ok(())

@@ -3,7 +3,7 @@
 
 use std::sync::Mutex;
 
-use grid::{Forecast, PERIOD};
+use grid::{Forecast, PERIOD, Profile};
 use jiff::{Timestamp, TimestampRound, Unit};
 use protocol::clock::now;
 
@@ -56,6 +56,14 @@ impl Arrivals {
     /// It must have the cycle's periods, or as many of them as the forecast in force has.
     pub fn admit_forecast(&self, inputs: &Inputs, previous: &Inputs) -> Result<(), String> {
         let (new, old) = (&inputs.area.forecast, &previous.area.forecast);
+        // Loads with no such column stay flat, which a feed that has renamed it doesn't mean.
+        let has_load = |it: &Forecast| it.series("load", it.start, 1) != Ok(None);
+        let mut devices = inputs.area.devices.iter();
+        if has_load(old) && !has_load(new) && devices.any(|it| it.profile == Profile::Load) {
+            return Err(format!(
+                "{FORECAST}: it has no column load, which the network's loads follow"
+            ));
+        }
         let cycle = *lock(&self.cycle);
         let (start, periods) = cycle.unwrap_or((Timestamp::MIN, USUAL_PERIODS));
         // An area that is cut off, or has just started, knows only an old cycle or none.

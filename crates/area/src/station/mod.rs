@@ -230,7 +230,12 @@ impl Site for Arc<Station> {
             }
         };
         self.note_ties(setting);
+        let next = Setting {
+            start: setting.start + grid::PERIOD,
+            ..setting.clone()
+        };
         self.blocking(move |station| {
+            station.note_cycle(&next);
             station.take_orders(orders, aim);
             // The guard meets any error again, and reports it.
             station.steer().ok();

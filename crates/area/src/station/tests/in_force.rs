@@ -77,3 +77,26 @@ fn a_list_that_is_misnamed_or_gone_leaves_nothing_to_certify() {
         assert_eq!(study.is_err(), is_known_anew);
     }
 }
+
+#[test]
+fn a_forecast_cannot_lose_the_column_that_the_loads_follow() {
+    let rig = Rig::with_readings();
+    let with_load = forecast([1.0; 20]).replace('\n', ",1.4\n");
+    let send = |column| {
+        let text = with_load.replacen("1.4", column, 1);
+        rig.station.inbox.deliver("profiles.csv", text.as_bytes())
+    };
+    assert_eq!(send("load"), Ok(()));
+    assert!(send("load_pu").unwrap_err().contains("no column load"));
+}
+
+#[test]
+fn settings_that_are_sent_may_name_another_network() {
+    let rig = Rig::with_readings();
+    let before = rig.digest().unwrap();
+    rig.put("winter.m", &NETWORK.replace("1 0.5 0", "1 0.7 0"));
+    let settings = rig.read("area.toml").replace("network.m", "winter.m");
+    let sent = rig.station.inbox.deliver("area.toml", settings.as_bytes());
+    assert_eq!(sent, Ok(()));
+    assert_ne!(rig.digest().unwrap(), before);
+}
