@@ -30,9 +30,13 @@ pub fn limits(area: &Area) -> anyhow::Result<Limits> {
     const LOSSES: f64 = 1.5;
     const GROWTH: f64 = 2.0;
     let network = area.day(&Conditions::new(area.forecast.start, 1))?.network;
-    let of_branches = network.branches.iter().flat_map(|branch| branch.shunts);
-    let shunts = network.buses.iter().map(|bus| bus.shunt).chain(of_branches);
-    let mut mva = network.base_mva * shunts.map(|shunt| shunt.norm()).sum::<f64>();
+    // Those that only shape a substation's limits cancel at their bus.
+    let mut shunts: Vec<_> = network.buses.iter().map(|bus| bus.shunt).collect();
+    for branch in &network.branches {
+        shunts[branch.from] += branch.shunts[0];
+        shunts[branch.to] += branch.shunts[1];
+    }
+    let mut mva = network.base_mva * shunts.iter().map(|shunt| shunt.norm()).sum::<f64>();
     let mut peaks = HashMap::new();
     for device in area.devices.iter() {
         let profile = &device.profile;

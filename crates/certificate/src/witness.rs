@@ -99,11 +99,10 @@ pub struct Ranges {
 pub fn power_range(day: &Day, period: &Period, index: usize) -> [f64; 2] {
     let device = &day.devices[index];
     let (low, high) = (period.p_min[index], period.p_max[index]);
-    let least_q = device.q_min.max(0.0) + device.q_max.min(0.0);
-    if least_q == 0.0 {
+    if (device.q_min..=device.q_max).contains(&0.0) {
         return [low, high];
     }
-    let most = (device.s_max.powi(2) - least_q.powi(2)).max(0.0).sqrt();
+    let most = device.most_active();
     [low.clamp(-most, most), high.clamp(-most, most)]
 }
 

@@ -59,6 +59,11 @@ pub struct Flexible {
     pub(crate) limit_profile: usize,
     pub p_min: f64,
     pub p_max: f64,
+    /// The column that scales its planned reactive power.
+    pub(crate) q_profile: Option<usize>,
+    /// Earlier editions let a CHP plant's least output override its limit, and took that as a share
+    /// of what its apparent power allows.
+    pub(crate) keeps_its_limit: bool,
 }
 
 /// A fixed injection.
@@ -68,6 +73,8 @@ pub(crate) struct Load {
     pub power: Complex,
     /// The columns that scale its P and its Q.
     pub profiles: [usize; 2],
+    /// Whether the solar error applies to what it gives.
+    pub may_fall_short: bool,
 }
 
 impl Load {
@@ -117,14 +124,20 @@ impl Flexible {
         [self.profile, self.limit_profile]
     }
 
+    /// The most active power, either way, that its rating leaves beside the least reactive power
+    /// that it can give.
+    pub fn most_active(&self) -> f64 {
+        let least = self.q_min.max(0.0) + self.q_max.min(0.0);
+        (self.s_max.powi(2) - least.powi(2)).max(0.0).sqrt()
+    }
+
     /// Its planned reactive power, less whatever its rating leaves no room for beside `p`.
-    fn planned_reactive(&self, p: f64) -> f64 {
+    fn planned_reactive(&self, p: f64, profiles: &[f64]) -> f64 {
         if self.power.im == 0.0 {
-            return 0.0;
+            return 0.0_f64.clamp(self.q_min, self.q_max);
         }
         let room = (self.s_max * self.s_max - p * p).max(0.0).sqrt();
-        self.power
-            .im
+        (self.power.im * self.q_profile.map_or(1.0, |it| profiles[it]))
             .clamp(-room, room)
             .clamp(self.q_min, self.q_max)
     }
@@ -144,6 +157,16 @@ impl Flexible {
                 (self.p_min.min(most), most)
             }
             Kind::Chp if profiles[self.profile] <= 0.0 => (0.0, 0.0),
+            Kind::Chp if self.keeps_its_limit => {
+                let [plan, most] = [self.profile, self.limit_profile]
+                    .map(|it| self.p_max.min(self.power.re * profiles[it]));
+                match (most >= self.p_min, plan <= most) {
+                    (true, _) => (self.p_min, most),
+                    // It is starting or stopping by its own plan.
+                    (false, true) => (plan, plan),
+                    (false, false) => (0.0, 0.0),
+                }
+            }
             Kind::Chp => (
                 self.p_min,
                 self.p_min.max(self.p_max * profiles[self.limit_profile]),
@@ -182,14 +205,14 @@ impl Day {
                 (_, Kind::Chp) => (device.power.re * profiles[device.profile]).clamp(*least, *most),
                 _ => *most,
             };
-            Complex::new(p, device.planned_reactive(p))
+            Complex::new(p, device.planned_reactive(p, profiles))
         });
         let plan = plan.collect();
         let uncertainty = self.uncertainty(profiles);
         Period {
             fixed,
             uncertainty,
-            shortfall: self.shortfall(&p_max),
+            shortfall: self.shortfall(&p_max, profiles),
             plan,
             p_min,
             p_max,
@@ -215,7 +238,7 @@ impl Day {
         }
     }
 
-    fn shortfall(&self, p_max: &[f64]) -> Vec<f64> {
+    fn shortfall(&self, p_max: &[f64], profiles: &[f64]) -> Vec<f64> {
         if self.forecast_error.solar == 0.0 || self.is_held_firm {
             return Vec::new();
         }
@@ -227,6 +250,9 @@ impl Day {
             .filter(|it| it.0.kind.is_weather())
         {
             shortfall[device.bus] += self.forecast_error.solar * most.max(0.0);
+        }
+        for load in self.loads.iter().filter(|it| it.may_fall_short) {
+            shortfall[load.bus] += self.forecast_error.solar * load.injection(profiles).re.max(0.0);
         }
         shortfall
     }

@@ -76,7 +76,7 @@ pub struct Device {
     pub power: Complex,
     /// The profile that scales the plan.
     pub profile: Profile,
-    /// One that scales a load's reactive power instead.
+    /// One that scales its planned reactive power, which for a load is otherwise scaled as its plan.
     pub q_profile: Option<Profile>,
     /// The profile that scales a charger's `p_min`, or a CHP plant's `p_max`.
     pub limit_profile: Profile,
@@ -91,6 +91,9 @@ pub struct Device {
     pub energy_min: f64,
     pub energy_max: f64,
     pub efficiency: f64,
+    /// Whether it is known not to follow the weather. Any other fixed device may fall short as a
+    /// solar plant does, whenever it gives power.
+    pub is_firm: bool,
 }
 
 impl Device {
@@ -113,6 +116,7 @@ impl Device {
             energy_min: 0.0,
             energy_max: 0.0,
             efficiency: 1.0,
+            is_firm: false,
         }
     }
 }

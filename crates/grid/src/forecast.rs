@@ -8,7 +8,7 @@ use jiff::Timestamp;
 use crate::error::{Problems, quoted};
 use crate::table::{Row, Table};
 use crate::text::key;
-use crate::{Device, Error, PERIOD, Profile, Result};
+use crate::{Device, Edition, Error, PERIOD, Profile, Result};
 
 /// A table of consecutive periods.
 #[derive(Clone, Debug, PartialEq)]
@@ -56,7 +56,11 @@ impl Column {
 impl Forecast {
     /// Reads a `profiles.csv`. `file` names it in messages.
     pub fn parse(file: &str, bytes: &[u8]) -> Result<Self> {
-        let table = Table::parse(file, bytes, &["time"])?;
+        Self::parse_as(Edition::Current, file, bytes)
+    }
+
+    pub(crate) fn parse_as(edition: Edition, file: &str, bytes: &[u8]) -> Result<Self> {
+        let table = Table::parse_as(edition, file, bytes, &["time"])?;
         let start = first_time(file, &table)?;
         let profiles = (0..table.names().len()).filter(|&at| key(&table.names()[at]) != "time");
         let columns: Vec<Column> = profiles.map(|at| Column::read(&table, at)).collect();

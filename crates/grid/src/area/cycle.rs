@@ -19,18 +19,30 @@ impl Area {
             .iter()
             .map(|it| self.series(it, rows.clone()));
         let series = series.collect::<Result<Vec<_>>>()?;
+        let row = |period: usize| series.iter().map(|column| column[period]).collect();
+        let profiles: Vec<Vec<f64>> = (0..conditions.periods).map(row).collect();
         let mut devices = wiring.devices.clone();
-        // A range of reactive power holds all day, and a machine that stands still has none.
+        // A range of reactive power holds all day, and a machine that stands still has none to offer.
         for device in devices.iter_mut().filter(|it| it.kind == Kind::Chp) {
-            if series[device.profile].iter().any(|&share| share <= 0.0) {
-                (device.q_min, device.q_max) = (0.0, 0.0);
+            let is_off = |row: &Vec<f64>| {
+                row[device.profile] <= 0.0 || (device.p_min > 0.0 && device.range(row).1 == 0.0)
+            };
+            if profiles.iter().any(is_off) {
+                let planned = device.q_profile.map_or(device.power.im, |_| 0.0);
+                device.q_min = planned.clamp(device.q_min, device.q_max);
+                device.q_max = device.q_min;
             }
         }
         let base = wiring.network.base_mva;
         let store = |&(place, own): &(usize, usize)| {
             let device = &self.devices[own];
             let state = conditions.stores.get(&device.id).unwrap_or(&device.energy);
-            let energy = (state / base).clamp(device.energy_min / base, device.energy_max / base);
+            // A battery may hold less than it should, and raising its charge would invent energy.
+            let emptiest = match (device.kind, self.circuit.edition) {
+                (Kind::Battery, Edition::Current) => device.energy_min.min(0.0),
+                _ => device.energy_min,
+            };
+            let energy = (state / base).clamp(emptiest / base, device.energy_max / base);
             let limits = self.energy_limits(device, energy, base);
             Store::new(
                 (place, &devices[place]),
@@ -40,7 +52,6 @@ impl Area {
                 &series,
             )
         };
-        let row = |period: usize| series.iter().map(|column| column[period]).collect();
         Ok(Day {
             area: self.settings.id.clone(),
             edition: self.circuit.edition,
@@ -53,9 +64,12 @@ impl Area {
             stores: wiring.stores.iter().map(store).collect(),
             devices,
             is_held_firm: false,
-            forecast_error: self.settings.forecast_error.unwrap_or_default(),
+            forecast_error: self
+                .settings
+                .forecast_error
+                .unwrap_or(self.settings.lone_error),
             loads: wiring.loads.clone(),
-            profiles: (0..conditions.periods).map(row).collect(),
+            profiles,
             wiring: wiring.digest,
         })
     }
@@ -97,7 +111,7 @@ impl Area {
         let mut least_at_end = least;
         if device.kind == Kind::Battery {
             // A battery that starts below its reserve gives nothing more, but needn't charge at once.
-            least = least.max((self.settings.battery_reserve * most).min(energy));
+            least = least.max(self.settings.battery_reserve * most).min(energy);
             least_at_end = least.max(self.settings.battery_end_charge * most);
         }
         EnergyLimits {

@@ -25,17 +25,27 @@ pub const COLUMNS: [&str; 11] = [
 ];
 
 /// Columns that few devices need, so that a file without them is still whole.
-pub const RARE_COLUMNS: [&str; 2] = ["q_profile", "p_min_mw"];
+pub const RARE_COLUMNS: [&str; 9] = [
+    "q_profile",
+    "p_min_mw",
+    "p_charge_mw",
+    "p_max_mw",
+    "q_min_mvar",
+    "q_max_mvar",
+    "q_plan_mvar",
+    "e_min_mwh",
+    "firm",
+];
 
 /// Adds the file's good rows to `devices`, and the rest to `problems`. Without a circuit, it can
 /// still find every problem but an unknown bus.
 pub(super) fn read(
     bytes: &[u8],
-    circuit: Option<&Circuit>,
+    (edition, circuit): (Edition, Option<&Circuit>),
     devices: &mut Vec<Device>,
     problems: &mut Problems,
 ) {
-    let Some(table) = problems.keep(Table::parse(DEVICES, bytes, &COLUMNS[..4])) else {
+    let Some(table) = problems.keep(Table::parse_as(edition, DEVICES, bytes, &COLUMNS[..4])) else {
         return;
     };
     if problems.keep(check_header(&table)).is_none() {
@@ -55,7 +65,10 @@ pub(super) fn read(
         if let Some(kind) = problems.keep(kind(row)) {
             let mut cells = Cells { row, problems };
             let mut device = cells.device(kind, node);
-            if circuit.is_none_or(|it| it.edition >= Edition::Second) {
+            if edition == Edition::Current {
+                cells.own_ranges(&mut device);
+            }
+            if edition >= Edition::Second {
                 cells.rare(&mut device);
             }
             devices.push(device);
@@ -122,6 +135,10 @@ impl Cells<'_> {
         Some(number)
     }
 
+    fn any(&mut self, column: &str) -> Option<f64> {
+        self.optional(column, |_| true, "")
+    }
+
     fn size(&mut self, column: &str) -> Option<f64> {
         self.optional(column, |size| size >= 0.0, "0 or more")
     }
@@ -170,7 +187,7 @@ impl Cells<'_> {
                     kind,
                     &["s_mva", "e_mwh", "soc", "efficiency", "limit_profile"],
                 );
-                let [p, q] = ["p_mw", "q_mvar"].map(|column| self.optional(column, |_| true, ""));
+                let [p, q] = ["p_mw", "q_mvar"].map(|column| self.any(column));
                 device.power = -Complex::new(p.unwrap_or(0.0), q.unwrap_or(0.0));
             }
             Kind::Solar | Kind::Wind => {
@@ -200,21 +217,67 @@ impl Cells<'_> {
 
     fn rare(&mut self, device: &mut Device) {
         let kind = device.kind;
-        if kind == Kind::Load {
+        if kind == Kind::Load || !self.row.text("q_plan_mvar").is_empty() {
             device.q_profile =
                 Some(self.profile("q_profile")).filter(|it| *it != Profile::Constant);
         } else {
             self.forbid(kind, &["q_profile"]);
         }
         if kind != Kind::Chp {
-            return self.forbid(kind, &["p_min_mw"]);
+            return;
         }
         self.require(kind, &["p_min_mw"]);
         device.p_min = self.size("p_min_mw").unwrap_or(0.0);
-        if device.p_min > device.p_max.min(device.s_max) {
+        if device.p_min > device.p_max.min(device.power.re).min(device.s_max) {
             let cause = "but must be at most p_mw and s_mva";
             self.problems.add(self.row.bad_cell("p_min_mw", cause));
         }
+    }
+
+    /// Reads the limits that differ with direction, and the rest of what a network file can state.
+    fn own_ranges(&mut self, device: &mut Device) {
+        const OF_INVERTERS: [&str; 5] = [
+            "p_min_mw",
+            "p_max_mw",
+            "q_min_mvar",
+            "q_max_mvar",
+            "q_plan_mvar",
+        ];
+        let kind = device.kind;
+        match (kind, self.row.text("firm").to_lowercase().as_str()) {
+            (_, "" | "0" | "false") => {}
+            (Kind::Load, "1" | "true") => device.is_firm = true,
+            _ => self.problems.add(
+                self.row
+                    .bad_cell("firm", "but must be true or false, and only a load uses it"),
+            ),
+        }
+        if kind == Kind::Battery {
+            self.forbid(kind, &["p_min_mw"]);
+            device.p_min = self.size("p_charge_mw").map_or(device.p_min, |it| -it);
+            device.energy_min = self.any("e_min_mwh").unwrap_or(0.0);
+        } else {
+            self.forbid(kind, &["e_min_mwh", "p_charge_mw"]);
+        }
+        if matches!(kind, Kind::Load | Kind::Charger) {
+            return self.forbid(kind, &OF_INVERTERS);
+        }
+        let [p_min, p_max, q_min, q_max, q_plan] = OF_INVERTERS.map(|column| self.any(column));
+        device.p_min = p_min.filter(|_| kind.is_weather()).unwrap_or(device.p_min);
+        device.p_max = p_max.unwrap_or(device.p_max);
+        (device.q_min, device.q_max) =
+            (q_min.unwrap_or(device.q_min), q_max.unwrap_or(device.q_max));
+        device.power.im = q_plan.unwrap_or(0.0);
+        let cause = if device.p_min > device.p_max || device.q_min > device.q_max {
+            "its least P or Q is above its most"
+        } else if kind == Kind::Battery && device.p_max < 0.0 {
+            "a battery must be able to stand idle, but its p_max_mw is below 0"
+        } else if device.energy_min > device.energy_max {
+            "e_min_mwh is above e_mwh"
+        } else {
+            return;
+        };
+        self.problems.add(self.row.error(cause));
     }
 
     /// Sets the reactive and apparent limits, and returns the rated power.

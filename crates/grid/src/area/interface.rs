@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::{Area, SETTINGS};
-use crate::circuit::{Energised, Infeed, Regulation};
+use crate::circuit::{Energised, Infeed, Regulation, Scene};
 use crate::{Complex, Edition, Error, ExchangeLimits, Result};
 
 /// The narrowest range of exchange that is accepted, in MW or Mvar: a few times the 1 kVA by which
@@ -16,8 +16,23 @@ impl Area {
     }
 
     pub(super) fn energise(&self, branches: &BTreeMap<usize, bool>) -> Result<Energised> {
+        let (settings, states) = (&self.settings, self.circuit.states(branches)?);
+        let scene = || self.scene(&states);
+        let substation = self.regulation().map(|it| scene().substation(&it));
+        if substation.is_none()
+            && self.circuit.edition == Edition::Current
+            && settings.band.is_some()
+            && settings.regulated_substation.is_none()
+            && self.circuit.links.iter().any(|it| it.changes_taps(0))
+        {
+            scene().check_unregulated()?;
+        }
         self.circuit
-            .energise(branches, self.band(), self.regulation())
+            .energise(&states, self.band(), substation.transpose()?)
+    }
+
+    fn scene<'a>(&'a self, states: &'a [[bool; 2]]) -> Scene<'a> {
+        Scene::new(&self.circuit, states, self.devices.iter().map(|it| it.node))
     }
 
     /// A stated band is on the regulated side of any tap changers that feed the area.
@@ -26,14 +41,24 @@ impl Area {
         let is_shown = || {
             circuit.edition >= Edition::Second
                 && settings.band.is_some()
-                && circuit.has_tap_changers()
+                && !self
+                    .scene(&circuit.saved_states())
+                    .tap_changers()
+                    .is_empty()
         };
+        let ranges =
+            [0, 1].map(|axis| settings.exchange[axis].unwrap_or(circuit.exchange.ranges[axis]));
+        let covers_losses =
+            (0..2).any(|it| settings.exchange[it].is_none() && ranges[it][1].is_finite());
+        let [p, q] = ranges.map(|[least, most]| most.max(-least) / circuit.base_mva);
         settings
             .regulated_substation
             .unwrap_or_else(is_shown)
             .then(|| Regulation {
-                lowest_supply: settings.supply_voltage.map_or(circuit.setpoint, |it| it[0]),
-                highest_busbar: self.band()[1],
+                supply: settings.supply_voltage.unwrap_or([circuit.setpoint; 2]),
+                band: self.band(),
+                is_stated: settings.regulated_substation.is_some(),
+                most_exchange: covers_losses.then(|| p.hypot(q)),
             })
     }
 

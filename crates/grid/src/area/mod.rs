@@ -153,13 +153,18 @@ impl Area {
         let mut problems = Problems::default();
         let settings = problems.keep(Settings::parse(&files.settings));
         let mut circuit = problems.keep(read_circuit(&network_file, &files.network, edition));
-        let forecast = problems.keep(Forecast::parse(PROFILES, &files.profiles));
+        let forecast = problems.keep(Forecast::parse_as(edition, PROFILES, &files.profiles));
         let mut devices = circuit
             .as_mut()
             .map(|it| std::mem::take(&mut it.devices))
             .unwrap_or_default();
         if let Some(bytes) = &files.devices {
-            devices::read(bytes, circuit.as_ref(), &mut devices, &mut problems);
+            devices::read(
+                bytes,
+                (edition, circuit.as_ref()),
+                &mut devices,
+                &mut problems,
+            );
         }
         if devices.len() > limits::DEVICES {
             problems.add(limits::exceeded(DEVICES, limits::DEVICES, "devices"));
@@ -232,6 +237,6 @@ fn read_circuit(file: &str, bytes: &[u8], edition: Edition) -> Result<Circuit> {
     if file.to_lowercase().ends_with(".json") {
         pandapower::read(file, bytes, edition)
     } else {
-        matpower::Case::parse(file, bytes)?.circuit(file, edition)
+        matpower::Case::parse_as(edition, file, bytes)?.circuit(file, edition)
     }
 }

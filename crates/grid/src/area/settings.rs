@@ -27,7 +27,10 @@ pub struct Settings {
     pub price_per_mwh: f64,
     /// Paid for each Mvarh away from the plan, if the area states it.
     pub price_per_mvarh: Option<f64>,
+    /// If it states both, as an exchange demands.
     pub forecast_error: Option<ForecastError>,
+    /// What holds otherwise: the one that it states, if any.
+    pub(crate) lone_error: ForecastError,
     /// The share of its capacity that a battery always keeps.
     pub battery_reserve: f64,
     /// The share of its capacity that a battery holds after the last period.
@@ -110,10 +113,12 @@ impl Settings {
     pub(super) fn parse(bytes: &[u8]) -> Result<Self> {
         let mut keys = Keys::parse(bytes)?;
         keys.required("network", path);
-        let states_error = keys
-            .table
-            .keys()
-            .any(|key| key.starts_with("forecast_error."));
+        let [load, solar] =
+            ["forecast_error.load", "forecast_error.solar"].map(|key| keys.optional(key, share));
+        let error = ForecastError {
+            load: load.unwrap_or(0.0),
+            solar: solar.unwrap_or(0.0),
+        };
         let settings = Self {
             id: keys.required("id", id),
             operator: keys.required("operator", name),
@@ -125,10 +130,8 @@ impl Settings {
                 .optional("price_per_mwh", price)
                 .unwrap_or(DEFAULT_PRICE),
             price_per_mvarh: keys.optional("price_per_mvarh", price),
-            forecast_error: states_error.then(|| ForecastError {
-                load: keys.required("forecast_error.load", share),
-                solar: keys.required("forecast_error.solar", share),
-            }),
+            forecast_error: load.and(solar).and(Some(error)),
+            lone_error: error,
             battery_reserve: keys.optional("battery_reserve", share).unwrap_or(0.0),
             battery_end_charge: keys.optional("battery_end_charge", share).unwrap_or(0.0),
         };

@@ -79,8 +79,11 @@ impl Uses {
     /// Each must exist, and hold numbers that suit its role.
     pub fn check(&self, forecast: &Forecast, edition: Edition) -> Result<()> {
         let mut problems = Problems::default();
-        // A column that also scales loads is a factor, however large, so it is only clipped.
-        let of_loads = self.0.iter().filter(|it| it.1 == Role::Load);
+        // The second edition only clipped a column that also scales loads.
+        let of_loads = self
+            .0
+            .iter()
+            .filter(|it| it.1 == Role::Load && edition == Edition::Second);
         let factors = of_loads.filter_map(|it| forecast.profile(&it.0).ok()?);
         let factors: HashSet<_> = factors.map(std::ptr::from_ref).collect();
         for (profile, role, device) in &self.0 {

@@ -8,7 +8,8 @@ use super::{Area, Conditions, DEVICES};
 use crate::day::{Load, digest_of};
 use crate::error::quoted;
 use crate::{
-    Complex, Device, Error, ExchangeLimits, Flexible, Kind, Network, PowerFlow, Profile, Result,
+    Complex, Device, Edition, Error, ExchangeLimits, Flexible, Kind, Network, PowerFlow, Profile,
+    Result,
 };
 
 /// An area tries out its switching file alone, and then works with its ties too.
@@ -52,13 +53,17 @@ impl Area {
     fn wire(&self, conditions: &Conditions) -> Result<Wiring> {
         self.check_outages(&conditions.out_of_service)?;
         let energised = self.energise(&conditions.branches)?;
-        let (network, exchange) = (energised.network, self.exchange_limits(&energised.infeeds)?);
+        let (network, exchange) = (
+            energised.network,
+            self.exchange_limits(&energised.substation.infeeds)?,
+        );
         let flow = PowerFlow::new(&network).map_err(|bus| {
             let cause = "the admittances that meet here cancel, so there is no power flow";
             Error::new(&self.circuit.file, &network.buses[bus].name, cause)
         })?;
         let (mut loads, mut devices, mut stores) = (Vec::new(), Vec::new(), Vec::new());
         let (mut columns, base) = (Columns::default(), network.base_mva);
+        let is_current = self.circuit.edition == Edition::Current;
         for (index, device) in self.devices.iter().enumerate() {
             let is_on = |_: &usize| !conditions.out_of_service.contains(&device.id);
             let Some(bus) = energised.positions[device.node].filter(is_on) else {
@@ -70,10 +75,11 @@ impl Area {
                     bus,
                     power: device.power / base,
                     profiles: [&device.profile, reactive].map(|it| columns.of(it, Role::Load)),
+                    may_fall_short: is_current && !device.is_firm,
                 });
                 continue;
             }
-            let mut flexible = per_unit(device, bus, base, &mut columns);
+            let mut flexible = per_unit(device, bus, base, is_current, &mut columns);
             if device.kind.is_store() {
                 flexible.store = Some(stores.len());
                 stores.push((devices.len(), index));
@@ -108,14 +114,20 @@ impl Area {
 }
 
 /// A flexible device with its ranges narrowed to what its apparent power allows.
-fn per_unit<'a>(device: &'a Device, bus: usize, base: f64, columns: &mut Columns<'a>) -> Flexible {
+fn per_unit<'a>(
+    device: &'a Device,
+    bus: usize,
+    base: f64,
+    is_current: bool,
+    columns: &mut Columns<'a>,
+) -> Flexible {
     let within = |value: f64, most: f64| value.clamp(-most, most) / base;
     let least_reactive = device.q_min.max(-device.q_max).max(0.0);
     let active = (device.s_max.powi(2) - least_reactive.powi(2))
         .max(0.0)
         .sqrt();
     let [plan, limit] = Role::of(device.kind);
-    Flexible {
+    let mut flexible = Flexible {
         id: device.id.clone(),
         kind: device.kind,
         bus,
@@ -128,7 +140,20 @@ fn per_unit<'a>(device: &'a Device, bus: usize, base: f64, columns: &mut Columns
         limit_profile: columns.of(&device.limit_profile, limit),
         p_min: within(device.p_min, active),
         p_max: within(device.p_max, active),
+        q_profile: device
+            .q_profile
+            .as_ref()
+            .map(|it| columns.of(it, Role::Load)),
+        keeps_its_limit: is_current && device.kind == Kind::Chp,
+    };
+    if is_current {
+        let most = flexible.most_active();
+        (flexible.p_min, flexible.p_max) = (
+            flexible.p_min.clamp(-most, most),
+            flexible.p_max.clamp(-most, most),
+        );
     }
+    flexible
 }
 
 #[derive(Default)]

@@ -1,8 +1,8 @@
 //! From a circuit and the state of its switches to the network that is energised.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 
-use super::substation::{Infeed, Regulation};
+use super::substation::Substation;
 use super::{COUPLER_BASE_MVA, COUPLER_STAND_IN, Circuit, Node, is_coupler, order};
 use crate::{Branch, Bus, Complex, Edition, Error, Network, Result, limits};
 
@@ -10,45 +10,61 @@ pub(crate) struct Energised {
     pub network: Network,
     /// Each node's bus in it. Nodes joined by couplers share a bus.
     pub positions: Vec<Option<usize>>,
-    /// The transformers of a regulated substation.
-    pub infeeds: Vec<Infeed>,
+    /// Empty unless it is regulated.
+    pub substation: Substation,
 }
 
 impl Circuit {
+    /// A regulated substation's stand-ins take the place of its transformers.
     pub fn energise(
         &self,
-        overrides: &BTreeMap<usize, bool>,
+        states: &[[bool; 2]],
         band: [f64; 2],
-        regulation: Option<Regulation>,
+        substation: Option<Substation>,
     ) -> Result<Energised> {
-        let states = self.states(overrides)?;
-        let leaders = self.busbars(&states);
-        let infeeds =
-            regulation.map_or(Ok(Vec::new()), |it| self.infeeds(&states, &leaders, it))?;
-        let links = || self.links.iter().zip(states.iter().copied());
-        let closed = links().filter(|&(link, state)| self.joins(link, state));
-        let edges = closed.map(|(link, _)| (leaders[link.branch.from], leaders[link.branch.to]));
-        let Some(order) = order::number(self.nodes.len(), leaders[self.interface], edges) else {
+        let (is_regulated, substation) = (substation.is_some(), substation.unwrap_or_default());
+        let mut leaders = self.busbars(states, &substation.absorbed);
+        leaders.extend(self.nodes.len()..self.nodes.len() + substation.guards.len());
+        let mut replaced = HashMap::new();
+        for infeed in &substation.infeeds {
+            replaced.extend(infeed.links.iter().map(|&at| (at, None)));
+            replaced.insert(infeed.links[0], Some(&infeed.stand_in));
+        }
+        // Each branch with its state, whether it joins its ends, and whether it is a stand-in.
+        let links = || {
+            self.links
+                .iter()
+                .zip(states)
+                .enumerate()
+                .filter_map(|(at, (link, &state))| {
+                    let other = replaced.get(&at).copied();
+                    let branch = other.unwrap_or(Some(&link.branch))?;
+                    Some((branch, state, self.joins(link, state), other.is_some()))
+                })
+        };
+        let closed = links()
+            .filter(|it| it.2)
+            .map(|it| it.0)
+            .chain(&substation.guards);
+        let edges = closed.map(|branch| (leaders[branch.from], leaders[branch.to]));
+        let Some(order) = order::number(leaders.len(), leaders[self.interface], edges) else {
             let what = "elimination steps: it has too many loops";
             return Err(limits::exceeded(&self.file, limits::ELIMINATION_WORK, what));
         };
         let positions: Vec<_> = leaders.iter().map(|&it| order.positions[it]).collect();
 
         // A regulated substation's high side isn't at the band's voltage.
-        let own_band = regulation.is_none().then_some(band);
+        let own_band = (!is_regulated).then_some(band);
         let mut buses = self.buses(&positions, order.count, own_band)?;
         let mut branches = Vec::with_capacity(buses.len());
-        for (at, (link, state)) in links().enumerate() {
-            let infeed = infeeds.binary_search_by_key(&at, |it| it.link).ok();
-            let branch = infeed.map_or(&link.branch, |it| &infeeds[it].stand_in);
+        for (branch, state, joins, stands_in) in links() {
             let ends = [positions[branch.from], positions[branch.to]];
-            let (bus, drawn) = match (self.joins(link, state), state, ends) {
+            let (bus, drawn) = match (joins, state, ends) {
                 (true, _, [Some(from), Some(to)]) if from != to => {
-                    branches.push(placed(branch, from, to, self.base_mva));
-                    if infeed.is_some() {
-                        // A stand-in's shunt only shapes its limit, so the interface cancels it.
-                        buses[0].shunt -= branch.shunts[0];
-                    }
+                    branches.push(match stands_in {
+                        true => stand_in(branch, [from, to], &mut buses),
+                        false => placed(branch, from, to, self.base_mva),
+                    });
                     continue;
                 }
                 (true, _, [Some(bus), _]) => (bus, bridged(branch, self.base_mva)),
@@ -56,7 +72,7 @@ impl Circuit {
                 (false, [false, true], [_, Some(bus)]) => (bus, open(branch, 1)),
                 _ => continue,
             };
-            if bus == 0 && regulation.is_some() {
+            if bus == 0 && is_regulated {
                 continue;
             }
             let highest = if bus == 0 { band[1] } else { buses[bus].v_max };
@@ -66,6 +82,12 @@ impl Circuit {
                 return Err(Error::new(&self.file, &branch.name, cause));
             }
             buses[bus].shunt += drawn.total;
+        }
+        for guard in &substation.guards {
+            if let [Some(from), Some(to)] = [positions[guard.from], positions[guard.to]] {
+                buses[to].name.clone_from(&guard.name);
+                branches.push(stand_in(guard, [from, to], &mut buses));
+            }
         }
         branches.sort_by_key(|branch| branch.from.max(branch.to));
         let network = Network {
@@ -77,7 +99,7 @@ impl Circuit {
         Ok(Energised {
             network,
             positions,
-            infeeds,
+            substation,
         })
     }
 
@@ -120,6 +142,17 @@ impl Circuit {
     }
 }
 
+/// Its shunts only shape its limits, so its buses cancel them.
+fn stand_in(branch: &Branch, [from, to]: [usize; 2], buses: &mut [Bus]) -> Branch {
+    buses[from].shunt -= branch.shunts[0];
+    buses[to].shunt -= branch.shunts[1];
+    Branch {
+        from,
+        to,
+        ..branch.clone()
+    }
+}
+
 fn placed(branch: &Branch, from: usize, to: usize, base_mva: f64) -> Branch {
     let impedance = if is_coupler(branch, base_mva) {
         COUPLER_STAND_IN * base_mva / COUPLER_BASE_MVA
@@ -135,8 +168,8 @@ fn placed(branch: &Branch, from: usize, to: usize, base_mva: f64) -> Branch {
 }
 
 /// The admittance of a branch that hangs on one bus.
-struct Drawn {
-    total: Complex,
+pub(super) struct Drawn {
+    pub total: Complex,
     ends: [Complex; 2],
 }
 
@@ -152,7 +185,7 @@ fn bridged(branch: &Branch, base_mva: f64) -> Drawn {
 }
 
 /// With one `end` on the bus, and the other open.
-fn open(branch: &Branch, end: usize) -> Drawn {
+pub(super) fn open(branch: &Branch, end: usize) -> Drawn {
     let (near, far) = (branch.shunts[end], branch.shunts[1 - end]);
     let mut total = near + far / (1.0 + branch.impedance * far);
     if end == 0 {

@@ -11,7 +11,7 @@ use crate::{
     Branch, Bus, Complex, Device, Edition, Error, ExchangeLimits, Problem, Result, limits,
 };
 pub(crate) use energise::Energised;
-pub(crate) use substation::{Infeed, Regulation};
+pub(crate) use substation::{Infeed, Regulation, Scene, Substation};
 
 /// A branch with less impedance than this is a coupler.
 const COUPLER_IMPEDANCE: f64 = 1e-8;
@@ -53,6 +53,12 @@ pub(crate) struct Link {
     /// Whether its from end and its to end are connected.
     pub closed: [bool; 2],
     pub equipment: Equipment,
+    /// Whether it stays connected at one end when the bus at the other is out of service.
+    pub charges_alone: bool,
+    /// Where its taps can go, if the file says.
+    pub taps: Option<Taps>,
+    /// The least and the most voltage at which its tap controller is set to hold the low side.
+    pub held: Option<[f64; 2]>,
     /// Why it can't be modelled, which matters only once it is connected.
     pub fault: Option<Error>,
 }
@@ -61,9 +67,32 @@ pub(crate) struct Link {
 pub(crate) enum Equipment {
     /// Of two windings.
     Transformer,
-    /// A transformer with an on-load tap changer at its from end.
+    /// The same with an on-load tap changer. Its from end is the high side.
     TapChanger,
+    /// The first of three windings, from the high side to the star point. The next two links are the others.
+    Winding {
+        has_tap_changer: bool,
+    },
     Other,
+}
+
+/// Positions count in steps from neutral.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Taps {
+    /// The branch's end that they are on.
+    pub end: usize,
+    pub range: [f64; 2],
+    /// The position that the branch has.
+    pub saved: f64,
+    /// What a step adds to that end's rated voltage, as a share of it.
+    pub step: Complex,
+}
+
+impl Taps {
+    /// What moving them to a position multiplies that end's rated voltage by.
+    fn factor(&self, position: f64) -> Complex {
+        (1.0 + position * self.step) / (1.0 + self.saved * self.step)
+    }
 }
 
 impl Link {
@@ -72,8 +101,27 @@ impl Link {
             branch,
             closed,
             equipment: Equipment::Other,
+            charges_alone: false,
+            taps: None,
+            held: None,
             fault: None,
         }
+    }
+
+    fn ends(&self) -> [usize; 2] {
+        [self.branch.from, self.branch.to]
+    }
+
+    /// Whether it changes taps under load to hold the far side, seen from its end `high`.
+    pub fn changes_taps(&self, high: usize) -> bool {
+        let winding = Equipment::Winding {
+            has_tap_changer: true,
+        };
+        high == 0 && [Equipment::TapChanger, winding].contains(&self.equipment)
+    }
+
+    fn has_taps(&self) -> bool {
+        self.taps.is_some() || self.changes_taps(0)
     }
 }
 
@@ -103,9 +151,13 @@ impl Circuit {
             .collect()
     }
 
+    pub fn saved_states(&self) -> Vec<[bool; 2]> {
+        self.links.iter().map(|link| link.closed).collect()
+    }
+
     /// Which ends of each link are connected, once `overrides` apply.
-    fn states(&self, overrides: &BTreeMap<usize, bool>) -> Result<Vec<[bool; 2]>> {
-        let mut states: Vec<[bool; 2]> = self.links.iter().map(|link| link.closed).collect();
+    pub fn states(&self, overrides: &BTreeMap<usize, bool>) -> Result<Vec<[bool; 2]>> {
+        let mut states = self.saved_states();
         for (&row, &closed) in overrides {
             let state = states.get_mut(row.wrapping_sub(1)).ok_or_else(|| {
                 let cause = format!(
@@ -114,8 +166,13 @@ impl Circuit {
                 );
                 Error::new(&self.file, format!("branch {row}"), cause)
             })?;
-            *state = [closed; 2];
-            self.check_link(&self.links[row - 1], *state)?;
+            // One that is closed onto a bus out of service still charges from its other end.
+            let link = &self.links[row - 1];
+            *state = match closed && link.charges_alone && self.edition == Edition::Current {
+                true => link.ends().map(|node| self.nodes[node].in_service),
+                false => [closed; 2],
+            };
+            self.check_link(link, *state)?;
         }
         Ok(states)
     }
@@ -140,13 +197,21 @@ impl Circuit {
             .collect())
     }
 
-    /// For each node, the first of those that couplers make one bus with it.
-    fn busbars(&self, states: &[[bool; 2]]) -> Vec<usize> {
+    /// Whether a link's ends can be one bus with nothing lost.
+    fn merges(&self, link: usize) -> bool {
+        let branch = &self.links[link].branch;
+        is_coupler(branch, self.base_mva) && branch.tap == Complex::ONE && !branch.is_rated()
+    }
+
+    /// For each node, the first of those that couplers, or the `absorbed` links, make one bus with it.
+    fn busbars(&self, states: &[[bool; 2]], absorbed: &[usize]) -> Vec<usize> {
         let mut busbars = Groups::new(self.nodes.len());
-        for (link, &state) in self.links.iter().zip(states) {
-            if merges(&link.branch, self.base_mva) && self.joins(link, state) {
-                busbars.join(link.branch.from, link.branch.to);
-            }
+        let merged = |&at: &usize| self.merges(at) && self.joins(&self.links[at], states[at]);
+        for at in (0..self.links.len())
+            .filter(merged)
+            .chain(absorbed.iter().copied())
+        {
+            busbars.join(self.links[at].branch.from, self.links[at].branch.to);
         }
         (0..self.nodes.len()).map(|it| busbars.leader(it)).collect()
     }
@@ -161,7 +226,7 @@ impl Circuit {
     }
 
     fn check_link(&self, link: &Link, state: [bool; 2]) -> Result<()> {
-        let ends = [link.branch.from, link.branch.to];
+        let ends = link.ends();
         let is_live = |end: usize| state[end] && self.nodes[ends[end]].in_service;
         match &link.fault {
             Some(fault) if (0..2).any(is_live) => Err(fault.clone()),
@@ -172,11 +237,6 @@ impl Circuit {
 
 fn is_coupler(branch: &Branch, base_mva: f64) -> bool {
     branch.impedance.norm_sqr() < (COUPLER_IMPEDANCE * base_mva / COUPLER_BASE_MVA).powi(2)
-}
-
-/// Whether its ends can be one bus with nothing lost.
-fn merges(branch: &Branch, base_mva: f64) -> bool {
-    is_coupler(branch, base_mva) && branch.tap == Complex::ONE && !branch.is_rated()
 }
 
 /// Disjoint sets of nodes.

@@ -9,8 +9,8 @@ use super::constants;
 use super::matrix::{Matrix, Value};
 use super::scanner::{Scanner, Step};
 use crate::error::quoted;
-use crate::limits;
 use crate::table::whole;
+use crate::{Edition, limits};
 
 pub(super) type Variables<'a> = HashMap<&'a str, Value>;
 
@@ -45,6 +45,7 @@ pub(super) type Selection = [Vec<usize>; 2];
 pub(super) struct Evaluator<'a, 'b> {
     pub scanner: &'b mut Scanner<'a>,
     pub variables: &'b Variables<'a>,
+    pub edition: Edition,
     /// Numbers computed or copied so far, which bounds both time and memory.
     pub work: &'b mut usize,
 }
@@ -225,6 +226,15 @@ impl Evaluator<'_, '_> {
                 self.spend(argument.size())?;
                 argument.map(function)
             }
+            (None, false)
+                if ["true", "false"].contains(&name) && self.edition == Edition::Current =>
+            {
+                let cells = Matrix::row(constants::number(name).into_iter().collect());
+                Ok(Value::Matrix(Matrix {
+                    is_mask: true,
+                    ..cells
+                }))
+            }
             (None, false) => {
                 let end = context.end.filter(|_| name == "end").map(|end| end as f64);
                 let number = end.or(constants::number(name));
@@ -290,6 +300,10 @@ impl Evaluator<'_, '_> {
             })?
             .into_matrix()?
             .transposed();
+        if indices.is_mask {
+            let set = indices.cells.iter().enumerate().filter(|it| *it.1 != 0.0);
+            return Ok(set.map(|it| it.0).collect());
+        }
         let position = |&index: &f64| match whole(index) {
             Some(whole @ 1..) => Ok(whole as usize - 1),
             _ => Err(format!("the index {index} is outside 1 to {size}")),
@@ -324,7 +338,7 @@ impl Evaluator<'_, '_> {
                 let is_numeric = matches!(element, Value::Number(_) | Value::Matrix(_));
                 (numeric, has_numbers) = (numeric & is_numeric, has_numbers | is_numeric);
                 if numeric {
-                    let simple = matches!(element, Value::Number(_)) && row.rows <= 1;
+                    let simple = element.as_number().is_some() && row.rows <= 1;
                     self.spend(if simple {
                         1
                     } else {

@@ -8,6 +8,8 @@ pub(super) struct Matrix {
     pub rows: usize,
     pub columns: usize,
     pub cells: Vec<f64>,
+    /// Whether it holds only `true` and `false`. As a subscript, it then marks places.
+    pub is_mask: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -57,6 +59,7 @@ impl Value {
             .cells
             .iter_mut()
             .for_each(|cell| *cell = function(*cell));
+        matrix.is_mask = false;
         Ok(Self::Matrix(matrix))
     }
 
@@ -71,6 +74,7 @@ impl Value {
                 for (cell, &other) in left.cells.iter_mut().zip(&right.cells) {
                     *cell = operation(*cell, other);
                 }
+                left.is_mask = false;
                 Ok(Self::Matrix(left))
             }
         }
@@ -83,6 +87,7 @@ impl Matrix {
             rows: 1,
             columns: cells.len(),
             cells,
+            is_mask: false,
         }
     }
 
@@ -106,6 +111,7 @@ impl Matrix {
             rows: self.columns,
             columns: self.rows,
             cells: by_column.collect(),
+            is_mask: self.is_mask,
         }
     }
 
@@ -127,6 +133,7 @@ impl Matrix {
             rows: rows.len(),
             columns: columns.len(),
             cells: cells.collect(),
+            is_mask: self.is_mask,
         }
     }
 
@@ -141,6 +148,7 @@ impl Matrix {
                 other.columns, self.columns
             ));
         }
+        self.is_mask = other.is_mask && (self.is_mask || self.cells.is_empty());
         self.cells.extend(&other.cells);
         (self.rows, self.columns) = (self.cells.len() / other.columns, other.columns);
         Ok(())
@@ -148,8 +156,10 @@ impl Matrix {
 
     /// Adds `other` on the right.
     pub fn append(&mut self, other: Value) -> Step<()> {
-        if let (Value::Number(number), ..=1) = (&other, self.rows) {
-            self.cells.push(*number);
+        if let (Some(number), ..=1) = (other.as_number(), self.rows) {
+            let is_mask = matches!(&other, Value::Matrix(it) if it.is_mask);
+            self.is_mask = is_mask && (self.is_mask || self.cells.is_empty());
+            self.cells.push(number);
             (self.rows, self.columns) = (1, self.cells.len());
             return Ok(());
         }

@@ -7,7 +7,7 @@ use super::expression::{Evaluator, Selection, Variables};
 use super::matrix::{Matrix, Value};
 use super::scanner::{Scanner, Step};
 use crate::error::quoted;
-use crate::{Error, Result, limits, text};
+use crate::{Edition, Error, Result, limits, text};
 
 /// The fields of the structure that the case returns.
 pub(super) type Fields = HashMap<String, Value>;
@@ -15,16 +15,18 @@ pub(super) type Fields = HashMap<String, Value>;
 struct Program<'a> {
     scanner: Scanner<'a>,
     variables: Variables<'a>,
+    edition: Edition,
     work: usize,
     /// The variable that the function returns, once its heading is read.
     output: Option<&'a str>,
     ended: bool,
 }
 
-pub(super) fn run(file: &str, text: &str) -> Result<Fields> {
+pub(super) fn run(edition: Edition, file: &str, text: &str) -> Result<Fields> {
     let mut program = Program {
         scanner: Scanner::new(text),
         variables: Variables::new(),
+        edition,
         work: 0,
         output: None,
         ended: false,
@@ -69,6 +71,7 @@ impl<'a> Program<'a> {
         Evaluator {
             scanner: &mut self.scanner,
             variables: &self.variables,
+            edition: self.edition,
             work: &mut self.work,
         }
     }
@@ -204,6 +207,7 @@ impl<'a> Program<'a> {
         let mut evaluator = Evaluator {
             scanner: &mut self.scanner,
             variables: &self.variables,
+            edition: self.edition,
             work: &mut self.work,
         };
         let selection = evaluator.subscripts(table)?;
@@ -229,9 +233,12 @@ impl<'a> Program<'a> {
         {
             value.check_shape(rows.len(), columns.len())?;
         }
+        // An empty table takes the kind of what it is given.
+        table.is_mask |= table.cells.is_empty();
         if needed != sizes {
             *table = table.picked(&Vec::from_iter(0..needed[0]), &Vec::from_iter(0..needed[1]));
         }
+        table.is_mask &= value.is_mask;
         let positions = rows
             .iter()
             .flat_map(|row| columns.iter().map(move |it| row * needed[1] + it));

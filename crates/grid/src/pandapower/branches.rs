@@ -107,13 +107,9 @@ impl Reader {
         };
         // A line to a bus that is out of service still charges from its other end.
         let in_service = row.flag("in_service")?;
-        self.add_link(
-            "l",
-            row,
-            branch,
-            ends.map(|node| in_service && self.circuit.nodes[node].in_service),
-        )
-        .map(drop)
+        let closed = ends.map(|node| in_service && self.circuit.nodes[node].in_service);
+        self.add_link("l", row, branch, closed)?.charges_alone = true;
+        Ok(())
     }
 
     pub(super) fn impedance(&mut self, row: Row) -> Result<()> {

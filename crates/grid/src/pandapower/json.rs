@@ -99,6 +99,23 @@ impl<'a> Net<'a> {
             .map(|(name, _)| name.as_str())
     }
 
+    /// Those of a table in either layout. One with an index of several levels is saved by column.
+    pub fn column_names(&self, name: &str) -> Option<Vec<String>> {
+        let saved: Saved = serde_json::from_str(self.entries.get(name)?.get()).ok()?;
+        let text: String = serde_json::from_str(saved.object.get()).ok()?;
+        let parts: BTreeMap<String, &RawValue> = serde_json::from_str(&text).ok()?;
+        let listed = parts
+            .get("columns")
+            .map(|it| serde_json::from_str::<Vec<&RawValue>>(it.get()));
+        Some(match listed {
+            Some(Ok(names)) => names
+                .iter()
+                .filter_map(|it| serde_json::from_str(it.get()).ok())
+                .collect(),
+            _ => parts.into_keys().collect(),
+        })
+    }
+
     /// A table that the file lacks is empty.
     pub fn table(&self, name: &'a str) -> Result<Table<'a>> {
         match self.entries.get(name) {

@@ -3,7 +3,9 @@
 //! Whatever would change that power flow is modelled, or refused by name.
 
 mod branches;
+mod controllers;
 mod devices;
+mod elements;
 mod import;
 mod json;
 mod options;
@@ -45,8 +47,8 @@ const TABLES: [(&str, Step); 14] = [
     ("ward", |it, row| it.at_bus(row, Reader::ward)),
     ("load", |it, row| it.at_bus(row, Reader::load)),
     ("motor", |it, row| it.at_bus(row, Reader::motor)),
-    ("sgen", |it, row| it.at_bus(row, Reader::generator)),
-    ("storage", |it, row| it.at_bus(row, Reader::storage)),
+    ("sgen", |it, row| it.at_bus(row, Reader::element)),
+    ("storage", |it, row| it.at_bus(row, Reader::element)),
     ("controller", Reader::controller),
 ];
 
@@ -55,6 +57,8 @@ struct Reader {
     circuit: Circuit,
     hertz: f64,
     is_version_2: bool,
+    /// Whether a saved option makes every load one of constant power.
+    has_steady_loads: bool,
     /// Each bus's position among the nodes, by its index.
     positions: HashMap<u64, usize>,
     kilovolts: Vec<f64>,
@@ -92,6 +96,7 @@ fn circuit(net: &Net, edition: Edition) -> Result<Circuit> {
         circuit,
         hertz: positive("f_hz")?,
         is_version_2: net.is_version_2,
+        has_steady_loads: options::saved(net)["voltage_depend_loads"] == false,
         ..Reader::default()
     };
     let mut problems = Problems::default();
@@ -137,14 +142,12 @@ fn check_unused<'a>(net: &Net<'a>, name: &'a str, reader: &Reader) -> Result<()>
     if name.starts_with("res_") || name.ends_with("geodata") {
         return Ok(());
     }
-    let table = net.table(name)?;
-    if !table.has("in_service")
-        || !table
-            .columns()
-            .any(|column| column.split('_').any(|word| word == "bus"))
-    {
+    let columns = net.column_names(name);
+    let is_bus = |column: &String| column.split('_').any(|word| word == "bus");
+    if columns.is_some_and(|it| !it.iter().any(|it| it == "in_service") || !it.iter().any(is_bus)) {
         return Ok(());
     }
+    let table = net.table(name)?;
     match table
         .rows()
         .find(|&row| !matches!(reader.place(row), Ok(None)))
@@ -233,15 +236,6 @@ impl Reader {
         } else {
             row.bad_cell("vm_pu", "within 0.5 and 1.5")
         }
-    }
-
-    fn controller(&mut self, row: Row) -> Result<()> {
-        if row.is_set("in_service")? {
-            self.warn(
-                row.problem("controllers aren't run, so taps and outputs stay as they were saved"),
-            );
-        }
-        Ok(())
     }
 
     fn finish(&mut self) -> Result<()> {

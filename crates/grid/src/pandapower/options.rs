@@ -1,5 +1,7 @@
 //! Saved options, which override `runpp`'s defaults. One that changes this network's result is refused.
 
+use std::collections::HashSet;
+
 use serde_json::{Value, json};
 
 use super::Reader;
@@ -9,6 +11,41 @@ use crate::{Complex, Edition, Error, Result};
 
 /// How far the phase shifts round a loop may be from cancelling, in radians.
 const PHASE_TOLERANCE: f64 = 1e-9;
+/// Before this version, phase shifts count only in a network with lines above [`ANGLES_KILOVOLTS`].
+const ANGLES_VERSION: [u32; 2] = [2, 14];
+const ANGLES_KILOVOLTS: f64 = 70.0;
+
+pub(super) fn saved(net: &Net) -> Value {
+    net.setting("user_pf_options").unwrap_or_default()
+}
+
+pub(super) fn is_on(options: &Value, name: &str) -> bool {
+    options[name] == true || options[name] == 1
+}
+
+/// Whether the version that saved it leaves phase shifts out unless it is asked.
+fn leaves_shifts_out(net: &Net, reader: &Reader) -> Result<bool> {
+    let version = net
+        .setting("format_version")
+        .or_else(|| net.setting("version"))
+        .unwrap_or_default();
+    let numbers = version
+        .as_str()
+        .unwrap_or_default()
+        .split('.')
+        .map_while(|it| it.parse::<u32>().ok());
+    if numbers.ge(ANGLES_VERSION) {
+        return Ok(false);
+    }
+    // It looks only at buses where one line starts and another ends.
+    let lines = net.table("line")?;
+    let [starts, ends] = ["from_bus", "to_bus"].map(|it| {
+        HashSet::<usize>::from_iter(lines.rows().filter_map(|row| reader.node(row, it).ok()))
+    });
+    Ok(starts
+        .intersection(&ends)
+        .all(|&it| reader.kilovolts[it] <= ANGLES_KILOVOLTS))
+}
 
 pub(super) fn check(net: &Net, reader: &Reader) -> Result<()> {
     let defaults = json!({
@@ -16,7 +53,16 @@ pub(super) fn check(net: &Net, reader: &Reader) -> Result<()> {
         "consider_line_temperature": false, "tdpf": false, "neglect_open_switch_branches": false,
         "enforce_p_lims": false, "enforce_q_lims": false, "ac": true, "calculate_voltage_angles": true,
     });
-    let options = net.setting("user_pf_options").unwrap_or_default();
+    let options = saved(net);
+    if reader.circuit.edition == Edition::Current
+        && options["calculate_voltage_angles"].is_null()
+        && leaves_shifts_out(net, reader)?
+        && matters("calculate_voltage_angles", net, reader)?
+    {
+        let cause = "the phase shifts round a loop don't cancel, and this version of pandapower leaves them out: \
+                     mend shift_degree, or set calculate_voltage_angles in user_pf_options if they are real";
+        return Err(Error::new(net.file, "", cause));
+    }
     for (name, value) in options.as_object().into_iter().flatten() {
         let differs = |default: &Value| {
             value != default && (value.as_f64().is_none() || value.as_f64() != default.as_f64())

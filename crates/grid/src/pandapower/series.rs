@@ -1,53 +1,80 @@
 //! Time series that are saved inside a network: SimBench's `profiles`, and controllers' data frames.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use serde_json::Value;
 use serde_json::value::RawValue;
 
-use super::json::{Net, Row, Table, without_python_words};
-use crate::Result;
+use super::controllers::{attributes, items};
+use super::json::{Net, Row, Table};
 use crate::error::{Problems, quoted};
 use crate::table::whole;
+use crate::{Result, limits};
 
 /// The tables whose power a time series may drive.
 pub(super) const DRIVEN: [&str; 3] = ["load", "sgen", "storage"];
 const SIMBENCH: &str = "profiles";
+const FIGURES: [&str; 3] = ["p_mw", "q_mvar", "scaling"];
 
-/// A column of a frame, and what it is multiplied by.
+/// A frame, and one of its columns.
+pub(super) type Column = [usize; 2];
+
+/// A factor, times up to two columns: one for a power, and one for its scaling.
 #[derive(Clone, Copy)]
 pub(super) struct Drive {
-    pub frame: usize,
-    pub column: usize,
+    pub columns: [Option<Column>; 2],
     pub factor: f64,
-    /// Whether the column is a share of the element's own figure.
-    pub is_share: bool,
+    /// Whether the first column holds the power itself.
+    is_absolute: bool,
+    /// What the first column is multiplied by in its table, before any scaling.
+    own_factor: f64,
+}
+
+impl Drive {
+    pub fn times(self, factor: f64) -> Self {
+        self.shape(self.factor * factor)
+    }
+
+    /// The same columns with another factor.
+    pub fn shape(self, factor: f64) -> Self {
+        Self { factor, ..self }
+    }
+
+    /// The figure as its table has it.
+    pub fn unscaled(self) -> Self {
+        Self {
+            columns: [self.columns[0], None],
+            ..self.shape(self.own_factor)
+        }
+    }
+
+    pub fn is_steady(self) -> bool {
+        self.columns == [None; 2]
+    }
+
+    /// Whether its columns are shares of the element's own figure.
+    pub fn is_share(self) -> bool {
+        !self.is_absolute
+    }
+}
+
+/// What gives one of an element's [`FIGURES`].
+#[derive(Clone, Copy)]
+struct Source {
+    column: Column,
+    factor: f64,
+    is_profile: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Series<'a> {
     pub frames: Vec<Table<'a>>,
-    /// By device id: what gives its P and its Q in its table's sign, with its scaling.
-    pub drives: HashMap<String, [Option<Drive>; 2]>,
+    /// By device id.
+    sources: HashMap<String, [Option<Source>; 3]>,
 }
 
 fn is_on(row: &Row) -> bool {
     row.flag("in_service") != Ok(false)
-}
-
-/// What a saved Python object wraps.
-fn inside(value: &Value) -> &Value {
-    value.get("_object").unwrap_or(value)
-}
-
-/// The attributes of a saved object, which are a JSON text within a string.
-fn attributes(object: &Value) -> Value {
-    match inside(object) {
-        Value::String(text) => {
-            serde_json::from_str(&without_python_words(text)).unwrap_or_default()
-        }
-        other => other.clone(),
-    }
 }
 
 /// A controller's attributes, if it has a time series.
@@ -124,6 +151,39 @@ impl<'a> Series<'a> {
         problems.or(series)
     }
 
+    pub fn is_driven(&self, row: Row) -> bool {
+        self.sources.contains_key(&row.id())
+    }
+
+    /// The frames that drive something.
+    pub fn used(&self) -> BTreeSet<usize> {
+        self.sources
+            .values()
+            .flatten()
+            .flatten()
+            .map(|it| it.column[0])
+            .collect()
+    }
+
+    /// What gives an element's P and its Q, in its table's sign and with its scaling.
+    pub fn drives(&self, row: Row) -> Result<[Drive; 2]> {
+        let sources = self.sources.get(&row.id()).copied().unwrap_or_default();
+        let factor =
+            |at: usize| sources[at].map_or_else(|| row.number(FIGURES[at]), |it| Ok(it.factor));
+        let drive = |at: usize| {
+            if sources[2].is_some() && sources[at].is_some_and(|it| it.is_profile) {
+                return row.refuse(format!("two time series drive its {}", FIGURES[at]));
+            }
+            Ok(Drive {
+                columns: [at, 2].map(|it| Some(sources[it]?.column)),
+                factor: factor(at)? * factor(2)?,
+                own_factor: factor(at)?,
+                is_absolute: sources[at].is_some_and(|it| !it.is_profile),
+            })
+        };
+        Ok([drive(0)?, drive(1)?])
+    }
+
     /// `homes` names the SimBench frames.
     fn follow_profile(&mut self, row: Row, homes: &[String]) -> Result<()> {
         let (wanted, parts): (&[&str], &[(&str, &str)]) = match row.table.name {
@@ -138,11 +198,10 @@ impl<'a> Series<'a> {
             let Some((frame, column)) = found else {
                 return row.bad_cell("profile", "one of the file's profiles");
             };
-            self.drives.entry(row.id()).or_default()[part] = Some(Drive {
-                frame,
-                column,
-                factor: row.number(figure)? * row.number("scaling")?,
-                is_share: true,
+            self.sources.entry(row.id()).or_default()[part] = Some(Source {
+                column: [frame, column],
+                factor: row.number(figure)?,
+                is_profile: true,
             });
         }
         Ok(())
@@ -157,20 +216,23 @@ impl<'a> Series<'a> {
     ) -> Result<()> {
         let [table, variable] =
             ["element", "variable"].map(|it| controller[it].as_str().unwrap_or_default());
-        if !DRIVEN.contains(&table) || !["p_mw", "q_mvar", "scaling"].contains(&variable) {
+        let figure = FIGURES.iter().position(|&it| it == variable);
+        let Some(figure) = figure.filter(|_| DRIVEN.contains(&table)) else {
             let what = quoted(&format!("{table}.{variable}"));
             return own.refuse(format!("a time series of {what} isn't modelled"));
-        }
-        let list = |name: &str| match inside(&controller[name]) {
-            Value::Array(items) => items.iter().map(inside).collect(),
-            one => vec![one],
         };
-        let (indices, names) = (list("element_index"), list("profile_name"));
+        let (indices, names) = (
+            items(&controller["element_index"]),
+            items(&controller["profile_name"]),
+        );
         if names.len() != indices.len() && names.len() != 1 {
             return own.refuse("its elements and its profiles differ in number");
         }
-        let scale = inside(&controller["scale_factor"]).as_f64().unwrap_or(1.0);
-        for (index, name) in indices.into_iter().zip(names.into_iter().cycle()) {
+        let Some(factors) = scale_factors(controller, &indices) else {
+            return own
+                .refuse("its scale_factor must be one number, or one for each of its elements");
+        };
+        for ((index, name), factor) in indices.iter().zip(names.iter().cycle()).zip(factors) {
             let (Some(index), Some(column)) = (
                 index.as_f64().and_then(whole),
                 self.frames[frame].position(name),
@@ -181,27 +243,37 @@ impl<'a> Series<'a> {
             let Some(row) = rows.get(&format!("{table}:{index}")) else {
                 continue;
             };
-            for (part, figure) in ["p_mw", "q_mvar"].into_iter().enumerate() {
-                let (is_share, other) = match variable {
-                    "scaling" => (true, figure),
-                    _ if variable == figure => (false, "scaling"),
-                    _ => continue,
-                };
-                let factor = scale * row.number(other)?;
-                let drive = Drive {
-                    frame,
-                    column,
-                    factor,
-                    is_share,
-                };
-                if self.drives.entry(row.id()).or_default()[part]
-                    .replace(drive)
-                    .is_some()
-                {
-                    return row.refuse(format!("two time series drive its {figure}"));
-                }
+            let source = Source {
+                column: [frame, column],
+                factor,
+                is_profile: false,
+            };
+            // pandapower runs a controller, whatever profile the element names.
+            let before = self.sources.entry(row.id()).or_default()[figure].replace(source);
+            if before.is_some_and(|it| !it.is_profile) {
+                return row.refuse(format!("two time series drive its {variable}"));
             }
         }
         Ok(())
     }
+}
+
+/// One for each of a controller's elements.
+fn scale_factors(controller: &Value, indices: &[Value]) -> Option<Vec<f64>> {
+    let Some(saved) = controller.get("scale_factor") else {
+        return Some(vec![1.0; indices.len()]);
+    };
+    let sane = |it: &Value| it.as_f64().filter(|it| it.abs() <= limits::MAGNITUDE);
+    let factors: Vec<f64> = items(saved).iter().map(sane).collect::<Option<_>>()?;
+    if saved["_class"] != "Series" {
+        let factors = if let [one] = factors[..] {
+            vec![one; indices.len()]
+        } else {
+            factors
+        };
+        return (factors.len() == indices.len()).then_some(factors);
+    }
+    // pandas pairs a series with the elements by its labels, and with the profiles by position.
+    (items(&attributes(saved)["index"]) == indices && factors.len() == indices.len())
+        .then_some(factors)
 }

@@ -7,11 +7,13 @@
 use super::Reader;
 use super::branches::rating_factor;
 use super::json::Row;
-use crate::circuit::{Equipment, Node};
+use crate::circuit::{Equipment, Node, Taps};
 use crate::{Branch, Complex, Edition, Result, limits};
 
 const SIDES: [&str; 3] = ["hv", "mv", "lv"];
 const HIGH_KILOVOLTS: f64 = 60.0;
+/// Taps count only up to this share of the rated voltage either way, so that every ratio is sane.
+const MOST_TAP_RANGE: f64 = 0.5;
 
 /// Two windings, high side first. Impedance and admittance are per unit on their own rating.
 struct Pair {
@@ -42,19 +44,52 @@ fn leakage(row: Row, size: &str, resistive: &str) -> Result<Complex> {
     ))
 }
 
-/// Whether a transformer changes its high side's taps under load: by its own marks, as SimBench
-/// or pandapower sets them, or because every tapped transformer of such a voltage does.
-fn has_tap_changer(row: Row) -> bool {
-    let figure = |column| row.optional(column).ok().flatten();
-    let is_marked = ["autoTap", "oltc"]
-        .map(|it| row.is_set(it))
-        .contains(&Ok(true));
-    let is_denied = row.flag("autoTap") == Ok(false);
-    let is_high = figure("vn_hv_kv") >= Some(HIGH_KILOVOLTS) && !is_denied;
-    row.text("tap_side") == "hv" && figure("tap_min") < figure("tap_max") && (is_marked || is_high)
+fn only_shifts_phase(row: Row) -> bool {
+    row.text("tap_changer_type") == "Ideal" || row.is_set("tap_phase_shifter") == Ok(true)
 }
 
 impl Reader {
+    /// Whether a transformer changes its taps under load: by its own marks, as SimBench or
+    /// pandapower sets them, or because every tapped transformer of such a voltage does.
+    fn has_tap_changer(&self, row: Row) -> bool {
+        let figure = |column| row.optional(column).ok().flatten();
+        let is_marked = ["autoTap", "oltc"]
+            .map(|it| row.is_set(it))
+            .contains(&Ok(true));
+        let is_denied = row.flag("autoTap") == Ok(false);
+        let is_high = figure("vn_hv_kv") >= Some(HIGH_KILOVOLTS) && !is_denied;
+        let sets_voltage = match self.circuit.edition {
+            Edition::Current => SIDES.contains(&row.text("tap_side")) && !only_shifts_phase(row),
+            _ => row.text("tap_side") == "hv",
+        };
+        sets_voltage && figure("tap_min") < figure("tap_max") && (is_marked || is_high)
+    }
+
+    /// Where its taps can go, at the branch's `end`. `is_applied` if the saved position counts.
+    fn tap_range(&self, row: Row, end: usize, is_applied: bool) -> Option<Taps> {
+        let figure = |column| row.optional(column).ok().flatten();
+        let (least, most) = (figure("tap_min")?, figure("tap_max")?);
+        let neutral = figure("tap_neutral").unwrap_or(least.midpoint(most));
+        let degrees = figure("tap_step_degree").unwrap_or(0.0);
+        let step = Complex::from_polar(figure("tap_step_percent")? / 100.0, degrees.to_radians());
+        let furthest = MOST_TAP_RANGE / step.norm();
+        let taps = Taps {
+            end,
+            range: [least, most].map(|it| (it - neutral).clamp(-furthest, furthest)),
+            saved: figure("tap_pos")
+                .filter(|_| is_applied)
+                .map_or(0.0, |it| it - neutral),
+            step,
+        };
+        let is_real = least < most && step != Complex::ZERO && !only_shifts_phase(row);
+        (is_real && self.circuit.edition == Edition::Current).then_some(taps)
+    }
+
+    /// The voltage that SimBench sets its taps to hold.
+    fn held(row: Row) -> Option<[f64; 2]> {
+        Some([row.optional("autoTapSetp").ok()??; 2])
+    }
+
     fn magnetising(&self, row: Row, mva: f64) -> Result<Complex> {
         let (whole, real) = (
             row.number("i0_percent")? / 100.0,
@@ -89,9 +124,15 @@ impl Reader {
             figure("step_percent")?.unwrap_or(0.0),
             figure("step_degree")?.unwrap_or(0.0),
         );
-        // Version 2 has no type, and every tap counts.
+        // Version 2 has no type, and every tap counts. Version 3 has no column for a second
+        // tap's type until one is given.
+        let is_current = self.circuit.edition == Edition::Current;
+        let needs_type = is_current
+            && !self.is_version_2
+            && tap == "tap2"
+            && !row.table.has("tap2_phase_shifter");
         let kind = match (
-            row.table.has(&column("changer_type")),
+            row.table.has(&column("changer_type")) || needs_type,
             row.is_set(&column("phase_shifter"))?,
         ) {
             (true, _) => row.text(&column("changer_type")),
@@ -109,7 +150,9 @@ impl Reader {
             ("side", sides.contains(&side)),
             (
                 "step_degree",
-                !at_star_point || figure("step_degree")?.is_some(),
+                !at_star_point
+                    || figure("step_degree")?.is_some()
+                    || (is_current && self.is_version_2),
             ),
         ];
         if let Some((missing, _)) = needs.iter().find(|(_, is_given)| !is_given) {
@@ -170,10 +213,11 @@ impl Reader {
 
     pub(super) fn transformer(&mut self, row: Row) -> Result<()> {
         let (mva, parallel) = (row.positive("sn_mva")?, row.positive("parallel")?);
-        let mut taps = [Complex::ONE; 2];
+        let (mut taps, mut is_applied) = ([Complex::ONE; 2], false);
         for changer in ["tap", "tap2"] {
             if let Some((side, factor)) = self.tap(row, changer, &["hv", "lv"])? {
                 taps[usize::from(side == "lv")] *= factor;
+                is_applied |= changer == "tap";
             }
         }
         let share = |column| row.optional(column).map(|share| share.unwrap_or(0.5));
@@ -192,11 +236,16 @@ impl Reader {
             magnetising: self.magnetising(row, mva)?,
             loading: [rating_factor(row)? / parallel; 2],
         });
-        let link = self.add_link("t", row, branch, [row.flag("in_service")?; 2])?;
-        link.equipment = match has_tap_changer(row) {
+        let equipment = match self.has_tap_changer(row) {
             true => Equipment::TapChanger,
             false => Equipment::Transformer,
         };
+        let end = ["hv", "lv"]
+            .iter()
+            .position(|&it| it == row.text("tap_side"));
+        let taps = end.and_then(|end| self.tap_range(row, end, is_applied));
+        let link = self.add_link("t", row, branch, [row.flag("in_service")?; 2])?;
+        (link.equipment, link.taps, link.held) = (equipment, taps, Self::held(row));
         Ok(())
     }
 
@@ -255,12 +304,27 @@ impl Reader {
             (pair.nodes[outer], pair.loading[outer]) = (nodes[at], rating_factor(row)?);
             match tap.filter(|&(tapped, _)| tapped == side) {
                 Some((_, factor)) if row.is_set("tap_at_star_point")? => {
-                    pair.taps[1 - outer] = factor.inv()
+                    // Version 2 turns the step half round instead, if it has an angle to turn.
+                    let is_turned = self.is_version_2 && self.circuit.edition == Edition::Current;
+                    pair.taps[1 - outer] = match (is_turned, row.optional("tap_step_degree")?) {
+                        (false, _) => factor.inv(),
+                        (true, Some(_)) => 2.0 - factor,
+                        (true, None) => factor,
+                    }
                 }
                 Some((_, factor)) => pair.taps[outer] = factor,
                 None => {}
             }
-            self.add_link("t3", row, self.branch(pair), [row.flag("in_service")?; 2])?;
+            let end = outer ^ usize::from(row.is_set("tap_at_star_point") == Ok(true));
+            let taps = self.tap_range(row, end, tap.is_some());
+            let has_tap_changer =
+                self.circuit.edition == Edition::Current && self.has_tap_changer(row);
+            let link = self.add_link("t3", row, self.branch(pair), [row.flag("in_service")?; 2])?;
+            link.taps = taps.filter(|_| side == row.text("tap_side"));
+            if at == 0 {
+                (link.equipment, link.held) =
+                    (Equipment::Winding { has_tap_changer }, Self::held(row));
+            }
         }
         Ok(())
     }

@@ -4,6 +4,7 @@
 //! bar. Titles above it, blank rows, letter case and spaces around cells don't matter.
 
 mod number;
+mod slips;
 mod write;
 
 use std::fmt::Display;
@@ -13,8 +14,9 @@ use jiff::Timestamp;
 
 use crate::error::{Problems, quoted};
 use crate::text::key;
-use crate::{Error, Result, limits, text};
+use crate::{Edition, Error, Result, limits, text};
 use number::Marks;
+use slips::Slips;
 pub use write::{Cell, Writer};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -104,6 +106,15 @@ fn unquoted(cell: &str) -> &str {
 impl Table {
     /// `file` names the table in messages. The `required` names are in lower case.
     pub fn parse(file: &str, bytes: &[u8], required: &[&str]) -> Result<Self> {
+        Self::parse_as(Edition::Current, file, bytes, required)
+    }
+
+    pub(crate) fn parse_as(
+        edition: Edition,
+        file: &str,
+        bytes: &[u8],
+        required: &[&str],
+    ) -> Result<Self> {
         let text = text::decode(file, bytes, limits::CSV_BYTES)?;
         // Every cell ends in a delimiter or a line end, so this bounds memory before it is spent.
         let ends_cell = |byte: &u8| DELIMITERS.contains(byte) || b"\r\n".contains(byte);
@@ -112,7 +123,8 @@ impl Table {
         }
         let (delimiter, above) = find_header(file, &text, required)?;
         let mut reader = records(&text, delimiter);
-        let header = reader.records().flatten().nth(above).unwrap_or_default();
+        let mut titles: Vec<_> = reader.records().flatten().take(above + 1).collect();
+        let header = titles.pop().unwrap_or_default();
         let mut names: Vec<String> = header
             .iter()
             .map(|cell| unquoted(cell).to_owned())
@@ -135,6 +147,7 @@ impl Table {
             at: 0,
             line: 1,
         };
+        let mut slips = Slips::new(file, delimiter, &header, table.names.len());
         let mut record = StringRecord::new();
         while !problems.is_full()
             && reader
@@ -142,9 +155,21 @@ impl Table {
                 .map_err(|error| Error::new(file, "", error))?
         {
             let line = lines.of(record.position().map_or(0, |at| at.byte() as usize));
-            problems.keep(table.push(&record, line));
+            if problems.keep(table.push(&record, line)).is_some() {
+                slips.see(&record, line);
+            }
         }
-        table.marks = Marks::of(table.cells.iter(), delimiter);
+        // An id such as 3.1 is no number, and shows no mark.
+        let id = table.column("id").filter(|_| edition == Edition::Current);
+        let cells = table.cells.iter().enumerate();
+        let cells = cells
+            .filter(|(at, _)| Some(at % table.names.len()) != id)
+            .map(|it| it.1);
+        table.marks = Marks::of(cells, delimiter);
+        if edition == Edition::Current {
+            problems.keep(slips.finish());
+            problems.keep(slips::check_titles(&table, &titles, required));
+        }
         problems.or(table)
     }
 

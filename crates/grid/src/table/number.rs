@@ -26,7 +26,7 @@ fn could_be_grouped(cell: &str, mark: char) -> bool {
         })
 }
 
-fn parse(cell: &str) -> Option<f64> {
+pub(super) fn parse(cell: &str) -> Option<f64> {
     cell.parse()
         .or_else(|_| {
             cell.replacen(',', ".", 1)
@@ -41,13 +41,14 @@ impl Marks {
         let shows = |cell: &str, mark| {
             cell.contains(mark) && !could_be_grouped(cell, mark) && parse(cell).is_some()
         };
-        let (mut point, mut comma) = (delimiter == b',', false);
+        let (mut point, mut comma) = (false, false);
         for cell in cells {
             point = point || shows(cell, '.');
             comma = comma || shows(cell, ',');
         }
         Self {
-            point: point && !comma,
+            // Commas between cells suggest a point, unless a cell in quotes shows otherwise.
+            point: (point || delimiter == b',') && !comma,
             comma: comma && !point,
         }
     }

@@ -18,11 +18,11 @@ pub fn plain() -> Import {
     }
 }
 
-fn imported(import: &Import, net: &Net) -> Result<Day> {
+pub fn imported(import: &Import, net: &Net) -> Result<Day> {
     whole_day(&import.area("town.json", net.0.to_string().as_bytes())?.0)
 }
 
-fn frame(columns: Value, index: Value, data: Value) -> Value {
+pub fn frame(columns: Value, index: Value, data: Value) -> Value {
     let split = json!({"columns": columns, "index": index, "data": data});
     json!({"_class": "DataFrame", "_object": split.to_string()})
 }
@@ -63,10 +63,20 @@ pub fn simbench() -> Net {
     .entry("profiles", profiles)
 }
 
-fn controlled(net: Net, [element, variable]: [&str; 2], index: Value, frame: &Value) -> Net {
+pub fn controlled(net: Net, target: [&str; 2], index: Value, frame: &Value) -> Net {
+    scaled(net, target, index, frame, json!(2))
+}
+
+fn scaled(
+    net: Net,
+    [element, variable]: [&str; 2],
+    index: Value,
+    frame: &Value,
+    factor: Value,
+) -> Net {
     let source = json!({"_class": "DFData", "_object": json!({"df": frame}).to_string()});
     let attributes = json!({"element": element, "variable": variable, "element_index": index,
-        "profile_name": {"_class": "Index", "_object": [7]}, "scale_factor": 2, "data_source": source});
+        "profile_name": {"_class": "Index", "_object": [7]}, "scale_factor": factor, "data_source": source});
     let object = json!({"_class": "ConstControl", "_object": attributes.to_string()});
     net.with("controller", json!({"object": object}))
 }
@@ -148,7 +158,7 @@ fn controllers_series_of_any_step_become_periods() {
             day.period(0).p_max[0],
             day.devices[0].q_max,
         ],
-        &[0.5, 1.5, 0.1],
+        &[0.5, 1.5, 0.3],
         1e-7,
     );
 
@@ -190,7 +200,7 @@ fn a_series_that_cannot_be_followed_is_refused_by_name() {
             "needs a number",
         ),
         (
-            controlled(simbench(), ["load", "p_mw"], json!(0), &steps(1.into())),
+            controlled(simbench(), ["load", "scaling"], json!(0), &steps(1.into())),
             "two time series",
         ),
         (simbench().set("load", "profile", "G9"), "load 0: profile"),
@@ -198,4 +208,197 @@ fn a_series_that_cannot_be_followed_is_refused_by_name() {
         let refusal = imported(&import, &net).unwrap_err().to_string();
         assert!(refusal.contains(words), "{refusal}");
     }
+}
+
+fn at_ten() -> Import {
+    Import {
+        start: "2027-06-01T10:00:00Z".parse().ok(),
+        ..plain()
+    }
+}
+
+/// What the three loads draw in the first period, when one controller drives them all.
+fn drawn(frame: &Value, factor: Value) -> Result<f64> {
+    let net = scaled(town(), ["load", "p_mw"], json!([0, 1, 2]), frame, factor);
+    Ok(-given(&imported(&at_ten(), &net)?, 0)[0])
+}
+
+fn series(index: Value, data: Value) -> Value {
+    json!({"_class": "Series", "_object": json!({"index": index, "data": data}).to_string()})
+}
+
+#[test]
+fn each_element_has_its_own_scale_factor() {
+    let one = frame(json!([7]), json!([0]), json!([[1]]));
+    let array =
+        json!({"_class": "array", "_object": [{"_class": "float64", "_object": 2.0}, 3, 4]});
+    for factor in [
+        json!([2, 3, 4]),
+        array,
+        series(json!([0, 1, 2]), json!([2, 3, 4])),
+    ] {
+        assert_eq!(drawn(&one, factor), Ok(9.0));
+    }
+    for factor in [
+        json!([2, 3]),
+        json!("2"),
+        json!(null),
+        series(json!([2, 1, 0]), json!([2, 3, 4])),
+    ] {
+        assert!(
+            drawn(&one, factor)
+                .unwrap_err()
+                .to_string()
+                .contains("scale_factor")
+        );
+    }
+}
+
+#[test]
+fn rows_are_taken_by_their_labels() {
+    let labelled = |index: Value| frame(json!([7]), index, json!([[5], [1], [3]]));
+    for index in [
+        json!([
+            "2027-06-01 09:00:00",
+            "2027-06-01 10:00:00",
+            "2027-06-01 11:00:00"
+        ]),
+        json!(["01.06.2027 11:00", "01.06.2027 10:00", "01.06.2027 09:00"]),
+        json!([2, 0, 1]),
+    ] {
+        assert_eq!(drawn(&labelled(index), json!(1)), Ok(3.0));
+    }
+    for index in [
+        json!(["9h", "10h", "11h"]),
+        json!([0, 1, 3]),
+        json!([0, 0, 1]),
+        json!([0, 3600, 7200]),
+    ] {
+        assert!(
+            drawn(&labelled(index), json!(1))
+                .unwrap_err()
+                .to_string()
+                .contains("label")
+        );
+    }
+    let net = controlled(
+        town(),
+        ["load", "p_mw"],
+        json!(0),
+        &labelled(json!([0, 1, 2])),
+    );
+    let net = controlled(net, ["load", "p_mw"], json!(1), &labelled(json!([1, 2, 3])));
+    assert!(
+        imported(&at_ten(), &net)
+            .unwrap_err()
+            .to_string()
+            .contains("steps")
+    );
+}
+
+#[test]
+fn a_controller_replaces_a_profile_and_a_series_of_scaling_multiplies_one_of_power() {
+    let steps = frame(json!([7]), json!([0]), json!([[1.5]]));
+    let net = controlled(simbench(), ["load", "p_mw"], json!(0), &steps);
+    assert_near(
+        &given(&imported(&plain(), &net).unwrap(), 0)[..1],
+        &[-3.0 - 1.5 + 0.9 - 0.2],
+        1e-5,
+    );
+    let net = controlled(town(), ["load", "p_mw"], json!(2), &steps);
+    let net = controlled(net, ["load", "scaling"], json!(2), &steps);
+    assert_near(
+        &given(&imported(&at_ten(), &net).unwrap(), 0),
+        &[-15.0, -5.5],
+        1e-9,
+    );
+}
+
+#[test]
+fn a_controllers_elements_may_be_a_series() {
+    let steps = frame(json!([7]), json!([0]), json!([[1.5]]));
+    let net = controlled(
+        town(),
+        ["load", "p_mw"],
+        series(json!([0, 1]), json!([0, 2])),
+        &steps,
+    );
+    let ranged = controlled(town(), ["load", "p_mw"], json!("range(0, 3, 2)"), &steps);
+    for net in [net, ranged] {
+        assert_near(
+            &given(&imported(&at_ten(), &net).unwrap(), 0)[..1],
+            &[-8.0],
+            1e-9,
+        );
+    }
+}
+
+/// A marked wind plant, whose P follows these figures times `factor`.
+fn wind(figures: [f64; 2], factor: f64) -> Net {
+    let plant = json!({"type": "WP", "controllable": true, "min_p_mw": 0.1, "max_p_mw": 3});
+    let steps = frame(json!([7]), json!([0, 1]), json!(figures.map(|it| [it])));
+    scaled(
+        town().with("sgen", plant),
+        ["sgen", "p_mw"],
+        json!(0),
+        &steps,
+        json!(factor),
+    )
+}
+
+#[test]
+fn a_wind_plant_with_a_least_output_is_still_wind() {
+    let day = imported(&at_ten(), &wind([0.05, 2.0], 1.0)).unwrap();
+    assert_eq!(
+        (day.devices[0].kind, day.range(0, 0), day.range(1, 0)),
+        (Kind::Wind, (0.05, 0.05), (0.1, 2.0))
+    );
+}
+
+#[test]
+fn a_plants_series_may_dip_below_zero_or_be_metered_negative() {
+    for net in [wind([-0.03, 0.4], 1.0), wind([0.0, -0.4], -1.0)] {
+        let day = imported(&at_ten(), &net).unwrap();
+        assert_near(
+            &[day.available(0, 0), day.available(1, 0)],
+            &[0.0, 0.4],
+            1e-9,
+        );
+    }
+}
+
+#[test]
+fn a_series_that_a_saved_option_would_clip_is_refused() {
+    let enforced = |net: Net| {
+        imported(
+            &at_ten(),
+            &net.entry("user_pf_options", json!({"enforce_p_lims": true})),
+        )
+    };
+    enforced(wind([0.5, 3.0], 1.0)).unwrap();
+    assert!(
+        enforced(wind([0.5, 3.5], 1.0))
+            .unwrap_err()
+            .to_string()
+            .contains("enforce_p_lims")
+    );
+}
+
+#[test]
+fn an_offered_plant_with_a_capability_curve_is_refused() {
+    let net = town().with(
+        "sgen",
+        json!({"type": "PV", "reactive_capability_curve": true}),
+    );
+    imported(&at_ten(), &net).unwrap();
+    let flexible = Import {
+        flexible_power_factor: Some(0.95),
+        ..at_ten()
+    };
+    assert!(
+        imported(&flexible, &net)
+            .unwrap_err()
+            .to_string()
+            .contains("curve")
+    );
 }

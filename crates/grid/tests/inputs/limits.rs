@@ -148,8 +148,9 @@ fn no_profile_takes_a_device_past_its_rating() {
     ] {
         first(row).is_refused(&["profiles.csv, row 2", name, "percent"]);
     }
-    let shared = first("30,1,0,0,1").with(",sun,\n", ",load,\n").day();
-    assert_near(&[shared.period(0).p_max[0]], &[0.2], 1e-12);
+    // That it also scales loads doesn't make it a share.
+    let shared = first("30,1,0,0,1").with(",sun,\n", ",load,\n");
+    shared.is_refused(&["profiles.csv, row 2", "roof", "percent"]);
     assert_near(
         &[first("80,1,0,0,1").day().period(0).fixed[3].re],
         &[-8.0],
@@ -189,7 +190,19 @@ fn a_load_may_have_a_profile_for_its_reactive_power_and_a_chp_a_minimum() {
     );
     with("b,2,chp,2,1,,,3").is_refused(&["p_min_mw", "at most p_mw"]);
     with("b,2,chp,2,1,,,").is_refused(&["a chp needs p_min_mw"]);
-    with("b,2,solar,2,1,,sun,1").is_refused(&["q_profile", "p_min_mw"]);
+    with("b,2,solar,2,1,,sun,").is_refused(&["q_profile"]);
+    with("b,2,load,2,1,,,1").is_refused(&["p_min_mw"]);
+}
+
+#[test]
+fn a_table_of_limits_is_refused_whatever_else_it_is_named_for() {
+    let with = |name: &str| sample().then(&format!("mpc.{name} = [1 2 3];"));
+    for name in ["zone_limits", "max_by_zone", "zone_storage"] {
+        with(name).is_refused(&[name]);
+    }
+    for name in ["bus_zone", "zone_data", "coords_xy"] {
+        with(name).day();
+    }
 }
 
 #[test]

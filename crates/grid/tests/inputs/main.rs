@@ -1,6 +1,7 @@
 //! The readers, each against the ways in which real files are misread.
 
 mod cycle;
+mod elements;
 mod fuzz;
 mod import;
 mod limits;
@@ -12,3 +13,4 @@ mod settings;
 mod substation;
 mod survey;
 mod tables;
+mod taps;

@@ -276,3 +276,16 @@ fn parallel_branches_share_the_power() {
         (1, 1)
     );
 }
+
+#[test]
+fn true_and_false_mark_places_in_a_subscript() {
+    for code in [
+        "mpc.bus([false true true], 3) = 7;",
+        "m = [false; true]; m(3) = true; mpc.bus(m', 3) = 7;",
+        "mpc.bus([true true] + [1 2], 3) = 7; mpc.flag = true;",
+        "mpc.bus([true 2 3], 3) = 7; mpc.bus(true, 3) = false;",
+    ] {
+        assert_eq!(loads(code), [0.0, 7.0, 7.0, 1.0], "{code}");
+        sample().then(code).day();
+    }
+}

@@ -169,7 +169,7 @@ fn null_bounds_have_their_own_meanings() {
     );
     assert_near(
         &figures(net().set("storage", "sn_mva", Value::Null), "storage:0")[2..4],
-        &[-0.4, -0.4],
+        &[-0.4, 0.0],
         1e-12,
     );
     assert_eq!(

@@ -48,10 +48,7 @@ fn a_bad_setting_is_refused_by_name() {
         ("supply_voltage_pu = [100, 120]", "supply_voltage_pu"),
         ("price_per_mwh = nan", "price_per_mwh"),
         ("battery_reserve = 20", "battery_reserve"),
-        (
-            "forecast_error.load = 0.1",
-            "forecast_error.solar: it is missing",
-        ),
+        ("forecast_error.load = 10", "forecast_error.load"),
         ("ID = \"other\"", "given twice"),
     ];
     for (line, words) in cases {

@@ -203,3 +203,81 @@ fn written_text_is_never_a_formula_and_reads_back_the_same() {
         texts
     );
 }
+
+#[test]
+fn a_slip_that_moves_cells_or_hides_rows_is_refused() {
+    let slip = |old, new| sample().with(old, new);
+    slip("load,0.25,0.1,", "load,1,5,,").is_refused(&["devices.csv, row 5", "12 cells"]);
+    let refusal = |text: &str| {
+        Table::parse("a.csv", text.as_bytes(), &["id"])
+            .unwrap_err()
+            .to_string()
+    };
+    assert!(refusal("id,mw,note\na,1,5,\nb,2,5,\n").contains("4 cells"));
+    for text in [
+        "id,note\na,\"x\nb,y\n",
+        "id,note\na,\"x\nb,\"y\n",
+        "id\n\"a\nb\n",
+        "id,\"note\na,x\n",
+    ] {
+        assert!(refusal(text).contains("quote"), "{text}");
+    }
+    for text in ["id,mw\na,1.5,\nb,2,\n", "id,note\na,\"two\nlines\"\nb,\n"] {
+        assert_eq!(
+            Table::parse("a.csv", text.as_bytes(), &["id"])
+                .unwrap()
+                .rows()
+                .len(),
+            2
+        );
+    }
+}
+
+#[test]
+fn only_numbers_show_the_decimal_mark() {
+    for text in [
+        "id,mw\na,\"1,125\"\nb,\"0,5\"\n",
+        "id;mw\n3.1;1,125\nb;0,5\n",
+    ] {
+        let table = Table::parse("a.csv", text.as_bytes(), &["id"]).unwrap();
+        assert_eq!(table.rows().next().unwrap().number("mw"), Ok(1.125));
+    }
+}
+
+#[test]
+fn data_above_the_header_is_refused_and_titles_are_not() {
+    let parse = |text: &str, required: &[&str]| {
+        Table::parse("a.csv", text.as_bytes(), required).map(|it| it.rows().len())
+    };
+    let (outages, switching) = (&["id"][..], &["branch", "closed"][..]);
+    for (text, required) in [
+        ("farm\nid\nroof\n", outages),
+        ("farm,storm damage\nid,note\n", outages),
+        ("3,true\nbranch,closed\n", switching),
+        (
+            "branch,3,,\nelement,row,from,until\ngen,1,,\n",
+            &["element", "row", "from", "until"],
+        ),
+        (
+            "2027-06-01T10:00:00Z,1\ntime,load\n2027-06-01T10:15:00Z,1\n",
+            &["time"],
+        ),
+    ] {
+        assert!(
+            parse(text, required)
+                .unwrap_err()
+                .to_string()
+                .contains("above"),
+            "{text}"
+        );
+    }
+    for (text, required) in [
+        ("Outages in June\nid\nroof\n", outages),
+        (
+            "Switching,\nVersion,2\n2027,\nbranch,closed\n3,1\n",
+            switching,
+        ),
+    ] {
+        assert_eq!(parse(text, required), Ok(1), "{text}");
+    }
+}

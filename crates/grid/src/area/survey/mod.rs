@@ -47,10 +47,11 @@ impl Area {
         };
         survey.gather(&self.warnings);
         survey.describe_network(self, &day, &on);
-        survey.describe_substation(self, &self.energise(&conditions.branches)?.infeeds);
+        let substation = self.energise(&conditions.branches)?.substation;
+        survey.describe_substation(self, &substation);
         survey.describe_exchange(&day);
         survey.describe_devices(&day);
-        survey.describe_plan(&day);
+        survey.describe_plan(&day, &substation.tap_ranges);
         survey.warn_of_network(self, &day);
         survey.warn_of_devices(self, &on);
         Ok(survey)
@@ -191,7 +192,7 @@ impl Survey {
         }
     }
 
-    fn describe_plan(&mut self, day: &Day) {
+    fn describe_plan(&mut self, day: &Day, tap_ranges: &[String]) {
         let network = &day.network;
         let [mut lowest, mut highest, mut loading] = <[Peak; 3]>::default();
         let (mut exchanges, mut broken, mut unsolved) = (Vec::new(), Vec::new(), Vec::new());
@@ -211,7 +212,10 @@ impl Survey {
             };
             lowest.offer(sizes().map(|(size, name)| (-size, name)), time);
             highest.offer(sizes(), time);
-            let rated = network.branches.iter().filter(|it| it.is_rated());
+            let rated = network
+                .branches
+                .iter()
+                .filter(|it| it.is_rated() && !tap_ranges.contains(&it.name));
             loading.offer(
                 rated.map(|branch| (100.0 * branch.loading(&voltages), &branch.name)),
                 time,

@@ -37,7 +37,7 @@ impl Survey {
         }
         if area.settings.forecast_error.is_none() {
             warn(
-                "with no forecast_error, the set holds only if the forecast comes true, and the area can't enrol",
+                "with no forecast_error for loads or for solar, the set holds only if that forecast comes true, and the area can't enrol",
             );
         }
     }

@@ -1,38 +1,40 @@
 //! Turns loads, generators and storage into rows of `devices.csv`.
 
-use super::Import;
+use std::collections::HashMap;
+
+use serde_json::Value;
+
 use super::forecast::Profiles;
 use crate::area::{DEVICE_COLUMNS, RARE_DEVICE_COLUMNS};
+use crate::pandapower::elements::{Terms, sign};
 use crate::pandapower::json::Row;
+use crate::pandapower::options;
 use crate::pandapower::series::{Drive, Series};
 use crate::table::{Cell, Writer};
-use crate::{Kind, Problem, Result};
+use crate::{Device, Kind, Problem, Result};
 
-/// How far rounding may take a plan past a rating, as a share of it.
-const ROUNDING: f64 = 1e-3;
+/// A plant that draws up to this share of its rating draws nothing to speak of.
+const STANDBY: f64 = 1e-3;
 
-/// A row of `devices.csv`.
+/// A row of `devices.csv`, by column.
 #[derive(Default)]
 struct Entry {
-    id: String,
-    bus: u64,
-    kind: &'static str,
-    /// From `p_mw` to `efficiency`.
-    figures: [Option<f64>; 6],
-    /// `profile`, `limit_profile` and `q_profile`.
-    profiles: [String; 3],
-    p_min_mw: Option<f64>,
+    texts: HashMap<&'static str, String>,
+    figures: HashMap<&'static str, f64>,
 }
 
-/// An element's P or Q in its table's sign: a figure, or that times a series.
-#[derive(Clone, Copy, Default)]
-struct Part {
-    figure: f64,
-    drive: Option<Drive>,
+impl Entry {
+    /// Leaves the cell empty where that means the same.
+    fn state(&mut self, column: &'static str, figure: f64, empty: f64) {
+        if figure != empty {
+            self.figures.insert(column, figure);
+        }
+    }
 }
 
 pub(super) struct Devices<'a> {
-    import: &'a Import,
+    terms: Terms,
+    options: Value,
     series: &'a Series<'a>,
     profiles: Profiles<'a>,
     entries: Vec<Entry>,
@@ -44,26 +46,11 @@ pub(super) fn rounded(value: f64) -> f64 {
     format!("{value:.8e}").parse().unwrap_or(value) + 0.0
 }
 
-/// What a generator's `type` or the name of its profile says that it is.
-fn plant_kind(row: Row) -> Option<Kind> {
-    let words = ["type", "profile"].map(|column| row.text(column).to_lowercase());
-    let says = |starts: &[&str]| {
-        words
-            .iter()
-            .any(|it| starts.iter().any(|start| it.starts_with(start)))
-    };
-    // SimBench's `lv_RES` is the rooftops of a low-voltage grid.
-    let kinds: [(Kind, &[&str]); 2] = [
-        (Kind::Wind, &["wind", "wp"]),
-        (Kind::Solar, &["pv", "solar", "lv_res"]),
-    ];
-    kinds.into_iter().find(|it| says(it.1)).map(|it| it.0)
-}
-
 impl<'a> Devices<'a> {
-    pub fn new(import: &'a Import, series: &'a Series, profiles: Profiles<'a>) -> Self {
+    pub fn new(terms: Terms, options: Value, series: &'a Series, profiles: Profiles<'a>) -> Self {
         Self {
-            import,
+            terms,
+            options,
             series,
             profiles,
             entries: Vec::new(),
@@ -72,205 +59,158 @@ impl<'a> Devices<'a> {
     }
 
     pub fn add(&mut self, row: Row) -> Result<()> {
-        let drives = self
-            .series
-            .drives
-            .get(&row.id())
-            .copied()
-            .unwrap_or_default();
-        let part = |column, drive: Option<Drive>| {
-            let own = row.number(column)? * row.number("scaling")?;
-            Result::Ok(Part {
-                figure: drive.map_or(own, |it| it.factor),
-                drive,
-            })
-        };
-        let (active, reactive) = (part("p_mw", drives[0])?, part("q_mvar", drives[1])?);
-        let is_marked = row.is_set("controllable")?;
-        let is_offered = is_marked || self.import.flexible_power_factor.is_some();
-        let kind = match row.table.name {
-            "storage" if is_offered => Some(Kind::Battery),
-            "sgen" if is_offered && row.optional("min_p_mw")? > Some(0.0) => Some(Kind::Chp),
-            "sgen" if is_offered => plant_kind(row).or(is_marked.then_some(Kind::Solar)),
-            _ => None,
-        };
-        let Some(kind) = kind else {
-            return self.fixed(row, row.id(), [active, reactive]);
-        };
-        let mut entry = Entry {
-            id: row.id(),
-            bus: row.reference("bus")?,
-            kind: kind.name(),
-            ..Entry::default()
-        };
-        let rating = match kind {
-            Kind::Battery => self.battery(row, active, &mut entry)?,
-            _ => self.plant(row, kind, active, &mut entry)?,
-        };
-        entry.figures[0] = Some(rating);
-        [entry.figures[1], entry.figures[2]] = self.inverter(row, rating, reactive)?;
-        self.entries.push(entry);
-        // Only a load plans reactive power.
-        if reactive.figure != 0.0 {
-            self.fixed(row, format!("{}:q", row.id()), [Part::default(), reactive])?;
-        }
-        Ok(())
-    }
-
-    fn fixed(&mut self, row: Row, id: String, parts: [Part; 2]) -> Result<()> {
-        let drawn = if row.table.name == "sgen" { -1.0 } else { 1.0 };
-        let mut entry = Entry {
-            id,
-            bus: row.reference("bus")?,
-            kind: Kind::Load.name(),
-            ..Entry::default()
-        };
-        for (at, part) in parts.into_iter().enumerate() {
-            entry.figures[at] = Some(drawn * part.figure);
-            entry.profiles[2 * at] = match part.drive {
-                Some(drive) => self.profiles.column(drive, 1.0, false)?,
-                None if parts[0].drive.is_some() && part.figure != 0.0 => {
-                    self.profiles.steady(1.0)?
-                }
-                None => String::new(),
-            };
-        }
-        self.entries.push(entry);
-        Ok(())
-    }
-
-    fn peak(&self, part: Part) -> Result<f64> {
-        part.drive
-            .map_or(Ok(part.figure.abs()), |drive| self.profiles.peak(drive))
-    }
-
-    /// Returns its rating. As in the network file, it never gives more than its plan.
-    fn plant(&mut self, row: Row, kind: Kind, plan: Part, entry: &mut Entry) -> Result<f64> {
-        let nameplate = plan
-            .drive
-            .filter(|it| it.is_share)
-            .map_or(0.0, |it| it.factor);
-        let most = row.optional("max_p_mw")?.unwrap_or(f64::INFINITY);
-        let rating = self.peak(plan)?.max(nameplate).min(most).max(0.0);
-        if plan.figure < 0.0 {
-            return row.refuse("a flexible generator can't plan to draw power");
-        }
-        if let Some(drive) = plan.drive.filter(|_| rating > 0.0) {
-            entry.profiles[0] = self.profiles.column(drive, drive.factor / rating, true)?;
-        }
-        if kind == Kind::Chp {
-            entry.profiles[1] = entry.profiles[0].clone();
-            entry.p_min_mw = row.optional("min_p_mw")?;
-        }
-        Ok(rating.max(entry.p_min_mw.filter(|_| rating > 0.0).unwrap_or(0.0)))
-    }
-
-    /// Returns its rating, which is the same both ways.
-    fn battery(&mut self, row: Row, plan: Part, entry: &mut Entry) -> Result<f64> {
-        let peak = self.peak(plan)?;
-        let mut rating = row.optional("sn_mva")?.unwrap_or(peak);
-        // SimBench's stores aren't marked, and have bounds that would never let them charge.
-        let stated = [
-            row.optional("min_p_mw")?.map(|it| -it),
-            row.optional("max_p_mw")?,
+        let drives = self.series.drives(row)?.map(|it| it.times(sign(row)));
+        let plan = [
+            self.profiles.range(drives[0])?,
+            self.profiles.range(drives[1])?,
         ];
-        let is_marked = row.is_set("controllable")?;
-        let stated: Vec<f64> = stated
-            .into_iter()
-            .flatten()
-            .filter(|it| is_marked || *it > 0.0)
-            .collect();
-        if let [either, other] = stated[..] {
-            rating = row.optional("sn_mva")?.unwrap_or(f64::INFINITY);
-            if either != other {
-                self.notes
-                    .push(row.problem("it gets the smaller of its two bounds on P, both ways"));
+        self.check_enforced(row, drives)?;
+        let nameplate = match drives[0].is_share() {
+            true => plan[0][1].max(drives[0].factor),
+            false => plan[0][1],
+        };
+        let (device, warning) = self.terms.device(row, 0, plan, nameplate)?;
+        self.notes.extend(warning);
+        let mut entry = Entry::default();
+        entry.texts.insert("id", row.id());
+        entry.texts.insert("bus", row.reference("bus")?.to_string());
+        entry.texts.insert("kind", device.kind.name().to_owned());
+        let peak = plan[0][1].max(-plan[0][0]);
+        match device.kind {
+            Kind::Load => self.fixed(&device, drives, &mut entry)?,
+            Kind::Battery => {
+                let rating = peak.max(device.p_max).max(-device.p_min);
+                self.flexible(&device, rating, drives, &mut entry)?;
+                entry.state("p_charge_mw", -device.p_min, rating);
+                entry.state("e_min_mwh", device.energy_min, 0.0);
+                entry.state("efficiency", device.efficiency, 1.0);
+                let soc = Some(device.energy / device.energy_max).filter(|it| it.is_finite());
+                entry
+                    .figures
+                    .extend([("e_mwh", device.energy_max), ("soc", soc.unwrap_or(0.0))]);
+            }
+            _ if nameplate < 0.0 => {
+                return row.refuse("a flexible generator can't plan to draw power");
+            }
+            kind => {
+                if plan[0][0] < -STANDBY * nameplate {
+                    self.notes.push(
+                        row.problem("it is taken to give nothing where it plans to draw power"),
+                    );
+                }
+                self.flexible(&device, nameplate, drives, &mut entry)?;
+                entry.state("p_min_mw", device.p_min, 0.0);
+                if kind == Kind::Chp && plan[0][0] <= 0.0 && plan[1][0] < plan[1][1] {
+                    let cause = "it stops at times, so its reactive power is held steady, and doesn't follow its series";
+                    self.notes.push(row.problem(cause));
+                }
+                if kind == Kind::Chp {
+                    // As in the network file, it never gives more than its plan.
+                    entry
+                        .texts
+                        .insert("limit_profile", entry.texts["profile"].clone());
+                    entry
+                        .figures
+                        .insert("p_min_mw", device.p_min.min(nameplate).min(device.s_max));
+                }
             }
         }
-        rating = stated.into_iter().fold(rating, f64::min);
-        if rating < 0.0 || peak > rating * (1.0 + ROUNDING) {
-            return row.refuse("its plan goes past the power that it has both ways");
-        }
-        if peak > 0.0 {
-            let share = rounded(-plan.figure / rating);
-            entry.profiles[0] = match plan.drive {
-                Some(drive) => self.profiles.column(drive, share, true)?,
-                None => self.profiles.steady(share)?,
-            };
-        }
-        let (least, most) = (
-            row.optional("min_e_mwh")?.unwrap_or(0.0),
-            row.number("max_e_mwh")?,
-        );
-        let held = row.number("soc_percent")? / 100.0 * most;
-        let soc = if most > least {
-            ((held - least) / (most - least)).clamp(0.0, 1.0)
-        } else {
-            0.0
-        };
-        // SimBench's column holds a share, whatever its name says.
-        let efficiency = row
-            .optional("efficiency_percent")?
-            .map(|it| if it > 1.0 { it / 100.0 } else { it });
-        entry.figures[3..].copy_from_slice(&[Some(most - least), Some(soc), efficiency]);
-        Ok(rating)
+        self.entries.push(entry);
+        Ok(())
     }
 
-    /// How far it may leave its planned Q either way, and the apparent power left beside that plan.
-    fn inverter(&mut self, row: Row, rating: f64, plan: Part) -> Result<[Option<f64>; 2]> {
-        let planned = self.peak(plan)?;
-        let [lowest, highest] = if plan.drive.is_some() {
-            [-planned, planned]
-        } else {
-            [plan.figure; 2]
-        };
-        let usual = self
-            .import
-            .flexible_power_factor
-            .map(|it| rating * it.acos().tan());
-        let below = row
-            .optional("min_q_mvar")?
-            .or(usual.map(|it| -it))
-            .map_or(0.0, |it| lowest - it);
-        let above = row
-            .optional("max_q_mvar")?
-            .or(usual)
-            .map_or(0.0, |it| it - highest);
-        let range = below.min(above).max(0.0);
-        if below.max(above) > range * (1.0 + 10.0 * ROUNDING) {
-            self.notes
-                .push(row.problem("it gets the smaller of its two ranges of Q, both ways"));
+    /// A saved option may have pandapower clip a series to the element's bounds, before its scaling.
+    fn check_enforced(&mut self, row: Row, drives: [Drive; 2]) -> Result<()> {
+        let names = [("enforce_p_lims", "p_mw"), ("enforce_q_lims", "q_mvar")];
+        for (drive, (option, name)) in drives.into_iter().zip(names) {
+            if !options::is_on(&self.options, option) {
+                continue;
+            }
+            let [least, most] = self.profiles.range(drive.unscaled())?;
+            if row
+                .optional(&format!("min_{name}"))?
+                .is_some_and(|it| least < it)
+                || row
+                    .optional(&format!("max_{name}"))?
+                    .is_some_and(|it| most > it)
+            {
+                return row.refuse(format!(
+                    "{option} clips its series, and only that option's default is modelled"
+                ));
+            }
         }
-        let left = |apparent: f64| match range > 0.0 {
-            true => (apparent - planned).max(0.0),
-            false => (apparent * apparent - planned * planned).max(0.0).sqrt(),
+        Ok(())
+    }
+
+    fn fixed(
+        &mut self,
+        device: &Device,
+        [active, reactive]: [Drive; 2],
+        entry: &mut Entry,
+    ) -> Result<()> {
+        entry
+            .figures
+            .extend([("p_mw", -active.factor), ("q_mvar", -reactive.factor)]);
+        entry
+            .texts
+            .insert("profile", self.profiles.column(active.shape(1.0))?);
+        let shape = match reactive.is_steady() && !active.is_steady() && reactive.factor != 0.0 {
+            true => self.profiles.named(reactive.shape(1.0))?,
+            false => self.profiles.column(reactive.shape(1.0))?,
         };
-        Ok([Some(range), row.optional("sn_mva")?.map(left)])
+        entry.texts.insert("q_profile", shape);
+        if device.is_firm {
+            entry.texts.insert("firm", "true".to_owned());
+        }
+        Ok(())
+    }
+
+    /// Its plan as a share of `rating`, and the limits that every flexible kind has.
+    fn flexible(
+        &mut self,
+        device: &Device,
+        rating: f64,
+        [active, reactive]: [Drive; 2],
+        entry: &mut Entry,
+    ) -> Result<()> {
+        entry.figures.insert("p_mw", rating);
+        let share = active.shape(rounded(active.factor / rating));
+        let profile = match device.kind {
+            _ if rating == 0.0 || active.factor == 0.0 && device.kind == Kind::Battery => {
+                String::new()
+            }
+            Kind::Battery => self.profiles.named(share)?,
+            _ => self.profiles.share(share)?,
+        };
+        entry.texts.insert("profile", profile);
+        entry.state("p_max_mw", device.p_max, rating);
+        entry.state("s_mva", device.s_max, f64::INFINITY);
+        if device.q_min == -device.q_max {
+            entry.figures.insert("q_mvar", device.q_max);
+        } else {
+            entry
+                .figures
+                .extend([("q_min_mvar", device.q_min), ("q_max_mvar", device.q_max)]);
+        }
+        if reactive.factor != 0.0 {
+            entry.figures.insert("q_plan_mvar", reactive.factor);
+            entry
+                .texts
+                .insert("q_profile", self.profiles.column(reactive.shape(1.0))?);
+        }
+        Ok(())
     }
 
     /// `devices.csv`, `profiles.csv` and the notes.
     pub fn finish(self) -> (Vec<u8>, Vec<u8>, Vec<Problem>) {
         let write = || {
-            let mut writer = Writer::new(
-                Vec::new(),
-                &[&DEVICE_COLUMNS[..], &RARE_DEVICE_COLUMNS].concat(),
-            )?;
-            let number =
-                |it: Option<f64>| it.map_or(Cell::Text(""), |it| Cell::Number(rounded(it)));
-            for it in &self.entries {
-                let start = [
-                    Cell::Text(&it.id),
-                    Cell::Number(it.bus as f64),
-                    Cell::Text(it.kind),
-                ];
-                let profiles = it.profiles.iter().map(|name| Cell::Text(name));
-                writer.row(
-                    start
-                        .into_iter()
-                        .chain(it.figures.map(number))
-                        .chain(profiles)
-                        .chain([number(it.p_min_mw)]),
-                )?;
+            let columns = [&DEVICE_COLUMNS[..], &RARE_DEVICE_COLUMNS].concat();
+            let mut writer = Writer::new(Vec::new(), &columns)?;
+            for entry in &self.entries {
+                writer.row(columns.iter().map(|it| match entry.figures.get(it) {
+                    Some(&figure) => Cell::Number(rounded(figure)),
+                    None => Cell::Text(entry.texts.get(it).map_or("", String::as_str)),
+                }))?;
             }
             std::io::Result::Ok((writer.finish()?, self.profiles.table()?))
         };

@@ -2,28 +2,23 @@
 
 use std::collections::{HashMap, HashSet};
 
-use jiff::civil::DateTime;
-use jiff::tz::TimeZone;
 use jiff::{SignedDuration, Timestamp};
-use serde_json::Value;
 
 use super::Import;
+use super::labels::{self, Spacing};
 use crate::error::quoted;
-use crate::pandapower::json::{Row, Table};
-use crate::pandapower::series::{Drive, Series};
+use crate::pandapower::json::Table;
+use crate::pandapower::series::{Column, Drive, Series};
 use crate::table::{Cell, Writer};
 use crate::text::key;
 use crate::{Error, PERIOD, Result, limits};
 
-/// SimBench's times are German clock times.
-const SIMBENCH_ZONE: &str = "CET-1CEST,M3.5.0,M10.5.0/3";
-/// An index from here up is milliseconds since 1970, and a smaller one counts steps.
-const LEAST_MILLISECONDS: i64 = 100_000_000_000;
 const MINUTES: usize = PERIOD.as_mins() as usize;
 
 /// Where a frame's rows lie, in minutes.
-#[derive(Clone, Copy, Default)]
 struct Timing {
+    /// Their positions, from the earliest on.
+    rows: Vec<usize>,
     before_start: usize,
     step: usize,
 }
@@ -36,68 +31,34 @@ pub(super) struct Profiles<'a> {
     start: Timestamp,
     periods: usize,
     columns: Vec<(String, Vec<f64>)>,
-    /// By frame, column, factor, and whether it is clipped to a share.
-    known: HashMap<(usize, usize, u64, bool), usize>,
+    /// By a drive's columns and its factor, and whether it is kept from going below zero.
+    known: HashMap<([Option<Column>; 2], u64, bool), usize>,
+    /// The least and the most of a drive's columns.
+    ranges: HashMap<[Option<Column>; 2], [f64; 2]>,
     keys: HashSet<String>,
-}
-
-fn time_of(row: Row) -> Option<Timestamp> {
-    if let Ok(clock) = DateTime::strptime("%d.%m.%Y %H:%M", row.text("time")) {
-        return TimeZone::posix(SIMBENCH_ZONE)
-            .ok()?
-            .to_timestamp(clock)
-            .ok();
-    }
-    let stamp = |value: &Value| match value.as_i64() {
-        Some(count @ LEAST_MILLISECONDS..) => Timestamp::from_millisecond(count).ok(),
-        _ => value.as_str()?.parse().ok(),
-    };
-    stamp(row.cell("time")).or_else(|| stamp(row.index))
-}
-
-/// A frame's first time and its step, if it has times.
-fn clock(file: &str, frame: &Table) -> Result<Option<(Timestamp, SignedDuration)>> {
-    let mut times = frame.rows().map(time_of);
-    let Some(first) = times.next().flatten() else {
-        return Ok(None);
-    };
-    let step = times
-        .next()
-        .flatten()
-        .map_or(PERIOD, |second| second.duration_since(first));
-    // SimBench's clock times repeat each autumn, so only their last is judged.
-    let skipped = if frame.has("time") {
-        frame.len() - 1
-    } else {
-        0
-    };
-    let is_due = |(at, row)| {
-        time_of(row).map(|time| time.duration_since(first)) == step.checked_mul(at as i32)
-    };
-    if step.as_mins() < 1
-        || step.as_secs() % 60 != 0
-        || !frame.rows().enumerate().skip(skipped).all(is_due)
-    {
-        let cause = "its times must be evenly spaced, by whole minutes";
-        return Err(Error::new(file, frame.name, cause));
-    }
-    Ok(Some((first, step)))
 }
 
 impl<'a> Profiles<'a> {
     pub fn new(import: &Import, file: &'a str, series: &'a Series) -> Result<Self> {
-        let used: HashSet<usize> = series
-            .drives
-            .values()
-            .flatten()
-            .flatten()
-            .map(|it| it.frame)
-            .collect();
-        let timed = used
+        let minutes = i64::from(import.step_minutes.max(1));
+        let order = |it: usize| Ok((it, labels::order(&series.frames[it], minutes)?));
+        let orders = series
+            .used()
             .into_iter()
-            .map(|it| Ok((it, clock(file, &series.frames[it])?)));
-        let clocks = timed.collect::<Result<Vec<_>>>()?;
-        let first = clocks.iter().filter_map(|it| Some(it.1?.0)).max();
+            .map(order)
+            .collect::<Result<Vec<_>>>()?;
+        let (mut first, mut steps) = (None, None);
+        for &(frame, (_, spacing)) in &orders {
+            match spacing {
+                Spacing::Times(time, _) => first = first.max(Some(time)),
+                _ if *steps.get_or_insert(spacing) == spacing => {}
+                _ => {
+                    let cause =
+                        "two series count their steps differently, so no one step is the first";
+                    return Err(Error::new(file, series.frames[frame].name, cause));
+                }
+            }
+        }
         let Some(start) = import.start.or(first) else {
             return Err(Error::new(
                 file,
@@ -106,11 +67,11 @@ impl<'a> Profiles<'a> {
             ));
         };
         let (mut timings, mut periods) = (HashMap::new(), import.periods);
-        for (frame, clock) in clocks {
-            let (first, step) = clock.unwrap_or((
-                start,
-                SignedDuration::from_mins(import.step_minutes.max(1).into()),
-            ));
+        for (frame, (rows, spacing)) in orders {
+            let (first, step) = match spacing {
+                Spacing::Times(first, step) => (first, step),
+                Spacing::Steps(..) => (start, SignedDuration::from_mins(minutes)),
+            };
             let (step, before) = (
                 step.as_mins() as usize,
                 start.duration_since(first).as_mins(),
@@ -124,7 +85,14 @@ impl<'a> Profiles<'a> {
                 );
                 return Err(Error::new(file, series.frames[frame].name, cause));
             }
-            timings.insert(frame, Timing { before_start, step });
+            timings.insert(
+                frame,
+                Timing {
+                    rows,
+                    before_start,
+                    step,
+                },
+            );
         }
         if start
             .checked_add(PERIOD * periods.min(limits::CELLS) as i32)
@@ -144,63 +112,81 @@ impl<'a> Profiles<'a> {
             periods,
             columns: Vec::new(),
             known: HashMap::new(),
+            ranges: HashMap::new(),
             keys: HashSet::from(["time".to_owned(), "load".to_owned()]),
         })
     }
 
-    /// Each period's mean of a drive's column.
+    /// Each period's mean of what a drive gives.
     fn means(&self, drive: Drive) -> Result<Vec<f64>> {
-        let (frame, Timing { before_start, step }) =
-            (&self.frames[drive.frame], self.timings[&drive.frame]);
+        let columns = drive.columns.iter().flatten();
+        let columns: Vec<_> = columns
+            .map(|&[frame, at]| (&self.frames[frame], &self.timings[&frame], at))
+            .collect();
         let at = |minute: usize| {
-            let row = (before_start + minute) / step;
-            frame.number_at(row, drive.column).ok_or_else(|| {
-                let cause = format!(
-                    "{} needs a number in its row {row}",
-                    quoted(&frame.label(drive.column))
-                );
-                Error::new(self.file, frame.name, cause)
-            })
+            let cell = |&(frame, timing, column): &(&Table, &Timing, usize)| {
+                let row = timing.rows[(timing.before_start + minute) / timing.step];
+                frame.number_at(row, column).ok_or_else(|| {
+                    let label = quoted(&frame.label(column));
+                    Error::new(
+                        self.file,
+                        frame.name,
+                        format!("{label} needs a number in its row {row}"),
+                    )
+                })
+            };
+            columns.iter().map(cell).product::<Result<f64>>()
         };
         let mean = |period: usize| {
             let sum: Result<f64> = (period * MINUTES..).take(MINUTES).map(at).sum();
-            Ok(sum? / MINUTES as f64)
+            Ok(sum? / MINUTES as f64 * drive.factor)
         };
         (0..self.periods).map(mean).collect()
     }
 
-    /// The largest size of what a drive gives.
-    pub fn peak(&self, drive: Drive) -> Result<f64> {
-        let sizes = self
-            .means(drive)?
-            .into_iter()
-            .map(|it| (it * drive.factor).abs());
-        Ok(sizes.fold(0.0, f64::max))
-    }
-
-    /// The name of a profile that holds the drive's column times `factor`, within ±1 if `is_clipped`.
-    pub fn column(&mut self, drive: Drive, factor: f64, is_clipped: bool) -> Result<String> {
-        let identity = (drive.frame, drive.column, factor.to_bits(), is_clipped);
-        if !self.known.contains_key(&identity) {
-            let most = if is_clipped { 1.0 } else { f64::INFINITY };
-            let values = self
-                .means(drive)?
-                .into_iter()
-                .map(|it| (it * factor).clamp(-most, most));
-            self.add(
-                &self.frames[drive.frame].label(drive.column),
-                values.collect(),
-            )?;
-            self.known.insert(identity, self.columns.len() - 1);
+    /// The least and the most that a drive gives.
+    pub fn range(&mut self, drive: Drive) -> Result<[f64; 2]> {
+        if !self.ranges.contains_key(&drive.columns) {
+            let widen = |[least, most]: [f64; 2], it: f64| [least.min(it), most.max(it)];
+            let means = self.means(drive.shape(1.0))?.into_iter();
+            self.ranges.insert(
+                drive.columns,
+                means.fold([f64::INFINITY, f64::NEG_INFINITY], widen),
+            );
         }
-        Ok(self.columns[self.known[&identity]].0.clone())
+        let [one, other] = self.ranges[&drive.columns].map(|it| it * drive.factor);
+        Ok([one.min(other), one.max(other)])
     }
 
-    /// The name of a profile that always holds `value`.
-    pub fn steady(&mut self, value: f64) -> Result<String> {
-        let identity = (usize::MAX, 0, value.to_bits(), false);
+    /// The name of a profile that holds what a drive gives.
+    pub fn named(&mut self, drive: Drive) -> Result<String> {
+        self.profile(drive, false)
+    }
+
+    /// The same, or no name if it always gives 1.
+    pub fn column(&mut self, drive: Drive) -> Result<String> {
+        match drive.is_steady() && drive.factor == 1.0 {
+            true => Ok(String::new()),
+            false => self.named(drive),
+        }
+    }
+
+    /// The same for a plant's share, which is never below zero.
+    pub fn share(&mut self, drive: Drive) -> Result<String> {
+        match drive.is_steady() {
+            true => self.column(drive),
+            false => self.profile(drive, true),
+        }
+    }
+
+    fn profile(&mut self, drive: Drive, is_one_way: bool) -> Result<String> {
+        let identity = (drive.columns, drive.factor.to_bits(), is_one_way);
         if !self.known.contains_key(&identity) {
-            self.add("steady", vec![value; self.periods])?;
+            let least = if is_one_way { 0.0 } else { f64::NEG_INFINITY };
+            let values = self.means(drive)?.into_iter().map(|it| it.max(least));
+            let label = (drive.columns.iter().flatten().next())
+                .map(|&[frame, at]| self.frames[frame].label(at));
+            self.add(label.as_deref().unwrap_or("steady"), values.collect())?;
             self.known.insert(identity, self.columns.len() - 1);
         }
         Ok(self.columns[self.known[&identity]].0.clone())

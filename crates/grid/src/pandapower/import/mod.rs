@@ -2,6 +2,7 @@
 
 mod devices;
 mod forecast;
+mod labels;
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -9,8 +10,10 @@ use jiff::Timestamp;
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
 
+use super::elements::Terms;
 use super::json::{Net, Row, without_python_words};
 use super::series::{self, DRIVEN, Series};
+use crate::circuit::{Circuit, Scene};
 use crate::error::Problems;
 use crate::{AreaFiles, Edition, Problem, Result, limits, text};
 use devices::Devices;
@@ -30,7 +33,7 @@ pub struct Import {
     pub periods: usize,
     /// Between the rows of a series that has no times.
     pub step_minutes: u16,
-    /// By default, a little either side of the file's setpoint.
+    /// By default, a little either side of the voltage that the file holds the interface at.
     pub band: Option<[f64; 2]>,
     /// Makes every solar plant, wind plant and store flexible, marked `controllable` or not. One
     /// that states no reactive limits can go down to this power factor at full power.
@@ -43,26 +46,30 @@ impl Import {
         let text = without_python_words(&text::decode(file, bytes, limits::FILE_BYTES)?);
         let net = Net::parse(file, &text)?;
         let (circuit, series) = (super::circuit(&net, Edition::Current)?, Series::read(&net)?);
-        let mut devices = Devices::new(self, &series, Profiles::new(self, file, &series)?);
+        let terms = Terms {
+            edition: Edition::Current,
+            power_factor: self.flexible_power_factor,
+        };
+        let mut devices = Devices::new(
+            terms,
+            super::options::saved(&net),
+            &series,
+            Profiles::new(self, file, &series)?,
+        );
         let (mut moved, mut problems) = (HashSet::new(), Problems::default());
         let on: HashSet<&String> = circuit.devices.iter().map(|it| &it.id).collect();
         for name in DRIVEN {
             for row in net.table(name)?.rows().filter(|it| on.contains(&it.id())) {
-                // The network file can state a flexible device's limits more exactly.
-                if series.drives.contains_key(&row.id()) || !row.is_set("controllable")? {
+                if series.is_driven(row) || !row.is_set("controllable")? {
                     problems.keep(devices.add(row));
                     moved.insert(row.id());
                 }
             }
         }
         problems.or(())?;
-        let setpoint = match circuit.has_tap_changers() {
-            true => regulated_setpoint(&net)?.unwrap_or(circuit.setpoint),
-            false => circuit.setpoint,
-        };
         let (table, profiles, notes) = devices.finish();
         let files = AreaFiles {
-            settings: self.settings(setpoint).into_bytes(),
+            settings: self.settings(&circuit).into_bytes(),
             network: network(&net, &moved)?,
             devices: Some(table),
             profiles,
@@ -70,25 +77,27 @@ impl Import {
         Ok((files, notes))
     }
 
-    fn settings(&self, setpoint: f64) -> String {
-        let usual = [-HALF_BAND, HALF_BAND].map(|it| ((setpoint + it) * 1e4).round() / 1e4);
+    fn settings(&self, circuit: &Circuit) -> String {
         let [id, operator] = [&self.id, &self.operator].map(|it| toml::Value::from(&**it));
         format!(
             "id = {id}\noperator = {operator}\nnetwork = \"network.json\"\ninterface_voltage_pu = {:?}\n",
-            self.band.unwrap_or(usual)
+            self.band.unwrap_or_else(|| usual_band(circuit))
         )
     }
 }
 
-/// SimBench's setpoint for the tap changers of the highest voltage.
-fn regulated_setpoint(net: &Net) -> Result<Option<f64>> {
-    let table = net.table("trafo")?;
-    let figure = |row: Row, column| row.optional(column).ok().flatten();
-    let kilovolts = |row: &Row| figure(*row, "vn_hv_kv").unwrap_or(0.0);
-    let highest = table
-        .rows()
-        .max_by(|a, b| kilovolts(a).total_cmp(&kilovolts(b)));
-    Ok(highest.and_then(|row| figure(row, "autoTapSetp")))
+/// About the voltages that the tap changers which feed the area are set to hold, or else about the grid's.
+fn usual_band(circuit: &Circuit) -> [f64; 2] {
+    let about = |[low, high]: [f64; 2]| {
+        let middle = low.midpoint(high);
+        [low.min(middle - HALF_BAND), high.max(middle + HALF_BAND)]
+    };
+    let states = circuit.saved_states();
+    let changers = Scene::new(circuit, &states, std::iter::empty()).tap_changers();
+    let bands = changers.iter().filter_map(|it| it.held).map(about);
+    let band = bands.reduce(|a, b| [a[0].min(b[0]), a[1].max(b[1])]);
+    band.unwrap_or(about([circuit.setpoint; 2]))
+        .map(|it| (it * 1e6).round() / 1e6)
 }
 
 /// The same network without its results, its time series, or the devices that have `moved`.

@@ -1,0 +1,180 @@
+//! The limits on a busbar's whole current that its transformers' stand-ins don't already keep:
+//! the ends of the taps, and the ratings under the current that circulates between unlike ratios.
+
+use super::Regulation;
+use super::chain::{Chain, Disc};
+use super::feeds::Feed;
+use crate::Complex;
+
+/// A disc counts as within another that it passes by this share of its radius.
+const ROUNDING: f64 = 1e-9;
+/// A longer range of taps is judged at this many positions, evenly spaced.
+const MOST_POSITIONS: f64 = 128.0;
+
+/// One or two discs that the current into a busbar must keep.
+pub(super) struct Guard {
+    pub name: String,
+    pub discs: [Option<Disc>; 2],
+    pub is_rating: bool,
+}
+
+/// Transformers in parallel, at one position of their taps.
+struct Bank {
+    chains: Vec<Chain>,
+    /// With a current i into the busbar in all, the high side has `a v + b i`.
+    a: Complex,
+    b: Complex,
+}
+
+impl Bank {
+    fn new(chains: Vec<Chain>) -> Self {
+        let b = chains.iter().map(|it| it.b.inv()).sum::<Complex>().inv();
+        let a = b * chains.iter().map(|it| it.a / it.b).sum::<Complex>();
+        Self { chains, a, b }
+    }
+
+    /// One transformer's limit, as a limit on the whole current.
+    fn on_whole(&self, member: usize, disc: Disc) -> Disc {
+        let Chain { a, b, .. } = self.chains[member];
+        disc.through(self.b / b, (self.a - a) / b)
+    }
+}
+
+/// The positions of taps that move in step, from the lowest ratio up: level with each other, and as
+/// far apart as they were saved. There are none unless the file gives every transformer's taps.
+fn runs(feeds: &[&Feed]) -> Option<Vec<Vec<Bank>>> {
+    let taps: Vec<_> = feeds.iter().map(|it| it.taps).collect::<Option<_>>()?;
+    let run = |offsets: Vec<f64>| {
+        let ends = |end: usize| {
+            taps.iter()
+                .zip(&offsets)
+                .map(move |(it, by)| it.range[end] - by)
+        };
+        let (first, last) = (ends(0).reduce(f64::max)?, ends(1).reduce(f64::min)?);
+        let steps = (last - first).ceil().clamp(1.0, MOST_POSITIONS);
+        let bank = |step: usize| {
+            let position = first + (last - first) * step as f64 / steps;
+            let chains = feeds.iter().zip(&offsets);
+            Bank::new(chains.map(|(it, by)| it.at(position + by)).collect())
+        };
+        (first <= last).then(|| (0..=steps as usize).map(bank).collect())
+    };
+    let saved = taps.iter().map(|it| it.saved - taps[0].saved).collect();
+    let runs = [vec![0.0; taps.len()], saved].into_iter().filter_map(run);
+    Some(runs.collect::<Vec<_>>()).filter(|it| !it.is_empty())
+}
+
+/// Two discs whose common part lies within all of `discs`. A blend of two discs holds their common
+/// part, so the two that are furthest apart are shrunk until a blend fits in each of the others.
+fn lens(discs: &[Disc], voltage: f64) -> Option<[Disc; 2]> {
+    let furthest = |from: Disc| {
+        let gap = |it: &Disc| (it.shunt - from.shunt).norm();
+        discs
+            .iter()
+            .copied()
+            .max_by(|a, b| gap(a).total_cmp(&gap(b)))
+    };
+    let one = furthest(*discs.first()?)?;
+    let other = furthest(one)?;
+    let excess = |disc: &Disc| {
+        let along = ((disc.shunt - one.shunt) / (other.shunt - one.shunt)).re;
+        let weight = if along.is_nan() {
+            0.0
+        } else {
+            along.clamp(0.0, 1.0)
+        };
+        let blend = Disc {
+            shunt: one.shunt + weight * (other.shunt - one.shunt),
+            radius: one.radius + weight * (other.radius - one.radius),
+        };
+        blend.past(*disc, voltage)
+    };
+    let excess = discs.iter().map(excess).fold(0.0, f64::max);
+    Some([one, other].map(|it| Disc {
+        radius: it.radius - excess,
+        ..it
+    }))
+}
+
+/// The currents at which the first of a run still lifts the busbar to `lifted` from the lowest
+/// supply, and those at which its last still lowers it to the top of the band from the highest.
+fn tap_range(run: &[Bank], regulation: &Regulation, lifted: f64) -> [Disc; 2] {
+    let ([lowest, highest], top) = (regulation.supply, regulation.band[1]);
+    let (first, last, share) = (&run[0], &run[run.len() - 1], lifted / top);
+    [
+        Disc {
+            shunt: first.a / first.b * share * share,
+            radius: lowest / first.b.norm() * share,
+        },
+        Disc {
+            shunt: -last.a / last.b,
+            radius: (2.0 * last.a.norm() * top - highest) / last.b.norm(),
+        },
+    ]
+}
+
+/// The positions of a run at which some current up to `most` leaves the busbar in the band, and
+/// one more on each side.
+fn usable<'a>(run: &'a [Bank], regulation: &Regulation, most: f64) -> &'a [Bank] {
+    let ([lowest, highest], [bottom, top]) = (regulation.supply, regulation.band);
+    let first = (run.iter()).position(|it| it.a.norm() * top + it.b.norm() * most >= lowest);
+    let last = (run.iter()).rposition(|it| it.a.norm() * bottom - it.b.norm() * most <= highest);
+    let first = first.unwrap_or(run.len()).saturating_sub(1);
+    let last = last.map_or(0, |it| it + 1).clamp(first, run.len() - 1);
+    &run[first..=last]
+}
+
+/// `kept` are the limits that the stand-ins put on the whole current. The taps must be able to
+/// lift the busbar to `lifted`.
+pub(super) fn of(
+    feeds: &[&Feed],
+    mut kept: Vec<Disc>,
+    regulation: &Regulation,
+    lifted: f64,
+) -> Vec<Guard> {
+    let top = regulation.band[1];
+    let most = kept
+        .iter()
+        .map(|it| it.reach(top))
+        .fold(f64::INFINITY, f64::min);
+    let mut guards = Vec::new();
+    let mut add = |name: String, discs: [Disc; 2], is_rating: bool| {
+        let discs = discs.map(|disc| {
+            let is_within = |it: &Disc| it.past(disc, top) <= ROUNDING * disc.radius;
+            let is_new = !kept.iter().any(is_within);
+            kept.extend(is_new.then_some(disc));
+            is_new.then_some(disc)
+        });
+        if discs.iter().any(Option::is_some) {
+            guards.push(Guard {
+                name,
+                discs,
+                is_rating,
+            });
+        }
+    };
+    let (runs, saved) = (
+        runs(feeds),
+        Bank::new(feeds.iter().map(|it| it.chain).collect()),
+    );
+    let mut banks = Vec::from_iter(runs.is_none().then_some(&saved));
+    for run in runs.iter().flatten() {
+        let name = format!("the tap range of {}", feeds[0].name);
+        add(name, tap_range(run, regulation, lifted), false);
+        banks.extend(usable(run, regulation, most));
+    }
+    for (member, feed) in feeds.iter().enumerate() {
+        for side in (0..2).filter(|&side| feed.limits[side].is_finite()) {
+            let disc = |bank: &&Bank| {
+                bank.on_whole(member, feed.discs(&bank.chains[member], regulation)[side])
+            };
+            let discs: Vec<Disc> = banks.iter().map(disc).collect();
+            // One that is no number has no room, and is passed on to be refused.
+            let broken = discs.iter().find(|it| it.radius.is_nan());
+            if let Some(pair) = broken.map(|&it| [it; 2]).or_else(|| lens(&discs, top)) {
+                add(format!("{} across its taps", feed.name), pair, true);
+            }
+        }
+    }
+    guards
+}

@@ -1,0 +1,225 @@
+//! A substation whose tap changers hold its busbars within the band.
+//!
+//! The tap changers undo whatever the transformers do to the voltage, so each transformer becomes
+//! a branch of next to no impedance from the interface, which keeps only its ratings. Further such
+//! branches in front of a busbar's transformers keep what they can't: its guards.
+//! `docs/internals/substations.md` derives them, and lists what this assumes.
+
+mod chain;
+mod feeds;
+mod guards;
+mod scene;
+
+use std::collections::BTreeMap;
+
+use super::{COUPLER_BASE_MVA, COUPLER_STAND_IN, Groups};
+use crate::{Branch, Complex, Edition, Result};
+use chain::Disc;
+use feeds::Feed;
+pub(crate) use scene::Scene;
+
+/// Transformers in parallel must shift the phase alike, to within this many radians.
+const PHASE_TOLERANCE: f64 = 2e-3;
+/// No tap changer makes up for more of a drop across its transformer than this, per unit.
+const MOST_DROP: f64 = 0.3;
+
+/// What is stated of a regulated substation, per unit.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Regulation {
+    /// The lowest and the highest voltage of the supply, and those of the busbars.
+    pub supply: [f64; 2],
+    pub band: [f64; 2],
+    /// Whether the settings say that it regulates, whatever the file shows.
+    pub is_stated: bool,
+    /// The most apparent power within the limits on the exchange, if those must cover the losses.
+    pub most_exchange: Option<f64>,
+}
+
+/// What stands in for a regulated substation.
+#[derive(Default)]
+pub(crate) struct Substation {
+    pub infeeds: Vec<Infeed>,
+    /// The first ends at a node after the circuit's own, the second at the next, and so on.
+    pub guards: Vec<Branch>,
+    /// The names of those that keep the ends of the taps, and are no equipment's rating.
+    pub tap_ranges: Vec<String>,
+    /// The rated switches whose limits the stand-ins keep, so that their ends are one bus.
+    pub absorbed: Vec<usize>,
+}
+
+/// A transformer that feeds a regulated busbar.
+pub(crate) struct Infeed {
+    /// The positions of its links. The stand-in takes the place of the first.
+    pub links: Vec<usize>,
+    /// The branch that stands in for it, from the high side or its last guard to the busbar.
+    pub stand_in: Branch,
+    /// The most P and the most Q that it loses, per unit.
+    pub most_loss: Complex,
+}
+
+impl Scene<'_> {
+    pub fn substation(&self, regulation: &Regulation) -> Result<Substation> {
+        let (circuit, zone) = (self.circuit, self.high_side());
+        let is_current = circuit.edition == Edition::Current;
+        let mut feeds = self.feeds(&zone, regulation)?;
+        let mut substation = Substation::default();
+        let sections = self.sections(&zone, &feeds)?;
+        if is_current {
+            substation.absorbed = self.high_breakers(&zone, &mut feeds)?;
+            for &member in sections.iter().filter(|it| it.len() > 1).flatten() {
+                substation
+                    .absorbed
+                    .extend(self.low_breakers(&mut feeds[member]));
+            }
+            feeds.iter_mut().for_each(|it| bound_losses(it, regulation));
+        }
+        let leaders = circuit.busbars(self.states, &substation.absorbed);
+        let least = COUPLER_STAND_IN * circuit.base_mva / COUPLER_BASE_MVA;
+        let sizes = feeds.iter().map(|it| it.chain.impedance().norm());
+        let scale = least.im / sizes.fold(f64::INFINITY, f64::min);
+        for feed in &feeds {
+            substation
+                .infeeds
+                .push(self.infeed(feed, regulation, scale)?);
+        }
+        // Only a sole busbar's power is the exchange, and so the same at every voltage of the band.
+        let is_sole =
+            sections.len() == 1 && !(0..zone.len()).any(|it| zone[it] && self.occupied[it]);
+        let [bottom, top] = regulation.band;
+        let lifted = if is_sole { bottom.midpoint(top) } else { top };
+        for members in &sections {
+            let bank: Vec<&Feed> = members.iter().map(|&it| &feeds[it]).collect();
+            self.check_parallel(&bank, &leaders)?;
+            if is_current {
+                let last = self.guard(&bank, regulation, lifted, least / 10.0, &mut substation)?;
+                for &member in members {
+                    substation.infeeds[member].stand_in.from = last;
+                }
+            }
+        }
+        Ok(substation)
+    }
+
+    fn infeed(&self, feed: &Feed, regulation: &Regulation, scale: f64) -> Result<Infeed> {
+        let ([high, low], top) = (feed.discs(&feed.chain, regulation), regulation.band[1]);
+        if high.radius.is_nan() || high.radius <= high.shunt.norm() * top {
+            let cause = "its rating is too small for its impedance and its own current";
+            return Err(self.not_regulated(&feed.name, cause));
+        }
+        // Taps may change the impedance that the busbar sees.
+        let ends = feed.taps.iter().flat_map(|it| it.range);
+        let chains = ends.map(|it| feed.at(it)).chain([feed.chain]);
+        let losses = chains.map(|chain| {
+            let [high, low] = feed.discs(&chain, regulation);
+            chain.most_loss(low.radius.min(high.reach(top)), top)
+        });
+        let most_loss = losses.reduce(|a, b| Complex::new(a.re.max(b.re), a.im.max(b.im)));
+        Ok(Infeed {
+            links: feed.links.clone(),
+            stand_in: Branch {
+                name: feed.name.clone(),
+                from: feed.ends[0],
+                to: feed.ends[1],
+                impedance: feed.chain.impedance() * scale,
+                tap: Complex::ONE,
+                shunts: [high.shunt, Complex::ZERO],
+                limits: [high.radius, low.radius],
+            },
+            most_loss: most_loss.unwrap_or_default(),
+        })
+    }
+
+    /// Adds a busbar's guards in a row from the interface. Returns the node that they end at.
+    fn guard(
+        &self,
+        bank: &[&Feed],
+        regulation: &Regulation,
+        lifted: f64,
+        impedance: Complex,
+        substation: &mut Substation,
+    ) -> Result<usize> {
+        let whole: Complex = bank.iter().map(|it| it.chain.impedance().inv()).sum();
+        let kept = bank.iter().flat_map(|feed| {
+            let share = (feed.chain.impedance() * whole).inv();
+            let discs = feed.discs(&feed.chain, regulation);
+            discs.map(|it| it.through(share, Complex::ZERO))
+        });
+        let mut last = self.circuit.interface;
+        for guard in guards::of(bank, kept.collect(), regulation, lifted) {
+            let [near, far] = guard
+                .discs
+                .map(|it| it.unwrap_or(Disc::about_zero(f64::INFINITY)));
+            if !(near.radius > 0.0 && far.radius > 0.0) {
+                let cause = "no current keeps it at every voltage of the supply and the band";
+                return Err(self.not_regulated(&guard.name, cause));
+            }
+            let from = last;
+            last = self.circuit.nodes.len() + substation.guards.len();
+            substation
+                .tap_ranges
+                .extend((!guard.is_rating).then(|| guard.name.clone()));
+            substation.guards.push(Branch {
+                name: guard.name,
+                from,
+                to: last,
+                impedance,
+                tap: Complex::ONE,
+                // The current enters the far end the other way.
+                shunts: [near.shunt, -far.shunt],
+                limits: [near.radius, far.radius],
+            });
+        }
+        Ok(last)
+    }
+
+    /// The feeds of each part of the network that only the high side joins to the rest.
+    fn sections(&self, zone: &[bool], feeds: &[Feed]) -> Result<Vec<Vec<usize>>> {
+        let (nodes, links) = (&self.circuit.nodes, &self.circuit.links);
+        if let Some(node) =
+            (0..zone.len()).find(|&it| zone[it] && nodes[it].bus.shunt != Complex::ZERO)
+        {
+            let cause = "it has a shunt on the high side, whose voltage is unknown";
+            return Err(self.not_regulated(&nodes[node].bus.name, cause));
+        }
+        let mut parts = Groups::new(nodes.len());
+        for (at, link) in links.iter().enumerate() {
+            let [from, to] = link.ends();
+            if self.is_closed(at) && !zone[from] && !zone[to] {
+                parts.join(from, to);
+            }
+        }
+        let mut sections = BTreeMap::<usize, Vec<usize>>::new();
+        for (member, feed) in feeds.iter().enumerate() {
+            sections
+                .entry(parts.leader(feed.ends[1]))
+                .or_default()
+                .push(member);
+        }
+        Ok(sections.into_values().collect())
+    }
+
+    /// A section's transformers must feed one busbar, in phase. Any other loop carries a current
+    /// that depends on the angles across them.
+    fn check_parallel(&self, bank: &[&Feed], leaders: &[usize]) -> Result<()> {
+        let first = bank[0];
+        for feed in &bank[1..] {
+            let cause = if leaders[first.ends[1]] != leaders[feed.ends[1]] {
+                "through more than an unrated busbar coupler"
+            } else if (feed.chain.a / first.chain.a).arg().abs() > PHASE_TOLERANCE {
+                "but shifts the phase differently"
+            } else {
+                continue;
+            };
+            let cause = format!("it is in parallel with {}, {cause}", first.name);
+            return Err(self.not_regulated(&feed.name, &cause));
+        }
+        Ok(())
+    }
+}
+
+/// An unrated transformer's losses have no bound, so it gets a limit where they must have one.
+fn bound_losses(feed: &mut Feed, regulation: &Regulation) {
+    if let (Some(most), [f64::INFINITY, f64::INFINITY]) = (regulation.most_exchange, feed.limits) {
+        feed.limits[1] = (most / regulation.band[0]).min(MOST_DROP / feed.chain.impedance().norm());
+    }
+}

@@ -1,0 +1,155 @@
+//! A circuit under one state of its switches, and what it shows of a substation.
+
+use crate::circuit::{Circuit, Equipment, Groups, Link, is_coupler};
+use crate::{Complex, Edition, Error, Result};
+
+pub(crate) struct Scene<'a> {
+    pub(super) circuit: &'a Circuit,
+    pub(super) states: &'a [[bool; 2]],
+    /// For each node, whether a device stands there.
+    pub(super) occupied: Vec<bool>,
+    /// For each node, the closed links that end there.
+    incident: Vec<Vec<usize>>,
+}
+
+impl<'a> Scene<'a> {
+    /// `devices` gives the node of each.
+    pub fn new(
+        circuit: &'a Circuit,
+        states: &'a [[bool; 2]],
+        devices: impl Iterator<Item = usize>,
+    ) -> Self {
+        let mut occupied = vec![false; circuit.nodes.len()];
+        devices.for_each(|node| occupied[node] = true);
+        let mut incident = vec![Vec::new(); circuit.nodes.len()];
+        for (at, link) in circuit.links.iter().enumerate() {
+            if circuit.joins(link, states[at]) {
+                link.ends()
+                    .into_iter()
+                    .for_each(|node| incident[node].push(at));
+            }
+        }
+        Self {
+            circuit,
+            states,
+            occupied,
+            incident,
+        }
+    }
+
+    pub(super) fn is_closed(&self, link: usize) -> bool {
+        self.circuit
+            .joins(&self.circuit.links[link], self.states[link])
+    }
+
+    pub(super) fn closed_at(&self, node: usize) -> impl Iterator<Item = usize> {
+        self.incident[node].iter().copied()
+    }
+
+    /// Whether it is closed, and no more than a rating keeps its ends from being one bus.
+    pub(super) fn is_switch(&self, link: usize) -> bool {
+        let branch = &self.circuit.links[link].branch;
+        self.is_closed(link)
+            && is_coupler(branch, self.circuit.base_mva)
+            && (branch.tap, branch.shunts) == (Complex::ONE, [Complex::ZERO; 2])
+    }
+
+    /// Whether only closed links draw a current there.
+    pub(super) fn is_bare(&self, node: usize) -> bool {
+        let hangs = |(at, link): (usize, &Link)| {
+            !self.is_closed(at)
+                && (0..2).any(|end| self.states[at][end] && link.ends()[end] == node)
+        };
+        !self.occupied[node]
+            && self.circuit.nodes[node].bus.shunt == Complex::ZERO
+            && !self.circuit.links.iter().enumerate().any(hangs)
+    }
+
+    /// For each node, whether closed links that `pass` join it to the interface.
+    fn joined(&self, pass: impl Fn(usize) -> bool) -> Vec<bool> {
+        let (circuit, mut groups) = (self.circuit, Groups::new(self.occupied.len()));
+        for (at, link) in circuit.links.iter().enumerate() {
+            if self.is_closed(at) && pass(at) {
+                groups.join(link.branch.from, link.branch.to);
+            }
+        }
+        let own = groups.leader(circuit.interface);
+        (0..self.occupied.len())
+            .map(|node| groups.leader(node) == own)
+            .collect()
+    }
+
+    /// For each node, whether it is on the interface's busbar or in its switchgear.
+    pub(super) fn high_side(&self) -> Vec<bool> {
+        let is_current = self.circuit.edition == Edition::Current;
+        self.joined(|at| self.circuit.merges(at) || (is_current && self.is_switch(at)))
+    }
+
+    /// The closed links that leave a zone, each with its end there.
+    pub(super) fn leaving(&self, zone: &[bool]) -> impl Iterator<Item = (usize, &'a Link, usize)> {
+        let links = self.circuit.links.iter().enumerate();
+        links
+            .filter(|&(at, link)| {
+                self.is_closed(at) && zone[link.branch.from] != zone[link.branch.to]
+            })
+            .map(|(at, link)| (at, link, usize::from(zone[link.branch.to])))
+    }
+
+    /// The on-load tap changers that feed the area, unless something else does too.
+    pub fn tap_changers(&self) -> Vec<&'a Link> {
+        let zone = self.high_side();
+        let leaving = self
+            .leaving(&zone)
+            .map(|(_, link, high)| link.changes_taps(high).then_some(link));
+        leaving.collect::<Option<_>>().unwrap_or_default()
+    }
+
+    /// With its taps held as saved, a set relies on a drop across the substation that they undo.
+    /// So where tap changers feed the area, yet don't count as regulating, the settings must say so.
+    pub fn check_unregulated(&self) -> Result<()> {
+        let (links, near) = (&self.circuit.links, self.high_side());
+        let zone = self.joined(|at| links[at].equipment == Equipment::Other);
+        let (changers, others): (Vec<_>, Vec<_>) = self
+            .leaving(&zone)
+            .partition(|(_, link, high)| link.changes_taps(*high));
+        let Some((_, changer, _)) = changers.first() else {
+            return Ok(());
+        };
+        let line = self
+            .leaving(&near)
+            .find(|it| it.1.equipment == Equipment::Other);
+        let leaders = self.circuit.busbars(
+            self.states,
+            &Vec::from_iter((0..links.len()).filter(|&at| self.is_switch(at))),
+        );
+        let is_one_substation = others.is_empty()
+            && (0..zone.len()).all(|node| near[node] || !(zone[node] && self.occupied[node]))
+            && changers
+                .iter()
+                .all(|it| leaders[it.1.branch.from] == leaders[changer.branch.from]);
+        let name = &changer.branch.name;
+        let (place, cause) = match (line, others.first()) {
+            (Some((_, line, _)), _) if is_one_substation => (
+                &line.branch.name,
+                format!("it lies between the interface and the tap changer of {name}"),
+            ),
+            (Some(_), _) => return Ok(()),
+            (None, Some((_, other, _))) => (
+                &other.branch.name,
+                format!("it has no on-load tap changer, beside {name} that has one"),
+            ),
+            (None, None) => (
+                name,
+                "its tap changer feeds the area only after switching".to_owned(),
+            ),
+        };
+        Err(self.not_regulated(place, &cause))
+    }
+
+    pub(super) fn not_regulated(&self, place: &str, cause: &str) -> Error {
+        let advice = "With regulated_substation = false in area.toml, the taps stay as saved and \
+                      the band is the high side's";
+        let cause = format!("{cause}, which isn't modelled in a regulated substation. {advice}");
+        Error::new(&self.circuit.file, place, cause)
+    }
+}

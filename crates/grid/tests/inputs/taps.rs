@@ -1,0 +1,274 @@
+//! What a substation's taps and switchgear allow, against its real transformers.
+
+use flexgate_grid::{Complex, Day};
+use serde_json::{Value, json};
+
+use crate::import::{imported, plain};
+use crate::net::{Net, town};
+use crate::sample::{Sample, all_periods, assert_near};
+
+const BAND: [f64; 2] = [1.0, 1.02];
+const SUPPLY: [f64; 2] = [0.97, 1.05];
+
+fn regulated(net: &Net) -> Sample {
+    let settings = format!("interface_voltage_pu = {BAND:?}\nsupply_voltage_pu = {SUPPLY:?}\n");
+    net.area().setting(&settings)
+}
+
+/// The town's buses, with no transformer or load.
+fn bare() -> Net {
+    let empty = json!({"columns": [], "index": [], "data": []});
+    ["trafo", "load", "line"].iter().fold(town(), |net, table| {
+        net.edit(table, |it| *it = empty.clone())
+    })
+}
+
+/// Transformers onto bus 1, each with these `changes`.
+fn bank(changes: &[Value]) -> Net {
+    changes
+        .iter()
+        .fold(bare(), |net, change| {
+            let mut cells = json!({"hv_bus": 0, "lv_bus": 1});
+            cells
+                .as_object_mut()
+                .unwrap()
+                .extend(change.as_object().unwrap().clone());
+            net.with("trafo", cells)
+        })
+        .set("trafo", "tap_changer_type", "Ratio")
+}
+
+fn loaded(net: &Net, power: Complex) -> Net {
+    net.clone().with(
+        "load",
+        json!({"bus": 1, "p_mw": power.re, "q_mvar": power.im}),
+    )
+}
+
+/// Bus 1's voltage, and the highest loading.
+fn state(day: &Day, voltage: f64) -> (f64, f64) {
+    let (period, network) = (day.period(0), &day.network);
+    let (_, voltages) = day.solve(&period, &period.plan, voltage).unwrap();
+    let busbar = network
+        .buses
+        .iter()
+        .position(|it| it.name == "bus 1")
+        .unwrap();
+    let loadings = network.branches.iter().map(|it| it.loading(&voltages));
+    (voltages[busbar].norm(), loadings.fold(0.0, f64::max))
+}
+
+/// In each of twelve directions, the largest load that the model allows across the band.
+fn edge(net: &Net) -> impl Iterator<Item = Complex> {
+    let fits = |power| {
+        let day = regulated(&loaded(net, power)).day();
+        BAND.iter().all(|&voltage| state(&day, voltage).1 <= 1.0)
+    };
+    (0..12).map(move |step| {
+        let along = Complex::cis(f64::from(30 * step).to_radians());
+        let sizes = (0..20).map(|it| 16.0 / f64::from(1 << it));
+        sizes.fold(Complex::ZERO, |power, size| {
+            Some(power + along * size)
+                .filter(|&it| fits(it))
+                .unwrap_or(power)
+        })
+    })
+}
+
+/// The real network's state, with its taps in step and as near to holding `voltage` as they get.
+fn real(net: &Net, supply: f64, voltage: f64) -> (f64, f64) {
+    let table = if net.0["_object"]["trafo3w"].is_null() {
+        "trafo"
+    } else {
+        "trafo3w"
+    };
+    let at = |tap: f64| state(&net.clone().set(table, "tap_pos", tap).area().day(), supply);
+    let slope = at(1.0).0 - at(0.0).0;
+    at((0..25).fold(0.0, |tap: f64, _| {
+        (tap + (voltage - at(tap).0) / slope).clamp(-9.0, 9.0)
+    }))
+}
+
+/// Over the model's edge: the least and the most of the real busbar's voltage, and its highest loading.
+fn worst(net: &Net) -> ([f64; 2], f64) {
+    let (mut voltages, mut highest) = ([1.01_f64; 2], 0.0_f64);
+    for net in edge(net).map(|power| loaded(net, power)) {
+        for (supply, aim) in SUPPLY.into_iter().flat_map(|it| BAND.map(|aim| (it, aim))) {
+            let (voltage, loading) = real(&net, supply, aim);
+            voltages = [voltages[0].min(voltage), voltages[1].max(voltage)];
+            highest = highest.max(loading);
+        }
+    }
+    (voltages, highest)
+}
+
+#[track_caller]
+fn assert_safe_and_tight(net: &Net) {
+    let (voltages, loading) = worst(net);
+    assert_near(&voltages, &BAND, 1e-6);
+    assert!((0.97..1.0 + 1e-6).contains(&loading), "{loading}");
+}
+
+#[test]
+fn unlike_ratios_in_parallel_keep_their_ratings() {
+    for unlike in [
+        json!({"vn_hv_kv": 115}),
+        json!({"vn_lv_kv": 21}),
+        json!({"tap_step_percent": 1.25}),
+    ] {
+        assert_safe_and_tight(&bank(&[json!({"vk_percent": 6}), unlike]));
+    }
+}
+
+#[test]
+fn unlike_magnetising_currents_in_parallel_keep_their_ratings() {
+    assert_safe_and_tight(&bank(&[
+        json!({"i0_percent": 0.1}),
+        json!({"i0_percent": 2}),
+    ]));
+}
+
+#[test]
+fn the_busbar_stays_in_the_band_where_the_taps_end() {
+    assert_safe_and_tight(&bank(&[
+        json!({"vk_percent": 18, "tap_step_percent": 1.25}),
+    ]));
+}
+
+#[test]
+fn taps_on_the_low_side_regulate_too() {
+    assert_safe_and_tight(&bank(&[json!({"tap_side": "lv", "vk_percent": 16})]));
+}
+
+fn breaker(net: Net, [bus, element]: [usize; 2], kiloamperes: f64) -> Net {
+    let cells =
+        json!({"bus": bus, "element": element, "et": "b", "closed": true, "in_ka": kiloamperes});
+    net.add("switch", cells)
+}
+
+#[test]
+fn rated_breakers_hide_no_tap_changer_and_keep_their_ratings() {
+    let high = |net: Net| net.with("bus", json!({"vn_kv": 110}));
+    let incomer = breaker(
+        high(bank(&[json!({"hv_bus": 4}), json!({"hv_bus": 4})])),
+        [0, 4],
+        0.07,
+    );
+    let bay = breaker(bank(&[json!({}), json!({"lv_bus": 2})]), [2, 1], 0.2);
+    for net in [incomer, bay] {
+        assert_near(&[state(&regulated(&net).day(), 1.01).0], &[1.01], 1e-7);
+        assert_safe_and_tight(&net);
+    }
+}
+
+pub fn three_windings() -> Net {
+    let mut cells = json!({"hv_bus": 0, "mv_bus": 1, "lv_bus": 2, "vn_hv_kv": 110, "pfe_kw": 10, "i0_percent": 0.3,
+        "tap_side": "hv", "tap_min": -9, "tap_max": 9, "tap_neutral": 0, "tap_step_percent": 1.5, "tap_changer_type": "Ratio",
+        "vn_mv_kv": 20, "vn_lv_kv": 20, "shift_mv_degree": 0, "shift_lv_degree": 150});
+    for (side, mva, percent) in [("hv", 12, 12), ("mv", 10, 6), ("lv", 4, 8)] {
+        cells[format!("sn_{side}_mva")] = mva.into();
+        cells[format!("vk_{side}_percent")] = percent.into();
+        cells[format!("vkr_{side}_percent")] = 0.3.into();
+    }
+    bare().with("trafo3w", cells)
+}
+
+#[test]
+fn three_windings_regulate_if_one_is_idle_and_are_refused_if_not() {
+    let net = loaded(&three_windings(), Complex::ZERO);
+    assert_safe_and_tight(&net);
+    let open = json!({"bus": 2, "element": 0, "et": "t3", "closed": false});
+    for (side, is_at_star) in [("hv", true), ("mv", true), ("mv", false)] {
+        let net = net
+            .clone()
+            .add("switch", open.clone())
+            .set("trafo3w", "tap_side", side);
+        let net = net.set("trafo3w", "tap_step_degree", 0);
+        assert_safe_and_tight(&net.set("trafo3w", "tap_at_star_point", is_at_star));
+    }
+    regulated(&net.with("load", json!({"bus": 2}))).is_refused(&["trafo3w 0", "both"]);
+}
+
+#[test]
+fn a_spare_with_no_taps_is_refused_once_it_is_switched_in() {
+    let net = bank(&[
+        json!({}),
+        json!({"tap_min": null, "tap_max": null, "in_service": false}),
+    ]);
+    for more in ["", "regulated_substation = true"] {
+        let area = regulated(&net).setting(more).area();
+        let mut conditions = all_periods(&area);
+        area.day(&conditions).unwrap();
+        conditions.branches = [(1, false), (2, true)].into();
+        let refusal = area.day(&conditions).unwrap_err().to_string();
+        assert!(
+            refusal.contains("trafo 1") && refusal.contains("no on-load"),
+            "{refusal}"
+        );
+    }
+}
+
+#[test]
+fn a_tap_changer_that_feeds_the_area_is_never_held_fixed_unasked() {
+    let behind_a_line = bank(&[json!({"hv_bus": 4})])
+        .with("bus", json!({"vn_kv": 110}))
+        .with("line", json!({"from_bus": 0, "to_bus": 4}));
+    let beside_a_fixed_one = bank(&[json!({}), json!({"lv_bus": 2, "tap_max": -9})]);
+    for (net, place) in [(behind_a_line, "line 0"), (beside_a_fixed_one, "trafo 1")] {
+        regulated(&net).is_refused(&[place, "trafo 0", "regulated_substation = false"]);
+        regulated(&net)
+            .setting("regulated_substation = false")
+            .day();
+    }
+}
+
+#[test]
+fn an_unrated_transformer_leaves_room_within_the_grids_limits() {
+    let stock = crate::sample::sample().with("0.02 0.03 0 8 0 0 0", "0.002 0.03 0 0 0 0 1");
+    let stock = stock.with("9 -9 1.03 10 1 9 -9", "999 -999 1.03 10 1 999 -999");
+    let day = stock.setting("regulated_substation = true\n").day();
+    assert!(
+        day.exchange
+            .ranges
+            .iter()
+            .all(|it| (900.0..999.0).contains(&it[1]))
+    );
+}
+
+#[test]
+fn import_takes_the_band_from_the_tap_controller() {
+    let import = flexgate_grid::Import {
+        start: "2027-06-01T10:00:00Z".parse().ok(),
+        ..plain()
+    };
+    for (saved, band) in [
+        (
+            json!({"element": "trafo", "element_index": 0, "side": "lv", "vm_set_pu": 1.04}),
+            [1.03, 1.05],
+        ),
+        (
+            json!({"trafotable": "trafo", "tid": 0, "side": "lv", "vm_lower_pu": 0.98, "vm_upper_pu": 1.02}),
+            [0.98, 1.02],
+        ),
+    ] {
+        let object = json!({"_class": "TapControl", "_object": saved.to_string()});
+        // Only the controller shows that these taps move under load.
+        let net = bank(&[json!({"autoTap": 0})]).with("controller", json!({"object": object}));
+        let day = imported(&import, &loaded(&net, Complex::new(4.0, 3.0))).unwrap();
+        assert_eq!(day.band, band);
+        assert_near(&[state(&day, band[0]).0], &band[..1], 1e-7);
+    }
+}
+
+#[test]
+fn closing_a_cable_that_ends_at_a_dead_bus_keeps_its_charging() {
+    let net = town().with("bus", json!({"vn_kv": 20, "in_service": false}));
+    let area = net
+        .with("line", json!({"from_bus": 3, "to_bus": 4}))
+        .area()
+        .area();
+    let mut conditions = all_periods(&area);
+    let saved = area.day(&conditions).unwrap().plan_exchange(0);
+    conditions.branches.insert(2, true);
+    assert_eq!(area.day(&conditions).unwrap().plan_exchange(0), saved);
+}
