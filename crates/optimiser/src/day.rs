@@ -5,12 +5,13 @@ use grid::Complex;
 use crate::area::{AreaSet, Point, Tariff, exchange_in};
 use crate::crew::Crew;
 use crate::network::{Dispatch, GridIterate, Model, Site};
-use crate::{Area, Bus, GridState, Offer, Outlook, Transmission};
+use crate::transmission::Conditions;
+use crate::{Area, Bus, GridState, Offer, Transmission};
 
 pub struct Day<'a> {
     pub crew: &'a Crew,
     pub model: Model<'a>,
-    pub outlooks: &'a [Outlook],
+    pub outlooks: &'a [Conditions<'a>],
     /// In order of site. Their stored energy has no worth yet.
     pub flexible: Vec<Flexible<'a>>,
     /// What the other areas exchange, for each period and site.
@@ -78,11 +79,32 @@ impl Candidate {
     }
 }
 
+/// What the flexible areas ask for leaving their plans, in the case's money.
+pub struct AreaPrices {
+    /// It sets the penalties, which no one area's price may do.
+    pub median: f64,
+    pub dearest: f64,
+}
+
+pub fn area_prices(areas: &[Area]) -> AreaPrices {
+    let offers = areas.iter().filter_map(|area| match area.offer {
+        Offer::Flexible { prices, .. } => Some(prices),
+        Offer::Fixed(_) => None,
+    });
+    let mut prices: Vec<_> = offers.clone().map(|it| it.per_mwh).collect();
+    prices.sort_by(f64::total_cmp);
+    let median = prices.get(prices.len().saturating_sub(1) / 2);
+    AreaPrices {
+        median: median.copied().unwrap_or(0.0),
+        dearest: offers.fold(0.0, |most, it| it.per_mwh.max(it.per_mvarh).max(most)),
+    }
+}
+
 impl<'a> Day<'a> {
     pub fn new(
         crew: &'a Crew,
         grid: &'a Transmission,
-        outlooks: &'a [Outlook],
+        outlooks: &'a [Conditions<'a>],
         areas: &[Area<'a>],
         strictness: f64,
     ) -> Self {
@@ -124,11 +146,10 @@ impl<'a> Day<'a> {
                 }
             }
         }
-        // The median, so that no one area's price sets the penalties.
-        let mut prices: Vec<_> = flexible.iter().map(|it| it.tariff.off_plan[0]).collect();
-        prices.sort_by(f64::total_cmp);
-        let price = prices.get(prices.len().saturating_sub(1) / 2);
-        let model = Model::new(grid, sites, price.copied().unwrap_or(0.0), strictness);
+        let model = Model::new(grid, sites, area_prices(areas).median, strictness);
+        for area in &mut flexible {
+            area.tariff.off_plan = area.tariff.off_plan.map(|price| price / model.money);
+        }
         // A team then reads and writes few parts of each period's lists.
         flexible.sort_by_key(|area| area.site);
         Self {

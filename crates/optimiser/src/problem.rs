@@ -70,6 +70,8 @@ pub struct Outcome {
     /// For each period and bus, where the AC equations are linearised in the lower bound's model.
     pub bound_voltages: Vec<Vec<Complex>>,
     pub violations: Violations,
+    /// The areas whose sets gave the solve trouble. If it failed, they are the likeliest cause.
+    pub doubtful_areas: Vec<usize>,
     /// Newton steps of the whole day, and conjugate-gradient rounds within them.
     pub steps: usize,
     pub rounds: usize,

@@ -43,9 +43,15 @@ impl<'a> Team<'a> {
 impl<'a> Roster<'a> {
     pub fn new(day: &'a Day<'a>, on_plan: &Candidate) -> Self {
         let sites = day.model.sites.len();
+        let ordinary = day.model.grid.ordinary_mwh() / day.model.money;
+        let dearest = if ordinary > 0.0 {
+            ordinary
+        } else {
+            day.model.dearest_mwh
+        };
         let worths = day.crew.map(0..sites, |site| {
             let prices = on_plan.periods.iter().map(|it| it.site_prices[site].re);
-            worth(prices.collect(), day.model.dearest_mwh)
+            worth(prices.collect(), dearest)
         });
         let mut areas = day.flexible.clone();
         for area in &mut areas {
@@ -89,6 +95,6 @@ fn worth(mut prices: Vec<f64>, dearest: f64) -> f64 {
     prices.sort_by(f64::total_cmp);
     let from_end = (PRICE_QUANTILE * prices.len() as f64) as usize;
     let middle = 0.5 * (prices[from_end] + prices[prices.len() - 1 - from_end]);
-    // Above the dearest, prices are penalties, which say nothing of tomorrow.
+    // Above the dearest, prices are penalties or a reserve's, which say nothing of tomorrow.
     middle.min(dearest).max(LEAST_WORTH * dearest)
 }

@@ -1,16 +1,19 @@
 //! The optimiser's main loop: step until a schedule and a lower bound are close enough.
 
-use grid::PERIOD_HOURS;
+use grid::{Complex, PERIOD_HOURS};
 use summary::Costs;
 
 use crate::area::grouped;
 use crate::crew::Crew;
-use crate::day::{Candidate, Day};
+use crate::day::{Candidate, Day, area_prices};
+use crate::direction::hold_to_one_way;
 use crate::joint::Joint;
+use crate::network::reference_prices;
 use crate::roster::Roster;
 use crate::standing::Standing;
 use crate::strictness::{Excess, least_violating};
-use crate::{Area, GridState, Offer, Outcome, Outlook, Transmission, Violations};
+use crate::transmission::Conditions;
+use crate::{Area, Offer, Outcome, Outlook, Transmission, Violations};
 
 /// A thread with fewer buses to work on than this, and no team of areas, would mostly wait.
 const BUSES_A_THREAD: usize = 20;
@@ -40,36 +43,34 @@ pub fn optimise(
     should_stop: &dyn Fn() -> bool,
 ) -> Outcome {
     Crew::with(useful_threads(grid, areas).min(most_threads), |crew| {
-        least_violating(|strictness| {
-            let day = Day::new(crew, grid, outlooks, areas, strictness);
-            let (on_plan, starts) = day.on_plan(Joint::warmth(&day));
-            let roster = Roster::new(&day, &on_plan);
-            let mut joint = Joint::new(&roster, starts);
-            let mut search = Search {
-                standing: Standing::new(on_plan, joint.floor()),
-                wanted_gap: 0.0,
-                areas: day.flexible.len(),
-            };
-            search.run(&mut joint, should_stop);
-            search.outcome(&roster, &joint, areas)
-        })
-    })
-}
-
-/// The cheapest generation, and the flows, with every area as near its plan as its offer allows.
-pub fn carry(
-    grid: &Transmission,
-    outlooks: &[Outlook],
-    areas: &[Area],
-    most_threads: usize,
-) -> Vec<GridState> {
-    Crew::with(useful_threads(grid, areas).min(most_threads), |crew| {
-        least_violating(|strictness| {
-            let day = Day::new(crew, grid, outlooks, areas, strictness);
-            let (found, _) = day.on_plan(0.0);
-            let excess = Excess::of(&found, strictness, found.is_balanced);
-            (found.into_states(), excess)
-        })
+        let prices = area_prices(areas);
+        let spread = prices.dearest / reference_prices(grid, prices.median).1;
+        let solve = |outlooks: &[Conditions]| {
+            least_violating(spread, |strictness| {
+                let day = Day::new(crew, grid, outlooks, areas, strictness);
+                let (on_plan, starts) = day.on_plan(Joint::warmth(&day));
+                let roster = Roster::new(&day, &on_plan);
+                let mut joint = Joint::new(&roster, starts);
+                let bound = joint.first_bound(&on_plan);
+                let mut search = Search {
+                    standing: Standing::new(on_plan, bound),
+                    wanted_gap: 0.0,
+                    areas: day.flexible.len(),
+                };
+                search.run(&mut joint, should_stop);
+                search.outcome(&roster, &joint, areas)
+            })
+        };
+        let mut outlooks: Vec<_> = outlooks.iter().map(Conditions::from).collect();
+        let either_way = solve(&outlooks);
+        if !hold_to_one_way(grid, &mut outlooks, &either_way.periods) {
+            return either_way;
+        }
+        // Its own bound says nothing of the ways that were closed.
+        let mut outcome = solve(&outlooks);
+        let bound = &mut outcome.costs.cost_lower_bound;
+        *bound = bound.min(either_way.costs.cost_lower_bound);
+        outcome
     })
 }
 
@@ -106,9 +107,9 @@ impl Search {
             if halt == Halt::Broken {
                 break;
             }
-            // Each bound is for its own linearisation, so the latest stands, not the highest.
             let (found, allowance) = (joint.settle(), self.standing.allowance(joint.cost));
-            let is_done = self.standing.update(found, joint.lower_bound(allowance));
+            let bound = joint.lower_bound(allowance);
+            let is_done = self.standing.update(found, bound);
             if is_done || halt == Halt::OutOfTime {
                 break;
             }
@@ -148,32 +149,41 @@ impl Search {
         let day = roster.day;
         let cost_on_plan = self.standing.cost_on_plan;
         let (ending, best, bound) = self.standing.finish();
-        let excess = Excess::of(&best, day.model.strictness, ending != crate::Ending::Failed);
+        let excess = Excess::of(&best, &day.model);
         let Candidate { cost, spent, .. } = best;
         let setpoints = day.setpoints(areas, &best.moved);
-        let periods = best.into_states();
+        let mut periods = best.into_states();
+        for (period, (outlook, state)) in day.outlooks.iter().zip(&mut periods).enumerate() {
+            let exchanges = areas.iter().zip(&setpoints).map(|(area, setpoints)| {
+                let point = &setpoints[period];
+                (area.bus, Complex::new(point[0], point[1]))
+            });
+            day.model.show_dead_buses(outlook, exchanges, state);
+        }
         let violations = periods.iter().map(|state| state.violations);
         let violations = violations.fold(Violations::default(), Violations::worst);
+        let to_money = PERIOD_HOURS * day.model.money;
         let mut stored_energy_prices = vec![0.0; areas.len()];
         for area in roster.members() {
-            stored_energy_prices[area.index] = area.tariff.stored * PERIOD_HOURS;
+            stored_energy_prices[area.index] = area.tariff.stored * to_money;
         }
         let outcome = Outcome {
             stored_energy_prices,
             ending,
             setpoints,
             costs: Costs {
-                cost: cost * PERIOD_HOURS,
-                cost_on_plan: cost_on_plan * PERIOD_HOURS,
-                cost_lower_bound: bound.cost.min(cost) * PERIOD_HOURS,
+                cost: cost * to_money,
+                cost_on_plan: cost_on_plan * to_money,
+                cost_lower_bound: bound.cost.min(cost) * to_money,
                 overload_mw: violations.overload_mva.max(violations.unserved_mva),
                 unserved_mw: violations.unserved_mva,
                 voltage_excess_pu: violations.voltage_pu,
             },
-            stored_energy_spent: spent * PERIOD_HOURS,
+            stored_energy_spent: spent * to_money,
             bound_voltages: bound.voltages,
             periods,
             violations,
+            doubtful_areas: joint.doubtful_areas(),
             steps: joint.steps,
             rounds: joint.rounds,
         };

@@ -12,8 +12,7 @@ const OPTIMAL_LEFT: f64 = 1e-3;
 /// From one proof to the next, less than this share of what may be left is no progress.
 const LEAST_PROGRESS: f64 = 0.05;
 /// A violation counts as unavoidable once no more than this share of its penalty is left unproven.
-/// Where generators can't back off far enough, losses pay, and the bound gets little nearer.
-const PENALTY_LEFT: f64 = 0.5;
+const PENALTY_LEFT: f64 = 0.1;
 /// Below this share of the whole cost, differences are rounding.
 const COST_RESOLUTION: f64 = 1e-9;
 /// The cost on plan is only known to this share, so savings of a few times that are none.
@@ -25,6 +24,8 @@ pub struct Standing {
     /// The cheapest that has no violation, if `best` has one.
     lawful: Option<Candidate>,
     bound: Bound,
+    /// The last best whose violation was proven, with that proof, if `best`'s isn't.
+    proven: Option<(Candidate, Bound)>,
     savings_left: f64,
 }
 
@@ -34,6 +35,7 @@ impl Standing {
             cost_on_plan: on_plan.cost,
             best: on_plan,
             lawful: None,
+            proven: None,
             bound,
             savings_left: SAVINGS_LEFT[0],
         }
@@ -46,10 +48,18 @@ impl Standing {
     /// Returns whether the search may end.
     pub fn update(&mut self, mut other: Candidate, bound: Bound) -> bool {
         let mut progress = (bound.trusting - self.bound.trusting).max(0.0);
-        self.bound = bound;
+        let was_solved = self.is_solved();
+        // Each bound is for its own linearisation, so a better schedule brings its own. A worse one
+        // comes from an iterate that has strayed, and must not undo a proof.
         if (!other.is_balanced, other.cost) < (!self.best.is_balanced, self.best.cost) {
             progress += (self.best.cost - other.cost).abs();
             std::mem::swap(&mut self.best, &mut other);
+            let last = std::mem::replace(&mut self.bound, bound);
+            if was_solved && !self.is_solved() {
+                self.proven = Some((other.clone(), last));
+            }
+        } else if bound.trusting > self.bound.trusting || self.bound.trusting > self.best.cost {
+            self.bound = bound;
         }
         if other.is_lawful() && self.lawful.as_ref().is_none_or(|it| other.cost < it.cost) {
             self.lawful = Some(other);
@@ -94,6 +104,11 @@ impl Standing {
             && let Some(lawful) = self.lawful.take()
         {
             self.best = lawful;
+        }
+        if !self.is_solved()
+            && let Some(proven) = self.proven.take()
+        {
+            (self.best, self.bound) = proven;
         }
         let ending = match (self.is_solved(), self.is_optimal()) {
             (true, true) => Ending::Optimal,

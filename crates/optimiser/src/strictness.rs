@@ -5,51 +5,55 @@
 //! real price counts beside them.
 
 use crate::day::Candidate;
+use crate::network::Model;
+use crate::{Ending, Outcome};
 
 /// What further solves multiply the penalties by. The last is hard to solve, and seldom needed.
 const STRICTER: [f64; 2] = [30.0, 1e3];
 /// A period's violation is clearly less at this share.
 const CLEARLY_LESS: f64 = 0.99;
 
-/// Each period's violations, at the ordinary penalties. `None` if the solve failed.
-pub struct Excess(Option<Vec<f64>>);
+/// Each period's violations, at the ordinary penalties.
+pub struct Excess(Vec<f64>);
 
 impl Excess {
-    pub fn of(found: &Candidate, strictness: f64, is_solved: bool) -> Self {
-        let periods = found.periods.iter().map(|it| it.penalty / strictness);
-        Self(is_solved.then(|| periods.collect()))
+    pub fn of(found: &Candidate, model: &Model) -> Self {
+        let unit = model.money / model.strictness;
+        Self(found.periods.iter().map(|it| it.penalty * unit).collect())
     }
 
     fn is_none(&self) -> bool {
-        self.0
-            .as_ref()
-            .is_some_and(|all| all.iter().all(|it| *it == 0.0))
+        self.0.iter().all(|it| *it == 0.0)
     }
 
     /// One period's avoidable violation counts, however large another's unavoidable one is.
-    fn is_less_than(&self, other: &Self) -> bool {
-        match (&self.0, &other.0) {
-            (None, _) => false,
-            (Some(_), None) => true,
-            (Some(own), Some(other)) => {
-                own.iter().sum::<f64>() < other.iter().sum()
-                    && own.iter().zip(other).any(|(a, b)| *a < CLEARLY_LESS * b)
-            }
-        }
+    fn is_less_than(&self, Self(other): &Self) -> bool {
+        self.0.iter().sum::<f64>() < other.iter().sum()
+            && self.0.iter().zip(other).any(|(a, b)| *a < CLEARLY_LESS * b)
     }
 }
 
-/// `solve` takes what to multiply the penalties by.
-pub fn least_violating<T>(solve: impl Fn(f64) -> (T, Excess)) -> T {
+/// `solve` takes what to multiply the penalties by. `spread` is the dearest area's price, over the
+/// one that sets the penalties.
+pub fn least_violating(spread: f64, solve: impl Fn(f64) -> (Outcome, Excess)) -> Outcome {
+    let for_dearest = Some(STRICTER[0] * spread).filter(|it| *it > STRICTER[1]);
     let (mut best, mut excess) = solve(1.0);
-    for strictness in STRICTER {
-        if excess.is_none() {
+    let mut is_proven = false;
+    for strictness in STRICTER.into_iter().chain(for_dearest) {
+        if best.ending != Ending::Failed && excess.is_none() {
             break;
         }
         let (found, left) = solve(strictness);
-        if left.is_less_than(&excess) {
-            (best, excess) = (found, left);
+        if found.ending != Ending::Failed {
+            is_proven = true;
+            if best.ending == Ending::Failed || left.is_less_than(&excess) {
+                (best, excess) = (found, left);
+            }
         }
+    }
+    // The ordinary solve shows only that relief would cost more than its penalty.
+    if !is_proven && !excess.is_none() {
+        best.ending = Ending::Failed;
     }
     best
 }

@@ -29,6 +29,9 @@ use crate::lanes::along;
 /// Every facet and link is moved out by this much, so that a flat set has an inside.
 const MARGIN: f64 = 0.25 * summary::CONTAINMENT_TOLERANCE;
 
+/// A row with smaller coefficients than this has a smaller margin.
+const SMALL_ROW: f64 = 1e-3;
+
 /// Far past any real exchange or store. A column that can run off would swamp every other cost.
 const MOST_VALUE: f64 = 1e5;
 
@@ -104,6 +107,11 @@ impl AreaSet {
         self.shape.widths.len()
     }
 
+    /// Whether setpoints that the optimiser chose show that a column has no end.
+    pub fn is_endless(setpoints: &[Vec<f64>]) -> bool {
+        setpoints.iter().flatten().any(|x| x.abs() > MOST_VALUE)
+    }
+
     /// As near the plan as the set allows.
     pub(crate) fn nearest(&self) -> &Point {
         &self.points.nearest
@@ -166,6 +174,23 @@ impl AreaSet {
             .map(|(t, &width)| point[t][..width].to_vec())
             .collect()
     }
+}
+
+/// A row's margin, which must not widen the set when the row is scaled down.
+fn margin(coefficients: impl IntoIterator<Item = f64>) -> f64 {
+    let mut largest = 0.0;
+    for a in coefficients {
+        if a.abs() >= SMALL_ROW {
+            return MARGIN;
+        }
+        largest = a.abs().max(largest);
+    }
+    MARGIN
+        * if largest > 0.0 {
+            largest / SMALL_ROW
+        } else {
+            1.0
+        }
 }
 
 pub(crate) fn exchange_in(point: &Point, period: usize) -> Complex {

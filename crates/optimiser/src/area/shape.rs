@@ -6,7 +6,7 @@ use summary::Summary;
 use super::facets::Facets;
 use super::layout::{Columns, Layout};
 use super::table::{Lists, Table};
-use super::{MARGIN, Point, Unusable};
+use super::{MARGIN, Point, Unusable, margin};
 
 /// The lower bound holds over this distance in a column that has no bounds of its own.
 const MOST_EXTENT: f64 = 1e3;
@@ -26,6 +26,8 @@ pub struct Shape {
     /// One coefficient for each of the layout's terms.
     pub(super) terms: Table<f64>,
     link_bounds: Vec<f64>,
+    /// The terms that a link repeats. They are merged here, but the registry adds them one by one.
+    repeated: Vec<summary::Term>,
     /// For each period and each of the layout's sides, `a · x ≤ b`. One that it lacks is `0 ≤ 1`.
     pub(super) side_signs: Table<f64>,
     side_bounds: Table<f64>,
@@ -88,7 +90,11 @@ impl Shape {
             facets: Facets::new(periods, joined),
             slots: dense,
             terms: Table::from_fn(1, terms.len(), |_, term| terms[term].1),
-            link_bounds: links.iter().map(|link| link.max + MARGIN).collect(),
+            link_bounds: links
+                .iter()
+                .map(|link| link.max + margin(link.terms.iter().map(|term| term.2)))
+                .collect(),
+            repeated: links.iter().flat_map(|link| repeated_terms(link)).collect(),
             layout,
             widths,
             plans,
@@ -121,7 +127,11 @@ impl Shape {
         if !point.cells.iter().all(|x| x.is_finite()) {
             excess = f64::INFINITY;
         }
-        (excess, facet_sizes + link_sizes)
+        let repeated = self
+            .repeated
+            .iter()
+            .map(|&(t, c, a)| (a * point[t][c]).abs());
+        (excess, facet_sizes + link_sizes + repeated.sum::<f64>())
     }
 
     /// Each link's `b − a · point`, and the sum of all terms' sizes.
@@ -196,6 +206,13 @@ fn survey(periods: &[summary::Period], width: usize) -> (Columns, Reaches) {
             .collect(),
     };
     (columns, reaches)
+}
+
+fn repeated_terms(link: &summary::Link) -> Vec<summary::Term> {
+    let mut terms = link.terms.clone();
+    terms.sort_by_key(|term| (term.0, term.1));
+    let alike = terms.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1));
+    alike.filter(|it| it.len() > 1).flatten().copied().collect()
 }
 
 /// One period's links over the joined columns, with a row of coefficients for each.

@@ -111,9 +111,7 @@ impl<'a> Joint<'a> {
     /// Puts more into balance, since where only areas can restore it, settling is dear.
     pub fn tighten(&mut self) {
         self.pace.tighten();
-        for period in &mut self.periods {
-            period.grid.calm();
-        }
+        self.periods.iter_mut().for_each(Period::tighten);
     }
 
     /// Steps along the corrector, and returns the gap.

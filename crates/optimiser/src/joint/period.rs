@@ -13,6 +13,12 @@ use crate::roster::Roster;
 /// Lets each site's balance give a little, in MW for each unit of price. A blocked area's
 /// shortfall then can't throw the prices behind a full line.
 const SITE_GIVE: f64 = 1e-3;
+/// Above this price the give shrinks in proportion, so that a MW out of balance still moves the
+/// price by a multiple of itself. Prices start at the penalties where the plans break a limit.
+const GIVE_PRICE: f64 = 100.0;
+/// After a proof has failed, a period that is still out of balance gives this much less. A few kW
+/// would otherwise take hundreds of steps to bring its prices to the penalty.
+const STIFFENING: f64 = 10.0;
 /// How much of the way to a boundary a period's step may go.
 const BOUNDARY_SHARE: f64 = 0.97;
 /// After a shorter step than this, the next barrier is this many times higher.
@@ -24,6 +30,7 @@ pub struct Period<'a> {
     pub index: usize,
     pub grid: GridIterate<'a>,
     is_jammed: bool,
+    give: f64,
     /// The change in prices from the last solve.
     rises: Vec<Complex>,
     /// The change in exchange at unchanged prices, and the further one that is being sought.
@@ -48,6 +55,7 @@ impl<'a> Period<'a> {
             index,
             grid,
             is_jammed: false,
+            give: SITE_GIVE,
             rises: vec![Complex::ZERO; sites],
             drifts: Vec::new(),
             extras: vec![Complex::ZERO; sites],
@@ -65,7 +73,11 @@ impl<'a> Period<'a> {
             *exchange += fixed;
         }
         grid.set_exchanges(exchanges);
-        grid.elasticities.fill([SITE_GIVE, 0.0, SITE_GIVE]);
+        let prices = grid.site_prices();
+        for (elasticity, price) in grid.elasticities.iter_mut().zip(prices) {
+            let give = self.give / (price.l1_norm() / GIVE_PRICE).max(1.0);
+            *elasticity = [give, 0.0, give];
+        }
         for TeamIterate { team, response, .. } in teams {
             for (lane, area) in team.members.iter().enumerate() {
                 let sums = grid.elasticities[area.site].iter_mut();
@@ -77,6 +89,15 @@ impl<'a> Period<'a> {
         grid.factor();
         grid.ready_probes();
         self.extras.fill(Complex::ZERO);
+    }
+
+    /// Presses harder towards balance.
+    pub fn tighten(&mut self) {
+        // Damping that grew would hold the voltages short of the optimum, and ruin the bound.
+        self.grid.calm(0.0);
+        if !self.grid.is_balanced() {
+            self.give /= STIFFENING;
+        }
     }
 
     /// Completes the predictor and aims at the barrier. Returns its reach along the first.

@@ -17,7 +17,8 @@ const HARMLESS_SHARE: f64 = 0.2;
 /// A lower bound on the cost of an hour of each period.
 pub struct Bound {
     pub cost: f64,
-    /// What it would be if each area whose own part won't tighten were taken at its word.
+    /// What it would be if each area whose own part won't tighten were taken at its word,
+    /// and losses were linear. No further steps would mend either.
     pub trusting: f64,
     /// For each period, where the AC equations were linearised.
     pub voltages: Vec<Vec<Complex>>,
@@ -72,6 +73,11 @@ impl Joint<'_> {
         found
     }
 
+    /// The places among all areas of those whose own part of the bound was ever loose.
+    pub fn doubtful_areas(&self) -> Vec<usize> {
+        self.teams.iter().flat_map(|team| team.doubtful()).collect()
+    }
+
     fn prices(&self) -> Vec<Vec<Complex>> {
         self.periods
             .iter()
@@ -90,21 +96,38 @@ impl Joint<'_> {
             .crew
             .map(&mut self.teams, |team| team.least_cost(&prices, care));
         let periods = day.crew.map(&self.periods, |period| {
-            period.grid.lower_bound_with(&day.fixed[period.index])
+            let bound = period.grid.lower_bound_with(&day.fixed[period.index]);
+            (bound, period.grid.gain_from_losses())
         });
-        let others = periods.iter().sum::<f64>();
+        let others = periods.iter().map(|it| it.0).sum::<f64>();
+        let gain = periods.iter().map(|it| it.1).sum::<f64>();
         let floor = self.floor();
         let [cost, trusting] =
             [0, 1].map(|kind| others + teams.iter().map(|it| it[kind]).sum::<f64>());
         Bound {
-            cost: floor.cost.max(cost),
+            cost: floor.cost.max(cost - gain),
             trusting: floor.cost.max(trusting),
             ..floor
         }
     }
 
+    /// The bound before any step. With no flexible area, each period's own solve has proved one.
+    pub fn first_bound(&self, on_plan: &Candidate) -> Bound {
+        let (floor, periods) = (self.floor(), &on_plan.periods);
+        let trusting: f64 = periods.iter().map(|it| it.lower_bound).sum();
+        let gain: f64 = periods.iter().map(|it| it.gain_from_losses).sum();
+        if !self.teams.is_empty() || trusting.is_nan() || trusting < floor.cost {
+            return floor;
+        }
+        Bound {
+            cost: floor.cost.max(trusting - gain),
+            trusting,
+            voltages: periods.iter().map(|it| it.state.voltages.clone()).collect(),
+        }
+    }
+
     /// The bound with every price at zero, which is weak but can't break down.
-    pub fn floor(&self) -> Bound {
+    fn floor(&self) -> Bound {
         let periods = (self.roster.day.crew).map(&self.periods, |Period { grid, .. }| {
             (grid.least_generation_cost(), grid.voltages())
         });

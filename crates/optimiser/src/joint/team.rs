@@ -98,6 +98,11 @@ impl<'a> TeamIterate<'a> {
         sums
     }
 
+    pub fn doubtful(&self) -> impl Iterator<Item = usize> {
+        let members = self.team.members.iter().zip(&self.loose_bounds);
+        members.filter(|it| *it.1 > 0).map(|it| it.0.index)
+    }
+
     /// A short step leaves an area off centre, and its next steps short too. This mends that while
     /// its facets are in the cache, and with no work for the grid.
     fn recentre(&mut self, reaches: &[Reach], bends: &mut Bends) {

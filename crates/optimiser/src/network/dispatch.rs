@@ -3,12 +3,13 @@
 use grid::Complex;
 
 use super::{GridIterate, GridState, Model};
-use crate::Outlook;
+use crate::transmission::Conditions;
 
 const MOST_STEPS: usize = 100;
 /// After this many steps, a period that chases losses is calmed every few steps.
 const RESTLESS_STEPS: usize = 40;
 const STEPS_A_CALMING: usize = 4;
+const CALMING_GROWTH: f64 = 4.0;
 /// Settling takes this many steps at the barrier that it is given, unless one is shorter than this.
 const MOST_SETTLING_STEPS: usize = 4;
 const SHORT_SETTLING_STEP: f64 = 0.5;
@@ -32,6 +33,9 @@ pub struct Dispatch {
     pub cost: f64,
     /// The part of that which is for violations.
     pub penalty: f64,
+    /// With these exchanges, no hour costs less if losses are linear, and they earn no more than this.
+    pub lower_bound: f64,
+    pub gain_from_losses: f64,
     pub is_balanced: bool,
     pub site_prices: Vec<Complex>,
 }
@@ -41,7 +45,7 @@ impl Model<'_> {
     /// barrier first fell to `warmth` MW at the period's prices.
     pub fn dispatch(
         &self,
-        outlook: &Outlook,
+        outlook: &Conditions,
         exchanges: &[Complex],
         warmth: f64,
     ) -> (Dispatch, GridIterate<'_>) {
@@ -55,7 +59,7 @@ impl Model<'_> {
         while steps < MOST_STEPS {
             steps += 1;
             if steps >= RESTLESS_STEPS && steps % STEPS_A_CALMING == 0 {
-                period.calm();
+                period.calm(CALMING_GROWTH);
             }
             let cost = period.cost();
             let wanted_gap = ACCURACY * cost.abs().max(1.0);
@@ -139,6 +143,8 @@ impl GridIterate<'_> {
             },
             state,
             cost: self.cost() + leftover,
+            lower_bound: self.lower_bound(),
+            gain_from_losses: self.gain_from_losses(),
             is_balanced,
             site_prices: self.site_prices(),
         }

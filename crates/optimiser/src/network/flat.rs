@@ -7,11 +7,11 @@ use super::Model;
 use super::flow::Flows;
 use super::node::Nodes;
 use super::output::Outputs;
-use crate::Outlook;
 use crate::lanes::*;
-use crate::transmission::Islands;
+use crate::transmission::Conditions;
+use crate::transmission::{Islands, Supply};
 
-/// The range of a spare bus.
+/// The range of a spare bus, or a dead one.
 const ANY_RANGE: [f64; 2] = [0.9, 1.1];
 /// The first price of active power, as a share of the dearest.
 const FIRST_PRICE: f64 = 0.3;
@@ -19,16 +19,15 @@ const FIRST_PRICE: f64 = 0.3;
 impl Model<'_> {
     pub(super) fn flat_nodes(
         &self,
-        outlook: &Outlook,
+        outlook: &Conditions,
         islands: &Islands,
         barrier: f64,
     ) -> Vec<Nodes> {
         let buses = &self.grid.buses;
-        let mut ranges: Vec<_> = buses.iter().map(|bus| [bus.v_min, bus.v_max]).collect();
+        let mut ranges = self.voltage_ranges();
         ranges.resize(islands.len(), ANY_RANGE);
-        for site in &self.sites {
-            let [low, high] = ranges[site.bus];
-            ranges[site.bus] = [low.max(site.supply_pu[0]), high.min(site.supply_pu[1])];
+        for (range, island) in ranges.iter_mut().zip(islands) {
+            *range = island.map_or(ANY_RANGE, |_| *range);
         }
         let nodes = |first: usize| {
             let bus = |lane: usize| buses.get(first + lane);
@@ -37,11 +36,12 @@ impl Model<'_> {
             let price = by_lane(|lane| f64::from(is_real(lane)) * FIRST_PRICE * self.dearest_mwh);
             let unloaded = pairs_by_lane(|lane| self.grid.unloaded[first + lane]);
             let mut nodes = Nodes::new(unloaded, range, price, self.penalties, barrier);
-            nodes.load = self.loads(first, outlook);
-            nodes.shunt = pairs_by_lane(|lane| {
-                let live = islands[first + lane].and(bus(lane));
-                live.map_or(Complex::ZERO, |bus| bus.shunt.conj())
+            let live = |lane: usize| islands[first + lane].and(bus(lane));
+            nodes.load = pairs_by_lane(|lane| {
+                live(lane).map_or(Complex::ZERO, |bus| bus.load * outlook.load)
             });
+            nodes.shunt =
+                pairs_by_lane(|lane| live(lane).map_or(Complex::ZERO, |bus| bus.shunt.conj()));
             nodes.is_anchor = std::array::from_fn(|lane| {
                 islands[first + lane].is_none_or(|root| root == first + lane)
             });
@@ -50,15 +50,9 @@ impl Model<'_> {
         (0..islands.len()).step_by(LANES).map(nodes).collect()
     }
 
-    /// The own loads of eight buses, from this one on.
-    pub(super) fn loads(&self, first: usize, outlook: &Outlook) -> C64s {
-        let bus = |lane: usize| self.grid.buses.get(first + lane);
-        pairs_by_lane(|lane| bus(lane).map_or(Complex::ZERO, |bus| bus.load * outlook.load))
-    }
-
     pub(super) fn flat_flows(
         &self,
-        outlook: &Outlook,
+        outlook: &Conditions,
         islands: &Islands,
         barrier: f64,
     ) -> Vec<Flows<'_>> {
@@ -79,11 +73,13 @@ impl Model<'_> {
 
     pub(super) fn flat_outputs(
         &self,
-        outlook: &Outlook,
+        outlook: &Conditions,
+        islands: &Islands,
         exchanges: &[Complex],
         barrier: f64,
     ) -> Vec<Outputs<'_>> {
-        let running: Vec<_> = self.grid.running(outlook).collect();
+        let is_live = |supply: &&Supply| islands[supply.feeds[0].bus].is_some();
+        let running: Vec<_> = self.grid.running(outlook).filter(is_live).collect();
         let loads = self.grid.buses.iter().map(|bus| bus.load.re * outlook.load);
         let demand: f64 = loads.chain(exchanges.iter().map(|s| s.re)).sum();
         let active = running.iter().filter(|supply| supply.is_generation());
@@ -93,6 +89,7 @@ impl Model<'_> {
             Outputs::new(
                 std::array::from_fn(supply),
                 demand / capacity.max(1.0),
+                self.money,
                 barrier,
             )
         });

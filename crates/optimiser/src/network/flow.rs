@@ -20,7 +20,7 @@ const MOST_ANGLE_STEP: f64 = 0.6;
 pub struct Flows<'a> {
     pub branches: &'a Branches,
     /// 1 for a branch that carries power in this period, and otherwise 0.
-    live: F64s,
+    pub live: F64s,
     pub power: [C64s; 2],
     pub limits: [Soft; 2],
     pub turns: Vec<Turns>,
@@ -121,6 +121,14 @@ impl<'a> Flows<'a> {
             for (sums, row) in blocks[position as usize].0.iter_mut().zip(&joint) {
                 for (sum, lanes) in sums.iter_mut().zip(row) {
                     *sum += lanes[lane];
+                }
+            }
+            // From a bus to itself, the mirror image falls in the same block.
+            if buses[0][lane] == buses[1][lane] {
+                for (row, sums) in blocks[position as usize].0.iter_mut().enumerate() {
+                    for (sum, column) in sums.iter_mut().zip(&joint) {
+                        *sum += column[row][lane];
+                    }
                 }
             }
         }

@@ -16,11 +16,11 @@ use super::block::{Block, PRICE, Vector};
 use super::flow::Flows;
 use super::node::Nodes;
 use super::output::Outputs;
-use crate::Outlook;
 use crate::area::Elasticity;
 use crate::barrier::{Aim, Reach, Step, Tally};
 use crate::lanes::*;
 use crate::sparse::{Matrix, Operator};
+use crate::transmission::Conditions;
 
 const LEAST_DAMPING: f64 = 1e-4;
 const MOST_DAMPING: f64 = 1e12;
@@ -51,7 +51,7 @@ impl<'a> GridIterate<'a> {
     /// A flat start.
     pub fn new(
         model: &'a Model<'a>,
-        outlook: &Outlook,
+        outlook: &Conditions,
         exchanges: Vec<Complex>,
         barrier: f64,
     ) -> Self {
@@ -61,7 +61,7 @@ impl<'a> GridIterate<'a> {
             model,
             nodes: model.flat_nodes(outlook, &islands, barrier),
             flows: model.flat_flows(outlook, &islands, barrier),
-            outputs: model.flat_outputs(outlook, &exchanges, barrier),
+            outputs: model.flat_outputs(outlook, &islands, &exchanges, barrier),
             prices: Vec::new(),
             elasticities: vec![[0.0; 3]; exchanges.len()],
             exchanges,
@@ -92,12 +92,12 @@ impl<'a> GridIterate<'a> {
     }
 
     /// At negative prices losses pay, and the iterate can chase them without ever balancing. This
-    /// damps such a period for good, and more with each call.
-    pub fn calm(&mut self) {
+    /// damps such a period for good, by its mean price or by `growth` times as much as before.
+    pub fn calm(&mut self, growth: f64) {
         let sum: f64 = self.prices.iter().map(|price| price.re).sum();
         let is_negative = |price: &Complex| price.re < -1e-3 * sum.abs() / self.prices.len() as f64;
         if self.is_concave() && self.prices.iter().any(is_negative) {
-            self.least_damping = (4.0 * self.least_damping).max(self.mean_price());
+            self.least_damping = (growth * self.least_damping).max(self.mean_price());
         }
     }
 

@@ -1,6 +1,7 @@
 //! One period of the transmission grid, as an AC optimal power flow.
 
 mod block;
+mod dead;
 mod dispatch;
 mod flat;
 mod flow;
@@ -16,6 +17,12 @@ pub use state::{GridState, Violations};
 
 use crate::Transmission;
 use crate::lanes::LANES;
+
+/// A solve has its own unit of money, in which the price that sets the penalties is this. Its floors,
+/// dampings and first barriers then mean the same, whatever unit the case and the areas use.
+const REFERENCE_PRICE: f64 = 100.0;
+/// A stricter solve than this takes a larger unit, so that its penalties don't drown in rounding.
+const MOST_STRICTNESS: f64 = 1e3;
 
 /// A bus where areas connect.
 pub(crate) struct Site {
@@ -38,17 +45,27 @@ pub(crate) struct Model<'a> {
     pub grid: &'a Transmission,
     pub sites: Vec<Site>,
     pub penalties: Penalties,
+    /// The case's money in each of the solve's own.
+    pub money: f64,
     /// The highest price of any generator.
     pub dearest_mwh: f64,
     /// What the ordinary penalties were multiplied by.
     pub strictness: f64,
 }
 
+/// In the case's money: the dearest generator's price, and the one that sets the penalties.
+pub(crate) fn reference_prices(grid: &Transmission, area_price: f64) -> (f64, f64) {
+    let prices = [grid.dearest_mwh(), area_price];
+    let dearest = prices.into_iter().find(|it| *it > 0.0).unwrap_or(1.0);
+    (dearest, dearest.max(area_price))
+}
+
 impl<'a> Model<'a> {
-    /// `area_price` is what most areas ask for leaving their plans.
+    /// `area_price` is what most areas ask for leaving their plans, in the case's money.
     pub fn new(grid: &'a Transmission, sites: Vec<Site>, area_price: f64, strictness: f64) -> Self {
-        let dearest_mwh = grid.dearest_mwh();
-        let overload_per_mva = 50.0 * strictness * dearest_mwh.max(area_price);
+        let (dearest, reference) = reference_prices(grid, area_price);
+        let money = reference / REFERENCE_PRICE * (strictness / MOST_STRICTNESS).max(1.0);
+        let overload_per_mva = 50.0 * strictness * reference / money;
         let penalties = Penalties {
             overload_per_mva,
             unserved_per_mw: 10.0 * overload_per_mva,
@@ -58,9 +75,21 @@ impl<'a> Model<'a> {
             grid,
             sites,
             penalties,
-            dearest_mwh,
+            money,
+            dearest_mwh: dearest / money,
             strictness,
         }
+    }
+
+    /// For each bus, the voltages that it and its areas can take.
+    fn voltage_ranges(&self) -> Vec<[f64; 2]> {
+        let buses = self.grid.buses.iter();
+        let mut ranges: Vec<_> = buses.map(|bus| [bus.v_min, bus.v_max]).collect();
+        for site in &self.sites {
+            let [low, high] = ranges[site.bus];
+            ranges[site.bus] = [low.max(site.supply_pu[0]), high.min(site.supply_pu[1])];
+        }
+        ranges
     }
 
     /// About how many products of a slack and a multiplier one period has.

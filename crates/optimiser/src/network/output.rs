@@ -28,7 +28,7 @@ pub struct Outputs<'a> {
 impl<'a> Outputs<'a> {
     /// Generation starts as near this share of its limit, and all else as near zero, as stays well
     /// inside the limits.
-    pub fn new(supplies: [&'a Supply; LANES], share: f64, barrier: f64) -> Self {
+    pub fn new(supplies: [&'a Supply; LANES], share: f64, money: f64, barrier: f64) -> Self {
         let least = by_lane(|lane| supplies[lane].limits[0]).0;
         let most = by_lane(|lane| supplies[lane].limits[1].max(least[lane] + LEAST_ROOM)).0;
         let value = by_lane(|lane| {
@@ -40,7 +40,7 @@ impl<'a> Outputs<'a> {
             supplies,
             value,
             change: F64s::ZERO,
-            cost: [0, 1, 2].map(|power| by_lane(|lane| supplies[lane].cost[power])),
+            cost: [0, 1, 2].map(|power| by_lane(|lane| supplies[lane].cost[power] / money)),
             low: Hard::centred(by_lane(|lane| value.0[lane] - least[lane]), barrier),
             high: Hard::centred(by_lane(|lane| most[lane] - value.0[lane]), barrier),
         }

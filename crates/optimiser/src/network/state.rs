@@ -8,13 +8,13 @@ use super::flow::Flows;
 use super::node::PER_PU;
 use crate::lanes::*;
 use crate::limit::Soft;
-use crate::transmission::Owner;
+use crate::transmission::{Branch, Owner};
 
 /// The lower bound holds for angles, in radians, and voltages, in per unit, this near the iterate's.
 const ANGLE_RADIUS: f64 = 0.1;
 const VOLTAGE_RADIUS: f64 = 0.1;
 /// Smaller violations than these are rounding, in MW and in thousandths of a per unit.
-const TOLERANCE: f64 = 1e-3;
+pub(super) const TOLERANCE: f64 = 1e-3;
 
 /// One period's AC power flow. Each list has the case's own rows, with zero for what is off.
 #[derive(Clone, Debug, PartialEq)]
@@ -35,6 +35,10 @@ impl GridState {
     pub fn loading_mva(&self, row: usize) -> f64 {
         loading_mva(self.flows[row])
     }
+}
+
+pub(super) fn beyond(value: f64, tolerance: f64) -> f64 {
+    if value > tolerance { value } else { 0.0 }
 }
 
 fn loading_mva([from, to]: [Complex; 2]) -> f64 {
@@ -169,6 +173,31 @@ impl GridIterate<'_> {
         self.lower_bound() + payments.sum::<f64>()
     }
 
+    /// The most that losses could earn within the bound's reach, beyond their linear part. A branch
+    /// loses its conductance times the square of the voltage across it, which pays at negative prices.
+    pub fn gain_from_losses(&self) -> f64 {
+        let (grid, phasors) = (self.model.grid, self.phasors());
+        let reach = ANGLE_RADIUS.hypot(VOLTAGE_RADIUS);
+        let of_branch = |(index, branch): (usize, &Branch)| {
+            let price = 0.5
+                * branch
+                    .buses
+                    .iter()
+                    .map(|&bus| self.prices[bus].re)
+                    .sum::<f64>();
+            let mva =
+                loading_mva((self.flows[index / LANES].power).map(|it| it.lane(index % LANES)));
+            let voltage = phasors[branch.buses[0]].norm() - VOLTAGE_RADIUS;
+            let by_rating = branch
+                .rating
+                .map(|it| (it + mva) / (branch.stiffness() * voltage));
+            let across = by_rating.unwrap_or(f64::INFINITY).min(2.0 * reach);
+            let live = self.flows[index / LANES].live.0[index % LANES];
+            (-price * live * branch.conductance()).max(0.0) * across * across
+        };
+        grid.branches.iter().enumerate().map(of_branch).sum()
+    }
+
     pub fn least_generation_cost(&self) -> f64 {
         dispatch!(simd => {
             let mut cost = zero(simd);
@@ -180,7 +209,7 @@ impl GridIterate<'_> {
     }
 
     pub fn prices(&self) -> Vec<f64> {
-        self.by_row(|bus| self.prices[bus].re)
+        self.by_row(|bus| self.prices[bus].re * self.model.money)
     }
 
     pub fn voltages(&self) -> Vec<Complex> {
@@ -199,7 +228,6 @@ impl GridIterate<'_> {
     /// Violations come from the exact AC equations, so they are true even of an unfinished iterate.
     pub fn state(&self) -> GridState {
         let (grid, case) = (self.model.grid, self.model.grid.case());
-        let beyond = |value: f64, tolerance: f64| if value > tolerance { value } else { 0.0 };
         let mut violations = Violations::default();
         let mut generation = vec![Complex::ZERO; case.generators.len()];
         let mut dc_flows = vec![[Complex::ZERO; 2]; case.dc_lines.len()];
@@ -207,7 +235,7 @@ impl GridIterate<'_> {
             for (supply, value) in outputs.supplies.iter().zip(outputs.value.0) {
                 match supply.owner {
                     Owner::Generator(row) => generation[row] += supply.feeds[0].power * value,
-                    Owner::DcLine(row) => {
+                    Owner::DcLine(row, _) => {
                         let to = grid.numbers[case.dc_lines[row].buses[1]];
                         for feed in &supply.feeds {
                             dc_flows[row][usize::from(Some(feed.bus) == to)] -= feed.power * value;

@@ -88,6 +88,15 @@ impl Branch {
     pub fn stiffness(&self) -> f64 {
         self.across[0].norm()
     }
+
+    /// The MW that it loses with 1 pu across it.
+    pub fn conductance(&self) -> f64 {
+        self.own[0].re.max(self.own[1].re)
+    }
+
+    pub fn is_loop(&self) -> bool {
+        self.buses[0] == self.buses[1]
+    }
 }
 
 impl Branches {

@@ -7,16 +7,21 @@ mod cost;
 mod supply;
 mod unloaded;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 
 use grid::matpower::{self, BusKind, Case};
 use grid::{Complex, Error, Problem};
 
 pub(crate) use branch::{AngleLimits, Branch, Branches};
-pub(crate) use supply::{Owner, Supply};
+pub(crate) use supply::{Owner, Supply, Way};
 
 use crate::lanes::LANES;
 use crate::sparse::Pattern;
+
+/// Stands in for a `Vmax` that is infinite.
+const MOST_VOLTAGE_PU: f64 = 1e3;
+/// The share of all capacity that may be a reserve, at a price that says nothing of the rest.
+const RESERVE_SHARE: f64 = 0.05;
 
 pub struct Transmission {
     case: Case,
@@ -60,13 +65,36 @@ impl Outlook {
     }
 }
 
+/// An outlook, and the way that each DC line may not run, if that has been settled.
+pub(crate) struct Conditions<'a> {
+    outlook: &'a Outlook,
+    pub dc_ways_closed: Vec<Way>,
+}
+
+impl<'a> From<&'a Outlook> for Conditions<'a> {
+    fn from(outlook: &'a Outlook) -> Self {
+        Self {
+            outlook,
+            dc_ways_closed: Vec::new(),
+        }
+    }
+}
+
+impl std::ops::Deref for Conditions<'_> {
+    type Target = Outlook;
+
+    fn deref(&self) -> &Outlook {
+        self.outlook
+    }
+}
+
 impl Transmission {
     /// `file` names the case in messages.
     pub fn new(file: &str, case: Case) -> grid::Result<Self> {
         let is_on = |bus: usize| case.buses[bus].kind != BusKind::Isolated;
         let in_service = || {
             let rows = case.branches.iter().enumerate();
-            rows.filter(|(_, b)| b.in_service && b.from != b.to && is_on(b.from) && is_on(b.to))
+            rows.filter(|(_, b)| b.in_service && is_on(b.from) && is_on(b.to))
         };
         let mut problems = Vec::new();
         let mut refuse = |place: String, cause: &str| {
@@ -94,8 +122,9 @@ impl Transmission {
         for feed in supplies.iter_mut().flat_map(|supply| &mut supply.feeds) {
             feed.bus = number(feed.bus);
         }
-        let buses: Vec<_> = order.iter().map(|&bus| all[bus].clone()).collect();
-        for bus in &buses {
+        let mut buses: Vec<_> = order.iter().map(|&bus| all[bus].clone()).collect();
+        for bus in &mut buses {
+            bus.v_max = bus.v_max.clamp(0.0, MOST_VOLTAGE_PU);
             if !(0.0 <= bus.v_min && bus.v_min <= bus.v_max && bus.v_max > 0.0) {
                 let cause = "Vmax must be positive, and Vmin from 0 to Vmax";
                 refuse(format!("bus {}", bus.id), cause);
@@ -152,20 +181,44 @@ impl Transmission {
 
     /// The dearest marginal cost of any generator at the output that the whole load would need.
     pub(crate) fn dearest_mwh(&self) -> f64 {
-        let load: f64 = self.buses.iter().map(|bus| bus.load.re.abs()).sum();
-        let marginal = |s: &Supply| s.cost[1].abs() + 2.0 * s.cost[2] * s.limits[1].min(load);
-        self.supplies.iter().map(marginal).fold(1.0, f64::max)
+        self.offers().map(|it| it.1).fold(0.0, f64::max)
     }
 
-    pub(crate) fn running(&self, outlook: &Outlook) -> impl Iterator<Item = &Supply> {
+    /// The same, but for a small reserve.
+    pub(crate) fn ordinary_mwh(&self) -> f64 {
+        let mut offers: Vec<_> = self.offers().filter(|it| it.1 > 0.0).collect();
+        offers.sort_by(|a, b| b.1.total_cmp(&a.1));
+        let mut reserve = RESERVE_SHARE * offers.iter().map(|it| it.0).sum::<f64>();
+        let dearest = offers.into_iter().find(|(mw, _)| {
+            reserve -= mw;
+            reserve <= 0.0
+        });
+        dearest.map_or(0.0, |it| it.1)
+    }
+
+    /// Each supply's range and marginal cost, as far as the whole load would need it.
+    fn offers(&self) -> impl Iterator<Item = (f64, f64)> {
+        let load: f64 = self.buses.iter().map(|bus| bus.load.re.abs()).sum();
+        self.supplies
+            .iter()
+            .map(move |Supply { limits, cost, .. }| {
+                let price = cost[1].abs() + 2.0 * cost[2] * limits[1].min(load);
+                ((limits[1] - limits[0]).min(load), price)
+            })
+    }
+
+    pub(crate) fn running(&self, outlook: &Conditions) -> impl Iterator<Item = &Supply> {
         self.supplies.iter().filter(|supply| match &supply.owner {
             Owner::Generator(row) | Owner::Curve(row) => !outlook.generators_out.contains(row),
-            Owner::DcLine(row) => !outlook.dc_lines_out.contains(row),
+            Owner::DcLine(row, way) => {
+                let is_closed = way.is_some() && outlook.dc_ways_closed.get(*row) == way.as_ref();
+                !outlook.dc_lines_out.contains(row) && !is_closed
+            }
             Owner::Nobody => true,
         })
     }
 
-    pub(crate) fn islands(&self, outlook: &Outlook) -> Box<Islands> {
+    pub(crate) fn islands(&self, outlook: &Conditions) -> Box<Islands> {
         let mut neighbours = vec![Vec::new(); self.buses.len()];
         for &Branch {
             row, buses: [a, b], ..
@@ -177,12 +230,25 @@ impl Transmission {
             }
         }
         let mut islands = vec![None; self.pattern.size()];
-        for root in self.running(outlook).map(|supply| supply.feeds[0].bus) {
+        let sources = self.running(outlook).filter(|supply| supply.is_source());
+        let mut roots: VecDeque<_> = sources.map(|supply| supply.feeds[0].bus).collect();
+        // A DC line makes its far end live, as a generator does its capability curve.
+        let mut beyond = vec![Vec::new(); self.buses.len()];
+        for supply in self.running(outlook) {
+            if let Some((a, b)) = supply.buses_joined() {
+                beyond[a].push(b);
+                if matches!(supply.owner, Owner::DcLine(..)) {
+                    beyond[b].push(a);
+                }
+            }
+        }
+        while let Some(root) = roots.pop_front() {
             let mut waiting = vec![root];
             while let Some(bus) = waiting.pop() {
                 if islands[bus].is_none() {
                     islands[bus] = Some(root);
                     waiting.extend(&neighbours[bus]);
+                    roots.extend(&beyond[bus]);
                 }
             }
         }

@@ -29,8 +29,16 @@ pub enum Owner {
     Generator(usize),
     /// A side of this generator's capability curve.
     Curve(usize),
-    DcLine(usize),
+    /// With its way, if it is one of two transfers that lose a share.
+    DcLine(usize, Option<Way>),
     Nobody,
+}
+
+/// How power runs in a DC line. Forwards is in at its from end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Way {
+    Forwards,
+    Backwards,
 }
 
 /// What a bus gets for each unit of an output.
@@ -81,23 +89,52 @@ impl Supply {
         Ok(supplies)
     }
 
+    /// A transfer is the power into the from end. Whichever end takes power in bears the limit,
+    /// and whichever way it runs, a share is lost.
     pub fn of_dc_line(row: usize, line: &DcLine) -> Result<Vec<Self>, String> {
+        const CROSSED: &str = "Pmin must not pass Pmax, nor Qmin Qmax";
         let ([from, to], [fixed, share]) = (line.buses, line.losses);
         if from == to {
             return Err("both its ends are the same bus".into());
         }
+        if !(fixed >= 0.0 && (0.0..1.0).contains(&share)) {
+            return Err("LOSS0 must not be negative, and LOSS1 must be from 0 to under 1".into());
+        }
+        let [mut least, most] = range(line.p_range).ok_or(CROSSED)?;
+        if least < 0.0 {
+            least = ((least + fixed) * (1.0 - share)).min(most.min(0.0));
+        }
         let feed = |bus, power| Feed { bus, power };
-        let transfer = [feed(from, -Complex::ONE), feed(to, (1.0 - share).into())];
-        let mut supplies = Vec::new();
-        for (feeds, limits, cost) in [
-            (&transfer[..], line.p_range, line.cost.as_ref()),
-            (&[feed(to, -Complex::ONE)], [fixed; 2], None),
-            (&[feed(from, Complex::I)], line.q_ranges[0], None),
-            (&[feed(to, Complex::I)], line.q_ranges[1], None),
-        ] {
-            let limits = range(limits).ok_or("Pmin must not pass Pmax, nor Qmin Qmax")?;
-            let offer = Self::offer(Owner::DcLine(row), feeds, limits, cost);
-            supplies.extend(offer.map_err(|cause| format!("its {cause}"))?);
+        let offer = |way, feeds: &[Feed], limits, cost| {
+            let offer = Self::offer(Owner::DcLine(row, way), feeds, limits, cost);
+            offer.map_err(|cause| format!("its {cause}"))
+        };
+        let transfer = |way, limits, arriving: f64| {
+            let feeds = [feed(from, -Complex::ONE), feed(to, arriving.into())];
+            offer(way, &feeds, limits, line.cost.as_ref())
+        };
+        let (forwards, backwards) = (1.0 - share, 1.0 / (1.0 - share));
+        let mut supplies = offer(None, &[feed(to, -Complex::ONE)], [fixed; 2], None)?;
+        if least >= 0.0 || share == 0.0 {
+            supplies.extend(transfer(None, [least, most], forwards)?);
+        } else if most <= 0.0 {
+            supplies.extend(transfer(None, [least, most], backwards)?);
+        } else {
+            let mut ways = [
+                transfer(Some(Way::Forwards), [0.0, most], forwards)?,
+                transfer(Some(Way::Backwards), [least, 0.0], backwards)?,
+            ];
+            // The cost of standing idle is paid once, whichever way is open.
+            let idle = ways[0][0].cost[0];
+            supplies[0].cost[0] = idle;
+            for pieces in &mut ways {
+                pieces[0].cost[0] -= idle;
+            }
+            supplies.extend(ways.into_iter().flatten());
+        }
+        for (bus, limits) in line.buses.into_iter().zip(line.q_ranges) {
+            let limits = range(limits).ok_or(CROSSED)?;
+            supplies.extend(offer(None, &[feed(bus, Complex::I)], limits, None)?);
         }
         Ok(supplies)
     }
@@ -116,6 +153,11 @@ impl Supply {
     /// Whether it is a generator's P.
     pub fn is_generation(&self) -> bool {
         matches!(self.owner, Owner::Generator(_)) && self.feeds[0].power.re > 0.0
+    }
+
+    /// Whether it can keep an island live. A load or a condenser can't.
+    pub fn is_source(&self) -> bool {
+        self.is_generation() && self.limits[1] > 0.0
     }
 
     pub fn buses_joined(&self) -> Option<(usize, usize)> {

@@ -25,7 +25,7 @@ pub fn log_voltages(buses: &[Bus], branches: &[Branch], pattern: &Pattern) -> Ve
     let mut matrix = Matrix::<F64s>::zero(pattern);
     matrix.entries[..pattern.size()].fill(by_lane(|lane| ANCHORS[lane.min(1)]));
     let mut changes = vec![F64s::ZERO; pattern.size()];
-    for branch in branches {
+    for branch in branches.iter().filter(|it| !it.is_loop()) {
         let ([a, b], weight) = (branch.buses, branch.stiffness());
         let error = guesses[a] - guesses[b] - branch.log_tap;
         let turns = (error.im / TAU).round();

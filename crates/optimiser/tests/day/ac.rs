@@ -30,6 +30,79 @@ pub fn drawn(case: &Case, load: f64, x: &[f64]) -> Vec<f64> {
     sums.iter().flat_map(|sum| [sum.re, sum.im]).collect()
 }
 
+/// Whether the voltages, outputs and setpoints bear out each period's stated violations.
+pub fn check_stated_violations(fleet: &Fleet, outcome: &Outcome) -> Result<(), String> {
+    for (period, (outlook, state)) in fleet.outlooks.iter().zip(&outcome.periods).enumerate() {
+        let mut case = fleet.case.clone();
+        let rows = case.branches.iter().enumerate();
+        let running = rows.filter(|(row, _)| !outlook.branches_out.contains(row));
+        case.branches = running.map(|(_, branch)| branch.clone()).collect();
+        let x: Vec<_> = state
+            .voltages
+            .iter()
+            .flat_map(|it| [it.arg(), it.norm()])
+            .collect();
+        let drawn = drawn(&case, outlook.load, &x);
+        let mut lacking: Vec<_> = drawn
+            .chunks(2)
+            .map(|it| Complex::new(it[0], it[1]))
+            .collect();
+        let mut ranges: Vec<_> = (case.buses.iter().map(|it| [it.v_min, it.v_max]))
+            .enumerate()
+            .collect();
+        for (unit, output) in case.generators.iter().zip(&state.generation) {
+            lacking[unit.bus] -= output;
+        }
+        for (member, setpoints) in fleet.members.iter().zip(&outcome.setpoints) {
+            let exchange = Complex::new(setpoints[period][0], setpoints[period][1]);
+            // At a dead bus, nothing makes up for anything else.
+            match x[2 * member.bus + 1] {
+                0.0 => lacking.push(exchange),
+                _ => lacking[member.bus] += exchange,
+            }
+            ranges.extend(member.supply_pu.map(|range| (member.bus, range)));
+        }
+        let overloads = case
+            .branches
+            .iter()
+            .filter(|it| it.rate_mva > 0.0)
+            .flat_map(|branch| {
+                branch_powers(&case, branch, &x).map(|end| end.norm() - branch.rate_mva)
+            });
+        let outside = ranges
+            .iter()
+            .map(|&(bus, [low, high])| (low - x[2 * bus + 1]).max(x[2 * bus + 1] - high));
+        let stated = state.violations;
+        for (kind, stated, found, tolerance) in [
+            (
+                "overload",
+                stated.overload_mva,
+                overloads.fold(0.0, f64::max),
+                2e-3,
+            ),
+            (
+                "voltage",
+                stated.voltage_pu,
+                outside.fold(0.0, f64::max),
+                2e-6,
+            ),
+            (
+                "unserved",
+                stated.unserved_mva,
+                lacking.iter().map(|it| it.norm()).sum(),
+                2e-3 * lacking.len() as f64,
+            ),
+        ] {
+            if (stated - found).abs() > tolerance {
+                return Err(format!(
+                    "period {period} states {stated} of {kind}, and has {found}"
+                ));
+            }
+        }
+    }
+    Ok(())
+}
+
 /// One row for each of the function's values.
 pub fn jacobian(function: impl Fn(&[f64]) -> Vec<f64>, x: &[f64]) -> Vec<Vec<f64>> {
     let mut rows = vec![Vec::new(); function(x).len()];

@@ -45,6 +45,7 @@ pub fn pair(rate_mva: f64, loads: &[f64]) -> Fleet {
             ..Case::default()
         },
         outlooks: loads.iter().copied().map(Outlook::intact).collect(),
+        is_held: false,
         members: vec![Member {
             bus: 1,
             summary: summary(

@@ -1,10 +1,10 @@
 //! Each kind of limit, cost and equipment that a case can hold, on two buses with known answers.
 
-use flexgate_optimiser::{Ending, GridState, Outlook, Transmission, carry, optimise};
+use flexgate_optimiser::{Ending, GridState, Outlook, Transmission, optimise};
 use grid::matpower::Case;
 
 use crate::by_hand::{pair, plant};
-use crate::fleet::assert_near;
+use crate::fleet::{assert_near, rectangle, summary};
 
 /// 100 MW and 20 Mvar of load at bus 2. Power costs 20 at bus 1 and 50 at bus 2, and one lossless
 /// line joins them.
@@ -20,16 +20,14 @@ fn grid(changes: &str) -> grid::Result<Transmission> {
     Transmission::new("grid.m", case)
 }
 
-/// The cost of an hour, and the grid's state, which must be lawful and the standby's too.
+/// The cost of an hour, and the grid's state, which must be lawful.
 #[track_caller]
 fn solve_in(changes: &str, outlook: Outlook) -> (f64, GridState) {
     let (grid, outlooks) = (grid(changes).unwrap(), [outlook]);
     let mut outcome = optimise(&grid, &outlooks, &[], 1, &|| false);
     assert_eq!(outcome.ending, Ending::Optimal, "{outcome}");
     assert!(outcome.violations.is_none(), "{outcome}");
-    let (state, again) = (outcome.periods.remove(0), carry(&grid, &outlooks, &[], 1));
-    assert_near(again[0].generation[0].re, state.generation[0].re, 0.01);
-    (4.0 * outcome.costs.cost, state)
+    (4.0 * outcome.costs.cost, outcome.periods.remove(0))
 }
 
 #[track_caller]
@@ -192,4 +190,57 @@ fn what_is_not_modelled_is_refused_by_name() {
         assert!(message.contains(words), "{message}");
     }
     assert!(grid("mpc.if.lims = []; mpc.dcline = [1 2 0];").is_ok());
+}
+
+#[test]
+fn a_dc_line_that_runs_backwards_keeps_its_limit_and_its_losses() {
+    let (cost, state) =
+        solve("mpc.branch(1, 11) = 0; mpc.dcline = [2 1 1 0 0 0 0 1 1 -60 60 -5 5 -5 5 2 0.05];");
+    assert_near(state.dc_flows[0][1].re, 60.0, 0.01);
+    assert_near(state.dc_flows[0][0].re, -0.95 * 58.0, 0.01);
+    assert_near(cost, 60.0 * 20.0 + (100.0 - 0.95 * 58.0) * 50.0, 0.1);
+}
+
+#[test]
+fn a_dc_line_wastes_no_power_by_running_both_ways() {
+    let line = "mpc.branch(1, 11) = 0; mpc.dcline = [1 2 1 0 0 0 0 1 1 -300 300 -5 5 -5 5 0 0.2];";
+    let (_, state) = solve(&format!("{line} mpc.gencost(1, 5) = -20;"));
+    assert_near(state.dc_flows[0][0].re, 125.0, 0.01);
+}
+
+#[test]
+fn a_branch_from_a_bus_to_itself_gives_its_charging() {
+    let fixed = "mpc.bus(2, 12:13) = [1 1]; mpc.branch = [2 2 0.01 0.1 0.5 0 0 0 0 0 1];";
+    let (_, state) = solve(fixed);
+    assert_near(state.generation[1].im, 20.0 - 50.0, 0.01);
+    assert_near(state.flows[0][0].im, -25.0, 0.01);
+}
+
+#[test]
+fn a_voltage_may_have_no_upper_limit() {
+    assert_near(solve("mpc.bus(2, 12) = Inf;").0, 2000.0, 0.1);
+}
+
+#[test]
+fn a_bus_that_no_generator_reaches_has_no_voltage() {
+    // A condenser keeps nothing live, and the area can exchange nothing.
+    let mut fleet = pair(0.0, &[0.0, 1.0]);
+    fleet.case.generators.push(plant(1, 0.0, 20.0));
+    fleet.members[0].summary = summary(
+        2,
+        [5.0, 0.0],
+        &rectangle([-70.0, 9.0], [-1.0, 1.0]),
+        Vec::new(),
+    );
+    fleet.members[0].supply_pu = Some([0.97, 1.05]);
+    for outlook in &mut fleet.outlooks {
+        outlook.branches_out.push(0);
+    }
+    let outcome = fleet.solve();
+    assert_eq!(outcome.costs.voltage_excess_pu, 0.97, "{outcome}");
+    for (period, load) in [0.0, 60.0].into_iter().enumerate() {
+        assert_eq!(outcome.periods[period].voltages[1].norm(), 0.0);
+        assert_near(outcome.setpoints[0][period][0], 0.0, 0.01);
+        assert_near(outcome.periods[period].violations.unserved_mva, load, 0.01);
+    }
 }

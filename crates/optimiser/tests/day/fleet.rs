@@ -11,6 +11,8 @@ pub struct Fleet {
     pub case: Case,
     pub outlooks: Vec<Outlook>,
     pub members: Vec<Member>,
+    /// Whether every area is on a fallback, which is its plan.
+    pub is_held: bool,
 }
 
 pub struct Member {
@@ -20,6 +22,12 @@ pub struct Member {
     pub price: f64,
     pub q_price: Option<f64>,
     pub supply_pu: Option<[f64; 2]>,
+}
+
+impl Member {
+    pub fn prices(&self) -> Prices {
+        Prices::new(self.price, self.q_price)
+    }
 }
 
 pub fn start() -> Timestamp {
@@ -52,6 +60,7 @@ impl Fleet {
         Self {
             case: Case::parse("case", files.case.as_bytes()).unwrap(),
             outlooks: (0..periods).map(load).map(Outlook::intact).collect(),
+            is_held: false,
             members: (0..)
                 .zip(demands.iter().zip(files.interfaces.lines().skip(1)))
                 .map(member)
@@ -77,18 +86,31 @@ impl Fleet {
         should_stop: &dyn Fn() -> bool,
     ) -> Outcome {
         let grid = Transmission::new("case", self.case.clone()).unwrap();
-        let area = |(member, set): (&Member, _)| Area {
+        let plan = |it: &Member| {
+            it.summary
+                .periods
+                .iter()
+                .map(|it| it.plan.to_vec())
+                .collect()
+        };
+        let plans: Vec<Vec<_>> = self.members.iter().map(plan).collect();
+        let area = |(index, member): (usize, &Member)| Area {
             bus: grid.bus(self.case.buses[member.bus].id).unwrap(),
             supply_pu: member.supply_pu,
-            offer: Offer::Flexible {
-                set,
-                prices: Prices::new(member.price, member.q_price),
+            offer: match self.is_held {
+                true => Offer::Fixed(&plans[index]),
+                false => Offer::Flexible {
+                    set: &sets[index],
+                    prices: member.prices(),
+                },
             },
         };
-        let areas: Vec<_> = self.members.iter().zip(sets).map(area).collect();
+        let areas: Vec<_> = self.members.iter().enumerate().map(area).collect();
         let outcome = optimise(&grid, &self.outlooks, &areas, threads, should_stop);
         for (member, setpoints) in self.members.iter().zip(&outcome.setpoints) {
-            member.summary.contains(setpoints).unwrap();
+            if !self.is_held {
+                member.summary.contains(setpoints).unwrap();
+            }
         }
         let costs = outcome.costs;
         assert!(

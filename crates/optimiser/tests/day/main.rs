@@ -5,6 +5,7 @@ mod by_hand;
 mod equipment;
 mod fleet;
 mod monolithic;
+mod seeded;
 mod sets;
 mod spoilers;
 mod stress;

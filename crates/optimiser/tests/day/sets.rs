@@ -182,3 +182,20 @@ fn the_schedule_does_not_depend_on_what_a_summary_was_prepared_with() {
     assert_eq!(together.setpoints, apart.setpoints);
     assert_eq!(together.costs, apart.costs);
 }
+
+#[test]
+fn a_facet_that_is_scaled_down_bounds_the_same_set() {
+    let mut rows = rectangle([4.0, 6.0], [-1.0, 1.0]);
+    rows[0] = rows[0].map(|it| it * 1e-9);
+    for point in setpoints(summary(PERIODS, [5.0, 0.0], &rows, Vec::new()), 0.0) {
+        assert_near(point[0], 4.0, 0.05);
+    }
+}
+
+#[test]
+fn terms_that_cancel_too_finely_to_be_checked_are_unusable() {
+    let terms = vec![(0, 0, 1e12), (0, 1, 4e-4), (0, 0, -1e12)];
+    let square = rectangle([1.2, 2.0], [0.45, 0.5]);
+    let odd = summary(2, [1.5, 0.5], &square, vec![Link { terms, max: 2.1e-4 }]);
+    assert!(AreaSet::prepare(&[odd])[0].is_err());
+}

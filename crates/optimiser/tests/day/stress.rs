@@ -1,7 +1,9 @@
 //! Grids pushed far from what they were built for.
 
 use flexgate_optimiser::{Ending, Outcome};
+use grid::matpower::Cost;
 
+use crate::by_hand::plant;
 use crate::fleet::Fleet;
 
 fn loaded(areas: usize, factor: f64) -> Outcome {
@@ -66,4 +68,47 @@ fn savings_that_are_a_tiny_share_of_the_cost_are_still_kept() {
     let left = outcome.costs.cost - outcome.costs.cost_lower_bound;
     assert!(savings(&outcome) < 2e-5 * outcome.costs.cost, "{outcome}");
     assert!(left <= 1e-3 * savings(&outcome), "{outcome}");
+}
+
+#[test]
+fn at_negative_prices_no_schedule_nearby_beats_the_bound() {
+    let mut compared = 0;
+    for seed in 0..40 {
+        let mut fleet = Fleet::generated(4, 1, seed);
+        (fleet.is_held, fleet.outlooks[0].load) = (true, 0.4);
+        for unit in fleet.case.generators.iter_mut().skip(1).step_by(2) {
+            unit.cost = Some(Cost::Polynomial(vec![0.0, -5.0]));
+        }
+        let (outcome, buses) = (fleet.solve(), fleet.case.buses.clone());
+        // Holding one voltage at an end of its range leads to other local optima.
+        for (bus, end) in (0..buses.len()).flat_map(|bus| [(bus, 0), (bus, 1)]) {
+            let mut held = buses.clone();
+            let voltage = [held[bus].v_min, held[bus].v_max][end];
+            (held[bus].v_min, held[bus].v_max) = (voltage, voltage);
+            fleet.case.buses = held;
+            let other = fleet.solve();
+            let mut pairs = other.periods[0]
+                .voltages
+                .iter()
+                .zip(&outcome.bound_voltages[0]);
+            if other.violations.is_none() && pairs.all(|(a, b)| (a - b).norm() < 0.09) {
+                let (cost, bound) = (other.costs.cost, outcome.costs.cost_lower_bound);
+                assert!(
+                    cost >= bound - 2e-5 * bound.abs(),
+                    "{seed}: {cost} for {outcome}"
+                );
+                compared += 1;
+            }
+        }
+    }
+    assert!(compared > 50, "{compared}");
+}
+
+#[test]
+fn a_dear_reserve_does_not_set_the_worth_of_stored_energy() {
+    let mut fleet = Fleet::generated(4, 8, 2);
+    fleet.case.generators.push(plant(0, 1.0, 3000.0));
+    fleet.outlooks.iter_mut().for_each(|it| it.load *= 10.0);
+    let worths = fleet.solve().stored_energy_prices;
+    assert!(worths.iter().all(|it| *it < 300.0), "{worths:?}");
 }
