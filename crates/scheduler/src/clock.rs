@@ -8,10 +8,11 @@ use ledger::{Cycle, Delay, Overview, Skip};
 use protocol::{Client, Error};
 use serde::{Deserialize, Serialize};
 use summary::{FallbackReason, PERIOD};
+use tokio::time::Instant;
 
 use crate::time::Time;
 
-/// The least time that areas are left to prepare the cycle after a skipped one.
+/// The least time that areas are left to prepare the cycle after a skipped or a late one.
 const PREPARATION: SignedDuration = SignedDuration::from_secs(60);
 /// A gate is delayed by this much at a time, so that each delay is in the log before it is taken.
 const DELAY_STEP_S: u32 = 5;
@@ -89,12 +90,16 @@ impl Clock {
         time: &Time,
         cycle: &Cycle,
     ) -> Result<(), Error> {
-        let due = self.due(cycle);
+        let (due, seen) = (self.due(cycle), Instant::now());
         time.sleep_until(due).await;
         loop {
             // An administrator, or the other scheduler, may have delayed it too.
             let overview = client.overview().await?;
-            let until = due + seconds(overview.cycle.delay_s);
+            let opened_at = time.correct(cycle.opened_at, seen).await;
+            let until = self.closes(&Cycle {
+                opened_at,
+                ..overview.cycle.clone()
+            });
             let now = time.now().await;
             if now < until {
                 time.sleep_until(until).await;
@@ -149,6 +154,21 @@ impl Clock {
             Some(cycle_s) => cycle.opened_at + SignedDuration::from_secs_f64(cycle_s),
             None => cycle.start - seconds(self.lead_s),
         }
+    }
+
+    /// When the gate closes, with its delay so far. One that opened late waits for the areas too.
+    /// Neither wait takes from the time to publish, or the cycle would be lost for everyone.
+    pub(crate) fn closes(&self, cycle: &Cycle) -> Timestamp {
+        let due = self.due(cycle);
+        let mut closes = due + seconds(cycle.delay_s);
+        if self.cycle_s.is_some() {
+            return closes;
+        }
+        // The first cycle's start was an administrator's choice.
+        if cycle.number > 1 {
+            closes = closes.max(cycle.opened_at + PREPARATION);
+        }
+        closes.min(due.max(cycle.start - seconds(self.publish_within_s)))
     }
 
     fn next_delay(&self, overview: &Overview, late: SignedDuration) -> Option<Delay> {
@@ -231,6 +251,24 @@ mod tests {
     fn a_gate_is_due_its_lead_before_the_first_period() {
         assert_eq!(Clock::default().due(&cycle()), at("09:55:00"));
         assert_eq!(Clock::shortened(3.0).due(&cycle()), at("09:40:05"));
+    }
+
+    #[test]
+    fn a_delay_leaves_the_time_to_publish() {
+        let closes = |delay_s| Clock::default().closes(&Cycle { delay_s, ..cycle() });
+        assert_eq!(
+            [0, 60, 400].map(closes),
+            ["09:55:00", "09:56:00", "09:58:00"].map(at)
+        );
+    }
+
+    #[test]
+    fn a_gate_that_opens_overdue_leaves_the_areas_a_minute() {
+        let clock = Clock {
+            lead_s: 3600,
+            ..Clock::default()
+        };
+        assert_eq!(clock.closes(&cycle()), at("09:41:02"));
     }
 
     #[test]

@@ -5,89 +5,81 @@
 
 use std::convert::Infallible;
 use std::future::pending;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use jiff::Timestamp;
 use ledger::{Cycle, Overview, Rule};
-use optimiser::{Ending, GridState};
+use optimiser::Ending;
 use protocol::Client;
-
-use summary::Schedule;
+use summary::{PERIOD, Schedule, ScheduleId};
 use tokio::sync::watch;
-use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::clock::SOLVES_IN_TIME;
 use crate::metrics::Metrics;
+use crate::outputs::Latest;
 use crate::plan::Failed;
 use crate::solver::{Solved, Solver};
 use crate::time::Time;
-use crate::{Clock, Inputs, outputs, plan};
+use crate::{Clock, plan};
 
 /// How long a standby waits for an active scheduler that is alive but has published nothing.
 const STANDBY_PATIENCE: Duration = Duration::from_secs(10);
 pub const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// Only new input or a quieter machine can mend a solve that failed.
 const PAUSE_AFTER_FAILING: Duration = Duration::from_secs(3);
+/// How long one skip is offered to a registry that doesn't answer.
+const SKIP_PATIENCE: Duration = Duration::from_secs(3);
 
 pub struct Gate {
     pub client: Client,
     pub solver: Arc<Solver>,
     pub clock: Option<Clock>,
     pub time: Time,
-    pub outputs: Option<PathBuf>,
     pub is_active: watch::Receiver<bool>,
     pub metrics: Metrics,
-    /// Held while a cycle's outputs are written.
-    pub writing: Arc<tokio::sync::Mutex<()>>,
-}
-
-/// A schedule, and the grid behind it.
-struct Made {
-    inputs: Arc<Inputs>,
-    schedule: Schedule,
-    periods: Vec<GridState>,
+    /// Tells the outputs which schedule to hold.
+    pub latest: watch::Sender<Latest>,
 }
 
 impl Gate {
     pub async fn run(self) -> Infallible {
-        let mut written = 0;
         loop {
-            let Err(error) = self.follow(&mut written).await;
+            let Err(error) = self.follow().await;
             tracing::error!("{error:#}");
             sleep(RETRY_PAUSE).await;
         }
     }
 
-    /// `written` is the last cycle whose outputs were attempted.
-    async fn follow(&self, written: &mut u64) -> anyhow::Result<Infallible> {
+    async fn follow(&self) -> anyhow::Result<Infallible> {
         let mut overview = self.client.overview().await?;
-        let mut made = None;
         loop {
+            if let Some(ended) = &overview.last_ended {
+                let id = ended.schedule.as_ref().map(|it| it.id);
+                self.note_end(ended.cycle.number, id, None);
+            }
             if let Some(closed_at) = overview.cycle.closed_at {
-                made = self.end_cycle(&overview, closed_at).await?;
+                self.end_cycle(&overview, closed_at).await?;
                 overview = self.client.overview().await?;
                 continue;
-            }
-            let published = overview
-                .last_ended
-                .as_ref()
-                .filter(|ended| ended.schedule.is_some());
-            if let Some(cycle) = published
-                .map(|ended| ended.cycle.number)
-                .filter(|cycle| cycle > written)
-            {
-                *written = cycle;
-                self.write_outputs(cycle, made.take());
             }
             overview = tokio::select! {
                 changed = self.client.watch_gate(&overview) => changed?,
                 failed = self.keep_time(&overview.cycle) => match failed? {},
             };
         }
+    }
+
+    fn note_end(&self, cycle: u64, id: Option<ScheduleId>, made: Option<Arc<Schedule>>) {
+        self.latest.send_if_modified(|latest| {
+            let is_news = (latest.cycle, latest.id) != (cycle, id);
+            if is_news {
+                *latest = Latest { cycle, id, made };
+            }
+            is_news
+        });
     }
 
     async fn keep_time(&self, cycle: &Cycle) -> anyhow::Result<Infallible> {
@@ -100,59 +92,61 @@ impl Gate {
         pending().await
     }
 
-    /// Returns once the cycle has ended, with the schedule if this scheduler published it.
-    async fn end_cycle(
-        &self,
-        overview: &Overview,
-        closed_at: Timestamp,
-    ) -> anyhow::Result<Option<Made>> {
-        let cycle = &overview.cycle;
+    /// Returns once the cycle has ended.
+    async fn end_cycle(&self, overview: &Overview, closed_at: Timestamp) -> anyhow::Result<()> {
+        let (cycle, seen) = (&overview.cycle, Instant::now());
         let Some(clock) = &self.clock else {
-            return Ok(self
-                .keep_trying(overview, Clock::solve_time(None), None)
-                .await);
+            self.keep_trying(overview, seen, Clock::solve_time(None))
+                .await;
+            return Ok(());
         };
-        let deadline = clock.deadline(cycle, self.time.correct(closed_at).await);
-        let left = deadline.duration_since(self.time.now().await);
+        let deadline = |closed_at| clock.deadline(cycle, closed_at);
+        let left = deadline(self.time.correct(closed_at, seen).await)
+            .duration_since(self.time.now().await);
         let solve_time = Duration::try_from(left / SOLVES_IN_TIME).unwrap_or_default();
-        tokio::select! {
+        let deadline = tokio::select! {
             // After a pause both may be ready, and the deadline must win.
             biased;
-            () = self.time.sleep_until(deadline) => {}
-            made = self.keep_trying(overview, solve_time, Some(deadline)) => return Ok(made),
-        }
+            deadline = self.time.sleep_until_after((closed_at, seen), deadline) => deadline,
+            () = self.keep_trying(overview, seen, solve_time) => return Ok(()),
+        };
         let cause = format!("no schedule was published by its deadline, {deadline:.0}");
         tracing::error!(cycle = cycle.number, cause, "skipping the cycle");
-        let skip = clock.skip(cycle, self.time.now().await, cause);
-        match self.client.call(skip).await {
-            Err(error) if error.rule() == Some(Rule::Cycle) => {}
-            skipped => skipped.map(|_| self.metrics.skipped.inc()).map(drop)?,
+        // How far to skip depends on when the registry hears of it, so each try works that out anew.
+        while self.client.overview().await?.cycle.number == cycle.number {
+            let skip = clock.skip(cycle, self.time.now().await, cause.clone());
+            match self.client.giving_up_after(SKIP_PATIENCE).call(skip).await {
+                Ok(_) => _ = self.metrics.skipped.inc(),
+                Err(error) if error.rule() == Some(Rule::Cycle) || error.is_transient() => {}
+                Err(error) => return Err(error.into()),
+            }
         }
-        Ok(None)
+        Ok(())
     }
 
-    async fn keep_trying(
-        &self,
-        overview: &Overview,
-        solve_time: Duration,
-        deadline: Option<Timestamp>,
-    ) -> Option<Made> {
-        let seen = Instant::now();
-        loop {
-            match self.publish(overview, seen, solve_time, deadline).await {
-                Ok(made) => return made,
-                Err(error) => match error.downcast_ref().and_then(protocol::Error::rule) {
-                    Some(Rule::Cycle) => return None,
-                    Some(Rule::Refrozen) => tracing::info!("{error}"),
-                    _ => {
-                        tracing::error!(cycle = overview.cycle.number, "can't publish: {error:#}");
-                        if error.is::<Failed>() {
-                            self.metrics.failed_solves.inc();
-                            sleep(PAUSE_AFTER_FAILING).await;
-                        }
-                        sleep(RETRY_PAUSE).await;
+    /// The leader judges it by its own clock, which must not refuse a schedule by being ahead.
+    async fn deadline_for_registry(&self, cycle: &Cycle, seen: Instant) -> Option<Timestamp> {
+        let (clock, stamp) = self.clock.as_ref().zip(cycle.closed_at)?;
+        let closed_at = self.time.correct(stamp, seen).await;
+        let ahead = self.time.lead().await.max(stamp.duration_since(closed_at));
+        clock.deadline(cycle, closed_at).checked_add(ahead).ok()
+    }
+
+    async fn keep_trying(&self, overview: &Overview, seen: Instant, mut solve_time: Duration) {
+        while let Err(error) = self.publish(overview, seen, solve_time).await {
+            match error.downcast_ref().and_then(protocol::Error::rule) {
+                Some(Rule::Cycle) => return,
+                Some(Rule::Refrozen) => tracing::info!("{error}"),
+                _ => {
+                    tracing::error!(cycle = overview.cycle.number, "can't publish: {error:#}");
+                    if error.is::<Failed>() {
+                        self.metrics.failed_solves.inc();
+                        // If it was cut short, it would be cut at the same place again.
+                        solve_time = (2 * solve_time).min(PERIOD.unsigned_abs());
+                        sleep(PAUSE_AFTER_FAILING).await;
                     }
-                },
+                    sleep(RETRY_PAUSE).await;
+                }
             }
         }
     }
@@ -162,8 +156,7 @@ impl Gate {
         overview: &Overview,
         seen: Instant,
         solve_time: Duration,
-        deadline: Option<Timestamp>,
-    ) -> anyhow::Result<Option<Made>> {
+    ) -> anyhow::Result<()> {
         let make = async {
             let mut is_active = self.is_active.clone();
             tokio::select! {
@@ -175,7 +168,7 @@ impl Gate {
         };
         let (solved, frozen) = tokio::select! {
             made = make => made?,
-            ended = self.client.watch_gate(overview) => return ended.map(|_| None).map_err(Into::into),
+            ended = self.client.watch_gate(overview) => return ended.map(drop).map_err(Into::into),
         };
         let Solved {
             inputs,
@@ -185,7 +178,15 @@ impl Gate {
         } = solved;
         let schedule = plan::schedule(&inputs, &frozen, parts, &outcome);
         let made_s = seen.elapsed().as_secs_f64();
-        self.client.publish_by(&frozen, &schedule, deadline).await?;
+        let lightened = plan::lightened(&schedule);
+        let offered = lightened.as_ref().unwrap_or(&schedule);
+        let deadline = self.deadline_for_registry(&overview.cycle, seen).await;
+        if let Err(error) = self.client.publish_by(&frozen, offered, deadline).await {
+            if error.rule() == Some(Rule::Schedule) {
+                self.solver.cache.reject_misfits(schedule.parts()).await?;
+            }
+            return Err(error.into());
+        }
         let published_s = seen.elapsed().as_secs_f64();
         self.metrics.record(&schedule, &outcome, published_s);
         self.metrics.solved_ahead.inc_by(began_ahead.into());
@@ -194,62 +195,7 @@ impl Gate {
         if !outcome.violations.is_none() || outcome.ending != Ending::Optimal {
             tracing::warn!(cycle, ?outcome.ending, ?outcome.violations, "the schedule falls short");
         }
-        Ok(Some(Made {
-            inputs,
-            schedule,
-            periods: outcome.periods,
-        }))
+        self.note_end(cycle, Some(id), Some(schedule.into()));
+        Ok(())
     }
-
-    /// Works in the background. A schedule made elsewhere, or before a restart, is read back.
-    fn write_outputs(&self, cycle: u64, made: Option<Made>) {
-        let Some(folder) = self.outputs.clone() else {
-            return;
-        };
-        let (client, inputs, threads) = (
-            self.client.clone(),
-            self.solver.inputs(),
-            self.solver.threads,
-        );
-        let write = async move {
-            let made = match made.filter(|made| made.schedule.header().cycle == cycle) {
-                Some(made) => made,
-                None => read_back(&client, inputs?, cycle, threads).await?,
-            };
-            let write = move || {
-                outputs::write(
-                    &folder,
-                    made.inputs.grid.case(),
-                    &made.schedule,
-                    &made.periods,
-                )
-            };
-            anyhow::Ok(spawn_blocking(write).await??)
-        };
-        let turn = self.writing.clone().lock_owned();
-        tokio::spawn(async move {
-            let _turn = turn.await;
-            if let Err(error) = write.await {
-                tracing::error!(cycle, "can't write the outputs: {error:#}");
-            }
-        });
-    }
-}
-
-async fn read_back(
-    client: &Client,
-    inputs: Arc<Inputs>,
-    cycle: u64,
-    threads: usize,
-) -> anyhow::Result<Made> {
-    let (frozen, schedule) = (client.frozen(cycle).await?, client.schedule(cycle).await?);
-    let carry = move || {
-        let periods = plan::carry(&inputs, &frozen, &schedule, threads)?;
-        Ok(Made {
-            inputs,
-            schedule,
-            periods,
-        })
-    };
-    spawn_blocking(carry).await?
 }

@@ -14,8 +14,10 @@ use crate::time::Time;
 
 /// A replica lets the standby take over once three of these are missed.
 const BEAT: Duration = Duration::from_millis(100);
-/// How long an answer is waited for, and how long it then counts.
+/// How long an answer says who is active, and the least that one is waited for.
 const ANSWER_LIFE: Duration = Duration::from_millis(400);
+/// The longest that an answer is waited for over a slow link, and how long its clock counts.
+const PATIENCE: Duration = Duration::from_secs(5);
 
 pub struct Heartbeat {
     pub name: String,
@@ -27,31 +29,56 @@ pub struct Heartbeat {
 impl Heartbeat {
     /// Each replica is pinged at its own pace, so that a paused one delays no news from the others.
     pub async fn run(self, client: Client, replicas: Vec<String>) {
-        let client = &client.giving_up_after(ANSWER_LIFE);
+        let (client, started) = (&client, Instant::now());
         let pings = replicas.iter().map(|address| {
-            let ping = move |due: Instant| async move {
+            let ping = move |(due, limit): (Instant, Duration)| async move {
                 sleep_until(due).await;
-                let next = Instant::now() + BEAT;
-                Some(((address, client.call_at(address, Ping {}).await), next))
+                let sent = Instant::now();
+                let answer = client
+                    .giving_up_after(limit)
+                    .call_at(address, Ping {})
+                    .await;
+                let limit = (3 * sent.elapsed()).clamp(ANSWER_LIFE, PATIENCE);
+                Some(((address, answer), (sent + BEAT, limit)))
             };
-            stream::unfold(Instant::now(), ping).boxed()
+            stream::unfold((started, ANSWER_LIFE), ping).boxed()
         });
         let mut answers = stream::select_all(pings.collect::<Vec<_>>());
-        let mut latest = HashMap::new();
+        let (mut latest, mut has_warned) = (HashMap::new(), false);
         while let Some((address, answer)) = answers.next().await {
-            if let Ok(health) = answer {
-                latest.insert(address.clone(), (health, Instant::now()));
-                latest.retain(|_, (_, at)| at.elapsed() < ANSWER_LIFE);
-                self.learn(&latest);
+            let is_waiting = !self.time.is_known() && started.elapsed() >= PATIENCE;
+            match answer {
+                Ok(health) => {
+                    let is_alone = is_waiting || replicas.len() == 1 || health.members.len() == 1;
+                    latest.insert(address.clone(), (health, Instant::now()));
+                    latest.retain(|_, (_, at)| at.elapsed() < PATIENCE);
+                    self.learn_time(&latest, is_alone);
+                    self.learn_role(&latest);
+                }
+                Err(error) if is_waiting && !std::mem::replace(&mut has_warned, true) => {
+                    tracing::warn!("no gate closes until a replica tells the time: {error}");
+                }
+                Err(_) => {}
             }
         }
     }
 
-    fn learn(&self, latest: &HashMap<String, (Health, Instant)>) {
-        let clock = |(it, at): &(Health, Instant)| it.now.saturating_add(at.elapsed()).ok();
-        let clocks = latest.values().filter_map(clock).collect();
-        self.time.read(clocks, protocol::clock::now());
-        let answers = latest.iter().map(|(at, it)| (at.clone(), Ok(it.0.clone())));
+    /// `is_alone` is whether one answer must do.
+    fn learn_time(&self, latest: &HashMap<String, (Health, Instant)>, is_alone: bool) {
+        let clock =
+            |(it, at): &(Health, Instant)| Some((it.id, it.now.saturating_add(at.elapsed()).ok()?));
+        // A replica that is listed under two addresses has one vote.
+        let clocks: HashMap<_, _> = latest.values().filter_map(clock).collect();
+        let clocks: Vec<_> = clocks.into_values().collect();
+        match clocks[..] {
+            [only] if is_alone => self.time.read_alone(only, protocol::clock::now()),
+            _ => self.time.read(clocks),
+        }
+    }
+
+    fn learn_role(&self, latest: &HashMap<String, (Health, Instant)>) {
+        let latest = latest.iter().filter(|(_, it)| it.1.elapsed() < ANSWER_LIFE);
+        let answers = latest.map(|(at, it)| (at.clone(), Ok(it.0.clone())));
         if let Some(first) = Survey(answers.collect()).schedulers().first() {
             let active = *first == self.name;
             if *self.is_active.borrow() != active {

@@ -8,6 +8,7 @@ mod config;
 mod gate;
 mod heartbeat;
 mod inputs;
+mod listings;
 mod lookout;
 mod memory;
 mod metrics;
@@ -95,15 +96,18 @@ async fn serve(config: Config) -> anyhow::Result<()> {
             tokio::time::sleep(gate::RETRY_PAUSE).await;
         }
     });
+    let (latest, ended) = watch::channel(Default::default());
+    if let Some(folder) = config.outputs {
+        tokio::spawn(outputs::keep(folder, client.clone(), ended));
+    }
     let gate = Gate {
         client,
         solver,
         clock: config.clock,
         time,
-        outputs: config.outputs,
+        latest,
         is_active,
         metrics,
-        writing: Default::default(),
     };
     // Going on without one of them would keep the standby from taking over.
     tokio::select! {

@@ -90,8 +90,7 @@ impl Lookout {
 
     /// When the last stretch begins, if that is still to come.
     async fn last_stretch(&self, cycle: &Cycle) -> Option<Timestamp> {
-        let delay = SignedDuration::from_secs(cycle.delay_s.into());
-        let begins = self.clock.as_ref()?.due(cycle) + delay - LAST_STRETCH;
+        let begins = self.clock.as_ref()?.closes(cycle) - LAST_STRETCH;
         (self.time.now().await < begins).then_some(begins)
     }
 }

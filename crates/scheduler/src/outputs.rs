@@ -1,96 +1,87 @@
-//! The generator schedules, flows and voltages behind the latest schedule, as CSV and JSON.
+//! Keeps the files of the latest schedule's generation, flows and voltages, as CSV and JSON.
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
 
+use anyhow::Context;
 use axum::http::StatusCode;
 use axum::{Router, extract, routing::get};
-use disk::RealDisk;
+use disk::{Disk, RealDisk};
 use grid::PERIOD;
-use grid::matpower::Case;
 use grid::table::{Cell, Writer};
-use optimiser::GridState;
+use protocol::Client;
 use serde_json::{Map, Value, json};
-use summary::Schedule;
+use summary::{Schedule, ScheduleId};
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use crate::listings::{self, LISTINGS};
 
 const JSON: &str = "schedule.json";
 const JSON_FORMAT: u32 = 1;
+const PAUSE_AFTER_FAILING: Duration = Duration::from_secs(2);
 
-/// One CSV file, and the list of the same name in the JSON file.
-struct Listing {
-    name: &'static str,
-    /// The columns that say which element a row is for, and those that change with the period.
-    labels: &'static [&'static str],
-    series: &'static [&'static str],
-    elements: fn(&Case) -> Vec<Vec<u64>>,
-    values: fn(&GridState, usize) -> Vec<f64>,
+/// The last cycle that ended.
+#[derive(Clone, Default)]
+pub struct Latest {
+    pub cycle: u64,
+    /// `None` if it was skipped.
+    pub id: Option<ScheduleId>,
+    /// Its schedule, if that was made here.
+    pub made: Option<Arc<Schedule>>,
 }
 
-const LISTINGS: [Listing; 4] = [
-    Listing {
-        name: "generators",
-        labels: &["generator", "bus"],
-        series: &["p_mw", "q_mvar"],
-        elements: |case| {
-            let rows = (1..).zip(&case.generators);
-            rows.map(|(row, unit)| vec![row, case.buses[unit.bus].id])
-                .collect()
-        },
-        values: |state, row| vec![state.generation[row].re, state.generation[row].im],
-    },
-    Listing {
-        name: "flows",
-        labels: &["branch", "from_bus", "to_bus"],
-        series: &["p_mw", "q_mvar", "loading_mva"],
-        elements: |case| {
-            let rows = (1..).zip(&case.branches);
-            rows.map(|(row, branch)| {
-                vec![row, case.buses[branch.from].id, case.buses[branch.to].id]
-            })
-            .collect()
-        },
-        values: |state, row| {
-            vec![
-                state.flows[row][0].re,
-                state.flows[row][0].im,
-                state.loading_mva(row),
-            ]
-        },
-    },
-    Listing {
-        name: "dc_lines",
-        labels: &["dc_line"],
-        series: &["p_from_mw", "q_from_mvar", "p_to_mw", "q_to_mvar"],
-        elements: |case| {
-            (1..)
-                .zip(&case.dc_lines)
-                .map(|(row, _)| vec![row])
-                .collect()
-        },
-        values: |state, row| {
-            let [from, to] = state.dc_flows[row];
-            vec![from.re, from.im, to.re, to.im]
-        },
-    },
-    Listing {
-        name: "buses",
-        labels: &["bus"],
-        series: &["voltage_pu", "angle_degrees", "price_per_mwh"],
-        elements: |case| case.buses.iter().map(|bus| vec![bus.id]).collect(),
-        values: |state, row| {
-            let (voltage, angle) = state.voltages[row].to_polar();
-            vec![voltage, angle.to_degrees(), state.prices[row]]
-        },
-    },
-];
+/// Whenever a cycle ends, replaces the files with its schedule's, or removes them if it has none.
+pub async fn keep(folder: PathBuf, client: Client, mut latest: watch::Receiver<Latest>) {
+    while latest.changed().await.is_ok() {
+        let wanted = latest.borrow_and_update().clone();
+        if let Err(error) = bring_up_to_date(&folder, &client, &wanted).await {
+            tracing::error!(wanted.cycle, "can't write the outputs: {error:#}");
+            // An earlier cycle's must not pass for this one's meanwhile.
+            let stale = folder.clone();
+            _ = spawn_blocking(move || remove_unless_of(&stale, wanted.id)).await;
+            sleep(PAUSE_AFTER_FAILING).await;
+            latest.mark_changed();
+        }
+    }
+}
+
+async fn bring_up_to_date(folder: &Path, client: &Client, latest: &Latest) -> anyhow::Result<()> {
+    let schedule = match (&latest.made, latest.id) {
+        (Some(made), _) => Some(made.clone()),
+        (None, Some(_)) => Some(client.schedule(latest.cycle).await?.into()),
+        (None, None) => None,
+    };
+    let (folder, id) = (folder.to_owned(), latest.id);
+    let work = move || match schedule.filter(|it| it.grid().is_some()) {
+        Some(schedule) => write(&folder, &schedule),
+        None => Ok(remove_unless_of(&folder, id)?),
+    };
+    spawn_blocking(work).await?
+}
+
+fn names() -> impl Iterator<Item = String> {
+    let tables = LISTINGS.iter().map(|it| format!("{}.csv", it.name));
+    std::iter::once(JSON.into()).chain(tables)
+}
+
+fn remove_unless_of(folder: &Path, id: Option<ScheduleId>) -> io::Result<()> {
+    let disk = RealDisk::open(folder)?;
+    let whole = disk.read(JSON)?.unwrap_or_default();
+    let whole: Value = serde_json::from_slice(&whole).unwrap_or_default();
+    if id.is_some_and(|id| whole["schedule_id"] == json!(id)) {
+        return Ok(());
+    }
+    names().try_for_each(|name| disk.remove(&name))
+}
 
 /// Replaces each file atomically. The JSON file goes last, so once it names a cycle, all do.
-pub fn write(
-    folder: &Path,
-    case: &Case,
-    schedule: &Schedule,
-    periods: &[GridState],
-) -> io::Result<()> {
+fn write(folder: &Path, schedule: &Schedule) -> anyhow::Result<()> {
+    let lists = listings::decode(schedule.grid().unwrap_or_default());
+    let lists = lists.context("the schedule's generation and flows can't be read")?;
     let (disk, header) = (RealDisk::open(folder)?, schedule.header());
     let mut whole = json!({
         "format": JSON_FORMAT,
@@ -100,64 +91,40 @@ pub fn write(
         "costs": header.costs,
         "congested": header.congested,
     });
-    for listing in &LISTINGS {
+    for (listing, elements) in LISTINGS.iter().zip(lists) {
         let columns = [&["cycle", "time"], listing.labels, listing.series].concat();
         let mut csv = Writer::new(Vec::new(), &columns)?;
         let mut list = Vec::new();
-        for (row, labels) in (listing.elements)(case).into_iter().enumerate() {
-            let mut series = vec![Vec::new(); listing.series.len()];
-            for (index, state) in (0..).zip(periods) {
-                let values: Vec<f64> = (listing.values)(state, row)
-                    .into_iter()
-                    .map(rounded)
-                    .collect();
+        for element in elements {
+            let series = element.series();
+            for period in 0..series.iter().map(Vec::len).min().unwrap_or(0) {
                 let when = [
                     Cell::Number(header.cycle as f64),
-                    Cell::Time(header.start + PERIOD * index),
+                    Cell::Time(header.start + PERIOD * period as i32),
                 ];
-                let numbers = labels
-                    .iter()
-                    .map(|&label| label as f64)
-                    .chain(values.iter().copied());
+                let labels = element.labels.iter().map(|&label| label as f64);
+                let numbers = labels.chain(series.iter().map(|values| values[period]));
                 csv.row(when.into_iter().chain(numbers.map(Cell::Number)))?;
-                series
-                    .iter_mut()
-                    .zip(values)
-                    .for_each(|(series, value)| series.push(value));
             }
-            let values = labels
-                .into_iter()
-                .map(Value::from)
-                .chain(series.into_iter().map(Value::from));
-            list.push(
-                columns[2..]
-                    .iter()
-                    .map(ToString::to_string)
-                    .zip(values)
-                    .collect::<Map<_, _>>(),
-            );
+            let labels = element.labels.into_iter().map(Value::from);
+            let values = labels.chain(series.into_iter().map(Value::from));
+            let names = columns[2..].iter().map(ToString::to_string);
+            list.push(names.zip(values).collect::<Map<_, _>>());
         }
         disk::replace(&disk, &format!("{}.csv", listing.name), &csv.finish()?)?;
         whole[listing.name] = list.into();
     }
-    disk::replace(&disk, JSON, &serde_json::to_vec(&whole)?)
+    Ok(disk::replace(&disk, JSON, &serde_json::to_vec(&whole)?)?)
 }
 
 /// `GET /outputs/NAME`.
 pub fn routes(folder: Option<PathBuf>) -> Router {
     let read = |extract::Path(name): extract::Path<String>| async move {
-        let is_output = name == JSON
-            || LISTINGS
-                .iter()
-                .any(|listing| name == format!("{}.csv", listing.name));
+        let is_output = names().any(|it| it == name);
         let folder = folder.filter(|_| is_output).ok_or(StatusCode::NOT_FOUND)?;
         tokio::fs::read(folder.join(name))
             .await
             .or(Err(StatusCode::NOT_FOUND))
     };
     Router::new().route("/outputs/{name}", get(read))
-}
-
-fn rounded(value: f64) -> f64 {
-    (value * 1e6).round() / 1e6
 }

@@ -5,22 +5,27 @@ use std::cmp::Reverse;
 use grid::matpower::Case;
 use ledger::{Frozen, FrozenArea};
 use optimiser::{Area, AreaSet, Ending, GridState, Offer, Outcome, Prices, Violations, optimise};
+use protocol::calls::MAX_MESSAGE_BYTES;
 use summary::{Basis, Congestion, FallbackReason, Header, Part, Schedule};
 
-use crate::Inputs;
 use crate::sets::Sets;
+use crate::{Inputs, listings};
 
 /// Every area gets the header, so it names only the worst branches.
 const CONGESTED_LISTED: usize = 10;
 /// A branch counts as congested above this share of its rating.
 const CONGESTED_SHARE: f64 = 0.999;
 
+/// With more of the grid's own schedule than this, the areas' might not fit in a message.
+const MOST_GRID_BYTES: usize = MAX_MESSAGE_BYTES / 2;
+
 /// What is left of a solve that found neither a lawful schedule nor the least violation.
 #[derive(Debug, thiserror::Error)]
 #[error("the optimiser could not meet the grid's limits, nor show that none can: {0:?} are left")]
 pub struct Failed(Violations);
 
-/// Optimises over the frozen summaries. An area whose summary can't be used gets its fallback.
+/// Optimises over the frozen summaries. An area whose summary can't be used, or spoils the
+/// solve, gets its fallback.
 pub fn plan(
     inputs: &Inputs,
     frozen: &Frozen,
@@ -47,29 +52,54 @@ pub fn plan(
         parts.push(part);
     }
     let frozen_areas: Vec<_> = frozen.areas.values().collect();
-    let outcome = loop {
+    loop {
         let (connected, areas) = connect(inputs, frozen, &parts, &usable);
         let mut outcome = optimise(&inputs.grid, &outlooks, &areas, threads, should_stop);
-        let found = connected
-            .into_iter()
-            .zip(std::mem::take(&mut outcome.setpoints));
-        // The registry sees only a slice of each set, so a false one can reach past its connection.
-        let (admitted, beyond): (Vec<_>, Vec<_>) = found.partition(|(index, setpoints)| {
-            usable[*index].is_none() || frozen_areas[*index].admits(setpoints)
-        });
-        if beyond.is_empty() {
-            for (index, setpoints) in admitted {
+        let setpoints = std::mem::take(&mut outcome.setpoints);
+        let found = || connected.iter().copied().zip(&setpoints);
+        let flexible = || found().filter(|(index, _)| usable[*index].is_some());
+        let false_set = |(index, setpoints): (usize, &Vec<_>)| {
+            Some((index, fault(frozen_areas[index], setpoints)?))
+        };
+        let mut spoilers: Vec<_> = flexible().filter_map(false_set).collect();
+        if spoilers.is_empty() && outcome.ending == Ending::Failed {
+            let doubtful = outcome.doubtful_areas.iter();
+            spoilers.extend(doubtful.map(|&at| (connected[at], "the solve failed on its set")));
+            if spoilers.is_empty() {
+                spoilers
+                    .extend(flexible().map(|it| (it.0, "the solve failed for the whole fleet")));
+            }
+            // A solve that was cut short says nothing against any set.
+            anyhow::ensure!(
+                !spoilers.is_empty() && !should_stop(),
+                Failed(outcome.violations)
+            );
+        }
+        if spoilers.is_empty() {
+            for (index, setpoints) in connected.into_iter().zip(setpoints) {
                 parts[index].setpoints = setpoints;
             }
-            break outcome;
+            return Ok((parts, outcome));
         }
-        for (index, _) in beyond {
-            drop_summary(&mut parts[index], "it reaches past its connection's limits");
+        for (index, cause) in spoilers {
+            drop_summary(&mut parts[index], cause);
             usable[index] = None;
         }
-    };
-    anyhow::ensure!(outcome.ending != Ending::Failed, Failed(outcome.violations));
-    Ok((parts, outcome))
+    }
+}
+
+/// The registry sees only a slice of each set, so some faults show only in the setpoints.
+fn fault(area: &FrozenArea, setpoints: &[Vec<f64>]) -> Option<&'static str> {
+    if !area.admits(setpoints) {
+        return Some("it reaches past its connection's limits");
+    }
+    AreaSet::is_endless(setpoints).then_some("one of its columns has no end")
+}
+
+/// The schedule as the registry can take it, if it can't as it is.
+pub fn lightened(schedule: &Schedule) -> Option<Schedule> {
+    let is_large = schedule.grid().is_some_and(|it| it.len() > MOST_GRID_BYTES);
+    is_large.then(|| schedule.withholding_grid())
 }
 
 pub fn schedule(inputs: &Inputs, frozen: &Frozen, parts: Vec<Part>, outcome: &Outcome) -> Schedule {
@@ -79,7 +109,8 @@ pub fn schedule(inputs: &Inputs, frozen: &Frozen, parts: Vec<Part>, outcome: &Ou
         costs: outcome.costs,
         congested: congested(inputs.grid.case(), &outcome.periods),
     };
-    Schedule::new(header, parts)
+    let grid = listings::encode(inputs.grid.case(), &outcome.periods);
+    Schedule::with_grid(header, parts, grid)
 }
 
 fn drop_summary(part: &mut Part, cause: &str) {
@@ -89,23 +120,6 @@ fn drop_summary(part: &mut Part, cause: &str) {
         "its summary can't be used, so it is on fallback"
     );
     part.basis = Basis::Fallback(FallbackReason::Unusable);
-}
-
-/// The generation and flows that carry a schedule made elsewhere.
-pub fn carry(
-    inputs: &Inputs,
-    frozen: &Frozen,
-    schedule: &Schedule,
-    threads: usize,
-) -> grid::Result<Vec<GridState>> {
-    let outlooks = inputs.outlooks(frozen.cycle.start, frozen.cycle.periods as usize)?;
-    let (_, areas) = connect(
-        inputs,
-        frozen,
-        schedule.parts(),
-        &vec![None; frozen.areas.len()],
-    );
-    Ok(optimiser::carry(&inputs.grid, &outlooks, &areas, threads))
 }
 
 /// `None` for an area that the gate put on fallback.
@@ -201,13 +215,13 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_solve_that_leaves_an_avoidable_overload_gives_no_schedule() {
+    /// A day on which one area must take this much less than its plan.
+    fn congested_by(mw: f64) -> (Inputs, Frozen, Sets) {
         let start = "2027-06-01T18:00:00Z".parse().unwrap();
         let summary = synthetic::summaries::stand_in("a", 20.0, start, 1, 1);
         let (folder, rating) = (
             tempfile::tempdir().unwrap(),
-            summary.periods[0].plan[0] - 0.5,
+            summary.periods[0].plan[0] - mw,
         );
         let case = format!(
             "mpc.baseMVA = 100;
@@ -245,10 +259,22 @@ mod tests {
             refreezes: 0,
             areas: [("a".into(), area)].into(),
         };
+        (inputs, frozen, sets)
+    }
 
-        let cut_short = plan(&inputs, &frozen, &sets, 1, &|| true);
-        assert!(cut_short.unwrap_err().is::<Failed>());
-        let (_, outcome) = plan(&inputs, &frozen, &sets, 1, &|| false).unwrap();
-        assert!(outcome.violations.is_none(), "{outcome}");
+    #[test]
+    fn a_solve_that_leaves_an_avoidable_overload_gives_no_schedule() {
+        // So little can be mended with no step at all.
+        for (mw, may_succeed) in [(0.5, true), (2.0, false)] {
+            let (inputs, frozen, sets) = congested_by(mw);
+            match plan(&inputs, &frozen, &sets, 1, &|| true) {
+                Ok((_, outcome)) => {
+                    assert!(may_succeed && outcome.violations.is_none(), "{outcome}")
+                }
+                Err(error) => assert!(error.is::<Failed>()),
+            }
+            let (_, outcome) = plan(&inputs, &frozen, &sets, 1, &|| false).unwrap();
+            assert!(outcome.violations.is_none(), "{outcome}");
+        }
     }
 }

@@ -6,13 +6,16 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use ledger::check_setpoints;
 use optimiser::{AreaSet, Shape, TEAM, grouped};
 use protocol::calls::MAX_FETCH;
 use protocol::{Client, Error};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use summary::{Digest, Summary};
+use summary::{Digest, Part, Summary};
 use tokio::sync::{Mutex, oneshot};
+
+use crate::solver::digest;
 
 const FETCHES_AT_ONCE: usize = 24;
 
@@ -70,6 +73,21 @@ impl Cache {
             _ = sender.send(stock.prepared.clone());
         });
         Ok(done.await?)
+    }
+
+    /// Makes the registry's own check of each part. A summary that fails it is unusable from then on.
+    pub async fn reject_misfits(&self, parts: &[Part]) -> Result<(), Error> {
+        for part in parts {
+            let Some(digest) = digest(part.basis) else {
+                continue;
+            };
+            let payload = self.client.fetch(&[digest]).await?.remove(0);
+            if let Err(refusal) = check_setpoints(part, &payload) {
+                let mut stock = self.stock.lock().await;
+                stock.prepared.insert(digest, Err(refusal.detail));
+            }
+        }
+        Ok(())
     }
 
     async fn fetch(&self, batch: &[Digest]) -> Result<Vec<(Digest, Result<Bytes, String>)>, Error> {

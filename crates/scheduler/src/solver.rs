@@ -19,7 +19,7 @@ use crate::{Inputs, plan};
 pub struct Solver {
     inbox: Arc<Inbox<InputReader>>,
     pub cache: Cache,
-    pub threads: usize,
+    threads: usize,
     ahead: Mutex<Ahead>,
 }
 

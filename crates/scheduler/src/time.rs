@@ -1,11 +1,12 @@
-//! The time that gates close by: what most of the replicas' clocks and the scheduler's own agree on.
+//! The time that gates close by: what most of the replicas' clocks agree on.
 //!
-//! No single wall clock can then close a gate early by jumping. Between readings it runs on the
-//! monotonic clock, which can't be set.
+//! No single wall clock can then close a gate early by jumping. The scheduler's own has no vote
+//! among several, since it may be a replica's too. Between readings the time runs on the monotonic
+//! clock, which can't be set.
 
 use std::time::Duration;
 
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -13,75 +14,182 @@ use tokio::time::{Instant, sleep};
 const LONGEST_NAP: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Default)]
-pub struct Time(watch::Sender<Option<(Timestamp, Instant)>>);
+pub struct Time(watch::Sender<Option<Reading>>);
+
+#[derive(Clone, Copy)]
+struct Reading {
+    agreed: Timestamp,
+    at: Instant,
+    /// How far behind the slowest replica's clock is, and how far ahead the fastest.
+    lag: SignedDuration,
+    lead: SignedDuration,
+}
+
+impl Reading {
+    fn now(&self) -> Timestamp {
+        let now = self.agreed.saturating_add(self.at.elapsed());
+        now.unwrap_or(self.agreed)
+    }
+}
 
 impl Time {
-    /// Takes the clocks of the replicas that have just answered. With none, nothing changes.
-    pub fn read(&self, mut clocks: Vec<Timestamp>, own: Timestamp) {
-        if clocks.is_empty() {
+    /// Takes the clocks of the replicas that have just answered. One alone changes nothing.
+    pub fn read(&self, mut clocks: Vec<Timestamp>) {
+        if clocks.len() < 2 {
             return;
         }
-        clocks.push(own);
         clocks.sort_unstable();
-        // In a tie the earlier wins: a late gate costs less than one that leaves areas out.
-        let agreed = clocks[(clocks.len() - 1) / 2];
-        self.0.send_replace(Some((agreed, Instant::now())));
+        let [early, late] = [clocks.len() - 1, clocks.len()].map(|count| clocks[count / 2]);
+        // In a tie, the one that hasn't jumped wins. With nothing to tell that by, the earlier
+        // does: a late gate costs less than one that leaves areas out.
+        let last = self.0.borrow().as_ref().map(Reading::now);
+        let agreed = last.map_or(early, |it| it.clamp(early, late));
+        self.set(agreed, [clocks[0], clocks[clocks.len() - 1]]);
+    }
+
+    /// Takes the clock of the only replica that there is to ask.
+    pub fn read_alone(&self, replica: Timestamp, own: Timestamp) {
+        self.set(replica.min(own), [replica; 2]);
+    }
+
+    fn set(&self, agreed: Timestamp, [slowest, fastest]: [Timestamp; 2]) {
+        self.0.send_replace(Some(Reading {
+            agreed,
+            at: Instant::now(),
+            lag: agreed.duration_since(slowest).max(SignedDuration::ZERO),
+            lead: fastest.duration_since(agreed),
+        }));
+    }
+
+    /// How far ahead the fastest replica's clock is.
+    pub async fn lead(&self) -> SignedDuration {
+        self.reading().await.lead
+    }
+
+    pub fn is_known(&self) -> bool {
+        self.0.borrow().is_some()
     }
 
     /// Waits for a first reading.
     pub async fn now(&self) -> Timestamp {
-        let mut readings = self.0.subscribe();
-        let reading = readings.wait_for(Option::is_some).await;
-        let (agreed, at) = reading.ok().and_then(|r| *r).expect("it holds the sender");
-        agreed.saturating_add(at.elapsed()).unwrap_or(agreed)
+        self.reading().await.now()
     }
 
-    /// One replica stamps an event. If its clock is ahead, the event is still no later than now.
-    pub async fn correct(&self, stamp: Timestamp) -> Timestamp {
-        stamp.min(self.now().await)
+    async fn reading(&self) -> Reading {
+        let mut readings = self.0.subscribe();
+        let reading = readings.wait_for(Option::is_some).await;
+        reading.ok().and_then(|r| *r).expect("it holds the sender")
+    }
+
+    /// The latest that an event can have been, which one replica stamped and was `seen` here.
+    /// That replica's clock may be the slowest, or ahead.
+    pub async fn correct(&self, stamp: Timestamp, seen: Instant) -> Timestamp {
+        let reading = self.reading().await;
+        let latest = stamp.saturating_add(reading.lag).unwrap_or(stamp);
+        latest.min(
+            reading
+                .now()
+                .saturating_sub(seen.elapsed())
+                .unwrap_or(stamp),
+        )
     }
 
     pub async fn sleep_until(&self, time: Timestamp) {
         while let Ok(left) = Duration::try_from(time.duration_since(self.now().await)) {
-            sleep(left.clamp(Duration::from_millis(1), LONGEST_NAP)).await;
+            nap(left).await;
+        }
+    }
+
+    /// Sleeps until a time that rests on a stamp, which each reading may correct anew. Returns it.
+    pub async fn sleep_until_after(
+        &self,
+        (stamp, seen): (Timestamp, Instant),
+        time: impl Fn(Timestamp) -> Timestamp,
+    ) -> Timestamp {
+        loop {
+            let time = time(self.correct(stamp, seen).await);
+            match Duration::try_from(time.duration_since(self.now().await)) {
+                Ok(left) => nap(left).await,
+                Err(_) => return time,
+            }
         }
     }
 }
 
+async fn nap(left: Duration) {
+    sleep(left.clamp(Duration::from_millis(1), LONGEST_NAP)).await;
+}
+
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
 
-    /// Clocks are in hours.
-    async fn agreed(time: &Time, replicas: &[i64], own: i64) -> i64 {
-        let at = |hours: &i64| Timestamp::from_second(3600 * hours).unwrap();
-        time.read(replicas.iter().map(at).collect(), at(&own));
-        time.now().await.as_second() / 3600
+    fn at(hours: i64) -> Timestamp {
+        Timestamp::from_second(3600 * hours).unwrap()
+    }
+
+    fn hours(time: Timestamp) -> i64 {
+        (time.as_second() + 1800) / 3600
+    }
+
+    async fn agreed(time: &Time, replicas: &[i64]) -> i64 {
+        time.read(replicas.iter().copied().map(at).collect());
+        hours(time.now().await)
     }
 
     #[tokio::test]
-    async fn no_single_clock_moves_the_time_forwards() {
+    async fn no_single_clock_moves_the_time_either_way() {
         let time = Time::default();
-        assert_eq!(agreed(&time, &[10], 11).await, 10);
-        assert_eq!(agreed(&time, &[11], 10).await, 10);
-        assert_eq!(agreed(&time, &[10, 11, 10], 10).await, 10);
-        assert_eq!(agreed(&time, &[], 11).await, 10);
+        assert_eq!(agreed(&time, &[10, 11]).await, 10);
+        for clocks in [
+            &[10, 11, 10][..],
+            &[9, 10, 10],
+            &[11, 10],
+            &[9, 10],
+            &[11],
+            &[9],
+            &[],
+        ] {
+            assert_eq!(agreed(&time, clocks).await, 10, "{clocks:?}");
+        }
+        assert_eq!(agreed(&time, &[12, 12]).await, 12);
     }
 
     #[tokio::test]
-    async fn a_stamp_from_the_future_is_corrected_and_an_old_one_stands() {
-        let time = Time::default();
-        agreed(&time, &[10, 34, 10], 10).await;
-        for (stamped, corrected) in [(34, 10), (9, 9)] {
-            let stamp = Timestamp::from_second(3600 * stamped).unwrap();
-            assert_eq!(time.correct(stamp).await.as_second() / 3600, corrected);
+    async fn beside_a_lone_replica_the_earlier_clock_wins() {
+        for [replica, own] in [[10, 11], [11, 10]] {
+            let time = Time::default();
+            time.read_alone(at(replica), at(own));
+            assert_eq!(hours(time.now().await), 10);
         }
     }
 
     #[tokio::test]
-    async fn a_clock_that_falls_behind_is_outvoted() {
+    async fn a_stamp_is_corrected_for_a_wrong_clock_and_an_old_one_stands() {
+        for (odd, stamped, corrected) in [(34, 34, 10), (34, 9, 9), (7, 7, 10), (7, 5, 8)] {
+            let time = Time::default();
+            agreed(&time, &[10, odd, 10]).await;
+            assert_eq!(
+                hours(time.correct(at(stamped), Instant::now()).await),
+                corrected
+            );
+        }
+    }
+
+    #[tokio::test]
+    async fn a_deadline_moves_with_a_first_reading_that_was_slow() {
         let time = Time::default();
-        assert_eq!(agreed(&time, &[10, 10, 10], 9).await, 10);
-        assert_eq!(agreed(&time, &[9, 10, 10], 10).await, 10);
+        agreed(&time, &[9, 10]).await;
+        let in_time = |closed| closed + SignedDuration::from_mins(10);
+        let mut deadline = Box::pin(time.sleep_until_after((at(10), Instant::now()), in_time));
+        assert_eq!((&mut deadline).now_or_never(), None);
+        agreed(&time, &[9, 10, 10]).await;
+        assert!(
+            tokio::time::timeout(2 * LONGEST_NAP, deadline)
+                .await
+                .is_err()
+        );
     }
 }

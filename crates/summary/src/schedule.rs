@@ -2,6 +2,9 @@
 //!
 //! A schedule's ID is a Merkle root over its header and parts. An area gets the header, its own
 //! part and a proof, because sending everyone the whole would grow with the square of the fleet.
+//!
+//! The root also covers the transmission grid's own schedule. Only schedulers may read that, so
+//! everyone else gets its hash in its place, which gives the same ID.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -19,7 +22,12 @@ const SCHEDULE: Envelope = Envelope {
     magic: *b"FGSC",
     version: 2,
 };
-/// The same, with its parts as they are. A schedule has the same ID in either form.
+/// The same, followed by the grid's part.
+const WITH_GRID: Envelope = Envelope {
+    version: 3,
+    ..SCHEDULE
+};
+/// The first, with its parts as they are. A schedule has the same ID in either form.
 const UNPACKED: Envelope = Envelope {
     version: 1,
     ..SCHEDULE
@@ -133,8 +141,25 @@ impl fmt::Display for FallbackReason {
             Self::TieSwitched => "a tie switched and it had not saved a new summary",
             Self::Manual => "an administrator put it on fallback",
             Self::Revoked => "its identity was revoked",
-            Self::Unusable => "the scheduler found no series inside its summary",
+            Self::Unusable => "the scheduler could not use its summary",
         })
+    }
+}
+
+/// The generators' outputs, flows and prices behind a schedule, in the scheduler's own form.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+enum GridPart {
+    Whole(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// Its leaf.
+    Withheld(Digest),
+}
+
+impl GridPart {
+    fn leaf(&self) -> Digest {
+        match self {
+            Self::Whole(bytes) => merkle::leaf(&[b"grid", &Digest::of(bytes).0[..]].concat()),
+            Self::Withheld(leaf) => *leaf,
+        }
     }
 }
 
@@ -143,20 +168,32 @@ impl fmt::Display for FallbackReason {
 pub struct Schedule {
     header: Header,
     parts: Vec<Part>,
+    grid: Option<GridPart>,
     /// Its first leaf is the header, so it has a root even when there are no areas.
     tree: merkle::Tree,
 }
 
 impl Schedule {
     /// Sorts the parts by area, so that equal contents give equal bytes.
-    pub fn new(header: Header, mut parts: Vec<Part>) -> Self {
+    pub fn new(header: Header, parts: Vec<Part>) -> Self {
+        Self::of(header, parts, None)
+    }
+
+    /// The same, with the grid's own schedule.
+    pub fn with_grid(header: Header, parts: Vec<Part>, grid: Vec<u8>) -> Self {
+        Self::of(header, parts, Some(GridPart::Whole(grid)))
+    }
+
+    fn of(header: Header, mut parts: Vec<Part>, grid: Option<GridPart>) -> Self {
         parts.sort_by(|a, b| a.area.cmp(&b.area));
         let mut leaves = vec![leaf(&header)];
         leaves.extend(parts.iter().map(leaf));
+        leaves.extend(grid.as_ref().map(GridPart::leaf));
         let tree = merkle::Tree::new(leaves);
         Self {
             header,
             parts,
+            grid,
             tree,
         }
     }
@@ -174,6 +211,14 @@ impl Schedule {
         &self.parts
     }
 
+    /// `None` if it has none, or that is withheld.
+    pub fn grid(&self) -> Option<&[u8]> {
+        match &self.grid {
+            Some(GridPart::Whole(bytes)) => Some(bytes),
+            _ => None,
+        }
+    }
+
     pub fn part(&self, area: &str) -> Option<&Part> {
         self.position(area).map(|index| &self.parts[index])
     }
@@ -187,15 +232,32 @@ impl Schedule {
         })
     }
 
+    /// It has the same ID, and no [`Self::grid`].
+    pub fn withholding_grid(&self) -> Self {
+        Self {
+            header: self.header.clone(),
+            parts: self.parts.clone(),
+            grid: self.grid.as_ref().map(|it| GridPart::Withheld(it.leaf())),
+            tree: self.tree.clone(),
+        }
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let parts: Vec<_> = self.parts.iter().map(StoredPart::new).collect();
-        SCHEDULE.seal(&(&self.header, parts))
+        match &self.grid {
+            Some(grid) => WITH_GRID.seal(&(&self.header, parts, grid)),
+            None => SCHEDULE.seal(&(&self.header, parts)),
+        }
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         if UNPACKED.contents(bytes).is_ok() {
             let (header, parts) = UNPACKED.open(bytes)?;
             return Ok(Self::new(header, parts));
+        }
+        if WITH_GRID.contents(bytes).is_ok() {
+            let (header, parts, grid) = WITH_GRID.open(bytes)?;
+            return Ok(Self::of(header, StoredPart::unpack_all(parts)?, Some(grid)));
         }
         let (header, parts) = SCHEDULE.open(bytes)?;
         Ok(Self::new(header, StoredPart::unpack_all(parts)?))

@@ -91,3 +91,21 @@ fn a_few_bytes_cannot_claim_a_great_many_setpoints() {
         );
     }
 }
+
+#[test]
+fn the_id_covers_the_grid_whether_or_not_that_is_withheld() {
+    let plain = schedule(5);
+    let with = |grid: &[u8]| {
+        Schedule::with_grid(
+            plain.header().clone(),
+            plain.parts().to_vec(),
+            grid.to_vec(),
+        )
+    };
+    let schedule = with(b"generators");
+    assert_ne!(schedule.id(), with(b"generatorz").id());
+    assert_eq!(Schedule::decode(&schedule.encode()).unwrap(), schedule);
+    let withheld = Schedule::decode(&schedule.withholding_grid().encode()).unwrap();
+    assert_eq!((withheld.id(), withheld.grid()), (schedule.id(), None));
+    assert_eq!(schedule.delivery("a004").unwrap().id(), schedule.id());
+}

@@ -9,7 +9,7 @@ use planted::Bug;
 use protocol::calls::{
     Done, Encoded, ListCycles, Offer, ReadSchedule, ReadSetpoints, Receive, Setpoints, With,
 };
-use protocol::{Error, Span};
+use protocol::{Error, Role, Span};
 use summary::{Schedule, ScheduleId};
 use tokio::sync::OnceCell;
 
@@ -113,9 +113,19 @@ impl Visit<'_> {
     pub async fn read_schedule(self, call: ReadSchedule) -> Result<Encoded, Error> {
         self.check_in().await?;
         let published = self.published(call.cycle).await?;
+        // The generators' outputs and the grid's prices are the transmission operator's own.
+        let payload = match self.caller.identity.role {
+            Role::Scheduler => self.replica.payload(published.payload).await?,
+            _ => self
+                .schedule(call.cycle)
+                .await?
+                .withholding_grid()
+                .encode()
+                .into(),
+        };
         Ok(Encoded {
             schedule_id: published.id,
-            payload: self.replica.payload(published.payload).await?,
+            payload,
         })
     }
 

@@ -78,13 +78,85 @@ async fn both_schedulers_write_the_generation_behind_the_one_schedule() {
         );
     }
     assert!(outputs[0].iter().sum::<f64>() > 50.0);
-    assert!(
-        outputs[0]
-            .iter()
-            .zip(&outputs[1])
-            .all(|(a, b)| (a - b).abs() < 0.1),
-        "{outputs:?}"
+    for file in ["schedule.json", "buses.csv", "flows.csv"] {
+        let [one, two] = ["one", "two"].map(|name| format!("{name}/{file}"));
+        assert_eq!(rig.text(&one).await, rig.text(&two).await);
+    }
+}
+
+#[tokio::test]
+async fn a_schedules_outputs_do_not_depend_on_later_inputs() {
+    let rig = Rig::new().await;
+    rig.submit(&stand_in("a")).await;
+    rig.scheduler("one", |_| {});
+    let admin = rig.client("admin:admin");
+    admin.close(1).await.unwrap();
+    let first = rig.text("one/schedule.json").await;
+
+    // Its forecast no longer covers that cycle either.
+    let forecast = format!(
+        "time,load\n{},1\n{},1\n",
+        START + PERIOD,
+        START + PERIOD * 2
     );
+    std::fs::write(rig.path("profiles.csv"), forecast).unwrap();
+    std::fs::write(
+        rig.path("outages.csv"),
+        "element,row,from,until\ngenerator,1,,\n",
+    )
+    .unwrap();
+    rig.scheduler("two", |_| {});
+    assert_eq!(rig.text("two/schedule.json").await, first);
+
+    for (identity, may_read) in [
+        ("area:a", false),
+        ("operator:op", false),
+        ("scheduler:one", true),
+    ] {
+        let schedule = rig.client(identity).schedule(1).await.unwrap();
+        assert_eq!(schedule.grid().is_some(), may_read, "{identity}");
+    }
+
+    admin.close(2).await.unwrap();
+    let (cycle, advance, cause) = (2, 1, "no forecast".into());
+    admin
+        .call(ledger::Skip {
+            cycle,
+            advance,
+            cause,
+        })
+        .await
+        .unwrap();
+    eventually(async || (!rig.path("one/buses.csv").exists()).then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_store_with_no_end_costs_only_its_own_area() {
+    let rig = Rig::new().await;
+    let mut odd = stand_in("b");
+    let rows = [
+        [-1.0, 0.0, 0.0, -1.0],
+        [1.0, 0.0, 0.0, 3.0],
+        [0.0, -1.0, 0.0, 0.0],
+        [0.0, 1.0, 0.0, 1.0],
+        [-1e9, 0.0, 1.0, -2e9],
+    ];
+    for period in &mut odd.periods {
+        period.plan = [2.0, 0.5];
+        period.columns = ["p_mw", "q_mvar", "stored_mwh"].map(Into::into).to_vec();
+        period.facets = summary::Facets::from_values(3, rows.concat());
+    }
+    odd.links.clear();
+    rig.submit(&stand_in("a")).await;
+    rig.submit(&odd).await;
+    let admin = rig.client("admin:admin");
+    admin.close(1).await.unwrap();
+    rig.scheduler("one", |_| {});
+
+    rig.ended(1).await;
+    let schedule = admin.schedule(1).await.unwrap();
+    let reasons = [0, 1].map(|part| schedule.parts()[part].basis.reason());
+    assert_eq!(reasons, [None, Some(FallbackReason::Unusable)]);
 }
 
 #[tokio::test]

@@ -1,0 +1,129 @@
+//! The generator schedules, flows, voltages and prices behind a schedule, as it holds them.
+//!
+//! They are published with it, since a second solve may find other outputs and prices, and its
+//! inputs may have changed.
+
+use grid::matpower::Case;
+use optimiser::GridState;
+use serde::{Deserialize, Serialize};
+
+/// Values are kept in millionths.
+const PER_UNIT: f64 = 1e6;
+
+/// One CSV file, and the list of the same name in the JSON file.
+pub struct Listing {
+    pub name: &'static str,
+    /// The columns that say which element a row is for, and those that change with the period.
+    pub labels: &'static [&'static str],
+    pub series: &'static [&'static str],
+    elements: fn(&Case) -> Vec<Vec<u64>>,
+    values: fn(&GridState, usize) -> Vec<f64>,
+}
+
+pub const LISTINGS: [Listing; 4] = [
+    Listing {
+        name: "generators",
+        labels: &["generator", "bus"],
+        series: &["p_mw", "q_mvar"],
+        elements: |case| {
+            let rows = (1..).zip(&case.generators);
+            rows.map(|(row, unit)| vec![row, case.buses[unit.bus].id])
+                .collect()
+        },
+        values: |state, row| vec![state.generation[row].re, state.generation[row].im],
+    },
+    Listing {
+        name: "flows",
+        labels: &["branch", "from_bus", "to_bus"],
+        series: &["p_mw", "q_mvar", "loading_mva"],
+        elements: |case| {
+            let rows = (1..).zip(&case.branches);
+            rows.map(|(row, branch)| {
+                vec![row, case.buses[branch.from].id, case.buses[branch.to].id]
+            })
+            .collect()
+        },
+        values: |state, row| {
+            vec![
+                state.flows[row][0].re,
+                state.flows[row][0].im,
+                state.loading_mva(row),
+            ]
+        },
+    },
+    Listing {
+        name: "dc_lines",
+        labels: &["dc_line"],
+        series: &["p_from_mw", "q_from_mvar", "p_to_mw", "q_to_mvar"],
+        elements: |case| {
+            (1..)
+                .zip(&case.dc_lines)
+                .map(|(row, _)| vec![row])
+                .collect()
+        },
+        values: |state, row| {
+            let [from, to] = state.dc_flows[row];
+            vec![from.re, from.im, to.re, to.im]
+        },
+    },
+    Listing {
+        name: "buses",
+        labels: &["bus"],
+        series: &["voltage_pu", "angle_degrees", "price_per_mwh"],
+        elements: |case| case.buses.iter().map(|bus| vec![bus.id]).collect(),
+        values: |state, row| {
+            let (voltage, angle) = state.voltages[row].to_polar();
+            vec![voltage, angle.to_degrees(), state.prices[row]]
+        },
+    },
+];
+
+/// For each of the [`LISTINGS`], its elements.
+pub type Lists = [Vec<Element>; LISTINGS.len()];
+
+#[derive(Serialize, Deserialize)]
+pub struct Element {
+    pub labels: Vec<u64>,
+    /// For each series, its change from each period to the next, which takes fewer bytes.
+    changes: Vec<Vec<i64>>,
+}
+
+impl Element {
+    pub fn series(&self) -> Vec<Vec<f64>> {
+        let values = |changes: &Vec<i64>| {
+            let sums = changes.iter().scan(0_i64, |sum, change| {
+                *sum = sum.wrapping_add(*change);
+                Some(*sum as f64 / PER_UNIT)
+            });
+            sums.collect()
+        };
+        self.changes.iter().map(values).collect()
+    }
+}
+
+pub fn encode(case: &Case, periods: &[GridState]) -> Vec<u8> {
+    let lists: Lists = LISTINGS.map(|listing| {
+        let element = |(row, labels)| {
+            let mut series = vec![(0_i64, Vec::new()); listing.series.len()];
+            for state in periods {
+                for ((last, changes), value) in series.iter_mut().zip((listing.values)(state, row))
+                {
+                    let value = (value * PER_UNIT).round() as i64;
+                    changes.push(value.wrapping_sub(std::mem::replace(last, value)));
+                }
+            }
+            let changes = series.into_iter().map(|it| it.1).collect();
+            Element { labels, changes }
+        };
+        (listing.elements)(case)
+            .into_iter()
+            .enumerate()
+            .map(element)
+            .collect()
+    });
+    postcard::to_stdvec(&lists).expect("numbers always encode")
+}
+
+pub fn decode(bytes: &[u8]) -> postcard::Result<Lists> {
+    postcard::from_bytes(bytes)
+}
