@@ -216,7 +216,7 @@ mod tests {
     use super::*;
 
     /// A day on which one area must take this much less than its plan.
-    fn congested_by(mw: f64) -> (Inputs, Frozen, Sets) {
+    fn congested_by(mw: f64) -> (Arc<Inputs>, Frozen, Sets) {
         let start = "2027-06-01T18:00:00Z".parse().unwrap();
         let summary = synthetic::summaries::stand_in("a", 20.0, start, 1, 1);
         let (folder, rating) = (

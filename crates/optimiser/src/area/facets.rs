@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use super::margin;
+use super::MARGIN;
 use super::table::Table;
 use crate::lanes::*;
 
@@ -51,7 +51,7 @@ impl Facets {
                         bounds.push([F64s::splat(1.0); ROWS]);
                         normals.resize(bounds.len() * joined, [F64s::ZERO; ROWS]);
                     }
-                    bounds[block][row].0[lane] = bound + margin(normal.iter().copied());
+                    bounds[block][row].0[lane] = bound + MARGIN;
                     for (column, &a) in normals[block * joined..][..joined].iter_mut().zip(normal) {
                         column[row].0[lane] = a;
                     }

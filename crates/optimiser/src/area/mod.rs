@@ -7,6 +7,7 @@ mod group;
 mod iterate;
 mod layout;
 mod response;
+mod scaling;
 mod shape;
 mod start;
 mod step;
@@ -28,9 +29,6 @@ use crate::lanes::along;
 
 /// Every facet and link is moved out by this much, so that a flat set has an inside.
 const MARGIN: f64 = 0.25 * summary::CONTAINMENT_TOLERANCE;
-
-/// A row with smaller coefficients than this has a smaller margin.
-const SMALL_ROW: f64 = 1e-3;
 
 /// Far past any real exchange or store. A column that can run off would swamp every other cost.
 const MOST_VALUE: f64 = 1e5;
@@ -174,23 +172,6 @@ impl AreaSet {
             .map(|(t, &width)| point[t][..width].to_vec())
             .collect()
     }
-}
-
-/// A row's margin, which must not widen the set when the row is scaled down.
-fn margin(coefficients: impl IntoIterator<Item = f64>) -> f64 {
-    let mut largest = 0.0;
-    for a in coefficients {
-        if a.abs() >= SMALL_ROW {
-            return MARGIN;
-        }
-        largest = a.abs().max(largest);
-    }
-    MARGIN
-        * if largest > 0.0 {
-            largest / SMALL_ROW
-        } else {
-            1.0
-        }
 }
 
 pub(crate) fn exchange_in(point: &Point, period: usize) -> Complex {

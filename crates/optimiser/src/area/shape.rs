@@ -5,8 +5,9 @@ use summary::Summary;
 
 use super::facets::Facets;
 use super::layout::{Columns, Layout};
+use super::scaling::well_scaled;
 use super::table::{Lists, Table};
-use super::{MARGIN, Point, Unusable, margin};
+use super::{MARGIN, Point, Unusable};
 
 /// The lower bound holds over this distance in a column that has no bounds of its own.
 const MOST_EXTENT: f64 = 1e3;
@@ -43,6 +44,7 @@ type Reaches = Table<[f64; 2]>;
 impl Shape {
     /// Takes a summary that passes [`Summary::validate`].
     pub fn new(summary: &Summary) -> Result<Self, Unusable> {
+        let summary = &*well_scaled(summary);
         let periods = &summary.periods;
         let widths: Vec<_> = periods.iter().map(|p| p.columns.len()).collect();
         let (columns, reaches) = survey(periods, widths.iter().copied().fold(2, usize::max));
@@ -90,10 +92,7 @@ impl Shape {
             facets: Facets::new(periods, joined),
             slots: dense,
             terms: Table::from_fn(1, terms.len(), |_, term| terms[term].1),
-            link_bounds: links
-                .iter()
-                .map(|link| link.max + margin(link.terms.iter().map(|term| term.2)))
-                .collect(),
+            link_bounds: links.iter().map(|link| link.max + MARGIN).collect(),
             repeated: links.iter().flat_map(|link| repeated_terms(link)).collect(),
             layout,
             widths,

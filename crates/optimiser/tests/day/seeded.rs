@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use flexgate_optimiser::{AreaSet, Ending, Outcome, Outlook};
+use flexgate_optimiser::{Ending, Outcome, Outlook};
 use grid::Complex;
 use grid::matpower::{Branch, Bus, Cost, Generator};
 use rand::{Rng, SeedableRng};
@@ -87,11 +87,7 @@ const TROUBLES: [(&str, Trouble); 12] = [
             let factor = 1e3_f64.powi(random.random_range(-3..=3));
             *row = row.map(|it| it * factor);
         }
-        let odd = summary(fleet.outlooks.len(), [12.0, 0.0], &rows, Vec::new());
-        // One that can't be prepared is on fallback.
-        if AreaSet::prepare(std::slice::from_ref(&odd))[0].is_ok() {
-            fleet.members[0].summary = odd;
-        }
+        fleet.members[0].summary = summary(fleet.outlooks.len(), [12.0, 0.0], &rows, Vec::new());
     }),
     ("every area on fallback", |fleet, _| fleet.is_held = true),
 ];
