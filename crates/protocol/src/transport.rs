@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use jiff::Timestamp;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::{Caller, Error};
@@ -22,6 +23,11 @@ pub trait Transport: Send + Sync + 'static {
 pub trait Handler: Send + Sync + 'static {
     /// Decides on a call before its body is read.
     fn admit(&self, caller: &Caller, method: &str) -> Result<Admission, Error>;
+
+    /// The time that certificates are judged by, unless nothing confirms this machine's clock.
+    fn agreed_time(&self) -> Option<Timestamp> {
+        Some(Timestamp::now())
+    }
 
     /// Answers an admitted call. The future is dropped if the caller goes away.
     fn handle<'a>(

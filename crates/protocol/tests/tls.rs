@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,6 +13,7 @@ use flexgate_protocol::{
 };
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use jiff::Timestamp;
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, copy};
 use tokio::net::{TcpListener, TcpStream};
@@ -185,6 +186,54 @@ async fn both_ends_must_have_the_authoritys_certificate() {
         let refusal = ask(&grpc, &listen(impostor).await, 0).await;
         assert!(matches!(refusal, Err(Error::Unavailable(why)) if why.contains("certificate")));
     }
+}
+
+/// A mirror whose agreed time can be set.
+struct Dated(Arc<Mutex<Timestamp>>);
+
+impl Handler for Dated {
+    fn admit(&self, caller: &Caller, method: &str) -> Result<Admission, Error> {
+        Mirror.admit(caller, method)
+    }
+
+    fn agreed_time(&self) -> Option<Timestamp> {
+        Some(*self.0.lock().unwrap())
+    }
+
+    fn handle<'a>(
+        &'a self,
+        caller: &'a Caller,
+        method: &'a str,
+        request: Bytes,
+    ) -> BoxFuture<'a, Result<Bytes, Error>> {
+        Mirror.handle(caller, method, request)
+    }
+}
+
+#[tokio::test]
+async fn certificates_are_judged_by_the_agreed_time_and_not_by_the_machines() {
+    let (site, agreed) = (Site::new(), Arc::new(Mutex::new(Timestamp::now())));
+    let address = listen_with(site.issue("replica:1"), Dated(agreed.clone())).await;
+    let (keys, far) = (
+        site.issue("area:a"),
+        Timestamp::now() + Duration::from_hours(24 * 4000),
+    );
+    let connected = dial(&keys);
+    ask(&connected, &address, 0).await.unwrap();
+
+    let refused = ask(&dial(&keys).dating_by(move || Some(far)), &address, 0).await;
+    assert!(refused.unwrap_err().to_string().contains("expired"));
+
+    *agreed.lock().unwrap() = far;
+    let denied = ask(&connected, &address, 0).await;
+    assert!(matches!(denied, Err(Error::Denied(_))), "{denied:?}");
+    // A new connection gets no further than its handshake.
+    assert!(
+        ask(&dial(&keys), &address, 0)
+            .await
+            .unwrap_err()
+            .is_transient()
+    );
 }
 
 #[tokio::test]

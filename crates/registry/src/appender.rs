@@ -13,6 +13,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout_at};
 
 use crate::Unavailable;
+use crate::clock::Clock;
 use crate::consensus::{Proposal, Raft, Types};
 use crate::payloads::Holders;
 use crate::peers::Peers;
@@ -33,6 +34,7 @@ type Answer = oneshot::Sender<Result<Written, Unavailable>>;
 
 pub struct Appender {
     peers: Arc<Peers>,
+    clock: Arc<Clock>,
     /// Each with the holders of its payload, if it has one.
     waiting: Mutex<Vec<(Entry, Option<Holders>, Answer)>>,
     any: Notify,
@@ -40,9 +42,10 @@ pub struct Appender {
 }
 
 impl Appender {
-    pub fn new(peers: Arc<Peers>) -> Self {
+    pub fn new(peers: Arc<Peers>, clock: Arc<Clock>) -> Self {
         Self {
             peers,
+            clock,
             waiting: Mutex::default(),
             any: Notify::new(),
             urgent: Notify::new(),
@@ -105,7 +108,15 @@ impl Appender {
         let voters = members.membership().get_joint_config();
         let waiting = &mut *self.waiting.lock().unwrap_or_else(PoisonError::into_inner);
         let mut group = (Vec::new(), Vec::new());
-        for (entry, holders, answer) in waiting.drain(..) {
+        for (mut entry, holders, answer) in waiting.drain(..) {
+            // It may have been held up since it was stamped. The ledger refuses it by the later
+            // stamp, unless an earlier copy was in time, which only the log's order can tell.
+            if let Command::Publish(_, Some(deadline)) = entry.command
+                && let now = self.clock.agreed()
+                && now > deadline
+            {
+                entry.at = now;
+            }
             // A starting replica fetches what the log names, which must then include this entry.
             match holders.is_none_or(|it| it.are_majority(voters, &self.peers)) {
                 true => group.extend([(Proposal(entry), answer)]),

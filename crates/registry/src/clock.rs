@@ -15,6 +15,9 @@ use crate::peers::{Peers, call};
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
 /// An answer that takes longer says too little about when the other clock was read.
 const SLOWEST_ANSWER: Duration = Duration::from_millis(500);
+/// How long the agreed time judges certificates after the last answer. Were it for ever, a wrong
+/// one would refuse the very calls that could put it right.
+const CONFIRMED_FOR: Duration = Duration::from_secs(10);
 
 /// A machine's time of day, which may be wrong and may jump.
 pub type WallClock = Box<dyn Fn() -> Timestamp + Send + Sync>;
@@ -41,17 +44,32 @@ impl Reading {
 pub struct Clock {
     pub own: Arc<WallClock>,
     agreed: Mutex<Reading>,
+    /// When another replica last told its time, or there was none to ask.
+    compared: Mutex<Option<Instant>>,
 }
 
 impl Clock {
     pub fn new(own: WallClock) -> Self {
         let agreed = Mutex::new(Reading::of(own()));
         let own = Arc::new(own);
-        Self { own, agreed }
+        let compared = Mutex::default();
+        Self {
+            own,
+            agreed,
+            compared,
+        }
     }
 
     pub fn agreed(&self) -> Timestamp {
         self.reading().now()
+    }
+
+    /// The agreed time, provided that it rests on more than this replica's own clock.
+    pub fn confirmed(&self) -> Option<Timestamp> {
+        let is_fresh = self
+            .compared()
+            .is_some_and(|at| at.elapsed() < CONFIRMED_FOR);
+        is_fresh.then(|| self.agreed())
     }
 
     pub async fn keep_comparing(&self, peers: &Peers) {
@@ -78,6 +96,13 @@ impl Clock {
         let mut times = [own, other(0), other(1)].map(Reading::now);
         times.sort_unstable();
         *self.reading() = Reading::of(times[1]);
+        if is_alone || !answers.is_empty() {
+            *self.compared() = Some(Instant::now());
+        }
+    }
+
+    fn compared(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.compared.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn reading(&self) -> MutexGuard<'_, Reading> {

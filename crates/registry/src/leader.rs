@@ -8,14 +8,15 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::errors::RaftError;
 use openraft::{BasicNode, ChangeMembers, Precondition, ReadPolicy};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::Unavailable;
 use crate::appender::{Appender, Written};
 use crate::barrier::{Barrier, Barriers, PATIENCE};
+use crate::clock::Clock;
 use crate::consensus::{LogId, Node, Raft, replaced};
 use crate::payloads::Holders;
-use crate::peers::{Peers, call};
+use crate::peers::{Call, Peers, call};
 use crate::rule::ReplicaId;
 
 const RETRY: Duration = Duration::from_millis(20);
@@ -31,7 +32,7 @@ pub enum Task {
     /// Only if the membership is still the one of this entry, which the change was judged by.
     ChangeMembers(Change, Option<LogId>),
 }
-call!(Task -> Result<Done, Unavailable>, Control, 5);
+call!(Task -> Result<Done, Unavailable>, Control, 60);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Change {
@@ -57,10 +58,10 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn new(node: Arc<Node>, peers: Arc<Peers>) -> Self {
+    pub fn new(node: Arc<Node>, peers: Arc<Peers>, clock: Arc<Clock>) -> Self {
         Self {
             barriers: Barriers::new(node.id, node.machine.progress()),
-            appender: Appender::new(peers.clone()),
+            appender: Appender::new(peers.clone(), clock),
             node,
             peers,
         }
@@ -128,8 +129,11 @@ impl Leader {
                 Some(leader) => tokio::select! {
                     biased;
                     result = self.hand_to(leader, task.clone()) => result,
-                    _ = timeout_at(deadline, replaced(raft, Some(leader))) => {
+                    () = replaced(raft, Some(leader)) => {
                         Err(Unavailable::in_doubt(format!("replica {leader} stopped leading")))
+                    }
+                    () = self.until_hopeless(&task, deadline) => {
+                        Err(Unavailable::in_doubt(format!("replica {leader} didn't finish in time")))
                     }
                 },
             };
@@ -153,6 +157,16 @@ impl Leader {
                 });
             }
             _ = timeout(RETRY, replaced(raft, leader)).await;
+        }
+    }
+
+    /// A write waits for syncs, however slow, while its leader is in touch. To give it up would only
+    /// have it repeated, and add to them.
+    async fn until_hopeless(&self, task: &Task, deadline: Instant) {
+        sleep_until(deadline).await;
+        let needs_sync = !matches!(task, Task::Read);
+        while needs_sync && self.node.is_serving() && deadline.elapsed() < Task::TIMEOUT {
+            sleep(RETRY).await;
         }
     }
 

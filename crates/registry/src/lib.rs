@@ -24,6 +24,7 @@ mod router;
 mod rule;
 mod server;
 mod store;
+mod stranded;
 mod unavailable;
 
 pub use backup::{Backup, back_up, copy_state};

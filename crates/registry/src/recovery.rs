@@ -54,6 +54,13 @@ call!(CopyLog -> Image, Bulk, 5, fn reply_bytes(&self) -> usize {
     self.0
 });
 
+impl CopyLog {
+    /// Asks that replica how large its log is.
+    pub async fn of(peers: &Peers, source: ReplicaId) -> io::Result<Self> {
+        Ok(Self(peers.call(source, Recover).await?.log_bytes))
+    }
+}
+
 pub struct Recovery {
     id: ReplicaId,
     log: LogStore,

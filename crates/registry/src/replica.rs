@@ -26,6 +26,7 @@ use crate::peers::{Lanes, Peers, begin_life};
 use crate::recovery::Recovery;
 use crate::rule::ReplicaId;
 use crate::store::Store;
+use crate::stranded::catch_up_when_stranded;
 use crate::{Tuning, Unavailable};
 
 /// How long a starting replica that can't write its log still answers, since others may wait for it.
@@ -55,7 +56,7 @@ pub struct Parts {
     /// Unlike the ledger, it is filled before Raft starts.
     pub(crate) revoked: Revoked,
     pub(crate) peers: Arc<Peers>,
-    pub(crate) clock: Clock,
+    pub(crate) clock: Arc<Clock>,
     pub(crate) node: Arc<Node>,
     pub(crate) leader: Arc<Leader>,
     pub(crate) fetcher: Arc<Fetcher>,
@@ -90,7 +91,7 @@ impl Replica {
         let ((log, log_writer), life) = futures::try_join!(log, begin_life(&disk, id, boot))?;
         let peers = Arc::new(Peers::new(life, world.addresses, world.lanes));
         peers.learn_addresses(log.addresses());
-        let clock = Clock::new(world.clock);
+        let clock = Arc::new(Clock::new(world.clock));
         let store = Store::open(disk, clock.own.clone(), &tuning).await?;
         let replayed = log.image().replay()?;
         replayed.state.tell_revocations(&revoked);
@@ -105,7 +106,7 @@ impl Replica {
             tuning.page_bytes,
         );
         let node = Arc::new(Node::new(id, log.clone(), machine.clone(), peers.clone()));
-        let leader = Arc::new(Leader::new(node.clone(), peers.clone()));
+        let leader = Arc::new(Leader::new(node.clone(), peers.clone(), clock.clone()));
         let fetcher = Arc::new(Fetcher::new(id, store.clone(), peers.clone(), log));
         let spreader = Spreader::new(id, store.clone(), peers.clone(), tuning.spreading_bytes);
         let stocktake = Arc::new(Stocktake::new(fetcher.clone(), spreader.clone()));
@@ -170,6 +171,8 @@ impl Replica {
         });
         let (own, machine, id) = (raft.clone(), self.node.machine.clone(), self.id);
         tokio::spawn(async move { consensus::compact_by_cycles(&own, &machine, id).await });
+        let (node, peers, fetcher) = (self.node.clone(), self.peers.clone(), self.fetcher.clone());
+        tokio::spawn(catch_up_when_stranded(node, peers, fetcher));
         Err(consensus::supervise(&self.node, raft, seed).await)
     }
 

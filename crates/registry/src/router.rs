@@ -3,11 +3,12 @@
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use jiff::Timestamp;
 use protocol::{Admission, Caller, Error, Handler, Role};
 
 use crate::Replica;
 use crate::clock::Time;
-use crate::consensus::{Append, Ask, HandOver, Install, Sound, State};
+use crate::consensus::{Append, Ask, Beat, HandOver, Install, Probe, Sound, State};
 use crate::containment::Check;
 use crate::leader::Task;
 use crate::membership::StoredMembers;
@@ -45,6 +46,10 @@ impl<Clients: Handler> Handler for Front<Clients> {
         Ok(Admission::up_to(usize::MAX))
     }
 
+    fn agreed_time(&self) -> Option<Timestamp> {
+        self.replica.clock.confirmed()
+    }
+
     fn handle<'a>(
         &'a self,
         caller: &'a Caller,
@@ -70,7 +75,9 @@ fn route<'a>(own: &'a Replica, method: &str, body: Bytes) -> BoxFuture<'a, Resul
         };
     }
     routes! {
-        call: Append => own.node.append(call).await?,
+        call: Append => own.node.append(call.0).await?,
+        call: Beat => own.node.append(call.0).await?,
+        _call: Probe => own.node.outlook(),
         call: Sound => own.node.sound(call).await?,
         call: Ask => own.node.vote(call).await?,
         call: HandOver => own.node.take_over(call).await?,

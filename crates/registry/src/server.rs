@@ -1,6 +1,6 @@
 //! The process: a replica on a real disk and real sockets.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
@@ -9,6 +9,7 @@ use protocol::{Revoked, Trunk};
 use tokio::net::TcpSocket;
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::clock::Clock;
 use crate::{Config, Front, Lanes, Replica, Surroundings};
 
 /// How long a connection to another replica may be silent before it is dialled again.
@@ -38,8 +39,12 @@ pub fn run(config: Config) -> anyhow::Result<()> {
 async fn serve(config: Config) -> anyhow::Result<()> {
     let addresses = config.addresses()?;
     let revoked = Revoked::default();
-    let lane =
-        |silence| Trunk::new(&config.identity, silence).map(|it| it.refusing(revoked.clone()));
+    let clock = Arc::new(OnceLock::<Arc<Clock>>::new());
+    let lane = |silence| {
+        let (trunk, clock) = (Trunk::new(&config.identity, silence)?, clock.clone());
+        let trunk = trunk.dating_by(move || clock.get()?.confirmed());
+        anyhow::Ok(trunk.refusing(revoked.clone()))
+    };
     let lanes = Lanes {
         control: Arc::new(lane(CONTROL_SILENCE)?),
         bulk: Arc::new(lane(BULK_SILENCE)?),
@@ -59,6 +64,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         tuning: config.tuning(),
     })
     .await?;
+    clock.get_or_init(|| replica.clock.clone());
     if let Some(address) = config.metrics {
         replica.vitals.serve_metrics(address).await?;
     }

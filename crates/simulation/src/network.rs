@@ -43,6 +43,8 @@ pub struct Network {
     pub now: Duration,
     /// The pairs between which nothing passes, from the first to the second.
     pub cuts: BTreeSet<(String, String)>,
+    /// The pairs of which the first can't call the second, though it can answer that one's calls.
+    pub blocked: BTreeSet<(String, String)>,
     pub max_latency: Duration,
     /// The share of packets that are lost, and again the share that are held up for seconds.
     pub mishaps: f64,
@@ -60,6 +62,7 @@ impl SharedNetwork {
         Self(Arc::new(Mutex::new(Network {
             now: Duration::ZERO,
             cuts: BTreeSet::new(),
+            blocked: BTreeSet::new(),
             max_latency: Duration::from_millis(2),
             mishaps: 0.0,
             random: ChaCha8Rng::seed_from_u64(seed),
@@ -137,7 +140,8 @@ impl Network {
 
     fn send(&mut self, call: u64, route: (String, String), mut packet: Packet) {
         let mut delay = self.max_latency.mul_f64(self.random.random());
-        if self.cuts.contains(&route) || self.random.random_bool(self.mishaps) {
+        let is_blocked = matches!(packet, Packet::Request(_)) && self.blocked.contains(&route);
+        if is_blocked || self.cuts.contains(&route) || self.random.random_bool(self.mishaps) {
             packet = Packet::Reply(
                 call,
                 Err(Error::Unknown("the connection went silent".into())),

@@ -295,6 +295,21 @@ impl World {
         }
     }
 
+    /// Drops all that one machine sends to another.
+    pub fn cut_link(&mut self, from: &str, to: &str) {
+        self.network.lock().cuts.insert((from.into(), to.into()));
+    }
+
+    /// Drops one machine's calls to another, as a firewall does. Calls the other way still pass.
+    pub fn block_calls(&mut self, from: &str, to: &str) {
+        self.network.lock().blocked.insert((from.into(), to.into()));
+    }
+
+    pub fn mend_links(&mut self) {
+        let mut network = self.network.lock();
+        (network.cuts, network.blocked) = Default::default();
+    }
+
     /// Keeps a copy of a machine's disk, for [`Loss::Rollback`].
     pub fn back_up(&mut self, name: &str) {
         let machine = self.machine(name);

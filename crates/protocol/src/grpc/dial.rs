@@ -10,11 +10,13 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, Shared, select_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
+use jiff::Timestamp;
 use rustls::ClientConfig;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
+use super::dates::Dates;
 use super::names::{Names, Resolver};
 use super::tls::{Reloading, holder};
 use super::{Socket, prepare};
@@ -51,6 +53,7 @@ pub struct Dialler<C> {
     names: Arc<Names>,
     silence: Duration,
     revoked: Revoked,
+    dates: Arc<Dates>,
     links: Mutex<HashMap<String, Link<C>>>,
 }
 
@@ -77,6 +80,7 @@ impl<C: Carrier> Dialler<C> {
             names: Arc::default(),
             silence,
             revoked: Revoked::default(),
+            dates: Dates::by(|| None),
             links: Mutex::default(),
         })
     }
@@ -84,6 +88,12 @@ impl<C: Carrier> Dialler<C> {
     /// Nothing is sent to the holder of one of these certificates, or taken from it.
     pub fn refusing(self, revoked: Revoked) -> Self {
         Self { revoked, ..self }
+    }
+
+    /// Judges the far end's certificate by this time, whenever there is one.
+    pub fn dating_by(self, agreed: impl Fn() -> Option<Timestamp> + Send + Sync + 'static) -> Self {
+        let dates = Dates::by(agreed);
+        Self { dates, ..self }
     }
 
     /// Looks names up with this in place of the system's resolver.
@@ -106,9 +116,11 @@ impl<C: Carrier> Dialler<C> {
         if let Some(link) = links.get(address).filter(usable) {
             return link.line.clone();
         }
+        let mut dated = ClientConfig::clone(&tls);
+        dated.time_provider = self.dates.clone();
         // It runs as a task, so that a caller who gives up doesn't waste the handshake.
         let names = self.names.clone();
-        let line = dial(address.to_owned(), names, tls.clone(), self.silence);
+        let line = dial(address.to_owned(), names, Arc::new(dated), self.silence);
         let line = line.boxed().shared();
         tokio::spawn(line.clone());
         let link = Link {

@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tonic::body::Body;
 
+use super::dates::Dates;
 use super::dial::Carrier;
 use super::http2::Http2;
 use super::tls::{Reloading, holder};
@@ -52,15 +53,19 @@ pub async fn serve(
     let tls = Reloading::new(credentials, |keys| {
         keys.server(&[Http2::PROTOCOL, Frames::PROTOCOL])
     })?;
+    let own = handler.clone();
+    let dates = Dates::by(move || own.agreed_time());
     let quotas = Quotas::default();
     let mut connections = tokio::task::JoinSet::new();
     loop {
         while connections.try_join_next().is_some() {}
         match listener.accept().await {
             Ok((socket, peer)) => {
+                let mut tls = Arc::unwrap_or_clone(tls.current());
+                tls.time_provider = dates.clone();
                 let talk = converse(
                     socket,
-                    tls.current().into(),
+                    Arc::new(tls).into(),
                     handler.clone(),
                     quotas.clone(),
                 );

@@ -2,6 +2,7 @@
 //!
 //! Messages are already encoded when they get here, so one codec of plain bytes serves every call.
 
+mod dates;
 mod dial;
 mod http2;
 mod listen;
@@ -13,7 +14,6 @@ use std::io;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
-use jiff::Timestamp;
 use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tonic::codec::{BufferSettings, Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
@@ -46,11 +46,8 @@ fn prepare(socket: TcpStream) -> io::Result<Socket> {
 }
 
 fn admit(handler: &dyn Handler, caller: &Caller, method: &str) -> Result<Admission, Error> {
-    // TLS checked the date only when the connection began.
-    match caller.expires < Timestamp::now() {
-        true => Err(Error::Denied("the certificate has expired".into())),
-        false => handler.admit(caller, method),
-    }
+    dates::check_expiry(caller, handler.agreed_time())?;
+    handler.admit(caller, method)
 }
 
 struct Raw;

@@ -20,7 +20,7 @@ use tokio::time::Instant;
 
 use super::image::{Change, FORMAT};
 use super::{Entry, Image, LogId, Snapshot, Types, Vote, addresses_of, ballot_of};
-use crate::rule::{Answer, Ballot, ReplicaId};
+use crate::rule::{Answer, Ballot, Position, ReplicaId};
 
 /// The log's file, within a replica's state folder.
 pub const LOG_FILE: &str = "raft.log";
@@ -123,6 +123,14 @@ impl LogStore {
 
     pub fn snapshot(&self) -> Option<Snapshot> {
         self.memory().image.snapshot.clone()
+    }
+
+    pub fn ballot(&self) -> Ballot {
+        self.memory().image.ballot
+    }
+
+    pub fn last(&self) -> Option<Position> {
+        self.memory().image.last()
     }
 
     pub fn last_index(&self) -> Option<u64> {

@@ -7,6 +7,7 @@ mod log_store;
 mod machine;
 mod network;
 mod node;
+mod reach;
 mod supervisor;
 mod waiters;
 
@@ -23,8 +24,9 @@ pub use compaction::compact_by_cycles;
 pub use image::{Image, Snapshot};
 pub use log_store::{LOG_FILE, LogStore};
 pub use machine::{Machine, State};
-pub use network::{Append, Ask, HandOver, Install, Sound};
+pub use network::{Append, Ask, Beat, HandOver, Install, Sound};
 pub use node::{Node, replaced};
+pub use reach::{PROBE_EVERY, Probe};
 pub use supervisor::supervise;
 pub use waiters::Topic;
 

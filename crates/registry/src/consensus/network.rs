@@ -17,9 +17,16 @@ use super::{LogId, LogStore, Snapshot, Types, Vote, ballot_of};
 use crate::peers::{Call, Peers, call};
 use crate::rule::ReplicaId;
 
+/// The answer waits for a sync. If that were given up, the next would have newer entries to sync,
+/// and a slow disk would never be counted.
 #[derive(Serialize, Deserialize)]
 pub struct Append(pub AppendEntriesRequest<Types>);
-call!(Append -> Appended, Control, 2);
+call!(Append -> Appended, Control, 60);
+
+/// An append with no entries. One that hangs holds up the next heartbeat.
+#[derive(Serialize, Deserialize)]
+pub struct Beat(pub AppendEntriesRequest<Types>);
+call!(Beat -> Appended, Control, 2);
 
 /// Asks for a pre-vote.
 #[derive(Serialize, Deserialize)]
@@ -29,11 +36,11 @@ call!(Sound -> VoteResponse<Types>, Control, 1);
 /// Asks for a vote. One that a slow disk makes late still saves a second election.
 #[derive(Serialize, Deserialize)]
 pub struct Ask(pub VoteRequest<Types>);
-call!(Ask -> VoteResponse<Types>, Control, 10);
+call!(Ask -> VoteResponse<Types>, Control, 60);
 
 #[derive(Serialize, Deserialize)]
 pub struct Install(pub Vote, pub Snapshot);
-call!(Install -> SnapshotResponse<Types>, Bulk, 10);
+call!(Install -> SnapshotResponse<Types>, Bulk, 60);
 
 #[derive(Serialize, Deserialize)]
 pub struct HandOver(pub TransferLeaderRequest<Types>);
@@ -73,6 +80,7 @@ impl Appended {
 }
 
 pub struct Network {
+    pub id: ReplicaId,
     pub peers: Arc<Peers>,
     pub log: LogStore,
 }
@@ -83,6 +91,7 @@ impl RaftNetworkFactory<Types> for Network {
     async fn new_client(&mut self, target: ReplicaId, node: &BasicNode) -> Link {
         self.peers.learn_addresses([(target, node.addr.clone())]);
         Link {
+            me: self.id,
             peers: self.peers.clone(),
             log: self.log.clone(),
             target,
@@ -91,6 +100,7 @@ impl RaftNetworkFactory<Types> for Network {
 }
 
 pub struct Link {
+    me: ReplicaId,
     peers: Arc<Peers>,
     log: LogStore,
     target: ReplicaId,
@@ -102,6 +112,15 @@ impl Link {
         let boots = self.peers.tag(ballot_of(&vote)).ok_or_else(lost)?;
         let reply = self.peers.call_under(boots, self.target, call).await;
         reply.map_err(|_| lost())
+    }
+
+    /// A ballot that names this replica and is above its own comes from a life that it has
+    /// forgotten. openraft would go on leading, and take no write. It yields to one of replica 0.
+    fn disown(&self, theirs: &mut Vote) {
+        let ballot = ballot_of(theirs);
+        if ballot.candidate == self.me && ballot > self.log.ballot() {
+            *theirs = Vote::new(ballot.term + 1, 0);
+        }
     }
 }
 
@@ -117,10 +136,14 @@ impl RaftNetworkV2<Types> for Link {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        Ok(self
-            .send(request.vote, Append(request))
-            .await?
-            .into_result())
+        let mut appended = match request.entries.is_empty() {
+            true => self.send(request.vote, Beat(request)).await?,
+            false => self.send(request.vote, Append(request)).await?,
+        };
+        if let Appended::HigherVote(theirs) = &mut appended {
+            self.disown(theirs);
+        }
+        Ok(appended.into_result())
     }
 
     async fn vote(
@@ -132,7 +155,9 @@ impl RaftNetworkV2<Types> for Link {
         let response = self.send(vote, Ask(request)).await;
         // No one may lead on the strength of an own vote that a power cut could take back.
         self.log.until_saved(ballot_of(&vote)).await;
-        Ok(response?)
+        let mut response = response?;
+        self.disown(&mut response.vote);
+        Ok(response)
     }
 
     /// A pre-vote promises nothing, so it ties no ballot to the boots.
@@ -143,7 +168,9 @@ impl RaftNetworkV2<Types> for Link {
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         let boots = self.peers.fingerprint();
         let response = self.peers.call_under(boots, self.target, Sound(request));
-        Ok(response.await.map_err(|_| lost())?)
+        let mut response = response.await.map_err(|_| lost())?;
+        self.disown(&mut response.vote);
+        Ok(response)
     }
 
     async fn full_snapshot(
@@ -157,10 +184,12 @@ impl RaftNetworkV2<Types> for Link {
             meta: snapshot.meta,
             state: snapshot.snapshot,
         };
-        tokio::select! {
-            closed = cancel => Err(closed.into()),
-            response = self.send(vote, Install(vote, snapshot)) => Ok(response?),
-        }
+        let mut response = tokio::select! {
+            closed = cancel => return Err(closed.into()),
+            response = self.send(vote, Install(vote, snapshot)) => response?,
+        };
+        self.disown(&mut response.vote);
+        Ok(response)
     }
 
     async fn transfer_leader(

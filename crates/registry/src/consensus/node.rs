@@ -5,18 +5,20 @@ use std::io;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use openraft::Instant as _;
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::Fatal;
 use openraft::raft::{
-    SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse, VoteResponse,
+    AppendEntriesRequest, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse,
+    VoteResponse,
 };
 use tokio::time::{Instant, timeout};
 
 use super::contact::Contact;
-use super::network::{Append, Appended, Ask, HandOver, Install, Network, Sound};
-use super::{LEASE, LogStore, Machine, Membership, Raft, Types};
+use super::network::{Appended, Ask, HandOver, Install, Network, Sound};
+use super::reach::{Outlook, Reach};
+use super::{Image, LEASE, LogStore, Machine, Membership, Raft, Types, Vote, ballot_of};
 use crate::peers::Peers;
 use crate::rule::ReplicaId;
 use crate::{Tuning, Unavailable};
@@ -30,6 +32,7 @@ pub struct Node {
     pub machine: Machine,
     pub(super) peers: Arc<Peers>,
     pub(super) contact: Contact,
+    pub(super) reach: Reach,
     /// Set once recovery is over.
     raft: OnceLock<Raft>,
 }
@@ -42,14 +45,15 @@ impl Node {
             machine,
             peers,
             contact: Contact::new(),
+            reach: Reach::default(),
             raft: OnceLock::new(),
         }
     }
 
     /// Starts Raft on a log that has been through recovery.
     pub async fn join(&self, seed: u64, tuning: &Tuning) -> io::Result<&Raft> {
-        let (peers, log) = (self.peers.clone(), self.log.clone());
-        let network = Network { peers, log };
+        let (id, peers, log) = (self.id, self.peers.clone(), self.log.clone());
+        let network = Network { id, peers, log };
         let raft = super::start(self.id, seed, tuning, network, self.machine.clone()).await?;
         Ok(self.raft.get_or_init(|| raft))
     }
@@ -72,7 +76,69 @@ impl Node {
 
     /// Whether a client does well to stay here.
     pub fn is_serving(&self) -> bool {
+        let Ok(raft) = self.raft() else { return false };
+        let leader = raft.server_metrics().borrow_watched().current_leader;
         self.is_led_within((self.contact.patience() + ELECTION).min(LEASE))
+            && leader.is_none_or(|leader| leader != 0 && !self.reach.has_lost(leader))
+    }
+
+    /// The answer to a probe.
+    pub fn outlook(&self) -> Outlook {
+        Outlook {
+            lost: self.reach.lost(),
+            unled_at: self.log.last().filter(|_| self.is_unled()),
+        }
+    }
+
+    fn is_unled(&self) -> bool {
+        self.has_joined() && !self.is_led_within(LEASE) && !self.log.is_voting()
+    }
+
+    /// If this voter is in touch with a majority that has no leader, and one of them has a better
+    /// log, the one with the best.
+    pub fn stranded_behind(&self) -> Option<ReplicaId> {
+        let outlooks = self.reach.outlooks().into_iter();
+        let (best, source) = outlooks.map(|(id, it)| (it.unled_at, id)).max()?;
+        let voters = self.log.voters();
+        let is_stranded = best > self.log.last()
+            && self.is_unled()
+            && voters.iter().any(|set| set.contains(&self.id))
+            && (self.reach).is_majority(self.id, &voters, |it| it.unled_at.is_some());
+        is_stranded.then_some(source)
+    }
+
+    /// Takes another replica's log, if it is better. The archive's pages must be here first.
+    ///
+    /// A better log holds every entry of this one that can ever be committed. Raft is given it as
+    /// a late message from the leader that wrote its end, and no one is sent the acknowledgement.
+    pub async fn take_log(&self, image: Image) -> Result<()> {
+        let raft = self.raft()?;
+        let last = image.last().context("it is empty")?;
+        let (writer, own) = (last.written_under, self.log.ballot());
+        let vote = match writer >= own && writer.candidate != self.id {
+            true => Vote::new_committed(writer.term, writer.candidate),
+            // Raft heeds no older leader, so replica 0, which doesn't exist, stands in.
+            false => Vote::new_committed(own.max(writer).term + 1, 0),
+        };
+        let append = async |prev_log_id, entries| {
+            let request = AppendEntriesRequest {
+                vote,
+                prev_log_id,
+                entries,
+                leader_commit: None,
+            };
+            let appended = raft.append_entries(request).await?;
+            appended.map_err(|refusal| anyhow!("Raft refused it: {refusal:?}"))
+        };
+        // From here on, any other leader that adds to this log also shuts this vote out.
+        append(None, Vec::new()).await?;
+        ensure!(Some(last) > self.log.last(), "it is no longer better");
+        let start = image.snapshot_end();
+        if let Some(snapshot) = image.snapshot {
+            raft.install_full_snapshot(vote, snapshot.into()).await?;
+        }
+        append(start, image.entries).await?;
+        Ok(end_lease(raft, vote).await?)
     }
 
     /// Whether this replica has heard from a leader, or as leader from a majority.
@@ -105,23 +171,36 @@ impl Node {
     }
 
     /// Stops standing by a leader that has been silent for too long. Its next message undoes that.
-    ///
-    /// openraft's lease has a fixed length, but it ends when the leader hands over. This hands
-    /// over, on this replica alone, to replica 0, which doesn't exist. No read rests on the lease.
     pub(super) async fn give_up_if_silent(&self, raft: &Raft) -> Result<(), Fatal<Types>> {
         if let (Some(leader), deadline) = self.contact.deadline()
             && deadline <= Instant::now()
         {
-            let to_no_one = TransferLeaderRequest::new(leader, 0, None);
-            _ = raft.handle_transfer_leader(to_no_one).await?;
+            end_lease(raft, leader).await?;
         }
         Ok(())
     }
 
-    pub async fn append(&self, Append(request): Append) -> Result<Appended> {
+    pub async fn append(&self, request: AppendEntriesRequest<Types>) -> Result<Appended> {
         let raft = self.raft()?;
+        ensure!(!self.shuns(&request.vote), "a majority can't call you");
         self.contact.hear(request.vote);
         Ok(raft.append_entries(request).await?.into())
+    }
+
+    /// A leader that a majority can't call takes none of their writes. They treat it as silent, and
+    /// so elect another. While they are fewer they keep following, since the leader may need them.
+    fn shuns(&self, vote: &Vote) -> bool {
+        let (ballot, known) = (ballot_of(vote), self.contact.deadline().0);
+        let (leader, known) = (ballot.candidate, known.as_ref().map(ballot_of));
+        // One that has been replaced must be told so.
+        if known > Some(ballot) {
+            return false;
+        }
+        if known.is_none_or(|known| known.candidate != leader) {
+            self.reach.excuse(leader);
+        }
+        self.reach.has_lost(leader)
+            && (self.reach).is_majority(self.id, &self.log.voters(), |it| it.lost.contains(&leader))
     }
 
     pub async fn sound(&self, Sound(request): Sound) -> Result<VoteResponse<Types>> {
@@ -147,6 +226,13 @@ impl Node {
         let raft = self.raft()?;
         Ok(raft.install_full_snapshot(vote, snapshot.into()).await?)
     }
+}
+
+/// openraft's lease has a fixed length, but it ends when the leader hands over. This hands over, on
+/// this replica alone, to replica 0, which doesn't exist. No read rests on the lease.
+async fn end_lease(raft: &Raft, leader: Vote) -> Result<(), Fatal<Types>> {
+    let to_no_one = TransferLeaderRequest::new(leader, 0, None);
+    raft.handle_transfer_leader(to_no_one).await.map(drop)
 }
 
 /// Waits for some other replica to lead. A leader that only renews its ballot keeps its work.

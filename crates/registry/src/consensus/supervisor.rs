@@ -38,6 +38,7 @@ pub async fn supervise(node: &Node, raft: &Raft, seed: u64) -> io::Error {
         error = failure(raft, &node.peers) => error,
         error = renewing => error,
         Err(error) = stand_when_unled(node, raft, seed) => error,
+        never = node.reach.keep_probing(&node.peers) => match never {},
     };
     io::Error::other(format!("Raft has stopped: {error}"))
 }

@@ -2,11 +2,14 @@
 
 mod clocks;
 mod damage;
+mod deadlines;
 mod elections;
+mod lasting;
 mod members;
 mod payloads;
 mod polls;
 mod slow_disks;
+mod starts;
 
 use std::time::Duration;
 

@@ -12,6 +12,7 @@ use protocol::{Client, Error, Role, Submission};
 use registry::{Holding, PAYLOAD_FOLDER, Packs};
 use summary::{Basis, Digest, Header, Part, Schedule, Summary};
 
+use crate::lasting::roles;
 use crate::{LONG, REPLICAS, assert_clean, restart, serves_within, world};
 
 /// The digest of the first area's summary, once every replica that can be reached has it.
@@ -133,20 +134,8 @@ fn two_wiped_replicas_return_from_a_power_cut_with_one_copy_of_a_payload_left() 
     assert_clean(world);
 }
 
-/// The replica that takes the upload stalls between the copies' answers and its proposal.
-#[test]
-fn a_copy_that_is_wiped_before_its_entry_is_proposed_does_not_count() {
-    let mut world = world(27, 5);
-    latest_summary(&mut world);
-    world.kill("a1", Loss::Unsynced);
-    let leader = world.leader().unwrap();
-    let mut names = REPLICAS;
-    names.sort_by_key(|name| **name == leader);
-    let [taker, wiped, kept, full @ ..] = names;
-    for name in full {
-        let used = u64::MAX - world.disk(name).free_bytes().unwrap();
-        world.disk(name).set_capacity(Some(used + 150_000));
-    }
+/// A new summary for the first area, whose own process must have been stopped.
+fn next_upload(world: &mut World) -> (Client, Upload) {
     let area = world.client(Role::Area, "a1");
     let prepared = world.call(LONG, async move {
         area.start("a1").await?;
@@ -170,7 +159,46 @@ fn a_copy_that_is_wiped_before_its_entry_is_proposed_does_not_count() {
         };
         Ok::<_, Error>((area, upload))
     });
-    let (area, upload) = prepared.unwrap().unwrap();
+    prepared.unwrap().unwrap()
+}
+
+/// Otherwise one that keeps restarting would void every upload that is slower than its starts.
+#[test]
+fn a_start_voids_no_copy_on_another_replica() {
+    let mut world = world(27, 3);
+    latest_summary(&mut world);
+    world.kill("a1", Loss::Unsynced);
+    let (leader, others) = roles(&mut world, 3);
+    let [taker, looping] = [others[0], others[1]];
+    world.kill(looping, Loss::Unsynced);
+    let (area, upload) = next_upload(&mut world);
+    let digest = Digest::of(&upload.submission.payload);
+    let answer = world.spawn(async move { area.call_at(taker, upload).await });
+    let copied = |world: &World| holds(world, leader, digest).then_some(());
+    world.run_until(LONG, copied).unwrap();
+    world.set_paused(taker, true);
+    world.start(looping);
+    world.run_for(Duration::from_millis(100));
+    world.kill(looping, Loss::Unsynced);
+    world.set_paused(taker, false);
+    world.call(LONG, answer).unwrap().unwrap().unwrap();
+}
+
+/// The replica that takes the upload stalls between the copies' answers and its proposal.
+#[test]
+fn a_copy_that_is_wiped_before_its_entry_is_proposed_does_not_count() {
+    let mut world = world(27, 5);
+    latest_summary(&mut world);
+    world.kill("a1", Loss::Unsynced);
+    let leader = world.leader().unwrap();
+    let mut names = REPLICAS;
+    names.sort_by_key(|name| **name == leader);
+    let [taker, wiped, kept, full @ ..] = names;
+    for name in full {
+        let used = u64::MAX - world.disk(name).free_bytes().unwrap();
+        world.disk(name).set_capacity(Some(used + 150_000));
+    }
+    let (area, upload) = next_upload(&mut world);
     let digest = Digest::of(&upload.submission.payload);
     let answer = world.spawn(async move { area.call_at(taker, upload).await });
     let both = |world: &World| holds(world, wiped, digest) && holds(world, kept, digest);

@@ -1,0 +1,67 @@
+//! A start, however it is timed or ordered, costs the running replicas an election at most.
+
+use std::time::Duration;
+
+use flexgate_simulation::Loss;
+use protocol::calls::ForceJoin;
+use rand::Rng;
+use rayon::prelude::*;
+use registry::Image;
+
+use crate::lasting::{any_writes, roles};
+use crate::{LONG, REPLICAS, assert_clean, restart, world};
+
+/// The second start makes the ballot void just as it wins. Neither joins, so that leader is needed.
+#[test]
+fn a_start_that_meets_a_victory_leaves_no_mute_leader() {
+    (0..4).into_par_iter().for_each(|seed| {
+        let mut world = world(seed, 5);
+        let (running, starting) = REPLICAS.split_at(3);
+        for round in 0..100 {
+            for name in starting {
+                world.start(name);
+                let pause = world.random.random_range(1..24);
+                world.run_for(Duration::from_millis(pause));
+            }
+            starting
+                .iter()
+                .for_each(|it| world.kill(it, Loss::Unsynced));
+            world.run_for(Duration::from_millis(100));
+            let writes = any_writes(&mut world, running, LONG);
+            assert!(writes, "seed {seed}, round {round}");
+        }
+    });
+}
+
+#[test]
+fn an_override_beside_a_working_leader_costs_an_election() {
+    let mut world = world(0, 3);
+    let (leader, others) = roles(&mut world, 3);
+    let [forced, other] = [others[0], others[1]];
+    world.cut_link(forced, other);
+    world.cut_link(other, forced);
+    restart(&mut world, &[forced], Loss::Unsynced);
+    world.run_for(Duration::from_secs(3));
+    let (admin, note) = (world.admin(), String::new());
+    let order = async move { admin.call_at(forced, ForceJoin { note }).await };
+    world.call(LONG, order).unwrap().unwrap();
+    assert!(any_writes(&mut world, &[leader], LONG));
+    world.mend_links();
+    assert_clean(world);
+}
+
+/// As a disk can, that was away while the others were restored.
+#[test]
+fn a_leader_yields_to_a_higher_ballot_in_its_own_name() {
+    let mut world = world(0, 3);
+    let (leader, others) = roles(&mut world, 3);
+    world.kill(others[0], Loss::Unsynced);
+    let mut image = Image::load(world.disk(others[0])).unwrap();
+    assert_eq!(image.ballot.candidate, world.health(leader).unwrap().id);
+    image.ballot.term += 1000;
+    image.save(world.disk(others[0])).unwrap();
+    world.start(others[0]);
+    world.run_for(Duration::from_secs(3));
+    assert!(any_writes(&mut world, &REPLICAS[..3], LONG));
+    assert_clean(world);
+}
