@@ -99,8 +99,11 @@ def output_faults(
 ) -> Iterator[str]:
     """After new input, outputs may end early, with a warning that names the period."""
     if output["schedule_id"] is None:
-        if output["setpoints"] or output["outputs"]:
+        if output["setpoints"]:
             yield "hold the exchange, but have setpoints"
+        may_be_safest = input_changed or part["result"] == "failed"
+        if len(output["outputs"]) > (1 if may_be_safest else 0):
+            yield "hold the exchange, but have outputs"
         return
     verified = part["setpoints"] if part["version"] is not None else part["setpoints"][:1]
     periods = max(len(output["setpoints"]), 1)

@@ -35,6 +35,9 @@ pub struct Config {
     /// areas with no summary. See `journal/early-gates.md`.
     #[serde(default)]
     pub gate_waits: bool,
+    /// Whether the periods pass in the forecast's time, as a drill's do, even if that is today.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub trial: bool,
     /// The local API's address.
     pub listen: Option<SocketAddr>,
     /// The address for Prometheus metrics and the health check.
@@ -93,6 +96,7 @@ impl Config {
             tolerance: None,
             coarse: true,
             gate_waits: false,
+            trial: false,
             listen: None,
             metrics: None,
             max_age: MaxAge::default(),

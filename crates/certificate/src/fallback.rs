@@ -1,53 +1,176 @@
-//! Checks outputs that are said to hold an exchange through the first period, with no summary.
+//! Checks one dispatch for the first period, with no summary: a fallback's, or one for new input.
 
-use grid::{Complex, Day};
+use grid::{Complex, Day, Flexible, Period, narrow};
+use num_complex::Complex32;
 
+use crate::physics::{Model, Prover, Unproven};
 use crate::{ALLOWED_MISS, Failure};
 
 /// How far rounding may take a device, a store, a voltage or a loading past its limit, per unit.
 const ROUNDING: f64 = 1e-7;
 
-/// Whether `outputs`, per unit, keep every limit and make `exchange` at the middle of the band.
-pub fn holds(day: &Day, outputs: &[Complex], exchange: [f64; 2]) -> Result<(), Failure> {
-    let fail = |limit: String, shortfall_mw| {
-        Err(Failure {
-            period: 0,
-            limit,
-            shortfall_mw,
-        })
-    };
-    if outputs.len() != day.devices.len() {
-        return fail("outputs that don't fit the devices".into(), 0.0);
+/// Each flexible device's output in one period, per unit.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Dispatch {
+    /// At the middle of the band.
+    pub middle: Vec<Complex>,
+    /// At its low and high end, if they differ. Between them, outputs lie on a straight line.
+    pub ends: Option<[Vec<Complex>; 2]>,
+}
+
+impl From<Vec<Complex>> for Dispatch {
+    fn from(middle: Vec<Complex>) -> Self {
+        Self { middle, ends: None }
     }
-    let figures = day.period(0);
-    let within = |value, least, most| (least - ROUNDING..=most + ROUNDING).contains(&value);
-    for (index, (device, output)) in day.devices.iter().zip(outputs).enumerate() {
-        if !(within(output.re, figures.p_min[index], figures.p_max[index])
-            && within(output.im, device.q_min, device.q_max)
-            && within(output.norm(), 0.0, device.s_max))
-        {
-            return fail(format!("the rating of {}", device.id), 0.0);
+}
+
+impl Dispatch {
+    pub fn at_end(&self, end: usize) -> &[Complex] {
+        self.ends.as_ref().map_or(&self.middle, |ends| &ends[end])
+    }
+}
+
+/// Judges dispatches for a day's first period, across the band.
+pub struct Judge<'a> {
+    day: &'a Day,
+    figures: Period,
+    /// `None` if there is no forecast error to allow for.
+    model: Option<Result<Model<'a>, Unproven>>,
+}
+
+fn fail<T>(limit: String, shortfall_mw: f64) -> Result<T, Failure> {
+    Err(Failure {
+        period: 0,
+        limit,
+        shortfall_mw,
+    })
+}
+
+impl<'a> Judge<'a> {
+    /// Limits must hold within the stated forecast errors, by the proof that a summary has.
+    pub fn new(day: &'a Day) -> Self {
+        let mut judge = Self::on_forecast(day);
+        let errors = judge.figures.uncertainty.iter();
+        let may_err = errors.chain(&judge.figures.shortfall).any(|it| *it > 0.0);
+        judge.model = may_err.then(|| Model::new(day));
+        judge
+    }
+
+    /// Limits need hold only if the forecast comes true.
+    pub fn on_forecast(day: &'a Day) -> Self {
+        let (figures, model) = (day.period(0), None);
+        Self {
+            day,
+            figures,
+            model,
         }
-        if let Some(store) = device.store.map(|store| &day.stores[store]) {
-            let after = store.energy - store.drain(output.re);
-            if !within(after, store.energy_min[0], store.energy_max[0]) {
-                return fail(format!("the energy limit of {}", device.id), 0.0);
+    }
+
+    pub fn figures(&self) -> &Period {
+        &self.figures
+    }
+
+    /// The proof's model, if there is an error to allow for.
+    pub fn model(&self) -> Option<&Model<'a>> {
+        self.model.as_ref()?.as_ref().ok()
+    }
+
+    /// Whether a dispatch keeps every limit, and makes `exchange` at the middle of the band.
+    pub fn holds(&self, dispatch: &Dispatch, exchange: [f64; 2]) -> Result<(), Failure> {
+        let miss = (self.keeps(dispatch)? - Complex::new(exchange[0], exchange[1])).norm();
+        match miss <= ALLOWED_MISS {
+            true => Ok(()),
+            false => fail("the reach of its devices".into(), miss),
+        }
+    }
+
+    /// The exchange at the middle of the band, in MVA, if a dispatch keeps every limit.
+    pub fn keeps(&self, dispatch: &Dispatch) -> Result<Complex, Failure> {
+        let day = self.day;
+        for outputs in dispatch.ends.iter().flatten().chain([&dispatch.middle]) {
+            self.check_devices(outputs)?;
+        }
+        let made = self.flow(&dispatch.middle, day.middle_voltage())?;
+        let (beyond, side) = day.exchange.worst(made);
+        if beyond > ALLOWED_MISS {
+            return fail(day.exchange.describe(side), beyond);
+        }
+        for end in (0..2).filter(|_| day.band[0] < day.band[1]) {
+            self.flow(dispatch.at_end(end), day.band[end])?;
+        }
+        match self.prove(dispatch) {
+            Ok(()) => Ok(made),
+            Err(Unproven::Centre { name, .. }) => {
+                fail(format!("{name}, within the stated forecast error"), 0.0)
+            }
+            Err(cause) => fail(format!("the stated forecast error: {cause}"), 0.0),
+        }
+    }
+
+    fn check_devices(&self, outputs: &[Complex]) -> Result<(), Failure> {
+        let Self { day, figures, .. } = self;
+        if outputs.len() != day.devices.len() {
+            return fail("outputs that don't fit the devices".into(), 0.0);
+        }
+        let within = |value, least, most| (least - ROUNDING..=most + ROUNDING).contains(&value);
+        for (index, (device, output)) in day.devices.iter().zip(outputs).enumerate() {
+            if !(within(output.re, figures.p_min[index], figures.p_max[index])
+                && within(output.im, device.q_min, device.q_max)
+                && within(output.norm(), 0.0, device.s_max))
+            {
+                return fail(format!("the rating of {}", device.id), 0.0);
+            }
+            if let Some(store) = device.store.map(|store| &day.stores[store]) {
+                let after = store.energy - store.drain(output.re);
+                if !within(after, store.energy_min[0], store.energy_max[0]) {
+                    return fail(format!("the energy limit of {}", device.id), 0.0);
+                }
             }
         }
+        Ok(())
     }
-    let Some((made, voltages)) = day.solve(&figures, outputs, day.middle_voltage()) else {
-        return fail("voltage collapse".into(), 0.0);
-    };
-    let made = made * day.network.base_mva;
-    let miss = (made - Complex::new(exchange[0], exchange[1])).norm();
-    let (beyond, side) = day.exchange.worst(made);
-    if beyond > ALLOWED_MISS {
-        return fail(day.exchange.describe(side), beyond.max(miss));
+
+    fn flow(&self, outputs: &[Complex], voltage: f64) -> Result<Complex, Failure> {
+        let network = &self.day.network;
+        let Some((made, voltages)) = self.day.solve(&self.figures, outputs, voltage) else {
+            return fail("voltage collapse".into(), 0.0);
+        };
+        let worst = network.worst_limit(&voltages);
+        match worst.amount <= ROUNDING {
+            true => Ok(made * network.base_mva),
+            false => fail(network.describe(worst.limit), 0.0),
+        }
     }
-    let worst = day.network.worst_limit(&voltages);
-    match (worst.amount <= ROUNDING, miss <= ALLOWED_MISS) {
-        (true, true) => Ok(()),
-        (true, false) => fail("the reach of its devices".into(), miss),
-        (false, _) => fail(day.network.describe(worst.limit), miss),
+
+    fn prove(&self, dispatch: &Dispatch) -> Result<(), Unproven> {
+        let Some(model) = &self.model else {
+            return Ok(());
+        };
+        let (day, mut figures) = (self.day, self.figures.clone());
+        // A plant that is held below its forecast can lose that much less.
+        figures.shortfall.fill(0.0);
+        let is_plant = |it: &(usize, &Flexible)| it.1.kind.is_weather();
+        for (index, plant) in day.devices.iter().enumerate().filter(is_plant) {
+            let cap = f64::max(dispatch.at_end(0)[index].re, dispatch.at_end(1)[index].re);
+            let firm = (1.0 - day.forecast_error.solar) * figures.p_max[index].max(0.0);
+            if let Some(shortfall) = figures.shortfall.get_mut(plant.bus) {
+                *shortfall += (cap - firm).max(0.0);
+            }
+        }
+        let mut outputs = |_, end: usize, outputs: &mut [Complex32]| {
+            for (output, &given) in outputs.iter_mut().zip(dispatch.at_end(end)) {
+                *output = narrow(given);
+            }
+        };
+        let mut prover = Prover::new(model.as_ref().map_err(Clone::clone)?);
+        let quick = prover.prove(&figures, &mut outputs, &[[0]], &[]);
+        let thorough = |_| prover.confirm(&figures, &mut outputs, (&[[0]], &[]), &[]);
+        quick.or_else(thorough).map(drop)
     }
+}
+
+/// Whether `outputs`, per unit, keep every limit across the band and within the stated forecast
+/// errors, and make `exchange` at the middle of the band.
+pub fn holds(day: &Day, outputs: &[Complex], exchange: [f64; 2]) -> Result<(), Failure> {
+    Judge::new(day).holds(&outputs.to_vec().into(), exchange)
 }

@@ -30,12 +30,14 @@ pub use checker::{
     Checker, Draft, FREE_NUDGE_MVA, Planned, ProvenPeriod, ProvenTriangulation, Stage, least_use,
 };
 use decoder::Decoder;
-pub use dispatch::{ALLOWED_MISS, Failure, Refusal, complete, dispatch, verify, verify_while};
+pub use dispatch::{
+    ALLOWED_MISS, Carried, Failure, Refusal, complete, dispatch, verify, verify_while,
+};
 pub use energy::{
     Accounts, Classes, Headroom, MOST_CLASSES, MOST_POLES, PerClass, PerPole, covers,
 };
 pub use evidence::Evidence;
-pub use fallback::holds;
+pub use fallback::{Dispatch, Judge, holds};
 pub use figures::Rates;
 pub use fit::fit_stores;
 pub use frame::{Frame, Leeway, Patterns};

@@ -182,6 +182,7 @@ impl Layout {
             threads: options.area_threads,
             coarse: options.coarse,
             gate_waits: self.fleet.gates_wait(),
+            trial: true,
             outputs: Some(OUTPUTS.into()),
             ties: self.fleet.ties_of(index),
             max_age: area::MaxAge {

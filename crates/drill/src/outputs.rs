@@ -8,11 +8,18 @@ use jiff::Timestamp;
 
 use crate::fleet::read_table;
 
+const END_COLUMNS: [[&str; 2]; 2] = [["p_low_mw", "q_low_mvar"], ["p_high_mw", "q_high_mvar"]];
+
 /// One period's.
+#[derive(Default)]
 pub struct Outputs {
     pub time: Timestamp,
     /// In MVA.
     pub by_id: HashMap<String, Complex>,
+    /// The same at the low and the high end of the band, if the file has them.
+    pub ends: [HashMap<String, Complex>; 2],
+    /// Whether they are marked as following no schedule.
+    pub is_unscheduled: bool,
 }
 
 impl Outputs {
@@ -21,13 +28,21 @@ impl Outputs {
         let (mut periods, mut time_cell) = (Vec::<Self>::new(), String::new());
         read_table(file, &["time", "id", "p_mw", "q_mvar"], |row| {
             if periods.is_empty() || row.text("time") != time_cell {
-                let (time, by_id) = (row.time("time")?, HashMap::new());
-                periods.push(Self { time, by_id });
+                periods.push(Self {
+                    time: row.time("time")?,
+                    ..Self::default()
+                });
                 time_cell = row.text("time").into();
             }
             let output = Complex::new(row.number("p_mw")?, row.number("q_mvar")?);
-            let last = periods.len() - 1;
-            Ok(periods[last].by_id.insert(row.text("id").into(), output))
+            let (last, id) = (periods.last_mut().expect("there is one"), row.text("id"));
+            last.is_unscheduled |= row.text("unscheduled") == "1";
+            for (end, [p, q]) in last.ends.iter_mut().zip(END_COLUMNS) {
+                if !row.text(p).is_empty() {
+                    end.insert(id.into(), Complex::new(row.number(p)?, row.number(q)?));
+                }
+            }
+            Ok(last.by_id.insert(id.into(), output))
         })?;
         Ok(periods)
     }

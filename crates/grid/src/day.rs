@@ -321,9 +321,9 @@ impl Day {
             let device = &self.devices[store.device];
             let mut energy = store.energy - store.drain(outputs[store.device].re);
             if device.kind == Kind::Charger {
-                let (least, _) = device.range(&self.profiles[0]);
+                // The vehicles still want what their limit clips off.
                 let planned = device.power.re * self.profiles[0][device.profile];
-                energy += PERIOD_HOURS * planned.max(least);
+                energy += PERIOD_HOURS * planned;
             }
             (device.id.clone(), energy * self.network.base_mva)
         };

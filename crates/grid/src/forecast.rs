@@ -1,6 +1,6 @@
 //! The profiles that scale loads and plans, one row a period.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
 
 use jiff::Timestamp;
@@ -9,6 +9,8 @@ use crate::error::{Problems, quoted};
 use crate::table::{Row, Table};
 use crate::text::key;
 use crate::{Device, Edition, Error, PERIOD, Profile, Result};
+
+type Excerpt = (Timestamp, BTreeMap<String, Vec<f64>>);
 
 /// A table of consecutive periods.
 #[derive(Clone, Debug, PartialEq)]
@@ -112,6 +114,39 @@ impl Forecast {
             ));
         }
         Ok(first..first + periods)
+    }
+
+    /// The rows that start within `span`: the first one's time, and each sound column by name.
+    pub fn excerpt(&self, span: Range<Timestamp>) -> Option<Excerpt> {
+        let time = |row: usize| self.start + PERIOD * row as i32;
+        let rows = Vec::from_iter((0..self.periods).filter(|&row| span.contains(&time(row))));
+        let rows = *rows.first()?..=*rows.last()?;
+        let sound = self.columns.iter().filter(|it| it.faults.is_empty());
+        let columns = sound.map(|it| (it.name.clone(), it.values[rows.clone()].to_vec()));
+        Some((time(*rows.start()), columns.collect()))
+    }
+
+    /// This forecast, led by the rows that it has dropped, if an earlier one's reach up to it.
+    pub fn after(&self, (start, earlier): &Excerpt) -> Option<Self> {
+        let count = self.start.duration_since(*start).div_duration_f64(PERIOD) as usize;
+        let reaches = earlier.values().all(|values| values.len() >= count);
+        if count == 0 || *start + PERIOD * count as i32 != self.start || !reaches {
+            return None;
+        }
+        let mut longer = self.clone();
+        (longer.start, longer.periods) = (*start, count + self.periods);
+        longer.lines.splice(..0, vec![0; count]);
+        for column in &mut longer.columns {
+            match earlier.get(&column.name) {
+                Some(values) => drop(column.values.splice(..0, values[..count].to_vec())),
+                None => column.faults.push(crate::Problem::new(
+                    &self.file,
+                    "",
+                    format!("{} has no row before {}", quoted(&column.name), self.start),
+                )),
+            }
+        }
+        Some(longer)
     }
 
     pub(crate) fn profile(&self, profile: &Profile) -> Result<Option<&Column>> {

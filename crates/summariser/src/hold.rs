@@ -1,12 +1,12 @@
 //! Fallbacks: holding one exchange through the first period, with no need of a summary.
 
 use certificate::polygon::nearest_along;
-use certificate::{ALLOWED_MISS, power_range};
-use grid::{Complex, Day, Limit, Period};
+use certificate::{ALLOWED_MISS, Dispatch, Judge, power_range};
+use grid::{Complex, Day, Limit};
 use tracer::{Goal, Model, Pull, Ring, Task, Tracer, Witness};
 
 use crate::Error;
-use crate::centres::flow;
+use crate::reserves::Reserves;
 
 /// Helpers aim this far round the exchange, as a share of the devices' range, to trim the last miss.
 const HELPER_REACH: f64 = 3e-3;
@@ -14,6 +14,8 @@ const HELPERS: usize = 12;
 const MOST_AIMS: usize = 4;
 /// The shares of the curtailed power to try taking off the stores. The network may need the rest.
 const SWAPS: [f64; 2] = [0.97, 0.5];
+/// The room for forecast error is only an estimate. It is raised by this where it proves too little.
+const RAISE: f64 = 2.0;
 
 /// What an area can do about its fallback in the first period.
 #[derive(Clone, Debug, PartialEq)]
@@ -22,27 +24,69 @@ pub struct Held {
     pub exact: bool,
     /// In MW and Mvar.
     pub exchange: [f64; 2],
-    /// Of each of the day's flexible devices, per unit.
-    pub outputs: Vec<Complex>,
+    pub outputs: Dispatch,
 }
 
-/// Outputs that a full power flow at the middle of the band has found to keep every limit.
+/// Outputs that the judge has found to keep every limit.
 #[derive(Clone)]
 struct Safe {
-    outputs: Vec<Complex>,
+    outputs: Dispatch,
     exchange: Complex,
 }
 
 /// Finds outputs that make an exchange in the first period, moving the stores as little as it can.
+/// They keep every limit across the band, and within the stated forecast errors.
 pub fn hold(day: &Day, exchange: [f64; 2]) -> Result<Held, Error> {
+    find(day, &Judge::new(day), exchange, true)
+}
+
+/// The same, but only with outputs that don't depend on the voltage.
+pub fn hold_singly(day: &Day, exchange: [f64; 2]) -> Result<Held, Error> {
+    find(day, &Judge::new(day), exchange, false)
+}
+
+/// As [`hold`], with no room for forecast error.
+pub fn hold_on_forecast(day: &Day, exchange: [f64; 2]) -> Result<Held, Error> {
+    find(day, &Judge::on_forecast(day), exchange, true)
+}
+
+/// About the least by which any dispatch takes a branch past its rating in the first period, in MVA.
+pub fn least_overload(day: &Day) -> f64 {
+    let (model, figures, powers) = (Model::new(day), day.period(0), store_powers(day));
+    let task = Task {
+        store_power: &powers,
+        ..Task::new(0, Goal::Centre)
+    };
+    let witness = Tracer::new(&model)
+        .trace(&mut Ring::default(), &[task])
+        .remove(0);
+    let outputs = lawful(day, &figures, &powers, &witness).middle;
+    let Some((_, voltages)) = day.solve(&figures, &outputs, day.middle_voltage()) else {
+        return 0.0;
+    };
+    let rated = day.network.branches.iter().filter(|it| it.is_rated());
+    let overloads = rated.map(|it| (it.loading(&voltages) - 1.0) * it.limits[0].min(it.limits[1]));
+    overloads.fold(0.0, f64::max) * day.network.base_mva
+}
+
+/// The least and the most that each store can give through the first period.
+fn store_powers(day: &Day) -> Vec<[f64; 2]> {
     let figures = day.period(0);
+    let power = |store: &grid::Store| {
+        let [low, high] = power_range(day, &figures, store.device);
+        [store.energy_max[0], store.energy_min[0]]
+            .map(|limit| store.output_for(store.energy - limit).clamp(low, high))
+    };
+    day.stores.iter().map(power).collect()
+}
+
+fn find(day: &Day, judge: &Judge, exchange: [f64; 2], may_vary: bool) -> Result<Held, Error> {
     let target = Complex::new(exchange[0], exchange[1]);
     let miss = |safe: &Safe| (safe.exchange - target).norm();
-    let on_plan =
-        try_out(day, &figures, figures.plan.clone()).filter(|safe| miss(safe) <= ALLOWED_MISS);
-    let best = match on_plan {
+    let on_plan = try_out(judge, judge.figures().plan.clone().into());
+    let best = match on_plan.filter(|safe| miss(safe) <= ALLOWED_MISS) {
         Some(safe) => safe,
-        None => thrifty(day, &figures, day.exchange.nearest(target, 0.0))?,
+        None => nearest(day, judge, day.exchange.nearest(target, 0.0), may_vary)?,
     };
     Ok(Held {
         exact: miss(&best) <= ALLOWED_MISS,
@@ -51,124 +95,178 @@ pub fn hold(day: &Day, exchange: [f64; 2]) -> Result<Held, Error> {
     })
 }
 
-/// Searches again while the stores give what curtailed plants could give instead.
-fn thrifty(day: &Day, figures: &Period, target: Complex) -> Result<Safe, Error> {
-    let power = |store: &grid::Store| {
-        let [low, high] = power_range(day, figures, store.device);
-        [store.energy_max[0], store.energy_min[0]]
-            .map(|limit| store.output_for(store.energy - limit).clamp(low, high))
-    };
-    let powers: Vec<[f64; 2]> = day.stores.iter().map(power).collect();
-    let first = search(day, figures, &powers, target)?;
-    let over_plan = |device: usize| first.outputs[device].re - figures.plan[device].re;
-    let plants = (0..day.devices.len()).filter(|&it| day.devices[it].kind.is_weather());
-    let curtailed: f64 = plants.map(|plant| -over_plan(plant)).sum();
-    let spent: f64 = day
-        .stores
-        .iter()
-        .map(|it| over_plan(it.device).max(0.0))
-        .sum();
-    let is_exact = |safe: &Safe| (safe.exchange - target).norm() <= ALLOWED_MISS;
-    if !is_exact(&first) || curtailed.min(spent) * day.network.base_mva < ALLOWED_MISS {
-        return Ok(first);
-    }
-    for swapped in SWAPS {
-        let spared = (swapped * curtailed / spent).min(1.0);
-        let lowered = |(store, &[low, _]): (&grid::Store, &[f64; 2])| {
-            let most = first.outputs[store.device].re - spared * over_plan(store.device).max(0.0);
-            [low, most.max(low)]
-        };
-        let powers: Vec<_> = day.stores.iter().zip(&powers).map(lowered).collect();
-        match search(day, figures, &powers, target) {
-            Ok(safe) if is_exact(&safe) => return Ok(safe),
-            _ => {}
+/// Tries each way of searching, from the plainest outputs on, until one makes the target.
+fn nearest(day: &Day, judge: &Judge, target: Complex, may_vary: bool) -> Result<Safe, Error> {
+    let search = |day: &Day, is_single, raise: f64| {
+        let mut model = Model::new(day);
+        if let Some(reserves) = judge.model().and_then(|it| Reserves::of(day, it, 0)) {
+            model.reserve(0, |limit| raise * reserves.at(limit));
         }
-    }
-    Ok(first)
-}
-
-/// Traces the dispatch nearest to the target, and those nearest to some points around it. While no
-/// blend of them makes the target, it aims further by what they miss.
-fn search(
-    day: &Day,
-    figures: &Period,
-    powers: &[[f64; 2]],
-    target: Complex,
-) -> Result<Safe, Error> {
-    let planned: Vec<f64> = day.stores.iter().map(|store| store.plan[0]).collect();
-    let spans = day
-        .devices
-        .iter()
-        .zip(figures.p_min.iter().zip(&figures.p_max));
-    let range: f64 = spans
-        .map(|(device, (low, high))| (high - low).max(device.q_max - device.q_min))
-        .sum();
-    let task = |aim: Complex, helper: usize| {
-        let turn = Complex::cis(std::f64::consts::TAU * helper as f64 / HELPERS as f64);
-        let reach = if helper == 0 {
-            0.0
-        } else {
-            HELPER_REACH * range
+        let search = Search {
+            day,
+            judge,
+            model,
+            is_single,
         };
-        let aim = aim / day.network.base_mva + turn * reach;
-        Task {
-            store_power: powers,
-            store_pull: Some(Pull {
-                outputs: &planned,
-                weight: 1e-3,
-            }),
-            ..Task::new(0, Goal::Nearest([aim.re, aim.im]))
-        }
+        search.thrifty(target)
     };
-    let model = Model::new(day);
-    let (mut tracer, mut ring) = (Tracer::new(&model), Ring::default());
-    let (mut aim, mut found, mut best) = (target, Vec::new(), None);
-    for _ in 0..MOST_AIMS {
-        let tasks: Vec<Task> = (0..=HELPERS).map(|helper| task(aim, helper)).collect();
-        let safe = |witness| try_out(day, figures, lawful(day, figures, powers, &witness));
-        found.extend(tracer.trace(&mut ring, &tasks).into_iter().filter_map(safe));
-        let Some(first) = best.or_else(|| found.first().cloned()) else {
-            let limit = tracer.tightest(0).unwrap_or(Limit::LowVoltage(0));
-            return Err(Error::infeasible(day, &[0], limit));
-        };
-        let trimmed = trim(day, figures, target, first, &found);
-        let miss = target - trimmed.exchange;
-        (aim, best) = (aim + miss, Some(trimmed));
-        if miss.norm() <= ALLOWED_MISS {
+    let miss = |found: &Result<Safe, Error>| {
+        (found.as_ref()).map_or(f64::INFINITY, |safe| (safe.exchange - target).norm())
+    };
+    let may_err = judge.model().is_some();
+    // Plants that are held to what no error can take away need no room for it.
+    let firm =
+        (may_err && judge.figures().shortfall.iter().any(|it| *it > 0.0)).then(|| day.held_firm());
+    let is_single = !may_vary || day.band[0] == day.band[1];
+    let others = [
+        firm.as_ref().map(|firm| (firm, true, 1.0)),
+        (!is_single).then_some((day, false, 1.0)),
+        may_err.then_some((day, is_single, RAISE)),
+    ];
+    let mut best = search(day, true, 1.0);
+    for (day, is_single, raise) in others.into_iter().flatten() {
+        if miss(&best) <= ALLOWED_MISS {
             break;
         }
+        let other = search(day, is_single, raise);
+        if miss(&other) <= ALLOWED_MISS || miss(&other) < miss(&best) - ALLOWED_MISS {
+            best = other;
+        }
     }
-    Ok(best.expect("it aims at least once"))
+    best
 }
 
-/// The mean of a witness's ends, held to the devices' exact limits.
-fn lawful(day: &Day, figures: &Period, powers: &[[f64; 2]], witness: &Witness) -> Vec<Complex> {
-    let output = |(index, device): (usize, &grid::Flexible)| {
-        let mean = |part: usize| {
-            witness
-                .ends
-                .iter()
-                .map(|end| f64::from(end.outputs[index][part]))
-                .sum::<f64>()
-                / witness.ends.len() as f64
+struct Search<'a> {
+    day: &'a Day,
+    judge: &'a Judge<'a>,
+    model: Model,
+    /// Whether one dispatch must serve the whole band.
+    is_single: bool,
+}
+
+impl Search<'_> {
+    /// Searches again while the stores give what curtailed plants could give instead.
+    fn thrifty(&self, target: Complex) -> Result<Safe, Error> {
+        let (day, figures) = (self.day, &self.day.period(0));
+        let powers = store_powers(day);
+        let first = self.search(&powers, target)?;
+        let outputs = &first.outputs.middle;
+        let over_plan = |device: usize| outputs[device].re - figures.plan[device].re;
+        let plants = (0..day.devices.len()).filter(|&it| day.devices[it].kind.is_weather());
+        let curtailed: f64 = plants.map(|plant| -over_plan(plant)).sum();
+        let spent: f64 = day
+            .stores
+            .iter()
+            .map(|it| over_plan(it.device).max(0.0))
+            .sum();
+        let is_exact = |safe: &Safe| (safe.exchange - target).norm() <= ALLOWED_MISS;
+        if !is_exact(&first) || curtailed.min(spent) * day.network.base_mva < ALLOWED_MISS {
+            return Ok(first);
+        }
+        for swapped in SWAPS {
+            let spared = (swapped * curtailed / spent).min(1.0);
+            let lowered = |(store, &[low, _]): (&grid::Store, &[f64; 2])| {
+                let most = outputs[store.device].re - spared * over_plan(store.device).max(0.0);
+                [low, most.max(low)]
+            };
+            let powers: Vec<_> = day.stores.iter().zip(&powers).map(lowered).collect();
+            match self.search(&powers, target) {
+                Ok(safe) if is_exact(&safe) => return Ok(safe),
+                _ => {}
+            }
+        }
+        Ok(first)
+    }
+
+    /// Traces the dispatch nearest to the target, and those nearest to some points around it. While no
+    /// blend of them makes the target, it aims further by what they miss.
+    fn search(&self, powers: &[[f64; 2]], target: Complex) -> Result<Safe, Error> {
+        let (day, figures) = (self.day, &self.day.period(0));
+        let planned: Vec<f64> = day.stores.iter().map(|store| store.plan[0]).collect();
+        let spans = day
+            .devices
+            .iter()
+            .zip(figures.p_min.iter().zip(&figures.p_max));
+        let range: f64 = spans
+            .map(|(device, (low, high))| (high - low).max(device.q_max - device.q_min))
+            .sum();
+        let task = |aim: Complex, helper: usize| {
+            let turn = Complex::cis(std::f64::consts::TAU * helper as f64 / HELPERS as f64);
+            let reach = if helper == 0 {
+                0.0
+            } else {
+                HELPER_REACH * range
+            };
+            let aim = aim / day.network.base_mva + turn * reach;
+            Task {
+                store_power: powers,
+                store_pull: Some(Pull {
+                    outputs: &planned,
+                    weight: 1e-3,
+                }),
+                one_dispatch: self.is_single,
+                ..Task::new(0, Goal::Nearest([aim.re, aim.im]))
+            }
         };
-        let [low, high] = device
-            .store
-            .map_or_else(|| power_range(day, figures, index), |store| powers[store]);
-        let p = mean(0).max(low).min(high);
-        let most_q = (device.s_max.powi(2) - p * p).max(0.0).sqrt();
-        Complex::new(
-            p,
-            mean(1)
-                .clamp(-most_q, most_q)
-                .clamp(device.q_min, device.q_max),
-        )
+        let (mut tracer, mut ring) = (Tracer::new(&self.model), Ring::default());
+        let (mut aim, mut found, mut best) = (target, Vec::new(), None);
+        for _ in 0..MOST_AIMS {
+            let tasks: Vec<Task> = (0..=HELPERS).map(|helper| task(aim, helper)).collect();
+            let safe = |witness| try_out(self.judge, lawful(day, figures, powers, &witness));
+            found.extend(tracer.trace(&mut ring, &tasks).into_iter().filter_map(safe));
+            let Some(first) = best.or_else(|| found.first().cloned()) else {
+                let limit = tracer.tightest(0).unwrap_or(Limit::LowVoltage(0));
+                return Err(Error::infeasible(day, &[0], limit));
+            };
+            let trimmed = trim(self.judge, target, first, &found);
+            let miss = target - trimmed.exchange;
+            (aim, best) = (aim + miss, Some(trimmed));
+            if miss.norm() <= ALLOWED_MISS {
+                break;
+            }
+        }
+        Ok(best.expect("it aims at least once"))
+    }
+}
+
+/// A witness's dispatch, held to the devices' exact limits.
+fn lawful(day: &Day, figures: &grid::Period, powers: &[[f64; 2]], witness: &Witness) -> Dispatch {
+    let at_end = |end: &tracer::End| {
+        let output = |(index, device): (usize, &grid::Flexible)| {
+            let [p, q] = end.outputs[index].map(f64::from);
+            let [low, high] = device
+                .store
+                .map_or_else(|| power_range(day, figures, index), |store| powers[store]);
+            let p = p.max(low).min(high);
+            let most_q = (device.s_max.powi(2) - p * p).max(0.0).sqrt();
+            Complex::new(
+                p,
+                q.clamp(-most_q, most_q).clamp(device.q_min, device.q_max),
+            )
+        };
+        Vec::from_iter(day.devices.iter().enumerate().map(output))
     };
-    day.devices.iter().enumerate().map(output).collect()
+    match &witness.ends[..] {
+        [low, high] => {
+            let ends = [low, high].map(at_end);
+            Dispatch {
+                middle: blend(&ends[0], &ends[1], 0.5),
+                ends: Some(ends),
+            }
+        }
+        ends => at_end(&ends[0]).into(),
+    }
+}
+
+fn blend(own: &[Complex], other: &[Complex], share: f64) -> Vec<Complex> {
+    let pairs = own.iter().zip(other);
+    pairs
+        .map(|(own, other)| own + (other - own) * share)
+        .collect()
 }
 
 /// Blends into `best` whichever candidate brings it nearest to the target, again and again.
-fn trim(day: &Day, figures: &Period, target: Complex, mut best: Safe, candidates: &[Safe]) -> Safe {
+fn trim(judge: &Judge, target: Complex, mut best: Safe, candidates: &[Safe]) -> Safe {
     for _ in 0..HELPERS {
         let toward = |other: &Safe| {
             let share = nearest_along(best.exchange, other.exchange, target);
@@ -181,13 +279,13 @@ fn trim(day: &Day, figures: &Period, target: Complex, mut best: Safe, candidates
             .iter()
             .min_by(|a, b| toward(a).1.total_cmp(&toward(b).1))
             .expect("there is one");
-        let (share, _) = toward(other);
-        let blend = best
-            .outputs
-            .iter()
-            .zip(&other.outputs)
-            .map(|(own, other)| own + (other - own) * share);
-        match try_out(day, figures, blend.collect()) {
+        let ((share, _), own, other) = (toward(other), &best.outputs, &other.outputs);
+        let at_end = |end| blend(own.at_end(end), other.at_end(end), share);
+        let blended = Dispatch {
+            middle: blend(&own.middle, &other.middle, share),
+            ends: own.ends.as_ref().map(|_| [0, 1].map(at_end)),
+        };
+        match try_out(judge, blended) {
             Some(next) if (next.exchange - target).norm() < (best.exchange - target).norm() => {
                 best = next
             }
@@ -197,9 +295,7 @@ fn trim(day: &Day, figures: &Period, target: Complex, mut best: Safe, candidates
     best
 }
 
-fn try_out(day: &Day, figures: &Period, outputs: Vec<Complex>) -> Option<Safe> {
-    let (exchange, voltages) = flow(day, figures, &outputs, day.middle_voltage())?;
-    let is_allowed = day.exchange.worst(exchange).0 <= ALLOWED_MISS;
-    (is_allowed && day.network.worst_limit(&voltages).amount <= 0.0)
-        .then_some(Safe { outputs, exchange })
+fn try_out(judge: &Judge, outputs: Dispatch) -> Option<Safe> {
+    let exchange = judge.keeps(&outputs).ok()?;
+    Some(Safe { outputs, exchange })
 }

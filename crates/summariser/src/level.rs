@@ -75,8 +75,7 @@ pub fn resume(day: &Day, fleet: &Fleet, outputs: &mut [Vec<f64>], fixed: &[bool]
                 let mut least = store.energy_min[period];
                 if device.kind == Kind::Battery {
                     let later = (day.periods - 1 - period) as f64;
-                    least = least
-                        .max(store.energy_min[day.periods - 1] - END_PACE * member.power * later);
+                    least = least.max(end_charge(store) - END_PACE * member.power * later);
                 }
                 // Until it is clear of its limit, it leaves its class no `energy_use`.
                 let headroom = match surplus < 0.0 {
@@ -102,6 +101,17 @@ pub fn resume(day: &Day, fleet: &Fleet, outputs: &mut [Vec<f64>], fixed: &[bool]
             surplus -= (drain - resting).clamp(surplus.min(0.0), surplus.max(0.0));
             energy -= drain;
         }
+    }
+}
+
+/// What a battery aims to hold after the last period. If it ended just on its end charge, the slightest
+/// lower reading would call for a new proof.
+fn end_charge(store: &grid::Store) -> f64 {
+    let last = store.energy_min.len() - 1;
+    let (least, most) = (store.energy_min[last], store.energy_max[last]);
+    match least > store.energy_min[0] {
+        true => least + LEVEL * most,
+        false => least,
     }
 }
 

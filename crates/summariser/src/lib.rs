@@ -42,7 +42,7 @@ use summary::Quality;
 
 pub use error::Error;
 pub use full::Pending;
-pub use hold::{Held, hold};
+pub use hold::{Held, hold, hold_on_forecast, hold_singly, least_overload};
 pub use progress::Progress;
 pub use reuse::WarmStart;
 pub use run::Run;

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A passed schedule's outputs must keep the limits at every interface voltage in the band. A running area gives one set of outputs, and takes no voltage.
+"""A passed schedule's outputs must keep the limits at every interface voltage in the band. Where the area gives others for its ends, those count.
 
 A wind park's plan passes its bus's voltage limit, so the schedule lies on the set's edge. Then the area is held, on fallback.
 The control replays at the middle of the band.
@@ -28,15 +28,12 @@ def test(folder, is_control):
             if basis == "fallback":
                 x.admin("hold", "a", "--note", "maintenance")
             schedule = x.gate()
-            if schedule["schedule_id"]:
-                outputs = np.array(
-                    [
-                        [
-                            complex(*schedule["outputs"][0][schedule["devices"].index(it["id"])])
-                            for it in model.dev
-                        ]
-                    ]
-                )
+            if schedule["outputs"]:
+                given = schedule["outputs"][0]
+                if not is_control and "ends" in schedule:
+                    given = schedule["ends"][1]
+                places = [schedule["devices"].index(it["id"]) for it in model.dev]
+                outputs = np.array([[complex(*given[place]) for place in places]])
                 found[basis] = abs(
                     model.flow(model.fixed[t : t + 1] + outputs @ model.C, v)[0][0, 2]
                 )

@@ -38,6 +38,11 @@ pub struct Setting {
 const LIVE_WITHIN: SignedDuration = SignedDuration::from_hours(24);
 
 impl Setting {
+    /// Whether a period that is dealt with at `time` is a live one.
+    pub(crate) fn is_near(start: Timestamp, time: Timestamp) -> bool {
+        start.duration_since(time).abs() < LIVE_WITHIN
+    }
+
     /// For the present cycle.
     pub fn of(view: &AreaView) -> Self {
         let ties = view.ties.iter();
@@ -50,7 +55,7 @@ impl Setting {
             ties: view.ties.clone(),
             dispute: disputed.map(|(id, tie)| tie.dispute(id)),
             gate: (view.last_ended.as_ref()).and_then(|it| next_gate(&it.cycle, view.cycle.start)),
-            is_live: view.cycle.start.duration_since(view.cycle.opened_at).abs() < LIVE_WITHIN,
+            is_live: Self::is_near(view.cycle.start, view.cycle.opened_at),
             switches: (view.ties.iter())
                 .filter(|(_, tie)| tie.switched_at > Timestamp::UNIX_EPOCH)
                 .map(|(id, tie)| (id.clone(), tie.switched_at))

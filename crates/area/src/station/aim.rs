@@ -1,216 +1,185 @@
-//! From a schedule that passed, and the newest input, to what the devices can be told.
+//! From a schedule, and the newest input, to what the devices can be told.
 
-use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::sync::Arc;
 
-use certificate::{Evidence, Failure};
-use grid::{Area, Complex, Day};
+use certificate::{ALLOWED_MISS, Carried, Dispatch, Failure};
+use grid::{Complex, Day};
 
+use super::first::{self, First, Grade};
 use super::followed::Energies;
 use super::orders::{Orders, Schedule};
 use super::outputs::Output;
 use super::study::Case;
-use super::{Station, verify};
 use crate::Alarm;
-use crate::agent::Setting;
-use crate::turns::Urgency;
-
-/// How long outputs that new input may have made wrong can stand, while better ones are sought.
-pub const PATIENCE: Duration = Duration::from_secs(3);
 
 /// What the devices are told, for one state of the input.
+#[derive(Clone)]
 pub struct Aim {
-    /// `None` while there are no setpoints, or the input can't be trusted.
-    case: Option<Case>,
-    pub output: Output,
-    /// How far each store moves in the first period.
+    /// `None` while there are no setpoints, or no answer for the input.
+    pub case: Option<Case>,
+    pub first: Option<First>,
+    pub output: Arc<Output>,
+    /// How far each store moves in a whole period of the first outputs.
     pub gains: Energies,
     /// The first period that can't be carried.
     pub shortfall: Option<Alarm>,
+    /// Whether it only stands in until there is an answer.
+    pub is_stopgap: bool,
+}
+
+/// What a search found: the first period's outputs, any later ones, and why they end.
+#[derive(Default)]
+pub struct Found {
+    pub first: Option<First>,
+    pub later: Vec<Vec<Complex>>,
+    pub failure: Option<Failure>,
 }
 
 impl Aim {
     pub fn hold(orders: &Orders, shortfall: Option<Alarm>) -> Self {
         Self {
             case: None,
-            output: Output::hold(orders.cycle, orders.start),
+            first: None,
+            output: Output::hold(orders.cycle, orders.start).into(),
             gains: Energies::new(),
             shortfall,
+            is_stopgap: false,
         }
     }
 
-    /// `outputs` are per unit, for the periods before any `failure`.
-    pub fn new(
-        orders: &Orders,
-        case: Case,
-        outputs: Vec<Vec<Complex>>,
-        failure: Option<Failure>,
-    ) -> Self {
-        let day = &*case.day;
-        let shortfall = failure.map(|failure| Alarm::of(orders.cycle, day, &failure));
-        let mut aim = Self::hold(orders, shortfall);
-        if let (Some(Schedule { delivery, .. }), Some(first)) = (&orders.schedule, outputs.first())
-        {
-            aim.gains = day.stores_after(first);
-            for store in &day.stores {
-                let gain = aim.gains.entry(day.devices[store.device].id.clone());
-                gain.and_modify(|after| *after -= store.energy * day.network.base_mva);
-            }
-            let (name, setpoints) = ((orders.cycle, delivery.id()), &delivery.part.setpoints);
-            aim.output = Output::follow(name, (day, &case.idle), setpoints, outputs);
-        }
-        aim.case = Some(case);
-        aim
-    }
-}
-
-/// One cycle's orders, and how they are being carried out.
-pub struct Course {
-    pub orders: Arc<Orders>,
-    aim: Option<Arc<Aim>>,
-    /// The newest model whose forecast has their first period.
-    model: Option<Arc<Area>>,
-    /// The aim whose first period is in the outputs.
-    pub told: Option<Arc<Aim>>,
-    /// Whether its file has since been given something else, so that it must be written again.
-    pub is_moved: bool,
-}
-
-impl Course {
-    /// `aim` is what their verification found.
-    pub fn new(orders: Arc<Orders>, aim: Option<Aim>) -> Self {
-        let case = aim.as_ref().and_then(|aim| aim.case.as_ref());
+    pub fn stopgap(orders: &Orders, cause: &str) -> Self {
+        let had_passed = orders.schedule.as_ref().is_none_or(|it| it.has_passed);
+        let alarm = had_passed.then(|| orders.alarm(cause));
         Self {
-            orders,
-            model: case.map(|case| case.area.clone()),
-            aim: aim.map(Arc::new),
-            told: None,
-            is_moved: false,
+            is_stopgap: true,
+            ..Self::hold(orders, alarm)
         }
     }
-}
 
-impl Station {
-    /// Aims `course` at the newest input. It blocks, unless nothing has changed.
-    pub(super) fn aim(
-        &self,
-        course: &mut Course,
-        ties: &Setting,
-        if_slow: impl FnOnce() + Send,
-    ) -> Arc<Aim> {
-        let aim = self.aim_afresh(course, ties.clone(), if_slow);
-        course.aim.insert(aim).clone()
-    }
-
-    fn aim_afresh(
-        &self,
-        course: &mut Course,
-        ties: Setting,
-        if_slow: impl FnOnce() + Send,
-    ) -> Arc<Aim> {
-        let orders = &*course.orders;
-        let Some(Schedule { delivery, evidence }) = &orders.schedule else {
-            return (course.aim.clone()).unwrap_or_else(|| Aim::hold(orders, None).into());
-        };
-        let setpoints = &delivery.part.setpoints;
-        let setting = Setting {
-            start: orders.start,
-            periods: setpoints.len(),
-            ..ties
-        };
-        let last = course.aim.as_ref();
-        let last = last.and_then(|aim| Some((aim, aim.case.as_ref()?)));
-        let like = last.map(|(_, case)| case);
-        let (case, is_newest) = match self.case_to_follow(&setting, &mut course.model, like) {
-            Ok(found) => found,
-            Err(cause) => {
-                let alarm = Alarm {
-                    cycle: orders.cycle,
-                    period: orders.start,
-                    limit: cause,
-                    shortfall_mw: 0.0,
-                };
-                return Aim::hold(orders, Some(alarm)).into();
+    pub fn new(orders: &Orders, case: Case, found: Found) -> Self {
+        let (
+            day,
+            Found {
+                first,
+                later,
+                failure,
+            },
+        ) = (&*case.day, found);
+        let mut aim = Self::hold(orders, failure.map(|it| Alarm::of(orders.cycle, day, &it)));
+        if let (Some(Schedule { delivery, .. }), Some(first)) = (&orders.schedule, &first) {
+            aim.gains = gains(day, &first.dispatch.middle);
+            let mut output =
+                Output::giving(orders.cycle, (day, &case.idle), &first.dispatch, later);
+            if first.grade == Grade::Scheduled {
+                output.name(delivery);
             }
-        };
-        let most = if is_newest { setpoints.len() } else { 1 };
-        if let Some((aim, last)) = last
-            && (last.digest, &last.idle) == (case.digest, &case.idle)
-            && aim.output.setpoints.len() <= most
-        {
-            return aim.clone();
+            aim.output = output.into();
         }
-        let (mut outputs, failure) = with_deadline(PATIENCE, if_slow, || {
-            let _turn = self.await_turn(Urgency::Verification);
-            carry(&case.day, evidence.as_ref(), setpoints)
-        });
-        outputs.truncate(most);
-        Aim::new(orders, case, outputs, failure).into()
+        Self {
+            case: Some(case),
+            first,
+            ..aim
+        }
     }
 
-    /// A newer forecast may have dropped the running period. The last that had it then stands in,
-    /// and the second value is false.
-    fn case_to_follow(
-        &self,
-        setting: &Setting,
-        model: &mut Option<Arc<Area>>,
-        like: Option<&Case>,
-    ) -> Result<(Case, bool), String> {
-        let snapshot = self.inbox.snapshot();
-        let mut area = self.trusted(&snapshot, setting)?.area.clone();
-        let earlier = model.as_ref().filter(|earlier| {
-            area.forecast.start > setting.start && Arc::ptr_eq(&earlier.devices, &area.devices)
-        });
-        let is_newest = earlier.is_none();
-        match earlier {
-            Some(earlier) => area = earlier.clone(),
-            None => *model = Some(area.clone()),
-        }
-        let setting = verify::within_forecast(setting, &area);
-        Ok((self.case_of(area, &snapshot, &setting, like)?, is_newest))
+    pub fn answers(&self, case: &Case) -> bool {
+        self.case.as_ref().is_some_and(|own| own.is_same(case))
+    }
+
+    /// Its first outputs, if they are for the devices of `case`.
+    pub fn first_for(&self, case: &Case) -> Option<&First> {
+        let (own, other) = (self.case.as_ref()?, case);
+        let ids = |case: &Case| Vec::from_iter(case.day.devices.iter().map(|it| it.id.clone()));
+        (self.first.as_ref()).filter(|_| ids(own) == ids(other) && own.idle == other.idle)
     }
 }
 
-/// The outputs for as many periods as can be carried, and why the next can't.
-fn carry(
-    day: &Day,
-    evidence: Option<&Evidence>,
-    setpoints: &[Vec<f64>],
-) -> (Vec<Vec<Complex>>, Option<Failure>) {
-    let (mut outputs, mut failure) = match evidence {
-        Some(evidence) => certificate::verify_while(day, evidence, setpoints),
-        None => (Vec::new(), None),
+/// How far `outputs` move each store in the first period.
+pub fn gains(day: &Day, outputs: &[Complex]) -> Energies {
+    let mut gains = day.stores_after(outputs);
+    for store in &day.stores {
+        let gain = gains.entry(day.devices[store.device].id.clone());
+        // To the milliwatt-hour, so that the same outputs gain the same from any charge.
+        let start = store.energy * day.network.base_mva;
+        gain.and_modify(|after| *after = ((*after - start) * 1e9).round() / 1e9);
+    }
+    gains
+}
+
+/// The first period of what a proof carried, apart from the others.
+pub fn split(
+    Carried {
+        mut outputs,
+        ends,
+        failure,
+    }: Carried,
+) -> (Option<Dispatch>, Found) {
+    let first = (!outputs.is_empty()).then(|| Dispatch {
+        middle: outputs.remove(0),
+        ends,
+    });
+    (
+        first,
+        Found {
+            first: None,
+            later: outputs,
+            failure,
+        },
+    )
+}
+
+/// Carries a schedule for as many periods as it can. Outputs that `stand` stay if none are better.
+pub fn carry(day: &Day, schedule: &Schedule, stand: Option<&First>) -> Found {
+    let setpoints = &schedule.delivery.part.setpoints;
+    let exchange = [setpoints[0][0], setpoints[0][1]];
+    let carried =
+        (schedule.evidence.as_ref()).map(|it| certificate::verify_while(day, it, setpoints));
+    let (blend, mut found) = split(carried.unwrap_or_default());
+    let cause = match blend.clone().map(|it| First::of_blend(day, it, exchange)) {
+        Some(Ok(first)) => {
+            return Found {
+                first: Some(first),
+                ..found
+            };
+        }
+        Some(Err(cause)) => Some(cause),
+        None => found.failure.take(),
     };
     // The proof's own dispatches are not the only way to make an exchange.
-    if outputs.is_empty() {
-        match verify::hold(day, [setpoints[0][0], setpoints[0][1]]) {
-            Ok(first) => outputs.push(first),
-            Err((cause, _)) => failure = failure.filter(|it| it.shortfall_mw > 0.0).or(Some(cause)),
+    let (has_blend, again) = (
+        blend.is_some(),
+        stand.and_then(|it| it.again(day, exchange)),
+    );
+    let (first, failure) = match again.map_or_else(|| First::hold(day, exchange, blend), Ok) {
+        Ok(first) => (Some(first), cause.map(|it| Failure { period: 1, ..it })),
+        Err(first::Unheld { failure, safest }) => {
+            let mut failure = cause.filter(|it| it.shortfall_mw > 0.0).unwrap_or(*failure);
+            failure.period = 0;
+            // Outputs that only lack room for error are better replaced than withdrawn.
+            let is_in_reach =
+                || has_blend || first::on_forecast(day, exchange).is_some_and(|it| it.exact);
+            let safest = safest.filter(|_| !schedule.has_passed || is_in_reach());
+            let safest = safest.map(|new| {
+                let is_as_good = |old: &&First| {
+                    old.grade == new.grade
+                        && old.miss(exchange) <= new.miss(exchange) + ALLOWED_MISS
+                        && old.suits(day)
+                };
+                failure.limit += ". The safest outputs stand in their place";
+                stand.filter(is_as_good).cloned().unwrap_or(new)
+            });
+            (safest, Some(failure))
         }
-        if let Some(failure) = &mut failure {
-            failure.period = outputs.len();
-        }
+    };
+    match schedule.has_passed {
+        true => Found {
+            first,
+            later: Vec::new(),
+            failure,
+        },
+        false => Found {
+            first: first.map(First::unscheduled),
+            ..Found::default()
+        },
     }
-    (outputs, failure)
-}
-
-/// Does `work`, and beside it calls `if_slow` if that takes longer than `limit`.
-fn with_deadline<T>(limit: Duration, if_slow: impl FnOnce() + Send, work: impl FnOnce() -> T) -> T {
-    std::thread::scope(|scope| {
-        let (_working, done) = mpsc::channel::<()>();
-        scope.spawn(move || {
-            if done.recv_timeout(limit) == Err(mpsc::RecvTimeoutError::Timeout) {
-                if_slow();
-            }
-        });
-        work()
-    })
-}
-
-#[test]
-fn only_slow_work_is_cut_in_on() {
-    with_deadline(Duration::from_hours(1), || panic!("it was quick"), || {});
-    let (sender, called) = mpsc::channel();
-    let if_slow = move || sender.send(()).unwrap();
-    with_deadline(Duration::ZERO, if_slow, || called.recv().unwrap());
 }

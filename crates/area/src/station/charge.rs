@@ -1,6 +1,6 @@
 //! What the stores hold. A battery whose charge is unknown stays idle, so that nothing rests on it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use grid::table::{Row, Table};
@@ -14,6 +14,11 @@ use super::inputs::CHARGE;
 pub const LONGEST_PROJECTION: SignedDuration = SignedDuration::from_hours(2);
 /// A gauge may pass either end of a store's range by this share of it. The store is then at that end.
 const GAUGE_ERROR: f64 = 0.02;
+
+/// Vehicles that come late take a charger past its range. This many times past it is another unit.
+const MOST_LEEWAYS: f64 = 50.0;
+/// How far a gauge's clock may be ahead of the machine's.
+const CLOCK_ERROR: SignedDuration = SignedDuration::from_mins(1);
 
 /// When a store was read and its state, or why that isn't known.
 type Reading = Result<(Timestamp, f64), String>;
@@ -34,6 +39,53 @@ pub struct Stores<'a> {
     pub states: Vec<(&'a String, f64)>,
     /// Each battery whose charge is unknown, with the cause.
     pub unknown: BTreeMap<&'a String, String>,
+    /// Each charger whose row is passed over, with the cause.
+    pub unread: Vec<(&'a String, String)>,
+}
+
+/// What the clock has shown about the readings.
+#[derive(Default)]
+pub struct Gauges {
+    /// The file that was seen last, and when that first was.
+    seen: Option<(Arc<[u8]>, Timestamp)>,
+    /// The latest that the clock allows its rows to be.
+    latest: Timestamp,
+    /// Each store's latest reading that was not in the future.
+    newest: HashMap<String, (Timestamp, f64)>,
+}
+
+impl Gauges {
+    pub fn note(&mut self, file: &inbox::File, now: Timestamp) {
+        let is_seen =
+            |(bytes, _): &(Arc<[u8]>, _)| Arc::ptr_eq(bytes, &file.bytes) || *bytes == file.bytes;
+        if !self.seen.as_ref().is_some_and(is_seen) {
+            self.seen = Some((file.bytes.clone(), now));
+            let arrived = now.checked_sub(file.delivered.elapsed().unwrap_or_default());
+            self.latest = arrived.unwrap_or(now) + CLOCK_ERROR;
+        }
+    }
+
+    /// A date that was in the future stays wrong when its time comes. A sender's late retry gives way
+    /// to the reading that overtook it.
+    fn judge(&mut self, id: &str, (time, mwh): (Timestamp, f64)) -> Reading {
+        let Some((_, seen_at)) = self.seen.as_ref().filter(|_| time <= self.latest) else {
+            return Err(in_future(time));
+        };
+        let reading = (time.min(*seen_at), mwh);
+        let newest = self.newest.entry(id.into()).or_insert(reading);
+        // One from after this file came was dated by a clock that has since been set back.
+        if !(reading.0 < newest.0 && newest.0 <= *seen_at) {
+            *newest = reading;
+        }
+        Ok(*newest)
+    }
+}
+
+/// What only a live period has.
+pub struct Live<'a> {
+    pub gauges: &'a mut Gauges,
+    /// When each store behind a tie last changed its feeder. The neighbour's orders are unknown.
+    pub switched: HashMap<String, Timestamp>,
 }
 
 impl Charges {
@@ -82,6 +134,14 @@ impl Charges {
         let state = mwh.clamp(least, most);
         let excess = (mwh - state).abs();
         if excess > GAUGE_ERROR * (most - least) {
+            if store.kind == Kind::Charger && excess <= MOST_LEEWAYS * (most - least) {
+                let remark = row.bad_cell(
+                    "mwh",
+                    format!("so {} is taken no further that way", store.id),
+                );
+                self.remarks.push(remark.to_string());
+                return Ok(mwh);
+            }
             let cause = format!("which is outside its range of {least} to {most}");
             return Err(row.bad_cell("mwh", cause));
         }
@@ -92,36 +152,80 @@ impl Charges {
         Ok(state)
     }
 
-    /// A charger with no reading is as far from its plan as this area has told it to go.
-    pub fn at(&self, followed: &Followed, start: Timestamp, is_too_old: bool) -> Stores<'_> {
-        let (mut stores, mut projection) = (Stores::default(), followed.towards(start));
+    /// A charger that is never read is as far from its plan as this area has told it to go. Where that
+    /// is unknown, or its readings have gone bad, it is taken to be as far behind as it may.
+    pub fn at(
+        &self,
+        followed: &Followed,
+        start: Timestamp,
+        is_too_old: bool,
+        mut live: Option<Live>,
+    ) -> Stores<'_> {
+        let mut stores = Stores::default();
         for (place, reading) in &self.stores {
-            let store = &self.devices[*place];
-            let (read_at, mwh) = match usable(reading.as_ref().filter(|_| !is_too_old), start) {
-                Ok(reading) => reading,
-                Err(_) if store.kind == Kind::Charger => (Timestamp::MIN, store.energy),
-                Err(cause) => {
+            let (store, missing) = (&self.devices[*place], || {
+                Err(format!("{CHARGE} has no recent reading for it"))
+            });
+            let has_row = reading.is_some();
+            let reading = reading
+                .clone()
+                .filter(|_| !is_too_old)
+                .unwrap_or_else(missing);
+            let lost = followed.known_since.filter(|_| live.is_some());
+            let switched = live
+                .as_ref()
+                .and_then(|it| it.switched.get(&store.id).copied());
+            let reading = reading.and_then(|reading| match &mut live {
+                Some(live) => live.gauges.judge(&store.id, reading),
+                // A day is verified again until the next has begun, so a reading may be from its second period.
+                None if reading.0.duration_since(start) > 2 * PERIOD => Err(in_future(reading.0)),
+                None => Ok(reading),
+            });
+            let usable = |reading| usable(reading, start, lost, switched);
+            let (read_at, mwh) = match reading.and_then(usable) {
+                Ok((time, mwh)) => (Some(time), mwh),
+                Err(cause) if store.kind != Kind::Charger => {
                     stores.unknown.insert(&store.id, cause);
                     continue;
                 }
+                Err(cause) => {
+                    stores.unread.extend(has_row.then_some((&store.id, cause)));
+                    let last = live.as_ref().and_then(|it| it.gauges.newest.get(&store.id));
+                    match last.map(|&it| usable(it)) {
+                        Some(Ok((time, mwh))) => (Some(time), mwh),
+                        _ if has_row || last.is_some() => (Some(start), store.energy_min),
+                        _ if switched > lost => (switched, store.energy_min),
+                        _ if lost.is_some() => (None, store.energy_min),
+                        _ => (None, store.energy),
+                    }
+                }
             };
-            let state = mwh + projection.gain(&store.id, read_at);
+            let state = mwh + followed.gain(&store.id, read_at, start);
             stores.states.push((&store.id, state));
         }
         stores
     }
 }
 
-/// A day is verified again until the next has begun, so a reading may be from its second period.
-fn usable(reading: Option<&Reading>, start: Timestamp) -> Reading {
-    let missing = || Err(format!("{CHARGE} has no recent reading for it"));
-    match reading.cloned().unwrap_or_else(missing)? {
-        (time, _) if start.duration_since(time) > LONGEST_PROJECTION => Err(format!(
-            "it was read at {time}, over 2 hours before the first period"
-        )),
-        (time, _) if time.duration_since(start) > 2 * PERIOD => {
-            Err(format!("its reading is dated {time}, in the future"))
-        }
-        reading => Ok(reading),
-    }
+fn in_future(time: Timestamp) -> String {
+    format!("its reading is dated {time}, in the future")
+}
+
+/// A reading can be carried forward only along outputs that are known.
+fn usable(
+    (time, mwh): (Timestamp, f64),
+    start: Timestamp,
+    lost: Option<Timestamp>,
+    switched: Option<Timestamp>,
+) -> Reading {
+    let cause = if start.duration_since(time) > LONGEST_PROJECTION {
+        "over 2 hours before the first period"
+    } else if Some(time) < lost {
+        "and the record of what it was told since is lost"
+    } else if Some(time) < switched {
+        "before its tie switched"
+    } else {
+        return Ok((time, mwh));
+    };
+    Err(format!("it was read at {time}, {cause}"))
 }

@@ -3,10 +3,14 @@
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::Ordering::SeqCst;
 
-use super::{Station, outputs};
-use crate::{Alarm, Config, Status};
+use super::desk::Desk;
+use super::guard::Job;
+use super::orders::Orders;
+use super::{Station, lock, outputs};
+use crate::{Config, Status};
+
+const STOPPED: &str = "the area has stopped";
 
 /// A process's share of a folder of outputs. A twin that was started by mistake, or the one that
 /// has taken over, may have another.
@@ -32,36 +36,32 @@ pub fn outputs_folder(config: &Config) -> PathBuf {
 impl Station {
     /// Withdraws the outputs for good, with an alarm. The process must then end. It blocks.
     pub fn stop(&self, cause: &str) {
-        self.is_stopped.store(true, SeqCst);
+        let mut steering = lock(&self.steering);
+        steering.is_stopped = true;
+        let desk = &mut steering.desk;
+        *desk = Desk::default();
         if self.share.is_last() {
-            let status = self.status.borrow().clone();
-            withdraw(&self.config, status, cause);
-            self.instructed.send_replace(());
+            self.withdraw(desk, &format!("{STOPPED}: {cause}"));
+            self.status.borrow().write(&self.config.state).ok();
+            self.attempt(Job::Book);
         }
     }
 }
 
-/// As [`Station::stop`], for an area that has no station.
+/// As [`Station::stop`], for an area that has no station. Nothing is booked, so the next start finds
+/// that the files are not as its record says.
 pub fn stop_early(config: &Config, cause: &str) {
-    if Share::take(&outputs_folder(config)).is_ok_and(|it| it.is_last()) {
-        withdraw(config, Status::fresh(), cause);
-    }
-}
-
-fn withdraw(config: &Config, mut status: Status, cause: &str) {
     let folder = outputs_folder(config);
-    let Some(hold) = outputs::withdrawal(&folder) else {
+    let is_alone = Share::take(&folder).is_ok_and(|it| it.is_last());
+    let Some(hold) = outputs::withdrawal(&folder).filter(|_| is_alone) else {
         return;
     };
     // A file that can't be replaced is removed, which says the same.
-    outputs::remove_running(&folder).ok();
+    outputs::write_running(&folder, &[]).ok();
     hold.write_now(&folder).ok();
-    hold.write_day(&folder).ok();
-    status.alarm = Some(Alarm {
-        cycle: hold.cycle,
-        period: hold.start,
-        limit: format!("the area has stopped: {cause}"),
-        shortfall_mw: 0.0,
-    });
+    outputs::finish_day(&folder, hold.draft_day(&folder, "draft")).ok();
+    let alarm = Orders::hold(hold.cycle, hold.start, false).alarm(format!("{STOPPED}: {cause}"));
+    let mut status = Status::fresh();
+    status.alarm = Some(alarm);
     status.write(&config.state).ok();
 }

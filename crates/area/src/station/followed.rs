@@ -1,99 +1,222 @@
-//! What the stores were told to do in recent periods, to project their charge forwards.
+//! What the stores were told to do, and from when until when, to project their charge forwards.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Iter;
-use std::iter::Peekable;
+use std::io;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
 
 use disk::{Disk, Format};
 use grid::PERIOD;
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
+use summary::Digest;
 
 use super::charge::LONGEST_PROJECTION;
+use crate::agent::Setting;
 
 const FILE: &str = "followed";
 const FORMAT: Format = Format {
     name: "followed periods",
-    version: 1,
+    version: 2,
 };
-
-const LONG_AGO: Timestamp = Timestamp::UNIX_EPOCH;
+/// It has one sum for each period, and under the epoch the sum of those long past.
+const FIRST_FORMAT: Format = Format {
+    version: 1,
+    ..FORMAT
+};
+/// A record whose file was made this long after it is a copy, and may be an old one.
+const COPIED_AFTER: Duration = Duration::from_secs(1);
+/// Past this many gains, the briefest stretches are joined, down to the least number of them.
+const MOST_GAINS: usize = 200_000;
+const LEAST_STRETCHES: usize = 256;
 
 /// By device id, in MWh.
 pub type Energies = BTreeMap<String, f64>;
+/// A hash of the rows that the output files have for each period, by its start.
+pub type Standing = BTreeMap<Timestamp, Digest>;
 
-/// For the start of each period, how much each store gains in it. In a period with no entry,
-/// batteries are taken to be idle and chargers on their plan. Periods that no reading can be
-/// from are added up under [`LONG_AGO`].
+/// A part of one period, through which the same outputs stood.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Stretch {
+    from: Timestamp,
+    until: Timestamp,
+    /// What a whole period of them would add to each store.
+    gains: Energies,
+}
+
+impl Stretch {
+    fn length(&self) -> SignedDuration {
+        self.until.duration_since(self.from)
+    }
+
+    /// How many periods of it have passed at `time`.
+    fn passed(&self, time: Timestamp) -> f64 {
+        let passed = time.clamp(self.from, self.until).duration_since(self.from);
+        passed.div_duration_f64(PERIOD)
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Followed(BTreeMap<Timestamp, Energies>);
+pub struct Followed {
+    /// In order. Between them, batteries are idle and chargers on their plan.
+    stretches: Vec<Stretch>,
+    /// The sum of those that no reading can be from.
+    long_ago: Energies,
+    /// What stood before this is unknown.
+    pub known_since: Option<Timestamp>,
+    /// When it was found not to match the output files.
+    doubted_at: Option<Timestamp>,
+    /// The last cycle that it has.
+    pub cycle: u64,
+    /// What it takes to be in the output files.
+    pub standing: Standing,
+}
 
 impl Followed {
-    pub fn load(disk: &dyn Disk) -> Self {
-        let loaded = FORMAT.load(disk, FILE).unwrap_or_else(|error| {
-            tracing::warn!(%error, "the record of followed periods is unusable");
-            None
-        });
-        let mut followed: Self = loaded.unwrap_or_default();
-        // A record with no such sum was kept while chargers with no reading counted as on plan.
-        // Its summaries rest on that, so their count starts now.
-        if !followed.0.contains_key(&LONG_AGO) {
-            let mut before = Energies::new();
-            followed
-                .0
-                .values()
-                .for_each(|gains| add(&mut before, gains, -1.0));
-            followed.0.insert(LONG_AGO, before);
+    /// `standing` is what the output files have now. Where the record says otherwise, one of them
+    /// has been lost or put back, and nothing is known of the time since.
+    pub fn load(disk: &dyn Disk, state: &Path, standing: Standing, now: Timestamp) -> Self {
+        let (saved_at, mut followed) = match FORMAT.load::<(SystemTime, Self)>(disk, FILE) {
+            Ok(None) => (SystemTime::now(), Self::default()),
+            Ok(Some(saved)) => saved,
+            Err(error) => match FIRST_FORMAT.load(disk, FILE) {
+                Ok(Some(periods)) => return Self::of_periods(periods, standing),
+                _ => {
+                    tracing::warn!(%error, "the record of followed periods is unusable");
+                    (SystemTime::now(), Self::default())
+                }
+            },
+        };
+        let made_at = state.join(FILE).metadata().and_then(|it| it.created());
+        let is_copy = made_at.is_ok_and(|it| it > saved_at + COPIED_AFTER);
+        let periods = standing.keys().chain(followed.standing.keys());
+        let mut begun = periods.filter(|start| **start < now);
+        if is_copy || begun.any(|start| standing.get(start) != followed.standing.get(start)) {
+            followed.doubted_at = Some(now);
         }
         followed
     }
 
-    pub fn save(&self, disk: &dyn Disk) -> std::io::Result<()> {
-        FORMAT.save(disk, FILE, self)
-    }
-
-    /// Sets a period's gains. `change` gives the share of it that passed under earlier gains, and those.
-    pub fn set(&mut self, start: Timestamp, gains: &Energies, change: Option<(f64, &Energies)>) {
-        let period = self.0.entry(start).or_default();
-        match change {
-            None => period.clone_from(gains),
-            Some((elapsed, before)) => {
-                add(period, before, elapsed - 1.0);
-                add(period, gains, 1.0 - elapsed);
-            }
-        }
-        let is_old =
-            |period: &Timestamp| start.duration_since(*period) > LONGEST_PROJECTION + PERIOD;
-        let old: Vec<_> = self.0.extract_if(.., |period, _| is_old(period)).collect();
-        for (_, gains) in old {
-            add(self.0.entry(LONG_AGO).or_default(), &gains, 1.0);
-        }
-    }
-
-    pub fn towards(&self, time: Timestamp) -> Projection<'_> {
-        let periods = self
-            .0
-            .iter()
-            .map(|(&start, gains)| (start, gains.iter().peekable()));
-        Projection(time, periods.collect())
-    }
-}
-
-/// Carries stores to one time. It must be asked about them in order of id.
-pub struct Projection<'a>(Timestamp, Vec<(Timestamp, Peekable<Iter<'a, String, f64>>)>);
-
-impl Projection<'_> {
-    /// What a store gains after it was read. A reading from later is wound back.
-    pub fn gain(&mut self, id: &String, read_at: Timestamp) -> f64 {
-        let gains = self.1.iter_mut().filter_map(|(start, gains)| {
-            let elapsed = |at: Timestamp| at.duration_since(*start).div_duration_f64(PERIOD);
-            let share = elapsed(self.0).clamp(0.0, 1.0) - elapsed(read_at).clamp(0.0, 1.0);
-            (share != 0.0).then(|| {
-                while gains.next_if(|(other, _)| *other < id).is_some() {}
-                Some(share * gains.next_if(|(other, _)| *other == id)?.1)
-            })?
+    fn of_periods(mut periods: BTreeMap<Timestamp, Energies>, standing: Standing) -> Self {
+        // A record with no sum was kept while chargers with no reading counted as on plan.
+        // Its summaries rest on that, so their count starts now.
+        let long_ago = periods.remove(&Timestamp::UNIX_EPOCH).unwrap_or_else(|| {
+            let mut before = Energies::new();
+            periods.values().for_each(|it| add(&mut before, it, -1.0));
+            before
         });
-        gains.sum()
+        let stretch = |(from, gains)| Stretch {
+            from,
+            until: from + PERIOD,
+            gains,
+        };
+        Self {
+            stretches: periods.into_iter().map(stretch).collect(),
+            long_ago,
+            known_since: None,
+            doubted_at: None,
+            // It doesn't say, so no later result counts against it.
+            cycle: u64::MAX,
+            standing,
+        }
+    }
+
+    pub fn save(&self, disk: &dyn Disk) -> io::Result<()> {
+        FORMAT.save(disk, FILE, &(SystemTime::now(), self))
+    }
+
+    /// Call once the registry has first answered. Results that it lacks show that it is old or lost.
+    /// A trial's plant is read after each period, so nothing there depends on that.
+    pub fn settle(&mut self, setting: &Setting, now: Timestamp) {
+        let (cycle, from) = setting.reported.unwrap_or_default();
+        let missed = cycle.saturating_sub(self.cycle);
+        let is_behind = missed > 1 || missed == 1 && from < now;
+        let lost_at = is_behind.then_some(now).or(self.doubted_at.take());
+        if let Some(time) = lost_at.filter(|_| setting.is_live) {
+            tracing::warn!("what the stores were told is lost, so they must be read again");
+            self.lose(time);
+        }
+    }
+
+    fn lose(&mut self, now: Timestamp) {
+        self.stretches.retain(|it| it.until > now);
+        self.stretches
+            .iter_mut()
+            .for_each(|it| it.from = it.from.max(now));
+        self.long_ago.clear();
+        self.known_since = Some(now);
+    }
+
+    /// What a whole period of the outputs that stand until that period's end would add to each store.
+    pub fn last_gains(&self, start: Timestamp) -> Option<&Energies> {
+        let last = self.stretches.iter().find(|it| it.until == start + PERIOD);
+        last.map(|it| &it.gains)
+    }
+
+    /// Books `gains` for what is left of a period at `now`. Returns whether that changes anything.
+    pub fn book(&mut self, start: Timestamp, now: Timestamp, gains: &Energies) -> bool {
+        let (from, until) = (start.max(now), start + PERIOD);
+        if from >= until || self.last_gains(start).unwrap_or(&Energies::new()) == gains {
+            return false;
+        }
+        self.stretches
+            .retain(|it| !(from..until).contains(&it.from));
+        let place = self.stretches.partition_point(|it| it.from < from);
+        if let Some(before) = self.stretches[..place].last_mut() {
+            before.until = before.until.min(from);
+        }
+        if !gains.is_empty() {
+            let gains = gains.clone();
+            self.stretches.insert(place, Stretch { from, until, gains });
+        }
+        if self.stretches.len() > LEAST_STRETCHES.max(MOST_GAINS / gains.len().max(1)) {
+            self.join_briefest(from);
+        }
+        true
+    }
+
+    /// The sum stays. Only a reading from within the two is then projected less exactly.
+    fn join_briefest(&mut self, past: Timestamp) {
+        let pair = |at: usize| (&self.stretches[at - 1], &self.stretches[at]);
+        let places = (1..self.stretches.len()).filter(|&at| pair(at).1.until < past);
+        let length = |&at: &usize| pair(at).1.until.duration_since(pair(at).0.from);
+        let Some(at) = places.min_by_key(length) else {
+            return;
+        };
+        let (mut gains, whole) = (Energies::new(), length(&at));
+        for part in [pair(at).0, pair(at).1] {
+            add(
+                &mut gains,
+                &part.gains,
+                part.length().div_duration_f64(whole),
+            );
+        }
+        let until = self.stretches.remove(at).until;
+        (self.stretches[at - 1].until, self.stretches[at - 1].gains) = (until, gains);
+    }
+
+    /// Sums up what no period from `start` on can have a reading from.
+    pub fn forget_before(&mut self, start: Timestamp) {
+        let is_old = |it: &mut Stretch| start.duration_since(it.until) > LONGEST_PROJECTION;
+        for old in self.stretches.extract_if(.., is_old) {
+            add(&mut self.long_ago, &old.gains, old.passed(old.until));
+        }
+    }
+
+    /// What to add to a store's reading, for its state at `start`. `None` is a reading from before
+    /// the whole record.
+    ///
+    /// If outputs changed within that period, it is the state from which the last of them would
+    /// have led, in a whole period, to where the store will end.
+    pub fn gain(&self, id: &str, read_at: Option<Timestamp>, start: Timestamp) -> f64 {
+        let end = start + PERIOD;
+        let gains = self.stretches.iter().filter_map(|it| {
+            let share =
+                it.passed(end) - it.passed(read_at.unwrap_or(it.from)) - f64::from(it.until == end);
+            (share != 0.0).then(|| Some(share * it.gains.get(id)?))?
+        });
+        let long_ago = self.long_ago.get(id).filter(|_| read_at.is_none());
+        gains.sum::<f64>() + long_ago.unwrap_or(&0.0)
     }
 }
 
@@ -118,10 +241,9 @@ mod tests {
     #[test]
     fn a_reading_moves_by_the_share_of_each_period_between() {
         let mut followed = Followed::default();
-        followed.set(at("10:00"), &gain(0.75), None);
-        followed.set(at("10:15"), &gain(-0.125), None);
-        let project =
-            |read_at, time| 1.0 + followed.towards(at(time)).gain(&"b".into(), at(read_at));
+        followed.book(at("10:00"), at("09:55"), &gain(0.75));
+        followed.book(at("10:15"), at("09:55"), &gain(-0.125));
+        let project = |read_at, time| 1.0 + followed.gain("b", Some(at(read_at)), at(time));
         assert_eq!(project("10:10", "10:30"), 1.125);
         assert_eq!(project("09:00", "11:00"), 1.625);
         assert_eq!(project("10:30", "10:30"), 1.0);
@@ -132,20 +254,29 @@ mod tests {
     fn nothing_that_was_followed_is_forgotten() {
         let mut followed = Followed::default();
         for period in 0..40 {
-            followed.set(at("00:00") + PERIOD * period, &gain(0.25), None);
+            let start = at("00:00") + PERIOD * period;
+            followed.book(start, start, &gain(0.25));
+            followed.forget_before(start);
         }
-        assert!(followed.0.len() < 12);
-        assert_eq!(
-            followed
-                .towards(at("10:00"))
-                .gain(&"b".into(), Timestamp::MIN),
-            10.0
-        );
-        // Withdrawn with a quarter of the last period left.
-        followed.set(at("09:45"), &Energies::new(), Some((0.75, &gain(0.25))));
-        assert_eq!(
-            followed.towards(at("10:00")).gain(&"b".into(), at("09:45")),
-            0.1875
-        );
+        assert!(followed.stretches.len() < 12);
+        assert_eq!(followed.gain("b", None, at("10:00")), 10.0);
+        followed.book(at("09:45"), at("09:45") + PERIOD * 3 / 4, &Energies::new());
+        assert_eq!(followed.gain("b", Some(at("09:45")), at("10:00")), 0.1875);
+    }
+
+    #[test]
+    fn many_changes_take_bounded_room_and_keep_their_sum() {
+        let (mut followed, start) = (Followed::default(), at("10:00"));
+        let mut gains = Energies::from_iter((0..1000).map(|id| (id.to_string(), 0.0)));
+        for second in 0..900 {
+            gains.insert("b".into(), f64::from(second % 2));
+            followed.book(
+                start,
+                start + SignedDuration::from_secs(second.into()),
+                &gains,
+            );
+        }
+        assert!(followed.stretches.len() <= LEAST_STRETCHES);
+        assert!((followed.gain("b", Some(start), at("10:15")) - 0.5).abs() < 1e-9);
     }
 }

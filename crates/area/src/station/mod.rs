@@ -3,15 +3,23 @@
 mod aim;
 mod arrival;
 mod charge;
+mod course;
+mod cover;
+mod desk;
 mod effort;
 mod exit;
+mod first;
 mod followed;
+mod guard;
 mod inputs;
 mod meter;
 mod orders;
 mod outputs;
 mod pace;
 mod pages;
+mod ration;
+mod recall;
+mod rest;
 mod rows;
 mod solver;
 mod steering;
@@ -24,7 +32,6 @@ mod verify;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
@@ -45,6 +52,8 @@ use solver::Solver;
 use study::Case;
 use verify::Passed;
 
+type Clock = Arc<dyn Fn() -> Timestamp + Send + Sync>;
+
 pub struct Station {
     pub inbox: Arc<Inbox<inputs::Reader>>,
     pub status: watch::Sender<Status>,
@@ -55,7 +64,7 @@ pub struct Station {
     state: RealDisk,
     outputs: PathBuf,
     share: exit::Share,
-    is_stopped: AtomicBool,
+    clock: Clock,
     opened: Instant,
     solver: Arc<Solver>,
     changes: watch::Sender<()>,
@@ -68,11 +77,17 @@ pub struct Station {
     /// Why each file that the inbox accepted is still not acted on.
     unused: Mutex<BTreeMap<&'static str, Option<String>>>,
     last_case: Mutex<Option<Case>>,
-    orders: Mutex<Option<Arc<Orders>>>,
+    /// Those of `steering`, for whoever can't wait for its lock.
+    orders: Mutex<Vec<Arc<Orders>>>,
     steering: Mutex<steering::Steering>,
-    /// Whether the day's files were emptied while an aim was being sought.
-    is_day_withdrawn: AtomicBool,
+    jobs: guard::Jobs,
+    /// The safest outputs for the schedule that failed last, until its result is acknowledged.
+    unheld: Mutex<Option<Passed>>,
+    /// What the local API gives while the day's files can't be written.
+    unwritten: Mutex<Option<String>>,
     followed: Mutex<Followed>,
+    gauges: Mutex<charge::Gauges>,
+    recalled: Mutex<recall::Recall>,
 }
 
 /// Every value behind these locks is replaced whole, so a panic can't leave one half changed.
@@ -82,8 +97,16 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 impl Station {
     pub fn open(area: &str, config: &Config) -> anyhow::Result<Arc<Self>> {
+        Self::with_clock(area, config, Arc::new(protocol::clock::now))
+    }
+
+    fn with_clock(area: &str, config: &Config, clock: Clock) -> anyhow::Result<Arc<Self>> {
         let reader = inputs::Reader::new(area, config);
-        Self::with(Inbox::open(&config.folder, &config.state, reader), config)
+        Self::with(
+            Inbox::open(&config.folder, &config.state, reader),
+            config,
+            clock,
+        )
     }
 
     /// One that only looks, beside the area's own process.
@@ -91,14 +114,21 @@ impl Station {
         let reader = inputs::Reader::new(area, config);
         reader.arrivals.note(setting);
         let inbox = Inbox::glance(&config.folder, Some(&config.state), reader);
-        Self::with(inbox, config)
+        Self::with(inbox, config, Arc::new(protocol::clock::now))
     }
 
-    fn with(inbox: Arc<Inbox<inputs::Reader>>, config: &Config) -> anyhow::Result<Arc<Self>> {
+    fn with(
+        inbox: Arc<Inbox<inputs::Reader>>,
+        config: &Config,
+        clock: Clock,
+    ) -> anyhow::Result<Arc<Self>> {
         let outputs = exit::outputs_folder(config);
         let state = RealDisk::open(&config.state)?;
         RealDisk::open(&outputs)?;
         let solver = Solver::new(config);
+        let orders = Orders::load(&state, &solver.pages, clock());
+        let newest = orders.last().map(|it| it.cycle);
+        let followed = Followed::load(&state, &config.state, outputs::standing(&outputs), clock());
         Ok(Arc::new(Self {
             area: inbox.reader().area.clone(),
             inbox,
@@ -106,10 +136,11 @@ impl Station {
             instructed: watch::Sender::new(()),
             config: config.clone(),
             share: exit::Share::take(&outputs)?,
-            is_stopped: false.into(),
+            clock,
             outputs,
             opened: Instant::now(),
-            orders: Mutex::new(Orders::load(&state, &solver.pages).map(Arc::new)),
+            steering: steering::Steering::of(&orders).into(),
+            orders: orders.into(),
             solver: solver.into(),
             changes: watch::Sender::new(()),
             stir: Notify::new(),
@@ -118,31 +149,51 @@ impl Station {
             meter: Mutex::default(),
             unused: Mutex::default(),
             last_case: Mutex::default(),
-            steering: Mutex::default(),
-            is_day_withdrawn: false.into(),
-            followed: Mutex::new(Followed::load(&state)),
+            jobs: guard::Jobs::after(newest),
+            unheld: Mutex::default(),
+            unwritten: Mutex::default(),
+            followed: followed.into(),
+            gauges: Mutex::default(),
+            recalled: recall::Recall::load(&state).into(),
             state,
         }))
     }
 
     /// The newest instruction, as JSON. It may be megabytes, so it is read only when asked for.
     pub async fn latest(self: &Arc<Self>) -> Option<String> {
-        self.blocking(|station| outputs::read(&station.outputs))
+        let unwritten = lock(&self.unwritten).clone();
+        self.blocking(|station| unwritten.or_else(|| outputs::read(&station.outputs)))
             .await
+    }
+
+    fn now(&self) -> Timestamp {
+        (self.clock)()
     }
 
     /// Keeps heavy work off the thread that talks to the registry.
     async fn blocking<T: Send + 'static>(
         self: &Arc<Self>,
-        work: impl FnOnce(&Self) -> T + Send + 'static,
+        work: impl FnOnce(&Arc<Self>) -> T + Send + 'static,
     ) -> T {
         let station = self.clone();
         let done = tokio::task::spawn_blocking(move || work(&station)).await;
         done.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
     }
 
+    /// A trial that is dated today looks live to the agent.
+    fn own(&self, setting: &Setting) -> Setting {
+        Setting {
+            is_live: setting.is_live && !self.config.trial,
+            ..setting.clone()
+        }
+    }
+
     fn note_ties(&self, setting: &Setting) {
-        let before = lock(&self.ties).replace(setting.clone());
+        let mut ties = lock(&self.ties);
+        let before = ties.replace(setting.clone());
+        if before.is_none() {
+            lock(&self.followed).settle(setting, self.now());
+        }
         if before.is_none_or(|before| before.ties_revision != setting.ties_revision) {
             self.stir.notify_one();
         }
@@ -169,8 +220,8 @@ impl Site for Arc<Station> {
     }
 
     async fn input(&self, setting: &Setting) -> Input<Case> {
-        self.note_ties(setting);
-        let setting = setting.clone();
+        let setting = self.own(setting);
+        self.note_ties(&setting);
         self.blocking(move |station| station.study(&setting)).await
     }
 
@@ -205,7 +256,8 @@ impl Site for Arc<Station> {
         delivery: &Delivery,
         private: Option<Vec<u8>>,
     ) -> Result<Passed, Rejection> {
-        let (setting, delivery) = (setting.clone(), delivery.clone());
+        let (setting, delivery) = (self.own(setting), delivery.clone());
+        self.note_ties(&setting);
         self.blocking(move |station| {
             let _turn = station.await_turn(Urgency::Verification);
             station.check(&setting, delivery, private)
@@ -214,20 +266,16 @@ impl Site for Arc<Station> {
     }
 
     async fn follow(&self, cycle: u64, setting: &Setting, pass: Option<Pass<Passed>>) {
-        let (orders, aim) = match pass {
-            Some(Pass::Checked((orders, aim))) => (orders, Some(aim)),
-            Some(Pass::Earlier(delivery)) => (Orders::follow(*delivery, None), None),
-            None => {
-                let (start, schedule) = (setting.start, None);
-                (
-                    Orders {
-                        cycle,
-                        start,
-                        schedule,
-                    },
-                    None,
-                )
+        let setting = &self.own(setting);
+        let unheld = lock(&self.unheld).take().filter(|it| it.0.cycle == cycle);
+        let (orders, aim) = match (pass, unheld) {
+            (Some(Pass::Checked((orders, aim))), _) | (None, Some((orders, aim))) => {
+                (orders, Some(aim))
             }
+            (Some(Pass::Earlier(delivery)), _) => {
+                (Orders::follow(*delivery, None, setting.is_live), None)
+            }
+            (None, None) => (Orders::hold(cycle, setting.start, setting.is_live), None),
         };
         self.note_ties(setting);
         let next = Setting {
@@ -237,8 +285,6 @@ impl Site for Arc<Station> {
         self.blocking(move |station| {
             station.note_cycle(&next);
             station.take_orders(orders, aim);
-            // The guard meets any error again, and reports it.
-            station.steer().ok();
             // The next cycle's work starts from here, and must not slow the others' verification.
             station.await_turn(Urgency::Errand);
         })
@@ -271,7 +317,7 @@ impl Site for Arc<Station> {
 
     fn has_followed(&self, start: Timestamp) -> bool {
         lock(&self.orders)
-            .as_ref()
+            .last()
             .is_some_and(|it| it.start == start)
     }
 

@@ -1,16 +1,20 @@
 //! What an area tells its control systems to do.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
+use certificate::Dispatch;
 use grid::table::{Cell, Writer};
 use grid::{Complex, Day};
 use jiff::Timestamp;
 use rustix::fs::{FallocateFlags, fallocate};
 use serde::{Deserialize, Serialize};
-use summary::ScheduleId;
+use summary::{Delivery, Digest, ScheduleId};
 
+use super::followed::Standing;
 use super::rows::Rows;
 
 const NOW: &str = "now.csv";
@@ -19,6 +23,9 @@ const SETPOINTS: &str = "setpoints.csv";
 const DEVICES: &str = "devices.csv";
 const JSON: &str = "schedule.json";
 const HEADER: &[u8] = b"time,id,p_mw,q_mvar\n";
+const COLUMNS: [&str; 4] = ["time", "id", "p_mw", "q_mvar"];
+const END_COLUMNS: [&str; 4] = ["p_low_mw", "q_low_mvar", "p_high_mw", "q_high_mvar"];
+const UNSCHEDULED: &str = "unscheduled";
 /// Small enough to stay in a core's cache.
 const BUFFER_BYTES: usize = 1 << 18;
 
@@ -34,6 +41,9 @@ pub struct Output {
     pub setpoints: Vec<[f64; 2]>,
     /// The ids of the flexible devices that are on.
     pub devices: Vec<String>,
+    /// The first period's outputs at the low and the high end of the band, if they must differ.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ends: Option<[Vec<[f64; 2]>; 2]>,
     /// For each period, what each device gives in MVA, at the middle of the voltage band.
     #[serde(skip)]
     pub outputs: Vec<Vec<Complex>>,
@@ -48,36 +58,63 @@ impl Output {
             schedule_id: None,
             setpoints: Vec::new(),
             devices: Vec::new(),
+            ends: None,
             outputs: Vec::new(),
         }
     }
 
-    /// `outputs` are per unit. The `idle` devices are not in the day, and are told to give nothing.
-    pub fn follow(
-        (cycle, id): (u64, ScheduleId),
+    /// Outputs are per unit. The `idle` devices are not in the day, and are told to give nothing.
+    pub fn giving(
+        cycle: u64,
         (day, idle): (&Day, &[String]),
-        setpoints: &[Vec<f64>],
-        mut outputs: Vec<Vec<Complex>>,
+        first: &Dispatch,
+        later: Vec<Vec<Complex>>,
     ) -> Self {
         let ids = day.devices.iter().map(|device| &device.id).chain(idle);
         let devices: Vec<_> = ids.cloned().collect();
-        for row in &mut outputs {
+        let in_mva = |mut row: Vec<Complex>| {
             row.iter_mut().for_each(|it| *it *= day.network.base_mva);
             row.resize(devices.len(), Complex::ZERO);
-        }
-        let verified = setpoints.iter().take(outputs.len());
+            row
+        };
+        let pairs = |row| in_mva(row).into_iter().map(rounded).collect();
         Self {
-            schedule_id: Some(id),
-            setpoints: verified.map(|point| [point[0], point[1]]).collect(),
+            ends: first.ends.clone().map(|ends| ends.map(pairs)),
+            outputs: [first.middle.clone()]
+                .into_iter()
+                .chain(later)
+                .map(in_mva)
+                .collect(),
             devices,
-            outputs,
             ..Self::hold(cycle, day.start)
         }
     }
 
+    /// Says that they follow a schedule.
+    pub fn name(&mut self, delivery: &Delivery) {
+        let verified = delivery.part.setpoints.iter().take(self.outputs.len());
+        self.setpoints = verified.map(|point| [point[0], point[1]]).collect();
+        self.schedule_id = Some(delivery.id());
+    }
+
+    pub fn first_alone(&self) -> Self {
+        Self {
+            setpoints: self.setpoints.iter().take(1).copied().collect(),
+            devices: self.devices.clone(),
+            ends: self.ends.clone(),
+            outputs: self.outputs.iter().take(1).cloned().collect(),
+            ..*self
+        }
+    }
+
+    fn is_unscheduled(&self) -> bool {
+        self.schedule_id.is_none() && !self.outputs.is_empty()
+    }
+
     /// Whether [`Self::write_now`] would write the same for both.
     pub fn starts_like(&self, other: &Self) -> bool {
-        (&self.setpoints, &self.devices) == (&other.setpoints, &other.devices)
+        (self.cycle, self.start, &self.ends) == (other.cycle, other.start, &other.ends)
+            && (&self.setpoints, &self.devices) == (&other.setpoints, &other.devices)
             && self.outputs.first() == other.outputs.first()
     }
 
@@ -89,7 +126,7 @@ impl Output {
     pub fn write_now(&self, folder: &Path) -> io::Result<()> {
         let written = self
             .write_setpoints(folder)
-            .and_then(|()| self.write_first(folder, NOW));
+            .and_then(|()| write_firsts(folder, NOW, &[self]));
         or_remove(written, folder, &[NOW, SETPOINTS, DEVICES, JSON])
     }
 
@@ -102,33 +139,25 @@ impl Output {
                 Cell::Number(q),
             ])?;
         }
-        Draft::new(folder, SETPOINTS, &setpoints.finish()?)?.finish()
+        Draft::new(folder, SETPOINTS, "draft", &setpoints.finish()?)?.finish()
     }
 
-    /// The first period's outputs, once newer ones are in the other files.
-    pub fn write_running(&self, folder: &Path) -> io::Result<()> {
-        or_remove(self.write_first(folder, RUNNING), folder, &[RUNNING])
-    }
-
-    fn write_first(&self, folder: &Path, name: &str) -> io::Result<()> {
-        let mut table = Draft::new(folder, name, HEADER)?;
-        if let Some(first) = self.outputs.first() {
-            let mut rows = Rows::new(&self.devices)?;
-            table.file.write_all(rows.render(self.start, first)[0])?;
-        }
-        table.finish()
-    }
-
-    /// The other files. The JSON goes last, so whoever sees it finds the rest.
-    pub fn write_day(&self, folder: &Path) -> io::Result<()> {
-        or_remove(self.write_periods(folder), folder, &[DEVICES, JSON])
-    }
-
-    fn write_periods(&self, folder: &Path) -> io::Result<()> {
-        let mut head = serde_json::to_vec(self)?;
+    fn json_head(&self) -> Vec<u8> {
+        let mut head = serde_json::to_vec(self).expect("it is plain data");
         head.splice(head.len() - 1.., *b",\"outputs\":[");
-        let mut json = Draft::new(folder, JSON, &head)?;
-        let mut table = Draft::new(folder, DEVICES, HEADER)?;
+        head
+    }
+
+    /// The JSON of one that has no outputs.
+    pub fn empty_json(&self) -> String {
+        format!("{}]}}", String::from_utf8_lossy(&self.json_head()))
+    }
+
+    /// The other files, under names with this `ending`, for [`finish_day`].
+    pub fn draft_day(&self, folder: &Path, ending: &str) -> io::Result<[Draft; 2]> {
+        let head = self.json_head();
+        let mut json = Draft::new(folder, JSON, ending, &head)?;
+        let mut table = Draft::new(folder, DEVICES, ending, HEADER)?;
         let mut rows = Rows::new(&self.devices)?;
         for (draft, bytes) in [&table, &json].into_iter().zip(rows.usual_most()) {
             draft.reserve(bytes * self.outputs.len() + head.len());
@@ -139,25 +168,91 @@ impl Output {
             json.file.write_all(&list[usize::from(period == 0)..])?;
         }
         json.file.write_all(b"]}")?;
-        table.finish()?;
-        json.finish()
+        table.file.flush()?;
+        json.file.flush()?;
+        Ok([table, json])
     }
+}
+
+/// The JSON goes last, so whoever sees it finds the rest.
+pub fn finish_day(folder: &Path, drafts: io::Result<[Draft; 2]>) -> io::Result<()> {
+    let written = drafts.and_then(|it| it.into_iter().try_for_each(Draft::finish));
+    or_remove(written, folder, &[DEVICES, JSON])
+}
+
+/// The first period of each of the `earlier` outputs, once newer ones are in the other files.
+pub fn write_running(folder: &Path, earlier: &[Arc<Output>]) -> io::Result<()> {
+    if earlier.is_empty() {
+        return match fs::remove_file(folder.join(RUNNING)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            outcome => outcome,
+        };
+    }
+    let earlier = Vec::from_iter(earlier.iter().map(Arc::as_ref));
+    or_remove(write_firsts(folder, RUNNING, &earlier), folder, &[RUNNING])
+}
+
+/// Columns beyond the usual four are there only while some row needs them.
+fn write_firsts(folder: &Path, name: &str, all: &[&Output]) -> io::Result<()> {
+    let has_ends = all.iter().any(|it| it.ends.is_some());
+    let is_marked = all.iter().any(|it| it.is_unscheduled());
+    let firsts = all.iter().filter_map(|it| Some((it, it.outputs.first()?)));
+    if !has_ends && !is_marked {
+        let mut table = Draft::new(folder, name, "draft", HEADER)?;
+        for (output, first) in firsts {
+            let mut rows = Rows::new(&output.devices)?;
+            table.file.write_all(rows.render(output.start, first)[0])?;
+        }
+        return table.finish();
+    }
+    let mut columns = COLUMNS.to_vec();
+    columns.extend(END_COLUMNS.iter().filter(|_| has_ends));
+    columns.extend(is_marked.then_some(UNSCHEDULED));
+    let mut table = Writer::new(Vec::new(), &columns)?;
+    for (output, first) in firsts {
+        for (place, id) in output.devices.iter().enumerate() {
+            let middle = rounded(first[place]);
+            let at_end = |end: usize| output.ends.as_ref().map_or(middle, |it| it[end][place]);
+            let ends = (0..2).filter(|_| has_ends).flat_map(at_end);
+            let mark = is_marked.then(|| f64::from(output.is_unscheduled()));
+            let numbers = middle.into_iter().chain(ends).chain(mark).map(Cell::Number);
+            table.row(
+                [Cell::Time(output.start), Cell::Text(id)]
+                    .into_iter()
+                    .chain(numbers),
+            )?;
+        }
+    }
+    Draft::new(folder, name, "draft", &table.finish()?)?.finish()
+}
+
+fn rounded(output: Complex) -> [f64; 2] {
+    [output.re, output.im].map(|it| (it * 1e9).round() / 1e9 + 0.0)
 }
 
 /// A file that takes its name once it is whole. It is not synced: an area that starts writes its
 /// outputs afresh.
-struct Draft<'a> {
-    folder: &'a Path,
-    name: &'a str,
+pub struct Draft {
+    own: PathBuf,
+    target: PathBuf,
     file: BufWriter<File>,
 }
 
-impl<'a> Draft<'a> {
-    fn new(folder: &'a Path, name: &'a str, head: &[u8]) -> io::Result<Self> {
-        let file = File::create(folder.join(format!("{name}.draft")))?;
-        let mut file = BufWriter::with_capacity(BUFFER_BYTES, file);
-        file.write_all(head)?;
-        Ok(Self { folder, name, file })
+impl Drop for Draft {
+    /// On a full disk, one that is given up would hold on to the last free space.
+    fn drop(&mut self) {
+        fs::remove_file(&self.own).ok();
+    }
+}
+
+impl Draft {
+    fn new(folder: &Path, name: &str, ending: &str, head: &[u8]) -> io::Result<Self> {
+        fs::create_dir_all(folder)?;
+        let (own, target) = (folder.join(format!("{name}.{ending}")), folder.join(name));
+        let file = BufWriter::with_capacity(BUFFER_BYTES, File::create(&own)?);
+        let mut draft = Self { own, target, file };
+        draft.file.write_all(head)?;
+        Ok(draft)
     }
 
     /// A hint. Otherwise ext4 finds room page by page, and writes it all out when the file is renamed,
@@ -174,8 +269,7 @@ impl<'a> Draft<'a> {
 
     fn finish(mut self) -> io::Result<()> {
         self.file.flush()?;
-        let draft = self.folder.join(format!("{}.draft", self.name));
-        fs::rename(draft, self.folder.join(self.name))
+        fs::rename(&self.own, &self.target)
     }
 }
 
@@ -188,11 +282,33 @@ fn or_remove(written: io::Result<()>, folder: &Path, names: &[&str]) -> io::Resu
     })
 }
 
-pub fn remove_running(folder: &Path) -> io::Result<()> {
-    match fs::remove_file(folder.join(RUNNING)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        outcome => outcome,
+/// Whether nobody has removed the files that are followed.
+pub fn are_present(folder: &Path, with_running: bool) -> bool {
+    folder.join(NOW).exists() && (!with_running || folder.join(RUNNING).exists())
+}
+
+pub fn has_day(folder: &Path) -> bool {
+    has_rows(folder, DEVICES)
+}
+
+fn has_rows(folder: &Path, name: &str) -> bool {
+    fs::metadata(folder.join(name)).is_ok_and(|it| it.len() > HEADER.len() as u64)
+}
+
+/// What a control system would find now. Each period's rows are in one file, or the same in both.
+pub fn standing(folder: &Path) -> Standing {
+    let mut standing = Standing::new();
+    for name in [NOW, RUNNING] {
+        let text = fs::read_to_string(folder.join(name)).unwrap_or_default();
+        let mut periods = BTreeMap::<&str, String>::new();
+        for (time, rest) in text.lines().filter_map(|line| line.split_once(',')) {
+            periods.entry(time).or_default().push_str(rest);
+        }
+        let hashed =
+            |(time, rows): (&str, String)| Some((time.parse().ok()?, Digest::of(rows.as_bytes())));
+        standing.extend(periods.into_iter().filter_map(hashed));
     }
+    standing
 }
 
 /// The hold that would withdraw the outputs in `folder`, if there are any.
@@ -202,13 +318,14 @@ pub fn withdrawal(folder: &Path) -> Option<Output> {
         cycle: u64,
         start: Timestamp,
     }
-    let has_rows =
-        |name| fs::metadata(folder.join(name)).is_ok_and(|it| it.len() > HEADER.len() as u64);
-    [RUNNING, NOW, DEVICES].into_iter().any(has_rows).then(|| {
-        let head = read(folder).and_then(|json| serde_json::from_str(&json).ok());
-        let Head { cycle, start } = head.unwrap_or_default();
-        Output::hold(cycle, start)
-    })
+    [RUNNING, NOW, DEVICES]
+        .into_iter()
+        .any(|it| has_rows(folder, it))
+        .then(|| {
+            let head = read(folder).and_then(|json| serde_json::from_str(&json).ok());
+            let Head { cycle, start } = head.unwrap_or_default();
+            Output::hold(cycle, start)
+        })
 }
 
 /// The JSON that was last written, by this process or an earlier one.
@@ -225,6 +342,7 @@ mod tests {
     #[test]
     fn all_files_give_the_same_outputs_and_ids_stay_text() {
         let output = Output {
+            schedule_id: Some(Digest::of(b"")),
             setpoints: vec![[1.5, 0.0]; 2],
             devices: vec!["=a".into(), "b,\"c".into()],
             outputs: vec![
@@ -238,7 +356,7 @@ mod tests {
         };
         let folder = tempfile::tempdir().unwrap();
         output.write_now(folder.path()).unwrap();
-        output.write_day(folder.path()).unwrap();
+        finish_day(folder.path(), output.draft_day(folder.path(), "draft")).unwrap();
         let text = |name| fs::read_to_string(folder.path().join(name)).unwrap();
         let now = "time,id,p_mw,q_mvar\n2027-06-01T12:00:00Z,'=a,-12,0\n\
             2027-06-01T12:00:00Z,\"b,\"\"c\",1,0.000000001\n";

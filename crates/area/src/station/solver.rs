@@ -9,12 +9,13 @@ use anyhow::ensure;
 use certificate::{Certified, Evidence};
 use jiff::Timestamp;
 use summariser::{Error, Run, Settings, WarmStart};
-use summary::Digest;
 use tokio::sync::oneshot;
 
+use super::cover::Cover;
 use super::effort::Effort;
 use super::pace::{Outlook, Pace, SHORT_RUN};
 use super::pages::{Damaged, Pages};
+use super::ration::Ration;
 use super::study::Case;
 use super::{inputs, lock};
 use crate::Config;
@@ -39,8 +40,8 @@ pub struct Solver {
     pub packs: Pages,
     /// The last coarse summary's, which keeps its pages while its proof is on the way to the disk.
     coarse: Mutex<Option<Evidence>>,
-    /// The last full summary, until another is begun, and the last other day that it covered.
-    proved: Mutex<Option<(Case, Certified, Digest)>>,
+    cover: Mutex<Option<Cover>>,
+    ration: Mutex<Ration>,
     settings: Settings,
     threads: Option<usize>,
     gate_waits: bool,
@@ -53,6 +54,10 @@ pub struct Solver {
     per_period: Mutex<Option<Duration>>,
 }
 
+fn time_to(gate: Option<Timestamp>) -> Option<Duration> {
+    gate?.duration_since(protocol::clock::now()).try_into().ok()
+}
+
 impl Solver {
     pub fn new(config: &Config) -> Self {
         let mut settings = Settings::default();
@@ -63,7 +68,8 @@ impl Solver {
             board: Board::of_this_machine(),
             packs: Pages::new(&config.state),
             coarse: Mutex::default(),
-            proved: Mutex::default(),
+            cover: Mutex::default(),
+            ration: Mutex::default(),
             settings,
             threads: config.threads.map(|_| config.threads()),
             gate_waits: config.gate_waits,
@@ -79,7 +85,7 @@ impl Solver {
     }
 
     fn allowed(&self, gate: Option<Timestamp>) -> Duration {
-        let left = gate.and_then(|it| it.duration_since(protocol::clock::now()).try_into().ok());
+        let left = time_to(gate);
         match self.gate_waits {
             true => ALLOWED[1],
             false => left.map_or(ALLOWED[0], |it: Duration| {
@@ -95,6 +101,10 @@ impl Solver {
         gate: Option<Timestamp>,
         coarse: Option<oneshot::Sender<Proof>>,
     ) -> Result<Proof, String> {
+        let wait = lock(&self.ration).wait(case.day.start, time_to(gate));
+        if !wait.is_zero() {
+            tokio::time::sleep(wait).await;
+        }
         let outlook = Outlook {
             restless_until: self.note_new_run(),
             allowed: coarse.as_ref().map(|_| self.allowed(gate)),
@@ -102,7 +112,7 @@ impl Solver {
         };
         let (solver, effort) = (self.clone(), self.effort(&case));
         let (sender, receiver) = oneshot::channel();
-        *lock(&self.proved) = None;
+        *lock(&self.cover) = Some(Cover::new(&case));
         *lock(&self.coarse) = None;
         std::thread::spawn(move || {
             crate::os::work_in_background();
@@ -129,24 +139,18 @@ impl Solver {
         });
         let crashed = |_| Err(anyhow::anyhow!("the summariser stopped unexpectedly"));
         let outcome = receiver.await.unwrap_or_else(crashed);
+        let mut cover = lock(&self.cover);
+        cover.take_if(|_| outcome.is_err());
         let (proof, full, case) = outcome.map_err(|error| format!("{error:#}"))?;
-        let digest = case.digest;
-        *lock(&self.proved) = Some((case, full, digest));
+        *cover = Some(Cover::proved(&case, full));
         Ok(proof)
     }
 
-    /// The case that the last full summary was proved for, if only the stores' charges have changed
-    /// since and it still holds. It blocks.
+    /// The case of the last run, if its summary answers this one too. It blocks.
     pub fn covering(&self, case: &Case) -> Option<Case> {
-        let mut proved = lock(&self.proved);
-        let (old, full, covered) = proved.as_mut()?;
-        let covers = old.is_like_but_for_charge(&case.area, &case.conditions)
-            && (*covered == case.digest
-                || certificate::covers(&case.day, full.summary(), full.evidence()));
-        covers.then(|| {
-            *covered = case.digest;
-            old.clone()
-        })
+        let mut cover = lock(&self.cover);
+        let cover = cover.as_mut()?;
+        cover.covers(case).then(|| cover.case.clone())
     }
 
     /// Returns the instant from which its input counts as settled.
@@ -227,6 +231,15 @@ impl Solver {
             *sender = Some(taken);
             return;
         }
+        let mut cover = lock(&self.cover);
+        let own = cover.as_mut().filter(|it| it.case.digest == case.digest);
+        if own
+            .zip(coarse.as_ref().ok())
+            .is_some_and(|(own, coarse)| !own.take_coarse(coarse))
+        {
+            return;
+        }
+        drop(cover);
         *lock(&self.coarse) = coarse.as_ref().ok().map(|it| it.evidence().clone());
         match coarse
             .map_err(Into::into)
@@ -243,6 +256,7 @@ impl Solver {
         let inputs = case.snapshot.value.clone().map_err(anyhow::Error::msg)?;
         let proof = archive::proof_digest(inputs.files, &case.conditions, &evidence);
         let summary = certified.encoded().naming(proof);
+        lock(&self.ration).note(case.day.start, summary.len() as u64);
         let origin = self.archives.then(|| {
             anyhow::Ok(Origin {
                 files: inputs::area_files(&case.snapshot.files)?,

@@ -1,149 +1,161 @@
-//! Keeps the outputs true to the newest input. Whenever it changes, the schedule that passed is
-//! aimed again, and whatever can't be carried is withdrawn. The result in the registry stands.
+//! Keeps the outputs true to the newest input. Whenever it changes, each schedule whose period is yet
+//! to end is aimed again, and whatever can't be carried is withdrawn. The results in the registry stand.
 
-use std::io;
-use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
 
-use grid::PERIOD;
-use protocol::clock::now;
-
-use super::aim::{Aim, Course, PATIENCE};
+use super::aim::Aim;
+use super::course::{Course, PATIENCE};
+use super::desk::Desk;
+use super::guard::Job;
 use super::orders::Orders;
-use super::outputs::{self, Output};
-use super::{Station, lock};
+use super::upkeep::TICK;
+use super::{Station, lock, outputs};
 use crate::Alarm;
 use crate::agent::Setting;
-use crate::turns::Urgency;
+
+const RESTARTED: &str = "the area has restarted, and has yet to verify them again";
+const SLOW: &str = "new input is taking long to verify";
 
 #[derive(Default)]
 pub struct Steering {
-    newest: Option<Course>,
-    /// A gate closes ahead of its period, so the orders before the newest run on for some minutes.
-    running: Option<Course>,
+    /// Oldest first. A gate closes ahead of its period, so the orders before the newest run on.
+    pub courses: Vec<Course>,
+    pub desk: Desk,
+    pub is_stopped: bool,
 }
 
-/// How much of their period has passed, if the clock is within it. If it isn't, nothing has moved
-/// yet or the clock is not the plant's.
-fn elapsed(orders: &Orders) -> Option<f64> {
-    let share = now().duration_since(orders.start).div_duration_f64(PERIOD);
-    (0.0..1.0).contains(&share).then_some(share)
+impl Steering {
+    pub fn of(orders: &[Arc<Orders>]) -> Self {
+        let courses = orders.iter().map(|it| Course::new(it.clone(), None));
+        Self {
+            courses: courses.collect(),
+            ..Self::default()
+        }
+    }
 }
 
 impl Station {
-    /// Takes new orders, and the aim that their verification found. It blocks.
-    pub(super) fn take_orders(&self, orders: Orders, aim: Option<Aim>) {
-        let (mut steering, orders) = (lock(&self.steering), Arc::new(orders));
-        *lock(&self.orders) = Some(orders.clone());
-        let before = steering.newest.replace(Course::new(orders.clone(), aim));
-        let runs_on = |it: &Course| it.orders.start < orders.start && elapsed(&it.orders).is_some();
-        steering.running = before.filter(runs_on);
-        if let Some(running) = &mut steering.running {
-            running.is_moved = true;
-        }
-    }
-
-    pub(super) fn has_running_orders(&self) -> bool {
-        // Whoever holds the lock stirs the guard afterwards.
-        self.steering
-            .try_lock()
-            .is_ok_and(|it| it.running.is_some())
-    }
-
-    /// Brings the aims, the alarm and the files of single periods up to date. It blocks.
-    pub(super) fn steer(&self) -> io::Result<Option<(Arc<Orders>, Arc<Aim>)>> {
-        let Steering { newest, running } = &mut *lock(&self.steering);
-        if self.is_stopped.load(SeqCst) {
-            return Ok(None);
-        }
-        let (orders, ties) = (lock(&self.orders).clone(), lock(&self.ties).clone());
-        let (Some(orders), Some(ties)) = (orders, ties) else {
-            self.withdraw_unguarded()?;
-            return Ok(None);
-        };
-        let is_first = newest.as_ref().is_none_or(|it| it.told.is_none());
-        if running
-            .take_if(|it| elapsed(&it.orders).is_none())
-            .is_some()
-            || is_first && running.is_none()
-        {
-            outputs::remove_running(&self.outputs)?;
-        }
-        // First, since what it does to the stores is where the newest start.
-        let running = running
-            .as_mut()
-            .map(|course| self.tell(course, &ties, Output::write_running));
-        let newest = newest.get_or_insert_with(|| Course::new(orders.clone(), None));
-        let aim = self.tell(newest, &ties, Output::write_now)?;
-        let running = running.transpose()?.and_then(|aim| alarm(&aim));
-        let later = aim.shortfall.as_ref().filter(|it| it.period > orders.start);
-        let later = later.map(|it| format!("the outputs end at {}: {}", it.period, it.limit));
-        self.warn("schedule", later);
-        self.set_alarm(running.or(alarm(&aim)));
-        Ok(Some((orders, aim)))
-    }
-
-    /// An earlier process's outputs can't be checked until the registry has said how the ties stand
-    /// and which cycle it is, and the input may have changed under them.
-    fn withdraw_unguarded(&self) -> io::Result<()> {
-        if self.opened.elapsed() >= PATIENCE
-            && let Some(hold) = outputs::withdrawal(&self.outputs)
-        {
-            self.set_alarm(Some(Alarm {
-                cycle: hold.cycle,
-                period: hold.start,
-                limit: "the area has restarted, and has yet to verify them again".into(),
-                shortfall_mw: 0.0,
-            }));
-            outputs::remove_running(&self.outputs)?;
-            hold.write_now(&self.outputs)?;
-            hold.write_day(&self.outputs)?;
-            self.instructed.send_replace(());
-        }
-        Ok(())
-    }
-
-    /// Aims, and has `write` give the first period if that has changed.
-    fn tell(
-        &self,
-        course: &mut Course,
-        ties: &Setting,
-        write: fn(&Output, &Path) -> io::Result<()>,
-    ) -> io::Result<Arc<Aim>> {
-        let (cycle, period, mut is_withdrawn) = (course.orders.cycle, course.orders.start, false);
-        let is_newest = lock(&self.orders)
-            .as_ref()
-            .is_some_and(|it| it.cycle == cycle);
-        let aim = self.aim(course, ties, || {
-            is_withdrawn = true;
-            let hold = Output::hold(cycle, period);
-            write(&hold, &self.outputs).ok();
-            if is_newest {
-                self.is_day_withdrawn.store(true, SeqCst);
-                hold.write_day(&self.outputs).ok();
-                self.instructed.send_replace(());
+    /// Takes new orders, and the aim that their verification found. It blocks until the files and the
+    /// record have them, since the next cycle's stores start from there.
+    pub(super) fn take_orders(self: &Arc<Self>, orders: Orders, aim: Option<Aim>) {
+        let mut steering = lock(&self.steering);
+        let runs_on = |it: &Course| it.orders.is_live && it.orders.start < orders.start;
+        steering.courses.retain(runs_on);
+        steering.courses.push(Course::new(orders.into(), aim));
+        self.list_orders(&steering);
+        drop(steering);
+        loop {
+            self.steer();
+            let steering = lock(&self.steering);
+            if steering.is_stopped || steering.courses.iter().all(|it| it.aim.is_some()) {
+                return;
             }
-            let limit = "new input is taking long to verify".into();
-            self.set_alarm(Some(Alarm {
-                cycle,
-                period,
-                limit,
-                shortfall_mw: 0.0,
-            }));
-        });
-        course.is_moved |= is_withdrawn;
-        let told = course.told.as_deref();
-        if course.is_moved || told.is_none_or(|told| !told.output.starts_like(&aim.output)) {
-            // A write that fails removes the file.
-            course.is_moved = true;
-            write(&aim.output, &self.outputs)?;
-            let change = elapsed(&course.orders).zip(told.map(|told| &told.gains));
-            lock(&self.followed).set(course.orders.start, &aim.gains, change);
-            self.changes.send_replace(());
+            drop(steering);
+            std::thread::sleep(Duration::from_millis(10));
         }
-        (course.told, course.is_moved) = (Some(aim.clone()), false);
-        Ok(aim)
+    }
+
+    fn list_orders(&self, steering: &Steering) {
+        *lock(&self.orders) = steering
+            .courses
+            .iter()
+            .map(|it| it.orders.clone())
+            .collect();
+        self.ask(Job::Record);
+    }
+
+    /// Brings the aims, the alarm and the files up to date, as far as no search is needed. Returns
+    /// how soon it must be called again, even if nothing stirs it. It blocks, but only briefly.
+    pub(super) fn steer(self: &Arc<Self>) -> Option<Duration> {
+        let began = Instant::now();
+        let steering = &mut *lock(&self.steering);
+        if steering.is_stopped {
+            return None;
+        }
+        let ties = lock(&self.ties).clone();
+        if let Ok(inputs) = &self.inbox.snapshot().value {
+            self.recall(&inputs.area);
+        }
+        let (count, now) = (steering.courses.len(), self.now());
+        let earlier = &steering.courses[..count.saturating_sub(1)];
+        let ended = earlier
+            .iter()
+            .take_while(|it| it.orders.has_ended(now))
+            .count();
+        if ended > 0 {
+            steering.courses.drain(..ended);
+            self.list_orders(steering);
+        }
+        let Steering { courses, desk, .. } = steering;
+        if courses.is_empty() {
+            return self.withdraw_unguarded(desk);
+        }
+        // Each is written before the next is judged, whose stores start where it leaves them.
+        for place in 0..courses.len() {
+            courses[place].review(self, ties.as_ref(), began);
+            let is_overdue =
+                |it: &Course| it.doubt.is_some_and(|since| since.elapsed() >= PATIENCE);
+            if courses.iter().any(is_overdue) {
+                for course in courses
+                    .iter_mut()
+                    .filter(|it| is_overdue(it) || it.aim.is_none())
+                {
+                    let cause = if ties.is_some() { SLOW } else { RESTARTED };
+                    course.take(Aim::stopgap(&course.orders, cause));
+                }
+                self.stir.notify_one();
+            }
+            self.tell(courses, desk);
+        }
+        let doubts = courses.iter().filter_map(|it| it.doubt).chain(desk.doubt);
+        let due = doubts.map(|since| PATIENCE.saturating_sub(since.elapsed()));
+        let is_awake = desk.has_failed
+            || courses
+                .iter()
+                .any(|it| it.orders.is_live || it.is_searching());
+        due.chain(is_awake.then_some(TICK)).min()
+    }
+
+    fn tell(&self, courses: &[Course], desk: &mut Desk) {
+        let aims = courses.iter().map(|it| it.aim.clone());
+        // The files have several periods, so an earlier process's stand until all can be replaced.
+        let (Some(aims), Some(newest)) = (aims.collect::<Option<Vec<_>>>(), courses.last()) else {
+            return;
+        };
+        self.publish(desk, &aims, newest.orders.is_live);
+        self.publish_day(desk, courses);
+        let later = aims.last().and_then(|it| it.shortfall.as_ref());
+        let later = later.filter(|it| it.period > newest.orders.start);
+        self.warn(
+            "schedule",
+            later.map(|it| format!("the outputs end at {}: {}", it.period, it.limit)),
+        );
+        self.set_alarm(aims.iter().find_map(|aim| alarm(aim)));
+    }
+
+    /// Outputs whose orders are lost can't be checked, and the input may have changed under them.
+    fn withdraw_unguarded(&self, desk: &mut Desk) -> Option<Duration> {
+        let left = PATIENCE.checked_sub(self.opened.elapsed());
+        if left.is_none() {
+            self.withdraw(desk, RESTARTED);
+        }
+        left.or(desk.has_failed.then_some(TICK))
+    }
+
+    /// Withdraws whatever the files have, with an alarm.
+    pub(super) fn withdraw(&self, desk: &mut Desk, cause: &str) {
+        if let Some(hold) = outputs::withdrawal(&self.outputs) {
+            let newest = lock(&self.orders).last().cloned();
+            let is_live = newest.map_or(Setting::is_near(hold.start, self.now()), |it| it.is_live);
+            let aim = Arc::new(Aim::stopgap(
+                &Orders::hold(hold.cycle, hold.start, is_live),
+                cause,
+            ));
+            *desk = Desk::default();
+            self.publish(desk, std::slice::from_ref(&aim), is_live);
+            self.set_alarm(aim.shortfall.clone());
+        }
     }
 
     fn set_alarm(&self, alarm: Option<Alarm>) {
@@ -152,31 +164,6 @@ impl Station {
             self.status.send_modify(|status| status.alarm = alarm);
             self.changes.send_replace(());
         }
-    }
-
-    /// Steers, then writes the whole day and what a restart needs. `last` is what an earlier call
-    /// wrote. It blocks.
-    pub(super) fn instruct(&self, last: Option<Arc<Aim>>) -> anyhow::Result<Option<Arc<Aim>>> {
-        let Some((orders, aim)) = self.steer()? else {
-            return Ok(None);
-        };
-        let is_withdrawn = self.is_day_withdrawn.swap(false, SeqCst);
-        let last = last.filter(|last| last.output.cycle == orders.cycle && !is_withdrawn);
-        if !(last.as_ref()).is_some_and(|it| Arc::ptr_eq(it, &aim) || it.output == aim.output) {
-            // New orders can wait for other areas' results. Outputs that are now wrong can't.
-            let urgency = (last.as_ref()).map_or(Urgency::Errand, |_| Urgency::Verification);
-            let turn = (aim.output.setpoints.len() > 1).then(|| self.await_turn(urgency));
-            aim.output.write_day(&self.outputs)?;
-            drop(turn);
-            self.instructed.send_replace(());
-            let followed = lock(&self.followed).clone();
-            followed.save(&self.state)?;
-            if last.is_none() {
-                orders.save(&self.state)?;
-            }
-            (self.status).send_modify(|status| status.followed = Some(orders.cycle));
-        }
-        Ok(Some(aim))
     }
 }
 

@@ -1,13 +1,13 @@
 //! From the inputs in force to the day that is certified or verified.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use grid::{Area, Conditions, Day, Kind};
 use inbox::Snapshot;
 use summary::Digest;
 
-use super::charge::Stores;
+use super::charge::{Live, Stores};
 use super::inputs::{CHARGE, FORECAST, Inputs, METER};
 use super::{Station, lock};
 use crate::agent::{Files, Input, Setting, Study};
@@ -32,10 +32,19 @@ pub struct Case {
 }
 
 impl Case {
-    pub fn is_like_but_for_charge(&self, area: &Arc<Area>, other: &Conditions) -> bool {
+    /// Whether the same outputs suit both.
+    pub fn is_same(&self, other: &Self) -> bool {
+        let (own, others) = (&self.conditions.stores, &other.conditions.stores);
+        // A state past a store's range is not in the digest.
+        let is_near = |(own, other): (&f64, &f64)| (own - other).abs() <= SAME_MWH;
+        (self.digest, &self.idle) == (other.digest, &other.idle)
+            && own.values().zip(others.values()).all(is_near)
+    }
+
+    /// Whether it has the periods, the switching and the outages of `other`.
+    pub fn has_network_of(&self, other: &Conditions) -> bool {
         let own = &*self.conditions;
-        Arc::ptr_eq(&self.area, area)
-            && (own.start, own.periods) == (other.start, other.periods)
+        (own.start, own.periods) == (other.start, other.periods)
             && (&own.branches, &own.out_of_service) == (&other.branches, &other.out_of_service)
     }
 
@@ -46,7 +55,8 @@ impl Case {
         let is_same = |((id, own), (other_id, other)): ((&String, &f64), &(&String, f64))| {
             id == *other_id && ((own - other).abs() <= SAME_MWH || self.off.contains(id))
         };
-        self.is_like_but_for_charge(area, other)
+        Arc::ptr_eq(&self.area, area)
+            && self.has_network_of(other)
             && own.stores.len() == stores.states.len()
             && own.stores.iter().zip(&stores.states).all(is_same)
     }
@@ -69,7 +79,7 @@ impl Station {
             if let (Some(id), None) = (case.idle.first(), snapshot.files.get(CHARGE)) {
                 return Err(format!("{CHARGE} has no reading for battery {id}"));
             }
-            self.warn(CHARGE, self.remarks(&snapshot, &inputs, &case));
+            self.warn(CHARGE, self.remarks(&snapshot, &inputs, &case, setting));
             let case = self.solver.covering(&case).unwrap_or(case);
             let terms = crate::terms(&case.area);
             let digest = Digest::of(format!("{} {terms:?}", case.digest).as_bytes());
@@ -129,7 +139,7 @@ impl Station {
         like: Option<&Case>,
     ) -> Result<Case, String> {
         let inputs = snapshot.value.clone()?;
-        let stores = self.stores(snapshot, &inputs, setting.start);
+        let stores = self.stores(snapshot, &inputs, setting);
         let mut conditions = self.network(&inputs, setting)?;
         conditions
             .out_of_service
@@ -175,21 +185,54 @@ impl Station {
         &self,
         snapshot: &Snapshot<Inputs>,
         inputs: &'a Inputs,
-        start: jiff::Timestamp,
+        setting: &Setting,
     ) -> Stores<'a> {
         let is_too_old = self.check_age(snapshot, CHARGE).is_err();
-        inputs.charges.at(&lock(&self.followed), start, is_too_old)
+        let switched = setting
+            .is_live
+            .then(|| self.switched(&inputs.area, setting));
+        let gauges = &mut *lock(&self.gauges);
+        if let Some(file) = snapshot.files.get(CHARGE) {
+            gauges.note(file, self.now());
+        }
+        let live = switched.map(|switched| Live { gauges, switched });
+        (inputs.charges).at(&lock(&self.followed), setting.start, is_too_old, live)
+    }
+
+    /// When each device behind a tie that has switched last changed its feeder.
+    fn switched(&self, area: &Area, setting: &Setting) -> HashMap<String, jiff::Timestamp> {
+        let mut switched = HashMap::new();
+        for tie in &self.config.ties {
+            let Some(&time) = setting.switches.get(&tie.tie) else {
+                continue;
+            };
+            for id in area.devices_behind(tie.branch).unwrap_or_default() {
+                let last = switched.entry(id).or_insert(time);
+                *last = time.max(*last);
+            }
+        }
+        switched
     }
 
     /// What is amiss with the stores' readings.
-    fn remarks(&self, snapshot: &Snapshot<Inputs>, inputs: &Inputs, case: &Case) -> Option<String> {
+    fn remarks(
+        &self,
+        snapshot: &Snapshot<Inputs>,
+        inputs: &Inputs,
+        case: &Case,
+        setting: &Setting,
+    ) -> Option<String> {
         let mut remarks = Vec::new();
-        if !case.idle.is_empty() {
-            let unknown = self.stores(snapshot, inputs, case.day.start).unknown;
-            let idle = BTreeSet::from_iter(&case.idle);
-            let causes = unknown.iter().filter(|(id, _)| idle.contains(**id));
-            remarks.extend(causes.map(|(id, cause)| format!("battery {id} stays idle: {cause}")));
-        }
+        let Stores {
+            unknown, unread, ..
+        } = self.stores(snapshot, inputs, setting);
+        let idle = BTreeSet::from_iter(&case.idle);
+        let causes = unknown.iter().filter(|(id, _)| idle.contains(**id));
+        remarks.extend(causes.map(|(id, cause)| format!("battery {id} stays idle: {cause}")));
+        let unread = unread.iter().filter(|(id, _)| !case.off.contains(*id));
+        remarks.extend(
+            unread.map(|(id, cause)| format!("the row of charger {id} is passed over: {cause}")),
+        );
         remarks.extend_from_slice(&inputs.charges.remarks);
         if remarks.len() > MOST_NAMED {
             let more = remarks.drain(MOST_NAMED..).len();

@@ -96,38 +96,6 @@ impl Station {
         }
     }
 
-    async fn guard_outputs(self: &Arc<Self>) -> Infallible {
-        let mut written = None;
-        loop {
-            let has_no_ties = lock(&self.ties).is_none();
-            match has_no_ties || self.has_running_orders() {
-                true => drop(timeout(TICK, self.stir.notified()).await),
-                false => self.stir.notified().await,
-            }
-            let last = written.clone();
-            match self.blocking(move |station| station.instruct(last)).await {
-                Ok(aim) => {
-                    written = aim;
-                    self.set_fault(None);
-                }
-                Err(error) => {
-                    written = None;
-                    let cause = format!("the outputs or the state can't be written: {error:#}");
-                    self.set_fault(Some(cause));
-                    sleep(TICK).await;
-                    self.stir.notify_one();
-                }
-            }
-        }
-    }
-
-    fn set_fault(&self, fault: Option<String>) {
-        let set = |status: &mut Status| status.set_unsaved(crate::status::OUTPUTS, fault);
-        if self.status.send_if_modified(set) {
-            self.changes.send_replace(());
-        }
-    }
-
     pub(super) async fn watch_certificate(&self) -> Infallible {
         loop {
             if let Ok(holder) = self.config.registry.identity.holder() {

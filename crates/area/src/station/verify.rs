@@ -1,12 +1,17 @@
 //! Checking a schedule against the input as it is now.
 
+use std::sync::Arc;
+
 use certificate::{Evidence, Failure};
-use grid::{Area, Complex, Day, PERIOD};
+use grid::{Area, PERIOD};
 use ledger::Verdict;
 use summary::Delivery;
 
-use super::aim::Aim;
+use super::aim::{self, Aim, Found};
+use super::first::{First, Grade, Unheld};
+use super::guard::Job;
 use super::orders::Orders;
+use super::study::Case;
 use super::{Station, lock};
 use crate::agent::{Rejection, Setting};
 use crate::archive::Private;
@@ -27,43 +32,120 @@ impl Station {
         // A file dropped a moment ago is part of the input as it is now.
         self.note_cycle(setting);
         self.inbox.scan();
-        let snapshot = self.inbox.snapshot();
-        let case = self.trusted(&snapshot, setting).and_then(|inputs| {
-            let setting = match evidence {
-                Some(_) => setting.clone(),
-                None => within_forecast(setting, &inputs.area),
-            };
-            let like = lock(&self.last_case).clone();
-            self.case_of(inputs.area.clone(), &snapshot, &setting, like.as_ref())
-        });
+        let like = lock(&self.last_case).clone();
+        let case = self.case_to_follow(setting, like.as_ref());
         let case = case.map_err(Rejection::unverifiable)?;
-        let (day, setpoints) = (&case.day, &delivery.part.setpoints);
+        if evidence.is_some()
+            && let Err(short) = case.area.forecast.rows(setting.start, setting.periods)
+        {
+            return Err(Rejection::unverifiable(short));
+        }
+        let (day, setpoints) = (
+            self.rest_of(&case, setting.is_live),
+            &delivery.part.setpoints,
+        );
+        let exchange = [setpoints[0][0], setpoints[0][1]];
         let failed = |failure: Failure| {
             let (time, shortfall) = (day.time(failure.period), failure.shortfall_mw);
-            let mut detail = format!("{failure} (from {time}, {shortfall:.3} MW short)");
+            let mut detail = match shortfall > 0.0 {
+                true => format!("{failure} (from {time}, {shortfall:.3} MW short)"),
+                false => format!("{failure} (from {time})"),
+            };
             if !case.idle.is_empty() {
                 detail += ", with a battery idle since its charge is unknown";
             }
             Rejection::new(Verdict::Failed, detail)
         };
-        let outputs = match &evidence {
-            Some(evidence) => match certificate::verify(day, evidence, setpoints) {
-                Ok(outputs) => outputs,
-                Err(failure) if evidence.is_intact() => return Err(failed(failure)),
-                Err(_) => return Err(Rejection::unverifiable("its private files are damaged")),
-            },
-            None => match hold(day, [setpoints[0][0], setpoints[0][1]]) {
-                Ok(outputs) => vec![outputs],
-                Err((failure, nearest_safe)) => {
-                    let mut rejection = failed(failure);
-                    rejection.verification.nearest_safe = nearest_safe;
-                    return Err(rejection);
+        let (first, later) = match &evidence {
+            None => (First::hold(&day, exchange, None), Vec::new()),
+            Some(evidence) => {
+                match aim::split(certificate::verify_while(&day, evidence, setpoints)) {
+                    (
+                        Some(blend),
+                        Found {
+                            later,
+                            failure: None,
+                            ..
+                        },
+                    ) => {
+                        let first =
+                            First::of_blend(&day, blend.clone(), exchange).map_err(|failure| {
+                                match First::hold(&day, exchange, Some(blend)) {
+                                    // These leave the stores elsewhere than the later periods need them.
+                                    Ok(held) => Unheld {
+                                        failure: failure.into(),
+                                        safest: Some(held.unscheduled()),
+                                    },
+                                    Err(unheld) => unheld,
+                                }
+                            });
+                        (first, later)
+                    }
+                    (
+                        _,
+                        Found {
+                            failure: Some(failure),
+                            ..
+                        },
+                    ) if evidence.is_intact() => return Err(failed(failure)),
+                    _ => return Err(Rejection::unverifiable("its private files are damaged")),
                 }
-            },
+            }
         };
-        let orders = Orders::follow(delivery, evidence);
-        let aim = Aim::new(&orders, case, outputs, None);
-        Ok((orders, aim))
+        match first {
+            Ok(first) => {
+                let orders = Orders::follow(delivery, evidence, setting.is_live);
+                let found = Found {
+                    first: Some(first),
+                    later,
+                    failure: None,
+                };
+                let aim = Aim::new(&orders, case, found);
+                Ok((orders, aim))
+            }
+            Err(Unheld { failure, safest }) => {
+                let mut rejection = failed(*failure);
+                let nearest = safest
+                    .as_ref()
+                    .filter(|it| it.grade == Grade::Safest && evidence.is_none());
+                rejection.verification.nearest_safe = nearest.map(|it| [it.made.re, it.made.im]);
+                let orders = Orders::approach(delivery, setting.is_live);
+                let aim = Aim::new(
+                    &orders,
+                    case,
+                    Found {
+                        first: safest,
+                        ..Found::default()
+                    },
+                );
+                *lock(&self.unheld) = Some((orders, aim));
+                Err(rejection)
+            }
+        }
+    }
+
+    /// The day of a cycle that has ended, on the newest input.
+    pub(super) fn case_to_follow(
+        &self,
+        setting: &Setting,
+        like: Option<&Case>,
+    ) -> Result<Case, String> {
+        let snapshot = self.inbox.snapshot();
+        let area = self.recall(&self.trusted(&snapshot, setting)?.area);
+        let setting = within_forecast(setting, &area);
+        self.case_of(area, &snapshot, &setting, like)
+    }
+
+    /// The model, with the rows that its forecast has dropped.
+    pub(super) fn recall(&self, area: &Arc<Area>) -> Arc<Area> {
+        let newest = lock(&self.ties).as_ref().map(|it| it.start);
+        let mut recalled = lock(&self.recalled);
+        let before = recalled.rows.as_ref().map(Arc::as_ptr);
+        let whole = recalled.whole(area, newest);
+        if recalled.rows.as_ref().map(Arc::as_ptr) != before {
+            self.ask(Job::Rows);
+        }
+        whole
     }
 
     /// Takes the evidence out of a summary's private part.
@@ -76,33 +158,11 @@ impl Station {
 
 /// Holding an exchange needs only the first period. It is still judged in as much of the day as
 /// the forecast has, since a day of one period would call for the batteries' end charge at once.
-pub fn within_forecast(setting: &Setting, area: &Area) -> Setting {
+fn within_forecast(setting: &Setting, area: &Area) -> Setting {
     let gone = setting.start.duration_since(area.forecast.start);
     let left = (area.forecast.periods).saturating_sub(gone.div_duration_f64(PERIOD) as usize);
     Setting {
         periods: setting.periods.min(left).max(1),
         ..setting.clone()
-    }
-}
-
-/// The outputs that hold an exchange through the first period. The summariser only proposes them.
-/// A failure comes with the nearest safe exchange, if there is one.
-pub fn hold(day: &Day, exchange: [f64; 2]) -> Result<Vec<Complex>, (Failure, Option<[f64; 2]>)> {
-    let failure = |limit: String, shortfall_mw| Failure {
-        period: 0,
-        limit,
-        shortfall_mw,
-    };
-    let held = summariser::hold(day, exchange)
-        .map_err(|it| (failure(format!("its limits: {it}"), 0.0), None))?;
-    match certificate::holds(day, &held.outputs, exchange) {
-        Ok(()) => Ok(held.outputs),
-        Err(refused) if certificate::holds(day, &held.outputs, held.exchange).is_ok() => {
-            let [p, q] = held.exchange;
-            let limit =
-                format!("its limits: the nearest safe exchange is {p:.3} MW and {q:.3} Mvar");
-            Err((failure(limit, refused.shortfall_mw), Some(held.exchange)))
-        }
-        Err(refused) => Err((refused, None)),
     }
 }

@@ -78,8 +78,8 @@ impl<'a> Opened<'a> {
                 } else {
                     now.min(proved)
                 };
-                self.figures.p_max[index] = most;
-                self.figures.p_min[index] = self.figures.p_min[index].min(most);
+                // A machine that has started since must give its least, whatever was proved.
+                self.figures.p_max[index] = most.max(self.figures.p_min[index]);
             }
         }
     }
@@ -144,6 +144,11 @@ impl<'a> Blender<'a> {
             along_band,
             poles,
         }
+    }
+
+    /// The same at another voltage.
+    pub fn moved(&self, day: &'a Day, along_band: f64) -> Self {
+        Self::new(day, self.opened, along_band, self.poles)
     }
 
     /// The outputs at a spot, per unit, and what the imaginary device adds, in MVA.

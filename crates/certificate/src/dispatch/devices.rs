@@ -88,3 +88,19 @@ impl<'a> Devices<'a> {
         });
     }
 }
+
+/// The first period's outputs, held to the devices' limits.
+pub fn lawful(day: &Day, mut outputs: Vec<Complex>) -> Vec<Complex> {
+    for store in &day.stores {
+        let limits = [store.energy_max[0], store.energy_min[0]];
+        let [lowest, highest] = limits.map(|it| store.output_for(store.energy - it));
+        let power = &mut outputs[store.device].re;
+        *power = power.max(lowest).min(highest);
+    }
+    Devices::new(day).keep_powers(&day.period(0), &mut outputs);
+    for (output, device) in outputs.iter_mut().zip(&day.devices) {
+        let room_for_q = (device.s_max.powi(2) - output.re.powi(2)).max(0.0).sqrt();
+        output.im = output.im.clamp(-room_for_q, room_for_q);
+    }
+    outputs
+}

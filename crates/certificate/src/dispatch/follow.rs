@@ -3,9 +3,9 @@
 use grid::{Complex, Day};
 
 use super::blender::{self, Opened};
-use super::devices::Devices;
+use super::devices::{Devices, lawful};
 use super::lane::{self, Lane};
-use super::{ALLOWED_MISS, Failure, Outputs, ROUNDING};
+use super::{ALLOWED_MISS, Carried, Failure, Outputs, ROUNDING};
 use crate::flows::{Flows, LANES};
 use crate::{Evidence, fit_stores};
 
@@ -26,10 +26,21 @@ pub struct Course<'a> {
 #[derive(Default)]
 struct Try {
     outputs: Outputs,
+    ends: Option<[Vec<Complex>; 2]>,
     /// Whether an energy limit changed any output.
     was_held: bool,
     /// The stores' outputs in each period's blend.
     blended: Vec<Vec<f64>>,
+}
+
+impl Try {
+    fn until(self, failure: Option<Failure>) -> Carried {
+        Carried {
+            outputs: self.outputs,
+            ends: self.ends,
+            failure,
+        }
+    }
 }
 
 impl Course<'_> {
@@ -38,20 +49,20 @@ impl Course<'_> {
     ///
     /// If plants have lost power within the stated error, and nothing can make up for it, the
     /// exchange may rise by what they lack.
-    pub fn follow(&self, exchanges: &[[f64; 2]]) -> (Outputs, Option<Failure>) {
+    pub fn follow(&self, exchanges: &[[f64; 2]]) -> Carried {
         let exact = self.follow_once(exchanges);
         // The proved powers are rounded.
         let overlooked = self.day.forecast_error.solar * (1.0 + 1e-5);
-        if exact.1.is_some()
-            && overlooked > 0.0
-            && !self.evidence.is_held_firm()
-            && let passed @ (_, None) = (Self {
+        if exact.failure.is_some() && overlooked > 0.0 && !self.evidence.is_held_firm() {
+            let lenient = Self {
                 overlooked,
                 ..*self
-            })
-            .follow_once(exchanges)
-        {
-            return passed;
+            }
+            .follow_once(exchanges);
+            // A later period that fails either way must not take the earlier ones with it.
+            if lenient.outputs.len() > exact.outputs.len() {
+                return lenient;
+            }
         }
         exact
     }
@@ -59,18 +70,18 @@ impl Course<'_> {
     /// A setpoint may pass its facets by a solver's tolerance, and a blend may miss it by a little.
     /// A store sums those errors over the day, which can be too much for the period in which it
     /// meets a limit. A second try then spreads them over the periods before.
-    fn follow_once(&self, exchanges: &[[f64; 2]]) -> (Outputs, Option<Failure>) {
+    pub fn follow_once(&self, exchanges: &[[f64; 2]]) -> Carried {
         let (mut first, mut second) = (Try::default(), Try::default());
         let failure = self.judge(exchanges, &[], &mut first).err();
         let most_spread = ALLOWED_MISS * self.day.periods as f64;
         if (failure.as_ref()).is_some_and(|it| it.shortfall_mw <= most_spread)
             && first.was_held
-            && let Ok(fitted) = self.fitted_stores(first.blended)
+            && let Ok(fitted) = self.fitted_stores(std::mem::take(&mut first.blended))
             && self.judge(exchanges, &fitted, &mut second).is_ok()
         {
-            return (second.outputs, None);
+            return second.until(None);
         }
-        (first.outputs, failure)
+        first.until(failure)
     }
 
     /// Hands `visit` each batch of periods `from` one on, with its first, once their lanes are aimed.
@@ -178,6 +189,9 @@ impl Course<'_> {
                         (spent.unwrap_or_else(|| REACH.into()), miss)
                     }
                     Some(_) => {
+                        if period == 0 {
+                            done.ends = lane.ends().map(|it| it.map(|end| lawful(day, end)));
+                        }
                         done.outputs.push(lane.outputs);
                         continue;
                     }

@@ -124,6 +124,20 @@ impl<'a> Lane<'a> {
         (self.nudge.norm() - FREE_NUDGE_MVA).max(0.0)
     }
 
+    /// Its outputs, moved as its spot's blend moves towards each end of the band, if there is one.
+    /// The proof covers every voltage on the way.
+    pub fn ends(&mut self) -> Option<[Vec<Complex>; 2]> {
+        let [low, high] = self.day.band;
+        (low < high).then(|| {
+            let (own, _) = self.blender.at(self.spot);
+            [0.0, 1.0].map(|along_band| {
+                let (end, _) = self.blender.moved(self.day, along_band).at(self.spot);
+                let moves = end.iter().zip(&own).map(|(end, own)| end - own);
+                moves.zip(&self.outputs).map(|(by, it)| it + by).collect()
+            })
+        })
+    }
+
     fn stand(&mut self, spot: Spot) {
         self.spot = spot;
         (self.outputs, self.nudge) = self.blender.at(spot);

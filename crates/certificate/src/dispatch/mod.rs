@@ -23,6 +23,22 @@ const ROUNDING: f64 = 1e-7;
 /// Each period's output of each of the day's flexible devices, per unit.
 type Outputs = Vec<Vec<Complex>>;
 
+/// How far a series could be followed.
+#[derive(Debug, Default)]
+pub struct Carried {
+    /// For every period before the first that fails.
+    pub outputs: Outputs,
+    /// What the first period's become at the low and the high end of the band.
+    pub ends: Option<[Vec<Complex>; 2]>,
+    pub failure: Option<Failure>,
+}
+
+impl Carried {
+    fn whole(self) -> Result<Outputs, Failure> {
+        self.failure.map_or(Ok(self.outputs), Err)
+    }
+}
+
 /// Why an area can't follow its setpoints.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 #[error("period {period} can't be carried because of {limit}")]
@@ -90,25 +106,18 @@ pub fn dispatch(
         voltage: interface_voltage,
         overlooked: 0.0,
     };
-    match course.follow(exchanges) {
-        (outputs, None) => Ok(outputs),
-        (_, Some(failure)) => Err(failure.into()),
-    }
+    // These must make the exchanges, even where plants have lost power.
+    Ok(course.follow_once(exchanges).whole()?)
 }
 
 /// Works out the outputs for a schedule's setpoints, which have a value for every column, and checks
 /// them at the middle of the band. `day` is the area as it is now, which may differ from the proof's.
 pub fn verify(day: &Day, evidence: &Evidence, setpoints: &[Vec<f64>]) -> Result<Outputs, Failure> {
-    let (outputs, failure) = verify_while(day, evidence, setpoints);
-    failure.map_or(Ok(outputs), Err)
+    verify_while(day, evidence, setpoints).whole()
 }
 
 /// The same, with the outputs of every period before the first that fails.
-pub fn verify_while(
-    day: &Day,
-    evidence: &Evidence,
-    setpoints: &[Vec<f64>],
-) -> (Outputs, Option<Failure>) {
+pub fn verify_while(day: &Day, evidence: &Evidence, setpoints: &[Vec<f64>]) -> Carried {
     let is_whole = |setpoint: &&Vec<f64>| {
         setpoint.len() >= 2 && setpoint.iter().all(|value| value.is_finite())
     };
@@ -120,7 +129,10 @@ pub fn verify_while(
             limit: "a setpoint that doesn't fit the summary".into(),
             shortfall_mw: 0.0,
         };
-        return (Vec::new(), Some(failure));
+        return Carried {
+            failure: Some(failure),
+            ..Carried::default()
+        };
     }
     let exchanges: Vec<_> = setpoints
         .iter()

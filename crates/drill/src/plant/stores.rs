@@ -79,10 +79,7 @@ impl Store {
         };
         PERIOD_HOURS
             * match device.kind {
-                Kind::Charger => {
-                    let limit = device.p_min * share(&device.limit_profile);
-                    (device.power.re * share(&device.profile)).max(limit) - p_mw
-                }
+                Kind::Charger => device.power.re * share(&device.profile) - p_mw,
                 _ if p_mw > 0.0 => -p_mw / device.efficiency,
                 _ => -p_mw * device.efficiency,
             }

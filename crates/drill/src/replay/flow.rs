@@ -44,6 +44,37 @@ pub fn carry(
     Ok(())
 }
 
+/// Fails if the outputs that are followed break a limit at an end of the band.
+pub fn keep_band(area: &Area, branches: BTreeMap<usize, bool>, outputs: &Outputs) -> Result<()> {
+    let day = area.day(&Conditions {
+        branches,
+        ..Conditions::new(outputs.time, 1)
+    })?;
+    for (end, voltage) in outputs.ends.iter().zip(day.band) {
+        let output = |id| {
+            end.get(id)
+                .or(outputs.by_id.get(id))
+                .copied()
+                .unwrap_or_default()
+        };
+        let given = day
+            .devices
+            .iter()
+            .map(|it| output(&it.id) / day.network.base_mva);
+        let solved = day.solve(&day.period(0), &Vec::from_iter(given), voltage);
+        let worst = day
+            .network
+            .worst_limit(&solved.context("there is no power flow")?.1);
+        let limit = day.network.describe(worst.limit);
+        ensure!(
+            worst.amount <= ROUNDING,
+            "at {}: {limit} is passed at {voltage} pu",
+            outputs.time
+        );
+    }
+    Ok(())
+}
+
 fn carry_period(day: &Day, index: usize, outputs: &Outputs, aim: Aim) -> Result<()> {
     ensure!(outputs.time == day.time(index), "a period is left out");
     let (period, base) = (day.period(index), day.network.base_mva);
@@ -91,6 +122,9 @@ fn carry_period(day: &Day, index: usize, outputs: &Outputs, aim: Aim) -> Result<
         "{} is passed by {beyond:.4}",
         day.exchange.describe(side)
     );
+    if outputs.is_unscheduled {
+        return Ok(());
+    }
     // Plants that give all they have may have lost the stated error since the proof. The exchange
     // may then rise by that, and move by the change in losses.
     let (error, miss) = (day.forecast_error.solar, exchange * base - aim.exchange);
@@ -141,6 +175,7 @@ mod tests {
                 .iter()
                 .map(|&(id, mw)| (id.into(), mw.into()))
                 .collect(),
+            ..Outputs::default()
         };
         let aim = Aim {
             exchange: setpoint_mw.into(),

@@ -71,13 +71,11 @@ impl Replay {
             .into_iter()
             .chain(has_changed.then_some("devices.csv"))
         {
-            self.carry(
-                &layout.fleet,
-                area,
-                newest,
-                false,
-                &Outputs::read(&folder.join(name))?,
-            )?;
+            let (outputs, is_followed) = (Outputs::read(&folder.join(name))?, name == "now.csv");
+            // `devices.csv` has no mark for outputs that follow no schedule, and `now.csv` is its first period.
+            if is_followed || outputs.len() > 1 {
+                self.carry(&layout.fleet, area, newest, [false, is_followed], &outputs)?;
+            }
         }
         Ok(())
     }
@@ -102,7 +100,7 @@ impl Replay {
             let had = inputs[until(gate_ns.min(told.seen_ns)) - 1..until(told.seen_ns)]
                 .iter()
                 .rev();
-            let tried = had.map(|input| self.carry(fleet, area, input, true, &outputs));
+            let tried = had.map(|input| self.carry(fleet, area, input, [true; 2], &outputs));
             replayed += outputs.len();
             match any_of(tried) {
                 Ok(()) => crate::files::remove(&told.copy)?,
@@ -125,7 +123,7 @@ impl Replay {
         fleet: &Fleet,
         area: usize,
         input: &Input,
-        any_feeder: bool,
+        [any_feeder, is_followed]: [bool; 2],
         periods: &[Outputs],
     ) -> Result<()> {
         let Some(first) = periods.first() else {
@@ -152,11 +150,14 @@ impl Replay {
             }
         }
         let model = input.read(&fleet.areas[area].folder)?;
-        any_of(
-            choices
-                .into_iter()
-                .map(|branches| flow::carry(&model, branches, periods, aims)),
-        )
+        any_of(choices.into_iter().map(|branches| {
+            flow::carry(&model, branches.clone(), periods, aims)?;
+            // Only `now.csv` has what the ends of the band need.
+            match is_followed {
+                true => flow::keep_band(&model, branches, first),
+                false => Ok(()),
+            }
+        }))
     }
 }
 

@@ -19,7 +19,7 @@ pub struct Args {
     /// Where to write time,id,p_mw,q_mvar, positive when the device gives power
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
-    /// The interface voltage at which the outputs make the exchange [default: the middle of the band]
+    /// The interface voltage at which the outputs make the exchange and keep the limits. Another voltage may need others [default: the middle of the band]
     #[arg(long, value_name = "PU")]
     interface_voltage: Option<f64>,
 }

@@ -1,7 +1,7 @@
 //! Estimates how much of each limit the proof will set aside for forecast error.
 
 use certificate::Checker;
-use certificate::physics::Piece;
+use certificate::physics::{Model, Piece};
 use grid::{Complex, Day, Limit, Period};
 
 /// Allows for the losses that a voltage's change moves in turn, which the estimate leaves out.
@@ -23,12 +23,15 @@ impl Reserves {
     /// It assumes that every flow reaches what its devices and its rating allow, so the proof
     /// itself sets aside a little less.
     pub fn new(checker: &Checker, period: usize) -> Option<Self> {
-        let day = checker.day();
+        Self::of(checker.day(), checker.model(), period)
+    }
+
+    pub fn of(day: &Day, model: &Model, period: usize) -> Option<Self> {
         let period = (day.forecast_error != Default::default()).then(|| day.period(period))?;
         if period.uncertainty.is_empty() && period.shortfall.is_empty() {
             return None;
         }
-        let (network, pieces) = (&day.network, checker.model().pieces());
+        let (network, pieces) = (&day.network, model.pieces());
         let (mut flows, mut of_ratings) = (injected(day, &period), Vec::new());
         for piece in &pieces {
             pass(piece, &mut flows, &mut of_ratings);

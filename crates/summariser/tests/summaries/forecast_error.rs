@@ -33,7 +33,18 @@ fn a_cloud_within_the_stated_error_breaks_no_setpoint() {
             .map(most_export)
             .collect();
         let setpoints = complete(certified.summary(), &wishes).unwrap();
-        verify(&day(sunshine), certified.evidence(), &setpoints).is_ok()
+        // Outputs that are asked for by hand must make the exchange itself.
+        let exchanges = Vec::from_iter(setpoints.iter().map(|it| [it[0], it[1]]));
+        let (day, summary) = (day(sunshine), certified.summary());
+        let exact = dispatch(
+            &day,
+            summary,
+            certified.evidence(),
+            &exchanges,
+            day.middle_voltage(),
+        );
+        assert_eq!(exact.is_ok(), sunshine >= 1.0);
+        verify(&day, certified.evidence(), &setpoints).is_ok()
     };
     assert!(!passes("{ load = 0, solar = 0 }", 0.8));
     assert!(passes("{ load = 0, solar = 0.2 }", 0.8));

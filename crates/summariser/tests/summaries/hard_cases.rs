@@ -110,10 +110,13 @@ fn a_peak_beyond_the_stores_power_or_energy_is_refused_by_period_and_limit() {
 fn a_fallback_is_held_exactly_or_answered_with_the_nearest_safe_exchange() {
     let day = feeder::day(&[SOLAR, BATTERY]);
     let [p, q] = day.plan_exchange(0).unwrap();
-    assert_eq!(hold(&day, [p, q]).unwrap().outputs, day.period(0).plan);
+    assert_eq!(
+        hold(&day, [p, q]).unwrap().outputs.middle,
+        day.period(0).plan
+    );
 
     let held = hold(&day, [p + 0.4, q - 0.3]).unwrap();
-    let injections = day.injections(&day.period(0), &held.outputs);
+    let injections = day.injections(&day.period(0), &held.outputs.middle);
     let flow = grid::testing::newton(&day.network, &injections, day.middle_voltage()).unwrap();
     let made = flow.exchange * day.network.base_mva;
     assert!(held.exact && (made.re - p - 0.4).hypot(made.im - q + 0.3) <= 1e-3);
@@ -152,6 +155,6 @@ fn a_fallback_takes_the_sun_before_the_battery() {
     ]);
     let [p, q] = day.plan_exchange(0).unwrap();
     let held = hold(&day, [p - 0.5, q]).unwrap();
-    let battery_mw = held.outputs[1].re * day.network.base_mva;
+    let battery_mw = held.outputs.middle[1].re * day.network.base_mva;
     assert!(held.exact && battery_mw < 0.52, "{held:?}");
 }

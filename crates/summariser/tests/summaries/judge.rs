@@ -103,6 +103,13 @@ pub fn assert_safe(day: &Day, certified: &Certified, series: u64) {
         let outputs = certificate::verify(day, evidence, &setpoints)
             .unwrap_or_else(|error| panic!("{place}: {error}"));
         replay(day, summary, &exchanges, &outputs, day.middle_voltage());
+        // What a running area asks of its first period must not refuse what the summary proves.
+        let first = certificate::Dispatch {
+            middle: outputs[0].clone(),
+            ends: certificate::verify_while(day, evidence, &setpoints).ends,
+        };
+        let kept = certificate::Judge::new(day).keeps(&first);
+        kept.unwrap_or_else(|error| panic!("{place}: {error}"));
     }
 }
 

@@ -75,7 +75,7 @@ async fn a_restart_that_cannot_reach_the_registry_withdraws_the_outputs_until_it
     let mut rig = Rig::with_readings();
     rig.pass(-2.0).await;
     rig.restart();
-    tokio::time::sleep(aim::PATIENCE).await;
+    tokio::time::sleep(course::PATIENCE).await;
     assert_eq!(rig.guard().unwrap().period, start());
     assert!(given(&rig, "now.csv").is_empty() && given(&rig, "devices.csv").is_empty());
     rig.station.input(&setting(1)).await;
@@ -103,7 +103,8 @@ async fn outputs_that_cannot_be_replaced_are_removed_until_they_can() {
     let blocked = outputs.join("setpoints.csv.draft");
     fs::create_dir(&blocked).unwrap();
     rig.put("profiles.csv", &forecast([0.25, 1.0, 1.0, 1.0]));
-    assert!(rig.station.instruct(None).is_err());
+    rig.guard();
+    assert!(rig.status().fault.is_some());
     fs::remove_dir(blocked).unwrap();
     assert_eq!(fs::read_dir(&outputs).unwrap().count(), 0);
     rig.put("profiles.csv", &forecast([1.0; 20]));
@@ -173,30 +174,9 @@ async fn a_forecast_without_the_running_period_leaves_it_guarded() {
     let later = forecast([1.0; 4]).replace(&format!("{},1\n", start()), "");
     rig.put("profiles.csv", &later);
     assert_eq!(rig.guard(), None);
-    assert_near(&given(&rig, "devices.csv"), &[2.5]);
+    assert_near(&given(&rig, "devices.csv"), &[2.5; 2]);
     rig.put("outages.csv", "id\nshed");
     assert!(rig.guard().is_some());
-}
-
-#[tokio::test]
-async fn the_running_period_is_still_guarded_once_the_next_has_passed() {
-    START.set(Timestamp::from_second(Timestamp::now().as_second() - 60).unwrap());
-    let rig = Rig::new();
-    rig.put("charge.csv", &format!("time,id,mwh\n{},shed,1.2", start()));
-    rig.fall_back(0, -1.5).await.unwrap();
-    rig.fall_back(1, -1.0).await.unwrap();
-    assert_near(&given(&rig, "running.csv"), &[2.0]);
-
-    rig.put("profiles.csv", &forecast([0.75, 1.0, 1.0, 1.0]));
-    assert_eq!(rig.guard(), None);
-    assert!(rig.told("running.csv", "shed")[0] > 0.49);
-    rig.put("profiles.csv", &forecast([0.0, 1.0, 1.0, 1.0]));
-    assert_eq!(rig.guard().unwrap().period, start());
-    assert!(given(&rig, "running.csv").is_empty());
-    assert_near(&given(&rig, "now.csv"), &[1.5]);
-
-    rig.fall_back(2, -1.0).await.unwrap();
-    assert!(!rig.folder.path().join("state/outputs/running.csv").exists());
 }
 
 #[tokio::test]

@@ -3,19 +3,25 @@
 mod coarse;
 mod following;
 mod in_force;
+mod live;
+mod margins;
+mod plant;
 mod proofs;
+mod random;
 mod readings;
 
 use std::cell::Cell;
 use std::fs;
 use std::time::{Duration, SystemTime};
 
+use futures::FutureExt;
 use grid::{AreaFiles, PERIOD};
 use ledger::{Verdict, Verification};
 use protocol::{Connection, Credentials};
 use summary::{Basis, Costs, Digest, FallbackReason, Header, Part, Quality, Schedule};
 use tempfile::TempDir;
 
+use super::guard::Job;
 use super::*;
 use crate::Alarm;
 
@@ -131,7 +137,29 @@ impl Rig {
 
     /// What the guard of the outputs does after each change.
     fn guard(&self) -> Option<Alarm> {
-        self.station.instruct(None).unwrap();
+        let station = &self.station;
+        let is_busy = || {
+            lock(&station.steering)
+                .courses
+                .iter()
+                .any(|it| it.is_searching())
+        };
+        // What one look books, the next takes in.
+        let mut calm = 0;
+        while calm < 2 {
+            station.steer();
+            calm = if is_busy() { 0 } else { calm + 1 };
+            std::thread::sleep(Duration::from_millis(u64::from(calm == 0)));
+        }
+        for job in [Job::Day, Job::Book, Job::Record, Job::Rows] {
+            if station.jobs.due[job as usize]
+                .notified()
+                .now_or_never()
+                .is_some()
+            {
+                station.attempt(job);
+            }
+        }
         self.status().alarm
     }
 

@@ -224,3 +224,59 @@ fn a_file_stamped_in_the_future_ages_from_its_arrival() {
     rig.put("charge.csv", CHARGE);
     assert!(rig.station.inbox.snapshot().files["meter.csv"].delivered <= SystemTime::now());
 }
+
+#[test]
+fn a_charger_that_is_past_its_leeway_or_badly_read_gets_none() {
+    for row in [
+        "2027-06-01T11:55:00Z,vans,-0.3",
+        "2027-06-01T11:55:00Z,vans,",
+        "noon,vans,0",
+    ] {
+        let rig = larger(&format!("2027-06-01T11:55:00Z,barn,1\n{row}"));
+        let case = rig.station.study(&setting(0)).study.unwrap().day;
+        assert!(case.conditions.stores["vans"] <= -0.25, "{row}");
+        assert!(rig.status().warnings["charge.csv"].contains("vans"));
+    }
+}
+
+#[tokio::test]
+async fn an_end_charge_leaves_room_for_a_gauges_noise() {
+    let rig = Rig::with_readings();
+    rig.put(
+        "area.toml",
+        &(rig.read("area.toml") + "\nbattery_end_charge = 0.6"),
+    );
+    let setting = Setting {
+        periods: 16,
+        ..setting(0)
+    };
+    let study = || rig.station.study(&setting).study.unwrap();
+    let first = study();
+    rig.station.summarise(&first.day, None).await.unwrap();
+    rig.put("charge.csv", &CHARGE.replace("1.2", "1.197"));
+    assert_eq!(study().digest, first.digest);
+}
+
+#[tokio::test]
+async fn a_later_forecast_and_a_slight_reading_withdraw_nothing_during_a_run_or_after_it() {
+    let rig = Rig::with_readings();
+    let setting = Setting {
+        periods: 16,
+        ..setting(0)
+    };
+    let study = || rig.station.study(&setting).study.unwrap();
+    let first = study();
+    let mut run = std::pin::pin!(rig.station.summarise(&first.day, None));
+    let held_up = rig.station.solver.hold_up();
+    assert!(futures::poll!(&mut run).is_pending());
+    rig.put("charge.csv", &CHARGE.replace("1.2", "1.2002"));
+    assert_eq!(study().digest, first.digest);
+    tokio::join!(run, held_up).0.unwrap();
+    rig.put("profiles.csv", &forecast([1.0; 21]));
+    assert_eq!(study().digest, first.digest);
+    rig.put(
+        "area.toml",
+        &(rig.read("area.toml") + "\nprice_per_mwh = 7"),
+    );
+    assert_ne!(study().digest, first.digest);
+}

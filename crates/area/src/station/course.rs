@@ -1,0 +1,121 @@
+//! Keeps one period's outputs true to the newest input. A search for new ones has its own thread,
+//! so that nothing slow stands between wrong outputs and their withdrawal.
+
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, TryRecvError};
+use std::time::{Duration, Instant};
+
+use super::Station;
+use super::aim::{self, Aim};
+use super::orders::Orders;
+use super::study::Case;
+use crate::agent::Setting;
+use crate::turns::Urgency;
+
+/// How long wrong outputs can stand while better ones are sought. The rest of 3 s is for noticing
+/// the input, and for writing.
+pub const PATIENCE: Duration = Duration::from_millis(2250);
+
+/// One cycle's orders, and how they are being carried out.
+pub struct Course {
+    pub orders: Arc<Orders>,
+    /// What its files should have. `None` until it has been aimed in this process.
+    pub aim: Option<Arc<Aim>>,
+    /// Since when that has been wrong, or missing.
+    pub doubt: Option<Instant>,
+    /// The input at the last look.
+    case: Option<Case>,
+    /// What a search or the verification found, perhaps for older input.
+    offer: Option<Aim>,
+    search: Option<Receiver<Aim>>,
+}
+
+impl Course {
+    /// `offer` is what their verification found.
+    pub fn new(orders: Arc<Orders>, offer: Option<Aim>) -> Self {
+        Self {
+            orders,
+            aim: None,
+            doubt: Some(Instant::now()),
+            case: offer.as_ref().and_then(|aim| aim.case.clone()),
+            offer,
+            search: None,
+        }
+    }
+
+    pub fn is_searching(&self) -> bool {
+        self.search.is_some()
+    }
+
+    pub fn take(&mut self, mut aim: Aim) {
+        // Files are written again only for another output.
+        if let Some(last) = self.aim.as_ref().filter(|it| it.output == aim.output) {
+            aim.output = last.output.clone();
+        }
+        (self.aim, self.doubt) = (Some(aim.into()), None);
+    }
+
+    /// Judges its outputs by the newest input, and starts a search if they are not for that.
+    pub fn review(&mut self, station: &Arc<Station>, ties: Option<&Setting>, began: Instant) {
+        if let Some(search) = self.search.take() {
+            match search.try_recv() {
+                Ok(aim) => self.offer = Some(aim),
+                Err(TryRecvError::Empty) => self.search = Some(search),
+                Err(TryRecvError::Disconnected) => panic!("a search for outputs has crashed"),
+            }
+        }
+        let orders = self.orders.clone();
+        let schedule = (orders.schedule.as_ref()).filter(|_| !orders.has_ended(station.now()));
+        let Some(schedule) = schedule else {
+            return self.take(Aim::hold(&orders, None));
+        };
+        let Some(ties) = ties else { return };
+        let setting = Setting {
+            start: orders.start,
+            periods: schedule.delivery.part.setpoints.len(),
+            is_live: orders.is_live,
+            ..ties.clone()
+        };
+        let case = match station.case_to_follow(&setting, self.case.as_ref()) {
+            Ok(case) => case,
+            Err(cause) => {
+                let alarm = schedule.has_passed.then(|| orders.alarm(cause));
+                return self.take(Aim::hold(&orders, alarm));
+            }
+        };
+        let is_new = (self.case.replace(case.clone())).is_none_or(|last| !last.is_same(&case));
+        let is_answered = |course: &Self| course.aim.as_ref().is_some_and(|it| it.answers(&case));
+        let day = std::cell::LazyCell::new(|| station.rest_of(&case, orders.is_live));
+        let suits = |aim: &Aim| aim.first_for(&case).is_some_and(|it| it.suits(&day));
+        let is_right = |aim: &Aim| aim.first.is_none() || aim.answers(&case) || suits(aim);
+        if is_new && let Some(aim) = &self.aim {
+            self.doubt = (!is_right(aim)).then(|| self.doubt.unwrap_or(began));
+        }
+        if let Some(offer) = self.offer.take() {
+            let has_none = self.doubt.is_some() || self.aim.iter().all(|it| it.first.is_none());
+            if offer.answers(&case)
+                || !is_answered(self) && (suits(&offer) || offer.first.is_none() && has_none)
+            {
+                self.take(offer);
+            }
+        }
+        if !is_answered(self) && self.search.is_none() {
+            let stand = self
+                .aim
+                .as_ref()
+                .and_then(|it| it.first_for(&case))
+                .cloned();
+            let (station, day, case) = (station.clone(), Arc::clone(&day), case.clone());
+            let (orders, (sender, search)) = (orders.clone(), mpsc::channel());
+            self.search = Some(search);
+            std::thread::spawn(move || {
+                let turn = station.await_turn(Urgency::Verification);
+                let schedule = orders.schedule.as_ref().expect("it has one");
+                let found = aim::carry(&day, schedule, stand.as_ref());
+                drop(turn);
+                sender.send(Aim::new(&orders, case, found)).ok();
+                station.stir.notify_one();
+            });
+        }
+    }
+}

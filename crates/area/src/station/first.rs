@@ -1,0 +1,127 @@
+//! Outputs for the first period, which is the one that is followed. They must keep every limit across
+//! the band and within the stated forecast errors. The summariser only proposes them.
+
+use certificate::{ALLOWED_MISS, Dispatch, Failure, Judge};
+use grid::{Complex, Day};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Grade {
+    /// They make the schedule's exchange.
+    Scheduled,
+    /// They are the safest that the area has, for a setpoint that it can't promise.
+    Safest,
+    /// The same, but they keep the limits only if the forecast comes true.
+    Unsure,
+}
+
+#[derive(Clone, Debug)]
+pub struct First {
+    pub dispatch: Dispatch,
+    /// The exchange, in MVA.
+    pub made: Complex,
+    pub grade: Grade,
+}
+
+/// Why an exchange can't be held.
+pub struct Unheld {
+    pub failure: Box<Failure>,
+    pub safest: Option<First>,
+}
+
+impl First {
+    fn judged(day: &Day, dispatch: Dispatch, grade: Grade) -> Result<Self, Failure> {
+        let made = judge(day, grade).keeps(&dispatch)?;
+        Ok(Self {
+            dispatch,
+            made,
+            grade,
+        })
+    }
+
+    pub fn miss(&self, [p, q]: [f64; 2]) -> f64 {
+        (self.made - Complex::new(p, q)).norm()
+    }
+
+    /// Whether they are as good on another day with the same devices.
+    pub fn suits(&self, day: &Day) -> bool {
+        let exchange = [self.made.re, self.made.im];
+        judge(day, self.grade)
+            .holds(&self.dispatch, exchange)
+            .is_ok()
+    }
+
+    /// The same outputs, if they make `exchange` safely on another day with the same devices.
+    pub fn again(&self, day: &Day, exchange: [f64; 2]) -> Option<Self> {
+        let again = Self::judged(day, self.dispatch.clone(), Grade::Scheduled).ok();
+        again.filter(|it| it.miss(exchange) <= ALLOWED_MISS)
+    }
+
+    /// As outputs that the area gives of its own accord.
+    pub fn unscheduled(mut self) -> Self {
+        if self.grade == Grade::Scheduled {
+            self.grade = Grade::Safest;
+        }
+        self
+    }
+
+    /// From a proof's `blend`. One dispatch for the whole band is preferred, if it leaves the stores
+    /// where the later periods need them.
+    pub fn of_blend(day: &Day, blend: Dispatch, exchange: [f64; 2]) -> Result<Self, Failure> {
+        Self::judged(day, blend.middle.clone().into(), Grade::Scheduled).or_else(|_| {
+            let mut pinned = day.clone();
+            for store in &mut pinned.stores {
+                let after = store.energy - store.drain(blend.middle[store.device].re);
+                (store.energy_min[0], store.energy_max[0]) = (after, after);
+            }
+            let single = summariser::hold_singly(&pinned, exchange).ok();
+            let single = single.and_then(|it| Self::judged(day, it.outputs, Grade::Scheduled).ok());
+            let single = single.filter(|it| it.miss(exchange) <= ALLOWED_MISS);
+            single.map_or_else(|| Self::judged(day, blend, Grade::Scheduled), Ok)
+        })
+    }
+
+    /// With no proof. A `blend` that has too little room for error is the last resort.
+    pub fn hold(day: &Day, exchange: [f64; 2], blend: Option<Dispatch>) -> Result<Self, Unheld> {
+        let failure = |limit: String, shortfall_mw| Failure {
+            period: 0,
+            limit,
+            shortfall_mw,
+        };
+        let held = summariser::hold(day, exchange)
+            .map_err(|it| failure(format!("its limits: {it}"), summariser::least_overload(day)));
+        match held.and_then(|held| Self::judged(day, held.outputs, Grade::Scheduled)) {
+            Ok(held) if held.miss(exchange) <= ALLOWED_MISS => Ok(held),
+            Ok(held) => {
+                let Complex { re: p, im: q } = held.made;
+                let limit =
+                    format!("its limits: the nearest safe exchange is {p:.3} MW and {q:.3} Mvar");
+                Err(Unheld {
+                    failure: failure(limit, held.miss(exchange)).into(),
+                    safest: Some(held.unscheduled()),
+                })
+            }
+            Err(failure) => {
+                let unsure = |dispatch| Self::judged(day, dispatch, Grade::Unsure).ok();
+                let safest = (blend.and_then(unsure))
+                    .or_else(|| unsure(on_forecast(day, exchange)?.outputs));
+                Err(Unheld {
+                    failure: failure.into(),
+                    safest,
+                })
+            }
+        }
+    }
+}
+
+/// What could be held with no room for error, if the area states any.
+pub fn on_forecast(day: &Day, exchange: [f64; 2]) -> Option<summariser::Held> {
+    let may_err = day.forecast_error != Default::default();
+    may_err.then(|| summariser::hold_on_forecast(day, exchange).ok())?
+}
+
+fn judge(day: &Day, grade: Grade) -> Judge<'_> {
+    match grade {
+        Grade::Unsure => Judge::on_forecast(day),
+        _ => Judge::new(day),
+    }
+}

@@ -1,0 +1,170 @@
+//! Seeded runs of gates, forecasts, readings, cuts, restarts and wipes, at any minute of a period.
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::plant::{CAPACITY, Plant, Schedule, at};
+use super::*;
+
+const SEEDS: u64 = 24;
+const MINUTES: i32 = 90;
+
+#[derive(Debug, Default)]
+struct Tally {
+    passes: usize,
+    with_outputs: usize,
+    charges_known: usize,
+}
+
+struct Run {
+    plant: Plant,
+    random: ChaCha8Rng,
+    /// The schedule that the area has yet to receive, and its period.
+    waiting: Option<(i32, Schedule)>,
+    open: i32,
+    /// The periods that passed, since the state was last wiped.
+    passed: Vec<i32>,
+}
+
+impl Run {
+    fn new(seed: u64) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mwh = [(); 2].map(|()| CAPACITY * random.random::<f64>().powi(2));
+        let errors = [[0.0, 0.0], [0.03, 0.2]][seed as usize % 2];
+        let plant = Plant::new(mwh, errors);
+        Self {
+            plant,
+            random,
+            waiting: None,
+            open: 0,
+            passed: Vec::new(),
+        }
+    }
+
+    async fn close_gate(&mut self) {
+        let p_mw = self.random.random_range(-1.0..2.0);
+        let schedule = match self.random.random_bool(0.6) {
+            true => self.plant.summary(p_mw).await,
+            false => self.plant.fallback(p_mw),
+        };
+        self.waiting = Some((self.open, schedule));
+        self.open += 1;
+    }
+
+    /// Returns whether the event changes nothing physical.
+    fn disturb(&mut self) -> bool {
+        let (plant, random) = (&mut self.plant, &mut self.random);
+        match random.random_range(0..40) {
+            0..8 => {
+                let period = plant.period() + random.random_range(0..3);
+                plant.load.insert(period, random.random_range(0.2..3.5));
+                plant.sun.insert(period, random.random());
+                plant.forecast(plant.period() - 1);
+                return false;
+            }
+            8..14 => plant.read(),
+            14..16 => {
+                plant.mwh[random.random_range(0..2)] *= f64::from(random.random_range(0..2)) * 0.8;
+                plant.read();
+                return false;
+            }
+            16..20 => plant.forecast(self.open),
+            20..22 => plant.price(random.random_range(40.0..60.0)),
+            22..26 => plant.restart(),
+            26 => {
+                fs::remove_dir_all(plant.rig.folder.path().join("state")).unwrap();
+                plant.restart();
+                self.passed.clear();
+                return false;
+            }
+            _ => {}
+        }
+        true
+    }
+
+    fn check(&self, tally: &mut Tally) -> Result<(), String> {
+        let (plant, alarm) = (&self.plant, self.plant.rig.status().alarm);
+        let ensure = |holds: bool, what: String| holds.then_some(()).ok_or(what);
+        ensure(
+            plant.overrun < 1e-4,
+            format!("a battery is {} MWh past its range", plant.overrun),
+        )?;
+        for period in plant.period()..self.open {
+            let Some(row) = plant.orders(period).remove("a") else {
+                let is_excused = alarm.is_some() || !self.passed.contains(&period);
+                ensure(
+                    is_excused,
+                    format!("period {period} passed, and has no outputs and no alarm"),
+                )?;
+                continue;
+            };
+            tally.with_outputs += 1;
+            let is_scheduled = row.get("unscheduled") != Some(&1.0);
+            ensure(
+                !is_scheduled || self.passed.contains(&period),
+                format!("period {period} did not pass"),
+            )?;
+            let loading = plant.loading(period, is_scheduled);
+            ensure(
+                loading <= 1.0 + 1e-5,
+                format!("period {period} loads the line to {loading}"),
+            )?;
+        }
+        for (id, mwh) in ["a", "b"]
+            .into_iter()
+            .zip(plant.mwh_at(plant.registry.start))
+        {
+            if let Some(believed) = plant.believed(id) {
+                tally.charges_known += 1;
+                ensure(
+                    (believed - mwh).abs() < 1e-4,
+                    format!("{id} will hold {mwh} MWh, not {believed}"),
+                )?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn step(&mut self, minute: i32, lead: f64, tally: &mut Tally) -> Result<(), String> {
+        self.plant
+            .go_to(0, f64::from(minute) + self.random.random::<f64>());
+        if self.plant.now() >= at(self.open, -lead) {
+            self.close_gate().await;
+        }
+        // Otherwise it is cut off for another minute.
+        if let Some((period, schedule)) = self.waiting.take_if(|_| self.random.random_bool(0.4))
+            && self.plant.receive(schedule).await == Verdict::Passed
+        {
+            self.passed.push(period);
+            tally.passes += 1;
+        }
+        let period = self.plant.period();
+        let is_followed = |plant: &Plant| !plant.orders(period).is_empty();
+        let was_followed = is_followed(&self.plant);
+        let is_harmless = self.disturb();
+        let alarm = self.plant.rig.guard();
+        if is_harmless && was_followed && !is_followed(&self.plant) {
+            return Err(format!("the outputs were withdrawn for nothing: {alarm:?}"));
+        }
+        self.check(tally)
+    }
+}
+
+#[tokio::test]
+async fn the_plant_stays_within_its_limits_and_the_area_knows_its_charge() {
+    let mut tally = Tally::default();
+    for seed in 0..SEEDS {
+        let (mut run, lead) = (Run::new(seed), [5.0, 5.0, 20.0][seed as usize % 3]);
+        for minute in -6..MINUTES {
+            if let Err(wrong) = run.step(minute, lead, &mut tally).await {
+                panic!("seed {seed}, minute {minute}: {wrong}");
+            }
+        }
+    }
+    // An area that passes nothing, or knows no charge, would be safe too.
+    let steps = SEEDS as usize * MINUTES as usize;
+    assert!(
+        tally.passes > steps / 30 && tally.with_outputs > steps / 2 && tally.charges_known > steps,
+        "{tally:?}"
+    );
+}
