@@ -1,14 +1,16 @@
 //! The checks that a forecast or a meter's file must pass to displace the last good one. They depend
 //! on the cycle, so a file that fails them is judged again when that moves.
 
+use std::collections::BTreeMap;
 use std::sync::Mutex;
 
-use grid::{Forecast, PERIOD, Profile};
+use grid::{Area, Forecast, PERIOD, Profile};
 use jiff::{Timestamp, TimestampRound, Unit};
 use protocol::clock::now;
 
 use super::charge::LONGEST_PROJECTION;
 use super::inputs::{FORECAST, Inputs, METER};
+use super::meter::Reading;
 use super::{Station, lock};
 use crate::agent::Setting;
 
@@ -87,42 +89,59 @@ impl Arrivals {
 
     /// It must have a reading that can be declared.
     pub fn admit_meter(&self, inputs: &Inputs, previous: Option<&Inputs>) -> Result<(), String> {
-        let Some(last) = inputs.meter.keys().next_back() else {
-            return Err(format!("{METER} has no reading"));
-        };
-        let start = match *lock(&self.cycle) {
+        let cycle = *lock(&self.cycle);
+        let start = match cycle {
             Some((start, _)) => start,
             // It displaces nothing, and is judged again before it is declared.
             None if previous.is_none_or(|it| it.meter.is_empty()) => return Ok(()),
             None => now(),
         };
-        // The clock matters only while cycles are held up.
-        let reading = inputs
-            .meter
-            .range(..=(start + PERIOD).max(now()))
-            .next_back();
-        let (&time, &[p, q]) =
-            reading.ok_or_else(|| format!("{METER}: a reading is dated {last}, in the future"))?;
+        (self.reading(&inputs.meter, Some(&inputs.area), start)).map(drop)
+    }
+
+    /// The row that counts for a cycle that starts then. With no `area`, only the registry checks
+    /// its size.
+    pub fn reading(
+        &self,
+        rows: &BTreeMap<Timestamp, [f64; 2]>,
+        area: Option<&Area>,
+        start: Timestamp,
+    ) -> Result<Reading, String> {
+        let Some((&time, &[p, q])) = rows.range(..=latest_reading(start)).next_back() else {
+            return Err(in_future(rows, start).unwrap_or(format!("{METER} has no reading")));
+        };
         if start.duration_since(time) > LONGEST_PROJECTION {
             return Err(format!(
                 "{METER}: the last reading is from {time}, over 2 hours before the first period"
             ));
         }
-        let mut most_mw = lock(&self.most_mw);
-        if p.abs().max(q.abs()) > *most_mw {
-            // A network that has no limits to work out is no fault of the meter's.
-            let Ok(limits) = crate::limits(&inputs.area) else {
-                return Ok(());
-            };
+        let (mut most_mw, size) = (lock(&self.most_mw), p.abs().max(q.abs()));
+        if size > *most_mw
+            && let Some(Ok(limits)) = area.map(crate::limits)
+        {
             *most_mw = limits.p_mw[1];
+            if size > *most_mw {
+                return Err(format!(
+                    "{METER}: {p} MW and {q} Mvar is far beyond this area's devices: is it in kW?"
+                ));
+            }
         }
-        if p.abs().max(q.abs()) > *most_mw {
-            return Err(format!(
-                "{METER}: {p} MW and {q} Mvar is far beyond this area's devices: is it in kW?"
-            ));
-        }
-        Ok(())
+        Ok((time, [p, q]))
     }
+}
+
+/// The clock matters only while cycles are held up.
+fn latest_reading(start: Timestamp) -> Timestamp {
+    (start + PERIOD).max(now())
+}
+
+/// Names a row that is passed over.
+pub fn in_future(rows: &BTreeMap<Timestamp, [f64; 2]>, start: Timestamp) -> Option<String> {
+    let last = rows
+        .keys()
+        .next_back()
+        .filter(|it| **it > latest_reading(start));
+    last.map(|time| format!("{METER}: a reading is dated {time}, in the future"))
 }
 
 /// How many periods it has from `start` on.

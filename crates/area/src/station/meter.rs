@@ -3,13 +3,14 @@
 //! A reading is declared whole, with each tie section's load beside it. Only the registry knows
 //! every switch, so it alone says which sections the reading holds.
 
-use grid::{Conditions, PERIOD};
+use std::cell::OnceCell;
+
+use grid::Conditions;
 use jiff::Timestamp;
 use ledger::Fallback;
 
-use super::charge::LONGEST_PROJECTION;
-use super::inputs::{Inputs, METER};
-use super::{Station, lock};
+use super::inputs::{self, Inputs, METER};
+use super::{Station, arrival, lock};
 use crate::agent::Setting;
 use crate::turns::Urgency;
 
@@ -20,50 +21,37 @@ pub type Reading = (Timestamp, [f64; 2]);
 pub struct Meter {
     /// The last reading that was used, and what came of it.
     last: Option<(Reading, Fallback)>,
-    /// The most that the area could exchange, when that was last worked out.
-    most_mw: f64,
 }
 
 impl Station {
     /// Gives the same answer until the reading changes. It blocks.
     pub(super) fn metered(&self, setting: &Setting) -> Option<Fallback> {
-        let inputs = self.inbox.snapshot().value.clone().ok()?;
-        // The clock matters only while cycles are held up.
-        let latest = (setting.start + PERIOD).max(protocol::clock::now());
-        let future = inputs.meter.keys().next_back().filter(|it| **it > latest);
-        let future =
-            future.map(|time| format!("{METER}: a reading is dated {time}, in the future"));
-        let reading = inputs.meter.range(..=latest).next_back();
-        let fallback = reading.map(|(&time, &it)| self.with_sections(&inputs, setting, (time, it)));
-        let fallback = fallback.transpose();
-        self.refuse(METER, fallback.clone().err().or(future));
-        fallback.ok()?
+        let (snapshot, start) = (self.inbox.snapshot(), setting.start);
+        let (inputs, own_rows) = (snapshot.value.as_deref().ok(), OnceCell::new());
+        // An area with no valid model is on fallback, so its meter matters all the more.
+        let rows = inputs.map_or_else(
+            || own_rows.get_or_init(|| inputs::meter(&snapshot.files).unwrap_or_default()),
+            |inputs| &inputs.meter,
+        );
+        let (arrivals, area) = (&self.inbox.reader().arrivals, inputs.map(|it| &*it.area));
+        let reading = arrivals.reading(rows, area, start);
+        let cause = reading.clone().err().filter(|_| !rows.is_empty());
+        self.refuse(METER, cause.or(arrival::in_future(rows, start)));
+        let (metered_at, base) = reading.ok()?;
+        Some(match inputs {
+            Some(inputs) => self.with_sections(inputs, setting, (metered_at, base)),
+            None => Fallback {
+                base,
+                sections: Default::default(),
+                metered_at,
+            },
+        })
     }
 
-    fn with_sections(
-        &self,
-        inputs: &Inputs,
-        setting: &Setting,
-        reading: Reading,
-    ) -> Result<Fallback, String> {
-        let (time, [p, q]) = reading;
-        if setting.start.duration_since(time) > LONGEST_PROJECTION {
-            return Err(format!(
-                "{METER}: the last reading is from {time}, over 2 hours before the first period"
-            ));
-        }
+    fn with_sections(&self, inputs: &Inputs, setting: &Setting, reading: Reading) -> Fallback {
         let mut meter = lock(&self.meter);
         if let Some((_, fallback)) = meter.last.as_ref().filter(|it| it.0 == reading) {
-            return Ok(fallback.clone());
-        }
-        if p.abs().max(q.abs()) > meter.most_mw {
-            let limits = crate::limits(&inputs.area).map_err(|error| format!("{error:#}"))?;
-            meter.most_mw = limits.p_mw[1];
-        }
-        if p.abs().max(q.abs()) > meter.most_mw {
-            return Err(format!(
-                "{METER}: {p} MW and {q} Mvar is far beyond this area's devices: is it in kW?"
-            ));
+            return fallback.clone();
         }
         // Each tie takes a power flow on another network, and readings come as others verify.
         let _turn = (!self.config.ties.is_empty()).then(|| self.await_turn(Urgency::Errand));
@@ -84,10 +72,10 @@ impl Station {
                     .unwrap_or_default()
             });
         let fallback = Fallback {
-            base: [p, q],
+            base: reading.1,
             sections,
-            metered_at: time,
+            metered_at: reading.0,
         };
-        Ok(meter.last.insert((reading, fallback)).1.clone())
+        meter.last.insert((reading, fallback)).1.clone()
     }
 }

@@ -100,3 +100,14 @@ fn settings_that_are_sent_may_name_another_network() {
     assert_eq!(sent, Ok(()));
     assert_ne!(rig.digest().unwrap(), before);
 }
+
+#[test]
+fn the_meter_counts_though_no_forecast_has_ever_been_good() {
+    let rig = Rig::with_readings();
+    rig.put("profiles.csv", "time,s");
+    let mut config = rig.station.config.clone();
+    config.state = rig.folder.path().join("new state");
+    let station = Station::open("a", &config).unwrap();
+    assert!(station.study(&setting(0)).study.is_err());
+    assert_eq!(station.metered(&setting(0)).unwrap().base[0], -1.5);
+}
