@@ -16,6 +16,9 @@ use crate::inputs::InputReader;
 use crate::sets::{Cache, Effort};
 use crate::{Inputs, plan};
 
+/// A disk that hangs must not hold up the schedule.
+const DISK_PATIENCE: Duration = Duration::from_secs(5);
+
 pub struct Solver {
     inbox: Arc<Inbox<InputReader>>,
     pub cache: Cache,
@@ -74,13 +77,13 @@ impl Solver {
     }
 
     pub async fn solve(&self, frozen: &Arc<Frozen>, time: Duration) -> anyhow::Result<Solved> {
-        // A file dropped a moment ago counts, and what is published on must outlast a power cut.
+        // A file dropped a moment ago counts, and what is published on should outlast a power cut.
         let inbox = self.inbox.clone();
-        spawn_blocking(move || {
+        let settled = spawn_blocking(move || {
             inbox.scan();
             inbox.sync().ok();
-        })
-        .await?;
+        });
+        _ = tokio::time::timeout(DISK_PATIENCE, settled).await;
         let (inputs, job) = (self.inputs()?, self.close(frozen.cycle.number));
         if let Some(job) = job.filter(|job| job.is_for(&inputs, frozen)) {
             // Only the solve shows which summaries are unusable, and so which fallbacks count.

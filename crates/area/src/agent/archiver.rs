@@ -53,7 +53,10 @@ impl<S: Site> Agent<'_, S> {
         };
         if let Basis::Summary { digest, .. } = basis {
             match self.store.read_proof(cycle, digest).await? {
-                Some(private) => self.site.archive(cycle, private).await?,
+                Some(private) => {
+                    self.watch_disk("archive", self.site.archive(cycle, private))
+                        .await?
+                }
                 None => tracing::error!(cycle, "a proof was lost before it could be archived"),
             }
         }

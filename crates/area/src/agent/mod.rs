@@ -23,6 +23,7 @@ use store::Store;
 
 /// The pause after a call or a write fails for a reason that time may cure.
 const RETRY: Duration = Duration::from_millis(500);
+const HUNG_AFTER: Duration = Duration::from_secs(30);
 
 struct Agent<'a, S> {
     area: &'a str,
@@ -78,6 +79,17 @@ pub async fn run<S: Site>(
 impl<S: Site> Agent<'_, S> {
     fn view(&self) -> AreaView {
         self.views.borrow().clone()
+    }
+
+    /// A write to a share that has hung never fails, so one that takes long shows as a fault.
+    async fn watch_disk<T>(&self, what: &'static str, write: impl Future<Output = T>) -> T {
+        let mut write = std::pin::pin!(write);
+        if let Ok(done) = tokio::time::timeout(HUNG_AFTER, &mut write).await {
+            return done;
+        }
+        let cause = format!("writing the {what} has taken over {HUNG_AFTER:?}");
+        self.site.fault(what, Some(cause));
+        write.await
     }
 
     async fn watch_registry(&self) -> Result<Infallible, Error> {

@@ -307,7 +307,8 @@ impl<S: Site> Work<'_, S> {
     async fn save_proof(&self, summary: Digest, private: &[u8]) -> bool {
         let Agent { store, site, .. } = self.agent;
         loop {
-            let saved = store.save_proof(self.task.cycle, summary, private).await;
+            let saved = store.save_proof(self.task.cycle, summary, private);
+            let saved = self.agent.watch_disk("proof", saved).await;
             let cause = saved.as_ref().err();
             site.fault(
                 "proof",
