@@ -27,7 +27,7 @@ mod store;
 mod stranded;
 mod unavailable;
 
-pub use backup::{Backup, back_up, copy_state};
+pub use backup::{Backup, back_up, copy_state, restore, restore_state};
 pub use clock::WallClock;
 pub use config::{Config, Peer, Tuning};
 pub use consensus::{Image, LOG_FILE, State};

@@ -59,7 +59,7 @@ pub enum Change {
 /// What a log comes to. The archive is still the snapshot's, without the later records.
 pub struct Replayed {
     pub state: State,
-    records: Vec<Record>,
+    pub records: Vec<Record>,
 }
 
 impl Replayed {
@@ -114,18 +114,31 @@ impl Image {
 
     /// Reads the log file up to any damage. What follows is lost, as if the disk were an old one.
     pub fn load(disk: &dyn Disk) -> io::Result<Self> {
-        let mut changes = Log::read(disk, LOG_FILE, FORMAT);
+        Self::load_from(disk, LOG_FILE)
+    }
+
+    /// Whether a log file is in the format that this program writes.
+    pub fn is_of_this_release(disk: &dyn Disk, path: &str) -> io::Result<bool> {
+        match Log::read::<Change>(disk, path, FORMAT) {
+            Err(error) if error.kind() == ErrorKind::Unsupported => Ok(false),
+            read => read.map(|_| true),
+        }
+    }
+
+    /// [`Self::load`], from a file of another name.
+    pub fn load_from(disk: &dyn Disk, path: &str) -> io::Result<Self> {
+        let mut changes = Log::read(disk, path, FORMAT);
         for version in OLD_VERSIONS {
             changes = changes.or_else(|error| match error.kind() {
                 ErrorKind::Unsupported => {
-                    Log::read(disk, LOG_FILE, Format { version, ..FORMAT }).or(Err(error))
+                    Log::read(disk, path, Format { version, ..FORMAT }).or(Err(error))
                 }
                 _ => Err(error),
             });
         }
         let changes = match changes {
             Err(error) if error.kind() == ErrorKind::InvalidData => {
-                tracing::warn!(%error, "starting as if the disk were empty");
+                tracing::warn!(%error, "taking the log to be empty");
                 Vec::new()
             }
             changes => changes?,
@@ -144,7 +157,12 @@ impl Image {
 
     /// Writes a log file that holds only this image.
     pub fn save(self, disk: &dyn Disk) -> io::Result<()> {
-        Log::create(disk, LOG_FILE, FORMAT, &[Change::Image(Box::new(self))], 0).map(drop)
+        self.save_as(disk, LOG_FILE)
+    }
+
+    /// [`Self::save`], under another name.
+    pub fn save_as(self, disk: &dyn Disk, path: &str) -> io::Result<()> {
+        Log::create(disk, path, FORMAT, &[Change::Image(Box::new(self))], 0).map(drop)
     }
 
     pub fn snapshot_end(&self) -> Option<LogId> {

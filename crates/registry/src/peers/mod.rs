@@ -19,7 +19,7 @@ use tokio::time::timeout;
 
 pub(crate) use call::call;
 pub use call::{Call, Lane, PREFIX};
-pub use former::begin_life;
+pub use former::{BOOTS_FILE, begin_life};
 
 use crate::rule::{Ballot, Boot, Boots, Campaign, Fingerprint, Life, Ousted, ReplicaId};
 use call::{Envelope, News, Response};

@@ -33,6 +33,11 @@ pub struct Inventory {
 }
 
 impl Inventory {
+    /// What the file says, whatever has become of the packs.
+    pub fn read(disk: &dyn Disk) -> Self {
+        Self::load(disk).0
+    }
+
     /// What the file says, unless packs that were just opened have lost some of what it counted on.
     pub(super) fn open(disk: &dyn Disk, packs: &Packs) -> Self {
         let (inventory, lengths) = Self::load(disk);

@@ -26,7 +26,7 @@ use summary::Digest;
 use tokio::time::sleep;
 
 pub use index::INDEX_FOLDER;
-pub use inventory::Inventory;
+pub use inventory::{INVENTORY_FILE, Inventory};
 pub use packs::{Packs, Source};
 pub use uploads::Destination;
 

@@ -1,5 +1,6 @@
 //! Faults and upkeep played in a set order, each followed by the full check of the promises.
 
+mod backups;
 mod clocks;
 mod damage;
 mod deadlines;
@@ -13,12 +14,12 @@ mod starts;
 
 use std::time::Duration;
 
-use disk::{Disk, SimulatedDisk};
+use disk::Disk;
 use flexgate_simulation::{Loss, World};
 use ledger::Revoke;
 use protocol::calls::{ForceJoin, Form, RemoveReplica};
 use protocol::{Error, Member, Role, Span};
-use registry::{Holding, LOG_FILE, copy_state};
+use registry::{Holding, LOG_FILE};
 use summary::Digest;
 
 const REPLICAS: [&str; 5] = [
@@ -311,37 +312,6 @@ fn a_damaged_log_counts_as_an_old_disk() {
         assert!(serves_within(&mut world, name, LONG));
     }
     assert_clean(world);
-}
-
-#[test]
-fn a_backup_made_in_steps_restores_a_cluster_that_lost_every_disk() {
-    let (mut world, backup) = (world(0, 3), SimulatedDisk::new(0));
-    let mut copied = 0;
-    for _ in 0..10 {
-        world.run_cycle().unwrap();
-        world.run_for(Duration::from_secs(2));
-        copied = copy_state(world.disk(REPLICAS[0]), &backup)
-            .unwrap()
-            .payloads_copied;
-    }
-    assert_eq!(copied, 5, "one schedule and four summaries are new");
-    REPLICAS[..3]
-        .iter()
-        .for_each(|name| world.kill(name, Loss::Wipe));
-    copy_state(&backup, world.disk(REPLICAS[1])).unwrap();
-    REPLICAS[..3].iter().for_each(|name| world.start(name));
-    assert_clean(world);
-}
-
-#[test]
-fn a_backup_that_meets_a_damaged_payload_fails() {
-    let (mut world, backup) = (world(13, 3), SimulatedDisk::new(0));
-    // Not any payload will do, since a backup leaves out the losing scheduler's upload.
-    let digest = payloads::latest_summary(&mut world);
-    payloads::damage(&mut world, REPLICAS[0], digest);
-    let error = copy_state(world.disk(REPLICAS[0]), &backup).unwrap_err();
-    assert!(error.to_string().contains(&digest.to_string()));
-    assert!(!backup.exists(LOG_FILE).unwrap());
 }
 
 #[test]

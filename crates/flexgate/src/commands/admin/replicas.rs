@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anstream::println;
+use anstream::{eprintln, println};
 use anyhow::{Context, Result, ensure};
 use jiff::{RoundMode, Timestamp, TimestampRound, Unit};
 use ledger::{Begin, Settings};
@@ -43,11 +43,11 @@ pub enum Command {
         #[command(flatten)]
         order: Order,
     },
-    /// Copy a replica's state folder, even while it runs. Repeating it copies only what is new
+    /// Copy a replica's state folder, even while it runs. Repeating it copies what is new, and mends damage
     BackUp {
         /// The replica's state folder
         state: PathBuf,
-        /// A new folder, or an earlier backup of the same replica
+        /// A new folder, or an earlier backup of the same cluster
         backup: PathBuf,
     },
     /// Copy a backup into a stopped replica's empty state folder, checking every byte
@@ -101,11 +101,13 @@ impl Command {
                 cluster.run(async |client| Ok(client.call_at(&address, order).await?))?;
                 println!("the replica at {address} has joined");
             }
-            Self::BackUp { state, backup } => copy(state, backup)?,
+            Self::BackUp { state, backup } => report(&registry::back_up(&state, &backup)?),
             Self::Restore { backup, state } => {
-                let used = state.join(registry::LOG_FILE).exists();
-                ensure!(!used, "{} holds a log; move it away", state.display());
-                copy(backup, state)?;
+                let restored = registry::restore(&backup, &state)?;
+                report(&restored);
+                let members = restored.members.iter();
+                let members = members.map(|it| format!("{} at {}", it.id, it.address));
+                println!("its replicas are {}", Vec::from_iter(members).join(", "));
             }
         }
         Ok(())
@@ -184,11 +186,12 @@ fn quarter_hour_after_next() -> Result<Timestamp> {
     Ok(next + summary::PERIOD)
 }
 
-fn copy(from: PathBuf, to: PathBuf) -> Result<()> {
-    let copy = registry::back_up(&from, &to)?;
+fn report(copy: &registry::Backup) {
     println!(
         "copied the log as far as entry {}, and {} payloads",
         copy.last_log_index, copy.payloads_copied
     );
-    Ok(())
+    for digest in &copy.lost {
+        eprintln!("payload {digest} is lost: there is no sound copy of it");
+    }
 }

@@ -1,0 +1,216 @@
+//! Backups that meet old, damaged or foreign logs and payloads, and what follows a restore.
+
+use std::time::Duration;
+
+use disk::{Disk, SimulatedDisk};
+use flexgate_simulation::{Loss, World};
+use jiff::Timestamp;
+use protocol::Span;
+use registry::{Holding, INDEX_FOLDER, LOG_FILE, Packs, copy_state, restore_state};
+use summary::Digest;
+
+use crate::damage::{is_intact, remove_replica};
+use crate::members::add_replica;
+use crate::payloads::{damage, latest_summary, remove};
+use crate::{LONG, REPLICAS, assert_clean, restart, serves_within, world};
+
+fn backup_of(world: &mut World) -> SimulatedDisk {
+    world.run_for(Duration::from_secs(2));
+    let backup = SimulatedDisk::new(0);
+    copy_state(world.disk(REPLICAS[0]), &backup).unwrap();
+    backup
+}
+
+fn restore(world: &mut World, backup: &SimulatedDisk, names: &[&str]) {
+    let now = Timestamp::UNIX_EPOCH + world.now();
+    for name in names {
+        world.kill(name, Loss::Wipe);
+        restore_state(backup, world.disk(name), now).unwrap();
+    }
+    names.iter().for_each(|name| world.start(name));
+}
+
+/// The last entry of the backup's log, as a restore finds it.
+fn reach(backup: &SimulatedDisk) -> u64 {
+    let restored = restore_state(backup, &SimulatedDisk::new(0), Timestamp::UNIX_EPOCH);
+    restored.unwrap().last_log_index
+}
+
+fn spoil(backup: &SimulatedDisk, digest: Digest) {
+    let (pack, span) = Packs::read(backup)
+        .unwrap()
+        .records(backup, digest)
+        .remove(0);
+    backup.write(&pack, span.end - 3, b"rot").unwrap();
+}
+
+fn has(disk: &SimulatedDisk, digest: Digest) -> bool {
+    let holding = Packs::read(disk).unwrap().holding(disk, digest);
+    matches!(holding, Holding::Intact(_))
+}
+
+#[test]
+fn a_backup_made_in_steps_restores_a_cluster_that_lost_every_disk() {
+    let (mut world, backup) = (world(0, 3), SimulatedDisk::new(0));
+    let mut copied = 0;
+    for _ in 0..10 {
+        world.run_cycle().unwrap();
+        world.run_for(Duration::from_secs(2));
+        copied = copy_state(world.disk(REPLICAS[0]), &backup)
+            .unwrap()
+            .payloads_copied;
+    }
+    assert_eq!(copied, 5, "one schedule and four summaries are new");
+    REPLICAS[..3]
+        .iter()
+        .for_each(|name| world.kill(name, Loss::Wipe));
+    restore(&mut world, &backup, &REPLICAS[1..2]);
+    REPLICAS[..3].iter().for_each(|name| world.start(name));
+    assert_clean(world);
+}
+
+#[test]
+fn a_backup_that_meets_a_damaged_payload_fails() {
+    let (mut world, backup) = (world(13, 3), SimulatedDisk::new(0));
+    // Not any payload will do, since a backup leaves out the losing scheduler's upload.
+    let digest = latest_summary(&mut world);
+    damage(&mut world, REPLICAS[0], digest);
+    let error = copy_state(world.disk(REPLICAS[0]), &backup).unwrap_err();
+    assert!(error.to_string().contains(&digest.to_string()));
+    assert!(backup.list("").unwrap().is_empty(), "it has no log");
+}
+
+#[test]
+fn a_disk_from_before_a_restore_never_undoes_what_came_after() {
+    let mut world = world(50, 3);
+    let backup = backup_of(&mut world);
+    // Each start raises the term. The second restore meets a disk from after the first.
+    for _ in 0..2 {
+        for name in REPLICAS[..3].iter().cycle().take(9) {
+            restart(&mut world, &[name], Loss::Unsynced);
+            assert!(serves_within(&mut world, name, LONG));
+        }
+        world.back_up(REPLICAS[2]);
+        restore(&mut world, &backup, &REPLICAS[..3]);
+        restart(&mut world, &["a1", "a2", "a3", "a4"], Loss::Wipe);
+        (0..2).for_each(|_| world.run_cycle().unwrap());
+        let cycles = |world: &mut World| {
+            let admin = world.admin();
+            let cycles = world.call(LONG, async move { admin.cycles(Span::ALL).await });
+            cycles.unwrap().unwrap()
+        };
+        let published = cycles(&mut world);
+        world.kill(REPLICAS[2], Loss::Rollback);
+        restart(&mut world, &REPLICAS[..3], Loss::Unsynced);
+        assert_eq!(cycles(&mut world), published);
+    }
+}
+
+#[test]
+fn a_backup_never_goes_back_nor_to_another_history() {
+    let mut world = world(51, 3);
+    let older = backup_of(&mut world);
+    world.set_cut(REPLICAS[2], true);
+    world.run_cycle().unwrap();
+    let backup = backup_of(&mut world);
+    let reached = reach(&backup);
+    let refusal = |source: &SimulatedDisk| copy_state(source, &backup).unwrap_err().to_string();
+    assert!(refusal(world.disk(REPLICAS[2])).contains("older than the backup's"));
+
+    world.set_cut(REPLICAS[2], false);
+    restore(&mut world, &older, &REPLICAS[..3]);
+    restart(&mut world, &["a1", "a2", "a3", "a4"], Loss::Wipe);
+    (0..3).for_each(|_| world.run_cycle().unwrap());
+    world.run_for(Duration::from_secs(2));
+    assert!(refusal(world.disk(REPLICAS[0])).contains("doesn't continue"));
+    assert_eq!(reach(&backup), reached);
+    copy_state(world.disk(REPLICAS[0]), &older).unwrap();
+
+    let swapped = copy_state(&backup, world.disk(REPLICAS[0])).unwrap_err();
+    assert!(swapped.to_string().contains("not a backup"));
+}
+
+#[test]
+fn a_damaged_log_is_not_backed_up() {
+    let mut world = world(52, 3);
+    // A start writes the log afresh, so that the entries after it are records of their own.
+    restart(&mut world, &REPLICAS[..1], Loss::Unsynced);
+    assert!(serves_within(&mut world, REPLICAS[0], LONG));
+    let end = |disk: &SimulatedDisk| {
+        let log = disk.read(LOG_FILE).unwrap().unwrap();
+        log.iter().rposition(|&byte| byte != 0).unwrap() as u64
+    };
+    let early = end(world.disk(REPLICAS[0]));
+    latest_summary(&mut world);
+    restart(&mut world, &["a1"], Loss::Unsynced);
+    world.run_for(Duration::from_secs(2));
+    let disk = world.disk(REPLICAS[0]);
+    disk.write(LOG_FILE, early.min(end(disk) / 2), b"rot")
+        .unwrap();
+    let error = copy_state(disk, &SimulatedDisk::new(0)).unwrap_err();
+    assert!(error.to_string().contains("log is damaged"), "{error}");
+}
+
+#[test]
+fn a_later_backup_mends_the_folder_and_a_restore_saves_all_that_is_sound() {
+    let mut world = world(53, 3);
+    let first = latest_summary(&mut world);
+    (0..24).for_each(|_| world.run_cycle().unwrap());
+    let last = latest_summary(&mut world);
+    let backup = backup_of(&mut world);
+    spoil(&backup, first);
+    let mended = copy_state(world.disk(REPLICAS[0]), &backup).unwrap();
+    assert!(mended.payloads_copied == 1 && has(&backup, first));
+
+    spoil(&backup, last);
+    backup.corrupt("backup-").unwrap();
+    for index in backup.list(INDEX_FOLDER).unwrap() {
+        let path = format!("{INDEX_FOLDER}/{index}");
+        backup.erase(&path, 512..u64::MAX).unwrap();
+    }
+    let state = SimulatedDisk::new(0);
+    let restored = restore_state(&backup, &state, Timestamp::UNIX_EPOCH).unwrap();
+    assert!(restored.lost == [last] && has(&state, first));
+    assert_eq!(restored.last_log_index, mended.last_log_index);
+}
+
+#[test]
+fn a_restore_trusts_nothing_that_is_left_in_the_folder() {
+    let mut world = world(54, 3);
+    let digest = latest_summary(&mut world);
+    restart(&mut world, &REPLICAS[..1], Loss::Unsynced);
+    let backup = backup_of(&mut world);
+    world.kill(REPLICAS[0], Loss::Unsynced);
+    damage(&mut world, REPLICAS[0], digest);
+    let state = world.disk(REPLICAS[0]);
+    restore_state(&backup, state, Timestamp::UNIX_EPOCH).unwrap_err();
+    state.remove(LOG_FILE).unwrap();
+    restore_state(&backup, state, Timestamp::UNIX_EPOCH).unwrap();
+    assert!(is_intact(&world, REPLICAS[0], digest));
+}
+
+#[test]
+fn a_restore_does_not_wait_for_a_replica_that_has_been_replaced() {
+    let mut world = world(55, 5);
+    let backup = backup_of(&mut world);
+    world.kill(REPLICAS[4], Loss::Wipe);
+    remove_replica(&mut world, 5).unwrap();
+    add_replica(&mut world, 6).unwrap();
+    let present = [&REPLICAS[..4], &["registry-6"]].concat();
+    restore(&mut world, &backup, &present);
+    assert!(serves_within(&mut world, REPLICAS[0], 2 * LONG));
+    remove_replica(&mut world, 5).unwrap();
+    add_replica(&mut world, 6).unwrap();
+    assert!(serves_within(&mut world, "registry-6", LONG));
+}
+
+#[test]
+fn a_payload_that_is_lost_for_good_ends_no_backups() {
+    let mut world = world(56, 3);
+    let digest = latest_summary(&mut world);
+    (REPLICAS[..3].iter()).for_each(|name| remove(&mut world, name, digest));
+    restart(&mut world, &REPLICAS[..3], Loss::Unsynced);
+    world.run_for(LONG);
+    let backup = copy_state(world.disk(REPLICAS[0]), &SimulatedDisk::new(0));
+    assert_eq!(backup.unwrap().lost, [digest]);
+}
