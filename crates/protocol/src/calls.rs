@@ -178,6 +178,10 @@ pub struct Health {
     pub now: Timestamp,
     /// By identity, the ends of the certificates in use that are near.
     pub certificates_ending: BTreeMap<String, Timestamp>,
+    /// Those of the missing payloads that no replica has.
+    pub payloads_lost: u64,
+    /// The members that vote. The others are still being added.
+    pub voters: Vec<u64>,
 }
 
 impl Span {

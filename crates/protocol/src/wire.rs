@@ -215,7 +215,7 @@ structs! {
     Ping = PingRequest {}
     Health = Health {
         id, serving, leader, term, last_log_index, committed_index, payloads_missing, members,
-        schedulers, now, certificates_ending
+        schedulers, now, certificates_ending, payloads_lost, voters
     }
     ListRevocations = ListRevocationsRequest {}
     Revocations = Revocations { notices }

@@ -66,7 +66,8 @@ impl Members {
 
     /// Forms a cluster of these replicas, and waits until it serves.
     ///
-    /// All of them must answer. If any has a log already, nothing is formed anew.
+    /// All of them must answer. If any has a log already, nothing is formed anew, and it
+    /// fails unless those are the voters.
     pub async fn form_cluster(&self, members: Vec<Member>) -> anyhow::Result<()> {
         let count = members.len();
         let members: BTreeMap<_, _> = members.into_iter().map(|it| (it.id, it.address)).collect();
@@ -74,9 +75,20 @@ impl Members {
         ensure!(!members.contains_key(&0), "replicas are numbered from 1");
         let me = self.node.id;
         ensure!(members.contains_key(&me), "replica {me} is not listed");
-        self.recovery.found(members).await?;
+        let listed: Vec<_> = members.keys().copied().collect();
+        // These fail while a replica has yet to start, so they are worth repeating.
+        let found = self.recovery.found(members).await;
+        found.map_err(|error| Unavailable::because(format!("{error:#}")))?;
         let serving = until(WAIT, || async { self.leader.catch_up().await.is_ok() }).await;
-        serving.context("the cluster is formed, but has no leader yet")
+        serving.ok_or(Unavailable::because(
+            "the cluster is formed, but has no leader yet",
+        ))?;
+        let voters: Vec<_> = self.see()?.members.voter_ids().collect();
+        ensure!(
+            voters == listed,
+            "a cluster is formed already, of replicas {voters:?} and not {listed:?}: change it with `admin add-replica` and `admin remove-replica`"
+        );
+        Ok(())
     }
 
     /// Adds a running replica. It votes only once it holds the log and every payload.

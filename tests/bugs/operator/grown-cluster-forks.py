@@ -2,6 +2,7 @@
 
 The one that was down is started again with the two empty ones, as docs/registry.md says.
 In the control it misses the same cycles, but goes down just after the cluster has grown.
+If the fifth is refused while it is down, it is started for that one step.
 """
 
 import signal
@@ -21,10 +22,13 @@ def trial():
     for n in (4, 5):
         x.set_up_replica(n, ALL)
         x.start(f"r{n}")
-        expect(
-            f"replica {n}",
-            lambda: x.run("admin", "add-replica", n, x.address(n), quiet=False)[0] == 0,
-        )
+        add = ("admin", "add-replica", n, x.address(n))
+        is_needed = "while replica 1 is away" in x.run(*add, quiet=False)[1]
+        if is_needed:
+            x.start("r1")
+        expect(f"replica {n}", lambda add=add: x.run(*add, quiet=False)[0] == 0)
+        if is_needed:
+            x.stop("r1", how=signal.SIGKILL)
     if CONTROL:
         x.healthy(*ALL)
         time.sleep(0.5)

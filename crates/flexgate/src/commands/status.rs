@@ -104,12 +104,15 @@ impl Display for Status<'_> {
         for (identity, end) in &self.certificates_ending {
             writeln!(f, "ALARM: The certificate of {identity} ends at {end}")?;
         }
+        let healths = || self.replicas.iter().filter_map(|replica| replica.health);
+        if let Some(lost @ 1..) = healths().map(|health| health.payloads_lost).max() {
+            writeln!(f, "ALARM: No replica has {lost} of the history's payloads")?;
+        }
         writeln!(f, "Replicas:")?;
         for replica in &self.replicas {
             let state = replica.health.map(describe).or(replica.error.clone());
             writeln!(f, "  {}  {}", replica.address, state.unwrap_or_default())?;
         }
-        let healths = || self.replicas.iter().filter_map(|replica| replica.health);
         let leader = healths().find(|health| Some(health.id) == self.leader);
         for Member { id, address } in leader.map_or(&[][..], |leader| &leader.members) {
             let listed = self.replicas.iter().any(|it| it.address == address);
@@ -134,8 +137,13 @@ fn describe(health: &Health) -> String {
         "replica {} {role}, at entry {}",
         health.id, health.last_log_index
     );
-    if health.serving && health.payloads_missing > 0 {
-        line += &format!(", and lacks {} payloads", health.payloads_missing);
+    let wanted = (health.payloads_missing).saturating_sub(health.payloads_lost);
+    if health.serving && wanted > 0 {
+        line += &format!(", and lacks {wanted} payloads");
+    }
+    // An earlier release names no voters.
+    if !health.voters.is_empty() && !health.voters.contains(&health.id) {
+        line += ", but doesn't vote until `admin add-replica` succeeds";
     }
     line
 }

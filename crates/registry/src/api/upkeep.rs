@@ -18,8 +18,7 @@ impl Visit<'_> {
     pub async fn form(self, Form { members }: Form) -> Result<Done, Error> {
         self.check_certificate()?;
         let formed = self.replica.members.form_cluster(members).await;
-        // It fails while a replica has yet to start, so it is worth repeating.
-        formed.map_err(|error| Error::Unknown(format!("{error:#}")))?;
+        formed.map_err(explain)?;
         Ok(Done {})
     }
 

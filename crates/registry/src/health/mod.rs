@@ -2,6 +2,7 @@
 
 mod endings;
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -18,7 +19,7 @@ use endings::Endings;
 
 type Reading = fn(&Vitals, &Health) -> u64;
 
-const GAUGES: [(&str, &str, Reading); 11] = [
+const GAUGES: [(&str, &str, Reading); 13] = [
     (
         "serving",
         "1 once it has recovered, while a leader is in touch",
@@ -38,9 +39,17 @@ const GAUGES: [(&str, &str, Reading); 11] = [
     ),
     (
         "payloads_missing",
-        "Payloads that it has yet to fetch",
+        "Payloads that it lacks, or 1 while it can't tell",
         |_, it| it.payloads_missing,
     ),
+    (
+        "payloads_lost",
+        "Those of them that no replica has",
+        |_, it| it.payloads_lost,
+    ),
+    ("voters", "Replicas that vote", |_, it| {
+        it.voters.len() as u64
+    }),
     ("members", "Replicas in the cluster", |_, it| {
         it.members.len() as u64
     }),
@@ -98,15 +107,19 @@ impl Vitals {
 
     /// This replica's own account of itself. It knows nothing of schedulers or the time.
     pub fn health(&self) -> Health {
-        let members = self.node.membership().map(|it| addresses_of(&it));
-        let members = members
-            .unwrap_or_else(|_| self.node.log.addresses())
-            .into_iter();
+        let (members, voters) = match self.node.membership() {
+            Ok(members) => (addresses_of(&members), members.get_joint_config().clone()),
+            Err(_) => (self.node.log.addresses(), self.node.log.voters()),
+        };
+        let voters: BTreeSet<_> = voters.into_iter().flatten().collect();
         let shortfall = self.repair.shortfall();
         let mut health = Health {
             id: self.node.id,
             payloads_missing: shortfall.wanted + shortfall.lost,
+            payloads_lost: shortfall.lost,
+            voters: voters.into_iter().collect(),
             members: members
+                .into_iter()
                 .map(|(id, address)| Member { id, address })
                 .collect(),
             ..Health::default()
@@ -151,7 +164,7 @@ impl Vitals {
             )
         } else if !health.serving {
             Some("no leader is in touch")
-        } else if self.repair.shortfall().wanted > 0 {
+        } else if health.payloads_missing > health.payloads_lost {
             Some("fetching payloads that it lacks")
         } else if self.store.is_down_to_reserve() {
             Some("the disk is nearly full, so summaries are refused")

@@ -21,6 +21,10 @@ use crate::store::{Inventory, Purpose};
 /// How many answers may be on their way, or waiting for the disk.
 const FETCHES: usize = 24;
 const DIGESTS_A_CALL: usize = 256;
+/// A backlog is split into at least this many lots, so that no one link has to carry it all.
+const LOTS: usize = 4;
+/// A call asks for more than the last only if that took less than this.
+const BRISK: Duration = Duration::from_secs(1);
 /// Of those that one page links to.
 const PAGES_AT_ONCE: usize = 6;
 /// How often a long sweep notes how far it has come.
@@ -50,6 +54,8 @@ struct State {
     fetching: u64,
     /// How long the latest fetch took.
     pace: Duration,
+    /// How many payloads a call asks for. On a slow link, a large answer would never come in time.
+    stride: usize,
 }
 
 /// What a sweep couldn't get.
@@ -148,6 +154,7 @@ impl Stocktake {
             self.state().start_afresh(losses);
             self.save(Duration::ZERO).await;
         }
+        self.state().stride = 1;
         let mut new = recent.clone();
         new.retain(|it| !self.state().recent.contains(it));
         let is_whole =
@@ -199,7 +206,8 @@ impl Stocktake {
             Ok(absent) => absent,
             Err(error) => return self.lacks(&error, 1),
         };
-        let lots = absent.chunks(DIGESTS_A_CALL).map(<[_]>::to_vec);
+        let size = absent.len().div_ceil(LOTS).clamp(1, DIGESTS_A_CALL);
+        let lots = absent.chunks(size).map(<[_]>::to_vec);
         let lots = join_all(lots.map(|lot| self.fetch_lot(lot, purpose))).await;
         lots.into_iter().all(|it| it)
     }
@@ -214,26 +222,45 @@ impl Stocktake {
                 .count() as u64;
             state.fetching = state.fetching + now - std::mem::replace(&mut counted, now);
         };
-        count(&wanted);
-        while !wanted.is_empty() && self.fetch_more(&mut wanted, purpose).await {
+        let mut is_whole = true;
+        while !wanted.is_empty() {
             count(&wanted);
+            is_whole &= self.fetch_more(&mut wanted, purpose).await;
         }
         count(&[]);
-        wanted.is_empty()
+        is_whole
     }
 
-    /// Takes what one answer brings off the list, and returns whether that was anything.
+    /// Takes some payloads off the list, and returns whether they are now on this disk.
     async fn fetch_more(&self, wanted: &mut Vec<Digest>, purpose: Purpose) -> bool {
         let _turn = self.turns.acquire().await;
         self.spreader.let_uploads_pass().await;
         // On a slow link, asking two replicas for the same bytes would only slow it further.
         let (patience, began) = (3 * (self.state().pace + PATIENCE), Instant::now());
-        let payloads = match self.fetcher.fetch_some(wanted, patience).await {
+        let asked = &wanted[..wanted.len().min(self.state().stride)];
+        let fetched = self.fetcher.fetch_some(asked, patience).await;
+        let stride = match began.elapsed() < BRISK {
+            true => 2 * self.state().stride,
+            false => self.state().stride / 2,
+        };
+        self.state().stride = stride.clamp(1, DIGESTS_A_CALL);
+        let payloads = match fetched {
             Ok(payloads) => payloads,
             Err(denials) => {
-                let voters = self.fetcher.voters();
-                for missing in self.fetcher.judge(wanted, denials, &voters).await {
-                    self.lacks(&missing.into(), 1);
+                let missing = self
+                    .fetcher
+                    .judge(asked, denials, &self.fetcher.voters())
+                    .await;
+                wanted.drain(..missing.len());
+                for missing in missing {
+                    // The replica that is awaited would cost each further call its timeout.
+                    let rest = match missing {
+                        Missing::ForNow(_) if began.elapsed() > BRISK => {
+                            std::mem::take(wanted).len()
+                        }
+                        _ => 0,
+                    };
+                    self.lacks(&missing.into(), 1 + rest);
                 }
                 return false;
             }
@@ -241,7 +268,7 @@ impl Stocktake {
         self.state().pace = began.elapsed();
         let found: BTreeSet<_> = payloads.iter().map(|it| it.digest()).collect();
         if let Err(error) = self.fetcher.store.put(payloads, purpose).await {
-            return self.lacks(&error, wanted.len());
+            return self.lacks(&error, std::mem::take(wanted).len());
         }
         wanted.retain(|it| !found.contains(it));
         true

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use flexgate_simulation::{Loss, World};
 use ledger::Stamp;
-use protocol::calls::{AddReplica, ForceJoin, Upload};
-use protocol::{Error, Role, Span, Submission};
+use protocol::calls::{AddReplica, ForceJoin, Form, Upload};
+use protocol::{Error, Member, Role, Span, Submission};
 use summary::{Digest, Summary};
 
 use crate::damage::{is_intact, remove_replica};
@@ -148,5 +148,18 @@ fn a_payload_that_is_lost_for_good_ends_no_upkeep() {
     remove_replica(&mut world, 3).unwrap();
     add_replica(&mut world, 4).unwrap();
     assert!(!is_intact(&world, REPLICAS[3], digest));
-    assert_eq!(world.health(REPLICAS[3]).unwrap().payloads_missing, 1);
+    assert_eq!(world.health(REPLICAS[3]).unwrap().payloads_lost, 1);
+}
+
+#[test]
+fn forming_again_with_other_replicas_is_refused() {
+    let mut world = world(46, 3);
+    let member = |id| Member {
+        id,
+        address: format!("registry-{id}"),
+    };
+    let (admin, members) = (world.admin(), (1..=4).map(member).collect());
+    let formed = async move { admin.call_at(REPLICAS[0], Form { members }).await };
+    let refusal = world.call(LONG, formed).unwrap().unwrap_err();
+    assert!(matches!(refusal, Error::Invalid(it) if it.contains("replicas [1, 2, 3] and not")));
 }

@@ -123,8 +123,12 @@ impl Founding {
         );
         let members = roll_call(&client).await?;
         let (count, first) = (members.len(), members[0].address.clone());
-        let formed = client.call_at(&first, Form { members }).await;
-        formed.context("each replica's own config must list the others, and it must reach them")?;
+        match client.call_at(&first, Form { members }).await {
+            Err(error @ Error::Invalid(_)) => Err(error)?,
+            formed => formed.context(
+                "each replica's own config must list the others, and it must reach them",
+            )?,
+        };
         match client.overview().await {
             // An earlier run may have stopped at either step.
             Ok(overview) if self.start.is_none() && overview.settings == self.settings() => {}
