@@ -24,12 +24,12 @@ use crate::membership::Members;
 use crate::payloads::{self, Fetcher, Missing, Purpose, Repair, Spreader, Stocktake, Stored};
 use crate::peers::{Lanes, Peers, begin_life};
 use crate::recovery::Recovery;
-use crate::rule::ReplicaId;
+use crate::rule::{Life, ReplicaId};
 use crate::store::Store;
 use crate::stranded::catch_up_when_stranded;
 use crate::{Tuning, Unavailable};
 
-/// How long a starting replica that can't write its log still answers, since others may wait for it.
+/// How long a starting replica that can't write to its disk still answers, since others may wait for it.
 const LAST_ANSWERS: Duration = Duration::from_secs(3);
 
 /// Everything that a replica takes from the world, so that a simulation can stand in for it.
@@ -87,12 +87,19 @@ impl Replica {
             revoked,
             ..
         } = world;
+        let clock = Arc::new(Clock::new(world.clock));
         let log = LogStore::open(id, disk.clone(), tuning.log_room_bytes);
-        let ((log, log_writer), life) = futures::try_join!(log, begin_life(&disk, id, boot))?;
+        let rest = async {
+            let store = Store::open(disk.clone(), clock.own.clone(), &tuning).await?;
+            let life = match store.failure {
+                None => begin_life(&disk, id, boot).await?,
+                Some(_) => Life::begin(id, boot, &[]),
+            };
+            Ok((store, life))
+        };
+        let ((log, log_writer), (store, life)) = futures::try_join!(log, rest)?;
         let peers = Arc::new(Peers::new(life, world.addresses, world.lanes));
         peers.learn_addresses(log.addresses());
-        let clock = Arc::new(Clock::new(world.clock));
-        let store = Store::open(disk, clock.own.clone(), &tuning).await?;
         let replayed = log.image().replay()?;
         replayed.state.tell_revocations(&revoked);
         // Another replica's snapshot may link to these, and hold the only copy of one, damaged.
@@ -153,6 +160,9 @@ impl Replica {
     }
 
     async fn run(&self, seed: u64, tuning: &Tuning) -> io::Result<Infallible> {
+        if let Some(failure) = &self.fetcher.store.failure {
+            return Err(io::Error::other(failure.clone()));
+        }
         self.recovery.recover().await?;
         self.clock.compare(&self.peers).await;
         let raft = self.node.join(seed, tuning).await?;

@@ -402,12 +402,15 @@ impl World {
             let has_twin = (self.machines.iter()).any(|(other, it)| {
                 *other != name && it.number == machine.number && it.running.is_some()
             });
-            if !(machine.doomed || is_ousted) {
+            let is_starting = (self.replica(&name)).is_some_and(|it| !it.has_joined());
+            let is_rightful = is_ousted || (is_starting && cause.contains("could not write"));
+            if !(machine.doomed || is_rightful) {
                 self.failures
                     .push(format!("{name} stopped by itself: {cause}"));
             }
             self.kill(&name, Loss::Unsynced);
-            if is_ousted && !has_twin {
+            // As its service manager would.
+            if is_rightful && !has_twin {
                 self.start(&name);
             }
         }

@@ -281,8 +281,14 @@ async fn an_old_backup_restores_and_takes_a_later_one(#[values(FIRST, SECOND)] r
         fs::remove_dir_all(stored.path(&format!("registry-{n}/state"))).unwrap();
         stored.succeed(&format!("admin restore backup registry-{n}/state"));
     }
+    let old_log = fs::read(stored.path("backup/raft.log")).unwrap();
+    let mut too_soon = stored.command("admin back-up backup copy");
+    let refusal = String::from_utf8(too_soon.output().unwrap().stderr).unwrap();
+    assert!(refusal.contains("an earlier release wrote it"), "{refusal}");
+
     let exchange = carry_on(stored).await;
-    exchange
-        .stored
-        .succeed("admin back-up registry-1/state backup");
+    let stored = &exchange.stored;
+    stored.succeed("admin back-up registry-1/state backup");
+    let way_back = fs::read(stored.path("backup/raft.log")).unwrap();
+    assert!(way_back == old_log);
 }

@@ -87,6 +87,8 @@ pub enum Purpose {
 pub struct Store {
     pub disk: Arc<dyn Disk>,
     pub inventory_at_start: Inventory,
+    /// Why the packs could be opened only for reading. The replica must not join.
+    pub failure: Option<String>,
     packs: Arc<Packs>,
     /// How many packs have been checked, in turn.
     checked: AtomicUsize,
@@ -104,14 +106,23 @@ impl Store {
     ) -> io::Result<Arc<Self>> {
         let pack_bytes = tuning.pack_bytes;
         let opened = offload(&disk, move |disk| {
-            let packs = Packs::open(disk, pack_bytes)?;
-            Ok((Inventory::open(disk, &packs), Arc::new(packs)))
+            Ok(match Packs::open(disk, pack_bytes) {
+                Ok(packs) => (Inventory::open(disk, &packs), Arc::new(packs), None),
+                // Other replicas may be waiting for this one's answers.
+                Err(error) => (
+                    Inventory::default(),
+                    Arc::new(Packs::read(disk)?),
+                    Some(error.to_string()),
+                ),
+            })
         });
-        let (inventory_at_start, packs) = opened.await?;
+        let (inventory_at_start, packs, failure) = opened.await?;
+        let writable = failure.is_none().then(|| packs.clone());
         let store = Arc::new(Self {
-            writer: Writer::start(disk.clone(), packs.clone(), clock, tuning.reserve_bytes),
+            writer: Writer::start(disk.clone(), writable, clock, tuning.reserve_bytes),
             disk,
             inventory_at_start,
+            failure,
             packs,
             checked: AtomicUsize::new(0),
             pages: Mutex::default(),
@@ -238,7 +249,7 @@ impl Store {
     }
 
     async fn pack_loose_files(&self) -> io::Result<()> {
-        if !self.packs.has_loose() {
+        if !self.packs.has_loose() || self.failure.is_some() {
             return Ok(());
         }
         tracing::info!("moving payloads into packs");

@@ -175,13 +175,11 @@ pub fn scan(disk: &dyn Disk, pack: u32) -> io::Result<Scan> {
 
 /// [`scan`], of what is really on the disk.
 ///
-/// A killed process may have left writes in the page cache. If their sync fails, or failed in an
-/// earlier start, they can still be read from there, and later syncs succeed without them.
+/// A killed process may have left writes in the page cache. If their sync failed in an earlier
+/// start, they can still be read from there, and later syncs succeed without them.
 pub fn scan_durable(disk: &dyn Disk, pack: u32) -> io::Result<Scan> {
     if disk.exists(&path(pack))? {
-        if let Err(error) = disk.sync(&path(pack)) {
-            tracing::warn!(%error, "the end of a pack may be lost");
-        }
+        disk.sync(&path(pack))?;
         disk.uncache(&path(pack))?;
     }
     scan(disk, pack)

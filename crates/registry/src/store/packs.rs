@@ -62,9 +62,7 @@ impl Packs {
     /// For the one process that writes to the folder. A pack is full at `pack_bytes`.
     pub fn open(disk: &dyn Disk, pack_bytes: u32) -> io::Result<Self> {
         let packs = Self::load(disk, pack::scan_durable)?;
-        if let Err(error) = packs.catalogue.settle(disk) {
-            tracing::warn!(%error, "unused index files could not be removed");
-        }
+        packs.catalogue.settle(disk)?;
         Ok(Self {
             pack_bytes,
             ..packs

@@ -42,9 +42,10 @@ struct Write {
 }
 
 impl Writer {
+    /// Without `packs` to write to, every write fails.
     pub fn start(
         disk: Arc<dyn Disk>,
-        packs: Arc<Packs>,
+        packs: Option<Arc<Packs>>,
         clock: Arc<WallClock>,
         reserve_bytes: u64,
     ) -> Arc<Self> {
@@ -56,8 +57,10 @@ impl Writer {
             queue,
             room: Arc::new(Semaphore::new(WRITING_BYTES)),
         });
-        tokio::spawn((writer.clone()).write_batches(disk.clone(), packs.clone(), writes));
-        tokio::spawn(writer.clone().keep_indexed(disk, packs));
+        if let Some(packs) = packs {
+            tokio::spawn((writer.clone()).write_batches(disk.clone(), packs.clone(), writes));
+            tokio::spawn(writer.clone().keep_indexed(disk, packs));
+        }
         writer
     }
 
