@@ -84,7 +84,7 @@ pub async fn start(config: &Config) -> anyhow::Result<String> {
         .layer(axum::middleware::map_response(secure));
     // A browser never sends the part after `#`, so the token stays out of logs.
     let url = format!("http://{}/#token={token}", listener.local_addr()?);
-    tokio::spawn(axum::serve(listener, router).into_future());
+    tokio::spawn(protocol::web::serve(listener, router));
     Ok(url)
 }
 

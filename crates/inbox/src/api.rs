@@ -39,7 +39,7 @@ pub fn token(state: &Path) -> io::Result<String> {
     Ok(token)
 }
 
-/// Serves until the listener fails. Every request needs `Authorization: Bearer TOKEN`.
+/// Serves for ever. Every request needs `Authorization: Bearer TOKEN`.
 pub async fn serve<R: Reader>(
     listener: TcpListener,
     token: &str,
@@ -51,7 +51,7 @@ pub async fn serve<R: Reader>(
         .with_state(inbox)
         .merge(routes)
         .layer(DefaultBodyLimit::max(grid::limits::FILE_BYTES));
-    axum::serve(listener, guard(router, token)).await
+    match protocol::web::serve(listener, guard(router, token)).await {}
 }
 
 /// Refuses every request to these routes that lacks the token.

@@ -112,6 +112,11 @@ impl Caller {
         }
     }
 
+    /// The answer to any call, once the certificate is revoked.
+    pub fn denial(&self) -> crate::Error {
+        crate::Error::Denied(format!("certificate {} is revoked", self.serial))
+    }
+
     /// Reads a certificate, without checking who signed it.
     pub(crate) fn from_certificate(der: &[u8]) -> anyhow::Result<Self> {
         let (_, certificate) = X509Certificate::from_der(der)?;

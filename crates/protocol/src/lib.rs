@@ -13,7 +13,9 @@ mod identity;
 pub mod metrics;
 pub mod pki;
 mod revoked;
+mod room;
 mod transport;
+pub mod web;
 mod wire;
 
 pub use calls::{Health, Member, Span, Submission};
@@ -22,7 +24,7 @@ pub use error::Error;
 pub use grpc::{Grpc, Resolver, Trunk, serve};
 pub use identity::{Caller, Credentials, Identity, Role};
 pub use revoked::Revoked;
-pub use transport::{Admission, Handler, Transport};
+pub use transport::{Admission, Flow, Handler, Transport};
 
 #[allow(clippy::large_enum_variant)]
 mod pb {

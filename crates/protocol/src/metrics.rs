@@ -42,6 +42,6 @@ pub async fn serve(
         .await
         .with_context(|| format!("can't serve metrics on {address}"))?;
     let bound = listener.local_addr()?;
-    tokio::spawn(axum::serve(listener, routes).into_future());
+    tokio::spawn(crate::web::serve(listener, routes));
     Ok(bound)
 }

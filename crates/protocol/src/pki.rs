@@ -5,7 +5,7 @@
 
 use std::fs;
 use std::io::Write;
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -53,7 +53,7 @@ impl Authority {
         let key = new_key()?;
         let certificate = params.self_signed(&key)?.pem();
         write(&folder.join("ca.pem"), &certificate, PUBLIC)?;
-        write(&key_path, key.serialize_pem(), PRIVATE)?;
+        write_private(&key_path, key.serialize_pem().as_bytes())?;
         Self::open(folder)
     }
 
@@ -82,19 +82,29 @@ impl Authority {
 
     /// All three steps at once, for an identity on the authority's own machine.
     pub fn issue(&self, identity: &Identity, folder: &Path) -> Result<Credentials> {
-        let key = new_key()?;
+        let (key, credentials) = (new_key()?, Credentials(folder.to_owned()));
+        check_replaces(&credentials, identity, &self.certificate)?;
         let certificate = self.certify(&key, identity, DEFAULT_VALID_DAYS)?;
-        let credentials = Credentials(folder.to_owned());
         install(&credentials, &key, &certificate, &self.certificate)?;
         Ok(credentials)
+    }
+
+    /// Fails unless this is the authority that `credentials` trust.
+    pub fn check_trusted_by(&self, credentials: &Credentials) -> Result<()> {
+        check_trusts(credentials, &self.certificate)
+            .with_context(|| self.folder.display().to_string())
     }
 
     /// Every certificate that it has signed.
     pub fn issued(&self) -> Result<Vec<Caller>> {
         let folder = self.folder.join("issued");
         let files = fs::read_dir(&folder).with_context(|| folder.display().to_string())?;
-        let mut all = files
-            .map(|file| read_certificate(&file?.path()))
+        let files = files
+            .map(|file| Ok(file?.path()))
+            .collect::<Result<Vec<_>>>()?;
+        let mut all = (files.iter())
+            .filter(|file| file.extension().is_some_and(|it| it == "pem"))
+            .map(|file| read_certificate(file))
             .collect::<Result<Vec<_>>>()?;
         all.sort_by_key(|holder| (holder.identity.clone(), holder.expires));
         Ok(all)
@@ -181,20 +191,14 @@ pub fn accept(credentials: &Credentials, answer: &str) -> Result<Caller> {
     let (_, signer) = X509Certificate::from_der(&ders[1])?;
     own.verify_signature(Some(signer.public_key()))
         .context("its certificate was not signed by its authority")?;
-    if credentials.authority().exists() {
-        ensure!(
-            decode(&read(&credentials.authority())?)? == ders[1],
-            "it comes from another authority than {}",
-            credentials.authority().display()
-        );
-    }
+    let holder = Caller::from_certificate(&ders[0])?;
+    check_replaces(credentials, &holder.identity, authority)?;
     let key = read_key(&pending_key(credentials))?;
     ensure!(
         own.public_key().raw == key.subject_public_key_info(),
         "it doesn't answer the last request made in {}",
         credentials.0.display()
     );
-    let holder = Caller::from_certificate(&ders[0])?;
     install(credentials, &key, certificate, authority)?;
     fs::remove_file(pending_key(credentials))?;
     Ok(holder)
@@ -232,6 +236,30 @@ fn decode(pem: &str) -> Result<CertificateDer<'static>> {
 
 fn pending_key(credentials: &Credentials) -> PathBuf {
     credentials.0.join("requested.key")
+}
+
+fn check_trusts(credentials: &Credentials, authority: &str) -> Result<()> {
+    ensure!(
+        decode(&read(&credentials.authority())?)? == decode(authority)?,
+        "it comes from another authority than {}",
+        credentials.authority().display()
+    );
+    Ok(())
+}
+
+/// A folder takes only its own identity's next certificate, since the key in it is then lost.
+fn check_replaces(credentials: &Credentials, identity: &Identity, authority: &str) -> Result<()> {
+    if credentials.authority().exists() {
+        check_trusts(credentials, authority)?;
+    }
+    if let Ok(Caller { identity: held, .. }) = credentials.holder() {
+        ensure!(
+            held == *identity,
+            "{} holds the key of {held}; give {identity} a folder of its own",
+            credentials.0.display()
+        );
+    }
+    Ok(())
 }
 
 fn install(to: &Credentials, key: &KeyPair, certificate: &str, authority: &str) -> Result<()> {
@@ -280,19 +308,35 @@ fn read_key(path: &Path) -> Result<KeyPair> {
 
 /// Replaces a file whole, with one that only its owner can read.
 pub fn write_private(path: &Path, bytes: &[u8]) -> Result<()> {
-    write(path, bytes, PRIVATE)
+    replace(path, bytes, PRIVATE, None)
+}
+
+/// Writes a key or a certificate. Root may do so for a service's user, who must still read it.
+fn write(path: &Path, bytes: impl AsRef<[u8]>, mode: u32) -> Result<()> {
+    replace(path, bytes.as_ref(), mode, user_of(path))
+}
+
+/// The user and group that root writes for: those of the file, or else of its folder.
+fn user_of(path: &Path) -> Option<(u32, u32)> {
+    if !rustix::process::geteuid().is_root() {
+        return None;
+    }
+    let path = std::path::absolute(path).ok()?;
+    let found = path.ancestors().take(2).filter_map(|it| it.metadata().ok());
+    (found.map(|it| (it.uid(), it.gid()))).find(|&(user, _)| user != 0)
 }
 
 /// Replaces a file whole. It is never readable by others before its mode is set.
-fn write(path: &Path, bytes: impl AsRef<[u8]>, mode: u32) -> Result<()> {
+fn replace(path: &Path, bytes: &[u8], mode: u32, owner: Option<(u32, u32)>) -> Result<()> {
     let save = || -> Result<()> {
-        let path = std::path::absolute(path)?;
+        let (path, (user, group)) = (std::path::absolute(path)?, owner.unzip());
         let folder = path.parent().context("it has no folder")?;
         let mut folders = fs::DirBuilder::new();
         folders.recursive(true).mode(0o700).create(folder)?;
         let mut draft = tempfile::NamedTempFile::new_in(folder)?;
-        draft.write_all(bytes.as_ref())?;
-        fs::set_permissions(draft.path(), fs::Permissions::from_mode(mode))?;
+        draft.write_all(bytes)?;
+        (draft.as_file()).set_permissions(fs::Permissions::from_mode(mode))?;
+        fchown(draft.as_file(), user, group)?;
         draft.as_file().sync_all()?;
         draft.persist(&path)?;
         Ok(fs::File::open(folder)?.sync_all()?)

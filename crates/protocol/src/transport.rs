@@ -17,10 +17,39 @@ pub trait Transport: Send + Sync + 'static {
         method: &'static str,
         request: Bytes,
     ) -> BoxFuture<'a, Result<Bytes, Error>>;
+
+    /// What has crossed the connection to `address`, if there is one.
+    fn flow(&self, _address: &str) -> Option<Flow> {
+        None
+    }
+}
+
+/// The bytes that have crossed one connection.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Flow {
+    pub received: u64,
+    /// Those that the far machine has acknowledged.
+    pub delivered: u64,
+    /// Whether more are waiting to cross.
+    pub is_sending: bool,
+}
+
+impl Flow {
+    /// How far transfers have got. A paused process's machine still acknowledges what fits in its
+    /// buffer, so an upload counts only while the link is behind with it.
+    pub fn progress_since(self, before: Self) -> u64 {
+        let delivered = self.delivered.saturating_sub(before.delivered);
+        self.received.saturating_sub(before.received) + delivered * u64::from(self.is_sending)
+    }
 }
 
 /// Answers calls.
 pub trait Handler: Send + Sync + 'static {
+    /// Such a caller is denied every call, and keeps no connection.
+    fn has_revoked(&self, _caller: &Caller) -> bool {
+        false
+    }
+
     /// Decides on a call before its body is read.
     fn admit(&self, caller: &Caller, method: &str) -> Result<Admission, Error>;
 
@@ -41,7 +70,7 @@ pub trait Handler: Send + Sync + 'static {
 /// Leave to send one request.
 pub struct Admission {
     pub max_bytes: usize,
-    /// Held until the call is answered.
+    /// Held until the reply has been sent.
     pub permit: Option<OwnedSemaphorePermit>,
     /// The body is left with its sender until this is ready. The turn is held while it arrives.
     pub turn: Option<BoxFuture<'static, Option<OwnedSemaphorePermit>>>,

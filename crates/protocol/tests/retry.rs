@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flexgate_protocol::calls::{Call, Done, Message, Ping};
-use flexgate_protocol::{Client, Error, Health, History, Transport};
+use flexgate_protocol::{Client, Error, Flow, Health, History, Transport};
 use futures::future::BoxFuture;
 use ledger::{Rule, Skip};
 use serde_json::Value;
@@ -19,6 +19,10 @@ enum Conduct {
     /// Answers pings after the first time, and calls after the second.
     Answers(Duration, Duration),
     Silent,
+    /// Its link carries a transfer for this long, which pings queue behind, and it then answers.
+    Narrow(Duration),
+    /// The same, but it then falls silent.
+    NarrowThenSilent(Duration),
     /// Says that it isn't serving, and sits on calls.
     Isolated,
     Fails(Error),
@@ -32,6 +36,7 @@ struct Script {
     others: Conduct,
     /// Where each attempt went, pings apart.
     attempts: Mutex<Vec<String>>,
+    began: Instant,
 }
 
 impl Transport for Script {
@@ -59,10 +64,25 @@ impl Transport for Script {
                 (Fails(error), false) => return Err(error),
                 (Fails(_), true) => (Duration::ZERO, health(true).encode()),
                 (Isolated, true) => (Duration::ZERO, health(false).encode()),
-                (Silent | Isolated, _) => pending().await,
+                (Narrow(wait), true) => (wait, health(true).encode()),
+                (Narrow(wait), false) => (wait, Done {}.encode()),
+                (Silent | Isolated | NarrowThenSilent(_), _) => pending().await,
             };
             sleep(wait).await;
             Ok(reply)
+        })
+    }
+
+    /// An upload at 256 kbit/s, which loses a packet and stands still in every other second.
+    fn flow(&self, address: &str) -> Option<Flow> {
+        let (Narrow(lasts) | NarrowThenSilent(lasts)) = self.first else {
+            return None;
+        };
+        let ms = self.began.elapsed().min(lasts).as_millis() as u64;
+        (self.attempts.lock().unwrap()[0] == address).then_some(Flow {
+            received: 0,
+            delivered: 32 * (ms / 2000 * 1000 + (ms % 2000).min(1000)),
+            is_sending: true,
         })
     }
 }
@@ -79,6 +99,7 @@ impl Trial {
             first,
             others,
             attempts: Mutex::default(),
+            began: Instant::now(),
         });
         let lines = Arc::<Mutex<Vec<Value>>>::default();
         let sink = lines.clone();
@@ -153,6 +174,19 @@ async fn an_upload_of_any_slowness_gets_through() {
     let trial = Trial::new(crawling.clone(), crawling, 1);
     trial.call().await;
     assert_eq!(trial.attempts().len(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transfer_that_holds_up_the_pings_is_sent_once() {
+    let trial = Trial::new(Narrow(Duration::from_secs(100)), HEALTHY, 1);
+    trial.call().await;
+    assert_eq!(trial.attempts().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_leaves_a_replica_that_falls_silent_during_a_transfer() {
+    let trial = Trial::new(NarrowThenSilent(Duration::from_secs(5)), HEALTHY, 1);
+    assert_eq!(trial.call().await.as_secs(), 7);
 }
 
 #[tokio::test(start_paused = true)]

@@ -119,22 +119,29 @@ async fn a_new_client_sends_nothing_to_a_revoked_replica_until_it_has_a_new_cert
 }
 
 #[tokio::test]
-async fn a_running_client_learns_of_a_revocation() {
+async fn a_running_client_learns_of_a_revocation_from_the_one_replica_that_tells() {
+    // Each client has its own order of the replicas.
+    for _ in 0..8 {
+        learn_within_half_a_minute().await;
+    }
+}
+
+async fn learn_within_half_a_minute() {
     let cluster = Cluster::new().await;
     let client = cluster.client();
     assert!(cluster.trusts_first(&client).await);
     cluster.revoke_first(&cluster.authority);
+    cluster.replicas[2].2.notices.lock().unwrap().clear();
+    tokio::time::pause();
+    tokio::time::advance(Duration::from_secs(30)).await;
+    tokio::time::resume();
     for _ in 0..100 {
         if !cluster.trusts_first(&client).await {
             return;
         }
-        tokio::time::pause();
-        tokio::time::advance(Duration::from_secs(30)).await;
-        tokio::time::resume();
-        _ = client.call(Ping {}).await;
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
-    panic!("it never asked again");
+    panic!("it never asked the replica that knows");
 }
 
 #[tokio::test]

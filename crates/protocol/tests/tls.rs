@@ -1,7 +1,7 @@
 //! Certificates and the gRPC transport, over loopback.
 
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -169,6 +169,7 @@ async fn a_running_replica_picks_up_a_rotated_certificate() {
     let address = listen(keys.clone()).await;
     ask(&dial(&old.issue("area:a")), &address, 0).await.unwrap();
     // A client shows which certificate the replica has only by trusting it or not.
+    fs::remove_file(keys.authority()).unwrap();
     new.authority.issue(&who("replica:1"), &keys.0).unwrap();
     ask(&dial(&new.issue("area:a")), &address, 0).await.unwrap();
 }
@@ -260,11 +261,54 @@ fn only_the_requested_identity_and_key_are_certified() {
         "it asks for admin:a, not area:a"
     );
 
-    let answer = site.authority.sign(&greedy, &who("admin:a"), 30).unwrap();
+    let older = pki::request(&keys, &who("area:a")).unwrap();
+    let answer = site.authority.sign(&older, &who("area:a"), 30).unwrap();
     pki::request(&keys, &who("area:a")).unwrap();
     assert!(cause(pki::accept(&keys, &answer).unwrap_err()).contains("last request"));
     assert!(cause(stranger.renew(&keys, "area:a").unwrap_err()).contains("another authority"));
     assert!(Authority::create(&site.folder.path().join("ca")).is_err());
+}
+
+#[test]
+fn a_folder_keeps_its_identity_and_its_authority() {
+    let (site, stranger) = (Site::new(), Site::new());
+    let keys = site.issue("area:a");
+    let before = keys.holder().unwrap();
+    let issued = site.authority.issue(&who("area:b"), &keys.0).map(drop);
+    for refusal in [issued, site.renew(&keys, "area:b").map(drop)] {
+        assert!(refusal.unwrap_err().to_string().contains("key of area:a"));
+    }
+    assert!(stranger.authority.issue(&who("area:a"), &keys.0).is_err());
+    assert_eq!(keys.holder().unwrap(), before);
+}
+
+#[test]
+fn root_leaves_keys_with_the_user_whose_folder_they_are_in() {
+    const NOBODY: u32 = 65534;
+    let site = Site::new();
+    let home = site.folder.path().join("home");
+    fs::create_dir(&home).unwrap();
+    // Any other user can only keep the folder, and then the keys must be that user's.
+    _ = chown(&home, Some(NOBODY), Some(NOBODY));
+    let keys = (site.authority.issue(&who("area:a"), &home)).unwrap();
+    site.renew(&keys, "area:a").unwrap();
+    let owner = home.metadata().unwrap().uid();
+    for path in [keys.identity(), keys.authority()] {
+        assert_eq!(path.metadata().unwrap().uid(), owner, "{path:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_new_certificate_that_fails_to_load_is_tried_again() {
+    let site = Site::new();
+    let address = listen(site.issue("replica:1")).await;
+    let keys = site.issue("area:a");
+    let (grpc, aside) = (dial(&keys), keys.0.join("aside"));
+    let second = site.renew(&keys, "area:a").unwrap();
+    fs::rename(keys.authority(), &aside).unwrap();
+    assert_ne!(ask(&grpc, &address, 0).await.unwrap(), name(&second));
+    fs::rename(&aside, keys.authority()).unwrap();
+    assert_eq!(ask(&grpc, &address, 0).await.unwrap(), name(&second));
 }
 
 #[test]

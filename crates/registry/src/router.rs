@@ -29,6 +29,10 @@ impl<Clients> Front<Clients> {
 }
 
 impl<Clients: Handler> Handler for Front<Clients> {
+    fn has_revoked(&self, caller: &Caller) -> bool {
+        self.replica.revoked.contains(&caller.serial)
+    }
+
     fn admit(&self, caller: &Caller, method: &str) -> Result<Admission, Error> {
         if !self.replica.revoked.contains(&caller.serial) {
             (self.replica.vitals.endings).note(caller, self.replica.clock.agreed());

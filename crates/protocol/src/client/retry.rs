@@ -4,8 +4,11 @@
 //! can't tell a silent replica from a slow upload or a long poll, and resending on a guess is what
 //! melts a busy cluster. So while a call waits, the client pings its replica, and moves only when
 //! that one stays silent or stops serving *and* another answers that it is serving.
+//!
+//! On a narrow link the ping queues behind the client's own transfers, and an idle replica would
+//! always answer first. So a replica isn't silent while those are crossing.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -17,7 +20,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::calls::{Call, Message, Ping, Receive, Watch};
-use crate::{Error, Health, Transport};
+use crate::{Error, Flow, Health, Transport};
 
 /// How long a call waits before its replica is pinged, and the time between pings.
 const PING_AFTER: Duration = Duration::from_millis(150);
@@ -34,6 +37,10 @@ const ASK_HOME_AGAIN: Duration = Duration::from_millis(50);
 const PING_LIMIT: Duration = Duration::from_secs(2);
 /// Other replicas are asked this far apart, so that usually only one is dialled.
 const STAGGER: Duration = Duration::from_millis(100);
+/// More than pings and short replies come to, so a transfer is under way.
+const TRANSFER_BYTES: u64 = 1400;
+/// How long a transfer may stand still. A full link loses packets, and TCP waits to resend them.
+const STALL: Duration = Duration::from_secs(2);
 /// Repeats a call that a live replica never answers. It doubles too, so any upload gets through.
 const ATTEMPT_LIMIT: Duration = Duration::from_secs(30);
 const BACKOFF: Duration = Duration::from_millis(10);
@@ -49,6 +56,8 @@ pub struct Replicas {
     home: AtomicUsize,
     /// The position that a call last left for its silence. Other calls there needn't find that out.
     left: watch::Sender<usize>,
+    /// For each position, when a transfer was last seen to hold up a ping.
+    crossing_at: Mutex<Vec<Option<Instant>>>,
     random: Mutex<StdRng>,
 }
 
@@ -67,6 +76,7 @@ impl Replicas {
         order.shuffle(&mut random);
         Self {
             transport,
+            crossing_at: Mutex::new(vec![None; addresses.len()]),
             addresses,
             order,
             home: AtomicUsize::new(0),
@@ -143,6 +153,12 @@ impl Replicas {
         let mut left = self.left.subscribe();
         let has_been_left =
             async { while left.changed().await.is_ok() && *left.borrow() != home {} };
+        let overdue = async {
+            sleep(ATTEMPT_LIMIT * stretch).await;
+            while self.is_crossing(home, None) {
+                sleep(STALL).await;
+            }
+        };
         tokio::select! {
             biased;
             reply = self.transport.call(self.address(home), method, body) => Ok(reply),
@@ -152,7 +168,7 @@ impl Replicas {
                 Err(next)
             }
             () = has_been_left => Err(self.home.load(Relaxed)),
-            () = sleep(ATTEMPT_LIMIT * stretch) => Err(home + 1),
+            () = overdue => Err(home + 1),
         }
     }
 
@@ -161,30 +177,65 @@ impl Replicas {
     async fn find_better(&self, home: usize, every: Duration, head_start: Duration) -> usize {
         loop {
             sleep(every).await;
-            let race = (0..self.order.len()).map(|step| {
-                Box::pin(async move {
-                    if step == 0 {
-                        return self.until_serving(home, ASK_HOME_AGAIN).await;
+            let has_stopped = AtomicBool::new(false);
+            let note_stop = || has_stopped.store(true, Relaxed);
+            let is_held_up = |before| !has_stopped.load(Relaxed) && self.is_crossing(home, before);
+            let rival = async {
+                loop {
+                    let before = self.transport.flow(self.address(home));
+                    sleep(head_start).await;
+                    if !is_held_up(before) {
+                        let next = self.first_other_serving(home).await;
+                        if !is_held_up(before) {
+                            return next;
+                        }
                     }
-                    sleep(head_start + STAGGER * (step as u32 - 1)).await;
-                    self.until_serving(home + step, PING_AFTER).await;
-                })
-            });
-            if let ((), step @ 1.., _) = select_all(race).await {
-                return home + step;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = self.until_serving(home, ASK_HOME_AGAIN, note_stop) => {}
+                next = rival => return next,
             }
         }
     }
 
-    async fn until_serving(&self, position: usize, pause: Duration) {
+    async fn first_other_serving(&self, home: usize) -> usize {
+        if self.order.len() == 1 {
+            return std::future::pending().await;
+        }
+        let race = (1..self.order.len()).map(|step| {
+            Box::pin(async move {
+                sleep(STAGGER * (step as u32 - 1)).await;
+                self.until_serving(home + step, PING_AFTER, || ()).await;
+                home + step
+            })
+        });
+        select_all(race).await.0
+    }
+
+    async fn until_serving(&self, position: usize, pause: Duration, note_stop: impl Fn()) {
         let mut limit = PING_LIMIT;
         loop {
             match timeout(limit, self.call_at(self.address(position), Ping {})).await {
                 Ok(Ok(Health { serving: true, .. })) => return,
-                Ok(_) => sleep(pause).await,
+                Ok(answer) => {
+                    _ = answer.inspect(|_| note_stop());
+                    sleep(pause).await;
+                }
                 Err(_) => limit = (limit * 2).min(PING_LIMIT * 4),
             }
         }
+    }
+
+    /// Whether a transfer has got on since `before`, or was lately seen to.
+    fn is_crossing(&self, position: usize, before: Option<Flow>) -> bool {
+        let flows = self.transport.flow(self.address(position)).zip(before);
+        let seen_at = &mut self.crossing_at.lock().expect("no holder panics")[position];
+        if flows.is_some_and(|(now, before)| now.progress_since(before) >= TRANSFER_BYTES) {
+            *seen_at = Some(Instant::now());
+        }
+        seen_at.is_some_and(|at| at.elapsed() < STALL)
     }
 
     fn address(&self, position: usize) -> &str {

@@ -1,9 +1,9 @@
 //! Keeps a client away from replicas whose certificates are revoked.
 //!
 //! A thief would hide its own revocation, so the client asks the other replicas too: a majority
-//! before its first call, and then each in turn. It believes only what the authority has signed.
+//! before its first call, and then all of them again and again. It believes only what the authority has signed.
 
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,19 +14,22 @@ use tokio::time::{Instant, timeout};
 
 use super::{Connection, SILENCE};
 use crate::calls::{Call, ListRevocations, Message, Revocations};
-use crate::{Credentials, Error, Grpc, Revoked, Transport, pki};
+use crate::{Credentials, Error, Flow, Grpc, Revoked, Transport, pki};
 
 /// A client that can reach only one replica must still be able to use it.
 const MAJORITY_PATIENCE: Duration = Duration::from_secs(1);
-const ASK_EVERY: Duration = Duration::from_secs(30);
+const ASK_EVERY: Duration = Duration::from_secs(25);
+/// After an idle spell this long, a call waits for the answers, as the first does.
+const STALE_AFTER: Duration = Duration::from_secs(50);
+
+type Enquiry = Shared<BoxFuture<'static, ()>>;
 
 /// A transport that learns of revocations for as long as it is used.
 pub struct Vetted {
     grpc: Grpc,
     enquirer: Arc<Enquirer>,
-    first_enquiry: OnceLock<Shared<BoxFuture<'static, ()>>>,
-    /// When a replica was last asked, and the position of that one.
-    asked: Mutex<(Instant, usize)>,
+    /// When the replicas were last asked, and the last enquiry that calls must wait for.
+    asked: Mutex<Option<(Instant, Enquiry)>>,
 }
 
 struct Enquirer {
@@ -42,22 +45,27 @@ impl Vetted {
             credentials: connection.identity.clone(),
             revoked: Revoked::default(),
         };
-        let position = rand::random_range(0..connection.replicas.len());
         Ok(Self {
             grpc: Grpc::new(&connection.identity, SILENCE)?.refusing(enquirer.revoked.clone()),
             enquirer: Arc::new(enquirer),
-            first_enquiry: OnceLock::new(),
-            asked: Mutex::new((Instant::now(), position)),
+            asked: Mutex::default(),
         })
     }
 
-    fn ask_next_if_due(&self) {
-        let (at, position) = &mut *self.asked.lock().expect("no holder panics");
+    fn ask_if_due(&self) -> Enquiry {
+        let asked = &mut *self.asked.lock().expect("no holder panics");
+        let enquire = || {
+            let enquiry = self.enquirer.clone().ask_majority().boxed().shared();
+            tokio::spawn(enquiry.clone());
+            enquiry
+        };
+        asked.take_if(|(at, _)| at.elapsed() >= STALE_AFTER);
+        let (at, awaited) = asked.get_or_insert_with(|| (Instant::now(), enquire()));
         if at.elapsed() >= ASK_EVERY {
             *at = Instant::now();
-            *position = (*position + 1) % self.enquirer.addresses.len();
-            tokio::spawn(self.enquirer.clone().ask(*position));
+            drop(enquire());
         }
+        awaited.clone()
     }
 }
 
@@ -69,11 +77,13 @@ impl Transport for Vetted {
         request: Bytes,
     ) -> BoxFuture<'a, Result<Bytes, Error>> {
         Box::pin(async move {
-            let enquire = || self.enquirer.clone().ask_majority().boxed().shared();
-            self.first_enquiry.get_or_init(enquire).clone().await;
-            self.ask_next_if_due();
+            self.ask_if_due().await;
             self.grpc.call(address, method, request).await
         })
+    }
+
+    fn flow(&self, address: &str) -> Option<Flow> {
+        self.grpc.flow(address)
     }
 }
 

@@ -18,10 +18,10 @@ use tokio_rustls::TlsConnector;
 
 use super::dates::Dates;
 use super::names::{Names, Resolver};
+use super::socket::{Gauge, Socket, prepare};
 use super::tls::{Reloading, holder};
-use super::{Socket, prepare};
 use crate::pki::SERVER_NAME;
-use crate::{Credentials, Error, Revoked, Transport};
+use crate::{Caller, Credentials, Error, Flow, Revoked, Transport};
 
 /// A handshake that a cut swallowed never finishes, and one on a busy machine is merely slow. So
 /// another starts at this interval, and the earlier ones carry on.
@@ -64,11 +64,12 @@ struct Link<C> {
 
 type Dialling<C> = Shared<BoxFuture<'static, Result<Line<C>, String>>>;
 
-/// An open connection, and the serial number of the certificate at its far end.
+/// An open connection, and who is at its far end.
 #[derive(Clone)]
 struct Line<C> {
     carrier: C,
-    serial: Arc<str>,
+    holder: Arc<Caller>,
+    gauge: Gauge,
 }
 
 impl<C: Carrier> Dialler<C> {
@@ -102,13 +103,19 @@ impl<C: Carrier> Dialler<C> {
         Self { names, ..self }
     }
 
+    /// Whose certificate the far end shows now.
+    pub async fn holder(&self, address: &str) -> Result<Caller, Error> {
+        let line = self.line(address, self.tls.current()).await;
+        Ok(Caller::clone(&line.map_err(Error::Unavailable)?.holder))
+    }
+
     fn line(&self, address: &str, tls: Arc<ClientConfig>) -> Dialling<C> {
         let mut links = self.links.lock().expect("no holder panics");
         // After a rotation, calls under way finish on the old connection.
         let usable = |link: &&Link<C>| {
             let open = |line: &Result<Line<C>, _>| {
                 line.as_ref().is_ok_and(|line| {
-                    !line.carrier.is_closed() && !self.revoked.contains(&line.serial)
+                    !line.carrier.is_closed() && !self.revoked.contains(&line.holder.serial)
                 })
             };
             Arc::ptr_eq(&link.tls, &tls) && link.line.peek().is_none_or(open)
@@ -142,8 +149,11 @@ impl<C: Carrier> Transport for Dialler<C> {
         Box::pin(async move {
             let tls = self.tls.current();
             let line = self.line(address, tls.clone());
-            let Line { carrier, serial } = line.await.map_err(Error::Unavailable)?;
-            let trusted = || match self.revoked.contains(&serial) {
+            let Line {
+                carrier, holder, ..
+            } = line.await.map_err(Error::Unavailable)?;
+            let serial = &holder.serial;
+            let trusted = || match self.revoked.contains(serial) {
                 true => Err(format!("{address} has the revoked certificate {serial}")),
                 false => Ok(()),
             };
@@ -158,6 +168,11 @@ impl<C: Carrier> Transport for Dialler<C> {
                 error => error,
             })
         })
+    }
+
+    fn flow(&self, address: &str) -> Option<Flow> {
+        let links = self.links.lock().expect("no holder panics");
+        links.get(address)?.line.peek()?.as_ref().ok()?.gauge.flow()
     }
 }
 
@@ -174,9 +189,14 @@ async fn dial<C: Carrier>(
                 sleep(REDIAL * turn).await;
             }
             let stream = connect_any(names.addresses(name).await?, tls).await?;
-            let serial = holder(stream.get_ref().1)?.serial.into();
+            let (socket, session) = stream.get_ref();
+            let (gauge, holder) = (socket.get_ref().gauge(), holder(session)?.into());
             let carrier = C::open(stream, silence).await?;
-            Ok(Line { carrier, serial })
+            Ok(Line {
+                carrier,
+                holder,
+                gauge,
+            })
         })
     });
     let first = select_all(attempts).map(|(outcome, ..)| outcome);

@@ -7,12 +7,14 @@ use http::Uri;
 use http::uri::PathAndQuery;
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use tokio::time::sleep;
 use tonic::body::Body;
 
 use super::dial::{Carrier, Stream};
-use super::{CONNECTION_WINDOW, FRAME_BYTES, Raw, STREAM_WINDOW, from_status};
-use crate::Error;
+use super::socket::Gauge;
+use super::{CALL_LIMIT, CONNECTION_WINDOW, FRAME_BYTES, Raw, STREAM_WINDOW, from_status};
 use crate::calls::MAX_MESSAGE_BYTES;
+use crate::{Error, Flow};
 
 #[derive(Clone)]
 pub struct Http2(SendRequest<Body>);
@@ -21,10 +23,12 @@ impl Carrier for Http2 {
     const PROTOCOL: &[u8] = b"h2";
 
     async fn open(stream: Stream, silence: Duration) -> anyhow::Result<Self> {
+        let gauge = stream.get_ref().0.get_ref().gauge();
         let (sender, connection) = Builder::new(TokioExecutor::new())
             .timer(TokioTimer::new())
             .keep_alive_interval(silence / 2)
-            .keep_alive_timeout(silence)
+            // Its ping queues behind an upload, so the silence is judged at the socket.
+            .keep_alive_timeout(CALL_LIMIT)
             .keep_alive_while_idle(true)
             .initial_stream_window_size(STREAM_WINDOW)
             .initial_connection_window_size(CONNECTION_WINDOW)
@@ -32,6 +36,7 @@ impl Carrier for Http2 {
             .handshake(TokioIo::new(stream))
             .await?;
         tokio::spawn(connection);
+        tokio::spawn(hang_up_when_silent(gauge, silence));
         Ok(Self(sender))
     }
 
@@ -48,5 +53,20 @@ impl Carrier for Http2 {
             .unary(tonic::Request::new(request), path, Raw)
             .await;
         reply.map(tonic::Response::into_inner).map_err(from_status)
+    }
+}
+
+/// Hangs up `silence` after a ping was due, if nothing has crossed. Looks are counted and not
+/// timed, so that this process's own pause doesn't count as the far end's.
+async fn hang_up_when_silent(gauge: Gauge, silence: Duration) {
+    let (mut before, mut quiet_for) = (Flow::default(), Duration::ZERO);
+    while let Some(now) = gauge.flow() {
+        if now.progress_since(std::mem::replace(&mut before, now)) > 0 {
+            quiet_for = Duration::ZERO;
+        } else if quiet_for >= silence + silence / 2 {
+            return gauge.hang_up();
+        }
+        sleep(silence / 4).await;
+        quiet_for += silence / 4;
     }
 }

@@ -2,35 +2,41 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::{Arc, Mutex};
+use std::net::IpAddr;
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use futures::future::OptionFuture;
 use hyper::body::Incoming;
 use hyper::server::conn::http2::Builder;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use tokio::io::AsyncBufReadExt;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
 use tonic::body::Body;
 
 use super::dates::Dates;
 use super::dial::Carrier;
 use super::http2::Http2;
+use super::quota::{Quota, until_sent};
+use super::socket::{Socket, prepare};
 use super::tls::{Reloading, holder};
 use super::trunk::{Frames, answer_calls};
-use super::{
-    CALL_LIMIT, CONNECTION_WINDOW, FRAME_BYTES, Raw, STREAM_WINDOW, admit, prepare, to_status,
-};
+use super::{CALL_LIMIT, CONNECTION_WINDOW, FRAME_BYTES, Raw, STREAM_WINDOW, admit, to_status};
+use crate::room::{Place, Room};
 use crate::{Caller, Credentials, Error, Handler, Identity, Role};
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 /// Frees the connections of callers that vanished.
 const KEEP_ALIVE: Duration = Duration::from_secs(20);
 const MAX_STREAMS: u32 = 1024;
+const REVOKED_STREAMS: u32 = 16;
+const LEAST_WINDOW: u32 = 65_535;
 /// A call that isn't admitted waits this long with its body unread. A flood then fills its own
 /// connection's window, and HTTP/2 holds it back at the sender.
 const TURN_AWAY_AFTER: Duration = Duration::from_millis(250);
@@ -38,11 +44,23 @@ const TURN_AWAY_AFTER: Duration = Duration::from_millis(250);
 const AREA_WINDOW: u32 = 256 << 10;
 /// A body that takes longer is held up by its link, and must hold up no other.
 const LONGEST_TURN: Duration = Duration::from_millis(20);
-/// Each can hold a window's worth of memory.
-const CONNECTIONS_AN_IDENTITY: usize = 64;
+/// Connections that have shown no valid certificate yet take one in this many of the files that the
+/// process may open. Clients take one in two, which leaves the rest for the disk and other replicas.
+const STRANGERS_SHARE: u64 = 4;
+const MOST_STRANGERS: u64 = 2048;
+const CLIENTS_SHARE: u64 = 2;
+const MOST_CLIENTS: u64 = 32_768;
+/// How often a connection's certificate is looked up among the revoked.
+const RECHECK: Duration = Duration::from_secs(1);
+/// How long a revoked certificate's connection lasts, so that its holder can be told why.
+const LAST_WORDS: Duration = Duration::from_secs(2);
 
-/// The connections that each identity has left.
-type Quotas = Arc<Mutex<BTreeMap<Identity, Arc<Semaphore>>>>;
+/// What the connections to one port share.
+struct Port {
+    handler: Arc<dyn Handler>,
+    clients: Room<Identity>,
+    quotas: Mutex<BTreeMap<Identity, Quota>>,
+}
 
 /// Answers calls until the future is dropped. It fails only if the credentials can't be read.
 pub async fn serve(
@@ -55,60 +73,99 @@ pub async fn serve(
     })?;
     let own = handler.clone();
     let dates = Dates::by(move || own.agreed_time());
-    let quotas = Quotas::default();
+    let strangers = Room::with_share(STRANGERS_SHARE, MOST_STRANGERS);
+    let port = Arc::new(Port {
+        handler,
+        clients: Room::with_share(CLIENTS_SHARE, MOST_CLIENTS),
+        quotas: Mutex::default(),
+    });
     let mut connections = tokio::task::JoinSet::new();
     loop {
         while connections.try_join_next().is_some() {}
-        match listener.accept().await {
-            Ok((socket, peer)) => {
-                let mut tls = Arc::unwrap_or_clone(tls.current());
-                tls.time_provider = dates.clone();
-                let talk = converse(
-                    socket,
-                    Arc::new(tls).into(),
-                    handler.clone(),
-                    quotas.clone(),
-                );
-                connections.spawn(async move {
-                    if let Err(error) = talk.await {
-                        tracing::debug!(%peer, "a connection ended: {error:#}");
-                    }
-                });
+        let (socket, place) = strangers.accept(&listener).await;
+        let mut tls = Arc::unwrap_or_clone(tls.current());
+        tls.time_provider = dates.clone();
+        let (port, tls) = (port.clone(), Arc::new(tls).into());
+        connections.spawn(async move {
+            let peer = socket.peer_addr().ok();
+            if let Err(error) = port.converse(socket, tls, place).await {
+                tracing::debug!(?peer, "a connection ended: {error:#}");
             }
-            Err(error) => {
-                tracing::warn!("can't accept a connection: {error}");
-                sleep(Duration::from_millis(100)).await;
-            }
-        }
+        });
     }
 }
 
-async fn converse(
-    socket: TcpStream,
-    tls: TlsAcceptor,
+impl Port {
+    async fn converse(
+        &self,
+        socket: TcpStream,
+        tls: TlsAcceptor,
+        as_stranger: Place<IpAddr>,
+    ) -> anyhow::Result<()> {
+        let handshake = timeout(HANDSHAKE_LIMIT, tls.accept(prepare(socket)?));
+        let stream = while_in(&as_stranger, handshake).await???;
+        let caller = Arc::new(holder(stream.get_ref().1)?);
+        if self.handler.has_revoked(&caller) {
+            // It stays a stranger, so it takes no place from its replacement.
+            let denials = talk(stream, caller, self.handler.clone(), Quota::default());
+            return while_in(&as_stranger, timeout(LAST_WORDS, denials)).await??;
+        }
+        let quota = (self.quotas.lock().expect("no holder panics"))
+            .entry(caller.identity.clone())
+            .or_default()
+            .clone();
+        let _connection = quota.connection().context("too many connections")?;
+        let as_client = match caller.identity.role {
+            Role::Replica => None,
+            _ => Some(self.clients.enter(caller.identity.clone()).await),
+        };
+        drop(as_stranger);
+        let evicted = OptionFuture::from(as_client.as_ref().map(Place::evicted));
+        tokio::select! {
+            ended = talk(stream, caller.clone(), self.handler.clone(), quota) => ended,
+            Some(()) = evicted => bail!("its place was needed"),
+            () = self.until_revoked(&caller) => bail!("its certificate was revoked"),
+        }
+    }
+
+    async fn until_revoked(&self, caller: &Caller) {
+        while !self.handler.has_revoked(caller) {
+            sleep(RECHECK).await;
+        }
+        sleep(LAST_WORDS).await;
+    }
+}
+
+async fn while_in<T>(place: &Place<IpAddr>, work: impl Future<Output = T>) -> anyhow::Result<T> {
+    tokio::select! {
+        biased;
+        done = work => Ok(done),
+        () = place.evicted() => bail!("its place was needed"),
+    }
+}
+
+async fn talk(
+    mut stream: TlsStream<Socket>,
+    caller: Arc<Caller>,
     handler: Arc<dyn Handler>,
-    quotas: Quotas,
+    quota: Quota,
 ) -> anyhow::Result<()> {
-    let stream = timeout(HANDSHAKE_LIMIT, tls.accept(prepare(socket)?)).await??;
-    let caller = Arc::new(holder(stream.get_ref().1)?);
-    let quota = (quotas.lock().expect("no holder panics"))
-        .entry(caller.identity.clone())
-        .or_insert_with(|| Arc::new(Semaphore::new(CONNECTIONS_AN_IDENTITY)))
-        .clone();
-    let _place = quota.try_acquire().context("too many connections")?;
     if stream.get_ref().1.alpn_protocol() == Some(Frames::PROTOCOL) {
         // Nothing on a trunk holds a flood back.
         ensure!(caller.identity.role == Role::Replica, "it is no replica");
         return Ok(answer_calls(stream, caller, handler).await?);
     }
-    let window = match caller.identity.role {
-        Role::Area => AREA_WINDOW,
-        _ => STREAM_WINDOW,
+    // HTTP/2 sends no pings until the caller has spoken.
+    timeout(HANDSHAKE_LIMIT, stream.fill_buf()).await??;
+    let (window, all_windows, streams) = match caller.identity.role {
+        _ if handler.has_revoked(&caller) => (LEAST_WINDOW, LEAST_WINDOW, REVOKED_STREAMS),
+        Role::Area => (AREA_WINDOW, CONNECTION_WINDOW, MAX_STREAMS),
+        _ => (STREAM_WINDOW, CONNECTION_WINDOW, MAX_STREAMS),
     };
     let service = hyper::service::service_fn(move |request| {
-        let (handler, caller) = (handler.clone(), caller.clone());
+        let (handler, caller, quota) = (handler.clone(), caller.clone(), quota.clone());
         async move {
-            let answer = answer(&*handler, &caller, request).await;
+            let answer = answer(&*handler, &caller, &quota, request).await;
             Ok::<_, Infallible>(answer.unwrap_or_else(|error| to_status(error).into_http()))
         }
     });
@@ -117,9 +174,9 @@ async fn converse(
         .keep_alive_interval(KEEP_ALIVE)
         .keep_alive_timeout(KEEP_ALIVE)
         .initial_stream_window_size(window)
-        .initial_connection_window_size(CONNECTION_WINDOW)
+        .initial_connection_window_size(all_windows)
         .max_frame_size(FRAME_BYTES)
-        .max_concurrent_streams(MAX_STREAMS)
+        .max_concurrent_streams(streams)
         .serve_connection(TokioIo::new(stream), service)
         .await?;
     Ok(())
@@ -128,6 +185,7 @@ async fn converse(
 async fn answer(
     handler: &dyn Handler,
     caller: &Caller,
+    quota: &Quota,
     request: http::Request<Incoming>,
 ) -> Result<http::Response<Body>, Error> {
     let method = request.uri().path().to_owned();
@@ -143,13 +201,17 @@ async fn answer(
             _ = timeout(LONGEST_TURN, arrived.notified()).await;
         }
     };
+    let room = OnceLock::new();
     let service = tower::service_fn(|request: tonic::Request<Bytes>| async {
         arrived.notify_one();
         let reply = handler.handle(caller, &method, request.into_inner()).await;
-        reply.map(tonic::Response::new).map_err(to_status)
+        let reply = reply.map_err(to_status)?;
+        _ = room.set(quota.room_for(&reply).map_err(to_status)?);
+        Ok(tonic::Response::new(reply))
     });
     let mut grpc = tonic::server::Grpc::new(Raw).max_decoding_message_size(admission.max_bytes);
     let answer = timeout(CALL_LIMIT, grpc.unary(service, request));
     let (answer, ()) = futures::join!(answer, pass_turn_on);
-    answer.map_err(|_| Error::Unknown("the call took too long".into()))
+    let answer = answer.map_err(|_| Error::Unknown("the call took too long".into()))?;
+    Ok(answer.map(|body| until_sent(body, (admission.permit, room))))
 }

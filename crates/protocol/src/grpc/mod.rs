@@ -7,15 +7,14 @@ mod dial;
 mod http2;
 mod listen;
 mod names;
+mod quota;
+mod socket;
 mod tls;
 mod trunk;
 
-use std::io;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
-use tokio::io::BufReader;
-use tokio::net::TcpStream;
 use tonic::codec::{BufferSettings, Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
 use tonic::{Code, Status};
 
@@ -37,15 +36,11 @@ const FRAME_BYTES: u32 = 64 << 10;
 /// Frees what a stalled call holds.
 const CALL_LIMIT: Duration = Duration::from_mins(10);
 
-type Socket = BufReader<TcpStream>;
-
-/// rustls by itself reads 4 kB at a time.
-fn prepare(socket: TcpStream) -> io::Result<Socket> {
-    socket.set_nodelay(true)?;
-    Ok(BufReader::with_capacity(64 << 10, socket))
-}
-
 fn admit(handler: &dyn Handler, caller: &Caller, method: &str) -> Result<Admission, Error> {
+    // Before the handler, so that it spends nothing of its replacement's allowance.
+    if handler.has_revoked(caller) {
+        return Err(caller.denial());
+    }
     dates::check_expiry(caller, handler.agreed_time())?;
     handler.admit(caller, method)
 }

@@ -17,14 +17,26 @@ use crate::{Caller, Credentials, pki};
 pub struct Reloading<T> {
     credentials: Credentials,
     build: fn(Keys) -> Result<T>,
-    loaded: Mutex<(Fingerprint, Arc<T>)>,
+    loaded: Mutex<Loaded<T>>,
+}
+
+struct Loaded<T> {
+    settings: Arc<T>,
+    from: Fingerprint,
+    /// The last file that was tried, so that each failure is logged once.
+    tried: Fingerprint,
 }
 
 type Fingerprint = Option<[i64; 3]>;
 
 impl<T> Reloading<T> {
     pub fn new(credentials: &Credentials, build: fn(Keys) -> Result<T>) -> Result<Self> {
-        let loaded = (fingerprint(credentials), load(credentials, build)?);
+        let from = fingerprint(credentials);
+        let loaded = Loaded {
+            settings: load(credentials, build)?,
+            from,
+            tried: from,
+        };
         Ok(Self {
             credentials: credentials.clone(),
             build,
@@ -35,19 +47,15 @@ impl<T> Reloading<T> {
     pub fn current(&self) -> Arc<T> {
         let now = fingerprint(&self.credentials);
         let mut loaded = self.loaded.lock().expect("loading doesn't panic");
-        if loaded.0 != now {
+        if loaded.from != now {
+            let is_new = std::mem::replace(&mut loaded.tried, now) != now;
             match load(&self.credentials, self.build) {
-                Ok(settings) => *loaded = (now, settings),
-                Err(error) => {
-                    tracing::warn!("keeping the old certificate: {error:#}");
-                    // A read that failed may work the next time.
-                    if !error.chain().any(|cause| cause.is::<std::io::Error>()) {
-                        loaded.0 = now;
-                    }
-                }
+                Ok(settings) => (loaded.settings, loaded.from) = (settings, now),
+                Err(error) if is_new => tracing::warn!("keeping the old certificate: {error:#}"),
+                Err(_) => {}
             }
         }
-        loaded.1.clone()
+        loaded.settings.clone()
     }
 }
 

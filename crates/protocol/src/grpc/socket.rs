@@ -1,0 +1,110 @@
+//! A TCP connection that can be watched from outside, while TLS and HTTP/2 own it.
+
+use std::io::{self, IoSlice};
+use std::os::fd::AsRawFd;
+use std::pin::Pin;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::task::{Context, Poll};
+
+use rustix::net::{Shutdown, shutdown};
+use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
+use tokio::net::TcpStream;
+
+use crate::Flow;
+
+pub type Socket = BufReader<Watched>;
+
+/// rustls by itself reads 4 kB at a time.
+pub fn prepare(socket: TcpStream) -> io::Result<Socket> {
+    socket.set_nodelay(true)?;
+    let socket = Watched(Arc::new(Mutex::new(socket)));
+    Ok(BufReader::with_capacity(64 << 10, socket))
+}
+
+pub struct Watched(Arc<Mutex<TcpStream>>);
+
+/// It doesn't keep the connection open.
+#[derive(Clone)]
+pub struct Gauge(Weak<Mutex<TcpStream>>);
+
+impl Watched {
+    pub fn gauge(&self) -> Gauge {
+        Gauge(Arc::downgrade(&self.0))
+    }
+
+    fn stream(&self) -> MutexGuard<'_, TcpStream> {
+        self.0.lock().expect("no holder panics")
+    }
+}
+
+impl Gauge {
+    /// `None` once the connection has ended.
+    pub fn flow(&self) -> Option<Flow> {
+        let info = tcp_info(&Watched(self.0.upgrade()?).stream())?;
+        Some(Flow {
+            received: info.tcpi_bytes_received,
+            delivered: info.tcpi_bytes_acked,
+            is_sending: info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0,
+        })
+    }
+
+    /// Ends the connection, and with it every call on it.
+    pub fn hang_up(&self) {
+        if let Some(socket) = self.0.upgrade() {
+            _ = shutdown(&*Watched(socket).stream(), Shutdown::Both);
+        }
+    }
+}
+
+/// Only the kernel knows how much of what was written has crossed the link.
+#[allow(unsafe_code)]
+fn tcp_info(socket: &TcpStream) -> Option<libc::tcp_info> {
+    let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: the struct holds only integers, and the kernel writes at most `size` bytes of it.
+    unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let (socket, out) = (socket.as_raw_fd(), (&raw mut info).cast());
+        let status = libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, out, &mut size);
+        (status == 0).then_some(info)
+    }
+}
+
+impl AsyncRead for Watched {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.stream()).poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for Watched {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut *self.stream()).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut *self.stream()).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.stream()).poll_flush(context)
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.stream()).poll_shutdown(context)
+    }
+}
