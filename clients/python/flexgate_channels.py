@@ -9,6 +9,7 @@ import contextlib
 import socket
 import ssl
 import time
+from datetime import timedelta
 from pathlib import Path
 
 import grpc
@@ -21,6 +22,8 @@ OPTIONS = [("grpc.max_receive_message_length", 64 << 20)]
 ASK_EVERY_S = 30.0
 # A client that can reach only one replica must still be able to use it.
 ASK_PATIENCE_S = 3.0
+# A certificate is issued this long after its "not before" date.
+BACKDATED = timedelta(days=1)
 
 
 class Channels:
@@ -39,8 +42,8 @@ class Channels:
             raise ValueError(f"{authority} is not the certificate of a flexgate authority")
         self._authority_key = key
         self._addresses = addresses
-        self._open: dict[str, tuple[int, grpc.Channel]] = {}
-        self._revoked: set[int] = set()
+        self._open: dict[str, tuple[x509.Certificate, grpc.Channel]] = {}
+        self._notices: dict[str, x509.CertificateRevocationList] = {}
         self._asked_at = -float("inf")
 
     def get(self, address: str, timeout_s: float) -> grpc.Channel:
@@ -48,10 +51,11 @@ class Channels:
         if time.monotonic() - self._asked_at >= ASK_EVERY_S:
             self._ask_for_revocations()
         if address not in self._open:
-            serial = self._serial_at(address, timeout_s)
-            self._open[address] = serial, self._dial(address, f"{serial:x}.{SERVER_NAME}")
-        serial, channel = self._open[address]
-        if serial in self._revoked:
+            shown = self._certificate_at(address, timeout_s)
+            name = f"{shown.serial_number:x}.{SERVER_NAME}"
+            self._open[address] = shown, self._dial(address, name)
+        shown, channel = self._open[address]
+        if any(revokes(notice, shown) for notice in self._notices.values()):
             raise ConnectionRefusedError(f"the certificate at {address} is revoked")
         return channel
 
@@ -68,13 +72,13 @@ class Channels:
         options = [*OPTIONS, ("grpc.ssl_target_name_override", name)]
         return grpc.secure_channel(address, self._credentials, options)
 
-    def _serial_at(self, address: str, timeout_s: float) -> int:
+    def _certificate_at(self, address: str, timeout_s: float) -> x509.Certificate:
         host, _, port = address.rpartition(":")
         with (
             socket.create_connection((host.strip("[]"), int(port)), timeout_s) as plain,
             self._tls.wrap_socket(plain, server_hostname=SERVER_NAME) as tls,
         ):
-            return x509.load_der_x509_certificate(tls.getpeercert(True) or b"").serial_number
+            return x509.load_der_x509_certificate(tls.getpeercert(True) or b"")
 
     def _ask_for_revocations(self) -> None:
         """Asks every replica, since a thief would hide its own revocation."""
@@ -84,14 +88,34 @@ class Channels:
             for answer in [it.unary_unary(method).future(b"", ASK_PATIENCE_S) for it in channels]:
                 if answer.exception() is None:
                     for notice in calls.Revocations.FromString(answer.result()).notices:
-                        self._revoked.update(self.revoked_by(notice))
+                        if (signed := self._signed(notice)) is not None:
+                            self._notices[notice] = signed
         self._asked_at = time.monotonic()
 
     def revoked_by(self, notice: str) -> list[int]:
         """The serial numbers in a notice, provided that the authority signed it."""
+        return [it.serial_number for it in self._signed(notice) or []]
+
+    def _signed(self, notice: str) -> x509.CertificateRevocationList | None:
         try:
             revoked = x509.load_pem_x509_crl(notice.encode())
         except ValueError:
-            return []
-        is_signed = revoked.is_signature_valid(self._authority_key)
-        return [it.serial_number for it in revoked] if is_signed else []
+            return None
+        return revoked if revoked.is_signature_valid(self._authority_key) else None
+
+
+def revokes(notice: x509.CertificateRevocationList, certificate: x509.Certificate) -> bool:
+    """A notice names serial numbers, or a replica whose earlier certificates are all revoked."""
+    serial = certificate.serial_number
+    try:
+        scope = notice.extensions.get_extension_for_class(x509.IssuingDistributionPoint).value
+    except x509.ExtensionNotFound:
+        return notice.get_revoked_certificate_by_serial_number(serial) is not None
+    [uri] = scope.full_name or []
+    *_, replica, kept = uri.value.split(":")
+    [name] = certificate.subject.get_attributes_for_oid(x509.NameOID.COMMON_NAME)
+    return (
+        name.value == bytes.fromhex(replica).decode()
+        and kept != f"{serial:x}"
+        and certificate.not_valid_before_utc + BACKDATED < notice.last_update_utc
+    )

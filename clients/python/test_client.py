@@ -12,7 +12,7 @@ import records_pb2 as records
 import registry_pb2 as calls
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
-from flexgate_channels import Channels
+from flexgate_channels import Channels, revokes
 from flexgate_client import Client, RegistryError
 
 PROGRAM = os.environ.get("FLEXGATE", Path(__file__).parents[2] / "target/debug/flexgate")
@@ -136,12 +136,16 @@ def test_it_leaves_a_replica_whose_certificate_is_revoked(cluster, tmp_path, mon
             # After a linearizable read, that replica knows of the revocation.
             honest.overview()
             asked = calls.ListRevocationsRequest()
-            [notice] = honest.call("ListRevocations", asked, calls.Revocations).notices
+            [notice, whole] = honest.call("ListRevocations", asked, calls.Revocations).notices
         assert client.call("Ping", calls.PingRequest(), calls.Health).id == 2
 
     # A notice counts only with the authority's signature, which is at its end.
     channels = Channels([], cluster / "admin/keys")
     assert len(channels.revoked_by(notice)) == 1
+    # The second notice needs no serial number.
+    shown = [channels._certificate_at(at, 60) for at in replicas(cluster)[:2]]
+    verdicts = [revokes(x509.load_pem_x509_crl(whole.encode()), it) for it in shown]
+    assert verdicts == [True, False]
     signed = x509.load_pem_x509_crl(notice.encode()).public_bytes(Encoding.DER)
     forged = x509.load_der_x509_crl(signed[:-1] + bytes([signed[-1] ^ 1]))
     assert channels.revoked_by(forged.public_bytes(Encoding.PEM).decode()) == []

@@ -126,8 +126,8 @@ async fn the_guides_work_as_written_and_no_gate_is_missed() {
     let count = |kind| events.iter().filter(|event| event.kind == kind).count();
     assert_eq!(
         count(EventKind::Revoked),
-        4,
-        "three rotated, and replica 5's"
+        2 * 4,
+        "three rotated, and replica 5's: each by serial number, and by identity"
     );
     assert!(
         count(EventKind::Upkeep) >= 2,

@@ -12,7 +12,7 @@ use crate::Terms;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
     pub at: Timestamp,
-    /// The serial number of the caller's certificate, so that log order decides revocation too.
+    /// From [`crate::describe_certificate`], so that log order decides revocation too.
     pub certificate: Option<String>,
     pub command: Command,
 }
@@ -80,6 +80,7 @@ pub enum Command {
     Report(Report),
     /// With its deadline.
     Publish(Publish, Option<Timestamp>),
+    RevokeAll(crate::RevokeAll),
 }
 
 /// Opens cycle 1.

@@ -17,6 +17,7 @@ mod orders;
 mod outcome;
 mod owed;
 mod record;
+mod revocation;
 mod snapshot;
 mod submit;
 mod terms;
@@ -35,6 +36,7 @@ pub use frozen::{Frozen, FrozenArea, check_setpoints};
 pub use gate::{Cycle, Ended, MAX_REFREEZES, Published};
 pub use outcome::{Outcome, Refusal, Reply, Rule};
 pub use record::{Event, EventKind, Record, Shelf};
+pub use revocation::{RevokeAll, describe_certificate};
 pub use submit::MAX_BYTES_PER_CYCLE;
 pub use terms::{ForecastError, Limits, MAX_PRICE, Terms};
 pub use tie::{Sighting, Spell, Tie};
@@ -42,7 +44,6 @@ pub use view::{AreaStatus, AreaView, Overview};
 
 use area::Area;
 use fallback::Reading;
-use outcome::require;
 use record::Step;
 
 /// Everything that the replicas agree on.
@@ -66,17 +67,15 @@ pub struct Ledger {
     ordered: BTreeMap<String, u64>,
     /// By area.
     readings: BTreeMap<String, Reading>,
+    /// By identity.
+    revoked_identities: BTreeMap<String, Vec<RevokeAll>>,
 }
 
 impl Ledger {
     /// Applies one log entry, and appends to `records` whatever should be archived.
     pub fn apply(&mut self, entry: Entry, records: &mut Vec<Record>) -> Outcome {
-        if let Some(serial) = &entry.certificate {
-            require!(
-                !self.is_revoked(serial),
-                Revoked,
-                "certificate {serial} is revoked"
-            );
+        if let Some(certificate) = &entry.certificate {
+            self.check_certificate(certificate)?;
         }
         let mut step = Step {
             at: entry.at,
@@ -97,6 +96,7 @@ impl Ledger {
             Command::AddTie(tie) => self.add_tie(tie, step),
             Command::SetStanding(change, seen) => self.order_standing(change, seen, step),
             Command::Revoke(revoke) => self.revoke(revoke, step),
+            Command::RevokeAll(order) => self.revoke_all(order, step),
             Command::Note(note) => {
                 step.announce(EventKind::Upkeep, note);
                 Ok(Reply::Done)

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use jiff::Timestamp;
 use ledger::{
     AddTie, AreaView, Begin, Close, Declare, Delay, Ended, Enrol, Event, Frozen, Overview, Report,
-    Revoke, SetAlarms, SetStanding, Skip, Stamp, Start, Switch, Terms, Verification, Version,
-    Withdraw,
+    Revoke, RevokeAll, SetAlarms, SetStanding, Skip, Stamp, Start, Switch, Terms, Verification,
+    Version, Withdraw,
 };
 use serde::Serialize;
 use summary::{Basis, Digest, ScheduleId};
@@ -98,6 +98,7 @@ calls! {
     AddTie(AddTie) -> Done;
     SetStanding(SetStanding) -> Done;
     Revoke(Revoke) -> Done;
+    RevokeAll(RevokeAll) -> Done;
     AddReplica(AddReplica) -> Done;
     RemoveReplica(RemoveReplica) -> Done;
     ForceJoin(ForceJoin) -> Done;

@@ -97,8 +97,10 @@ impl FromStr for Identity {
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Caller {
     pub identity: Identity,
-    /// In lower-case hex.
+    /// In lower-case hex, with no leading zero.
     pub serial: String,
+    /// By the authority's clock.
+    pub issued: Timestamp,
     pub expires: Timestamp,
 }
 
@@ -106,10 +108,16 @@ impl Caller {
     /// A caller with no real certificate, for a transport without TLS.
     pub fn simulated(identity: Identity) -> Self {
         Self {
-            serial: identity.to_string(),
+            serial: hex::encode(identity.to_string()),
             identity,
+            issued: Timestamp::UNIX_EPOCH,
             expires: Timestamp::MAX,
         }
+    }
+
+    /// What a log entry says of its caller.
+    pub fn certificate(&self) -> String {
+        ledger::describe_certificate(&self.serial, self.issued, &self.identity.to_string())
     }
 
     /// The answer to any call, once the certificate is revoked.
@@ -120,11 +128,23 @@ impl Caller {
     /// Reads a certificate, without checking who signed it.
     pub(crate) fn from_certificate(der: &[u8]) -> anyhow::Result<Self> {
         let (_, certificate) = X509Certificate::from_der(der)?;
+        let valid_from = Timestamp::from_second(certificate.validity().not_before.timestamp())?;
         Ok(Self {
+            issued: valid_from.checked_add(crate::pki::BACKDATED)?,
             identity: Identity::from_subject(certificate.subject())?,
             serial: certificate.serial.to_str_radix(16),
             expires: Timestamp::from_second(certificate.validity().not_after.timestamp())?,
         })
+    }
+}
+
+/// A serial number as [`Caller::serial`] has it, from any way that tools print one in hex.
+pub fn read_serial(text: &str) -> Result<String, crate::Error> {
+    let digits = text.replace(':', "").to_ascii_lowercase();
+    let digits = digits.trim_start_matches('0');
+    match !digits.is_empty() && digits.bytes().all(|it| it.is_ascii_hexdigit()) {
+        true => Ok(digits.to_owned()),
+        false => Err(crate::Error::invalid("a serial number must be in hex")),
     }
 }
 

@@ -22,7 +22,7 @@ pub use calls::{Health, Member, Span, Submission};
 pub use client::{Client, Connection, History, Session, Survey};
 pub use error::Error;
 pub use grpc::{Grpc, Resolver, Trunk, serve};
-pub use identity::{Caller, Credentials, Identity, Role};
+pub use identity::{Caller, Credentials, Identity, Role, read_serial};
 pub use revoked::Revoked;
 pub use transport::{Admission, Flow, Handler, Transport};
 

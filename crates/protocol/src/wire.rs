@@ -210,6 +210,7 @@ structs! {
     Begin = BeginRequest { start, settings }
     AddTie = AddTieRequest { tie, feeder, neighbour }
     Revoke = RevokeRequest { serial, expires, note, notice }
+    RevokeAll = RevokeAllRequest { identity, issued_before, keep, note, notice }
 
     Done = Done {}
     Ping = PingRequest {}

@@ -32,7 +32,7 @@ struct Replica {
 
 impl Handler for Replica {
     fn has_revoked(&self, caller: &Caller) -> bool {
-        self.revoked.contains(&caller.serial)
+        self.revoked.contains(caller)
     }
 
     fn admit(&self, _: &Caller, _: &str) -> Result<Admission, Error> {
@@ -97,7 +97,11 @@ impl Site {
         (roots.add(CertificateDer::from_pem_file(keys.authority()).unwrap())).unwrap();
         let chain = vec![CertificateDer::from_pem_file(keys.identity()).unwrap()];
         let key = PrivateKeyDer::from_pem_file(keys.identity()).unwrap();
-        let config = ClientConfig::builder().with_root_certificates(roots);
+        #[expect(deprecated, reason = "it is the provider that the program has")]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let config =
+            ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+        let config = config.unwrap().with_root_certificates(roots);
         let config = Arc::new(config.with_client_auth_cert(chain, key).unwrap());
         let socket = TcpStream::connect(&self.address).await.unwrap();
         let stream = TlsConnector::from(config).connect(SERVER_NAME.try_into().unwrap(), socket);

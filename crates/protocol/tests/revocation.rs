@@ -145,11 +145,39 @@ async fn learn_within_half_a_minute() {
 }
 
 #[tokio::test]
+async fn a_notice_for_a_whole_replica_covers_its_earlier_certificates_but_the_one_kept() {
+    let cluster = Cluster::new().await;
+    let issue = |identity| cluster.issue(identity).holder().unwrap();
+    let (other, kept, stolen) = (issue("replica:2"), issue("replica:1"), issue("replica:1"));
+    let mut order = ledger::RevokeAll {
+        identity: "replica:1".into(),
+        issued_before: stolen.issued + Duration::from_secs(1),
+        keep: Some(kept.serial.clone()),
+        note: String::new(),
+        notice: None,
+    };
+    order.notice = cluster.authority.notice_of(&order).unwrap();
+    let (revoked, notice) = (Revoked::default(), order.notice.unwrap());
+    pki::read_notice(&cluster.replicas[1].1, &notice, &revoked).unwrap();
+    let next = Caller {
+        issued: order.issued_before,
+        ..stolen.clone()
+    };
+    let verdicts = [other, kept, stolen, next].map(|it| revoked.contains(&it));
+    assert_eq!(verdicts, [false, false, true, false]);
+
+    for (.., replica) in &cluster.replicas[1..] {
+        replica.notices.lock().unwrap().push(notice.clone());
+    }
+    assert!(!cluster.trusts_first(&cluster.client()).await);
+}
+
+#[tokio::test]
 async fn a_notice_that_the_authority_did_not_sign_is_ignored() {
     let (cluster, stranger) = (Cluster::new().await, Cluster::new().await);
     cluster.revoke_first(&stranger.authority);
     assert!(cluster.trusts_first(&cluster.client()).await);
-    assert!(pki::read_notice(&cluster.replicas[0].1, "nonsense").is_err());
+    assert!(pki::read_notice(&cluster.replicas[0].1, "nonsense", &Revoked::default()).is_err());
 }
 
 #[tokio::test]

@@ -28,6 +28,7 @@ const RETRY: Duration = Duration::from_millis(100);
 const REPORT_EVERY: Duration = Duration::from_secs(10);
 /// How long restored replicas wait for the rest of their backup's members.
 const RESTORED_WAIT: Duration = Duration::from_secs(10);
+const REVIEW_EVERY: Duration = Duration::from_secs(5);
 
 /// Passes an administrator's override on to another waiting replica.
 #[derive(Serialize, Deserialize)]
@@ -166,7 +167,7 @@ impl Recovery {
         self.recover_log().await?;
         self.peers.save_boots(&self.fetcher.store.disk).await;
         let replayed = self.log.image().replay()?;
-        replayed.state.tell_revocations(&self.revoked);
+        self.revoked.suspect(&replayed.state.ledger);
         if !Bug::VoteBeforePayloads.is_planted() {
             let pages = replayed.state.archive.pages().collect();
             self.recover_payloads(pages, replayed.recent_payloads().collect())
@@ -311,15 +312,28 @@ impl Recovery {
         (image.await.ok()).filter(|image| image.last() >= Some(choice.last))
     }
 
-    /// Takes in the revocations of the log that an override would start from.
-    pub async fn learn_revocations(&self) -> anyhow::Result<()> {
+    /// A revocation that was never committed may name a replica that this one needs to hear, and
+    /// so to find that out. Another's newer log then settles it.
+    pub async fn review_suspicions(&self) {
+        loop {
+            sleep(REVIEW_EVERY).await;
+            if self.revoked.has_shunned_a_suspect() {
+                _ = self.learn_revocations().await;
+            }
+        }
+    }
+
+    /// The revocations of the log that an override would start from.
+    pub async fn learn_revocations(&self) -> anyhow::Result<Revoked> {
         let round = self.ask_around().await;
         let choice = round.best_so_far();
         let choice = choice.context("no replica that answers has a log to start from")?;
         let image = self.chosen_log(&round, choice).await;
         let image = image.ok_or_else(|| Unavailable::because("the best log is out of reach"))?;
-        image.replay()?.state.tell_revocations(&self.revoked);
-        Ok(())
+        let (ledger, all) = (image.replay()?.state.ledger, Revoked::default());
+        self.revoked.suspect(&ledger);
+        all.learn(&ledger);
+        Ok(all)
     }
 
     fn silent_in(&self, round: &Round) -> Vec<ReplicaId> {

@@ -101,7 +101,7 @@ impl Replica {
         let peers = Arc::new(Peers::new(life, world.addresses, world.lanes));
         peers.learn_addresses(log.addresses());
         let replayed = log.image().replay()?;
-        replayed.state.tell_revocations(&revoked);
+        revoked.suspect(&replayed.state.ledger);
         // Another replica's snapshot may link to these, and hold the only copy of one, damaged.
         for page in replayed.into_new_pages(tuning.page_bytes)? {
             store.keep_page(page);
@@ -163,6 +163,8 @@ impl Replica {
         if let Some(failure) = &self.fetcher.store.failure {
             return Err(io::Error::other(failure.clone()));
         }
+        let recovery = self.recovery.clone();
+        tokio::spawn(async move { recovery.review_suspicions().await });
         self.recovery.recover().await?;
         self.clock.compare(&self.peers).await;
         let raft = self.node.join(seed, tuning).await?;
@@ -173,6 +175,7 @@ impl Replica {
         let own = self.clone();
         tokio::spawn(async move {
             while own.catch_up().await.is_err() {}
+            own.revoked.settle();
             tokio::join!(
                 own.repair.keep_whole(|| own.catch_up()),
                 own.repair.scrub(),

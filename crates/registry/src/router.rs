@@ -30,11 +30,11 @@ impl<Clients> Front<Clients> {
 
 impl<Clients: Handler> Handler for Front<Clients> {
     fn has_revoked(&self, caller: &Caller) -> bool {
-        self.replica.revoked.contains(&caller.serial)
+        self.replica.revoked.contains(caller)
     }
 
     fn admit(&self, caller: &Caller, method: &str) -> Result<Admission, Error> {
-        if !self.replica.revoked.contains(&caller.serial) {
+        if !self.replica.revoked.contains(caller) {
             (self.replica.vitals.endings).note(caller, self.replica.clock.agreed());
         }
         if !method.starts_with(PREFIX) {
@@ -43,7 +43,7 @@ impl<Clients: Handler> Handler for Front<Clients> {
         if caller.identity.role != Role::Replica {
             return Err(Error::Denied("only a replica replicates".into()));
         }
-        if self.replica.revoked.contains(&caller.serial) {
+        if self.replica.revoked.shuns(caller) {
             return Err(Error::Denied("the certificate is revoked".into()));
         }
         // Any limit would be one on the size of a log that can be recovered.

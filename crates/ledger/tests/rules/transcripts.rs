@@ -142,7 +142,10 @@ impl Player {
                 let entry = Entry {
                     // Unless it is told the time, the registry's clock is far from the cycle's.
                     at: START + SignedDuration::from_mins(words.get("now", -1440)),
-                    certificate: words.options.get("certificate").map(|it| it.to_string()),
+                    certificate: words
+                        .options
+                        .get("certificate")
+                        .map(|it| it.replace(',', " ")),
                     command: self.command(words, words.get("cycle", cycle.number)),
                 };
                 match self.ledger.apply(entry, &mut self.records) {
@@ -258,6 +261,13 @@ impl Player {
                 cycle,
                 seconds: seconds.parse().unwrap(),
                 cause: "stragglers".into(),
+            }),
+            ["revoke-identity", identity, second] => Command::RevokeAll(RevokeAll {
+                identity: identity.into(),
+                issued_before: Timestamp::from_second(second.parse().unwrap()).unwrap(),
+                keep: None,
+                note: "lost".into(),
+                notice: None,
             }),
             ["revoke-certificate", serial] => Command::Revoke(Revoke {
                 serial: serial.into(),

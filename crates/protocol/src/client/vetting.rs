@@ -103,9 +103,8 @@ impl Enquirer {
         let (address, request) = (&self.addresses[position], ListRevocations {}.encode());
         let reply = grpc.call(address, ListRevocations::METHOD, request);
         for notice in Revocations::decode(timeout(ASK_EVERY, reply).await??)?.notices {
-            match pki::read_notice(&self.credentials, &notice) {
-                Ok(serials) => (serials.into_iter()).for_each(|it| self.revoked.insert(it, None)),
-                Err(error) => tracing::warn!(address, "a revocation is ignored: {error:#}"),
+            if let Err(error) = pki::read_notice(&self.credentials, &notice, &self.revoked) {
+                tracing::warn!(address, "a revocation is ignored: {error:#}");
             }
         }
         Ok(())

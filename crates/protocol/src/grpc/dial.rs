@@ -115,7 +115,7 @@ impl<C: Carrier> Dialler<C> {
         let usable = |link: &&Link<C>| {
             let open = |line: &Result<Line<C>, _>| {
                 line.as_ref().is_ok_and(|line| {
-                    !line.carrier.is_closed() && !self.revoked.contains(&line.holder.serial)
+                    !line.carrier.is_closed() && !self.revoked.shuns(&line.holder)
                 })
             };
             Arc::ptr_eq(&link.tls, &tls) && link.line.peek().is_none_or(open)
@@ -153,7 +153,7 @@ impl<C: Carrier> Transport for Dialler<C> {
                 carrier, holder, ..
             } = line.await.map_err(Error::Unavailable)?;
             let serial = &holder.serial;
-            let trusted = || match self.revoked.contains(serial) {
+            let trusted = || match self.revoked.shuns(&holder) {
                 true => Err(format!("{address} has the revoked certificate {serial}")),
                 false => Ok(()),
             };

@@ -21,8 +21,8 @@ fn roles(method: Method) -> &'static [Role] {
         // These show an area or an operator only its own areas, except for schedules.
         Watch | WatchFleet | Fetch | Receive | ReadSchedule | ReadSetpoints | ListCycles
         | ListVersions | ListReports | ListEvents => &[Area, Operator, Scheduler, Admin, Viewer],
-        Form | Begin | Enrol | AddTie | SetStanding | Revoke | AddReplica | RemoveReplica
-        | ForceJoin => &[Admin],
+        Form | Begin | Enrol | AddTie | SetStanding | Revoke | RevokeAll | AddReplica
+        | RemoveReplica | ForceJoin => &[Admin],
     }
 }
 
@@ -69,10 +69,10 @@ impl Visit<'_> {
     }
 
     pub fn check_certificate(self) -> Result<(), Error> {
-        let serial = &self.caller.serial;
-        allow(!self.replica.revoked.contains(serial), || {
-            format!("certificate {serial} is revoked")
-        })
+        match self.replica.revoked.contains(self.caller) {
+            true => Err(self.caller.denial()),
+            false => Ok(()),
+        }
     }
 
     fn check_enrolled(self, ledger: &Ledger) -> Result<(), Error> {

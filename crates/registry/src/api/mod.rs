@@ -4,6 +4,7 @@
 mod access;
 mod limits;
 mod reads;
+mod revocation;
 mod schedulers;
 mod schedules;
 mod upkeep;
@@ -120,7 +121,8 @@ impl<'a> Visit<'a> {
             Method::Enrol => run(body, move |call| self.order(call, Command::Enrol)),
             Method::AddTie => run(body, move |call| self.commit(call, Command::AddTie)),
             Method::SetStanding => run(body, move |call| self.order(call, Command::SetStanding)),
-            Method::Revoke => run(body, move |call| self.commit(call, Command::Revoke)),
+            Method::Revoke => run(body, move |call| self.revoke(call)),
+            Method::RevokeAll => run(body, move |call| self.revoke_all(call)),
             Method::AddReplica => run(body, move |call| self.add_replica(call)),
             Method::RemoveReplica => run(body, move |call| self.remove_replica(call)),
             Method::ForceJoin => run(body, move |call| self.force_join(call)),

@@ -48,22 +48,24 @@ impl Visit<'_> {
     pub async fn force_join(self, ForceJoin { note }: ForceJoin) -> Result<Done, Error> {
         self.check_certificate()?;
         // This replica's own log may be too old to hold the caller's revocation.
-        self.replica
-            .recovery
-            .learn_revocations()
-            .await
-            .map_err(explain)?;
-        self.check_certificate()?;
+        let revoked = self.replica.recovery.learn_revocations().await;
+        if revoked.map_err(explain)?.contains(self.caller) {
+            return Err(self.caller.denial());
+        }
         let note = &note[..note.floor_char_boundary(MAX_TEXT_BYTES)];
         let (id, by) = (self.replica.id, &self.caller.identity);
         tracing::warn!(%by, note, "told to join without waiting for the other replicas");
         let note = format!("{by} forced replica {id} to join: {note}");
         let note = Command::Note(note[..note.floor_char_boundary(MAX_TEXT_BYTES)].into());
-        let (replica, serial) = (self.replica.clone(), self.caller.serial.clone());
+        let (replica, certificate) = (self.replica.clone(), self.caller.certificate());
         // The order stands when its caller has gone, and so must its note.
         let order = tokio::spawn(async move {
             replica.members.force_join().await;
-            while (replica.propose(note.clone(), serial.clone(), None).await).is_err() {
+            while (replica
+                .propose(note.clone(), certificate.clone(), None)
+                .await)
+                .is_err()
+            {
                 sleep(RETRY).await;
             }
         });

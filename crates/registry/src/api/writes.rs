@@ -19,7 +19,7 @@ impl Visit<'_> {
         command.check_size()?;
         let bytes = postcard::experimental::serialized_size(&command).map_err(Error::invalid)?;
         self.spend(Write::Entry(bytes))?;
-        let certificate = self.caller.serial.clone();
+        let certificate = self.caller.certificate();
         let outcome = self.replica.propose(command, certificate, stored).await?;
         outcome.map_err(|refusal| match refusal.rule {
             Rule::Revoked => Error::Denied(refusal.detail),

@@ -37,12 +37,6 @@ impl State {
     pub(super) fn encode(&self) -> io::Result<Vec<u8>> {
         postcard::to_extend(&self.archive, self.ledger.encode()).map_err(io::Error::other)
     }
-
-    pub fn tell_revocations(&self, revoked: &Revoked) {
-        for revoke in self.ledger.revocations() {
-            revoked.insert(revoke.serial.clone(), revoke.notice.clone());
-        }
-    }
 }
 
 #[derive(Clone)]
@@ -121,10 +115,13 @@ impl Machine {
             }
             EntryPayload::Normal(proposal) => {
                 let mut records = Vec::new();
-                let revokes = matches!(proposal.0.command, Command::Revoke(_));
+                let revokes = matches!(
+                    proposal.0.command,
+                    Command::Revoke(_) | Command::RevokeAll(_)
+                );
                 let outcome = state.ledger.apply(proposal.0, &mut records);
                 if revokes {
-                    state.tell_revocations(&self.revoked);
+                    self.revoked.learn(&state.ledger);
                 }
                 for record in records {
                     if let Record::Event(event) = &record {
@@ -186,7 +183,7 @@ impl RaftStateMachine<Types> for Machine {
                 .save_snapshot(Snapshot { meta, state: bytes })
                 .await?;
         }
-        state.tell_revocations(&self.revoked);
+        self.revoked.learn(&state.ledger);
         *self.applied_mut() = Applied { meta, state };
         self.announce(Changes::everything());
         Ok(())

@@ -212,6 +212,47 @@ async fn a_poll_outlives_the_rotation_of_its_certificate() {
     assert!(poll.unwrap().cycle.closed_at.is_some());
 }
 
+#[tokio::test]
+async fn a_serial_number_is_revoked_however_it_is_written_or_else_the_order_is_refused() {
+    let exchange = Exchange::new().await;
+    let (admin, keys) = (exchange.client("admin:admin"), exchange.keys("viewer:v"));
+    let order = revocation(keys.holder().unwrap());
+    let written = |serial| Revoke {
+        serial,
+        ..order.clone()
+    };
+    let refusal = admin
+        .call(written(format!("serial={}", order.serial)))
+        .await;
+    assert!(matches!(refusal, Err(Error::Invalid(_))));
+    let padded = format!("00:{}", order.serial.to_uppercase());
+    admin.call(written(padded)).await.unwrap();
+    assert!(is_denied(exchange.client_with(keys).overview().await));
+}
+
+#[tokio::test]
+async fn an_identity_is_revoked_without_a_list_of_its_certificates() {
+    let exchange = Exchange::new().await;
+    let admin = exchange.client("admin:admin");
+    let (kept, stolen) = (exchange.keys("viewer:v"), exchange.keys("viewer:v"));
+    let order = |keys: &protocol::Credentials, seconds| ledger::RevokeAll {
+        identity: "viewer:v".into(),
+        issued_before: jiff::Timestamp::now() + jiff::SignedDuration::from_secs(seconds),
+        keep: Some(keys.holder().unwrap().serial),
+        note: String::new(),
+        notice: None,
+    };
+    let far_ahead = admin.call(order(&kept, 3600)).await;
+    assert!(matches!(far_ahead, Err(Error::Invalid(_))));
+    let (first, second) = (order(&kept, 1), order(&stolen, 1));
+    let (kept, stolen) = (exchange.client_with(kept), exchange.client_with(stolen));
+    admin.call(first).await.unwrap();
+    kept.overview().await.unwrap();
+    assert!(is_denied(stolen.overview().await));
+    admin.call(second).await.unwrap();
+    assert!(is_denied(stolen.overview().await));
+}
+
 fn revocation(holder: protocol::Caller) -> Revoke {
     Revoke {
         serial: holder.serial,

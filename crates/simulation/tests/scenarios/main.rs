@@ -9,6 +9,7 @@ mod lasting;
 mod members;
 mod payloads;
 mod polls;
+mod revocations;
 mod slow_disks;
 mod starts;
 
@@ -159,7 +160,7 @@ fn a_revoked_administrator_cannot_override_even_at_a_wiped_replica() {
     let mut world = world(15, 5);
     let (admin, thief) = (world.admin(), world.client(Role::Admin, "thief"));
     let revoke = Revoke {
-        serial: "admin:thief".into(),
+        serial: protocol::Caller::simulated("admin:thief".parse().unwrap()).serial,
         expires: jiff::Timestamp::MAX,
         note: String::new(),
         notice: None,

@@ -5,11 +5,14 @@ use std::path::{Path, PathBuf};
 
 use anstream::println;
 use anyhow::{Context, Result, ensure};
-use ledger::{SetStanding, Standing};
+use futures::future::join_all;
+use jiff::{RoundMode, Timestamp, TimestampRound, Unit};
+use ledger::{RevokeAll, SetStanding, Standing};
 use protocol::pki::{self, Authority};
-use protocol::{Caller, Credentials, Identity, Role};
+use protocol::{Caller, Connection, Credentials, Grpc, Identity, Role};
 
 use super::Order;
+use crate::commands::cluster::PING_LIMIT;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -133,26 +136,44 @@ impl Revocation {
     fn run(self) -> Result<()> {
         let (identity, Order { note, cluster }) = (&self.identity, &self.order);
         let authority = Authority::open(&self.ca)?;
+        let connection = cluster.connection()?;
+        authority.check_trusted_by(&connection.identity)?;
         let mut doomed = authority.issued()?;
         doomed.retain(|holder| holder.identity == *identity);
         ensure!(!doomed.is_empty(), "{identity} has no certificate");
+        let mut kept = None;
         if let Some(file) = &self.keep {
-            let kept = pki::read_certificate(file)?;
+            let holder = pki::read_certificate(file)?;
             let foreign = || format!("{} is not a certificate of {identity}", file.display());
-            ensure!(doomed.contains(&kept), foreign());
-            doomed.retain(|holder| *holder != kept);
+            ensure!(doomed.contains(&holder), foreign());
+            kept = Some(holder);
         }
+        let is_doomed = |it: &Caller| it.identity == *identity && kept.as_ref() != Some(it);
+        doomed.retain(is_doomed);
         ensure!(
-            !doomed.contains(&cluster.connection()?.identity.holder()?),
+            !is_doomed(&connection.identity.holder()?),
             "this would revoke the certificate that {} uses; revoke it as another administrator",
             cluster.config().display()
         );
         cluster.run(async |client| {
+            if identity.role == Role::Replica && kept.is_some() {
+                ensure!(
+                    !shown_by_replicas(&connection).await?.iter().any(is_doomed),
+                    "{identity} still shows another certificate than the one to keep; \
+                     `accept` that there first, and see its log"
+                );
+            }
+            // By serial number too, in case one was issued by a clock that was ahead.
             for holder in doomed {
                 let revoke = authority.revocation(&holder, format!("{identity}, {note}"))?;
                 client.call(revoke).await?;
                 println!("revoked certificate {}", holder.serial);
             }
+            // The authority's folder may be a copy that lacks some.
+            let mut rest = all_until_now(identity, note).await?;
+            rest.keep = kept.as_ref().map(|it| it.serial.clone());
+            rest.notice = authority.notice_of(&rest)?;
+            client.call(rest).await?;
             if identity.role != Role::Area || self.keep.is_some() {
                 return Ok(());
             }
@@ -178,11 +199,41 @@ impl Revocation {
     }
 }
 
+/// The order that revokes every certificate that has been issued, and none that will be. They are
+/// dated in whole seconds, so this waits for the next.
+pub async fn all_until_now(identity: &Identity, note: &str) -> Result<RevokeAll> {
+    let up = TimestampRound::new()
+        .smallest(Unit::Second)
+        .mode(RoundMode::Ceil);
+    let now = Timestamp::now();
+    let issued_before = now.round(up)?;
+    tokio::time::sleep(issued_before.duration_since(now).unsigned_abs()).await;
+    Ok(RevokeAll {
+        identity: identity.to_string(),
+        issued_before,
+        keep: None,
+        note: note.to_owned(),
+        notice: None,
+    })
+}
+
+/// The certificates of the replicas that answer.
+async fn shown_by_replicas(connection: &Connection) -> Result<Vec<Caller>> {
+    let grpc = Grpc::new(&connection.identity, PING_LIMIT)?;
+    let ask = |address: &'_ String| {
+        let (grpc, address) = (&grpc, address.clone());
+        tokio::time::timeout(PING_LIMIT, async move { grpc.holder(&address).await })
+    };
+    let answers = join_all(connection.replicas.iter().map(ask)).await;
+    Ok(answers.into_iter().flatten().flatten().collect())
+}
+
 fn show(holder: &Caller) {
     let Caller {
         identity,
         serial,
         expires,
+        ..
     } = holder;
     println!("{identity}: certificate {serial}, valid until {expires}");
 }

@@ -7,10 +7,11 @@ use anstream::println;
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use ledger::{AddTie, Enrol, Fallback, Limits, SetStanding, Standing, Switch, Terms};
+use protocol::{Identity, Role};
 use serde::{Deserialize, Serialize};
 
 use super::Order;
-use super::certificates::{save, with_text};
+use super::certificates::{all_until_now, save, with_text};
 use crate::commands::cluster::Cluster;
 
 #[derive(clap::Subcommand)]
@@ -214,6 +215,11 @@ fn enrol(files: &[PathBuf], operator: &str, cluster: &Cluster) -> Result<()> {
                     "{file}: {area} belongs to {}; to hand it over, retire it first",
                     owner.operator
                 );
+                // Access goes by the area's name, so its last operator's keys would work again.
+                let note = format!("handed over from {} to {operator}", owner.operator);
+                let identity = Identity::new(Role::Area, &area);
+                client.call(all_until_now(&identity, &note).await?).await?;
+                println!("every certificate of {identity} is now revoked: sign {operator}'s next");
             }
             let limits = enrol.terms.limits();
             client

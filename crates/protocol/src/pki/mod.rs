@@ -3,6 +3,8 @@
 //! A private key never leaves the folder that made it: [`request`] there, [`Authority::sign`] at
 //! the authority, then [`accept`] back there. Rotation is the same three steps.
 
+mod revocation;
+
 use std::fs;
 use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown};
@@ -10,19 +12,16 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use ledger::Revoke;
 use rcgen::{
-    BasicConstraints, CertificateParams, CertificateRevocationListParams,
-    CertificateSigningRequestParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose, PublicKeyData, RevokedCertParams, SerialNumber,
+    BasicConstraints, CertificateParams, CertificateSigningRequestParams, DistinguishedName,
+    DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose, PublicKeyData,
+    SerialNumber,
 };
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{
-    CertificateDer, CertificateRevocationListDer, CertificateSigningRequestDer,
-};
-use x509_parser::prelude::{
-    CertificateRevocationList, FromDer, X509Certificate, X509CertificationRequest,
-};
+use rustls::pki_types::{CertificateDer, CertificateSigningRequestDer};
+use x509_parser::prelude::{FromDer, X509Certificate, X509CertificationRequest};
+
+pub use revocation::read_notice;
 
 use crate::{Caller, Credentials, Identity, Role};
 
@@ -32,6 +31,8 @@ pub const DEFAULT_VALID_DAYS: u32 = 365;
 
 const AUTHORITY_VALID_DAYS: u32 = 30 * 365;
 const DAY: Duration = Duration::from_hours(24);
+/// How long before its issue a certificate is valid, for a machine whose clock is behind.
+pub(crate) const BACKDATED: Duration = DAY;
 const PRIVATE: u32 = 0o600;
 const PUBLIC: u32 = 0o644;
 
@@ -110,40 +111,6 @@ impl Authority {
         Ok(all)
     }
 
-    /// The order that revokes a certificate.
-    ///
-    /// The registry refuses revoked callers, but only clients can refuse a revoked replica. They
-    /// can't take a replica's word for it, or a stolen key could revoke all the others.
-    pub fn revocation(&self, holder: &Caller, note: String) -> Result<Revoke> {
-        let notice = (holder.identity.role == Role::Replica).then(|| self.notice(holder));
-        Ok(Revoke {
-            serial: holder.serial.clone(),
-            expires: holder.expires,
-            note,
-            notice: notice.transpose()?,
-        })
-    }
-
-    /// A revocation list that names one certificate.
-    fn notice(&self, holder: &Caller) -> Result<String> {
-        let serial = u128::from_str_radix(&holder.serial, 16)?.to_be_bytes();
-        let (serial, now) = (SerialNumber::from_slice(&serial), SystemTime::now());
-        let list = CertificateRevocationListParams {
-            this_update: now.into(),
-            next_update: (now + DAY * AUTHORITY_VALID_DAYS).into(),
-            crl_number: serial.clone(),
-            issuing_distribution_point: None,
-            revoked_certs: vec![RevokedCertParams {
-                serial_number: serial,
-                revocation_time: now.into(),
-                reason_code: None,
-                invalidity_date: None,
-            }],
-            key_identifier_method: KeyIdMethod::Sha256,
-        };
-        Ok(list.signed_by(&self.issuer)?.pem()?)
-    }
-
     fn certify(&self, key: &impl PublicKeyData, identity: &Identity, days: u32) -> Result<String> {
         ensure!(
             (1..=AUTHORITY_VALID_DAYS).contains(&days),
@@ -202,18 +169,6 @@ pub fn accept(credentials: &Credentials, answer: &str) -> Result<Caller> {
     install(credentials, &key, certificate, authority)?;
     fs::remove_file(pending_key(credentials))?;
     Ok(holder)
-}
-
-/// The serial numbers that a notice revokes, if this identity's authority signed it.
-pub fn read_notice(credentials: &Credentials, notice: &str) -> Result<Vec<String>> {
-    let authority = decode(&read(&credentials.authority())?)?;
-    let (_, authority) = X509Certificate::from_der(&authority)?;
-    let list = CertificateRevocationListDer::from_pem_slice(notice.as_bytes())?;
-    let (_, list) = CertificateRevocationList::from_der(&list)?;
-    list.verify_signature(authority.public_key())
-        .context("it was not signed by the authority")?;
-    let revoked = list.iter_revoked_certificates();
-    Ok(revoked.map(|it| it.serial().to_str_radix(16)).collect())
 }
 
 /// Who the first certificate in a file names.
@@ -281,8 +236,7 @@ fn parameters(name: &str, valid_days: u32) -> CertificateParams {
     params.distinguished_name = DistinguishedName::new();
     params.distinguished_name.push(DnType::CommonName, name);
     params.serial_number = Some(SerialNumber::from_slice(&rand::random::<[u8; 16]>()));
-    // Backdated, for a machine whose clock is behind.
-    params.not_before = (SystemTime::now() - DAY).into();
+    params.not_before = (SystemTime::now() - BACKDATED).into();
     params.not_after = (SystemTime::now() + DAY * valid_days).into();
     params
 }

@@ -1,0 +1,31 @@
+//! An administrator's revocations. One that could match no certificate is refused.
+
+use jiff::SignedDuration;
+use ledger::{Command, Revoke, RevokeAll};
+use protocol::calls::Done;
+use protocol::{Error, Identity, read_serial};
+
+use super::Visit;
+
+/// How far the administrator's clock may be ahead. The identity is shut out for that long.
+const MOST_AHEAD: SignedDuration = SignedDuration::from_mins(5);
+
+impl Visit<'_> {
+    pub async fn revoke(self, mut order: Revoke) -> Result<Done, Error> {
+        order.serial = read_serial(&order.serial)?;
+        self.commit(order, Command::Revoke).await
+    }
+
+    pub async fn revoke_all(self, mut order: RevokeAll) -> Result<Done, Error> {
+        order.identity.parse::<Identity>().map_err(Error::invalid)?;
+        order.keep = order.keep.as_deref().map(read_serial).transpose()?;
+        let now = self.replica.clock.agreed();
+        if order.issued_before.duration_since(now) > MOST_AHEAD {
+            return Err(Error::invalid(format!(
+                "it would also revoke certificates issued until {}, and the registry's time is {now}",
+                order.issued_before
+            )));
+        }
+        self.commit(order, Command::RevokeAll).await
+    }
+}
