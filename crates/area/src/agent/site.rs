@@ -28,8 +28,6 @@ pub struct Setting {
     pub gate: Option<Timestamp>,
     /// Whether the periods pass by the clock. A trial's pass in its forecast's time.
     pub is_live: bool,
-    /// When each tie that has switched last did.
-    pub switches: BTreeMap<String, Timestamp>,
     /// The last cycle with a result, and the earliest that its outputs can have been followed.
     pub reported: Option<(u64, Timestamp)>,
 }
@@ -56,10 +54,6 @@ impl Setting {
             dispute: disputed.map(|(id, tie)| tie.dispute(id)),
             gate: (view.last_ended.as_ref()).and_then(|it| next_gate(&it.cycle, view.cycle.start)),
             is_live: Self::is_near(view.cycle.start, view.cycle.opened_at),
-            switches: (view.ties.iter())
-                .filter(|(_, tie)| tie.switched_at > Timestamp::UNIX_EPOCH)
-                .map(|(id, tie)| (id.clone(), tie.switched_at))
-                .collect(),
             reported: view.status.last_report.as_ref().map(|report| {
                 let from = match &view.last_ended {
                     _ if report.verification.verdict == Verdict::Unverifiable => Timestamp::MAX,

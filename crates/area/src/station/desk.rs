@@ -61,11 +61,9 @@ impl Station {
         } else if output.outputs.len() <= 1 && !desk.has_day(output) {
             results.push(self.write_first_of_day(desk, output));
         }
-        if !results.is_empty() {
-            let written = results.into_iter().collect::<io::Result<()>>();
-            desk.has_failed = written.is_err();
-            self.set_fault(Job::Steer, written.err().map(Into::into));
-        }
+        let written = results.into_iter().collect::<io::Result<()>>();
+        desk.has_failed = written.is_err();
+        self.set_fault(Job::Steer, written.err().map(Into::into));
     }
 
     /// Books what the files really have, from now on. A trial's plant takes each period whole.

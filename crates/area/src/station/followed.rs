@@ -122,7 +122,11 @@ impl Followed {
     }
 
     pub fn save(&self, disk: &dyn Disk) -> io::Result<()> {
-        FORMAT.save(disk, FILE, &(SystemTime::now(), self))
+        disk::replace_with(disk, FILE, |draft| {
+            // Made before it is dated, so that a slow disk can't make it look like a copy.
+            disk.write(draft, 0, &[])?;
+            disk.write(draft, 0, &FORMAT.encode(&(SystemTime::now(), self))?)
+        })
     }
 
     /// Call once the registry has first answered. Results that it lacks show that it is old or lost.

@@ -203,7 +203,8 @@ impl Station {
     fn switched(&self, area: &Area, setting: &Setting) -> HashMap<String, jiff::Timestamp> {
         let mut switched = HashMap::new();
         for tie in &self.config.ties {
-            let Some(&time) = setting.switches.get(&tie.tie) else {
+            let time = setting.ties.get(&tie.tie).map(|it| it.switched_at);
+            let Some(time) = time.filter(|it| *it > jiff::Timestamp::UNIX_EPOCH) else {
                 continue;
             };
             for id in area.devices_behind(tie.branch).unwrap_or_default() {

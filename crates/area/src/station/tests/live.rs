@@ -150,7 +150,7 @@ async fn a_lost_or_old_record_leaves_the_charge_unknown_until_the_next_reading()
         plant.pass_fallback(0.0).await;
         plant.go_to(1, 5.0);
         match is_wiped {
-            true => fs::remove_dir_all(state).unwrap(),
+            true => plant.lose_state(),
             false => fs::write(state.join("followed"), old).unwrap(),
         }
         plant.restart();
@@ -159,6 +159,19 @@ async fn a_lost_or_old_record_leaves_the_charge_unknown_until_the_next_reading()
         plant.rig.guard();
         assert_knows(&plant);
     }
+}
+
+#[tokio::test]
+async fn a_state_that_is_put_back_within_a_period_is_not_believed() {
+    let mut plant = draining([1.0; 2]).await;
+    let record = plant.rig.folder.path().join("state/followed");
+    plant.go_to(0, 5.0);
+    std::thread::sleep(Duration::from_millis(1100));
+    fs::copy(&record, record.with_extension("old")).unwrap();
+    fs::rename(record.with_extension("old"), &record).unwrap();
+    plant.restart();
+    let can_tell = record.metadata().unwrap().created().is_ok();
+    assert_eq!(plant.believed("a").is_none(), can_tell);
 }
 
 #[tokio::test]
@@ -171,7 +184,17 @@ async fn a_battery_that_changes_its_feeder_must_be_read_again() {
     }];
     plant.start_with(&config);
     plant.registry.feeders = [("k".into(), "a".into())].into();
-    plant.registry.switches = [("k".into(), at(0, -4.0))].into();
+    let tie = ledger::Tie {
+        feeder: "a".into(),
+        neighbour: "b".into(),
+        revision: 1,
+        token: 0,
+        switched_at: at(0, -4.0),
+        disputed: false,
+        reports: BTreeMap::new(),
+        spells: Vec::new(),
+    };
+    plant.registry.ties = [("k".into(), tie)].into();
     plant.run_unwatched(at(0, -3.0));
     assert_eq!(["a", "b"].map(|it| plant.believed(it)), [Some(1.0), None]);
     plant.read();

@@ -61,7 +61,6 @@ fn setting(later: i32) -> Setting {
         dispute: None,
         gate: None,
         is_live: false,
-        switches: Default::default(),
         reported: None,
     }
 }

@@ -86,6 +86,16 @@ impl Plant {
             Station::with_clock("a", config, Arc::new(move || *lock(&clock))).unwrap();
     }
 
+    /// The state goes in one step, since the last process's threads may still be saving into it.
+    pub fn lose_state(&self) {
+        let aside = tempfile::tempdir_in(&self.rig.folder).unwrap();
+        fs::rename(
+            self.rig.folder.path().join("state"),
+            aside.path().join("lost"),
+        )
+        .unwrap();
+    }
+
     pub fn restart(&mut self) {
         self.start();
         self.study();

@@ -72,7 +72,7 @@ impl Run {
             20..22 => plant.price(random.random_range(40.0..60.0)),
             22..26 => plant.restart(),
             26 => {
-                fs::remove_dir_all(plant.rig.folder.path().join("state")).unwrap();
+                plant.lose_state();
                 plant.restart();
                 self.passed.clear();
                 return false;
