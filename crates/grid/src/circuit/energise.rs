@@ -30,6 +30,12 @@ impl Circuit {
             replaced.extend(infeed.links.iter().map(|&at| (at, None)));
             replaced.insert(infeed.links[0], Some(&infeed.stand_in));
         }
+        replaced.extend(
+            substation
+                .couplers
+                .iter()
+                .map(|(at, branch)| (*at, Some(branch))),
+        );
         // Each branch with its state, whether it joins its ends, and whether it is a stand-in.
         let links = || {
             self.links

@@ -161,6 +161,23 @@ fn rated_breakers_hide_no_tap_changer_and_keep_their_ratings() {
     }
 }
 
+#[test]
+fn a_rated_coupler_between_two_busbars_keeps_its_rating_and_theirs() {
+    let pair = bank(&[
+        json!({}),
+        json!({"lv_bus": 2, "vk_percent": 8, "vn_hv_kv": 112}),
+    ]);
+    let pair = pair.with("load", json!({"bus": 2}));
+    for kiloamperes in [0.2, 2.0] {
+        let net = breaker(pair.clone(), [1, 2], kiloamperes);
+        let (voltages, loading) = worst(&net);
+        assert_near(&voltages, &BAND, 1e-6);
+        assert!((0.95..1.0 + 1e-6).contains(&loading), "{loading}");
+        let ring = net.with("line", json!({"from_bus": 1, "to_bus": 2}));
+        regulated(&ring).is_refused(&["trafo 1", "parallel"]);
+    }
+}
+
 pub fn three_windings() -> Net {
     let mut cells = json!({"hv_bus": 0, "mv_bus": 1, "lv_bus": 2, "vn_hv_kv": 110, "pfe_kw": 10, "i0_percent": 0.3,
         "tap_side": "hv", "tap_min": -9, "tap_max": 9, "tap_neutral": 0, "tap_step_percent": 1.5, "tap_changer_type": "Ratio",

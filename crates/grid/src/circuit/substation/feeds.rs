@@ -239,18 +239,8 @@ impl Scene<'_> {
     /// Gives a transformer the limits of the switches that carry its current alone, from its
     /// terminal on. Returns them.
     pub(super) fn low_breakers(&self, feed: &mut Feed) -> Vec<usize> {
-        let (mut node, mut passed) = (feed.ends[1], Vec::new());
-        while self.is_bare(node) {
-            let is_new = |at: &usize| !feed.links.contains(at) && passed.last() != Some(at);
-            let next = match self.closed_at(node).filter(is_new).collect::<Vec<_>>()[..] {
-                [next] if self.is_switch(next) => next,
-                _ => break,
-            };
-            let branch = &self.circuit.links[next].branch;
-            feed.limits[1] = branch.limits.into_iter().fold(feed.limits[1], f64::min);
-            node = branch.from + branch.to - node;
-            passed.push(next);
-        }
+        let (passed, _) = self.switches_on(feed.ends[1], &feed.links);
+        feed.limits[1] = feed.limits[1].min(self.least_limit(&passed));
         passed
     }
 }

@@ -124,57 +124,127 @@ fn usable<'a>(run: &'a [Bank], regulation: &Regulation, most: f64) -> &'a [Bank]
     &run[first..=last]
 }
 
-/// `kept` are the limits that the stand-ins put on the whole current. The taps must be able to
-/// lift the busbar to `lifted`.
-pub(super) fn of(
-    feeds: &[&Feed],
-    mut kept: Vec<Disc>,
-    regulation: &Regulation,
-    lifted: f64,
-) -> Vec<Guard> {
-    let top = regulation.band[1];
-    let most = kept
-        .iter()
-        .map(|it| it.reach(top))
-        .fold(f64::INFINITY, f64::min);
-    let mut guards = Vec::new();
-    let mut add = |name: String, discs: [Disc; 2], is_rating: bool| {
-        let discs = discs.map(|disc| {
-            let is_within = |it: &Disc| it.past(disc, top) <= ROUNDING * disc.radius;
-            let is_new = !kept.iter().any(is_within);
-            kept.extend(is_new.then_some(disc));
-            is_new.then_some(disc)
-        });
-        if discs.iter().any(Option::is_some) {
-            guards.push(Guard {
-                name,
-                discs,
-                is_rating,
-            });
-        }
-    };
-    let (runs, saved) = (
-        runs(feeds),
-        Bank::new(feeds.iter().map(|it| it.chain).collect()),
-    );
-    let mut banks = Vec::from_iter(runs.is_none().then_some(&saved));
-    for run in runs.iter().flatten() {
-        let name = format!("the tap range of {}", feeds[0].name);
-        add(name, tap_range(run, regulation, lifted), false);
-        banks.extend(usable(run, regulation, most));
-    }
-    for (member, feed) in feeds.iter().enumerate() {
-        for side in (0..2).filter(|&side| feed.limits[side].is_finite()) {
-            let disc = |bank: &&Bank| {
-                bank.on_whole(member, feed.discs(&bank.chains[member], regulation)[side])
+/// A bank's transformers at each position of their taps.
+pub(super) struct Positions<'a> {
+    feeds: &'a [&'a Feed],
+    regulation: &'a Regulation,
+    runs: Vec<Vec<Bank>>,
+    saved: Bank,
+    /// The most whole current.
+    most: f64,
+}
+
+impl<'a> Positions<'a> {
+    pub fn new(feeds: &'a [&'a Feed], regulation: &'a Regulation) -> Self {
+        let rated = |feed: &&Feed| {
+            let ends = feed
+                .taps
+                .iter()
+                .flat_map(|it| it.range)
+                .map(|it| feed.at(it));
+            let reach = |chain: Chain| {
+                let [high, low] = feed.discs(&chain, regulation);
+                low.radius.min(high.reach(regulation.band[1]))
             };
-            let discs: Vec<Disc> = banks.iter().map(disc).collect();
-            // One that is no number has no room, and is passed on to be refused.
-            let broken = discs.iter().find(|it| it.radius.is_nan());
-            if let Some(pair) = broken.map(|&it| [it; 2]).or_else(|| lens(&discs, top)) {
-                add(format!("{} across its taps", feed.name), pair, true);
+            ends.chain([feed.chain]).map(reach).fold(0.0, f64::max)
+        };
+        Self {
+            feeds,
+            regulation,
+            runs: runs(feeds).unwrap_or_default(),
+            saved: Bank::new(feeds.iter().map(|it| it.chain).collect()),
+            most: feeds.iter().map(rated).sum(),
+        }
+    }
+
+    /// Those that the taps can have.
+    fn banks(&self) -> impl Iterator<Item = &Bank> {
+        let moved = self
+            .runs
+            .iter()
+            .flat_map(|run| usable(run, self.regulation, self.most));
+        moved.chain(self.runs.is_empty().then_some(&self.saved))
+    }
+
+    /// Each stand-in's share of the whole current.
+    fn shares(&self) -> impl Iterator<Item = Complex> {
+        let admittances = self.feeds.iter().map(|it| it.chain.impedance().inv());
+        let whole: Complex = admittances.clone().sum();
+        admittances.map(move |it| it / whole)
+    }
+
+    /// The limits that the stand-ins put on the whole current, if they share it alone.
+    pub fn kept_by_stand_ins(&self) -> Vec<Disc> {
+        let discs = self
+            .feeds
+            .iter()
+            .zip(self.shares())
+            .flat_map(|(feed, share)| {
+                (feed.discs(&feed.chain, self.regulation))
+                    .map(|it| it.through(share, Complex::ZERO))
+            });
+        discs.collect()
+    }
+
+    /// The most by which the current of the `chosen` transformers differs from their stand-ins' share.
+    pub fn stray(&self, chosen: &[bool]) -> f64 {
+        let stray = |bank: &Bank| {
+            let members = bank
+                .chains
+                .iter()
+                .zip(self.shares())
+                .zip(chosen)
+                .filter(|it| *it.1);
+            let parts =
+                members.map(|((it, share), _)| [bank.b / it.b - share, (bank.a - it.a) / it.b]);
+            let [share, offset] = parts.fold([Complex::ZERO; 2], |a, b| [a[0] + b[0], a[1] + b[1]]);
+            let unshared = if share.norm() < ROUNDING {
+                0.0
+            } else {
+                share.norm() * self.most
+            };
+            unshared + offset.norm() * self.regulation.band[1]
+        };
+        self.banks().map(stray).fold(0.0, f64::max)
+    }
+
+    /// What the whole current must keep, beyond what is `kept` already. The taps must be able to
+    /// lift the busbar to `lifted`.
+    pub fn guards(&self, mut kept: Vec<Disc>, lifted: f64) -> Vec<Guard> {
+        let (feeds, regulation, top) = (self.feeds, self.regulation, self.regulation.band[1]);
+        let mut guards = Vec::new();
+        let mut add = |name: String, discs: [Disc; 2], is_rating: bool| {
+            let discs = discs.map(|disc| {
+                let is_within = |it: &Disc| it.past(disc, top) <= ROUNDING * disc.radius;
+                let is_new = !kept.iter().any(is_within);
+                kept.extend(is_new.then_some(disc));
+                is_new.then_some(disc)
+            });
+            if discs.iter().any(Option::is_some) {
+                guards.push(Guard {
+                    name,
+                    discs,
+                    is_rating,
+                });
+            }
+        };
+        for run in &self.runs {
+            let name = format!("the tap range of {}", feeds[0].name);
+            add(name, tap_range(run, regulation, lifted), false);
+        }
+        for (member, feed) in feeds.iter().enumerate() {
+            for side in (0..2).filter(|&side| feed.limits[side].is_finite()) {
+                let disc = |bank: &Bank| {
+                    bank.on_whole(member, feed.discs(&bank.chains[member], regulation)[side])
+                };
+                let discs: Vec<Disc> = self.banks().map(disc).collect();
+                // One that is no number has no room, and is passed on to be refused.
+                let broken = discs.iter().find(|it| it.radius.is_nan());
+                if let Some(pair) = broken.map(|&it| [it; 2]).or_else(|| lens(&discs, top)) {
+                    add(format!("{} across its taps", feed.name), pair, true);
+                }
             }
         }
+        guards
     }
-    guards
 }

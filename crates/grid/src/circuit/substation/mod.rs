@@ -6,6 +6,7 @@
 //! `docs/internals/substations.md` derives them, and lists what this assumes.
 
 mod chain;
+mod coupler;
 mod feeds;
 mod guards;
 mod scene;
@@ -16,6 +17,7 @@ use super::{COUPLER_BASE_MVA, COUPLER_STAND_IN, Groups};
 use crate::{Branch, Complex, Edition, Result};
 use chain::Disc;
 use feeds::Feed;
+use guards::{Guard, Positions};
 pub(crate) use scene::Scene;
 
 /// Transformers in parallel must shift the phase alike, to within this many radians.
@@ -45,6 +47,8 @@ pub(crate) struct Substation {
     pub tap_ranges: Vec<String>,
     /// The rated switches whose limits the stand-ins keep, so that their ends are one bus.
     pub absorbed: Vec<usize>,
+    /// Each rated coupler between two transformers' busbars, by its link, and what stands in for it.
+    pub couplers: Vec<(usize, Branch)>,
 }
 
 /// A transformer that feeds a regulated busbar.
@@ -89,12 +93,42 @@ impl Scene<'_> {
         let lifted = if is_sole { bottom.midpoint(top) } else { top };
         for members in &sections {
             let bank: Vec<&Feed> = members.iter().map(|&it| &feeds[it]).collect();
-            self.check_parallel(&bank, &leaders)?;
-            if is_current {
-                let last = self.guard(&bank, regulation, lifted, least / 10.0, &mut substation)?;
-                for &member in members {
-                    substation.infeeds[member].stand_in.from = last;
+            let coupler = self.coupler(&bank, &zone, &leaders).filter(|_| is_current);
+            self.check_parallel(&bank, coupler.is_none().then_some(&leaders))?;
+            if !is_current {
+                continue;
+            }
+            let positions = Positions::new(&bank, regulation);
+            let mut kept = positions.kept_by_stand_ins();
+            if let Some(coupler) = coupler {
+                let impedances = Vec::from_iter(bank.iter().map(|it| it.chain.impedance() * scale));
+                let (own, stray) = (
+                    &circuit.links[coupler.links[0]].branch,
+                    positions.stray(&coupler.is_near),
+                );
+                if stray >= coupler.limit {
+                    let cause =
+                        "the current that may circulate between the transformers passes its rating";
+                    return Err(self.not_regulated(&own.name, cause));
                 }
+                let stand_in = coupler.stand_in(own, least, &impedances, stray);
+                substation.couplers.push((coupler.links[0], stand_in));
+                substation.absorbed.extend(&coupler.links[1..]);
+                kept.clear();
+                for &member in members {
+                    // A limit that never binds, so that it doesn't pass for unrated.
+                    let it = &mut substation.infeeds[member].stand_in;
+                    (it.shunts, it.limits) =
+                        ([Complex::ZERO; 2], it.limits.map(|it| it + coupler.limit));
+                }
+            }
+            let last = self.add_guards(
+                positions.guards(kept, lifted),
+                least / 10.0,
+                &mut substation,
+            )?;
+            for &member in members {
+                substation.infeeds[member].stand_in.from = last;
             }
         }
         Ok(substation)
@@ -130,22 +164,14 @@ impl Scene<'_> {
     }
 
     /// Adds a busbar's guards in a row from the interface. Returns the node that they end at.
-    fn guard(
+    fn add_guards(
         &self,
-        bank: &[&Feed],
-        regulation: &Regulation,
-        lifted: f64,
+        guards: Vec<Guard>,
         impedance: Complex,
         substation: &mut Substation,
     ) -> Result<usize> {
-        let whole: Complex = bank.iter().map(|it| it.chain.impedance().inv()).sum();
-        let kept = bank.iter().flat_map(|feed| {
-            let share = (feed.chain.impedance() * whole).inv();
-            let discs = feed.discs(&feed.chain, regulation);
-            discs.map(|it| it.through(share, Complex::ZERO))
-        });
         let mut last = self.circuit.interface;
-        for guard in guards::of(bank, kept.collect(), regulation, lifted) {
+        for guard in guards {
             let [near, far] = guard
                 .discs
                 .map(|it| it.unwrap_or(Disc::about_zero(f64::INFINITY)));
@@ -199,12 +225,12 @@ impl Scene<'_> {
     }
 
     /// A section's transformers must feed one busbar, in phase. Any other loop carries a current
-    /// that depends on the angles across them.
-    fn check_parallel(&self, bank: &[&Feed], leaders: &[usize]) -> Result<()> {
+    /// that depends on the angles across them. There are no `leaders` for two that a coupler joins.
+    fn check_parallel(&self, bank: &[&Feed], leaders: Option<&[usize]>) -> Result<()> {
         let first = bank[0];
         for feed in &bank[1..] {
-            let cause = if leaders[first.ends[1]] != leaders[feed.ends[1]] {
-                "through more than an unrated busbar coupler"
+            let cause = if leaders.is_some_and(|it| it[first.ends[1]] != it[feed.ends[1]]) {
+                "through more than one busbar coupler"
             } else if (feed.chain.a / first.chain.a).arg().abs() > PHASE_TOLERANCE {
                 "but shifts the phase differently"
             } else {

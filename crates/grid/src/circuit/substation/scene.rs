@@ -10,6 +10,8 @@ pub(crate) struct Scene<'a> {
     pub(super) occupied: Vec<bool>,
     /// For each node, the closed links that end there.
     incident: Vec<Vec<usize>>,
+    /// For each node, whether a link hangs there with its other end open.
+    has_open_link: Vec<bool>,
 }
 
 impl<'a> Scene<'a> {
@@ -22,11 +24,13 @@ impl<'a> Scene<'a> {
         let mut occupied = vec![false; circuit.nodes.len()];
         devices.for_each(|node| occupied[node] = true);
         let mut incident = vec![Vec::new(); circuit.nodes.len()];
+        let mut has_open_link = vec![false; circuit.nodes.len()];
         for (at, link) in circuit.links.iter().enumerate() {
-            if circuit.joins(link, states[at]) {
-                link.ends()
-                    .into_iter()
-                    .for_each(|node| incident[node].push(at));
+            for (node, is_connected) in link.ends().into_iter().zip(states[at]) {
+                match circuit.joins(link, states[at]) {
+                    true => incident[node].push(at),
+                    false => has_open_link[node] |= is_connected,
+                }
             }
         }
         Self {
@@ -34,6 +38,7 @@ impl<'a> Scene<'a> {
             states,
             occupied,
             incident,
+            has_open_link,
         }
     }
 
@@ -56,13 +61,33 @@ impl<'a> Scene<'a> {
 
     /// Whether only closed links draw a current there.
     pub(super) fn is_bare(&self, node: usize) -> bool {
-        let hangs = |(at, link): (usize, &Link)| {
-            !self.is_closed(at)
-                && (0..2).any(|end| self.states[at][end] && link.ends()[end] == node)
-        };
         !self.occupied[node]
             && self.circuit.nodes[node].bus.shunt == Complex::ZERO
-            && !self.circuit.links.iter().enumerate().any(hangs)
+            && !self.has_open_link[node]
+    }
+
+    /// The switches in a row that carry on from `node` just the current that came by the links
+    /// `before`, and the node that they end at.
+    pub(super) fn switches_on(&self, mut node: usize, before: &[usize]) -> (Vec<usize>, usize) {
+        let mut passed = Vec::new();
+        while self.is_bare(node) {
+            let is_new = |at: &usize| !before.contains(at) && passed.last() != Some(at);
+            let next = match self.closed_at(node).filter(is_new).collect::<Vec<_>>()[..] {
+                [next] if self.is_switch(next) => next,
+                _ => break,
+            };
+            let [from, to] = self.circuit.links[next].ends();
+            node = from + to - node;
+            passed.push(next);
+        }
+        (passed, node)
+    }
+
+    pub(super) fn least_limit(&self, links: &[usize]) -> f64 {
+        let limits = links
+            .iter()
+            .flat_map(|&at| self.circuit.links[at].branch.limits);
+        limits.fold(f64::INFINITY, f64::min)
     }
 
     /// For each node, whether closed links that `pass` join it to the interface.
