@@ -130,7 +130,8 @@ impl Charges {
     }
 
     fn within_range(&mut self, row: Row, mwh: f64, store: &Device) -> grid::Result<f64> {
-        let (least, most) = (store.energy_min, store.energy_max);
+        // A battery can hold less than the least that it should.
+        let (least, most) = (store.energy_min.min(0.0), store.energy_max);
         let state = mwh.clamp(least, most);
         let excess = (mwh - state).abs();
         if excess > GAUGE_ERROR * (most - least) {

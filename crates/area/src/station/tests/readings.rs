@@ -280,3 +280,12 @@ async fn a_later_forecast_and_a_slight_reading_withdraw_nothing_during_a_run_or_
     );
     assert_ne!(study().digest, first.digest);
 }
+
+#[test]
+fn a_battery_that_reads_below_its_least_charge_holds_just_that() {
+    let rig = Rig::with_readings();
+    let devices = "id,bus,kind,p_mw,e_mwh,soc,e_min_mwh\nshed,2,battery,1,2,0.9,1.5";
+    rig.put("devices.csv", devices);
+    let case = rig.station.study(&setting(0)).study.unwrap().day;
+    assert_eq!(case.conditions.stores["shed"], 1.2);
+}
