@@ -73,6 +73,14 @@ impl Candidate {
         self.is_balanced && self.periods.iter().all(|it| it.state.violations.is_none())
     }
 
+    pub fn is_all_but_lawful(&self) -> bool {
+        self.is_balanced
+            && self
+                .periods
+                .iter()
+                .all(|it| it.state.violations.is_slight())
+    }
+
     pub fn into_states(self) -> Vec<GridState> {
         let periods = self.periods.into_iter();
         periods.map(|period| period.state).collect()

@@ -113,6 +113,8 @@ impl Standing {
         let ending = match (self.is_solved(), self.is_optimal()) {
             (true, true) => Ending::Optimal,
             (true, false) => Ending::Stopped,
+            // The equations are met only to 1 kW, so no bound can settle the next.
+            (false, _) if self.best.is_all_but_lawful() => Ending::Stopped,
             (false, _) => Ending::Failed,
         };
         (ending, self.best, self.bound)

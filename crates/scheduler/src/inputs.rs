@@ -126,7 +126,7 @@ fn forecast(bytes: &[u8]) -> grid::Result<Forecast> {
 
 fn outages(bytes: &[u8], case: &Case) -> grid::Result<Vec<Outage>> {
     let outage = |row: Row| {
-        let (element, rows) = match row.text("element") {
+        let (element, rows) = match row.text("element").to_lowercase().as_str() {
             "branch" => (Element::Branch, case.branches.len()),
             "generator" => (Element::Generator, case.generators.len()),
             "dc_line" => (Element::DcLine, case.dc_lines.len()),

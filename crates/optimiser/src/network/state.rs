@@ -60,6 +60,16 @@ impl Violations {
         *self == Self::default()
     }
 
+    /// Whether none is over twice what counts as rounding.
+    pub(crate) fn is_slight(&self) -> bool {
+        let mva = [
+            self.overload_mva,
+            self.voltage_pu * PER_PU,
+            0.5 * self.unserved_mva,
+        ];
+        mva.iter().all(|it| *it <= 2.0 * TOLERANCE)
+    }
+
     pub fn worst(self, other: Self) -> Self {
         Self {
             overload_mva: self.overload_mva.max(other.overload_mva),

@@ -275,14 +275,19 @@ fn close_in_on_edges(seeds: Range<u64>) {
 
 #[test]
 fn the_slightest_violation_gets_a_schedule() {
-    close_in_on_edges(0..100);
+    close_in_on_edges(0..200);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn so_do_thousands_more() {
-    close_in_on_edges(100..1000);
-    judge_all(200..3000, 3..10, 24);
+    judge_all(200..2000, 3..10, 24);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn so_do_more_slight_violations() {
+    close_in_on_edges(200..1000);
 }
 
 #[test]

@@ -290,7 +290,7 @@ async fn outages_sent_to_the_api_reach_the_next_schedule() {
     .await;
     let outages = |row| {
         format!(
-            "element,row,from,until\ngenerator,{row},{},\n",
+            "element,row,from,until\nGenerator,{row},{},\n",
             START + PERIOD * 2
         )
     };
