@@ -16,10 +16,9 @@ def check():
         cluster.shift_clock(name, 0)
     cluster.stop(*cluster.replicas)
     cluster.start(*cluster.replicas)
-    # A hard day takes about a second to solve, which leaves time to kill the replicas in.
-    cluster.deliver(
-        scheduler, "outages.csv", "element,row,from,until\ngenerator,2,,\ngenerator,4,,\n"
-    )
+    # A forecast that ends too soon keeps the first cycle unpublished until the replicas are killed.
+    forecast = cluster.redated(cluster.fleet / "profiles.csv").splitlines()
+    cluster.deliver(scheduler, "profiles.csv", "\n".join([*forecast[:9], ""]))
     expect("the registry", cluster.cycle)
     cluster.go_live([scheduler])
 
@@ -32,6 +31,7 @@ def check():
     cluster.close()
     time.sleep(0.15)
     cluster.stop(*cluster.replicas)
+    cluster.deliver(scheduler, "profiles.csv", "\n".join([*forecast, ""]))
     time.sleep(8)
     if CONTROL:
         cluster.stop(scheduler)

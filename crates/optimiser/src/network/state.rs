@@ -8,7 +8,7 @@ use super::flow::Flows;
 use super::node::PER_PU;
 use crate::lanes::*;
 use crate::limit::Soft;
-use crate::transmission::{Branch, Owner};
+use crate::transmission::Owner;
 
 /// The lower bound holds for angles, in radians, and voltages, in per unit, this near the iterate's.
 const ANGLE_RADIUS: f64 = 0.1;
@@ -183,29 +183,26 @@ impl GridIterate<'_> {
         self.lower_bound() + payments.sum::<f64>()
     }
 
-    /// The most that losses could earn within the bound's reach, beyond their linear part. A branch
-    /// loses its conductance times the square of the voltage across it, which pays at negative prices.
+    /// If losses pay on the whole, the most that they could earn within the bound's reach, beyond
+    /// their linear part. A branch loses its conductance times the square of the voltage across it.
     pub fn gain_from_losses(&self) -> f64 {
-        let (grid, phasors) = (self.model.grid, self.phasors());
         let reach = ANGLE_RADIUS.hypot(VOLTAGE_RADIUS);
-        let of_branch = |(index, branch): (usize, &Branch)| {
-            let price = 0.5
-                * branch
-                    .buses
-                    .iter()
-                    .map(|&bus| self.prices[bus].re)
-                    .sum::<f64>();
-            let mva =
-                loading_mva((self.flows[index / LANES].power).map(|it| it.lane(index % LANES)));
-            let voltage = phasors[branch.buses[0]].norm() - VOLTAGE_RADIUS;
-            let by_rating = branch
+        let (mut cost, mut gain) = (0.0, 0.0);
+        for (index, branch) in self.model.grid.branches.iter().enumerate() {
+            let (flows, lane, [near, far]) =
+                (&self.flows[index / LANES], index % LANES, branch.buses);
+            let price = 0.5 * (self.prices[near].re + self.prices[far].re) * flows.live.0[lane];
+            let ends = flows.power.map(|end| end.lane(lane));
+            cost += price * (ends[0] + ends[1]).re;
+            let voltage = self.nodes[near / LANES].voltage.0[near % LANES] - VOLTAGE_RADIUS;
+            let by_rating = |mva: f64| (mva + loading_mva(ends)) / (branch.stiffness() * voltage);
+            let across = branch
                 .rating
-                .map(|it| (it + mva) / (branch.stiffness() * voltage));
-            let across = by_rating.unwrap_or(f64::INFINITY).min(2.0 * reach);
-            let live = self.flows[index / LANES].live.0[index % LANES];
-            (-price * live * branch.conductance()).max(0.0) * across * across
-        };
-        grid.branches.iter().enumerate().map(of_branch).sum()
+                .map_or(f64::INFINITY, by_rating)
+                .min(2.0 * reach);
+            gain += (-price * branch.conductance()).max(0.0) * across * across;
+        }
+        if cost < 0.0 { gain } else { 0.0 }
     }
 
     pub fn least_generation_cost(&self) -> f64 {
