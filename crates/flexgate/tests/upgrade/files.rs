@@ -12,6 +12,39 @@ fn an_old_summary_folder_is_proved_again(#[values(FIRST, SECOND)] release: Relea
     assert!(said.contains("full summary of east: 8 periods"), "{said}");
 }
 
+/// Its release took the column for a spare one.
+#[test]
+fn an_old_summary_that_todays_reading_makes_unsafe_checks_but_is_not_dispatched() {
+    let stored = Stored::unpack(SECOND);
+    let limited = |(at, line): (usize, &str)| match at {
+        0 => format!("{line},p_max_mw\n"),
+        _ if line.contains(",solar,") => format!("{line},0\n"),
+        _ => format!("{line},\n"),
+    };
+    let devices: String = stored
+        .read("east/input/devices.csv")
+        .lines()
+        .enumerate()
+        .map(limited)
+        .collect();
+    std::fs::write(stored.path("east/input/devices.csv"), devices).unwrap();
+    let run = |arguments: &str| {
+        let output = stored.command(arguments).output().unwrap();
+        (
+            output.status.success(),
+            String::from_utf8(output.stderr).unwrap(),
+        )
+    };
+    let (is_proved, said) = run("check east/input --summary summarized");
+    assert!(is_proved && said.contains("an earlier release"), "{said}");
+    let (succeeded, said) =
+        run("dispatch east/input --summary summarized --setpoints setpoints.csv --out new.csv");
+    assert!(
+        !succeeded && said.contains("summarize the area again"),
+        "{said}"
+    );
+}
+
 /// There a fresh proof has least to spare over the old one.
 #[rstest]
 fn old_summaries_of_street_grids_are_proved_again(#[values(FIRST, SECOND)] release: Release) {

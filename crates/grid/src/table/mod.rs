@@ -29,6 +29,8 @@ pub struct Table {
     file: String,
     names: Vec<String>,
     keys: Vec<String>,
+    /// The rows above the header.
+    titles: Vec<StringRecord>,
     /// Every row's cells, end to end.
     cells: StringRecord,
     lines: Vec<u64>,
@@ -136,6 +138,7 @@ impl Table {
             file: file.to_owned(),
             keys: names.iter().map(|name| key(name)).collect(),
             names,
+            titles,
             cells: StringRecord::new(),
             lines: Vec::new(),
             marks: Marks::default(),
@@ -168,7 +171,7 @@ impl Table {
         table.marks = Marks::of(cells, delimiter);
         if edition == Edition::Current {
             problems.keep(slips.finish());
-            problems.keep(slips::check_titles(&table, &titles, required));
+            problems.keep(slips::check_titles(&table, required));
         }
         problems.or(table)
     }
@@ -201,6 +204,17 @@ impl Table {
             )),
             None => Ok(()),
         }
+    }
+
+    /// Refuses a row above the header whose cell in `column` is a known name. A list of names has
+    /// nothing else to tell a row from a title by.
+    pub fn check_titles(&self, column: &str, is_known: impl Fn(&str) -> bool) -> Result<()> {
+        let is_data = |row: &&StringRecord| {
+            let cell = self.column(column).and_then(|at| row.get(at));
+            cell.is_some_and(|it| is_known(write::unguarded(unquoted(it))))
+        };
+        let found = self.titles.iter().find(is_data);
+        found.map_or(Ok(()), |row| Err(slips::misplaced(self, row)))
     }
 
     /// The columns' names as the file spells them.

@@ -98,11 +98,7 @@ fn is_value(cell: &str) -> bool {
 }
 
 /// Refuses a row of data above the header, where sorting a file puts some.
-pub(super) fn check_titles(
-    table: &Table,
-    titles: &[StringRecord],
-    required: &[&str],
-) -> Result<()> {
+pub(super) fn check_titles(table: &Table, required: &[&str]) -> Result<()> {
     let columns: Vec<usize> = required.iter().filter_map(|it| table.column(it)).collect();
     let is_data = |title: &&StringRecord| {
         let cells = columns.iter().map(|&at| (at, unquoted(&title[at])));
@@ -115,19 +111,23 @@ pub(super) fn check_titles(
                 .peekable();
             below.peek().is_none() || below.any(|it| is_value(it) == is_value(cell))
         };
-        match (&cells[..], required) {
-            // A list of names has nothing else to tell it by, so a title needs several words.
-            ([(_, name)], ["id"]) => !name.contains([' ', '=', '#']),
-            _ => {
-                title.iter().filter(|it| !it.trim().is_empty()).count() > 1
-                    && cells.iter().any(|it| is_value(it.1))
-                    && cells.iter().all(fits)
-            }
-        }
+        title.iter().filter(|it| !it.trim().is_empty()).count() > 1
+            && cells.iter().any(|it| is_value(it.1))
+            && cells.iter().all(fits)
     };
-    let mut whole = titles.iter().filter(|it| it.len() >= table.names.len());
-    whole.find(is_data).map_or(Ok(()), |row| {
-        let cause = format!("the row that starts with {} is above it, yet looks like data: move it down, or remove it", quoted(&row[0]));
-        Err(Error::new(&table.file, "header", cause))
-    })
+    let mut whole = table
+        .titles
+        .iter()
+        .filter(|it| it.len() >= table.names.len());
+    whole
+        .find(is_data)
+        .map_or(Ok(()), |row| Err(misplaced(table, row)))
+}
+
+pub(super) fn misplaced(table: &Table, row: &StringRecord) -> Error {
+    let cause = format!(
+        "the row that starts with {} is above it, yet looks like data: move it down, or remove it",
+        quoted(&row[0])
+    );
+    Error::new(&table.file, "header", cause)
 }

@@ -289,3 +289,13 @@ fn a_battery_that_reads_below_its_least_charge_holds_just_that() {
     let case = rig.station.study(&setting(0)).study.unwrap().day;
     assert_eq!(case.conditions.stores["shed"], 1.2);
 }
+
+#[test]
+fn an_outage_above_the_header_is_refused_and_a_title_is_not() {
+    let rig = Rig::with_readings();
+    for (text, is_refused) in [("Outages\nid\nshed", false), ("farm\nid\nshed", true)] {
+        rig.put("outages.csv", text);
+        let refused = &rig.station.inbox.snapshot().refused;
+        assert_eq!(refused.contains_key("outages.csv"), is_refused, "{text}");
+    }
+}
