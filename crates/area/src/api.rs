@@ -15,8 +15,8 @@ use axum::{Json, Router};
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
-use tokio_stream::StreamExt;
 use tokio_stream::wrappers::WatchStream;
+use tokio_stream::{Stream, StreamExt};
 
 use crate::station::Station;
 use crate::{Config, Status};
@@ -30,9 +30,11 @@ pub async fn start(config: &Config, station: &Arc<Station>) -> anyhow::Result<()
         let routes = Router::new()
             .route("/status", get(status))
             .route("/schedule", get(schedule))
+            .route("/running", get(running))
             .route("/events", get(events))
             .with_state(station.clone());
         let inbox = station.inbox.clone();
+        inbox::api::keep_token(&config.state, &token);
         tokio::spawn(async move { inbox::api::serve(listener, &token, inbox, routes).await });
     }
     if let Some(address) = config.metrics {
@@ -54,6 +56,28 @@ async fn schedule(State(station): State<Arc<Station>>) -> impl IntoResponse {
     json.map(|json| ([(header::CONTENT_TYPE, "application/json")], json))
 }
 
+async fn running(State(station): State<Arc<Station>>) -> impl IntoResponse {
+    let csv = station.running().await;
+    let csv = csv.ok_or((StatusCode::NOT_FOUND, "no earlier period has outputs\n"));
+    csv.map(|csv| ([(header::CONTENT_TYPE, "text/csv")], csv))
+}
+
+/// Each version of `running.csv`. Once it has gone, its header stands for it.
+pub(crate) fn running_versions(station: Arc<Station>) -> impl Stream<Item = String> {
+    let changes = WatchStream::new(station.running_changed.subscribe());
+    let changes = changes.merge(WatchStream::new(station.instructed.subscribe()));
+    let read = move |()| {
+        let station = station.clone();
+        async move { station.running().await }
+    };
+    let mut last: Option<String> = None;
+    changes.then(read).filter_map(move |csv| {
+        let header = last.as_ref().and_then(|it| it.split_inclusive('\n').next());
+        let csv = csv.or(header.map(String::from));
+        (csv != last).then(|| last.insert(csv.unwrap_or_default()).clone())
+    })
+}
+
 /// The newest schedule and status at once, then each new one.
 async fn events(State(station): State<Arc<Station>>) -> impl IntoResponse {
     let reader = station.clone();
@@ -66,7 +90,11 @@ async fn events(State(station): State<Arc<Station>>) -> impl IntoResponse {
         .filter_map(|json| Some(Event::default().event("schedule").data(json?)));
     let statuses = WatchStream::new(station.status.subscribe())
         .filter_map(|status| Event::default().event("status").json_data(status).ok());
-    let events = schedules.merge(statuses).map(Ok::<_, Infallible>);
+    let running = running_versions(station).map(|csv| Event::default().event("running").data(csv));
+    let events = running
+        .merge(schedules)
+        .merge(statuses)
+        .map(Ok::<_, Infallible>);
     Sse::new(events).keep_alive(KeepAlive::default())
 }
 

@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::body::Bytes;
@@ -21,22 +22,42 @@ use crate::{Inbox, Reader};
 
 /// The name of the token's file in a role's state folder.
 pub const TOKEN_FILE: &str = "api-token";
+const TOKEN_CHECK: Duration = Duration::from_secs(2);
 
 /// Reads the token in `state`. If it is missing or damaged, makes one that only its owner can read.
 pub fn token(state: &Path) -> io::Result<String> {
-    let disk = RealDisk::open(state)?;
-    let saved = disk.read(TOKEN_FILE)?.unwrap_or_default();
+    let saved = RealDisk::open(state)?.read(TOKEN_FILE)?.unwrap_or_default();
     let saved = saved.trim_ascii();
     if !saved.is_empty() && saved.iter().all(|byte| (b' '..=b'~').contains(byte)) {
         return Ok(String::from_utf8_lossy(saved).into());
     }
     let token = format!("{:032x}", rand::random::<u128>());
-    disk::replace_with(&disk, TOKEN_FILE, |draft| {
+    save_token(state, &token)?;
+    Ok(token)
+}
+
+/// Writes the token again whenever its file has gone, as when `state` is emptied.
+pub fn keep_token(state: &Path, token: &str) {
+    let (state, token) = (state.to_owned(), token.to_owned());
+    tokio::spawn(async move {
+        loop {
+            tokio::time::sleep(TOKEN_CHECK).await;
+            let (state, token) = (state.clone(), token.clone());
+            let restore = move || match state.join(TOKEN_FILE).try_exists()? {
+                true => Ok(()),
+                false => save_token(&state, &token),
+            };
+            _ = tokio::task::spawn_blocking(restore).await;
+        }
+    });
+}
+
+fn save_token(state: &Path, token: &str) -> io::Result<()> {
+    disk::replace_with(&RealDisk::open(state)?, TOKEN_FILE, |draft| {
         let mut options = OpenOptions::new();
         let options = options.write(true).create_new(true).mode(0o600);
         writeln!(options.open(state.join(draft))?, "{token}")
-    })?;
-    Ok(token)
+    })
 }
 
 /// Serves for ever. Every request needs `Authorization: Bearer TOKEN`.

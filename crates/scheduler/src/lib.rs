@@ -127,6 +127,7 @@ async fn serve_locally(
         let token = inbox::api::token(&config.state);
         let token =
             token.with_context(|| format!("can't keep a token in {}", config.state.display()))?;
+        inbox::api::keep_token(&config.state, &token);
         let listener = TcpListener::bind(address)
             .await
             .with_context(|| format!("can't listen on {address}"))?;

@@ -46,6 +46,7 @@ impl Station {
         }) {
             let written = outputs::write_running(folder, &earlier);
             desk.running = written.is_ok().then_some(earlier);
+            self.running_changed.send_replace(());
             results.push(written);
         }
         if !desk.now.as_ref().is_some_and(|own| is_like(own, output)) {

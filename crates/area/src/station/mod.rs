@@ -59,6 +59,8 @@ pub struct Station {
     pub status: watch::Sender<Status>,
     /// Changes when the outputs have been replaced.
     pub instructed: watch::Sender<()>,
+    /// Changes when `running.csv` may have.
+    pub running_changed: watch::Sender<()>,
     area: String,
     config: Config,
     state: RealDisk,
@@ -134,6 +136,7 @@ impl Station {
             inbox,
             status: watch::Sender::new(Status::fresh()),
             instructed: watch::Sender::new(()),
+            running_changed: watch::Sender::new(()),
             config: config.clone(),
             share: exit::Share::take(&outputs)?,
             clock,
@@ -163,6 +166,12 @@ impl Station {
     pub async fn latest(self: &Arc<Self>) -> Option<String> {
         let unwritten = lock(&self.unwritten).clone();
         self.blocking(|station| unwritten.or_else(|| outputs::read(&station.outputs)))
+            .await
+    }
+
+    /// `running.csv`, if there is one.
+    pub async fn running(self: &Arc<Self>) -> Option<String> {
+        self.blocking(|station| outputs::read_running(&station.outputs))
             .await
     }
 

@@ -333,6 +333,10 @@ pub fn read(folder: &Path) -> Option<String> {
     fs::read_to_string(folder.join(JSON)).ok()
 }
 
+pub fn read_running(folder: &Path) -> Option<String> {
+    fs::read_to_string(folder.join(RUNNING)).ok()
+}
+
 #[cfg(test)]
 mod tests {
     use serde_json::json;

@@ -306,3 +306,25 @@ async fn a_search_that_is_held_up_delays_no_withdrawal_and_causes_none() {
     assert_eq!(plant.rig.guard(), None);
     assert_eq!([0, 1].map(|it| given(&plant, it)), [2.0; 2]);
 }
+
+#[tokio::test]
+async fn the_local_api_tells_of_each_change_to_the_running_period() {
+    use futures::StreamExt;
+
+    let mut plant = draining([1.0; 2]).await;
+    plant.go_to(0, 10.0);
+    plant.pass_fallback(1.5).await;
+    let mut versions = Box::pin(crate::api::running_versions(plant.rig.station.clone()));
+    let mut next = async || {
+        let next = tokio::time::timeout(Duration::from_mins(1), versions.next());
+        next.await.unwrap().unwrap()
+    };
+    let first = next().await;
+    plant.load.insert(0, 3.5);
+    plant.forecast(-1);
+    plant.rig.guard();
+    let aimed_again = next().await;
+    assert!(aimed_again != first && aimed_again == plant.rig.read("state/outputs/running.csv"));
+    plant.go_to(1, 2.0);
+    assert_eq!(next().await.lines().count(), 1);
+}
