@@ -69,4 +69,6 @@ def test_the_promise_holds(script, tmp_path):
         raise BugShown(last)
     if code and "mount" in last and not can_mount():
         pytest.skip(f"it can't mount here: {last}")
+    if code and ("network namespace could not" in last or "must be run as root" in last):
+        pytest.skip(f"it lacks the right or the tools here: {last}")
     assert code == 0, f"no verdict:\n{said[-4000:]}"

@@ -222,3 +222,21 @@ async fn a_revoked_replica_counts_for_neither_clients_nor_other_replicas() {
     cluster.keys("replica:1");
     admin.overview().await.unwrap();
 }
+
+#[tokio::test]
+async fn a_rotation_is_not_ended_while_the_replica_shows_its_old_certificate() {
+    let cluster = Cluster::formed().await;
+    let folder = cluster.folder.path();
+    let replicas: Vec<_> = cluster.members.iter().map(|it| &it.address).collect();
+    let config = format!("[registry]\nreplicas = {replicas:?}\nidentity = \"admin:admin\"");
+    fs::write(folder.join("flexgate.toml"), config).unwrap();
+    let (identity, elsewhere) = ("replica:1".parse().unwrap(), folder.join("elsewhere"));
+    cluster.authority.issue(&identity, &elsewhere).unwrap();
+    let revoked = Command::new(env!("CARGO_BIN_EXE_flexgate"))
+        .args("admin revoke replica:1 --ca authority --note rotated --timeout 120".split(' '))
+        .args(["--keep", "elsewhere/identity.pem"])
+        .current_dir(folder)
+        .output();
+    let said = String::from_utf8(revoked.unwrap().stderr).unwrap();
+    assert!(said.contains("still shows another certificate"), "{said}");
+}

@@ -131,6 +131,23 @@ async fn an_upload_waits_for_its_turn_and_a_stalled_one_gives_it_up() {
     assert!(!stalled.is_finished());
 }
 
+#[tokio::test]
+async fn a_connection_shows_its_progress_and_is_dropped_once_it_makes_none() {
+    let site = Site::new();
+    let turns = Arc::new(Semaphore::new(1));
+    let address = listen_with(site.issue("replica:1"), Turnstile(turns)).await;
+    let keys = site.issue("area:a");
+    let grpc = dial(&keys);
+    ask(&grpc, &address, 1 << 20).await.unwrap();
+    let flow = grpc.flow(&address).unwrap();
+    assert!(flow.delivered > 1 << 20 && flow.received > 0, "{flow:?}");
+
+    let impatient = Grpc::new(&keys, Duration::from_millis(400)).unwrap();
+    let relay = stalling_relay(address).await;
+    let stalled = timeout(Duration::from_mins(1), ask(&impatient, &relay, 1 << 20));
+    assert!(stalled.await.unwrap().unwrap_err().is_transient());
+}
+
 /// Passes on only the start of what its one client sends.
 async fn stalling_relay(server: String) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

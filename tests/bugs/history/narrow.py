@@ -9,7 +9,7 @@ import subprocess
 import sys
 
 if not os.environ.get("NARROW_INSIDE"):
-    if subprocess.run("unshare -n true", shell=True).returncode:
+    if subprocess.run("unshare -n sh -c 'ip -V && tc -V' >/dev/null", shell=True).returncode:
         print("no verdict: a network namespace could not be made")
         sys.exit(2)
     os.execvpe(
