@@ -186,7 +186,11 @@ impl Recovery {
             // All disks fill together, so it may take the reserve to get a majority running.
             let sweep = (self.stocktake).sweep(pages.clone(), recent.clone(), Purpose::Schedule);
             let lack = sweep.await;
-            if lack.delayed == 0 || self.forced.load(Ordering::Relaxed) {
+            // The disk may have lost what was fetched, in all the time that this can take.
+            let store = &self.fetcher.store;
+            let has_kept =
+                store.check_packs(usize::MAX).await.is_ok() && store.losses() == lack.losses;
+            if (lack.delayed == 0 && has_kept) || self.forced.load(Ordering::Relaxed) {
                 if lack.total() > 0 {
                     tracing::error!(count = lack.total(), "joining without some payloads");
                 }

@@ -164,6 +164,8 @@ impl Faults {
     fn end_twin(&mut self, world: &mut World, now: Duration) {
         if let Some((twin, first, _)) = self.twin.take_if(|it| it.2 <= now) {
             world.kill(&twin, Loss::Wipe);
+            world.set_cut(&twin, false);
+            self.repairs.remove(&twin);
             world.machine(&twin).number = world.replicas + 1;
             // The disk that counted for the number is gone.
             world.harm(&first);

@@ -12,6 +12,7 @@ use crate::World;
 /// How long a replica may say that it lacks nothing, after that has stopped being true.
 const CLAIM_LAGS: Duration = Duration::from_millis(3100);
 const CHECK_CLAIM_EVERY: Duration = Duration::from_secs(2);
+const LAST_LOOK: Duration = Duration::from_millis(100);
 /// A disk that is harmed this shortly before a payload is seen to be saved may have had a copy.
 const SAVING_TAKES: Duration = Duration::from_secs(10);
 
@@ -24,7 +25,7 @@ pub fn unsound(disk: &SimulatedDisk, mut digests: Vec<Digest>) -> Vec<Digest> {
 }
 
 /// Those of the payloads that a replica's disk has no copy of, good or damaged.
-pub fn absent(disk: &SimulatedDisk, mut digests: Vec<Digest>) -> Vec<Digest> {
+fn absent(disk: &SimulatedDisk, mut digests: Vec<Digest>) -> Vec<Digest> {
     if !digests.is_empty() {
         let packs = Packs::read(disk).expect("a simulated disk can always be read");
         digests.retain(|&digest| packs.holding(disk, digest) == Holding::Nothing);
@@ -116,12 +117,18 @@ impl World {
 
     /// A replica that has just joined Raft must hold every payload saved before it started.
     pub(crate) fn check_joiners(&mut self) {
+        let now = self.now();
         for (name, machine) in &mut self.machines {
             let Some(running) = &mut machine.running else {
                 continue;
             };
             if running.server.get().is_some_and(|(it, _)| it.has_joined()) {
                 let owed = Vec::from_iter(std::mem::take(&mut running.owed));
+                // A disk that is wiped after the replica's last look is one wiped just after it joined.
+                let since_start = |at: &Duration| at.as_nanos() > running.started_ns.into();
+                if (machine.harmed_at.filter(since_start)).is_some_and(|at| now < at + LAST_LOOK) {
+                    continue;
+                }
                 let mut lacking = absent(&machine.disk, owed).into_iter();
                 self.on_disks.extend(lacking.next().map(|digest| Violation {
                     promise: Promise::Recovery,

@@ -5,12 +5,13 @@ use std::fmt;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use promises::{Entry, Final, Record, Schedule, Violation};
 use protocol::{Client, Error, Span};
 use summary::{Digest, Summary};
 
 use crate::World;
-use crate::probes::absent;
+use crate::probes::unsound;
 use crate::world::AREAS;
 
 const LIMIT: Duration = Duration::from_secs(30);
@@ -74,6 +75,7 @@ impl World {
             None => return Verdict::failed("nothing can be read in time".into()),
         };
         self.check_end(&end);
+        self.scrub(&payloads);
         if self
             .run_until(LIMIT, |world| world.replicas_agree(&payloads).then_some(()))
             .is_none()
@@ -121,7 +123,21 @@ impl World {
         }
     }
 
-    /// Whether every running replica has the same ledger, and a copy of every payload.
+    /// Reads every payload on each disk that has rotted, as its daily pass would.
+    fn scrub(&mut self, payloads: &Payloads) {
+        let rotten = self.machines.iter().filter(|(_, it)| it.has_rot);
+        let replicas: Vec<_> = rotten
+            .filter_map(|(name, _)| self.replica(name).cloned())
+            .collect();
+        let digests: Vec<_> = payloads.values().map(|it| Digest::of(it)).collect();
+        self.call(LIMIT, async move {
+            for replica in replicas {
+                join_all(digests.iter().map(|&it| replica.payload(it))).await;
+            }
+        });
+    }
+
+    /// Whether every running replica has the same ledger, and a sound copy of every payload.
     fn replicas_agree(&self, payloads: &Payloads) -> bool {
         let digests: Vec<_> = payloads.values().map(|it| Digest::of(it)).collect();
         let mut first = None;
@@ -130,7 +146,7 @@ impl World {
                 return true;
             };
             let ledger = replica.peek(Clone::clone);
-            absent(self.disk(name), digests.clone()).is_empty()
+            unsound(self.disk(name), digests.clone()).is_empty()
                 && *first.get_or_insert_with(|| ledger.clone()) == ledger
         })
     }

@@ -132,20 +132,13 @@ fn a_backup_never_goes_back_nor_to_another_history() {
 
 #[test]
 fn a_damaged_log_is_not_backed_up() {
-    let mut world = world(52, 3);
-    // A start writes the log afresh, so that the entries after it are records of their own.
-    restart(&mut world, &REPLICAS[..1], Loss::Unsynced);
-    assert!(serves_within(&mut world, REPLICAS[0], LONG));
-    let end = |disk: &SimulatedDisk| {
-        let log = disk.read(LOG_FILE).unwrap().unwrap();
-        log.iter().rposition(|&byte| byte != 0).unwrap() as u64
-    };
-    let early = end(world.disk(REPLICAS[0]));
-    latest_summary(&mut world);
-    restart(&mut world, &["a1"], Loss::Unsynced);
-    world.run_for(Duration::from_secs(2));
-    let disk = world.disk(REPLICAS[0]);
-    disk.write(LOG_FILE, early.min(end(disk) / 2), b"rot")
+    let world = world(52, 3);
+    let disk = &world.disk(REPLICAS[0]).synced();
+    // After the title and the image, each record is an append or a ballot.
+    let log = disk.read(LOG_FILE).unwrap().unwrap();
+    let skip =
+        |at: usize| at + 20 + u32::from_le_bytes(log[at..at + 4].try_into().unwrap()) as usize;
+    disk.write(LOG_FILE, skip(skip(0)) as u64 + 8, b"rot")
         .unwrap();
     let error = copy_state(disk, &SimulatedDisk::new(0)).unwrap_err();
     assert!(error.to_string().contains("log is damaged"), "{error}");

@@ -109,6 +109,28 @@ fn a_replica_that_is_wiped_as_it_runs_comes_back_with_everything() {
 }
 
 #[test]
+fn a_replica_that_is_wiped_as_it_recovers_fetches_everything_again() {
+    let (mut world, first) = old_world(29);
+    let last = latest_summary(&mut world);
+    restart(&mut world, &REPLICAS[..1], Loss::Wipe);
+    let disk_has = |it: &World, digest| is_intact(it, REPLICAS[0], digest);
+    let fetched = |it: &World| {
+        [first, last]
+            .into_iter()
+            .find(|&digest| disk_has(it, digest))
+    };
+    let fetched = world.run_until(LONG, fetched).unwrap();
+    let joined = |it: &World| it.replica(REPLICAS[0])?.has_joined().then_some(());
+    assert!(joined(&world).is_none());
+    let disk = world.harm(REPLICAS[0]);
+    for pack in disk.list(PAYLOAD_FOLDER).unwrap() {
+        disk.remove(&format!("{PAYLOAD_FOLDER}/{pack}")).unwrap();
+    }
+    world.run_until(LONG, joined).unwrap();
+    assert!(disk_has(&world, fetched));
+}
+
+#[test]
 fn a_record_whose_head_is_zeros_is_mended_when_it_is_read() {
     let mut world = world(34, 3);
     let digest = latest_summary(&mut world);

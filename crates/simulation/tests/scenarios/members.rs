@@ -3,13 +3,11 @@
 use std::time::Duration;
 
 use flexgate_simulation::{Loss, World};
-use ledger::Stamp;
-use protocol::calls::{AddReplica, ForceJoin, Form, Upload};
-use protocol::{Error, Member, Role, Span, Submission};
-use summary::{Digest, Summary};
+use protocol::calls::{AddReplica, ForceJoin, Form};
+use protocol::{Error, Member, Span};
 
 use crate::damage::{is_intact, remove_replica};
-use crate::payloads::{latest_summary, remove};
+use crate::payloads::{latest_summary, next_upload, remove};
 use crate::{LONG, REPLICAS, assert_clean, restart, serves_within, world};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -25,38 +23,19 @@ pub fn add_replica(world: &mut World, id: u64) -> Result<(), Error> {
 #[test]
 fn a_removed_replica_acknowledges_nothing_that_only_former_members_hold() {
     let mut world = world(40, 3);
+    latest_summary(&mut world);
+    world.kill("a1", Loss::Unsynced);
+    let (area, upload) = next_upload(&mut world);
+    world.run_for(SECOND);
     let leader = world.leader().unwrap();
     let followers: Vec<_> = (1..=3).filter(|&id| REPLICAS[id - 1] != leader).collect();
     for (&old, new) in followers.iter().zip(4..) {
         remove_replica(&mut world, old as u64).unwrap();
         add_replica(&mut world, new).unwrap();
     }
-    latest_summary(&mut world);
-    world.kill("a1", Loss::Unsynced);
-    let (area, taker) = (world.client(Role::Area, "a1"), REPLICAS[followers[0] - 1]);
-    let answer = world.call(LONG, async move {
-        area.start("a1").await?;
-        let status = area.view("a1").await?.status;
-        let last = status.last_version.unwrap();
-        let mut summary = Summary::decode(&area.fetch(&[last.digest]).await?[0]).unwrap();
-        summary.periods[0].error_mva += 1.0;
-        let upload = Upload {
-            stamp: Stamp {
-                area: "a1".into(),
-                incarnation: status.incarnation,
-                counter: 1,
-            },
-            submission: Submission {
-                version: last.number + 1,
-                cycle: last.cycle,
-                ties: last.ties,
-                terms: last.terms,
-                payload: summary.encode_naming(Digest::of(b"a stand-in")).into(),
-            },
-        };
-        Ok::<_, Error>(area.call_at(taker, upload).await)
-    });
-    let refusal = answer.unwrap().unwrap().unwrap_err();
+    let taker = REPLICAS[followers[0] - 1];
+    let answer = world.call(LONG, async move { area.call_at(taker, upload).await });
+    let refusal = answer.unwrap().unwrap_err();
     assert!(refusal.is_transient(), "{refusal}");
 }
 

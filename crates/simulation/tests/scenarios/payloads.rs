@@ -135,7 +135,7 @@ fn two_wiped_replicas_return_from_a_power_cut_with_one_copy_of_a_payload_left() 
 }
 
 /// A new summary for the first area, whose own process must have been stopped.
-fn next_upload(world: &mut World) -> (Client, Upload) {
+pub fn next_upload(world: &mut World) -> (Client, Upload) {
     let area = world.client(Role::Area, "a1");
     let prepared = world.call(LONG, async move {
         area.start("a1").await?;
