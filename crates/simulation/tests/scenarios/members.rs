@@ -29,14 +29,17 @@ fn a_removed_replica_acknowledges_nothing_that_only_former_members_hold() {
     world.run_for(SECOND);
     let leader = world.leader().unwrap();
     let followers: Vec<_> = (1..=3).filter(|&id| REPLICAS[id - 1] != leader).collect();
+    // It sleeps through its own removal, and so still knows its leader.
+    let taker = REPLICAS[followers[0] - 1];
+    world.set_paused(taker, true);
     for (&old, new) in followers.iter().zip(4..) {
         remove_replica(&mut world, old as u64).unwrap();
         add_replica(&mut world, new).unwrap();
     }
-    let taker = REPLICAS[followers[0] - 1];
+    world.set_paused(taker, false);
     let answer = world.call(LONG, async move { area.call_at(taker, upload).await });
     let refusal = answer.unwrap().unwrap_err();
-    assert!(refusal.is_transient(), "{refusal}");
+    assert!(refusal.to_string().contains("replicas changed"), "{refusal}");
 }
 
 #[test]
