@@ -12,7 +12,7 @@ QUIET = (R.EVENT_KIND_FELL_BACK, R.EVENT_KIND_REFUSED)  # These leave a view's r
 PATTERNS = {
     R.EVENT_KIND_SUBMITTED: ("submit", r"version (\d+)", int),
     R.EVENT_KIND_WITHDREW: ("withdraw", r": (.*)", str),
-    R.EVENT_KIND_DECLARED: ("declare", r"base of (\S+)", str),
+    R.EVENT_KIND_DECLARED: ("declare", r"(?:base|reading) of (\S+)", str),
     R.EVENT_KIND_STARTED: ("start?", r"(\d+)", int),
     R.EVENT_KIND_REPORTED: ("report", r"(\S+)$", str),
     R.EVENT_KIND_STANDING: ("standing", r": (.*)", str),
