@@ -241,8 +241,6 @@ structs! {
     Events = Events { items }
     Member = Member { id, address }
     Form = FormRequest { members }
-    AddReplica = AddReplicaRequest { id, address }
-    RemoveReplica = RemoveReplicaRequest { id }
     ForceJoin = ForceJoinRequest { note }
 }
 
@@ -275,6 +273,8 @@ extended! {
     Offer = PublishRequest { refreezes, payload } + deadline: Option<Timestamp>;
     Enrol = EnrolRequest { area, operator, terms, fallback } + seen: Option<u64>;
     SetStanding = SetStandingRequest { area, standing, note } + seen: Option<u64>;
+    AddReplica = AddReplicaRequest { id, address } + seen: Option<u64>;
+    RemoveReplica = RemoveReplicaRequest { id } + seen: Option<u64>;
 }
 
 impl Wire<pb::Basis> for Basis {

@@ -39,6 +39,10 @@ struct Seen {
     entries: u64,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("the members have changed since this order was given")]
+pub struct Overtaken;
+
 pub struct Members {
     node: Arc<Node>,
     peers: Arc<Peers>,
@@ -92,9 +96,14 @@ impl Members {
     }
 
     /// Adds a running replica. It votes only once it holds the log and every payload.
-    pub async fn add_replica(&self, id: ReplicaId, address: String) -> anyhow::Result<()> {
+    pub async fn add_replica(
+        &self,
+        id: ReplicaId,
+        address: String,
+        sent_at: Option<u64>,
+    ) -> anyhow::Result<()> {
         ensure!(id > 0, "replicas are numbered from 1");
-        let mut seen = self.look().await?;
+        let mut seen = self.look_since(sent_at).await?;
         match seen.members.get_node(&id) {
             Some(node) => ensure!(node.addr == address, "replica {id} is at {}", node.addr),
             None => {
@@ -118,8 +127,8 @@ impl Members {
     }
 
     /// Removes a replica, provided that those that stay can do without it.
-    pub async fn remove_replica(&self, id: ReplicaId) -> anyhow::Result<()> {
-        let seen = self.look().await?;
+    pub async fn remove_replica(&self, id: ReplicaId, sent_at: Option<u64>) -> anyhow::Result<()> {
+        let seen = self.look_since(sent_at).await?;
         let voters = || seen.members.voter_ids();
         let staying = [BTreeSet::from_iter(voters().filter(|&other| other != id))];
         if voters().any(|voter| voter == id) {
@@ -138,7 +147,8 @@ impl Members {
                 whole.extend(answer);
             }
             self.change(Change::Demote(id), &seen).await?;
-        } else if seen.members.get_node(&id).is_some() {
+        } else {
+            // Even if it is no member, so that an earlier order to add it is overtaken.
             self.change(Change::Forget(id), &seen).await?;
         }
         Ok(())
@@ -171,6 +181,14 @@ impl Members {
     async fn look(&self) -> Result<Seen, Unavailable> {
         self.leader.catch_up().await?;
         self.see()
+    }
+
+    /// The same, for an order whose sender knew the log as far as the index `sent_at`.
+    async fn look_since(&self, sent_at: Option<u64>) -> anyhow::Result<Seen> {
+        let seen = self.look().await?;
+        let set_at = seen.set_by.map_or(0, |id| id.index);
+        ensure!(sent_at.is_none_or(|index| set_at <= index), Overtaken);
+        Ok(seen)
     }
 
     fn see(&self) -> Result<Seen, Unavailable> {

@@ -110,7 +110,7 @@ impl World {
         self.start(&address);
         self.spawn(async move {
             while admin
-                .call(AddReplica {
+                .change_members(AddReplica {
                     id,
                     address: address.clone(),
                 })
@@ -119,7 +119,11 @@ impl World {
             {
                 sleep(Duration::from_millis(200)).await;
             }
-            while admin.call(RemoveReplica { id: old }).await.is_err() {
+            while admin
+                .change_members(RemoveReplica { id: old })
+                .await
+                .is_err()
+            {
                 sleep(Duration::from_millis(200)).await;
             }
         })

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use ledger::{Command, MAX_TEXT_BYTES};
+use ledger::{Command, MAX_TEXT_BYTES, Rule};
 use protocol::Error;
-use protocol::calls::{AddReplica, Done, ForceJoin, Form, RemoveReplica};
+use protocol::calls::{AddReplica, Done, ForceJoin, Form, RemoveReplica, With};
 use tokio::time::{sleep, timeout};
 
 use super::Visit;
 use crate::Unavailable;
+use crate::membership::Overtaken;
 
 /// How long the caller of an override waits for its effect.
 const JOINING: Duration = Duration::from_secs(10);
@@ -22,23 +23,28 @@ impl Visit<'_> {
         Ok(Done {})
     }
 
-    pub async fn add_replica(self, AddReplica { id, address }: AddReplica) -> Result<Done, Error> {
+    pub async fn add_replica(self, call: With<AddReplica, Option<u64>>) -> Result<Done, Error> {
+        let With(AddReplica { id, address }, seen) = call;
         ledger::check_name(&address)?;
         self.check_in().await?;
         let note = format!("added replica {id} at {address}");
         self.replica
             .members
-            .add_replica(id, address)
+            .add_replica(id, address, seen)
             .await
             .map_err(explain)?;
         self.note(note).await
     }
 
-    pub async fn remove_replica(self, RemoveReplica { id }: RemoveReplica) -> Result<Done, Error> {
+    pub async fn remove_replica(
+        self,
+        call: With<RemoveReplica, Option<u64>>,
+    ) -> Result<Done, Error> {
+        let With(RemoveReplica { id }, seen) = call;
         self.check_in().await?;
         self.replica
             .members
-            .remove_replica(id)
+            .remove_replica(id, seen)
             .await
             .map_err(explain)?;
         self.note(format!("removed replica {id}")).await
@@ -89,6 +95,9 @@ impl Visit<'_> {
 
 /// A change of members takes several steps, so one that is interrupted may have taken some.
 fn explain(error: anyhow::Error) -> Error {
+    if error.is::<Overtaken>() {
+        return Rule::Overtaken.refuse(error).into();
+    }
     match error.is::<Unavailable>() {
         true => Error::Unknown(format!("{error:#}")),
         false => Error::Invalid(format!("{error:#}")),

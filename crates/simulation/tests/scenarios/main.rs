@@ -3,9 +3,9 @@
 mod backups;
 mod clocks;
 mod damage;
-mod deadlines;
 mod elections;
 mod lasting;
+mod late;
 mod members;
 mod payloads;
 mod polls;

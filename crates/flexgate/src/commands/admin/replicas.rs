@@ -86,7 +86,8 @@ impl Command {
                 address,
                 cluster,
             } => {
-                cluster.run(async |client| Ok(client.call(AddReplica { id, address }).await?))?;
+                let add = AddReplica { id, address };
+                cluster.run(async |client| Ok(client.change_members(add).await?))?;
                 println!("replica {id} holds the history, and votes");
             }
             Self::RemoveReplica { id, cluster } => {
@@ -162,7 +163,7 @@ async fn remove(client: &Client, id: u64) -> Result<()> {
             "replica {id} is not among the members, which are {members:?}"
         );
     }
-    client.call(RemoveReplica { id }).await?;
+    client.change_members(RemoveReplica { id }).await?;
     Ok(())
 }
 

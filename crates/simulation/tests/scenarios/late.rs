@@ -1,4 +1,4 @@
-//! A write is held up on its way to the leader.
+//! A write is held up on its way.
 
 use std::time::Duration;
 
@@ -6,11 +6,11 @@ use flexgate_simulation::Loss;
 use jiff::Timestamp;
 use ledger::Rule;
 use protocol::Role;
-use protocol::calls::{Offer, With};
+use protocol::calls::{AddReplica, Offer, Ping, RemoveReplica, With};
 use summary::{Costs, Header, Part, Schedule};
 
 use crate::lasting::roles;
-use crate::{LONG, world};
+use crate::{LONG, REPLICAS, world};
 
 /// A follower stamps the schedule in time, but can't call the leader until a later one is elected.
 #[test]
@@ -52,4 +52,37 @@ fn a_schedule_that_reaches_the_leader_after_its_deadline_is_refused() {
         let published = world.call(LONG, publish).unwrap();
         assert_eq!(published.map(drop).map_err(|it| it.rule()), expected);
     }
+}
+
+#[test]
+fn a_late_copy_of_a_change_of_members_undoes_no_later_one() {
+    let mut world = world(0, 3);
+    let admin = world.admin();
+    let outcomes = world.call(4 * LONG, async move {
+        let (id, address) = (3, REPLICAS[2].to_owned());
+        let (add, remove) = (AddReplica { id, address }, RemoveReplica { id });
+        let seen = async || {
+            admin
+                .call_at(REPLICAS[0], Ping {})
+                .await
+                .unwrap()
+                .committed_index
+        };
+        let mut outcomes = Vec::new();
+        // The first time, the later order changes nothing.
+        for _ in 0..2 {
+            let before = seen().await;
+            admin.change_members(add.clone()).await.unwrap();
+            outcomes.push(admin.order(remove.clone(), before).await);
+            admin.change_members(remove.clone()).await.unwrap();
+        }
+        let before = seen().await;
+        admin.change_members(remove).await.unwrap();
+        outcomes.push(admin.order(add, before).await);
+        outcomes
+    });
+    for outcome in outcomes.unwrap() {
+        assert_eq!(outcome.map_err(|it| it.rule()), Err(Some(Rule::Overtaken)));
+    }
+    assert_eq!(world.health(REPLICAS[0]).unwrap().members.len(), 2);
 }
