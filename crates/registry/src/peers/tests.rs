@@ -42,3 +42,20 @@ async fn a_timeout_allows_for_the_message_and_for_those_before_it() {
     assert!(send(0).await.is_err());
     assert_eq!(began.elapsed().as_secs(), 2);
 }
+
+/// A candidate that wins just as it is told to stand again ignores that, and leads a void ballot.
+#[tokio::test(start_paused = true)]
+async fn a_void_ballot_is_reported_until_it_is_given_up() {
+    let link = Arc::new(SlowLink::default());
+    let (control, bulk) = (link.clone(), link);
+    let peers = Peers::new(Life::begin(1, 1, &[]), [].into(), Lanes { control, bulk });
+    let ballot = |term| Ballot { term, candidate: 1 };
+    let void = async || timeout(Duration::from_secs(1), peers.void_ballot()).await;
+    peers.tag(ballot(1)).unwrap();
+    peers.learn_boots(Life::begin(2, 2, &[]).boots());
+    for _ in 0..3 {
+        assert_eq!(void().await, Ok(ballot(1)));
+    }
+    peers.tag(ballot(2)).unwrap();
+    assert!(void().await.is_err());
+}

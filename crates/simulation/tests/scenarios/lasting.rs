@@ -7,17 +7,21 @@ use ledger::{SetStanding, Standing};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use rayon::prelude::*;
+use tokio::time::timeout;
 
 use crate::{LONG, REPLICAS, assert_clean, serves_within, world};
 
-/// Whether one attempt at this replica gets a new entry committed.
-pub fn writes_at(world: &mut World, name: &'static str, limit: Duration) -> bool {
-    let (admin, note) = (world.admin(), format!("at {:?}", world.now()));
-    let order = SetStanding {
+fn order(note: String) -> SetStanding {
+    SetStanding {
         area: "a4".into(),
         standing: Standing::Active,
         note,
-    };
+    }
+}
+
+/// Whether one attempt at this replica gets a new entry committed.
+pub fn writes_at(world: &mut World, name: &'static str, limit: Duration) -> bool {
+    let (admin, order) = (world.admin(), order(format!("at {:?}", world.now())));
     let written = world.call(limit, async move { admin.call_at(name, order).await });
     matches!(written, Some(Ok(_)))
 }
@@ -112,13 +116,21 @@ fn slow_syncs_that_the_majority_needs_cost_only_their_time() {
         if seed % 2 == 0 {
             world.kill(others[1], Loss::Unsynced);
         }
+        // With other writes going on, each append needs a sync of its own.
+        let admin = world.admin();
+        world.spawn(async move {
+            loop {
+                let order = admin.call_at(leader, order(String::new()));
+                _ = timeout(Duration::from_millis(500), order).await;
+            }
+        });
         for name in [leader, others[0]].repeat(3) {
             assert!(writes_at(&mut world, name, 4 * slowest), "seed {seed}");
         }
     }
 }
 
-/// It misses some entries, a snapshot, or entries and then an election that it votes in.
+/// It misses some entries, a snapshot, or entries and then an election that no one wins.
 #[test]
 fn the_only_replica_in_touch_with_a_majority_catches_up_and_leads() {
     for seed in 0..12 {
@@ -133,14 +145,11 @@ fn the_only_replica_in_touch_with_a_majority_catches_up_and_leads() {
         world.kill(leader, Loss::Unsynced);
         if seed % 3 == 2 {
             let term = world.health(hub).unwrap().term;
-            let has_voted = |world: &World| (world.health(hub)?.term > term).then_some(());
-            world.run_until(LONG, has_voted).unwrap();
-            others.iter().for_each(|it| part(&mut world, it, hub));
-            world.run_for(Duration::from_millis(20));
-            let winner = |it: &&&str| world.health(it).is_some_and(|it| it.leader == Some(it.id));
-            let winner = others.iter().find(winner).copied();
-            world.mend_links();
-            winner.inspect(|it| world.kill(it, Loss::Unsynced));
+            let candidate = world.run_until(LONG, |world| {
+                let stands = |it: &&str| world.health(it).unwrap().term > term;
+                others.iter().copied().find(stands)
+            });
+            world.kill(candidate.unwrap(), Loss::Unsynced);
         }
         for (one, other) in [(0, 1), (0, 2), (1, 2)] {
             part(&mut world, others[one], others[other]);

@@ -11,9 +11,9 @@ use registry::Image;
 use crate::lasting::{any_writes, roles};
 use crate::{LONG, REPLICAS, assert_clean, restart, world};
 
-/// The second start makes the ballot void just as it wins. Neither joins, so that leader is needed.
+/// The second start voids the election that the first one caused. Neither replica joins.
 #[test]
-fn a_start_that_meets_a_victory_leaves_no_mute_leader() {
+fn two_starts_in_a_row_leave_a_leader_that_serves() {
     (0..4).into_par_iter().for_each(|seed| {
         let mut world = world(seed, 5);
         let (running, starting) = REPLICAS.split_at(3);
