@@ -33,7 +33,7 @@ const ENROLMENTS_AT_ONCE: usize = 32;
 const LOOK_ANYWAY: Duration = Duration::from_millis(500);
 /// How long areas get to write their outputs and declare the reading that follows.
 const FOLLOWING_LIMIT: Duration = Duration::from_secs(5);
-/// How long a switch waits for a neighbour to declare a reading that it has just been given.
+/// How long a switch waits for a neighbour to declare the reading that replaces one from after it.
 const DECLARING_LIMIT: Duration = Duration::from_millis(150);
 /// A report is written in place, a line at a time.
 const BETWEEN_LINES: Duration = Duration::from_millis(150);
@@ -174,12 +174,6 @@ impl Control {
     pub async fn switch(&self, switch: Switch) -> Result<()> {
         let fleet = &self.host.layout.fleet;
         let (tie, feeder) = (&fleet.ties[switch.tie], &fleet.areas[switch.feeder].id);
-        let declared = async || {
-            let ends = try_join_all(tie.ends.iter().map(|end| self.declared(end.area)));
-            let waited = timeout(DECLARING_LIMIT, ends).await;
-            waited.map_or(Ok(()), |it| it.map(drop))
-        };
-        declared().await?;
         let start = self.client.view(feeder).await?.cycle.start;
         let mut at = start + BETWEEN_SWITCHES * self.switches.fetch_add(1, Relaxed);
         match switch.report {
@@ -197,11 +191,15 @@ impl Control {
             let moved = (!switch.is_late_news()).then_some((end.branch, end.area == switch.feeder));
             self.plant.note_switch(end.area, at, moved);
         }
+        // The drill's time stands still, so a reading can be dated after a switch that it doesn't show.
+        let mut read_again = Vec::new();
         for end in &tie.ends {
-            let status = self.client.view(&fleet.areas[end.area].id).await?.status;
-            self.plant.read_again(end.area, at, status.metered_at)?;
+            if self.plant.read_again(end.area, at)? {
+                read_again.push(self.declared(end.area));
+            }
         }
-        declared().await
+        let waited = timeout(DECLARING_LIMIT, try_join_all(read_again)).await;
+        waited.map_or(Ok(()), |it| it.map(drop))
     }
 
     /// Waits until the registry has a running area's last reading.
@@ -213,9 +211,7 @@ impl Control {
         };
         let id = &self.host.layout.fleet.areas[area].id;
         let mut view = self.client.view(id).await?;
-        let is_owed = |declared: Timestamp| {
-            seen.borrow().metered_at > declared.max(self.plant.switched_at(area))
-        };
+        let is_owed = |declared: Timestamp| seen.borrow().metered_at > declared;
         while is_owed(view.status.metered_at) && process.lock().await.is_running() {
             view = self.client.watch(id, view.revision).await?;
         }
@@ -287,10 +283,7 @@ impl Control {
                     let Seen {
                         time, metered_at, ..
                     } = *seen.borrow();
-                    // A reading from before a switch isn't declared.
-                    let is_declared =
-                        metered_at <= saved.metered_at.max(self.plant.switched_at(area));
-                    let is_done = time >= overview.cycle.start && is_declared;
+                    let is_done = time >= overview.cycle.start && metered_at <= saved.metered_at;
                     left += usize::from(!is_done && process.lock().await.is_running());
                 }
                 if left == 0 {

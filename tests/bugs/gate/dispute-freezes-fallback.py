@@ -21,7 +21,7 @@ def check():
     if CONTROL:
         cluster.flexgate("admin", "hold", feeder, "--note", "control")
     else:
-        cluster.switch(other, "t001", other, away)  # Old news, from the neighbour.
+        cluster.switch(other, "t001", other, away + 2)  # Old news, by the neighbour's clock.
         expect("the dispute", lambda: cluster.view(feeder).ties["t001"].disputed)
     readings, held = [4.0, 5.0, 6.0], []
     for reading in readings:

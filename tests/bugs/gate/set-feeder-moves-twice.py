@@ -22,7 +22,7 @@ def check():
     cluster.wait_for_summaries()
     cluster.declare(feeder, 3.0)
     cluster.declare(other, 1.0)
-    cluster.switch(other, "t001", other, away)  # Old news, from the neighbour.
+    cluster.switch(other, "t001", other, away + 2)  # Old news, by the neighbour's clock.
     expect("the dispute", lambda: cluster.view(feeder).ties["t001"].disputed)
     time.sleep(1)
     if "--down" in sys.argv:

@@ -15,7 +15,7 @@ BETWEEN = "--between" in sys.argv
 
 def check():
     cluster = Cluster()
-    cluster.go_live()
+    cluster.go_live(read_at=time.time() - 20 * 60)
     home, other = cluster.areas
     before, away, middle, back = (time.time() - it for it in (300, 200, 150, 100))
     tie = lambda: cluster.view(other).ties["t001"]

@@ -8,7 +8,7 @@ from lib import CONTROL, Cluster, main
 
 def check():
     cluster = Cluster(with_ties=False, first_start=(int(time.time()) // 900 + 1) * 900)
-    cluster.go_live()
+    cluster.go_live(read_at=time.time() - 95 * 60)
     area, long_ago = cluster.areas[0], time.time() - 90 * 60
     cluster.declare(area, 0.4, at=long_ago)
     cluster.declare(area, 3.0, at=time.time())

@@ -11,7 +11,7 @@ from lib import CONTROL, Cluster, expect, main
 
 def check():
     cluster = Cluster()
-    cluster.go_live()
+    cluster.go_live(read_at=time.time() - 20 * 60)
     old, new = cluster.areas
     cluster.declare(new, 1.0, at=time.time() - 900)
     read_at = time.time() - 2

@@ -177,13 +177,13 @@ impl Plant {
         }
     }
 
-    /// Reads an area's meter after a switch, unless the registry's fallback is right without that.
-    /// `declared` is the time of the reading that the registry has.
-    pub fn read_again(&self, area: usize, at: Timestamp, declared: Timestamp) -> Result<()> {
-        let is_new = |post: &Post| lock(&post.site).read_again(self, at, declared);
+    /// Reads an area's meter again if its last reading is dated after a switch that it doesn't show.
+    /// Returns whether it did.
+    pub fn read_again(&self, area: usize, at: Timestamp) -> Result<bool> {
+        let is_new = |post: &Post| lock(&post.site).read_again(self, at);
         match self.posts.get(&area).is_some_and(is_new) {
-            true => self.look(area, news::READINGS),
-            false => Ok(()),
+            true => self.look(area, news::READINGS).map(|()| true),
+            false => Ok(false),
         }
     }
 

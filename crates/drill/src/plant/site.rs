@@ -140,14 +140,10 @@ impl Site {
         self.courier.set_flaw(flaw, begins)
     }
 
-    /// Returns whether it took a new reading. The registry moves the sections in one that it has
-    /// from before the switch. Any other would be passed over, or split by the wrong ties.
-    pub fn read_again(&mut self, plant: &Plant, at: Timestamp, declared: Timestamp) -> bool {
+    /// Returns whether it took a new reading.
+    pub fn read_again(&mut self, plant: &Plant, at: Timestamp) -> bool {
         let read_at = self.seen.metered_at;
-        let is_needed = match read_at > at {
-            true => self.meter.has_switched(),
-            false => declared < read_at,
-        };
+        let is_needed = read_at > at && self.meter.has_switched();
         // With files that can't be read or solved, the area could not split a reading either.
         let is_read = is_needed
             && Area::read(&self.home.join(INPUT))

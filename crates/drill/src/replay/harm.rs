@@ -55,10 +55,8 @@ impl Replay {
             return Ok(());
         };
         let (read, declared) = (seen.borrow().metered_at, overview.areas[area].metered_at);
-        // A reading from before a switch isn't declared.
-        let is_passed_over = declared < read && read <= control.plant.switched_at(area);
         ensure!(
-            declared == read || is_passed_over,
+            declared == read,
             "its meter was last read at {read}, but its fallback is of {declared}"
         );
         Ok(())
