@@ -39,7 +39,10 @@ fn a_removed_replica_acknowledges_nothing_that_only_former_members_hold() {
     world.set_paused(taker, false);
     let answer = world.call(LONG, async move { area.call_at(taker, upload).await });
     let refusal = answer.unwrap().unwrap_err();
-    assert!(refusal.to_string().contains("replicas changed"), "{refusal}");
+    assert!(
+        refusal.to_string().contains("replicas changed"),
+        "{refusal}"
+    );
 }
 
 #[test]
