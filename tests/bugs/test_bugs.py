@@ -44,7 +44,7 @@ def can_mount():
 def play(script, log):
     name, *flags = script.split()
     environment = os.environ | {"PYTHONDONTWRITEBYTECODE": "1", "OMP_NUM_THREADS": "1"}
-    environment.setdefault("FLEXGATE", str(ROOT / "target/release/flexgate"))
+    environment.setdefault("FLEXGATE", str(ROOT / "target/debug/flexgate"))
     cores = ",".join(map(str, own_cores()))
     command = ["taskset", "-c", cores, sys.executable, HERE / f"{name}.py", *flags]
     with log.open("w") as out:
