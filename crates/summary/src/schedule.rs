@@ -232,6 +232,11 @@ impl Schedule {
         })
     }
 
+    /// Whether its ID covers a grid's schedule, which may be withheld.
+    pub fn has_grid(&self) -> bool {
+        self.grid.is_some()
+    }
+
     /// It has the same ID, and no [`Self::grid`].
     pub fn withholding_grid(&self) -> Self {
         Self {

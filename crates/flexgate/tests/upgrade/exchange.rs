@@ -6,6 +6,7 @@ use std::process::Child;
 use std::time::{Duration, Instant};
 
 use ledger::{Overview, Verdict};
+use protocol::calls::ReadSchedule;
 use protocol::pki::Authority;
 use protocol::{Client, Connection, Span};
 use rstest::rstest;
@@ -151,6 +152,14 @@ impl Exchange {
         for (_, id) in self.stored.schedules() {
             let said = self.stored.succeed(&format!("audit {id} --timeout 120"));
             assert!(said.contains("meet every facet and link"), "{said}");
+        }
+        let span = Span::cycles(0, OPEN_CYCLE - 1);
+        for ended in self.admin.cycles(span).await.unwrap() {
+            let cycle = ended.cycle.number;
+            if let Some(published) = ended.schedule {
+                let read = self.admin.call(ReadSchedule { cycle }).await.unwrap();
+                assert_eq!(Digest::of(&read.payload), published.payload);
+            }
         }
     }
 

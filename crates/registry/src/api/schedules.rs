@@ -114,14 +114,13 @@ impl Visit<'_> {
         self.check_in().await?;
         let published = self.published(call.cycle).await?;
         // The generators' outputs and the grid's prices are the transmission operator's own.
-        let payload = match self.caller.identity.role {
-            Role::Scheduler => self.replica.payload(published.payload).await?,
-            _ => self
-                .schedule(call.cycle)
-                .await?
-                .withholding_grid()
-                .encode()
-                .into(),
+        let private = match self.caller.identity.role {
+            Role::Scheduler => None,
+            _ => Some(self.schedule(call.cycle).await?).filter(|it| it.has_grid()),
+        };
+        let payload = match private {
+            Some(schedule) => schedule.withholding_grid().encode().into(),
+            None => self.replica.payload(published.payload).await?,
         };
         Ok(Encoded {
             schedule_id: published.id,
