@@ -9,7 +9,7 @@ use jiff::Timestamp;
 use ledger::{Begin, Enrol, Settings};
 use protocol::calls::{Form, ListRevocations, Ping};
 use protocol::pki::Authority;
-use protocol::{Client, Connection, Credentials, Health, Member, Submission};
+use protocol::{Client, Connection, Credentials, Health, Member, Span, Submission};
 use summary::Digest;
 use tempfile::TempDir;
 use tokio::net::TcpSocket;
@@ -110,6 +110,19 @@ impl Cluster {
             sync_history: false,
         };
         Client::connect(&connection).unwrap().giving_up_after(LIMIT)
+    }
+
+    /// What `admin revoke` complains of.
+    fn revoke(&self, arguments: &str) -> String {
+        let replicas: Vec<_> = self.members.iter().map(|it| &it.address).collect();
+        let config = format!("[registry]\nreplicas = {replicas:?}\nidentity = \"admin:admin\"");
+        fs::write(self.folder.path().join("flexgate.toml"), config).unwrap();
+        let revoked = Command::new(env!("CARGO_BIN_EXE_flexgate"))
+            .args("admin revoke --ca authority --note why --timeout 120".split(' '))
+            .args(arguments.split(' '))
+            .current_dir(&self.folder)
+            .output();
+        String::from_utf8(revoked.unwrap().stderr).unwrap()
     }
 
     async fn save_summaries(&self, count: u64) -> Vec<Digest> {
@@ -227,16 +240,50 @@ async fn a_revoked_replica_counts_for_neither_clients_nor_other_replicas() {
 async fn a_rotation_is_not_ended_while_the_replica_shows_its_old_certificate() {
     let cluster = Cluster::formed().await;
     let folder = cluster.folder.path();
-    let replicas: Vec<_> = cluster.members.iter().map(|it| &it.address).collect();
-    let config = format!("[registry]\nreplicas = {replicas:?}\nidentity = \"admin:admin\"");
-    fs::write(folder.join("flexgate.toml"), config).unwrap();
     let (identity, elsewhere) = ("replica:1".parse().unwrap(), folder.join("elsewhere"));
     cluster.authority.issue(&identity, &elsewhere).unwrap();
-    let revoked = Command::new(env!("CARGO_BIN_EXE_flexgate"))
-        .args("admin revoke replica:1 --ca authority --note rotated --timeout 120".split(' '))
-        .args(["--keep", "elsewhere/identity.pem"])
-        .current_dir(folder)
-        .output();
-    let said = String::from_utf8(revoked.unwrap().stderr).unwrap();
+    let said = cluster.revoke("replica:1 --keep elsewhere/identity.pem");
     assert!(said.contains("still shows another certificate"), "{said}");
+}
+
+#[tokio::test]
+async fn a_certificate_that_the_authority_has_no_record_of_is_revoked_or_kept() {
+    let cluster = Cluster::formed().await;
+    let folder = cluster.folder.path();
+    let eve = cluster.client("admin:eve");
+    eve.overview().await.unwrap();
+    let identity = "admin:eve".parse().unwrap();
+    let foreign = Authority::create(&folder.join("foreign")).unwrap();
+    foreign.issue(&identity, &folder.join("forged")).unwrap();
+    let issued = folder.join("authority/issued");
+    fs::remove_dir_all(&issued).unwrap();
+    fs::create_dir(issued).unwrap();
+
+    let said = cluster.revoke("admin:eve --keep forged/identity.pem");
+    assert!(said.contains("not signed by this authority"), "{said}");
+    assert_eq!(
+        cluster.revoke("admin:eve --keep admin:eve/identity.pem"),
+        ""
+    );
+    eve.overview().await.unwrap();
+
+    let said = cluster.revoke("admin:eve");
+    assert!(said.contains("no record of admin:eve"), "{said}");
+    let refusal = eve.overview().await.unwrap_err().to_string();
+    assert!(refusal.contains("revoked"), "{refusal}");
+}
+
+/// Replicas of an earlier release refuse the order that covers the rest.
+#[tokio::test]
+async fn a_revoked_area_is_on_fallback_before_its_unrecorded_certificates_are_revoked() {
+    let cluster = Cluster::formed().await;
+    cluster.save_summaries(0).await;
+    let admin = cluster.client("admin:admin");
+    assert_eq!(cluster.revoke("area:a"), "");
+    let events = admin.timeline(Some("a"), Span::cycles(0, 1)).await.unwrap();
+    let [.., standing, rest] = &events[..] else {
+        panic!("{events:?}");
+    };
+    assert_eq!(standing.area.as_deref(), Some("a"), "{events:?}");
+    assert!(rest.detail.contains("every certificate"), "{events:?}");
 }

@@ -286,6 +286,7 @@ async fn an_old_exchange_carries_on_and_its_history_outlives_a_restart_and_a_wip
 #[tokio::test]
 async fn an_old_backup_restores_and_takes_a_later_one(#[values(FIRST, SECOND)] release: Release) {
     let stored = Stored::unpack(release);
+    let later_old_log = fs::read(stored.path("registry-1/state/raft.log")).unwrap();
     for n in 1..=3 {
         fs::remove_dir_all(stored.path(&format!("registry-{n}/state"))).unwrap();
         stored.succeed(&format!("admin restore backup registry-{n}/state"));
@@ -300,4 +301,10 @@ async fn an_old_backup_restores_and_takes_a_later_one(#[values(FIRST, SECOND)] r
     stored.succeed("admin back-up registry-1/state backup");
     let way_back = fs::read(stored.path("backup/raft.log")).unwrap();
     assert!(way_back == old_log);
+
+    // The upgrade is abandoned, and the old release backs up here again.
+    let is_old = |said: String| said.contains("as far as entry 208,");
+    assert!(!is_old(stored.succeed("admin restore backup upgraded")));
+    fs::write(stored.path("backup/raft.log"), later_old_log).unwrap();
+    assert!(is_old(stored.succeed("admin restore backup taken-back")));
 }

@@ -96,6 +96,17 @@ impl Authority {
             .with_context(|| self.folder.display().to_string())
     }
 
+    /// Who the first certificate in a file names, if this authority signed it.
+    pub fn holder_of(&self, path: &Path) -> Result<Caller> {
+        let holder = read_certificate(path)?;
+        ensure!(
+            is_signed(&decode(&read(path)?)?, &decode(&self.certificate)?)?,
+            "{} was not signed by this authority",
+            path.display()
+        );
+        Ok(holder)
+    }
+
     /// Every certificate that it has signed.
     pub fn issued(&self) -> Result<Vec<Caller>> {
         let folder = self.folder.join("issued");
@@ -155,9 +166,10 @@ pub fn accept(credentials: &Credentials, answer: &str) -> Result<Caller> {
     };
     let ders = [decode(certificate)?, decode(authority)?];
     let (_, own) = X509Certificate::from_der(&ders[0])?;
-    let (_, signer) = X509Certificate::from_der(&ders[1])?;
-    own.verify_signature(Some(signer.public_key()))
-        .context("its certificate was not signed by its authority")?;
+    ensure!(
+        is_signed(&ders[0], &ders[1])?,
+        "its certificate was not signed by its authority"
+    );
     let holder = Caller::from_certificate(&ders[0])?;
     check_replaces(credentials, &holder.identity, authority)?;
     let key = read_key(&pending_key(credentials))?;
@@ -169,6 +181,12 @@ pub fn accept(credentials: &Credentials, answer: &str) -> Result<Caller> {
     install(credentials, &key, certificate, authority)?;
     fs::remove_file(pending_key(credentials))?;
     Ok(holder)
+}
+
+fn is_signed(certificate: &[u8], authority: &[u8]) -> Result<bool> {
+    let (_, own) = X509Certificate::from_der(certificate)?;
+    let (_, signer) = X509Certificate::from_der(authority)?;
+    Ok(own.verify_signature(Some(signer.public_key())).is_ok())
 }
 
 /// Who the first certificate in a file names.

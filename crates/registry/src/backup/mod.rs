@@ -1,9 +1,9 @@
 //! Backs up a replica's state, even while it runs, and restores it.
 //!
-//! A backup holds packs, as a state folder does, and two copies of the log. Those have names of
-//! their own, so a log that an earlier release put there still takes that release back.
+//! A backup holds packs, as a state folder does, and its logs.
 
 mod copier;
+mod logs;
 
 use std::io::ErrorKind;
 use std::path::Path;
@@ -21,8 +21,7 @@ use crate::consensus::{Image, LOG_FILE, addresses_of};
 use crate::peers::BOOTS_FILE;
 use crate::store::{Holding, INVENTORY_FILE, Inventory, Packs};
 use copier::{Copier, Lacking};
-
-const BACKUP_LOGS: [&str; 2] = ["backup-1.log", "backup-2.log"];
+use logs::{best_log, every_log, save_log};
 
 /// What a backup or a restore did.
 #[derive(Debug, PartialEq)]
@@ -87,9 +86,7 @@ pub fn copy_state(source: &dyn Disk, target: &dyn Disk) -> Result<Backup> {
     }
     let lacking = Lacking::WaitUnless(Inventory::read(source).lost);
     let backup = copy_history(source, target, &image, lacking)?;
-    for log in BACKUP_LOGS {
-        image.clone().save_as(target, log)?;
-    }
+    save_log(target, &image)?;
     Ok(backup)
 }
 
@@ -107,20 +104,6 @@ pub fn restore_state(source: &dyn Disk, target: &dyn Disk, now: Timestamp) -> Re
     image.ballot = image.ballot.in_a_new_era(now);
     image.save(target)?;
     Ok(restored)
-}
-
-fn every_log() -> impl Iterator<Item = &'static str> {
-    [LOG_FILE].into_iter().chain(BACKUP_LOGS)
-}
-
-/// The folder's log that reaches furthest, with its name. `None` if none can be read.
-fn best_log(disk: &dyn Disk) -> Result<Option<(&'static str, Image)>> {
-    let mut logs = Vec::new();
-    for log in every_log() {
-        logs.push((log, Image::load_from(disk, log)?));
-    }
-    let best = logs.into_iter().max_by_key(|(_, image)| image.last());
-    Ok(best.filter(|(_, image)| image.last().is_some()))
 }
 
 fn copy_history(

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use jiff::{RoundMode, Timestamp, TimestampRound, Unit};
 use ledger::{RevokeAll, SetStanding, Standing};
 use protocol::pki::{self, Authority};
-use protocol::{Caller, Connection, Credentials, Grpc, Identity, Role};
+use protocol::{Caller, Client, Connection, Credentials, Grpc, Identity, Role};
 
 use super::Order;
 use crate::commands::cluster::PING_LIMIT;
@@ -140,12 +140,12 @@ impl Revocation {
         authority.check_trusted_by(&connection.identity)?;
         let mut doomed = authority.issued()?;
         doomed.retain(|holder| holder.identity == *identity);
-        ensure!(!doomed.is_empty(), "{identity} has no certificate");
+        let is_known = !doomed.is_empty() || self.keep.is_some();
         let mut kept = None;
         if let Some(file) = &self.keep {
-            let holder = pki::read_certificate(file)?;
+            let holder = authority.holder_of(file)?;
             let foreign = || format!("{} is not a certificate of {identity}", file.display());
-            ensure!(doomed.contains(&holder), foreign());
+            ensure!(holder.identity == *identity, foreign());
             kept = Some(holder);
         }
         let is_doomed = |it: &Caller| it.identity == *identity && kept.as_ref() != Some(it);
@@ -169,34 +169,38 @@ impl Revocation {
                 client.call(revoke).await?;
                 println!("revoked certificate {}", holder.serial);
             }
+            if identity.role == Role::Area && kept.is_none() {
+                put_on_fallback(&client, &identity.name, note).await?;
+            }
             // The authority's folder may be a copy that lacks some.
             let mut rest = all_until_now(identity, note).await?;
             rest.keep = kept.as_ref().map(|it| it.serial.clone());
             rest.notice = authority.notice_of(&rest)?;
             client.call(rest).await?;
-            if identity.role != Role::Area || self.keep.is_some() {
-                return Ok(());
-            }
-            let lock_out = SetStanding {
-                area: identity.name.clone(),
-                standing: Standing::Revoked,
-                note: note.clone(),
-            };
-            let order = async {
-                client
-                    .order(lock_out, client.overview().await?.revision)
-                    .await
-            };
-            match order.await {
-                Ok(_) => println!("{} is on fallback until `admin release`", identity.name),
-                Err(error) if error.rule() == Some(ledger::Rule::NotEnrolled) => {
-                    println!("{error}")
-                }
-                Err(error) => return Err(error.into()),
-            }
+            // A misspelt name must not pass for a success.
+            ensure!(
+                is_known,
+                "{} has no record of {identity}, so check the spelling. \
+                 Whatever has been issued under that name is now revoked",
+                self.ca.display()
+            );
             Ok(())
         })
     }
+}
+
+async fn put_on_fallback(client: &Client, area: &str, note: &str) -> Result<()> {
+    let order = SetStanding {
+        area: area.to_owned(),
+        standing: Standing::Revoked,
+        note: note.to_owned(),
+    };
+    match client.order(order, client.overview().await?.revision).await {
+        Ok(_) => println!("{area} is on fallback until `admin release`"),
+        Err(error) if error.rule() == Some(ledger::Rule::NotEnrolled) => println!("{error}"),
+        Err(error) => return Err(error.into()),
+    }
+    Ok(())
 }
 
 /// The order that revokes every certificate that has been issued, and none that will be. They are
