@@ -55,6 +55,12 @@ pub fn mark(folder: &Path, owner: &str) -> io::Result<()> {
     open(folder).map_or(Ok(()), |file| sign(&file, folder, owner))
 }
 
+/// Whose mark a folder has.
+pub fn owner_of(folder: &Path) -> Option<String> {
+    let bytes = std::fs::read(folder.join(FILE)).ok()?;
+    FORMAT.decode(FILE, &bytes).ok()
+}
+
 fn open(folder: &Path) -> io::Result<File> {
     RealDisk::open(folder)?;
     let mut options = File::options();

@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 
-pub use claim::{Claim, is_same_folder, mark};
+pub use claim::{Claim, is_same_folder, mark, owner_of};
 pub use format::Format;
 pub use log::Log;
 pub use real::RealDisk;

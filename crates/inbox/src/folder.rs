@@ -50,8 +50,10 @@ struct Entry {
     taken: Option<(Stamp, File)>,
     /// A later one: its stamp, when that was first seen, and when the first such was.
     unfinished: Option<(Stamp, Instant, Instant)>,
-    /// When it went missing, if nothing since has suggested an accident.
+    /// When it went missing, if this process saw that.
     removed_at: Option<Instant>,
+    /// Whether something since has suggested an accident.
+    is_accident: bool,
 }
 
 pub struct Folder {
@@ -114,19 +116,27 @@ impl Folder {
             let is_needed = |name: &&String| reader.absence(name) == Absence::Mistaken;
             let is_whole = is_same
                 && !(missing.iter().filter(is_needed)).any(|name| in_force.contains_key(name));
+            let removals = self.note_removals(&missing);
             for name in &missing {
                 let misnamed = others.iter().find(|it| reader.is_misnamed(name, it));
                 let entry = self.entries.entry(name.clone()).or_default();
-                let was_there = entry.taken.take().is_some();
-                let removed_at = entry.removed_at.take().or(was_there.then(Instant::now));
+                let is_alone = |at: &Instant| {
+                    removals.iter().all(|(other, then)| {
+                        let apart = *at.max(then) - *at.min(then);
+                        other == name
+                            || reader.absence(other) == Absence::Usual
+                            || apart > FINISHING
+                    })
+                };
+                let meant_at = entry.removed_at.filter(is_alone);
+                entry.is_accident |= !is_whole || meant_at.is_none() || misnamed.is_some();
                 let cause = match (reader.absence(name), misnamed, in_force.get(name)) {
-                    (Absence::Harmless, ..) | (_, None, None) => continue,
                     (_, Some(other), _) => {
                         format!("it is missing, but there is {other:?}: rename or remove that")
                     }
-                    (Absence::Meaningful, None, Some(file)) => match removed_at {
-                        Some(at) if is_whole => {
-                            entry.removed_at = removed_at;
+                    (Absence::Harmless | Absence::Usual, ..) | (_, _, None) => continue,
+                    (Absence::Meaningful, _, Some(file)) => match meant_at {
+                        Some(at) if !entry.is_accident => {
                             if at.elapsed() < FINISHING {
                                 found.files.insert(name.clone(), file.clone());
                             }
@@ -136,12 +146,24 @@ impl Folder {
                               and then remove it alone if that was meant"
                             .into(),
                     },
-                    (Absence::Mistaken, None, Some(_)) => "it is missing".into(),
+                    (Absence::Mistaken, _, Some(_)) => "it is missing".into(),
                 };
                 found.distrust(name, in_force, format!("{name}: {cause}"));
             }
         }
         found
+    }
+
+    /// Those that were seen to go, and when.
+    fn note_removals(&mut self, missing: &[String]) -> Vec<(String, Instant)> {
+        let note = |name: &String| {
+            let entry = self.entries.get_mut(name)?;
+            if entry.taken.take().is_some() {
+                entry.removed_at = Some(Instant::now());
+            }
+            Some((name.clone(), entry.removed_at?))
+        };
+        missing.iter().filter_map(note).collect()
     }
 
     fn list(&self) -> Result<(Identity, Vec<String>), String> {
@@ -184,7 +206,7 @@ impl Entry {
         }
         // Stamping before reading means that a write in between is seen by the next look.
         let (stamp, now) = (stamp(&metadata), Instant::now());
-        self.removed_at = None;
+        (self.removed_at, self.is_accident) = (None, false);
         if self.taken.as_ref().is_none_or(|it| it.0 != stamp) {
             let bytes = match grid::read_file(path) {
                 Err(_) if !path.try_exists().map_err(failed)? && !path.is_symlink() => {

@@ -7,10 +7,10 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::thread;
 use std::time::{Duration, SystemTime};
 
-use disk::RealDisk;
 use tokio::sync::watch;
 
 use crate::bell::Bell;
+use crate::draft::Draft;
 use crate::folder::{Folder, Found, STANDING};
 use crate::saved::Saved;
 use crate::{File, Files, Reader, Snapshot, judge};
@@ -27,8 +27,10 @@ const WHOLE_FOLDER: &str = "folder";
 pub struct Inbox<R: Reader> {
     path: PathBuf,
     reader: R,
-    /// The folder, and what was last judged of it. Held for a whole scan or delivery.
+    /// The folder, and what was last judged of it. Held for a whole scan or judgement, but over no sync.
     scanned: Mutex<(Folder, Option<Found>)>,
+    /// Held for a whole delivery.
+    delivering: Mutex<()>,
     scans: AtomicU64,
     /// Whether refused files are to be judged again, though they have not changed.
     is_in_doubt: AtomicBool,
@@ -86,6 +88,7 @@ impl<R: Reader> Inbox<R> {
             path: folder.into(),
             reader,
             scanned: Mutex::new((Folder::new(folder.into()), None)),
+            delivering: Mutex::default(),
             scans: 0.into(),
             is_in_doubt: false.into(),
             snapshots: watch::Sender::new(first.into()),
@@ -190,12 +193,14 @@ impl<R: Reader> Inbox<R> {
         outcome
     }
 
-    /// Returns once a file is valid, in the folder and in force. After an error, nothing has
-    /// changed. It blocks.
+    /// Returns once a file is valid, in the folder and in force. After an error nothing has
+    /// changed, unless it says so. It blocks.
     pub fn deliver(&self, name: &str, bytes: &[u8]) -> Result<(), String> {
         if let Some(cause) = self.snapshot().refused.get(WHOLE_FOLDER) {
             return Err(cause.clone());
         }
+        let delivering = lock(&self.delivering);
+        let draft = Draft::write(&self.path, bytes);
         let mut scanned = lock(&self.scanned);
         self.take_in(&mut scanned);
         let (old, found) = (self.snapshot(), scanned.1.clone().unwrap_or_default());
@@ -219,10 +224,7 @@ impl<R: Reader> Inbox<R> {
         if let Some(cause) = new.refused.get(name) {
             return Err(cause.clone());
         }
-        // Making the folder again would hide that it is out of reach.
-        let written = (self.path.metadata())
-            .and_then(|_| RealDisk::open(&self.path))
-            .and_then(|folder| disk::replace(&folder, name, bytes));
+        let written = draft.and_then(|it| it.place(name));
         written.map_err(|error| format!("it could not be saved: {error}"))?;
         // The next scan must find the very file that was judged, with the time that it has on disk.
         let written = scanned
@@ -236,7 +238,9 @@ impl<R: Reader> Inbox<R> {
         }
         scanned.1 = Some(found);
         self.snapshots.send_replace(new.into());
-        drop(scanned);
+        drop((scanned, delivering));
+        let synced = std::fs::File::open(&self.path).and_then(|it| it.sync_all());
+        synced.map_err(|error| format!("it is in force, but could not be synced: {error}"))?;
         // It is synced in the folder, so it outlasts a restart even if this fails.
         self.sync().ok();
         Ok(())

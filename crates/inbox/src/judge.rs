@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use crate::folder::Found;
-use crate::{Absence, Files, Reader, Snapshot};
+use crate::{Files, Reader, Snapshot};
 
 /// Parses a whole set. A reader that crashes on it has refused it.
 pub fn parse<R: Reader>(
@@ -43,7 +43,7 @@ pub fn accept<R: Reader>(
     let none = Files::new();
     let before = old.in_force().map_or(&none, |(files, _)| files);
     // With no last good file to stand in, leaving one out would say that it lists nothing.
-    let can_wait = |name: &str| old.value.is_ok() || reader.absence(name) == Absence::Harmless;
+    let can_wait = |name: &str| old.value.is_ok() || reader.absence(name).is_harmless();
     let invalid = |cause| Snapshot {
         files: found.files.clone(),
         value: Err(cause),

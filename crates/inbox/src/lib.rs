@@ -6,6 +6,7 @@
 
 pub mod api;
 mod bell;
+mod draft;
 mod folder;
 mod inbox;
 mod judge;
@@ -41,10 +42,18 @@ pub type Files = BTreeMap<String, File>;
 pub enum Absence {
     /// Nothing can go wrong without it, so it may come and go.
     Harmless,
+    /// The same, and the role itself takes it away, so that is no sign of an accident.
+    Usual,
     /// It says that there is nothing to list, so it is believed only of a deliberate removal.
     Meaningful,
     /// Once it has been in force, it can only be replaced.
     Mistaken,
+}
+
+impl Absence {
+    fn is_harmless(self) -> bool {
+        matches!(self, Self::Harmless | Self::Usual)
+    }
 }
 
 /// What a role makes of its input files.

@@ -211,6 +211,28 @@ fn a_folder_that_is_filled_again_keeps_its_lists_until_they_come() {
     assert_eq!(rig.put(&[("b.csv", "20")]), (22, vec![]));
 }
 
+#[test]
+fn a_list_that_goes_with_a_reading_stays_in_force() {
+    for (first, second) in [("b.csv", "c"), ("c", "b.csv")] {
+        let rig = Rig::new();
+        rig.put(&[("c", "100")]);
+        let began = std::time::Instant::now();
+        for name in [first, second] {
+            fs::remove_file(rig.folder.join(name)).unwrap();
+            rig.put(&[]);
+        }
+        let (sum, refused) = rig.put(&[("c", "200")]);
+        let is_kept = sum == 211 && refused.concat().contains("missing with other files");
+        assert!(is_kept || began.elapsed() >= Duration::from_secs(2));
+    }
+}
+
+#[test]
+fn a_file_that_may_be_missing_may_not_be_misnamed() {
+    let (sum, refused) = Rig::new().put(&[("C.csv", "100")]);
+    assert!(sum == 11 && refused.concat().contains("there is \"C.csv"));
+}
+
 #[tokio::test]
 async fn a_list_that_is_removed_alone_is_lifted() {
     let mut rig = Rig::new();

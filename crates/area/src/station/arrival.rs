@@ -1,5 +1,5 @@
-//! The checks that a forecast or a meter's file must pass to displace the last good one. They depend
-//! on the cycle, so a file that fails them is judged again when that moves.
+//! The checks that a live file must pass to displace the last good one. They depend on what the
+//! registry says, so a file that fails them is judged again when that changes.
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
@@ -9,8 +9,9 @@ use jiff::{Timestamp, TimestampRound, Unit};
 use protocol::clock::now;
 
 use super::charge::LONGEST_PROJECTION;
-use super::inputs::{FORECAST, Inputs, METER};
+use super::inputs::{FORECAST, Inputs, METER, TIE_SWITCHES};
 use super::meter::Reading;
+use super::switches::Switch;
 use super::{Station, lock};
 use crate::agent::Setting;
 
@@ -23,6 +24,8 @@ pub struct Arrivals {
     cycle: Mutex<Option<(Timestamp, usize)>>,
     /// The most that the area could exchange, when that was last worked out.
     most_mw: Mutex<f64>,
+    /// The two areas that can feed each tie, in order of name.
+    neighbours: Mutex<BTreeMap<String, [String; 2]>>,
 }
 
 impl Station {
@@ -52,7 +55,27 @@ impl Arrivals {
         if is_news {
             *cycle = Some((setting.start, setting.periods));
         }
-        is_news
+        drop(cycle);
+        let neighbours = BTreeMap::from_iter(setting.ties.iter().map(|(id, tie)| {
+            let mut pair = [tie.feeder.clone(), tie.neighbour.clone()];
+            pair.sort();
+            (id.clone(), pair)
+        }));
+        let before = std::mem::replace(&mut *lock(&self.neighbours), neighbours.clone());
+        is_news || before != neighbours
+    }
+
+    /// The registry would refuse a feeder that is neither of its tie's areas.
+    pub fn admit_switches(&self, inputs: &Inputs) -> Result<(), String> {
+        let neighbours = lock(&self.neighbours);
+        for Switch { tie, feeder, .. } in &inputs.switches.new {
+            if let Some([a, b]) = neighbours.get(tie).filter(|it| !it.contains(feeder)) {
+                return Err(format!(
+                    "{TIE_SWITCHES}: a feeder is {feeder:?}, but only {a} or {b} can feed {tie}"
+                ));
+            }
+        }
+        Ok(())
     }
 
     /// It must have the cycle's periods, or as many of them as the forecast in force has.

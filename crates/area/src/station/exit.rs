@@ -4,10 +4,14 @@ use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 
+use disk::owner_of;
+use protocol::Role;
+
 use super::desk::Desk;
 use super::guard::Job;
 use super::orders::Orders;
 use super::{Station, lock, outputs};
+use crate::archive::owner;
 use crate::{Config, Status};
 
 const STOPPED: &str = "the area has stopped";
@@ -49,9 +53,17 @@ impl Station {
 }
 
 /// As [`Station::stop`], for an area that has no station. Nothing is booked, so the next start finds
-/// that the files are not as its record says.
+/// that the files are not as its record says. Another area's folders are left alone.
 pub fn stop_early(config: &Config, cause: &str) {
     let folder = outputs_folder(config);
+    let owner = match config.registry.identity.holder() {
+        Ok(holder) if holder.identity.role == Role::Area => Some(owner(&holder.identity.name)),
+        _ => owner_of(&config.state),
+    };
+    let is_own = |folder: &Path| owner_of(folder).is_none_or(|it| Some(it) == owner);
+    if !is_own(&folder) {
+        return;
+    }
     let is_alone = Share::take(&folder).is_ok_and(|it| it.is_last());
     let Some(hold) = outputs::withdrawal(&folder).filter(|_| is_alone) else {
         return;
@@ -63,5 +75,7 @@ pub fn stop_early(config: &Config, cause: &str) {
     let alarm = Orders::hold(hold.cycle, hold.start, false).alarm(format!("{STOPPED}: {cause}"));
     let mut status = Status::fresh();
     status.alarm = Some(alarm);
-    status.write(&config.state).ok();
+    if is_own(&config.state) {
+        status.write(&config.state).ok();
+    }
 }

@@ -41,8 +41,6 @@ pub struct Inputs {
     pub branches: BTreeMap<usize, bool>,
     pub outages: BTreeSet<String>,
     pub switches: Delivered,
-    /// Whether `ties.csv` has any.
-    pub has_new_switches: bool,
 }
 
 pub struct Reader {
@@ -65,7 +63,8 @@ impl inbox::Reader for Reader {
 
     fn absence(&self, name: &str) -> Absence {
         match name {
-            METER | CHARGE | TIE_SWITCHES | SAVED_SWITCHES => Absence::Harmless,
+            METER | CHARGE => Absence::Harmless,
+            TIE_SWITCHES | SAVED_SWITCHES => Absence::Usual,
             SWITCHING | OUTAGES => Absence::Meaningful,
             _ => Absence::Mistaken,
         }
@@ -87,6 +86,7 @@ impl inbox::Reader for Reader {
         match (name, previous) {
             (FORECAST, Some(previous)) => self.arrivals.admit_forecast(inputs, previous),
             (METER, _) => self.arrivals.admit_meter(inputs, previous),
+            (TIE_SWITCHES, _) => self.arrivals.admit_switches(inputs),
             _ => Ok(()),
         }
     }
@@ -159,7 +159,6 @@ impl Reader {
                 self.branch(row)
             })?,
             outages: outages.into_keys().collect(),
-            has_new_switches: !new.is_empty(),
             switches: Delivered::after(previous.map(|it| &it.1.switches), saved, new),
             area,
         };

@@ -43,8 +43,10 @@ pub struct Switch {
 pub struct Delivered {
     /// Each tie's last few, in order of arrival.
     recent: Vec<Switch>,
-    /// What they say now.
-    present: Vec<Switch>,
+    /// What `ties.csv` says now.
+    pub new: Vec<Switch>,
+    /// What its renamed copy says now.
+    saved: Vec<Switch>,
 }
 
 impl Delivered {
@@ -53,13 +55,20 @@ impl Delivered {
         mut saved: BTreeMap<String, Switch>,
         new: BTreeMap<String, Switch>,
     ) -> Self {
-        saved.extend(new);
-        let present = Vec::from_iter(saved.into_values());
+        saved.retain(|tie, _| !new.contains_key(tie));
+        let [saved, new] = [saved, new].map(|it| Vec::from_iter(it.into_values()));
         let recent = earlier.into_iter().flat_map(|it| &it.recent);
         Self {
-            recent: last_few(recent.chain(&present)),
-            present,
+            recent: last_few(recent.chain(&saved).chain(&new)),
+            new,
+            saved,
         }
+    }
+
+    /// Whether the plant has since reported another switch of the same tie.
+    fn replaces(&self, switch: &Switch, waiting_behind: &[Switch]) -> bool {
+        let later = waiting_behind.iter().filter(|it| !self.saved.contains(it));
+        !self.new.contains(switch) && later.chain(&self.new).any(|it| it.tie == switch.tie)
     }
 }
 
@@ -76,7 +85,7 @@ fn last_few<'a>(switches: impl Iterator<Item = &'a Switch>) -> Vec<Switch> {
 pub struct Switches {
     /// What was waiting when it started.
     inherited: Vec<Switch>,
-    /// Those that the registry has, and those that it refused and no file now holds.
+    /// Those that the registry has, and those that it refused and another has replaced.
     done: BTreeSet<Switch>,
     /// A view of the ties from before this revision lacks one of them.
     revision: u64,
@@ -172,7 +181,7 @@ impl Station {
             if let Ok(inputs) = &snapshot.value {
                 let saved = self.save_switches(client, inputs).await;
                 let is_whole =
-                    inputs.has_new_switches && !snapshot.refused.contains_key(TIE_SWITCHES);
+                    !inputs.switches.new.is_empty() && !snapshot.refused.contains_key(TIE_SWITCHES);
                 is_done = saved.is_ok() && (!is_whole || seen.1.elapsed() >= STANDING);
                 // A newer file may have come meanwhile.
                 if is_done && is_whole && !snapshots.has_changed().unwrap_or(false) {
@@ -193,13 +202,13 @@ impl Station {
     /// A switch that is refused holds up no other.
     async fn save_switches(&self, client: &Client, inputs: &Inputs) -> Result<(), Error> {
         let (waiting, mut outcome) = (lock(&self.switches).waiting(inputs), Ok(()));
-        for switch in waiting {
-            let Switch { tie, at, feeder } = &switch;
+        for (switch, next) in waiting.iter().zip(1..) {
+            let Switch { tie, at, feeder } = switch;
+            let is_void = inputs.switches.replaces(switch, &waiting[next..])
+                || !self.config.ties.iter().any(|it| it.tie == *tie);
             match client.switch(&self.area, tie, feeder, Some(*at)).await {
                 Ok(()) => {}
-                Err(error)
-                    if error.rule().is_some() && !inputs.switches.present.contains(&switch) =>
-                {
+                Err(error) if error.rule().is_some() && is_void => {
                     tracing::warn!(%error, "a switch that has since been replaced was refused");
                 }
                 Err(error) => {
@@ -209,7 +218,7 @@ impl Station {
             }
             let revision = client.view(&self.area).await?.ties_revision;
             let mut switches = lock(&self.switches);
-            switches.finish(switch, inputs);
+            switches.finish(switch.clone(), inputs);
             switches.revision = revision;
             self.input_changed();
         }

@@ -126,6 +126,33 @@ async fn a_switch_in_the_future_is_refused_with_its_cause() {
 }
 
 #[tokio::test]
+async fn a_refused_switch_waits_until_another_of_its_tie_comes() {
+    let rig = Rig::start().await;
+    rig.report("b", "2072-06-01T11:55:00Z".parse().unwrap());
+    rig.status_once(|it| !it.refused.is_empty()).await;
+    rig.put("ties.csv", "time,tie,feeder\n".into());
+    rig.meter(before_noon(7), 2.9);
+    rig.view_once(|it| it.status.metered_at == before_noon(7))
+        .await;
+    sleep(Duration::from_secs(3)).await;
+    let status = rig.status_once(|_| true).await;
+    assert!(status.refused.contains_key("ties.csv"), "{status:?}");
+    rig.report("b", before_noon(6));
+    rig.status_once(|it| it.refused.is_empty()).await;
+    rig.view_once(|it| it.ties["t"].feeder == "b").await;
+}
+
+#[tokio::test]
+async fn a_feeder_that_is_neither_neighbour_is_refused_as_it_arrives() {
+    let rig = Rig::start().await;
+    rig.report("B", before_noon(6));
+    let status = rig.status_once(|it| !it.refused.is_empty()).await;
+    let cause = &status.refused["ties.csv"];
+    assert!(cause.contains("only a or b can feed t"), "{cause}");
+    assert!(!rig.traffic.borrow().answered.contains(&"Switch"));
+}
+
+#[tokio::test]
 async fn a_summary_is_saved_only_after_the_reading_that_came_before_it() {
     let rig = Rig::start().await;
     let first = rig.view_once(|_| true).await.status.last_version;

@@ -1,0 +1,31 @@
+"""Area u is given t's `outputs` by mistake, and starts while t is being restarted. It must touch nothing."""
+
+import shutil
+import time
+
+import lib
+
+
+def check(exchange):
+    x = exchange([lib.battery("a", 2, 2, 1.5)], load={0: 3.0, 1: 3.0})
+    x.pass_gate(0)
+    x.go_to(0, 9)
+    x.read()
+    x.pass_gate(1)
+    outputs = "" if lib.CONTROL else f'outputs = "{x.outputs}"\n'
+    x._configure("area-u", "area:u", f'folder = "input"\nstate = "state"\n{outputs}', x.ports)
+    shutil.copytree(x.input, x.top / "area-u/input")
+    x.kill("area")
+    files = lambda: {it.name: it.read_bytes() for it in x.outputs.iterdir()}
+    before = files()
+    x.start("area-u")
+    time.sleep(3)
+    after, said = files(), (x.top / "area-u/log").read_text().strip().splitlines()[-1]
+    removed = sorted(before.keys() - after.keys())
+    changed = sorted(name for name in after if before.get(name) != after[name])
+    return before == after, (
+        f"u removed {removed} and rewrote {changed} of t's; line at {x.loading():.0%}; u said ...{said[-55:]}"
+    )
+
+
+lib.main(check)
