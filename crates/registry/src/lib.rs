@@ -26,6 +26,7 @@ mod server;
 mod store;
 mod stranded;
 mod unavailable;
+mod workers;
 
 pub use backup::{Backup, back_up, copy_state, restore, restore_state};
 pub use clock::WallClock;

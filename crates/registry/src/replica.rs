@@ -27,6 +27,7 @@ use crate::recovery::Recovery;
 use crate::rule::{Life, ReplicaId};
 use crate::store::Store;
 use crate::stranded::catch_up_when_stranded;
+use crate::workers::Workers;
 use crate::{Tuning, Unavailable};
 
 /// How long a starting replica that can't write to its disk still answers, since others may wait for it.
@@ -89,8 +90,9 @@ impl Replica {
         } = world;
         let clock = Arc::new(Clock::new(world.clock));
         let log = LogStore::open(id, disk.clone(), tuning.log_room_bytes);
+        let mut writers = Workers::default();
         let rest = async {
-            let store = Store::open(disk.clone(), clock.own.clone(), &tuning).await?;
+            let store = Store::open(disk.clone(), clock.own.clone(), &tuning, &mut writers).await?;
             let life = match store.failure {
                 None => begin_life(&disk, id, boot).await?,
                 Some(_) => Life::begin(id, boot, &[]),
@@ -149,6 +151,7 @@ impl Replica {
                 biased;
                 ousted = own.peers.ousted() => return ousted,
                 stopped = log_writer => stopped.unwrap_or_else(io::Error::other),
+                crash = writers.crash() => crash,
                 Err(error) = own.run(boot as u64, &tuning) => error,
             };
             if !own.has_joined() {
@@ -163,17 +166,18 @@ impl Replica {
         if let Some(failure) = &self.fetcher.store.failure {
             return Err(io::Error::other(failure.clone()));
         }
+        let mut workers = Workers::default();
         let recovery = self.recovery.clone();
-        tokio::spawn(async move { recovery.review_suspicions().await });
+        workers.spawn(async move { recovery.review_suspicions().await });
         self.recovery.recover().await?;
         self.clock.compare(&self.peers).await;
         let raft = self.node.join(seed, tuning).await?;
         let (leader, own) = (self.leader.clone(), raft.clone());
-        tokio::spawn(async move { leader.run(&own).await });
+        workers.spawn(async move { leader.run(&own).await });
         let own = self.clone();
-        tokio::spawn(async move { own.clock.keep_comparing(&own.peers).await });
+        workers.spawn(async move { own.clock.keep_comparing(&own.peers).await });
         let own = self.clone();
-        tokio::spawn(async move {
+        workers.spawn(async move {
             while own.catch_up().await.is_err() {}
             own.revoked.settle();
             tokio::join!(
@@ -183,10 +187,14 @@ impl Replica {
             )
         });
         let (own, machine, id) = (raft.clone(), self.node.machine.clone(), self.id);
-        tokio::spawn(async move { consensus::compact_by_cycles(&own, &machine, id).await });
+        workers.spawn(async move { consensus::compact_by_cycles(&own, &machine, id).await });
         let (node, peers, fetcher) = (self.node.clone(), self.peers.clone(), self.fetcher.clone());
-        tokio::spawn(catch_up_when_stranded(node, peers, fetcher));
-        Err(consensus::supervise(&self.node, raft, seed).await)
+        workers.spawn(catch_up_when_stranded(node, peers, fetcher));
+        tokio::select! {
+            biased;
+            stopped = consensus::supervise(&self.node, raft, seed) => Err(stopped),
+            crash = workers.crash() => Err(crash),
+        }
     }
 
     /// Whether recovery is over, so that it may vote.

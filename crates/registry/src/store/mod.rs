@@ -30,6 +30,7 @@ pub use inventory::{INVENTORY_FILE, Inventory};
 pub use packs::{Packs, Source};
 pub use uploads::Destination;
 
+use crate::workers::Workers;
 use crate::{Tuning, WallClock};
 use catalogue::lock;
 use writer::Writer;
@@ -103,6 +104,7 @@ impl Store {
         disk: Arc<dyn Disk>,
         clock: Arc<WallClock>,
         tuning: &Tuning,
+        workers: &mut Workers,
     ) -> io::Result<Arc<Self>> {
         let pack_bytes = tuning.pack_bytes;
         let opened = offload(&disk, move |disk| {
@@ -119,7 +121,7 @@ impl Store {
         let (inventory_at_start, packs, failure) = opened.await?;
         let writable = failure.is_none().then(|| packs.clone());
         let store = Arc::new(Self {
-            writer: Writer::start(disk.clone(), writable, clock, tuning.reserve_bytes),
+            writer: Writer::start(disk.clone(), writable, clock, tuning.reserve_bytes, workers),
             disk,
             inventory_at_start,
             failure,
@@ -128,7 +130,7 @@ impl Store {
             pages: Mutex::default(),
         });
         let own = store.clone();
-        tokio::spawn(async move {
+        workers.spawn(async move {
             while let Err(error) = own.pack_loose_files().await {
                 tracing::warn!(%error, "payloads could not be moved into packs");
                 sleep(RETRY).await;

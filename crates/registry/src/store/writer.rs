@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{Destination, Packs, Payload, Purpose, Source};
 use crate::WallClock;
+use crate::workers::Workers;
 
 /// How many bytes of summaries may wait or be written at once. A sync of the log waits behind them.
 const WRITING_BYTES: usize = 8 << 20;
@@ -48,6 +49,7 @@ impl Writer {
         packs: Option<Arc<Packs>>,
         clock: Arc<WallClock>,
         reserve_bytes: u64,
+        workers: &mut Workers,
     ) -> Arc<Self> {
         let (queue, writes) = mpsc::unbounded_channel();
         let writer = Arc::new(Self {
@@ -58,8 +60,8 @@ impl Writer {
             room: Arc::new(Semaphore::new(WRITING_BYTES)),
         });
         if let Some(packs) = packs {
-            tokio::spawn((writer.clone()).write_batches(disk.clone(), packs.clone(), writes));
-            tokio::spawn(writer.clone().keep_indexed(disk, packs));
+            workers.spawn((writer.clone()).write_batches(disk.clone(), packs.clone(), writes));
+            workers.spawn(writer.clone().keep_indexed(disk, packs));
         }
         writer
     }
