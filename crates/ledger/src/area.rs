@@ -29,7 +29,7 @@ pub(crate) struct Area {
     pub fallback: Fallback,
     /// The ties that join it, so that no rule has to search them all.
     pub ties: BTreeSet<String>,
-    /// Counts the times that one of them was added or switched.
+    /// Counts the times that one of them was added, switched or removed.
     pub ties_revision: u64,
     pub incarnation: u64,
     pub start_token: u64,

@@ -58,7 +58,7 @@ pub enum Command {
     OldSwitch(Switch),
     ReportV4(Report),
     Delay(Delay),
-    Close(Close),
+    CloseV4(Close),
     PublishV4(Publish),
     Skip(Skip),
     EnrolV4(Enrol),
@@ -72,7 +72,8 @@ pub enum Command {
     Enrol(Enrol, u64),
     /// The same.
     SetStanding(SetStanding, u64),
-    AddTie(AddTie),
+    /// The same.
+    AddTie(AddTie, u64),
     /// With whether its base is the meter's own figure, sections and all.
     Declare(Declare, bool),
     /// With the neighbour that reports it, or `None` for an administrator.
@@ -81,6 +82,10 @@ pub enum Command {
     /// With its deadline.
     Publish(Publish, Option<Timestamp>),
     RevokeAll(crate::RevokeAll),
+    /// With the ledger's revision before it was first sent.
+    RemoveTie(RemoveTie, u64),
+    /// With the gate's delay, as its sender saw it.
+    Close(Close, u32),
 }
 
 /// Opens cycle 1.
@@ -137,6 +142,12 @@ pub struct AddTie {
     pub tie: String,
     pub feeder: String,
     pub neighbour: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RemoveTie {
+    pub tie: String,
+    pub note: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

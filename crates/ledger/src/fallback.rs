@@ -147,6 +147,12 @@ impl Ledger {
         }
     }
 
+    pub(crate) fn forget_section(&mut self, area: &str, tie: &str) {
+        if let Some(reading) = self.readings.get_mut(area) {
+            reading.taken_out.remove(tie);
+        }
+    }
+
     /// Changes a tie's switches in a way that says nothing new about the readings in hand.
     pub(crate) fn keeping_readings(
         &mut self,
@@ -169,18 +175,22 @@ impl Ledger {
         (tie.feeder_when(area, dated, reading.at) == area).into()
     }
 
-    /// What the area exchanges now, whatever its limits. If it has declared no load for a section,
-    /// its neighbour's figure stands in.
-    pub(crate) fn true_exchange(&self, area: &str) -> [f64; 2] {
-        let declared = |area: &str, tie| self.areas[area].fallback.sections.get(tie);
-        let sections = self.ties_of(area).filter_map(|(id, tie)| {
-            let held = self.readings.get(area).map_or(0, |reading| {
-                self.fed_when_read(area, reading, tie) - reading.taken_out.get(id).unwrap_or(&0)
-            });
-            let gained = i32::from(tie.feeder == area) - held;
-            let load = declared(area, id).or(declared(tie.other(area), id))?;
-            (gained != 0).then_some((gained, *load))
+    /// How often a tie's section counts on top of the area's base, and its load, unless it doesn't.
+    /// If the area has declared no load for it, its neighbour's figure stands in.
+    pub(crate) fn section_gained(&self, area: &str, id: &str) -> Option<(i32, [f64; 2])> {
+        let tie = &self.ties[id];
+        let held = self.readings.get(area).map_or(0, |reading| {
+            self.fed_when_read(area, reading, tie) - reading.taken_out.get(id).unwrap_or(&0)
         });
+        let gained = i32::from(tie.feeder == area) - held;
+        let declared = |area: &str| self.areas[area].fallback.sections.get(id);
+        let load = declared(area).or(declared(tie.other(area)))?;
+        (gained != 0).then_some((gained, *load))
+    }
+
+    /// What the area exchanges now, whatever its limits.
+    pub(crate) fn true_exchange(&self, area: &str) -> [f64; 2] {
+        let sections = (self.ties_of(area)).filter_map(|(id, _)| self.section_gained(area, id));
         let base = self.areas[area].fallback.base;
         sections.fold(base, |sum, (gained, load)| add(sum, gained, load))
     }

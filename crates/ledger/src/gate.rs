@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use summary::{Basis, Digest, FallbackReason, MAX_PERIODS, PERIOD, ScheduleId};
 
 use crate::checks::check_text;
+use crate::orders::Subject;
 use crate::outcome::require;
 use crate::record::Step;
 use crate::{
@@ -162,11 +163,17 @@ impl Ledger {
         Ok(Reply::Done)
     }
 
-    pub(crate) fn close(&mut self, close: Close, step: &mut Step) -> Outcome {
+    pub(crate) fn close(&mut self, close: Close, delay_s: u32, step: &mut Step) -> Outcome {
         let cycle = self.cycle_mut(close.cycle)?;
         if cycle.closed_at.is_some() {
             return Ok(Reply::Repeat);
         }
+        require!(
+            cycle.delay_s <= delay_s,
+            Overtaken,
+            "the gate was delayed to {} s after this was sent: look, and close it again",
+            cycle.delay_s
+        );
         cycle.closed_at = Some(step.at);
         let cycle = cycle.clone();
         self.cycle_revision = step.announce(EventKind::Closed, "the gate closed".into());
@@ -234,8 +241,8 @@ impl Ledger {
         let mut frozen = self.frozen.iter().flat_map(|it| &it.areas);
         frozen.any(|(id, then)| {
             let now = &self.areas[id];
-            let is_stopped =
-                self.ordered.get(id) > Some(&self.cycle_revision) && now.basis() != then.basis;
+            let is_ordered = self.last_order(&Subject::Area(id.clone())) > self.cycle_revision;
+            let is_stopped = is_ordered && now.basis() != then.basis;
             now.standing == Standing::Retired || is_stopped && then.basis.version().is_some()
         })
     }

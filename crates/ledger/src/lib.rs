@@ -44,6 +44,7 @@ pub use view::{AreaStatus, AreaView, Overview};
 
 use area::Area;
 use fallback::Reading;
+use orders::Subject;
 use record::Step;
 
 /// Everything that the replicas agree on.
@@ -63,8 +64,8 @@ pub struct Ledger {
     revision: u64,
     /// The revision at which the cycle last opened or closed, which concerns every area.
     cycle_revision: u64,
-    /// By area, the revision of the last order about it.
-    ordered: BTreeMap<String, u64>,
+    /// The revision of the last order about each area and tie.
+    ordered: BTreeMap<Subject, u64>,
     /// By area.
     readings: BTreeMap<String, Reading>,
     /// By identity.
@@ -92,9 +93,10 @@ impl Ledger {
         command.check_size()?;
         match command {
             Command::Begin(begin) => self.begin(begin, step),
-            Command::Enrol(enrol, seen) => self.order_enrolment(enrol, seen, step),
-            Command::AddTie(tie) => self.add_tie(tie, step),
-            Command::SetStanding(change, seen) => self.order_standing(change, seen, step),
+            Command::Enrol(enrol, seen) => self.order(enrol, seen, step),
+            Command::AddTie(add, seen) => self.order(add, seen, step),
+            Command::RemoveTie(remove, seen) => self.order(remove, seen, step),
+            Command::SetStanding(change, seen) => self.order(change, seen, step),
             Command::Revoke(revoke) => self.revoke(revoke, step),
             Command::RevokeAll(order) => self.revoke_all(order, step),
             Command::Note(note) => {
@@ -110,7 +112,7 @@ impl Ledger {
             Command::SetAlarms(set) => self.set_alarms(set, step),
             Command::Report(report) => self.report(report, step),
             Command::Delay(delay) => self.delay(delay, step),
-            Command::Close(close) => self.close(close, step),
+            Command::Close(close, delay_s) => self.close(close, delay_s, step),
             Command::Publish(publish, deadline) => self.publish(publish, deadline, step),
             Command::Skip(skip) => self.skip(skip, step),
             Command::OldEnrol(enrol) => self.old_enrol(enrol, step),
@@ -123,6 +125,7 @@ impl Ledger {
             Command::DeclareV4(declare) => self.declare_v4(declare, step),
             Command::SwitchV4(by, switch) => self.switch_v4(by, switch, step),
             Command::ReportV4(report) => self.take_report(report, true, step),
+            Command::CloseV4(close) => self.close(close, u32::MAX, step),
             Command::PublishV4(publish) => self.take_schedule(publish, false, step),
         }
     }

@@ -1,53 +1,90 @@
-//! An administrator's orders about an area. Each applies only to the state that its sender saw.
+//! An administrator's orders about an area or a tie. Each applies only to the state that its sender saw.
 //!
 //! Clients and replicas repeat a call, and a cut can hold a copy up for any time. So a copy of an
 //! order may reach the log after a later order has been acknowledged.
 
+use serde::{Deserialize, Serialize};
 use summary::FallbackReason;
 
 use crate::outcome::require;
 use crate::record::Step;
-use crate::{Enrol, Ledger, Outcome, Reply, SetStanding, Standing, Terms};
+use crate::{AddTie, Enrol, Ledger, Outcome, RemoveTie, Reply, SetStanding, Standing, Terms};
+
+/// What an order is about.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Subject {
+    Area(String),
+    Tie(String),
+}
 
 impl Ledger {
     /// `seen` is the ledger's revision before the order was first sent.
-    fn in_order(&mut self, id: &str, seen: u64, step: &mut Step, change: impl Change) -> Outcome {
-        let last = self.ordered.get(id).copied().unwrap_or(0);
-        if seen < last {
+    pub(crate) fn order(&mut self, change: impl Change, seen: u64, step: &mut Step) -> Outcome {
+        let subject = change.subject();
+        if seen < self.last_order(&subject) {
+            let (Subject::Area(id) | Subject::Tie(id)) = subject;
             require!(
                 change.is_made(self),
                 Overtaken,
-                "another order about area {id} came after this one was sent: look, and give it again"
+                "another order about {id} came after this one was sent: look, and give it again"
             );
             return Ok(Reply::Repeat);
         }
         let reply = change.make(self, step)?;
         // An order that changes nothing must still shut out the copies of earlier ones.
         step.revision += u64::from(reply == Reply::Repeat);
-        self.ordered.insert(id.to_owned(), step.revision);
+        self.ordered.insert(subject, step.revision);
         Ok(reply)
     }
 
-    pub(crate) fn order_standing(
-        &mut self,
-        it: SetStanding,
-        seen: u64,
-        step: &mut Step,
-    ) -> Outcome {
-        self.in_order(&it.area.clone(), seen, step, it)
-    }
-
-    pub(crate) fn order_enrolment(&mut self, it: Enrol, seen: u64, step: &mut Step) -> Outcome {
-        self.in_order(&it.area.clone(), seen, step, it)
+    /// Its revision, or 0 if there has been none.
+    pub(crate) fn last_order(&self, about: &Subject) -> u64 {
+        self.ordered.get(about).copied().unwrap_or(0)
     }
 }
 
-trait Change {
+pub(crate) trait Change {
+    fn subject(&self) -> Subject;
     fn is_made(&self, ledger: &Ledger) -> bool;
     fn make(self, ledger: &mut Ledger, step: &mut Step) -> Outcome;
 }
 
+impl Change for AddTie {
+    fn subject(&self) -> Subject {
+        Subject::Tie(self.tie.clone())
+    }
+
+    fn is_made(&self, ledger: &Ledger) -> bool {
+        ledger.tie(&self.tie).is_some_and(|tie| {
+            let has_ends = tie.joins(&self.feeder) && tie.joins(&self.neighbour);
+            has_ends && (tie.feeder == self.feeder || tie.has_switched())
+        })
+    }
+
+    fn make(self, ledger: &mut Ledger, step: &mut Step) -> Outcome {
+        ledger.add_tie(self, step)
+    }
+}
+
+impl Change for RemoveTie {
+    fn subject(&self) -> Subject {
+        Subject::Tie(self.tie.clone())
+    }
+
+    fn is_made(&self, ledger: &Ledger) -> bool {
+        ledger.tie(&self.tie).is_none()
+    }
+
+    fn make(self, ledger: &mut Ledger, step: &mut Step) -> Outcome {
+        ledger.remove_tie(self, step)
+    }
+}
+
 impl Change for SetStanding {
+    fn subject(&self) -> Subject {
+        Subject::Area(self.area.clone())
+    }
+
     fn is_made(&self, ledger: &Ledger) -> bool {
         (ledger.area(&self.area)).is_ok_and(|area| area.standing == self.standing)
     }
@@ -69,6 +106,10 @@ impl Change for SetStanding {
 }
 
 impl Change for Enrol {
+    fn subject(&self) -> Subject {
+        Subject::Area(self.area.clone())
+    }
+
     fn is_made(&self, ledger: &Ledger) -> bool {
         ledger.area(&self.area).is_ok_and(|area| {
             area.operator == self.operator && area.enrolled.as_ref() == Some(&self.terms)

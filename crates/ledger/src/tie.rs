@@ -17,7 +17,7 @@ pub struct Tie {
     pub feeder: String,
     /// The area that could feed it instead.
     pub neighbour: String,
-    /// Counts its switches.
+    /// Rises with each switch, and when it is added again.
     pub revision: u64,
     /// The token of the last switch.
     pub token: u64,
@@ -95,6 +95,11 @@ impl Tie {
 
     pub fn joins(&self, area: &str) -> bool {
         self.feeder == area || self.neighbour == area
+    }
+
+    /// A switch in an older log left a token or a time, but no spells.
+    pub(crate) fn has_switched(&self) -> bool {
+        !self.spells.is_empty() || self.token != 0 || self.switched_at != Timestamp::UNIX_EPOCH
     }
 
     pub(crate) fn other(&self, area: &str) -> &str {

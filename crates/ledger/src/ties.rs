@@ -5,16 +5,28 @@ use std::collections::BTreeMap;
 use jiff::{SignedDuration, Timestamp};
 use summary::{FallbackReason, PERIOD};
 
-use crate::checks::MAX_TIES_PER_AREA;
+use crate::area::Area;
+use crate::checks::{MAX_TIES_PER_AREA, check_text};
+use crate::orders::Subject;
 use crate::outcome::require;
 use crate::record::Step;
 use crate::{
-    AddTie, EventKind, Ledger, Outcome, Refusal, Reply, Rule, Sighting, Spell, Standing, Switch,
-    Tie, check_name,
+    AddTie, EventKind, Ledger, Outcome, Refusal, RemoveTie, Reply, Rule, Sighting, Spell, Standing,
+    Switch, Tie, check_name,
 };
 
 /// How far ahead of the registry's clock a plant's may be, and still count as right.
 const CLOCK_TOLERANCE: SignedDuration = SignedDuration::from_secs(5);
+
+impl Area {
+    fn note_ties(&mut self, id: &str, step: &mut Step, change: String) {
+        self.ties_revision += 1;
+        if self.last_version.is_some() {
+            self.stale = Some(FallbackReason::TieSwitched);
+        }
+        self.tell(id, step, EventKind::Switched, change);
+    }
+}
 
 impl Ledger {
     pub(crate) fn add_tie(&mut self, add: AddTie, step: &mut Step) -> Outcome {
@@ -23,15 +35,47 @@ impl Ledger {
         let tie = &self.ties[&id];
         // Once it has switched, its first feeder no longer matters.
         require!(
-            tie.feeder == feeder || tie.revision > 0,
+            tie.feeder == feeder || tie.has_switched(),
             Ties,
-            "tie {id} was added with {} as its feeder: `admin set-feeder` changes that",
+            "tie {id} was added with {} as its feeder: to change that, `admin remove-tie` first",
             tie.feeder
         );
         if reply == Reply::Done {
             self.meet_section(&feeder, &id);
+            // Above any that a removed tie of this name had, so its late switches are refused.
+            let revision = self.last_order(&Subject::Tie(id.clone()));
+            self.ties.entry(id).and_modify(|it| it.revision = revision);
         }
         Ok(reply)
+    }
+
+    /// It undoes the adding. A section that has moved since a reading is in no other figure, so
+    /// its tie stays until the next.
+    pub(crate) fn remove_tie(&mut self, remove: RemoveTie, step: &mut Step) -> Outcome {
+        let RemoveTie { tie: id, note } = remove;
+        check_name(&id).and(check_text(&note))?;
+        let Some(tie) = self.ties.get(&id).cloned() else {
+            let was_known = self.last_order(&Subject::Tie(id.clone())) > 0;
+            require!(was_known, NotEnrolled, "there is no tie {id}");
+            return Ok(Reply::Repeat);
+        };
+        let ends = [&tie.feeder, &tie.neighbour];
+        for area in ends {
+            let is_retired = self.areas[area].standing == Standing::Retired;
+            require!(
+                is_retired || !tie.has_switched() || self.section_gained(area, &id).is_none(),
+                Ties,
+                "the fallback of {area} counts on tie {id}: remove it after that area's next reading"
+            );
+        }
+        self.ties.remove(&id);
+        for name in ends {
+            self.forget_section(name, &id);
+            let area = self.area_mut(name)?;
+            area.ties.remove(&id);
+            area.note_ties(name, step, format!("tie {id} was removed: {note}"));
+        }
+        Ok(Reply::Done)
     }
 
     pub(crate) fn join(&mut self, add: AddTie, step: &mut Step) -> Outcome {
@@ -179,15 +223,11 @@ impl Ledger {
         for name in [&tie.feeder, &tie.neighbour] {
             let area = self.area_mut(name)?;
             area.ties.insert(id.clone());
-            area.ties_revision += 1;
-            if area.last_version.is_some() {
-                area.stale = Some(FallbackReason::TieSwitched);
-            }
             let detail = match tie.disputed {
                 true => tie.dispute(&id),
                 false => format!("tie {id} is now fed by {}", tie.feeder),
             };
-            area.tell(name, step, EventKind::Switched, detail);
+            area.note_ties(name, step, detail);
         }
         self.ties.insert(id, tie);
         Ok(Reply::Done)

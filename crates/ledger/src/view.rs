@@ -22,7 +22,7 @@ pub struct AreaView {
     pub last_ended: Option<Ended>,
     pub status: AreaStatus,
     pub ties: BTreeMap<String, Tie>,
-    /// Rises whenever one of its ties is added or switched.
+    /// Rises whenever one of its ties is added, switched or removed.
     pub ties_revision: u64,
     /// The cycles whose schedules it owes a result for, newest first.
     pub owed: Vec<u64>,

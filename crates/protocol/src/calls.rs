@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use jiff::Timestamp;
 use ledger::{
-    AddTie, AreaView, Begin, Close, Declare, Delay, Ended, Enrol, Event, Frozen, Overview, Report,
-    Revoke, RevokeAll, SetAlarms, SetStanding, Skip, Stamp, Start, Switch, Terms, Verification,
-    Version, Withdraw,
+    AddTie, AreaView, Begin, Close, Declare, Delay, Ended, Enrol, Event, Frozen, Overview,
+    RemoveTie, Report, Revoke, RevokeAll, SetAlarms, SetStanding, Skip, Stamp, Start, Switch,
+    Terms, Verification, Version, Withdraw,
 };
 use serde::Serialize;
 use summary::{Basis, Digest, ScheduleId};
@@ -96,6 +96,7 @@ calls! {
     Begin(Begin) -> Done;
     Enrol(Enrol) -> Done;
     AddTie(AddTie) -> Done;
+    RemoveTie(RemoveTie) -> Done;
     SetStanding(SetStanding) -> Done;
     Revoke(Revoke) -> Done;
     RevokeAll(RevokeAll) -> Done;

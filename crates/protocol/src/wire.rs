@@ -205,10 +205,8 @@ structs! {
     Submission = Submission { version, cycle, ties, terms, payload }
     Switch = SwitchRequest { tie, feeder, at, revision, token }
     Delay = DelayRequest { cycle, seconds, cause }
-    Close = CloseRequest { cycle }
     Skip = SkipRequest { cycle, advance, cause }
     Begin = BeginRequest { start, settings }
-    AddTie = AddTieRequest { tie, feeder, neighbour }
     Revoke = RevokeRequest { serial, expires, note, notice }
     RevokeAll = RevokeAllRequest { identity, issued_before, keep, note, notice }
 
@@ -273,6 +271,9 @@ extended! {
     Offer = PublishRequest { refreezes, payload } + deadline: Option<Timestamp>;
     Enrol = EnrolRequest { area, operator, terms, fallback } + seen: Option<u64>;
     SetStanding = SetStandingRequest { area, standing, note } + seen: Option<u64>;
+    AddTie = AddTieRequest { tie, feeder, neighbour } + seen: Option<u64>;
+    RemoveTie = RemoveTieRequest { tie, note } + seen: Option<u64>;
+    Close = CloseRequest { cycle } + delay_s: Option<u32>;
     AddReplica = AddReplicaRequest { id, address } + seen: Option<u64>;
     RemoveReplica = RemoveReplicaRequest { id } + seen: Option<u64>;
 }

@@ -75,11 +75,14 @@ async fn a_repeated_switch_never_undoes_the_neighbours_later_one() {
         start: Timestamp::UNIX_EPOCH,
         settings: Default::default(),
     });
-    let tie = Command::AddTie(AddTie {
-        tie: "t".into(),
-        feeder: "b".into(),
-        neighbour: "a".into(),
-    });
+    let tie = Command::AddTie(
+        AddTie {
+            tie: "t".into(),
+            feeder: "b".into(),
+            neighbour: "a".into(),
+        },
+        0,
+    );
     for command in [begin, enrol("a"), enrol("b"), tie] {
         registry.apply(command).unwrap();
     }

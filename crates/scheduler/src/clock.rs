@@ -112,7 +112,11 @@ impl Clock {
                     })
                     .await?;
             } else {
-                return client.close(cycle.number).await.map(drop);
+                let seen = Some(overview.cycle.delay_s);
+                match client.close_after(cycle.number, seen).await {
+                    Err(error) if error.rule() == Some(ledger::Rule::Overtaken) => {}
+                    closed => return closed.map(drop),
+                }
             }
         }
     }

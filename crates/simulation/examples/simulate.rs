@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use flexgate_simulation::{Verdict, simulate, simulate_bad_input};
+use flexgate_simulation::{Verdict, simulate, simulate_bad_input, simulate_orders};
 use rayon::prelude::*;
 use tracing_subscriber::EnvFilter;
 
@@ -17,6 +17,9 @@ struct Args {
     /// Play bad input as well
     #[arg(long)]
     bad_input: bool,
+    /// Hold and release an area as well
+    #[arg(long, conflicts_with = "bad_input")]
+    orders: bool,
 }
 
 fn main() -> ExitCode {
@@ -24,11 +27,12 @@ fn main() -> ExitCode {
         first,
         seeds,
         bad_input,
+        orders,
     } = Args::parse();
-    let simulate = if bad_input {
-        simulate_bad_input
-    } else {
-        simulate
+    let simulate = match (bad_input, orders) {
+        (true, _) => simulate_bad_input,
+        (_, true) => simulate_orders,
+        _ => simulate,
     };
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "off".into());
     tracing_subscriber::fmt()

@@ -94,6 +94,7 @@ impl Faults {
         let mut network = world.network.lock();
         network.max_latency = Duration::from_millis([2, 2, 15, 60][random.random_range(0..4)]);
         network.mishaps = [0.0, 0.0, 0.002, 0.02][random.random_range(0..4)];
+        network.outlasting = 0.5;
         let kinds = random.random_range(2..=FAULTS.len());
         Self {
             mix: FAULTS.choose_multiple(random, kinds).copied().collect(),

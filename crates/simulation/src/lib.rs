@@ -8,6 +8,7 @@ mod bad_input;
 mod conductor;
 mod faults;
 mod network;
+mod orders;
 mod probes;
 mod process;
 mod scheduler;
@@ -24,26 +25,33 @@ pub use world::{Loss, World};
 
 use bad_input::BadInput;
 use faults::Faults;
+use orders::Orders;
 
 const FAULTS_LAST: Duration = Duration::from_secs(20);
 
 /// One whole run.
 pub fn simulate(seed: u64) -> Verdict {
-    run(seed, None)
+    run(seed, None, false)
 }
 
 /// The same with bad input, which may harm only the areas that get it, and only while it lasts.
 pub fn simulate_bad_input(seed: u64) -> Verdict {
-    run(seed, Some(BadInput::default()))
+    run(seed, Some(BadInput::default()), false)
 }
 
-fn run(seed: u64, mut bad_input: Option<BadInput>) -> Verdict {
+/// The same with an area held and released over and over. The last acknowledged order must stand.
+pub fn simulate_orders(seed: u64) -> Verdict {
+    run(seed, None, true)
+}
+
+fn run(seed: u64, mut bad_input: Option<BadInput>, gives_orders: bool) -> Verdict {
     let mut world = World::new(seed, if seed.is_multiple_of(2) { 5 } else { 3 });
     if let Err(failure) = world.begin() {
         return Verdict::failed(failure);
     }
     let mut faults = Faults::new(&mut world);
     let end = world.now() + FAULTS_LAST;
+    let orders = gives_orders.then(|| Orders::give(&mut world, FAULTS_LAST));
     while world.now() < end {
         faults.play(&mut world);
         if let Some(bad_input) = &mut bad_input {
@@ -56,5 +64,8 @@ fn run(seed: u64, mut bad_input: Option<BadInput>) -> Verdict {
     if let Some(bad_input) = bad_input {
         bad_input.heal(&mut world);
     }
-    world.finish()
+    match orders {
+        Some(orders) => orders.finish(world),
+        None => world.finish(),
+    }
 }

@@ -1,6 +1,7 @@
 //! The simulated network. It delays, reorders and loses calls and replies, and can be cut.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::replace;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -48,6 +49,9 @@ pub struct Network {
     pub max_latency: Duration,
     /// The share of packets that are lost, and again the share that are held up for seconds.
     pub mishaps: f64,
+    /// The share of the requests that meet a cut which arrive once it heals, as TCP's do.
+    pub outlasting: f64,
+    held: Vec<Arrival>,
     random: ChaCha8Rng,
     sequence: u64,
     in_flight: BTreeMap<(Duration, u64), Packet>,
@@ -65,6 +69,8 @@ impl SharedNetwork {
             blocked: BTreeSet::new(),
             max_latency: Duration::from_millis(2),
             mishaps: 0.0,
+            outlasting: 0.0,
+            held: Vec::new(),
             random: ChaCha8Rng::seed_from_u64(seed),
             sequence: 0,
             in_flight: BTreeMap::new(),
@@ -90,7 +96,11 @@ impl Network {
 
     /// Passes on the replies that are due, and returns the requests that are.
     pub fn arrivals(&mut self) -> Vec<Arrival> {
-        let mut arrivals = Vec::new();
+        let has_healed = |it: &mut Arrival| {
+            let route = (it.caller.identity.name.clone(), it.to.clone());
+            !self.cuts.contains(&route)
+        };
+        let mut arrivals = Vec::from_iter(self.held.extract_if(.., has_healed));
         while let Some(due) = self
             .in_flight
             .first_entry()
@@ -122,6 +132,7 @@ impl Network {
 
     /// Fails the calls that a process was answering when it died.
     pub fn reset_connections(&mut self, to: &str) {
+        self.held.retain(|it| it.to != to);
         let answering = self
             .calls
             .iter()
@@ -142,10 +153,14 @@ impl Network {
         let mut delay = self.max_latency.mul_f64(self.random.random());
         let is_blocked = matches!(packet, Packet::Request(_)) && self.blocked.contains(&route);
         if is_blocked || self.cuts.contains(&route) || self.random.random_bool(self.mishaps) {
-            packet = Packet::Reply(
-                call,
-                Err(Error::Unknown("the connection went silent".into())),
-            );
+            let silence = Err(Error::Unknown("the connection went silent".into()));
+            if let Packet::Request(arrival) = replace(&mut packet, Packet::Reply(call, silence))
+                && self.cuts.contains(&route)
+                && self.outlasting > 0.0
+                && self.random.random_bool(self.outlasting)
+            {
+                self.held.push(arrival);
+            }
             delay = KEEP_ALIVE;
         } else if self.random.random_bool(self.mishaps) {
             delay = KEEP_ALIVE.mul_f64(self.random.random());

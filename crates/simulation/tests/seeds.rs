@@ -1,6 +1,6 @@
 //! Random runs: the shipping code keeps every promise.
 
-use flexgate_simulation::{simulate, simulate_bad_input};
+use flexgate_simulation::{simulate, simulate_bad_input, simulate_orders};
 use rayon::prelude::*;
 
 #[test]
@@ -18,6 +18,14 @@ fn bad_input_beside_faults_harms_only_those_that_get_it() {
         let verdict = simulate_bad_input(seed);
         assert!(verdict.is_clean(), "seed {seed}: {verdict}");
         assert!(verdict.schedules >= 5 && verdict.history.contains("refused"));
+    });
+}
+
+#[test]
+fn the_last_acknowledged_order_stands() {
+    (0..24).into_par_iter().for_each(|seed| {
+        let verdict = simulate_orders(seed);
+        assert!(verdict.is_clean(), "seed {seed}: {verdict}");
     });
 }
 

@@ -89,11 +89,14 @@ fn registry(news: Vec<(i64, i64, News)>, fast_s: [i64; 2]) -> Ledger {
     let [tie, feeder, neighbour] = ["t", "a", "b"].map(String::from);
     apply(
         &mut ledger,
-        Command::AddTie(AddTie {
-            tie,
-            feeder,
-            neighbour,
-        }),
+        Command::AddTie(
+            AddTie {
+                tie,
+                feeder,
+                neighbour,
+            },
+            0,
+        ),
     )
     .unwrap();
     for (counter, (arrives, happened, news)) in (1..).zip(news) {

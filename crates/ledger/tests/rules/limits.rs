@@ -26,7 +26,7 @@ fn the_state_does_not_grow_with_history() {
         let name = format!("{cycle:05}");
         let commands = [
             submit(stamp, version),
-            Command::Close(Close { cycle }),
+            Command::Close(Close { cycle }, 0),
             publish(&name, cycle, 0, [("busy", Some(cycle)), ("dead", None)]),
             report("busy", 1, cycle, 0, Verdict::Passed),
         ];
@@ -79,7 +79,7 @@ fn a_live_exchange_needs_the_band_and_the_forecast_error() {
     terms.supply_voltage_pu = Some([0.9, 1.1]);
     assert_eq!(enrol(terms.clone()), Ok(Reply::Done));
 
-    apply(&mut ledger, Command::Close(Close { cycle: 1 })).unwrap();
+    apply(&mut ledger, Command::Close(Close { cycle: 1 }, 0)).unwrap();
     assert_eq!(
         ledger.frozen(1).unwrap().areas["a"].terms,
         Terms {
@@ -97,7 +97,7 @@ fn an_area_is_woken_only_by_what_concerns_it() {
     apply(&mut ledger, enrol("b", Fallback::default())).unwrap();
     apply(&mut ledger, enrol("a", Fallback::default())).unwrap();
     assert_eq!(ledger.area_revision("a"), seen);
-    apply(&mut ledger, Command::Close(Close { cycle: 1 })).unwrap();
+    apply(&mut ledger, Command::Close(Close { cycle: 1 }, 0)).unwrap();
     assert!(ledger.area_revision("a") > seen);
 }
 

@@ -84,7 +84,7 @@ impl Witness {
             Command::Switch(_, switch) => {
                 (self.feeder, self.current) = (index(&switch.feeder), [false; 2]);
             }
-            Command::Close(_) => (self.closed, self.current_at_gate) = (true, self.current),
+            Command::Close(..) => (self.closed, self.current_at_gate) = (true, self.current),
             Command::Publish(publish, _) => {
                 self.published(publish, before.frozen(publish.cycle).unwrap());
                 self.owed |= publish.cycle == 1;
@@ -190,7 +190,7 @@ impl Pool {
         ];
         let versions = [None, Some(1), Some(2)];
         for cycle in 1..=2 {
-            pool.push(Command::Close(Close { cycle }));
+            pool.push(Command::Close(Close { cycle }, 0));
             for refreezes in 0..=MAX_REFREEZES + 1 {
                 for (a, b) in versions.iter().flat_map(|&a| versions.map(|b| (a, b))) {
                     let name = format!("{cycle} {a:?} {b:?}");
@@ -226,7 +226,7 @@ impl Model for Pool {
             feeder: "a".into(),
             neighbour: "b".into(),
         };
-        apply(&mut ledger, Command::AddTie(tie)).unwrap();
+        apply(&mut ledger, Command::AddTie(tie, 0)).unwrap();
         vec![State(ledger, Witness::default())]
     }
 

@@ -32,6 +32,7 @@ transcripts! {
     refreezing,
     administration,
     late_orders,
+    removed_ties,
     orders_after_the_gate,
     readings,
     readings_and_disputes,
@@ -182,11 +183,21 @@ impl Player {
                 },
                 seen,
             ),
-            ["tie", tie, feeder, neighbour] => Command::AddTie(AddTie {
-                tie: tie.into(),
-                feeder: feeder.into(),
-                neighbour: neighbour.into(),
-            }),
+            ["tie", tie, feeder, neighbour] => Command::AddTie(
+                AddTie {
+                    tie: tie.into(),
+                    feeder: feeder.into(),
+                    neighbour: neighbour.into(),
+                },
+                seen,
+            ),
+            ["untie", tie] => Command::RemoveTie(
+                RemoveTie {
+                    tie: tie.into(),
+                    note: "mistyped".into(),
+                },
+                seen,
+            ),
             ["start", area] => Command::Start(Start {
                 area: area.into(),
                 previous: words.get("previous", incarnation(area)),
@@ -242,7 +253,7 @@ impl Player {
                     verdict.unwrap(),
                 )
             }
-            ["close"] => Command::Close(Close { cycle }),
+            ["close"] => Command::Close(Close { cycle }, words.get("delay", u32::MAX)),
             ["publish", name] => {
                 let refreezes = self.ledger.frozen(cycle).map_or(0, |it| it.refreezes);
                 let areas = words.options.iter().filter(|(key, _)| key.len() == 1);

@@ -135,7 +135,7 @@ impl Client {
         reply.unwrap_or_else(|_| Err(Error::Unknown(format!("{address} did not answer in time"))))
     }
 
-    /// Gives an enrolment or a standing. `seen` is a revision read since the sender decided on it,
+    /// Gives an order about an area or a tie. `seen` is a revision read since the sender decided on it,
     /// and keeps any copy of this order from undoing a later one.
     pub async fn order<C>(&self, order: C, seen: u64) -> Result<(), Error>
     where
@@ -146,8 +146,13 @@ impl Client {
 
     /// Closes a cycle's gate, if it is still open, and returns what is frozen now.
     pub async fn close(&self, cycle: u64) -> Result<Frozen, Error> {
+        self.close_after(cycle, None).await
+    }
+
+    /// The same, but it fails with [`Rule::Overtaken`] if the gate is delayed by more than `delay_s`.
+    pub async fn close_after(&self, cycle: u64, delay_s: Option<u32>) -> Result<Frozen, Error> {
         let line = json!({"op": "close", "cycle": cycle});
-        self.write(line, Close { cycle }).await
+        self.write(line, With(Close { cycle }, delay_s)).await
     }
 
     /// Publishes a schedule made for `frozen`. After [`Rule::Refrozen`], read [`Self::frozen`] and

@@ -21,8 +21,8 @@ fn roles(method: Method) -> &'static [Role] {
         // These show an area or an operator only its own areas, except for schedules.
         Watch | WatchFleet | Fetch | Receive | ReadSchedule | ReadSetpoints | ListCycles
         | ListVersions | ListReports | ListEvents => &[Area, Operator, Scheduler, Admin, Viewer],
-        Form | Begin | Enrol | AddTie | SetStanding | Revoke | RevokeAll | AddReplica
-        | RemoveReplica | ForceJoin => &[Admin],
+        Form | Begin | Enrol | AddTie | RemoveTie | SetStanding | Revoke | RevokeAll
+        | AddReplica | RemoveReplica | ForceJoin => &[Admin],
     }
 }
 

@@ -185,10 +185,18 @@ impl Visit<'_> {
         Ok(first.ok_or_else(absent)?.verification)
     }
 
-    pub async fn close(self, close: Close) -> Result<Frozen, Error> {
+    pub async fn close(
+        self,
+        With(close, delay_s): With<Close, Option<u32>>,
+    ) -> Result<Frozen, Error> {
+        let present = |ledger: &Ledger| Ok(ledger.cycle().map_or(0, |it| it.delay_s));
+        let delay_s = match delay_s {
+            Some(seen) => seen,
+            None => self.read(present).await?,
+        };
         // The write vouches for a read that began before it, which saves a round of heartbeats.
         let (cycle, barrier) = (close.cycle, self.replica.leader.barrier()?);
-        self.propose(Command::Close(close), None).await?;
+        self.propose(Command::Close(close, delay_s), None).await?;
         if barrier.pass().await.is_ok()
             && let Ok(frozen) = self.replica.peek(|ledger| ledger.frozen(cycle).cloned())
         {

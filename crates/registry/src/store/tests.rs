@@ -194,7 +194,13 @@ async fn loose_files_are_served_at_once_and_moved_into_packs_through_power_cuts(
     for calls in (0..16).chain([u32::MAX]) {
         disk = Arc::new(disk.after_power_cut());
         let clock: WallClock = Box::new(|| Timestamp::UNIX_EPOCH);
-        let store = Store::open(disk.clone(), Arc::new(clock), &Tuning::default(), &mut Default::default()).await;
+        let store = Store::open(
+            disk.clone(),
+            Arc::new(clock),
+            &Tuning::default(),
+            &mut Default::default(),
+        )
+        .await;
         let packs = store.unwrap().packs.clone();
         disk.fail_after(calls);
         for _ in 0..100 {

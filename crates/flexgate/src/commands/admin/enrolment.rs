@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anstream::println;
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
-use ledger::{AddTie, Enrol, Fallback, Limits, SetStanding, Standing, Switch, Terms};
+use ledger::{AddTie, Enrol, Fallback, Limits, RemoveTie, SetStanding, Standing, Switch, Terms};
 use protocol::{Identity, Role};
 use serde::{Deserialize, Serialize};
 
@@ -59,6 +59,13 @@ pub enum Command {
         neighbour: String,
         #[command(flatten)]
         cluster: Cluster,
+    },
+    /// Take a tie away, such as one that was added by mistake
+    RemoveTie {
+        /// The tie's ID
+        tie: String,
+        #[command(flatten)]
+        order: Order,
     },
     /// Say which area feeds a tie, which settles a dispute between its neighbours' reports
     SetFeeder {
@@ -158,9 +165,19 @@ impl Command {
                     feeder: feeder.clone(),
                     neighbour: neighbour.clone(),
                 };
-                client.call(add).await?;
+                client.order(add, client.overview().await?.revision).await?;
                 let now = &client.view(&feeder).await?.ties[&tie].feeder;
                 println!("tie {tie} joins {feeder} and {neighbour}, and is fed by {now}");
+                Ok(())
+            }),
+            Self::RemoveTie {
+                tie,
+                order: Order { note, cluster },
+            } => cluster.run(async |client| {
+                let done = format!("tie {tie} is removed: take it out of its areas' config files");
+                let seen = client.overview().await?.revision;
+                client.order(RemoveTie { tie, note }, seen).await?;
+                println!("{done}");
                 Ok(())
             }),
             Self::SetFeeder {

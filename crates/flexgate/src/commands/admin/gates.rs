@@ -60,7 +60,10 @@ impl Command {
                 println!("the gate of cycle {cycle} is delayed by at least {seconds} s");
             }
             Self::Close { cycle, cluster } => {
-                let frozen = cluster.run(async |client| Ok(client.close(cycle).await?))?;
+                let frozen = cluster.run(async |client| {
+                    let delay_s = client.overview().await?.cycle.delay_s;
+                    Ok(client.close_after(cycle, Some(delay_s)).await?)
+                })?;
                 let areas = frozen.areas.values();
                 let held = areas.filter(|area| area.basis.reason().is_some()).count();
                 println!("the gate of cycle {cycle} is closed, with {held} areas on fallback");
