@@ -25,6 +25,8 @@ pub(crate) struct Reading {
     is_past: bool,
     /// Its base is the meter's own figure.
     is_whole: bool,
+    /// Its base is an enrolment's, which holds no section whenever the ties switched.
+    is_bare: bool,
     /// By tie, how often to add the section to the base to get what the meter read.
     taken_out: BTreeMap<String, i32>,
 }
@@ -63,6 +65,7 @@ impl Ledger {
             at: cycle.no_later_than(dated, step.at),
             is_past: dated <= step.at && dated.duration_since(cycle.start) <= PERIOD,
             is_whole,
+            is_bare: false,
             taken_out: BTreeMap::new(),
         };
         // An area that restarts declares its last reading again.
@@ -123,18 +126,29 @@ impl Ledger {
         self.readings.insert(id.to_owned(), reading);
     }
 
-    /// Call it before the area's ties change.
+    /// Call it before the area's ties change. Only an older log leaves an area without a reading.
     pub(crate) fn pin_reading(&mut self, id: &str) {
         if !self.readings.contains_key(id) {
-            let reading = Reading {
-                stamp: None,
-                at: self.areas[id].fallback.metered_at,
-                is_past: false,
-                is_whole: false,
-                taken_out: BTreeMap::new(),
-            };
-            self.keep_reading(id, reading);
+            let has_never_run = self.areas[id].incarnation == 0;
+            self.keep_undeclared(id, has_never_run);
         }
+    }
+
+    /// Call it once an enrolment has replaced the area's fallback.
+    pub(crate) fn take_as_bare(&mut self, id: &str) {
+        self.keep_undeclared(id, true);
+    }
+
+    fn keep_undeclared(&mut self, id: &str, is_bare: bool) {
+        let reading = Reading {
+            stamp: None,
+            at: self.areas[id].fallback.metered_at,
+            is_past: false,
+            is_whole: false,
+            is_bare,
+            taken_out: BTreeMap::new(),
+        };
+        self.keep_reading(id, reading);
     }
 
     /// A meter that was read before its area's tie was added held the section all the same. Only a
@@ -179,7 +193,8 @@ impl Ledger {
     /// If the area has declared no load for it, its neighbour's figure stands in.
     pub(crate) fn section_gained(&self, area: &str, id: &str) -> Option<(i32, [f64; 2])> {
         let tie = &self.ties[id];
-        let held = self.readings.get(area).map_or(0, |reading| {
+        let reading = self.readings.get(area).filter(|it| !it.is_bare);
+        let held = reading.map_or(0, |reading| {
             self.fed_when_read(area, reading, tie) - reading.taken_out.get(id).unwrap_or(&0)
         });
         let gained = i32::from(tie.feeder == area) - held;

@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 use summary::{Basis, Digest, FallbackReason, MAX_PERIODS, PERIOD, ScheduleId};
 
 use crate::checks::check_text;
-use crate::orders::Subject;
 use crate::outcome::require;
 use crate::record::Step;
 use crate::{
@@ -17,7 +16,7 @@ use crate::{
 
 /// Without a bound, a stream of withdrawals would starve publishing. Whatever changes after the
 /// last refreeze is caught when the area verifies its setpoints. An administrator's orders are not,
-/// so they always count. Each takes a version or an area out, so they too come to an end.
+/// so they always count. Each counts once, so they too come to an end.
 pub const MAX_REFREEZES: u32 = 2;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -220,10 +219,10 @@ impl Ledger {
         if is_ordered {
             (frozen.areas).retain(|id, _| self.areas[id].standing != Standing::Retired);
         }
-        let stale = frozen.areas.iter().filter(|&(id, area)| {
-            let lost = area.basis.version().is_some() && area.basis != self.areas[id].basis();
-            lost || area.ties != self.feeders(id)
-        });
+        let stale = frozen
+            .areas
+            .iter()
+            .filter(|&(id, then)| self.is_stale(id, then));
         let stale = self.freeze(stale.map(|(id, _)| id), step);
         let count = stale.len() + members - frozen.areas.len();
         if count > 0 {
@@ -233,17 +232,25 @@ impl Ledger {
             step.announce(EventKind::Refrozen, detail);
         }
         self.frozen = Some(frozen);
+        self.overruled.clear();
         count > 0
+    }
+
+    /// A reading from after the gate waits for the next, but an administrator's figures don't.
+    fn is_stale(&self, id: &str, then: &FrozenArea) -> bool {
+        let now = &self.areas[id];
+        let is_lost = then.basis.version().is_some() && then.basis != now.basis();
+        let is_amended = self.overruled.contains(id)
+            && (then.fallback != self.fallback_exchange(id) || then.terms != now.terms);
+        is_lost || is_amended || then.ties != self.feeders(id)
     }
 
     /// Whether an administrator has undone any of the frozen state.
     fn is_overruled(&self) -> bool {
         let mut frozen = self.frozen.iter().flat_map(|it| &it.areas);
         frozen.any(|(id, then)| {
-            let now = &self.areas[id];
-            let is_ordered = self.last_order(&Subject::Area(id.clone())) > self.cycle_revision;
-            let is_stopped = is_ordered && now.basis() != then.basis;
-            now.standing == Standing::Retired || is_stopped && then.basis.version().is_some()
+            self.areas[id].standing == Standing::Retired
+                || self.overruled.contains(id) && self.is_stale(id, then)
         })
     }
 
@@ -332,6 +339,7 @@ impl Ledger {
             area.bytes_in = 0;
             area.note_wait(step.at);
         }
+        self.overruled.clear();
         let number = cycle.number + 1;
         let ended = Ended {
             cycle,

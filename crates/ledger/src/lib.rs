@@ -25,7 +25,7 @@ mod tie;
 mod ties;
 mod view;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +66,8 @@ pub struct Ledger {
     cycle_revision: u64,
     /// The revision of the last order about each area and tie.
     ordered: BTreeMap<Subject, u64>,
+    /// The areas that an administrator's orders have touched since the cycle was last frozen.
+    overruled: BTreeSet<String>,
     /// By area.
     readings: BTreeMap<String, Reading>,
     /// By identity.
@@ -84,7 +86,12 @@ impl Ledger {
             revision: self.revision,
             records,
         };
+        let overrules = self.frozen.is_some() && entry.command.is_order();
         let outcome = self.dispatch(entry.command, &mut step);
+        if overrules {
+            let touched = (self.areas.iter()).filter(|(_, area)| area.revision > self.revision);
+            self.overruled.extend(touched.map(|(id, _)| id.clone()));
+        }
         self.revision = step.revision;
         outcome
     }

@@ -8,13 +8,26 @@ use summary::FallbackReason;
 
 use crate::outcome::require;
 use crate::record::Step;
-use crate::{AddTie, Enrol, Ledger, Outcome, RemoveTie, Reply, SetStanding, Standing, Terms};
+use crate::{
+    AddTie, Command, Enrol, Ledger, Outcome, RemoveTie, Reply, SetStanding, Standing, Terms,
+};
 
 /// What an order is about.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Subject {
     Area(String),
     Tie(String),
+}
+
+impl Command {
+    /// Whether it is an administrator's, and may change what a gate has frozen.
+    pub(crate) fn is_order(&self) -> bool {
+        use Command::*;
+        matches!(
+            self,
+            Enrol(..) | SetStanding(..) | AddTie(..) | RemoveTie(..) | Switch(None, _)
+        )
+    }
 }
 
 impl Ledger {
@@ -122,7 +135,7 @@ impl Change for Enrol {
         let reply = ledger.telling_neighbours(id, step, |ledger, step| {
             let reply = ledger.enrol(self, step)?;
             if before.as_ref().map(|it| &it.fallback) != Some(&ledger.areas[id].fallback) {
-                ledger.readings.remove(id);
+                ledger.take_as_bare(id);
             }
             Ok(reply)
         })?;

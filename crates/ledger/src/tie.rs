@@ -163,6 +163,9 @@ impl Tie {
     pub(crate) fn feeder_when(&self, area: &str, dated: Timestamp, at: Timestamp) -> String {
         let spells = self.known_spells();
         let has_begun = |run: &&[Spell]| {
+            if let Some(corrected) = corrected_start(run) {
+                return at > corrected;
+            }
             let mut own = run.iter().take(2).filter(|it| it.is_by(area));
             match own.find(|it| **it == run[0] || it.echoes(&run[0], PERIOD)) {
                 Some(own) => Some(dated) > own.dated,
@@ -207,4 +210,12 @@ impl Tie {
     pub(crate) fn forget_old_spells(&mut self) {
         self.spells.drain(..self.spells.len().saturating_sub(KEPT));
     }
+}
+
+/// An administrator may date the last switch again: to any time if it was an administrator's too,
+/// and otherwise earlier. A later time than a neighbour's may be that of a switch there and back.
+fn corrected_start(run: &[Spell]) -> Option<Timestamp> {
+    let (first, later) = run.split_first()?;
+    let said = later.iter().rfind(|it| it.reporter.is_none())?.since?;
+    (said < first.since? || first.reporter.is_none()).then_some(said)
 }

@@ -128,6 +128,14 @@ impl Ledger {
         let (id, feeder, was_disputed) = (&switch.tie, &switch.feeder, tie.disputed);
         let mut tie = tie.with_spells();
         let at = self.judge(&mut tie, by.as_deref(), &switch, step)?;
+        let cycle = self.present(step.cycle)?;
+        // A live exchange that has been down is behind the clock, and its plants are not.
+        let is_behind = self.settings.live && cycle.start < step.at;
+        let now = (cycle.keeps_time(step.at) || is_behind).then_some(step.at);
+        // An administrator speaks for the present, so older news and readings no longer count.
+        if let (None, None, Some(now)) = (&by, at, now) {
+            tie.switched_at = now;
+        }
         self.pin_reading(&tie.feeder);
         self.pin_reading(&tie.neighbour);
         match (by, at) {
@@ -137,11 +145,7 @@ impl Ledger {
             // It corrects the last switch, and is no new one.
             (None, None) if was_disputed => tie.begin(Spell::new(feeder, tie.last_began())),
             (_, None) => {
-                let now = self
-                    .present(step.cycle)?
-                    .keeps_time(step.at)
-                    .then_some(step.at);
-                self.keeping_readings(id, &mut tie, |tie| tie.begin(Spell::new(feeder, now)));
+                self.keeping_readings(id, &mut tie, |tie| tie.begin(Spell::new(feeder, now)))
             }
         }
         self.keeping_readings(id, &mut tie, Tie::forget_old_spells);

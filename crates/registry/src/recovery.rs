@@ -26,8 +26,6 @@ use crate::{Unavailable, WallClock};
 
 const RETRY: Duration = Duration::from_millis(100);
 const REPORT_EVERY: Duration = Duration::from_secs(10);
-/// How long restored replicas wait for the rest of their backup's members.
-const RESTORED_WAIT: Duration = Duration::from_secs(10);
 const REVIEW_EVERY: Duration = Duration::from_secs(5);
 
 /// Passes an administrator's override on to another waiting replica.
@@ -205,14 +203,13 @@ impl Recovery {
     }
 
     async fn recover_log(&self) -> io::Result<()> {
-        let began = Instant::now();
-        let mut next_report = began + REPORT_EVERY;
+        let mut next_report = Instant::now() + REPORT_EVERY;
         loop {
             let turn = self.starting.lock().await;
             let forced = self.forced.load(Ordering::Relaxed);
             self.peers.unsettle();
             let round = self.ask_around().await;
-            if let Some(choice) = self.choose(&round, forced, began.elapsed())
+            if let Some(choice) = self.choose(&round, forced)
                 && self.peers.settle(round.boots())
                 && let Some(image) = self.copy(&round, choice, forced).await?
             {
@@ -234,9 +231,8 @@ impl Recovery {
 
     /// Where acknowledged entries may be given up, a new era begins. Otherwise a disk that turned
     /// up with them could have the better log, and undo all that came since.
-    fn choose(&self, round: &Round, forced: bool, waited: Duration) -> Option<Choice> {
-        let restored = || round.restored_choice().filter(|_| waited > RESTORED_WAIT);
-        let mut choice = match round.safe_choice().or_else(restored) {
+    fn choose(&self, round: &Round, forced: bool) -> Option<Choice> {
+        let mut choice = match round.safe_choice() {
             // A newly formed cluster has one entry, which only one replica holds at first.
             Some(choice) if choice.last.index > 0 && round.majority_is_empty(choice) => {
                 tracing::warn!("most disks are empty: whatever only they held is lost");
@@ -357,7 +353,7 @@ impl Recovery {
         } else {
             tracing::warn!(
                 ?silent,
-                "waiting for a running majority, or for all the others"
+                "waiting for a running majority, or for all the others: if those are gone for good, see `admin force-join`"
             );
         }
     }

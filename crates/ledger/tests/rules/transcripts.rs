@@ -33,6 +33,8 @@ transcripts! {
     administration,
     late_orders,
     removed_ties,
+    administered_ties,
+    figures_after_the_gate,
     orders_after_the_gate,
     readings,
     readings_and_disputes,
@@ -133,6 +135,7 @@ impl Player {
                 Tie { disputed: true, .. } => "disputed".into(),
                 Tie { feeder, .. } => feeder.clone(),
             },
+            ["switched", tie] => self.ledger.tie(tie).unwrap().switched_at.to_string(),
             ["owed", area] => format!("{:?}", view(area).owed),
             ["frozen"] => {
                 let areas = self.ledger.frozen(cycle.number).unwrap().areas.iter();

@@ -150,21 +150,6 @@ impl Round {
         are_enough(voters, running).then_some(choice)
     }
 
-    /// The choice, if a majority answers, and all that do hold one backup, just restored.
-    ///
-    /// Whatever the silent ones hold has been given up, and they may have been replaced since.
-    pub fn restored_choice(&self) -> Option<Choice> {
-        let choice = self.best_so_far().filter(|it| it.last.index > 0)?;
-        let is_restored = |answer: &Answer| {
-            answer.last == Some(choice.last)
-                && answer.ballot.candidate == 0
-                && answer.ballot.era() > choice.last.written_under.era()
-        };
-        let voters = &self.answers[&choice.source].voters;
-        let all_are = self.answers.values().all(is_restored);
-        (all_are && is_majority(voters, |id| self.has_heard(id))).then_some(choice)
-    }
-
     /// Whether a majority has no log at all, so that acknowledged entries may be gone with them.
     pub fn majority_is_empty(&self, choice: Choice) -> bool {
         let empty = |id| self.answers.get(&id).is_some_and(|it| it.last.is_none());

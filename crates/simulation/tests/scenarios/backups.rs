@@ -6,6 +6,7 @@ use disk::{Disk, SimulatedDisk};
 use flexgate_simulation::{Loss, World};
 use jiff::Timestamp;
 use protocol::Span;
+use protocol::calls::ForceJoin;
 use registry::{Holding, INDEX_FOLDER, LOG_FILE, Packs, copy_state, restore_state};
 use summary::Digest;
 
@@ -28,6 +29,21 @@ fn restore(world: &mut World, backup: &SimulatedDisk, names: &[&str]) {
         restore_state(backup, world.disk(name), now).unwrap();
     }
     names.iter().for_each(|name| world.start(name));
+}
+
+fn force_join(world: &mut World, name: &'static str) {
+    world.run_for(Duration::from_secs(1));
+    let (admin, note) = (world.admin(), "a machine is gone".into());
+    let joined = world.call(LONG, async move {
+        admin.call_at(name, ForceJoin { note }).await
+    });
+    joined.unwrap().unwrap();
+}
+
+fn cycles(world: &mut World) -> Vec<ledger::Ended> {
+    let admin = world.admin();
+    let cycles = world.call(LONG, async move { admin.cycles(Span::ALL).await });
+    cycles.unwrap().unwrap()
 }
 
 /// The last entry of the backup's log, as a restore finds it.
@@ -94,11 +110,6 @@ fn a_disk_from_before_a_restore_never_undoes_what_came_after() {
         restore(&mut world, &backup, &REPLICAS[..3]);
         restart(&mut world, &["a1", "a2", "a3", "a4"], Loss::Wipe);
         (0..2).for_each(|_| world.run_cycle().unwrap());
-        let cycles = |world: &mut World| {
-            let admin = world.admin();
-            let cycles = world.call(LONG, async move { admin.cycles(Span::ALL).await });
-            cycles.unwrap().unwrap()
-        };
         let published = cycles(&mut world);
         world.kill(REPLICAS[2], Loss::Rollback);
         restart(&mut world, &REPLICAS[..3], Loss::Unsynced);
@@ -183,7 +194,27 @@ fn a_restore_trusts_nothing_that_is_left_in_the_folder() {
 }
 
 #[test]
-fn a_restore_does_not_wait_for_a_replica_that_has_been_replaced() {
+fn a_disk_that_is_rolled_back_to_a_restore_loses_nothing_of_what_came_after() {
+    let mut world = world(57, 3);
+    let backup = backup_of(&mut world);
+    restore(&mut world, &backup, &REPLICAS[..3]);
+    world.back_up(REPLICAS[0]);
+    world.kill(REPLICAS[2], Loss::Unsynced);
+    force_join(&mut world, REPLICAS[0]);
+    restart(&mut world, &["a1", "a2", "a3", "a4"], Loss::Wipe);
+    world.run_cycle().unwrap();
+    let published = cycles(&mut world);
+
+    world.kill(REPLICAS[1], Loss::Unsynced);
+    restart(&mut world, &REPLICAS[..1], Loss::Rollback);
+    world.start(REPLICAS[2]);
+    assert!(!serves_within(&mut world, REPLICAS[0], 4 * LONG));
+    world.start(REPLICAS[1]);
+    assert_eq!(cycles(&mut world), published);
+}
+
+#[test]
+fn one_override_starts_a_restored_cluster_whose_backup_names_a_replaced_replica() {
     let mut world = world(55, 5);
     let backup = backup_of(&mut world);
     world.kill(REPLICAS[4], Loss::Wipe);
@@ -191,7 +222,8 @@ fn a_restore_does_not_wait_for_a_replica_that_has_been_replaced() {
     add_replica(&mut world, 6).unwrap();
     let present = [&REPLICAS[..4], &["registry-6"]].concat();
     restore(&mut world, &backup, &present);
-    assert!(serves_within(&mut world, REPLICAS[0], 2 * LONG));
+    force_join(&mut world, REPLICAS[0]);
+    assert!(serves_within(&mut world, REPLICAS[3], LONG));
     remove_replica(&mut world, 5).unwrap();
     add_replica(&mut world, 6).unwrap();
     assert!(serves_within(&mut world, "registry-6", LONG));

@@ -109,6 +109,7 @@ impl Command {
                 let members = restored.members.iter();
                 let members = members.map(|it| format!("{} at {}", it.id, it.address));
                 println!("its replicas are {}", Vec::from_iter(members).join(", "));
+                println!("they wait for each other: if one is gone, `admin force-join` another");
             }
         }
         Ok(())
