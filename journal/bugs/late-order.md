@@ -10,4 +10,5 @@ State: fixed. Rank 1.
   one on the way from the client. Moving the fence for a stale copy too was rejected: it would refuse a right order that is on its way.
 - **Cost:** Log version 5. One more read for each order. Of two orders that cross, one is refused.
 - **Test:** `crates/ledger/tests/rules/transcripts/late_orders.txt`. The file failed when its commands were given the rules of log version
-  4; it stops at its first wrong line, so later lines were not seen to fail one by one.
+  4; it stops at its first wrong line, so later lines were not seen to fail one by one. `the_last_acknowledged_order_stands` in
+  `crates/simulation/tests/seeds.rs` delivers what cuts held, and fails without the check.

@@ -1,10 +1,15 @@
 # restore-waits-for-replaced
 
-State: fixed. Rank 2.
+State: fixed, by one more step in the manual. Rank 2.
 
-- **Found by:** a model tester, on `0e0760a`.
-- **How it showed:** After a restore of a backup from before a replacement, every replica waited for the machine that was gone.
+- **Found by:** a model tester, on `0e0760a`. Another found that an empty replica beside a restored majority made it wait too
+  (`restored-majority-waits-beside-empty`).
+- **How it showed:** After a restore of a backup from before a replacement, every replica waited for the machine that was gone, and nothing
+  said what to do.
 - **Cause:** A start needs all of the log's voters, or a running majority.
-- **Fix:** If a majority answers, and all that answer hold the same backup, just restored, they join after 10 s. `restore` lists the backup's members, and the manual says which changes to repeat. This case is outside the model check.
-- **Cost:** None.
-- **Test:** `a_restore_does_not_wait_for_a_replica_that_has_been_replaced` in `crates/simulation/tests/scenarios/backups.rs`, seen to fail without the fix.
+- **Fix:** One `admin force-join` starts them all. `restore`, the waiting replicas' log and the manual say so. Joining unasked was tried,
+  and lost data: `restored-pair-forgets` shows why no such rule is safe. The tester's script gives no such order, so it still reports the
+  wait.
+- **Cost:** That step.
+- **Test:** `one_override_starts_a_restored_cluster_whose_backup_names_a_replaced_replica` in
+  `crates/simulation/tests/scenarios/backups.rs`.

@@ -44,7 +44,6 @@ pub use view::{AreaStatus, AreaView, Overview};
 
 use area::Area;
 use fallback::Reading;
-use orders::Subject;
 use record::Step;
 
 /// Everything that the replicas agree on.
@@ -64,8 +63,8 @@ pub struct Ledger {
     revision: u64,
     /// The revision at which the cycle last opened or closed, which concerns every area.
     cycle_revision: u64,
-    /// The revision of the last order about each area and tie.
-    ordered: BTreeMap<Subject, u64>,
+    /// The revision of the last order about each `area ID` and `tie ID`.
+    ordered: BTreeMap<String, u64>,
     /// The areas that an administrator's orders have touched since the cycle was last frozen.
     overruled: BTreeSet<String>,
     /// By area.

@@ -3,7 +3,6 @@
 //! Clients and replicas repeat a call, and a cut can hold a copy up for any time. So a copy of an
 //! order may reach the log after a later order has been acknowledged.
 
-use serde::{Deserialize, Serialize};
 use summary::FallbackReason;
 
 use crate::outcome::require;
@@ -12,11 +11,12 @@ use crate::{
     AddTie, Command, Enrol, Ledger, Outcome, RemoveTie, Reply, SetStanding, Standing, Terms,
 };
 
-/// What an order is about.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Subject {
-    Area(String),
-    Tie(String),
+pub(crate) fn about_tie(id: &str) -> String {
+    format!("tie {id}")
+}
+
+fn about_area(id: &str) -> String {
+    format!("area {id}")
 }
 
 impl Command {
@@ -35,11 +35,10 @@ impl Ledger {
     pub(crate) fn order(&mut self, change: impl Change, seen: u64, step: &mut Step) -> Outcome {
         let subject = change.subject();
         if seen < self.last_order(&subject) {
-            let (Subject::Area(id) | Subject::Tie(id)) = subject;
             require!(
                 change.is_made(self),
                 Overtaken,
-                "another order about {id} came after this one was sent: look, and give it again"
+                "another order about {subject} came after this one was sent: look, and give it again"
             );
             return Ok(Reply::Repeat);
         }
@@ -51,20 +50,20 @@ impl Ledger {
     }
 
     /// Its revision, or 0 if there has been none.
-    pub(crate) fn last_order(&self, about: &Subject) -> u64 {
+    pub(crate) fn last_order(&self, about: &str) -> u64 {
         self.ordered.get(about).copied().unwrap_or(0)
     }
 }
 
 pub(crate) trait Change {
-    fn subject(&self) -> Subject;
+    fn subject(&self) -> String;
     fn is_made(&self, ledger: &Ledger) -> bool;
     fn make(self, ledger: &mut Ledger, step: &mut Step) -> Outcome;
 }
 
 impl Change for AddTie {
-    fn subject(&self) -> Subject {
-        Subject::Tie(self.tie.clone())
+    fn subject(&self) -> String {
+        about_tie(&self.tie)
     }
 
     fn is_made(&self, ledger: &Ledger) -> bool {
@@ -80,8 +79,8 @@ impl Change for AddTie {
 }
 
 impl Change for RemoveTie {
-    fn subject(&self) -> Subject {
-        Subject::Tie(self.tie.clone())
+    fn subject(&self) -> String {
+        about_tie(&self.tie)
     }
 
     fn is_made(&self, ledger: &Ledger) -> bool {
@@ -94,8 +93,8 @@ impl Change for RemoveTie {
 }
 
 impl Change for SetStanding {
-    fn subject(&self) -> Subject {
-        Subject::Area(self.area.clone())
+    fn subject(&self) -> String {
+        about_area(&self.area)
     }
 
     fn is_made(&self, ledger: &Ledger) -> bool {
@@ -119,8 +118,8 @@ impl Change for SetStanding {
 }
 
 impl Change for Enrol {
-    fn subject(&self) -> Subject {
-        Subject::Area(self.area.clone())
+    fn subject(&self) -> String {
+        about_area(&self.area)
     }
 
     fn is_made(&self, ledger: &Ledger) -> bool {

@@ -7,7 +7,7 @@ use summary::{FallbackReason, PERIOD};
 
 use crate::area::Area;
 use crate::checks::{MAX_TIES_PER_AREA, check_text};
-use crate::orders::Subject;
+use crate::orders::about_tie;
 use crate::outcome::require;
 use crate::record::Step;
 use crate::{
@@ -43,7 +43,7 @@ impl Ledger {
         if reply == Reply::Done {
             self.meet_section(&feeder, &id);
             // Above any that a removed tie of this name had, so its late switches are refused.
-            let revision = self.last_order(&Subject::Tie(id.clone()));
+            let revision = self.last_order(&about_tie(&id));
             self.ties.entry(id).and_modify(|it| it.revision = revision);
         }
         Ok(reply)
@@ -55,7 +55,7 @@ impl Ledger {
         let RemoveTie { tie: id, note } = remove;
         check_name(&id).and(check_text(&note))?;
         let Some(tie) = self.ties.get(&id).cloned() else {
-            let was_known = self.last_order(&Subject::Tie(id.clone())) > 0;
+            let was_known = self.last_order(&about_tie(&id)) > 0;
             require!(was_known, NotEnrolled, "there is no tie {id}");
             return Ok(Reply::Repeat);
         };

@@ -14,6 +14,8 @@ use crate::rule::ReplicaId;
 
 /// Long enough to see an election through. After it, the client had better try another replica.
 pub const PATIENCE: Duration = Duration::from_secs(2);
+/// A read this quick shows no later order of its caller's, which takes longer to try another replica.
+pub const PROMPT: Duration = Duration::from_millis(200);
 /// How long a read that is still waiting for something else is left to be vouched for by a write.
 const LINGER: Duration = Duration::from_millis(500);
 

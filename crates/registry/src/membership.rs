@@ -10,9 +10,10 @@ use futures::stream::FuturesUnordered;
 use openraft::async_runtime::WatchReceiver;
 use protocol::Member;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Unavailable;
+use crate::barrier::PROMPT;
 use crate::consensus::{LogId, Membership, Node};
 use crate::leader::{Change, Leader};
 use crate::payloads::{IsWhole, Repair};
@@ -185,7 +186,11 @@ impl Members {
 
     /// The same, for an order whose sender knew the log as far as the index `sent_at`.
     async fn look_since(&self, sent_at: Option<u64>) -> anyhow::Result<Seen> {
+        let (arrived, own) = (Instant::now(), self.see()?.set_by);
         let seen = self.look().await?;
+        if sent_at.is_none() && seen.set_by != own && arrived.elapsed() >= PROMPT {
+            return Err(Unavailable::because(Overtaken).into());
+        }
         let set_at = seen.set_by.map_or(0, |id| id.index);
         ensure!(sent_at.is_none_or(|index| set_at <= index), Overtaken);
         Ok(seen)

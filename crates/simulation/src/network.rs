@@ -98,7 +98,7 @@ impl Network {
     pub fn arrivals(&mut self) -> Vec<Arrival> {
         let has_healed = |it: &mut Arrival| {
             let route = (it.caller.identity.name.clone(), it.to.clone());
-            !self.cuts.contains(&route)
+            !self.cuts.contains(&route) && !self.blocked.contains(&route)
         };
         let mut arrivals = Vec::from_iter(self.held.extract_if(.., has_healed));
         while let Some(due) = self
@@ -152,10 +152,11 @@ impl Network {
     fn send(&mut self, call: u64, route: (String, String), mut packet: Packet) {
         let mut delay = self.max_latency.mul_f64(self.random.random());
         let is_blocked = matches!(packet, Packet::Request(_)) && self.blocked.contains(&route);
-        if is_blocked || self.cuts.contains(&route) || self.random.random_bool(self.mishaps) {
+        let is_cut = is_blocked || self.cuts.contains(&route);
+        if is_cut || self.random.random_bool(self.mishaps) {
             let silence = Err(Error::Unknown("the connection went silent".into()));
             if let Packet::Request(arrival) = replace(&mut packet, Packet::Reply(call, silence))
-                && self.cuts.contains(&route)
+                && is_cut
                 && self.outlasting > 0.0
                 && self.random.random_bool(self.outlasting)
             {

@@ -305,6 +305,11 @@ impl World {
         self.network.lock().blocked.insert((from.into(), to.into()));
     }
 
+    /// Has every request that meets a cut arrive once that heals.
+    pub fn deliver_after_cuts(&mut self) {
+        self.network.lock().outlasting = 1.0;
+    }
+
     pub fn mend_links(&mut self) {
         let mut network = self.network.lock();
         (network.cuts, network.blocked) = Default::default();

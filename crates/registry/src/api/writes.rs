@@ -7,10 +7,12 @@ use ledger::{
 use protocol::calls::{Done, ListReports, Upload, With};
 use protocol::{Error, Role, Span};
 use summary::{Digest, Summary};
+use tokio::time::{Instant, timeout};
 
 use super::Visit;
 use super::access::allow;
 use super::limits::Write;
+use crate::barrier::PROMPT;
 use crate::payloads::{Purpose, Stored};
 
 impl Visit<'_> {
@@ -37,19 +39,40 @@ impl Visit<'_> {
         self.propose(command(call), None).await.map(|_| Done {})
     }
 
-    /// A caller that names no revision is taken to have seen the present one.
     pub async fn order<C>(
         self,
         With(order, seen): With<C, Option<u64>>,
         command: fn(C, u64) -> Command,
     ) -> Result<Done, Error> {
-        let seen = match seen {
-            Some(seen) => seen,
-            None => self.read(|ledger| Ok(ledger.revision())).await?,
-        };
-        self.propose(command(order, seen), None)
-            .await
-            .map(|_| Done {})
+        let ordered = self.propose_as_of(seen, Ledger::revision, |seen| command(order, seen));
+        ordered.await.map(|_| Done {})
+    }
+
+    /// For a command that applies only to the state that its sender has `seen`. A caller that doesn't
+    /// say is taken to have seen what stands as its call arrives.
+    async fn propose_as_of<T>(
+        self,
+        seen: Option<T>,
+        look: fn(&Ledger) -> T,
+        command: impl FnOnce(T) -> Command,
+    ) -> Result<Reply, Error> {
+        if let Some(seen) = seen {
+            return self.propose(command(seen), None).await;
+        }
+        let (arrived, own) = (Instant::now(), self.replica.peek(look));
+        // A read that is held up could show an order that came after this one.
+        if let Ok(Ok(seen)) = timeout(PROMPT, self.read(|ledger| Ok(look(ledger)))).await
+            && arrived.elapsed() < PROMPT
+        {
+            return self.propose(command(seen), None).await;
+        }
+        match self.propose(command(own), None).await {
+            // This replica may only have been behind. A caller that still waits will ask again.
+            Err(error) if error.rule() == Some(Rule::Overtaken) => {
+                Err(Error::Unavailable(error.to_string()))
+            }
+            outcome => outcome,
+        }
     }
 
     pub async fn start(self, start: Start) -> Result<Done, Error> {
@@ -189,14 +212,10 @@ impl Visit<'_> {
         self,
         With(close, delay_s): With<Close, Option<u32>>,
     ) -> Result<Frozen, Error> {
-        let present = |ledger: &Ledger| Ok(ledger.cycle().map_or(0, |it| it.delay_s));
-        let delay_s = match delay_s {
-            Some(seen) => seen,
-            None => self.read(present).await?,
-        };
         // The write vouches for a read that began before it, which saves a round of heartbeats.
         let (cycle, barrier) = (close.cycle, self.replica.leader.barrier()?);
-        self.propose(Command::Close(close, delay_s), None).await?;
+        let present = |ledger: &Ledger| ledger.cycle().map_or(0, |it| it.delay_s);
+        (self.propose_as_of(delay_s, present, |seen| Command::Close(close, seen))).await?;
         if barrier.pass().await.is_ok()
             && let Ok(frozen) = self.replica.peek(|ledger| ledger.frozen(cycle).cloned())
         {

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use flexgate_simulation::Loss;
 use jiff::Timestamp;
-use ledger::Rule;
-use protocol::Role;
+use ledger::{Close, Delay, Rule, SetStanding, Standing};
 use protocol::calls::{AddReplica, Offer, Ping, RemoveReplica, With};
-use summary::{Costs, Header, Part, Schedule};
+use protocol::{Error, Role};
+use summary::{Basis, Costs, FallbackReason, Header, Part, Schedule};
 
 use crate::lasting::roles;
 use crate::{LONG, REPLICAS, world};
@@ -25,7 +25,11 @@ fn a_schedule_that_reaches_the_leader_after_its_deadline_is_refused() {
         let frozen = frozen.unwrap().unwrap();
         let parts = frozen.areas.iter().map(|(id, area)| Part {
             area: id.clone(),
-            basis: area.basis,
+            // The fallback need not lie in a summary's set.
+            basis: match area.basis {
+                Basis::Summary { .. } => Basis::Fallback(FallbackReason::Unusable),
+                fallback => fallback,
+            },
             ties: area.ties.clone(),
             setpoints: vec![area.fallback.into(); frozen.cycle.periods as usize],
         });
@@ -50,7 +54,8 @@ fn a_schedule_that_reaches_the_leader_after_its_deadline_is_refused() {
             scheduler.call_at(others[0], offer).await
         };
         let published = world.call(LONG, publish).unwrap();
-        assert_eq!(published.map(drop).map_err(|it| it.rule()), expected);
+        let late = |it: Error| it.rule().filter(|_| it.to_string().contains("deadline"));
+        assert_eq!(published.map(drop).map_err(late), expected);
     }
 }
 
@@ -85,4 +90,52 @@ fn a_late_copy_of_a_change_of_members_undoes_no_later_one() {
         assert_eq!(outcome.map_err(|it| it.rule()), Err(Some(Rule::Overtaken)));
     }
     assert_eq!(world.health(REPLICAS[0]).unwrap().members.len(), 2);
+}
+
+/// They name no state that their sender saw, and wait a second at a follower that can't call its leader.
+#[test]
+fn held_up_calls_of_an_earlier_client_undo_no_later_order() {
+    let mut world = world(0, 3);
+    let (leader, others) = roles(&mut world, 3);
+    let order = |standing| SetStanding {
+        area: "a4".into(),
+        standing,
+        note: String::new(),
+    };
+    world.deliver_after_cuts();
+    world.block_calls(others[0], leader);
+    let admin = world.admin();
+    world.spawn(async move {
+        let release = admin.call_at(others[0], order(Standing::Active));
+        tokio::join!(release, admin.call_at(others[0], Close { cycle: 2 }))
+    });
+    world.run_for(Duration::from_secs(1));
+
+    let admin = world.admin();
+    let later = world.call(LONG, async move {
+        admin.call_at(leader, order(Standing::Held)).await?;
+        let (cycle, seconds, cause) = (2, 30, String::new());
+        admin
+            .call_at(
+                leader,
+                Delay {
+                    cycle,
+                    seconds,
+                    cause,
+                },
+            )
+            .await
+    });
+    later.unwrap().unwrap();
+    world.mend_links();
+    world.run_for(LONG);
+    let admin = world.admin();
+    let view = world.call(LONG, async move { admin.view("a4").await });
+    let view = view.unwrap().unwrap();
+    let found = (
+        view.status.standing,
+        view.cycle.number,
+        view.cycle.closed_at,
+    );
+    assert_eq!(found, (Standing::Held, 2, None));
 }
