@@ -1,6 +1,6 @@
 //! Checks one dispatch for the first period, with no summary: a fallback's, or one for new input.
 
-use grid::{Complex, Day, Flexible, Period, narrow};
+use grid::{Complex, Day, Period, narrow};
 use num_complex::Complex32;
 
 use crate::physics::{Model, Prover, Unproven};
@@ -91,19 +91,25 @@ impl<'a> Judge<'a> {
             self.check_devices(outputs)?;
         }
         let made = self.flow(&dispatch.middle, day.middle_voltage())?;
-        let (beyond, side) = day.exchange.worst(made);
-        if beyond > ALLOWED_MISS {
-            return fail(day.exchange.describe(side), beyond);
-        }
+        self.check_exchange(made, Default::default())?;
         for end in (0..2).filter(|_| day.band[0] < day.band[1]) {
             self.flow(dispatch.at_end(end), day.band[end])?;
         }
         match self.prove(dispatch) {
-            Ok(()) => Ok(made),
+            Ok(drifts) => self.check_exchange(made, drifts).map(|()| made),
             Err(Unproven::Centre { name, .. }) => {
                 fail(format!("{name}, within the stated forecast error"), 0.0)
             }
             Err(cause) => fail(format!("the stated forecast error: {cause}"), 0.0),
+        }
+    }
+
+    /// Forecast error may move it by the `drifts`.
+    fn check_exchange(&self, made: Complex, drifts: [[f64; 2]; 2]) -> Result<(), Failure> {
+        let limits = &self.day.exchange;
+        match limits.narrowed(drifts).worst(made) {
+            (beyond, side) if beyond > ALLOWED_MISS => fail(limits.describe(side), beyond),
+            _ => Ok(()),
         }
     }
 
@@ -142,20 +148,16 @@ impl<'a> Judge<'a> {
         }
     }
 
-    fn prove(&self, dispatch: &Dispatch) -> Result<(), Unproven> {
+    /// Gives how far forecast error may move the exchange.
+    fn prove(&self, dispatch: &Dispatch) -> Result<[[f64; 2]; 2], Unproven> {
         let Some(model) = &self.model else {
-            return Ok(());
+            return Ok(Default::default());
         };
         let (day, mut figures) = (self.day, self.figures.clone());
         // A plant that is held below its forecast can lose that much less.
-        figures.shortfall.fill(0.0);
-        let is_plant = |it: &(usize, &Flexible)| it.1.kind.is_weather();
-        for (index, plant) in day.devices.iter().enumerate().filter(is_plant) {
-            let cap = f64::max(dispatch.at_end(0)[index].re, dispatch.at_end(1)[index].re);
-            let firm = (1.0 - day.forecast_error.solar) * figures.p_max[index].max(0.0);
-            if let Some(shortfall) = figures.shortfall.get_mut(plant.bus) {
-                *shortfall += (cap - firm).max(0.0);
-            }
+        let cap = |it: usize| f64::max(dispatch.at_end(0)[it].re, dispatch.at_end(1)[it].re);
+        if !figures.shortfall.is_empty() {
+            figures.shortfall = day.shortfall_within(0, cap);
         }
         let mut outputs = |_, end: usize, outputs: &mut [Complex32]| {
             for (output, &given) in outputs.iter_mut().zip(dispatch.at_end(end)) {
@@ -165,7 +167,7 @@ impl<'a> Judge<'a> {
         let mut prover = Prover::new(model.as_ref().map_err(Clone::clone)?);
         let quick = prover.prove(&figures, &mut outputs, &[[0]], &[]);
         let thorough = |_| prover.confirm(&figures, &mut outputs, (&[[0]], &[]), &[]);
-        quick.or_else(thorough).map(drop)
+        quick.or_else(thorough).map(|proof| proof.drifts)
     }
 }
 

@@ -32,10 +32,8 @@ pub fn check(day: &Day, summary: Summary, evidence: Evidence) -> Result<Certifie
     }
     let held_firm = evidence.is_held_firm().then(|| day.held_firm());
     let day = held_firm.as_ref().unwrap_or(day);
-    let checker = match held_firm {
-        Some(_) => Checker::new(day)?.without_laterals()?,
-        None => Checker::new(day)?,
-    };
+    let mut checker = Checker::of_edition(day, evidence.edition())?;
+    (0..day.periods).for_each(|period| checker.hold_firm(period, evidence.is_firm(period)));
     let slack = if held_firm.is_some() {
         FOURTH_SLACK
     } else {

@@ -6,8 +6,8 @@ use jiff::Timestamp;
 use serde::Serialize;
 
 use crate::{
-    Complex, Edition, ExchangeLimits, ForecastError, Kind, Network, PERIOD, PERIOD_HOURS,
-    PowerFlow, Store,
+    Complex, Edition, ExchangeLimits, ForecastError, Kind, Network, OuterLimits, PERIOD,
+    PERIOD_HOURS, PowerFlow, Store,
 };
 
 /// Loads and limits are kept as ratings and profiles, which are small, and [`Day::period`]
@@ -24,6 +24,7 @@ pub struct Day {
     /// Unlike the rest, in MW and Mvar.
     pub exchange: ExchangeLimits,
     pub network: Network,
+    pub outer_limits: OuterLimits,
     pub flow: PowerFlow,
     /// The devices that are on and can be controlled, in file order.
     pub devices: Vec<Flexible>,
@@ -181,6 +182,19 @@ impl Day {
         self.band[0].midpoint(self.band[1])
     }
 
+    /// The same with only its first period.
+    pub fn first_period(&self) -> Self {
+        let mut day = self.clone();
+        day.periods = 1;
+        day.profiles.truncate(1);
+        for it in &mut day.stores {
+            for series in [&mut it.energy_min, &mut it.energy_max, &mut it.plan] {
+                series.truncate(1);
+            }
+        }
+        day
+    }
+
     /// When a period starts.
     pub fn time(&self, period: usize) -> Timestamp {
         self.start + PERIOD * period as i32
@@ -242,14 +256,29 @@ impl Day {
         if self.forecast_error.solar == 0.0 || self.is_held_firm {
             return Vec::new();
         }
+        self.lacking(profiles, |it| {
+            self.forecast_error.solar * p_max[it].max(0.0)
+        })
+    }
+
+    /// The least that a solar or wind plant has under the stated error.
+    pub fn firm_power(&self, period: usize, device: usize) -> f64 {
+        let most = self.available(period, device);
+        most.min(most * (1.0 - self.forecast_error.solar))
+    }
+
+    /// [`Period::shortfall`], if no plant is asked for more than its `cap`.
+    pub fn shortfall_within(&self, period: usize, cap: impl Fn(usize) -> f64) -> Vec<f64> {
+        let lack = |device| (cap(device) - self.firm_power(period, device)).max(0.0);
+        self.lacking(&self.profiles[period], lack)
+    }
+
+    /// By bus: what each plant may `lack`, and what the fixed devices may.
+    fn lacking(&self, profiles: &[f64], lack: impl Fn(usize) -> f64) -> Vec<f64> {
         let mut shortfall = vec![0.0; self.network.buses.len()];
-        for (device, most) in self
-            .devices
-            .iter()
-            .zip(p_max)
-            .filter(|it| it.0.kind.is_weather())
-        {
-            shortfall[device.bus] += self.forecast_error.solar * most.max(0.0);
+        let devices = self.devices.iter().enumerate();
+        for (index, plant) in devices.filter(|it| it.1.kind.is_weather()) {
+            shortfall[plant.bus] += lack(index);
         }
         for load in self.loads.iter().filter(|it| it.may_fall_short) {
             shortfall[load.bus] += self.forecast_error.solar * load.injection(profiles).re.max(0.0);

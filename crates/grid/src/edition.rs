@@ -38,7 +38,12 @@ impl AreaFiles {
     ) -> Result<(T, Standing), E> {
         let then = self.day_as(edition, conditions)?;
         let proved = prove(&then)?;
-        let holds = |now: Day| now.digest() == then.digest() || prove(&now).is_ok();
+        // Only the current edition has limits on the exchange hold under forecast error.
+        let asks_more = |day: &Day| {
+            day.forecast_error != Default::default() && day.exchange.sides().count() > 0
+        };
+        let holds =
+            |now: Day| now.digest() == then.digest() && !asks_more(&now) || prove(&now).is_ok();
         let is_current = edition == Edition::Current
             || self.day_as(Edition::Current, conditions).is_ok_and(holds);
         let standing = match is_current {

@@ -49,6 +49,18 @@ impl ExchangeLimits {
         self.all_sides().filter(|side| side.1.is_finite())
     }
 
+    /// The same with each limit moved in by its own `room`, in the order of the ranges.
+    pub fn narrowed(&self, room: [[f64; 2]; 2]) -> Self {
+        let range = |axis: usize| {
+            let ([least, most], [below, above]) = (self.ranges[axis], room[axis]);
+            [least + below, most - above]
+        };
+        Self {
+            ranges: [0, 1].map(range),
+            sources: self.sources.clone(),
+        }
+    }
+
     /// How far an exchange is past the limit that it keeps worst, and that limit's normal.
     pub fn worst(&self, exchange: Complex) -> (f64, Complex) {
         let excess =
@@ -64,7 +76,7 @@ impl ExchangeLimits {
     pub fn nearest(&self, exchange: Complex, room: f64) -> Complex {
         let within = |part: f64, [least, most]: [f64; 2]| {
             let room = room.min((most - least) / 4.0);
-            part.clamp(least + room, most - room)
+            part.max(least + room).min(most - room)
         };
         let [p, q] = self.ranges;
         Complex::new(within(exchange.re, p), within(exchange.im, q))

@@ -1,15 +1,17 @@
 //! Takes a period's sketch to a proof, giving up as little of it as the checker needs.
 
+use std::borrow::Cow;
 use std::cell::OnceCell;
 
 use certificate::physics::Prover;
 use certificate::{
-    Accounts, FREE_NUDGE_MVA, Facet, Frame, ProvenPeriod, ProvenTriangulation, Rejected,
-    Triangulation,
+    Accounts, Draft, FREE_NUDGE_MVA, Facet, Frame, ProvenPeriod, ProvenTriangulation, Rejected,
+    Triangulation, least_use,
 };
 
+use crate::centres::Centre;
 use crate::facets::Chosen;
-use crate::point::Scribe;
+use crate::point::{Point, Scribe};
 use crate::sketch::Sketch;
 use crate::thin::{LEAST_WIDTH, Thin};
 use crate::{Error, Run, facets, retreat};
@@ -55,6 +57,8 @@ pub struct Attempt {
     pub area: f64,
     /// That area over its diameter, in MVA.
     pub width: f64,
+    /// Its diameter before any limit on the exchange cuts it.
+    pub length: f64,
     /// Whether its set had no inside of its own.
     pub is_nudged: bool,
     /// The standing use that it needs beyond its own share.
@@ -124,6 +128,22 @@ impl<'a> Attempts<'a> {
         learn: Learn,
     ) -> Result<Attempt, Error> {
         let mut outcome = self.drafts.attempt(scribe, traced, learn);
+        let mut traced = Cow::Borrowed(traced);
+        // The tracer's slack is an estimate, so its centre may have no room where another has.
+        if matches!(outcome, Err(Setback::Rejected(_))) {
+            let run = self.drafts.run;
+            let others = [Some(run.centre(scribe, Centre::Even)), run.on_plan(scribe)];
+            let mut centres = [traced.centre.clone()]
+                .into_iter()
+                .chain(others.into_iter().flatten());
+            if let Some(centre) = centres.find(|it| self.drafts.has_room(scribe, it))
+                && centre.witness != traced.centre.witness
+            {
+                traced.to_mut().centre = centre;
+                outcome = self.drafts.attempt(scribe, &traced, learn);
+            }
+        }
+        let traced = &*traced;
         for step in 1..=MOST_SHRINKS {
             if matches!(outcome, Ok(_) | Err(Setback::Thin)) {
                 break;
@@ -157,6 +177,17 @@ impl Drafts<'_> {
         accounts.map_or(1.0, |it| it.price(period))
     }
 
+    /// Whether a point can be proved as a centre, with nothing round it.
+    fn has_room(&mut self, scribe: &mut Scribe, centre: &Point) -> bool {
+        let draft = Draft {
+            witnesses: vec![centre.witness.clone()],
+            triangles: Vec::new(),
+            poles: Vec::new(),
+            hints: Vec::new(),
+        };
+        scribe.stage.prove(&mut self.prover, draft).is_ok()
+    }
+
     pub fn attempt(
         &mut self,
         scribe: &mut Scribe,
@@ -184,9 +215,18 @@ impl Drafts<'_> {
         let most_use = (own_use + self.spare_use).min(own_use.max(MOST_STANDING_USE));
         let Chosen {
             facets,
-            least_use: least,
+            least_use: mut least,
             reach,
         } = facets::choose(triangulation, own_use, self.is_weak).ok_or_else(setback)?;
+        // A thin set is chosen by its size, so only what the limits on the exchange leave of it counts.
+        let (cut, mut left) = (self.run.checker.cut(&proven, &facets), reach.clone());
+        if cut.len() > facets.len() {
+            let least_left = least_use(triangulation, &cut).ok_or_else(setback)?;
+            if sketch.is_nudged() {
+                left = left.cut(cut[facets.len()..].iter().map(|it| it.side(1.0)));
+                least = least_left;
+            }
+        }
         let least = if least > 0.0 {
             least * self.price(period)
         } else {
@@ -198,8 +238,9 @@ impl Drafts<'_> {
         Ok(Attempt {
             proven,
             facets,
-            area: reach.area(),
-            width: reach.area() / reach.diameter(),
+            area: left.area(),
+            width: left.area() / left.diameter(),
+            length: reach.diameter(),
             is_nudged: false,
             spare_use: (least - own_use).max(0.0),
         })

@@ -14,7 +14,7 @@ use crate::across::{Across, Traced};
 use crate::centres::{self, AMPLE_SLACK, Known, LEAST_SLACK, margin_for};
 use crate::classes::Fleet;
 use crate::interface::Interface;
-use crate::{Error, level};
+use crate::{Error, borrowed, level};
 
 /// The slack that troubled periods aim for. Each is tried until it stops helping.
 const AIMS: [f64; 3] = [0.04, 0.012, 0.003];
@@ -22,6 +22,7 @@ const MOST_ROUNDS: usize = 24;
 /// How much more readily a store changes in an untroubled period.
 const GIVE: f64 = 200.0;
 
+#[derive(Clone)]
 pub struct Baseline {
     /// For each period, each store's output.
     pub outputs: Vec<Vec<f64>>,
@@ -40,22 +41,34 @@ pub fn find(
     fleet: &Fleet,
     known: &[Option<Known>],
 ) -> Result<Baseline, Error> {
-    match search(checker, across, fleet, known, &[]) {
-        Err(Error::Infeasible { .. }) => search(checker, across, fleet, known, &AIMS),
+    let level = || level::outputs(checker.day(), fleet);
+    let refusal = match search(checker, across, (fleet, level()), known, &[]) {
+        Err(Error::Infeasible { .. }) => search(checker, across, (fleet, level()), known, &AIMS),
         outcome => outcome,
+    };
+    // A run that has classes is tried again without them.
+    if matches!(refusal, Err(Error::Infeasible { .. }))
+        && fleet.patterns.is_empty()
+        && let Some(outputs) = borrowed::stores_within_limits(checker, across.meter)?
+        && let Ok(baseline) = search(checker, across, (fleet, outputs), &[], &AIMS)
+    {
+        return Ok(baseline);
     }
+    refusal
 }
 
 fn search(
     checker: &Checker,
     across: &mut Across,
-    fleet: &Fleet,
+    (fleet, outputs): (&Fleet, Vec<Vec<f64>>),
     known: &[Option<Known>],
     firm_aims: &'static [f64],
 ) -> Result<Baseline, Error> {
     let day = checker.day();
-    let outputs = level::outputs(day, fleet);
-    let trace = |periods: &[usize]| centres::held(checker, across, periods, &outputs, firm_aims);
+    let trace = |periods: &[usize]| {
+        let held = centres::held(checker, across, periods, &outputs, firm_aims)?;
+        Ok(held.into_iter().map(Arc::new).collect())
+    };
     let mut baseline = Baseline {
         centres: centres::unless_known(known, &outputs, |it| it.held.clone(), trace)?,
         levelling: outputs[..day.periods / 2].to_vec(),
@@ -71,13 +84,17 @@ fn search(
     })?;
     refuse_if_broken(checker, hopeless.into_iter().zip(&free))?;
 
-    let mut troubled = vec![false; day.periods];
+    // Near the edge of what is feasible, a round that seeks more room may break what held.
+    let (mut troubled, mut last_whole) = (vec![false; day.periods], None);
     for aim in AIMS {
         let enough = AMPLE_SLACK.min(aim / 2.0);
         for _ in 0..MOST_ROUNDS {
             let before = baseline.shortfall(enough);
             if before == 0.0 {
                 return Ok(baseline);
+            }
+            if baseline.below(LEAST_SLACK).is_empty() {
+                last_whole = Some(baseline.clone());
             }
             baseline.relieve(checker, across, fleet, [enough, aim], &mut troubled)?;
             if baseline.shortfall(enough) > 0.98 * before {
@@ -88,6 +105,7 @@ fn search(
             return Ok(baseline);
         }
     }
+    let baseline = last_whole.unwrap_or(baseline);
     refuse_if_broken(
         checker,
         baseline.centres.iter().map(Arc::as_ref).enumerate(),
@@ -161,7 +179,7 @@ impl Baseline {
                 .into_iter()
                 .zip(changed)
         {
-            self.centres[period] = centre;
+            self.centres[period] = centre.into();
         }
         Ok(())
     }

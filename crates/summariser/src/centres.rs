@@ -3,19 +3,21 @@
 use std::sync::Arc;
 
 use certificate::Checker;
+use certificate::physics::Prover;
 use grid::{Complex, Day, Excess, Limit, Period};
 use tracer::{Goal, Margin, Status, Task, Witness};
 
 use crate::Error;
 use crate::across::{Across, Traced};
 use crate::interface::Interface;
-use crate::reserves::Reserves;
-use crate::reserves::SURE_SLACK;
+use crate::reserves::{self, Reserves, SURE_SLACK};
 
 /// A centre with less slack than this makes its period troubled.
 pub const AMPLE_SLACK: f64 = 0.008;
 /// A centre with less slack than this can't carry a proof.
 pub const LEAST_SLACK: f64 = 5e-4;
+/// That of a centre in which only the prover finds room.
+pub const VOUCHED_SLACK: f64 = 1.01 * LEAST_SLACK;
 /// A low centre with less slack than this is worse than a plain one.
 const LOW_SLACK: f64 = 0.02;
 /// What a calm centre earns for importing P and absorbing Q, and the room that it seeks at ratings.
@@ -77,14 +79,13 @@ pub fn held(
     periods: &[usize],
     outputs: &[Vec<f64>],
     firm_aims: &[f64],
-) -> Result<Vec<Arc<Traced>>, Error> {
+) -> Result<Vec<Traced>, Error> {
     let held = fixed_powers(periods, outputs);
-    let found = roomiest(checker, across, periods, firm_aims, |period| Task {
+    roomiest(checker, across, periods, firm_aims, |period| Task {
         store_power: &held[period],
         one_dispatch: true,
         ..Task::new(period, Goal::Centre)
-    })?;
-    Ok(found.into_iter().map(Arc::new).collect())
+    })
 }
 
 /// For each of `periods`, ranges that hold the stores on `outputs`.
@@ -173,9 +174,27 @@ pub fn confirm(checker: &Checker, period: usize, centre: &mut Traced) {
     let day = checker.day();
     let [low, high] = day.band;
     let doubt = AMPLE_SLACK + 2.0 * (high * high - low * low);
-    if centre.witness.status != Status::Infeasible && centre.slack() > doubt {
+    // Unlike a cable's own, a capacitor's current may be many times a rating.
+    let has_shunts = || day.network.buses.iter().any(|it| it.shunt != Complex::ZERO);
+    if centre.witness.status != Status::Infeasible
+        && centre.slack() > doubt
+        && !(high > low && has_shunts())
+    {
         return;
     }
+    measure(checker, period, centre);
+    // The reserves are generous, and no day is refused on their advice alone.
+    if centre.slack() < LEAST_SLACK
+        && day.forecast_error != Default::default()
+        && reserves::is_proved(checker, &mut Prover::new(checker.model()), period, centre)
+    {
+        centre.witness.slack = VOUCHED_SLACK;
+    }
+}
+
+/// The same for any slack. The tracer leaves no room for plants' shortfall, so it may have missed that.
+pub fn measure(checker: &Checker, period: usize, centre: &mut Traced) {
+    let day = checker.day();
     let Some(flows) = flows(day, &day.period(period), &centre.witness) else {
         centre.witness.slack = centre.witness.slack.min(-1.0);
         return;

@@ -5,8 +5,8 @@ use certificate::{ALLOWED_MISS, Dispatch, Judge, power_range};
 use grid::{Complex, Day, Limit};
 use tracer::{Goal, Model, Pull, Ring, Task, Tracer, Witness};
 
-use crate::Error;
 use crate::reserves::Reserves;
+use crate::{Error, borrowed};
 
 /// Helpers aim this far round the exchange, as a share of the devices' range, to trim the last miss.
 const HELPER_REACH: f64 = 3e-3;
@@ -86,7 +86,7 @@ fn find(day: &Day, judge: &Judge, exchange: [f64; 2], may_vary: bool) -> Result<
     let on_plan = try_out(judge, judge.figures().plan.clone().into());
     let best = match on_plan.filter(|safe| miss(safe) <= ALLOWED_MISS) {
         Some(safe) => safe,
-        None => nearest(day, judge, day.exchange.nearest(target, 0.0), may_vary)?,
+        None => nearest(day, judge, target, may_vary)?,
     };
     Ok(Held {
         exact: miss(&best) <= ALLOWED_MISS,
@@ -99,7 +99,8 @@ fn find(day: &Day, judge: &Judge, exchange: [f64; 2], may_vary: bool) -> Result<
 fn nearest(day: &Day, judge: &Judge, target: Complex, may_vary: bool) -> Result<Safe, Error> {
     let search = |day: &Day, is_single, raise: f64| {
         let mut model = Model::new(day);
-        if let Some(reserves) = judge.model().and_then(|it| Reserves::of(day, it, 0)) {
+        let reserves = (judge.model()).map(|it| Reserves::of(day, it, judge.figures()));
+        if let Some(reserves) = &reserves {
             model.reserve(0, |limit| raise * reserves.at(limit));
         }
         let search = Search {
@@ -108,7 +109,14 @@ fn nearest(day: &Day, judge: &Judge, target: Complex, may_vary: bool) -> Result<
             model,
             is_single,
         };
-        search.thrifty(target)
+        // The room at the limits on the exchange is an estimate too, so the target may need less.
+        let room = reserves.map(|it| it.exchange.map(|ways| ways.map(|it| raise * it)));
+        let [lawful, roomy] = [Default::default(), room.unwrap_or_default()]
+            .map(|room| day.exchange.narrowed(room).nearest(target, 0.0));
+        match search.thrifty(lawful) {
+            Err(_) if roomy != lawful => search.thrifty(roomy),
+            found => found,
+        }
     };
     let miss = |found: &Result<Safe, Error>| {
         (found.as_ref()).map_or(f64::INFINITY, |safe| (safe.exchange - target).norm())
@@ -131,6 +139,17 @@ fn nearest(day: &Day, judge: &Judge, target: Complex, may_vary: bool) -> Result<
         let other = search(day, is_single, raise);
         if miss(&other) <= ALLOWED_MISS || miss(&other) < miss(&best) - ALLOWED_MISS {
             best = other;
+        }
+    }
+    // Some exchanges take losses on purpose, which no search downhill from the plan finds.
+    if may_vary
+        && miss(&best) > ALLOWED_MISS
+        && let Some(blend) = borrowed::dispatch_for(day, target)
+    {
+        let ways = [blend.middle.clone().into(), blend];
+        let mut safe = ways.into_iter().filter_map(|it| try_out(judge, it));
+        if let Some(exact) = safe.find(|it| (it.exchange - target).norm() <= ALLOWED_MISS) {
+            return Ok(exact);
         }
     }
     best

@@ -4,12 +4,13 @@
 //! counts towards its slack, and the baseline moves the stores where nothing else can make room.
 
 use certificate::Checker;
-use grid::{Complex, Day};
+use grid::{Complex, Day, ExchangeLimits};
 use tracer::{Goal, Task, Witness};
 
 use crate::Error;
 use crate::across::{Across, Traced};
 use crate::centres::{self, AMPLE_SLACK, margin_for};
+use crate::reserves::Reserves;
 
 /// The slack that a centre is moved in for, each tried until one is about reached.
 const AIMS: [f64; 5] = [0.4, 0.12, 0.04, 0.012, 0.003];
@@ -49,9 +50,21 @@ impl<'a> Interface<'a> {
         Complex::new(witness.exchange[0], witness.exchange[1]) * self.day.network.base_mva
     }
 
+    /// A period's limits, less the room that forecast error takes.
+    fn limits(&self, period: usize) -> ExchangeLimits {
+        let stated = &self.day.exchange;
+        let reserves = (stated.sides().next()).and_then(|_| Reserves::new(self.checker, period));
+        stated.narrowed(reserves.map(|it| it.exchange).unwrap_or_default())
+    }
+
+    /// The same, moved in for so much slack.
+    pub fn aimed(&self, period: usize, slack: f64) -> ExchangeLimits {
+        self.limits(period).narrowed([[slack * self.unit; 2]; 2])
+    }
+
     /// A dispatch's slack at the limit that it keeps worst, and that limit's normal.
     fn slack(&self, period: usize, witness: &Witness) -> (f64, Complex) {
-        let limits = &self.day.exchange;
+        let limits = self.limits(period);
         let mut worst = limits.worst(self.exchange(witness));
         if worst.0 > -self.unit {
             let flows = centres::flows(self.day, &self.day.period(period), witness);
@@ -75,7 +88,7 @@ impl<'a> Interface<'a> {
             return Goal::Support([0.0; 2]);
         }
         // The band's other end may be nearer to the limit than the witness's own exchange is.
-        let (limits, exchange) = (&self.day.exchange, self.exchange(from));
+        let (limits, exchange) = (self.limits(period), self.exchange(from));
         let spread = (-slack * self.unit - limits.worst(exchange).0).max(0.0);
         let target = limits.nearest(exchange, aim * self.unit) - normal * spread;
         Goal::Nearest([target.re, target.im].map(|it| it / self.day.network.base_mva))

@@ -13,7 +13,7 @@ use num_complex::Complex32;
 use crate::Error;
 use crate::across::{Across, Traced};
 use crate::baseline::{self, Baseline};
-use crate::centres::Known;
+use crate::centres::{Known, VOUCHED_SLACK};
 use crate::classes::Fleet;
 use crate::progress::Meter;
 pub use estimate::Reserves;
@@ -22,23 +22,26 @@ pub use estimate::Reserves;
 pub const SURE_SLACK: f64 = 0.1;
 /// The estimate is raised by each of these in turn, in the periods for which it was too low.
 const RAISES: [f64; 3] = [1.3, 1.7, 2.5];
+/// It is lowered by this where it leaves no room though the prover finds some.
+const LOWERED: f64 = 0.7;
 
 /// A model of the day in which the tracer leaves the estimated room.
-pub fn model(checker: &Checker) -> Arc<tracer::Model> {
+pub fn model(checker: &Checker) -> tracer::Model {
     let mut model = tracer::Model::new(checker.day());
     leave(checker, &mut model, 0..checker.day().periods, 1.0);
-    model.into()
+    model
 }
 
 /// The same for another run of the day. With no room to leave, nothing has changed the `first`'s.
 pub fn model_again(checker: &Checker, first: &Arc<tracer::Model>) -> Arc<tracer::Model> {
     match checker.day().forecast_error == Default::default() {
         true => first.clone(),
-        false => model(checker),
+        false => model(checker).into(),
     }
 }
 
-fn leave(
+/// Gives the tracer some periods as the proof takes them.
+pub fn leave(
     checker: &Checker,
     model: &mut tracer::Model,
     periods: impl IntoIterator<Item = usize>,
@@ -46,6 +49,7 @@ fn leave(
 ) {
     for period in periods {
         if let Some(reserves) = Reserves::new(checker, period) {
+            model.restrict(period, &checker.figures(period));
             model.reserve(period, |limit| raise * reserves.at(limit));
         }
     }
@@ -73,6 +77,12 @@ pub fn baseline(
         leave(checker, own, short, raise);
         baseline = find(model)?;
     }
+    for (period, centre) in baseline.centres.iter().enumerate() {
+        if centre.slack() == VOUCHED_SLACK {
+            let own = Arc::get_mut(model).expect("a model with reserves is not shared");
+            leave(checker, own, [period], LOWERED);
+        }
+    }
     Ok(baseline)
 }
 
@@ -85,14 +95,18 @@ pub fn sift(checker: &Checker, centres: &mut [Option<Arc<Traced>>]) {
 }
 
 fn has_room(checker: &Checker, prover: &mut Prover, period: usize, centre: &Traced) -> bool {
-    let (day, ends) = (checker.day(), &centre.witness.ends);
-    if centre.slack() > SURE_SLACK || day.forecast_error == Default::default() {
-        return true;
-    }
+    centre.slack() > SURE_SLACK
+        || checker.day().forecast_error == Default::default()
+        || is_proved(checker, prover, period, centre)
+}
+
+/// Whether the prover finds room at every limit in a dispatch, with nothing round it.
+pub fn is_proved(checker: &Checker, prover: &mut Prover, period: usize, centre: &Traced) -> bool {
+    let ends = &centre.witness.ends;
     let mut outputs = |_, end: usize, outputs: &mut [Complex32]| {
         for (output, &[p, q]) in outputs.iter_mut().zip(&ends[end % ends.len()].outputs) {
             *output = Complex32::new(p, q);
         }
     };
-    (prover.prove(&day.period(period), &mut outputs, &[[0]], &[])).is_ok()
+    (prover.prove(&checker.figures(period), &mut outputs, &[[0]], &[])).is_ok()
 }

@@ -39,12 +39,12 @@ pub fn draw_in(sketch: &mut Sketch, scribe: &mut Scribe, hub: &Point, keep: f32)
     }
 }
 
-/// The direction in which a sketch is longest.
-pub fn long_axis(sketch: &Sketch) -> Complex {
+/// The longest way across a sketch.
+pub fn span(sketch: &Sketch) -> Complex {
     let exchanges = || sketch.points.iter().map(|point| point.exchange);
     let spans = exchanges().flat_map(|one| exchanges().map(move |other| one - other));
     let longest = spans.max_by(|a, b| a.norm_sqr().total_cmp(&b.norm_sqr()));
-    Complex::cis(longest.unwrap_or_default().arg())
+    longest.unwrap_or_default()
 }
 
 /// Replaces each thin ring by its farthest points in several directions, pushed `mva` further by
@@ -54,11 +54,18 @@ pub fn nudged(sketch: &Sketch, axis: Complex, mva: f64, spare_wide: bool) -> Ske
     let (mut points, mut rings) = (Vec::new(), Vec::new());
     for ring in &sketch.rings {
         let own = || ring.iter().map(|&index| &sketch.points[index]);
+        let level = own()
+            .map(|it| it.witness.role.energy_use())
+            .fold(0.0, f64::max);
         let outline = Polygon(own().map(|point| point.exchange).collect());
         let reaches = own().map(|point| length(point.exchange - sketch.centre.exchange));
         let pushed = |direction: Complex| {
-            let farthest =
-                own().max_by(|a, b| dot(direction, a.exchange - b.exchange).total_cmp(&0.0));
+            // Any point that needs no more energy will do, though it is in no ring.
+            let farthest = (sketch
+                .points
+                .iter()
+                .filter(|it| it.witness.role.energy_use() <= level))
+            .max_by(|a, b| dot(direction, a.exchange - b.exchange).total_cmp(&0.0));
             let mut point = farthest.unwrap_or(&sketch.centre).clone();
             point.witness.nudge = [direction.re, direction.im].map(|part| (part * mva) as f32);
             point

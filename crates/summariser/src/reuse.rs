@@ -47,6 +47,12 @@ impl WarmStart {
         Ok(self.usual.2.clone())
     }
 
+    /// The last run's proof of a period, if it still holds.
+    pub(crate) fn proven(&self, checker: &Checker, period: usize) -> Option<&ProvenPeriod> {
+        let old = self.periods.get(period + self.shift(checker.day())?)?;
+        old.as_ref().filter(|it| checker.proof_holds(period, it))
+    }
+
     /// What is left of the last run's levelling. A new forecast for any of its periods voids it all.
     pub(crate) fn levelling(&self, checker: &Checker) -> Vec<Vec<f64>> {
         let day = checker.day();

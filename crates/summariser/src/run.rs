@@ -10,7 +10,7 @@ use crate::centres::{Centre, Known};
 use crate::classes::Fleet;
 use crate::point::{self, Point, Scribe};
 use crate::progress::Meter;
-use crate::{Error, Progress, WarmStart, allowances, centres, pace, reserves};
+use crate::{Error, Progress, WarmStart, allowances, centres, firm, pace, reserves};
 
 /// A centre with less slack could lose it all when its positions are rounded.
 const ROUNDED_SLACK: f64 = 0.1;
@@ -49,9 +49,11 @@ impl<'a> Run<'a> {
         progress: &'a dyn Progress,
         warm: &mut WarmStart,
     ) -> Result<Self, Error> {
-        let checker = Arc::new(Checker::new(day)?.spooling_to(spool));
+        let mut checker = Checker::new(day)?.spooling_to(spool);
         let meter = Arc::new(Meter::new(progress, day.periods));
-        let model = reserves::model(&checker);
+        let mut model = reserves::model(&checker);
+        firm::choose(&mut checker, &mut model, &meter, warm)?;
+        let (checker, model) = (Arc::new(checker), Arc::new(model));
         let find = || pace::usual_shares(day, &mut Across::new(&model, &meter));
         let mut fleet = Fleet::new(day, warm.usual_shares(day, find)?);
         fleet.begun = warm.levelling(&checker);
@@ -61,7 +63,7 @@ impl<'a> Run<'a> {
             Err(Error::Infeasible { .. }) if has_classes => Self::with(
                 Fleet::default(),
                 &[],
-                reserves::model(&checker),
+                reserves::model(&checker).into(),
                 checker,
                 meter,
             ),
@@ -169,7 +171,7 @@ impl<'a> Run<'a> {
         let mut stores = self.day.stores.iter().zip(&*self.frames[period].baseline);
         let is_on_baseline =
             stores.all(|(store, baseline)| figures.plan[store.device].re == *baseline);
-        if !(planned.is_feasible && is_on_baseline) {
+        if !(planned.is_feasible && is_on_baseline) || self.checker.is_firm(period) {
             return None;
         }
         let outputs = figures.plan.iter().map(|it| [it.re as f32, it.im as f32]);

@@ -46,6 +46,10 @@ impl Sketch {
         }
     }
 
+    pub fn is_nudged(&self) -> bool {
+        self.points.iter().any(|it| it.witness.nudge != [0.0; 2])
+    }
+
     /// The area within the outermost ring once its hollows are filled, in MVA².
     pub fn area(&self) -> f64 {
         let ring = self.rings[self.rings.len() - 1].iter();

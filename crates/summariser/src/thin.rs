@@ -4,9 +4,11 @@
 //! the set cures the sag, so only a swing calls for more than the free nudge, and for a tolerance.
 
 use certificate::polygon::length;
-use certificate::{FREE_NUDGE_MVA, Frame};
+use certificate::{FREE_NUDGE_MVA, Frame, Role};
 use grid::Complex;
+use tracer::{Goal, Status, Task};
 
+use crate::across::Across;
 use crate::attempt::{Attempt, Drafts, Setback};
 use crate::hub::{Hub, Hubs};
 use crate::point::Scribe;
@@ -16,6 +18,8 @@ use crate::{Error, Run, retreat};
 /// A set must be this wide on average, as a share of what its nudge has to spare. A narrower one has
 /// lost most of its length too, and is hard on a solver.
 pub const LEAST_WIDTH: f64 = 0.4;
+/// With the free nudge, it must keep this share of its sketch's length.
+const LEAST_LENGTH: f64 = 0.1;
 /// Each rung keeps this share of the one above, but the last is the hub alone.
 const RUNG: f32 = 0.75;
 const LAST_RUNG: i32 = 20;
@@ -30,6 +34,7 @@ const ROUNDED: f64 = 0.999;
 
 pub struct Thin<'a> {
     run: &'a Run<'a>,
+    frames: &'a [Frame],
     hubs: Hubs<'a>,
     /// Where the last thin period ended.
     rung: i32,
@@ -38,7 +43,44 @@ pub struct Thin<'a> {
 impl<'a> Thin<'a> {
     pub fn new(run: &'a Run<'a>, frames: &'a [Frame]) -> Self {
         let hubs = Hubs::new(run, frames);
-        Self { run, hubs, rung: 0 }
+        Self {
+            run,
+            frames,
+            hubs,
+            rung: 0,
+        }
+    }
+
+    /// Adds both ends of its length at each ring's level. Probes are placed by the area that they hold,
+    /// which says nothing in a thin set.
+    fn with_ends(&self, scribe: &mut Scribe, traced: &Sketch) -> Result<Sketch, Error> {
+        let (period, mut sketch) = (scribe.stage.period(), traced.clone());
+        let axis = Complex::cis(retreat::span(traced).arg());
+        let level = |ring: &Vec<usize>| {
+            let uses = ring
+                .iter()
+                .map(|&it| traced.points[it].witness.role.energy_use());
+            Role::Share(uses.fold(0.0, f64::max) as f32)
+        };
+        let roles = Vec::from_iter(traced.rings.iter().map(level));
+        let powers = |&role| self.frames[period].powers(self.run.day, scribe.stage.figures(), role);
+        let powers = Vec::from_iter(roles.iter().map(powers));
+        let items = Vec::from_iter(0..2 * roles.len());
+        let ends = Across::new(&self.run.model, &self.run.meter).trace(&items, |item| {
+            let way = [axis, -axis][item % 2];
+            Task {
+                store_power: &powers[item / 2],
+                ..Task::new(period, Goal::Support([way.re, way.im]))
+            }
+        })?;
+        for (item, end) in ends.iter().enumerate() {
+            if end.witness.status != Status::Infeasible {
+                sketch
+                    .points
+                    .push(scribe.exact_point(roles[item / 2], &end.witness));
+            }
+        }
+        Ok(sketch)
     }
 
     /// Uses the free nudge if any part of the set will hold with it.
@@ -48,6 +90,7 @@ impl<'a> Thin<'a> {
         scribe: &mut Scribe,
         traced: &Sketch,
     ) -> Result<Attempt, Error> {
+        let traced = &self.with_ends(scribe, traced)?;
         let hubs = self.hubs.find(scribe, |period| drafts.price(period))?;
         let steadiest = &hubs[hubs.len() - 1];
         let swing = length(steadiest.swing);
@@ -67,10 +110,14 @@ impl<'a> Thin<'a> {
                 self.run.meter.pulse()?;
                 let sketch = nudged(scribe, traced, hub, nudge, rung);
                 let least_width = LEAST_WIDTH * (nudge - length(hub.swing));
+                // The walls of a set that sags too far cross, and leave a stump that is wide enough.
+                let least_length = match nudge < FREE_NUDGE_MVA {
+                    true => LEAST_LENGTH * length(retreat::span(&sketch)),
+                    false => 0.0,
+                };
+                let is_fair = |it: &Attempt| it.width > least_width && it.length > least_length;
                 Ok(match drafts.attempt(scribe, &sketch, &mut |_, _| ()) {
-                    Ok(attempt) if attempt.width > least_width || rung == LAST_RUNG => {
-                        Some(attempt)
-                    }
+                    Ok(attempt) if is_fair(&attempt) || rung == LAST_RUNG => Some(attempt),
                     Err(Setback::Rejected(cause)) if rung == LAST_RUNG && nudge >= most => {
                         return Err(cause.into());
                     }
@@ -123,7 +170,7 @@ fn nudged(scribe: &mut Scribe, traced: &Sketch, hub: &Hub, mva: f64, rung: i32) 
     // What is left of a swing runs across the set.
     let axis = match rung == LAST_RUNG {
         true => Complex::cis(hub.swing.arg()) * Complex::I,
-        false => retreat::long_axis(traced),
+        false => Complex::cis(retreat::span(traced).arg()),
     };
     let mut sketch = traced.clone();
     if rung == LAST_RUNG {

@@ -3,13 +3,11 @@
 use std::sync::Arc;
 
 use certificate::Certified;
+use certificate::outer::{CHARGE_NOISE, bounds_cover};
 use grid::Day;
 use summary::Digest;
 
 use super::study::Case;
-
-/// While there is no proof to ask, a store may be off by this share of its range.
-const NOISE: f64 = 0.002;
 
 pub struct Cover {
     pub case: Case,
@@ -60,12 +58,13 @@ impl Cover {
                 .zip(&case.day.stores)
                 .all(|(own, new)| {
                     (own.energy - new.energy).abs()
-                        <= NOISE * (own.energy_max[0] - own.energy_min[0])
+                        <= CHARGE_NOISE * (own.energy_max[0] - own.energy_min[0])
                 }),
         };
+        let is_bounded = || bounds_cover(&own.day, &case.day);
         let covers = own.has_network_of(&case.conditions)
             && crate::terms(&own.area) == crate::terms(&case.area)
-            && (self.covered.0 == case.digest || is_alike() && is_near());
+            && (self.covered.0 == case.digest || is_alike() && is_near() && is_bounded());
         if covers {
             self.covered = (case.digest, case.day.clone());
         }

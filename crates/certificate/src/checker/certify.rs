@@ -65,7 +65,8 @@ impl Checker<'_> {
         summary.validate()?;
         let pages = periods.iter().map(|proven| proven.page.clone()).collect();
         let encoded = Encoded::new(&summary);
-        let evidence = Evidence::new(day, encoded.digest(), frames[0], pages);
+        let firm = periods.iter().map(ProvenPeriod::is_firm).collect();
+        let evidence = Evidence::new(day, encoded.digest(), frames[0], (pages, firm));
         Ok(Certified {
             summary,
             encoded,

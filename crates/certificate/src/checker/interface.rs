@@ -1,16 +1,36 @@
 //! Cuts a period's set down to the limits on the exchange itself. A further facet only takes
 //! points away, so whatever was proved of the set still holds.
 
-use grid::ExchangeLimits;
+use grid::{Edition, ExchangeLimits};
 
+use super::{Checker, FREE_NUDGE_MVA, ProvenTriangulation};
 use crate::Facet;
 use crate::polygon::{Polygon, dot};
 
 /// Covers the rounding of a polygon's corners, in MVA.
 const ROUNDING: f64 = 1e-6;
 
+impl Checker<'_> {
+    /// Some facets, and those that keep them within the limits on the exchange under forecast error.
+    pub fn cut(&self, proven: &ProvenTriangulation, facets: &[Facet]) -> Vec<Facet> {
+        // Under the earlier editions, such a limit bound only the setpoint.
+        let room = match self.day.edition {
+            Edition::Current => proven.drifts,
+            _ => Default::default(),
+        };
+        let tolerance_mva = (proven.nudge_mva() - FREE_NUDGE_MVA).max(0.0);
+        let mut facets = facets.to_vec();
+        cut(
+            &mut facets,
+            &self.day.exchange.narrowed(room),
+            tolerance_mva,
+        );
+        facets
+    }
+}
+
 /// Adds a facet for each limit that the set could pass, less the period's `tolerance_mva`.
-pub(super) fn cut(facets: &mut Vec<Facet>, limits: &ExchangeLimits, tolerance_mva: f64) {
+fn cut(facets: &mut Vec<Facet>, limits: &ExchangeLimits, tolerance_mva: f64) {
     if limits.sides().next().is_none() {
         return;
     }

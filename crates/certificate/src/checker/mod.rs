@@ -5,11 +5,12 @@
 
 mod certify;
 mod draft;
+mod firm;
 mod interface;
 mod outer;
 mod stage;
 
-use grid::{Complex, Day};
+use grid::{Complex, Day, Edition};
 use summary::Digest;
 
 use crate::energy::Gains;
@@ -35,6 +36,7 @@ const MOST_TOLERANCE: f64 = 0.01;
 pub struct ProvenPeriod {
     inputs: Digest,
     frame: Frame,
+    is_firm: bool,
     page: Blob,
     facets: Vec<Facet>,
     outer: Outer,
@@ -62,6 +64,8 @@ pub struct Checker<'a> {
     plans: Vec<Planned>,
     /// For each period, a hash of all that its proof depends on.
     inputs: Vec<Digest>,
+    /// For each period, whether its plants are held firm.
+    firm: Vec<bool>,
     spool: Spool,
 }
 
@@ -73,10 +77,16 @@ impl ProvenPeriod {
 
 impl<'a> Checker<'a> {
     pub fn new(day: &'a Day) -> Result<Self, Rejected> {
+        Self::of_edition(day, Edition::Current)
+    }
+
+    /// One that finds the proofs of an edition again.
+    pub(crate) fn of_edition(day: &'a Day, edition: Edition) -> Result<Self, Rejected> {
         let efficiencies: Vec<f64> = day.stores.iter().map(|store| store.efficiency).collect();
         let lasting = postcard::to_stdvec(&(
             &day.network,
             &day.exchange,
+            &day.outer_limits,
             day.band,
             &day.devices,
             efficiencies,
@@ -102,14 +112,16 @@ impl<'a> Checker<'a> {
                 });
             }
         }
-        let (model, bounder) = (Model::new(day)?, Bounder::new(day)?);
+        let model = Model::of_edition(day, edition)?;
+        let bounder = Bounder::of_edition(day, edition)?;
         Ok(Self {
             day,
             model,
             bounder,
-            curbed: curbed(day),
+            curbed: curbed(day, edition),
             plans,
             inputs,
+            firm: vec![false; day.periods],
             spool: Spool::default(),
         })
     }
@@ -150,8 +162,9 @@ impl<'a> Checker<'a> {
     pub fn bound(
         &self,
         proven: ProvenTriangulation,
-        mut facets: Vec<Facet>,
+        facets: Vec<Facet>,
     ) -> Result<ProvenPeriod, Rejected> {
+        let (cut, nudge_mva) = (self.cut(&proven, &facets), proven.nudge_mva());
         let ProvenTriangulation {
             period,
             figures,
@@ -159,8 +172,10 @@ impl<'a> Checker<'a> {
             frame,
             draft,
             triangulation,
+            is_firm,
             gains,
             hinted,
+            ..
         } = proven;
         if self.inputs.get(period) != Some(&inputs) {
             return Err(Rejected::Foreign("triangulation"));
@@ -168,16 +183,15 @@ impl<'a> Checker<'a> {
         triangulation
             .supports(&facets)
             .map_err(|cause| Rejected::period(period, cause))?;
-        let nudges = draft
-            .witnesses
-            .iter()
-            .map(|witness| witness.nudge_mva().norm());
-        let nudge_mva = nudges.fold(0.0, f64::max);
-        let tolerance_mva = (nudge_mva - FREE_NUDGE_MVA).max(0.0);
-        interface::cut(&mut facets, &self.day.exchange, tolerance_mva);
-        let least_use = least_use(&triangulation, &facets)
-            .ok_or(Rejected::period(period, "its set is empty"))?;
-        let outer = self.outer(period, &figures, (&draft.hints, &hinted), nudge_mva, &[]);
+        let least_use =
+            least_use(&triangulation, &cut).ok_or(Rejected::period(period, "its set is empty"))?;
+        // The outer bound is of all that the plants could give.
+        let unheld = is_firm.then(|| self.day.period(period));
+        let (stated, hints) = (
+            unheld.as_ref().unwrap_or(&figures),
+            (&draft.hints[..], &hinted[..]),
+        );
+        let outer = self.outer(period, stated, hints, nudge_mva, &[]);
         let witnesses = Packed::new(&draft.witnesses);
         let page = Page {
             proved_powers: proved_powers(self.day, &figures),
@@ -190,7 +204,8 @@ impl<'a> Checker<'a> {
             inputs,
             page: page.store(&self.spool),
             frame: page.frame,
-            facets,
+            is_firm,
+            facets: cut,
             outer,
             gains,
             least_use,

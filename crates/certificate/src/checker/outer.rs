@@ -6,9 +6,9 @@ use summary::Facets;
 
 use super::{Checker, ProvenPeriod};
 use crate::evidence::Page;
-use crate::outer::{Bounder, Curbed, Hint};
+use crate::outer::{Curbed, Hint};
 use crate::polygon::{dot, length};
-use crate::{Decoder, Rejected, Witness};
+use crate::{Decoder, Witness};
 
 #[derive(Clone, Debug)]
 pub(super) struct Outer {
@@ -49,12 +49,6 @@ pub(super) fn hinted_outputs(
 }
 
 impl Checker<'_> {
-    /// One that finds the outer bounds that go with evidence 4.
-    pub(crate) fn without_laterals(self) -> Result<Self, Rejected> {
-        let bounder = Bounder::whole(self.day)?;
-        Ok(Self { bounder, ..self })
-    }
-
     /// A period that was proved earlier, as one of this day's, if its proof holds there.
     pub fn carry(&self, period: usize, proven: &ProvenPeriod) -> Option<ProvenPeriod> {
         let mut proven = self.proof_holds(period, proven).then(|| proven.clone())?;
@@ -89,7 +83,8 @@ impl Checker<'_> {
         disputed: &[Complex],
     ) -> Option<Outer> {
         let (page, figures) = (Page::load(&proven.page)?, self.day.period(period));
-        let mut decoder = Decoder::new(self.day, &figures, &proven.frame);
+        let proved = super::firm::figures(self.day, period, proven.is_firm);
+        let mut decoder = Decoder::new(self.day, &proved, &proven.frame);
         let witnesses = page.witnesses.unpack(self.day.devices.len());
         let witness = |slot| witnesses.witness(slot);
         let hinted = hinted_outputs(self.day, &mut decoder, &page.hints, witness)?;

@@ -30,6 +30,9 @@ pub struct ProvenTriangulation {
     pub(super) frame: Frame,
     pub(super) draft: Draft,
     pub(super) triangulation: Triangulation,
+    pub(super) is_firm: bool,
+    /// How far forecast error may take the exchange towards each of its limits.
+    pub(super) drifts: [[f64; 2]; 2],
     /// For each pole.
     pub(super) gains: Vec<Gains>,
     /// The outputs at which each hint was found.
@@ -40,12 +43,17 @@ impl ProvenTriangulation {
     pub fn triangulation(&self) -> &Triangulation {
         &self.triangulation
     }
+
+    pub(super) fn nudge_mva(&self) -> f64 {
+        let nudges = self.draft.witnesses.iter().map(|it| it.nudge_mva().norm());
+        nudges.fold(0.0, f64::max)
+    }
 }
 
 impl<'a> Checker<'a> {
     /// The frame is a claim too, which [`Stage::prove`] checks.
     pub fn stage(&'a self, period: usize, frame: &'a Frame) -> Stage<'a> {
-        let figures = Arc::new(self.day.period(period));
+        let figures = Arc::new(self.figures(period));
         Stage {
             checker: self,
             period,
@@ -127,10 +135,8 @@ impl<'a> Stage<'a> {
         let witness = |slot: usize| draft.witnesses.get(slot).cloned();
         let hinted = hinted_outputs(day, &mut self.decoder, &draft.hints, witness);
         let hinted = hinted.expect("the draft is well formed");
-        let triangulation = triangulation(
-            &draft,
-            &proof.map_err(|cause| Rejected::period(period, cause))?,
-        );
+        let proof = proof.map_err(|cause| Rejected::period(period, cause))?;
+        let triangulation = triangulation(&draft, &proof);
         let gains = poles.iter().map(|&pole| {
             let Role::Pole(rates) = draft.witnesses[pole].role else {
                 unreachable!("the draft is well formed");
@@ -143,6 +149,8 @@ impl<'a> Stage<'a> {
             figures: self.figures.clone(),
             inputs: self.checker.inputs[period],
             frame: self.frame.clone(),
+            is_firm: self.checker.is_firm(period),
+            drifts: proof.drifts,
             gains: gains.collect(),
             hinted,
             draft,

@@ -57,6 +57,12 @@ impl<'a> Opened<'a> {
         if let Some(places) = places {
             opened.match_stores(day, places);
         }
+        // A firm period's proved powers are what is left after the whole error.
+        let overlooked = if evidence.is_firm(period) {
+            0.0
+        } else {
+            overlooked
+        };
         opened.keep_proved_powers(day, &page.proved_powers, overlooked);
         Some(opened)
     }

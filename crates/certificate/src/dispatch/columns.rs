@@ -10,6 +10,8 @@ use crate::energy::{POLES, USE};
 const THRIFT: f64 = 1e-6;
 /// Before that, prefer the one that leaves them most energy, so that no plant is curtailed in their place.
 const PER_MWH_LEFT: f64 = 1e-4;
+/// Those preferences may move an exchange this much further than it must, in MVA.
+const LEEWAY: f64 = 1e-7;
 
 /// The series of setpoints in the set whose exchanges are nearest to `exchanges`.
 /// `None` if the search fails.
@@ -34,8 +36,37 @@ fn least_use(summary: &Summary, exchanges: &[[f64; 2]]) -> Vec<Vec<f64>> {
         .collect()
 }
 
-/// A linear program in the changes to P and Q, the further columns, and the largest change.
+/// Two linear programs in the changes to P and Q, the further columns, and the largest change. The
+/// first finds how near a series can be, and the second the best of those that are as near.
 fn nearest(summary: &Summary, exchanges: &[[f64; 2]]) -> Option<Vec<Vec<f64>>> {
+    let width = summary.periods[0].columns.len();
+    let largest = width * exchanges.len();
+    let rows = constraints(summary, exchanges);
+    // One objective would move a series that is inside, wherever a kVA buys enough stored energy.
+    let distance = Vec::from_iter((0..=largest).map(|place| f64::from(place == largest)));
+    let near = rows.minimise(&distance, 1e-8)?;
+    let names = &summary.periods[0].columns;
+    let cost = |place: usize| match &names[place % width] {
+        name if name.ends_with("stored_mwh") && place + width >= largest => -PER_MWH_LEFT,
+        name if name.ends_with("_mwh") || place % width < USE => 0.0,
+        _ => THRIFT,
+    };
+    let mut as_near = rows;
+    as_near.push([(largest, 1.0)], near[largest].max(0.0) + LEEWAY);
+    let costs = Vec::from_iter((0..largest).map(cost).chain([1.0]));
+    let setpoints = |solution: Vec<f64>| {
+        let setpoint = |(changes, [p, q]): (&[f64], &[f64; 2])| {
+            [&[p + changes[0], q + changes[1]], &changes[USE..]].concat()
+        };
+        Vec::from_iter(solution.chunks_exact(width).zip(exchanges).map(setpoint))
+    };
+    // The second program has next to no inside, so its solver may stop short.
+    let is_feasible = |it: &Vec<f64>| as_near.breach(it) <= as_near.breach(&near).max(LEEWAY);
+    let preferred = as_near.minimise(&costs, 1e-7).filter(is_feasible);
+    Some(setpoints(preferred.unwrap_or(near)))
+}
+
+fn constraints(summary: &Summary, exchanges: &[[f64; 2]]) -> Rows {
     let width = summary.periods[0].columns.len();
     let largest = width * exchanges.len();
     let mut rows = Rows::default();
@@ -58,24 +89,7 @@ fn nearest(summary: &Summary, exchanges: &[[f64; 2]]) -> Option<Vec<Vec<f64>>> {
             .map(|&(period, column, weight)| (width * period + column, weight));
         rows.push(terms, link.max);
     }
-    let names = &summary.periods[0].columns;
-    let cost = |place: usize| match &names[place % width] {
-        name if name.ends_with("stored_mwh") && place + width >= largest => -PER_MWH_LEFT,
-        name if name.ends_with("_mwh") || place % width < USE => 0.0,
-        _ => THRIFT,
-    };
-    let costs = (0..largest).map(cost);
-    let solution = rows.minimise(&costs.chain([1.0]).collect::<Vec<_>>())?;
-    let setpoint = |(changes, [p, q]): (&[f64], &[f64; 2])| {
-        [&[p + changes[0], q + changes[1]], &changes[USE..]].concat()
-    };
-    Some(
-        solution
-            .chunks_exact(width)
-            .zip(exchanges)
-            .map(setpoint)
-            .collect(),
-    )
+    rows
 }
 
 /// The constraints `A x <= b` of a sparse linear program.
@@ -97,15 +111,29 @@ impl Rows {
         self.bounds.push(bound);
     }
 
+    /// The most by which a point passes any row.
+    fn breach(&self, point: &[f64]) -> f64 {
+        let mut rests = self.bounds.clone();
+        for ((&row, &column), value) in self.rows.iter().zip(&self.columns).zip(&self.values) {
+            rests[row] -= value * point[column];
+        }
+        -rests.into_iter().fold(0.0, f64::min)
+    }
+
     /// The solver's last iterate, which the caller must check.
-    fn minimise(self, costs: &[f64]) -> Option<Vec<f64>> {
+    fn minimise(&self, costs: &[f64], gap: f64) -> Option<Vec<f64>> {
         let (height, width) = (self.bounds.len(), costs.len());
-        let matrix =
-            CscMatrix::new_from_triplets(height, width, self.rows, self.columns, self.values);
+        let matrix = CscMatrix::new_from_triplets(
+            height,
+            width,
+            self.rows.clone(),
+            self.columns.clone(),
+            self.values.clone(),
+        );
         let settings = DefaultSettings {
             verbose: false,
             tol_feas: 1e-10,
-            tol_gap_abs: 1e-7,
+            tol_gap_abs: gap,
             ..DefaultSettings::default()
         };
         let (quadratic, cones) = (CscMatrix::zeros((width, width)), [NonnegativeConeT(height)]);

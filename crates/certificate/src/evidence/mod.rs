@@ -33,9 +33,11 @@ pub struct Evidence {
     /// `None` if its pages are of version 4, and each has its own.
     patterns: Option<Patterns>,
     pub(crate) pages: Vec<Blob>,
+    /// For each period, whether its plants were held firm. It is empty before version 6.
+    firm: Vec<bool>,
 }
 
-/// From version 5 on, the patterns follow.
+/// From version 5 on, the patterns follow, and from version 6 on, the firm periods.
 type Stored = (Digest, Vec<(String, Option<usize>)>, Vec<Saved>);
 
 /// One period's evidence.
@@ -83,7 +85,12 @@ impl Page {
 }
 
 impl Evidence {
-    pub(crate) fn new(day: &Day, summary: Digest, frame: &Frame, pages: Vec<Blob>) -> Self {
+    pub(crate) fn new(
+        day: &Day,
+        summary: Digest,
+        frame: &Frame,
+        (pages, firm): (Vec<Blob>, Vec<bool>),
+    ) -> Self {
         Self {
             edition: Edition::Current,
             summary,
@@ -94,7 +101,13 @@ impl Evidence {
                 .collect(),
             patterns: Some(frame.patterns.clone()),
             pages,
+            firm,
         }
+    }
+
+    /// Whether a period's proof held plants below their forecast, and so left no room for them to lack any.
+    pub(crate) fn is_firm(&self, period: usize) -> bool {
+        self.firm.get(period) == Some(&true)
     }
 
     /// How the release that made it read an area's files, and so by whose rules it is judged.
@@ -164,6 +177,9 @@ impl Evidence {
         let version = VERSIONS.iter().find(|it| it.1 == self.edition);
         let header = [&MAGIC[..], &[version.expect("each edition has one").0]].concat();
         let bytes = match &self.patterns {
+            Some(patterns) if self.edition > Edition::Second => {
+                postcard::to_extend(&(stored, patterns, &self.firm), header)
+            }
             Some(patterns) => postcard::to_extend(&(stored, patterns), header),
             None => postcard::to_extend(&stored, header),
         };
@@ -186,13 +202,19 @@ impl Evidence {
             }
             _ => return Err(DAMAGED),
         };
-        let patterns = (edition > Edition::First).then(|| postcard::from_bytes(rest));
+        let (patterns, firm) = match edition {
+            Edition::First => Ok((None, Vec::new())),
+            Edition::Second => postcard::from_bytes(rest).map(|it| (Some(it), Vec::new())),
+            _ => postcard::from_bytes(rest).map(|(it, firm)| (Some(it), firm)),
+        }
+        .map_err(|_| DAMAGED)?;
         let pages: Option<_> = pages.into_iter().map(|page| page.open(folder)).collect();
         Ok(Self {
             edition,
             summary,
             devices,
-            patterns: patterns.transpose().map_err(|_| DAMAGED)?,
+            patterns,
+            firm,
             pages: pages.ok_or(Rejected::Unreadable("its pages are lost"))?,
         })
     }

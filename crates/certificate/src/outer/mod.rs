@@ -25,7 +25,7 @@ use std::sync::{Mutex, OnceLock};
 
 use grid::lanes::fearless_simd::dispatch;
 use grid::lanes::{F32s, Level, level};
-use grid::{Complex, Day, Limit, Period};
+use grid::{Complex, Day, Edition, Limit, Period};
 use num_complex::Complex32;
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +40,7 @@ use problem::Problem;
 use ceilings::totals::Rooted;
 use search::refine::Refiner;
 use search::{Search, aims};
+pub use stores::{CHARGE_NOISE, bounds_cover};
 pub(crate) use stores::{Curbed, curbed};
 
 const LANES: usize = F32s::LANES;
@@ -85,6 +86,7 @@ impl Hint {
 #[derive(Debug)]
 pub struct Bounder<'a> {
     day: &'a Day,
+    edition: Edition,
     lines: Lines,
 
     /// Every instruction set gets the same bits, or `check` could not find a summary's bound again.
@@ -112,18 +114,23 @@ impl<T> Spares<T> {
 
 impl<'a> Bounder<'a> {
     pub fn new(day: &'a Day) -> Result<Self, Unproven> {
-        Self::with_laterals(day, LATERAL_SHARE)
+        Self::of_edition(day, Edition::Current)
     }
 
-    /// One with no laterals. It is slower, and finds the bounds that go with evidence 4.
-    pub(crate) fn whole(day: &'a Day) -> Result<Self, Unproven> {
-        Self::with_laterals(day, 0.0)
+    /// One that finds the bounds of an edition again. The first had no laterals, which is slower.
+    pub(crate) fn of_edition(day: &'a Day, edition: Edition) -> Result<Self, Unproven> {
+        let share = match edition {
+            Edition::First => 0.0,
+            _ => LATERAL_SHARE,
+        };
+        Self::with_laterals(day, edition, share)
     }
 
-    fn with_laterals(day: &'a Day, share: f64) -> Result<Self, Unproven> {
+    fn with_laterals(day: &'a Day, edition: Edition, share: f64) -> Result<Self, Unproven> {
         Ok(Self {
             day,
-            lines: Lines::new(day, share)?,
+            edition,
+            lines: Lines::new(day, edition, share)?,
             level: level(),
             rooted: OnceLock::new(),
             searches: Spares(Mutex::default()),
@@ -158,11 +165,11 @@ impl<'a> Bounder<'a> {
         let mut loose: Vec<Side> = problem.flows.exchange.iter().map(widen).collect();
         let base = self.day.network.base_mva;
         let corners = Polygon::within(loose.iter().copied()).0;
-        let limits = self
-            .day
-            .exchange
-            .sides()
-            .map(|(normal, mva)| widen(&(normal, mva / base)));
+        let limits = match self.edition {
+            Edition::Current => &self.day.outer_limits.exchange,
+            _ => &self.day.exchange,
+        };
+        let limits = (limits.sides()).map(|(normal, mva)| widen(&(normal, mva / base)));
         loose.extend(limits.filter(|side| corners.iter().any(|&it| dot(side.0, it) > side.1)));
         let mut hull = polygon::cut(Polygon::within(loose.iter().copied()), &curves);
         let tangents = problem.feed_tangents(&hull.0);
@@ -220,7 +227,7 @@ impl<'a> Bounder<'a> {
     fn refine(&self, problem: &Problem, aims: &[Hinted], mut take: impl FnMut(&[Curve]) -> bool) {
         let rooted = self
             .rooted
-            .get_or_init(|| Rooted::new(self.day, &self.lines).ok());
+            .get_or_init(|| Rooted::new(self.day, self.edition, &self.lines).ok());
         let Some(rooted) = rooted.as_ref().filter(|_| !aims.is_empty()) else {
             return;
         };

@@ -14,7 +14,7 @@ use super::states::{Outputs, Witnesses};
 use super::terms::Terms;
 use super::tube::{Scene, Tube, Widths};
 
-/// A thorough proof starts too narrow, and has twice as many.
+/// A start that is too narrow has twice as many.
 const MOST_WIDTHS: usize = 3;
 
 /// What is to be proved. The outputs are by each witness's place among the skeleton's vertices.
@@ -42,8 +42,26 @@ pub struct Enclosure {
 impl Enclosure {
     /// The widths of a tube that holds the solutions of all blends. Only with one do the other methods apply.
     pub fn find(&mut self, claim: Claim, outputs: Outputs) -> Result<Option<Widths>, Unproven> {
+        let found = self.widen(claim, outputs, claim.is_thorough)?;
+        // The guess goes by the stated shares alone, and can be too wide to have any gains.
+        let has_guessed = !(claim.is_thorough || claim.model.is_fifth());
+        match found {
+            None if has_guessed && claim.model.day.forecast_error != Default::default() => {
+                self.widen(claim, outputs, true)
+            }
+            found => Ok(found),
+        }
+    }
+
+    /// Grows the widths from their guess, or from far less, until they hold.
+    fn widen(
+        &mut self,
+        claim: Claim,
+        outputs: Outputs,
+        is_narrow: bool,
+    ) -> Result<Option<Widths>, Unproven> {
         let (Claim { model, period, .. }, mut widths) = (claim, None);
-        for _ in 0..MOST_WIDTHS * (1 + usize::from(claim.is_thorough)) {
+        for _ in 0..MOST_WIDTHS * (1 + usize::from(is_narrow)) {
             self.witnesses
                 .begin(model, period, (claim.skeleton.vertices.len(), outputs));
             let witnesses = &self.witnesses;
@@ -53,11 +71,7 @@ impl Enclosure {
                     period,
                     witnesses,
                 });
-                if claim.is_thorough {
-                    guess.narrowed()
-                } else {
-                    guess
-                }
+                if is_narrow { guess.narrowed() } else { guess }
             });
             self.solve(claim, widths)?;
             let Some(strays) = self.follow(claim, widths) else {
@@ -181,6 +195,7 @@ impl Enclosure {
                 .collect(),
             noise: disc(self.follower.noise.top),
             doubt: disc(self.follower.doubt.top),
+            drift: self.follower.drift,
         }
     }
 }

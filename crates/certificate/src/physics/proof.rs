@@ -16,6 +16,8 @@ pub struct Exchanges {
     pub edges: Vec<(Complex, f64)>,
     pub noise: (Complex, f64),
     pub doubt: (Complex, f64),
+    /// How far forecast error moves a solution's own: each part, down and up.
+    pub drift: [[f32; 2]; 2],
 }
 
 /// The cells of the *pulled* witnesses are safe.
@@ -35,6 +37,8 @@ pub struct Proof {
     edges: Vec<EdgeProof>,
     /// The limits also hold under the day's forecast error, which moves the exchange by at most this.
     pub drift_mva: f64,
+    /// The most that it lowers and raises P, and then Q, against the same blend with no error. In MVA.
+    pub drifts: [[f64; 2]; 2],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -143,6 +147,9 @@ impl Proof {
             vertices: vertices.collect(),
             edges: edges.collect(),
             drift_mva: base * (abs(found.doubt.0) + found.doubt.1),
+            // The exchange is the conjugate of the flow's negative.
+            drifts: [[found.drift[0][1], found.drift[0][0]], found.drift[1]]
+                .map(|ways| ways.map(|way| base * f64::from(way.max(0.0)))),
         }
     }
 }

@@ -56,6 +56,29 @@ fn old_summaries_of_street_grids_are_proved_again(#[values(FIRST, SECOND)] relea
 }
 
 #[rstest]
+fn old_summaries_of_every_shape_are_proved_again(
+    #[values(FIRST, SECOND)] release: Release,
+    #[values("grid", "feeder", "doubted-feeder", "rings", "low-battery")] area: &str,
+) {
+    let stored = Stored::shapes(release);
+    let said = stored.succeed(&format!("check {area} --summary {area}/summarized"));
+    assert!(said.contains("Proved the full summary"), "{said}");
+}
+
+/// One has an `outer` from its stand-in's limits, and the other leaves no room for error at `exchange_mw`.
+#[rstest]
+fn an_old_summary_is_judged_by_its_own_rules_and_outdated_only_if_unsafe(
+    #[values(("regulated", false), ("limited", true))] case: (&str, bool),
+) {
+    let (stored, (area, is_outdated)) = (Stored::shapes(SECOND), case);
+    let mut check = stored.command(&format!("check {area} --summary {area}/summarized"));
+    let output = check.output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success(), "{said}");
+    assert_eq!(said.contains("an earlier release"), is_outdated, "{said}");
+}
+
+#[rstest]
 fn an_old_summary_folder_is_drawn(#[values(FIRST, SECOND)] release: Release) {
     let stored = Stored::unpack(release);
     stored.succeed("plot summarized/summary.json --out plot.svg");

@@ -10,6 +10,7 @@ use tempfile::TempDir;
 pub struct Release {
     stored: &'static [u8],
     street_grids: &'static [u8],
+    shapes: &'static [u8],
     /// What that release itself read from the stored exchange: one line a record.
     history: &'static str,
 }
@@ -19,6 +20,7 @@ macro_rules! release {
         Release {
             stored: include_bytes!(concat!($commit, "/stored.tar.xz")),
             street_grids: include_bytes!(concat!($commit, "/street-grids.tar.xz")),
+            shapes: include_bytes!(concat!($commit, "/shapes.tar.xz")),
             history: include_str!(concat!($commit, "/history.txt")),
         }
     };
@@ -41,6 +43,12 @@ impl Stored {
     /// wrote, in `summarized`.
     pub fn street_grids(release: Release) -> Self {
         Self::of(release.street_grids, "")
+    }
+
+    /// Areas of which a later prover might judge a proof otherwise: a street grid of 25 by 25, single
+    /// feeders of up to 2,600 buses, rings under forecast error, and more. Each has its `summarized` too.
+    pub fn shapes(release: Release) -> Self {
+        Self::of(release.shapes, "")
     }
 
     /// Every file gets the present time, so no input is past its age limit.

@@ -60,6 +60,7 @@ impl Area {
             band: self.band(),
             exchange: wiring.exchange.clone(),
             network: wiring.network.clone(),
+            outer_limits: wiring.outer_limits.clone(),
             flow: wiring.flow.clone(),
             stores: wiring.stores.iter().map(store).collect(),
             devices,

@@ -62,6 +62,19 @@ impl Area {
             })
     }
 
+    /// The ranges that hold every exchange which keeps the stated limits, whatever the `infeeds` lose.
+    pub(super) fn outer_exchange(&self, infeeds: &[Infeed]) -> [[f64; 2]; 2] {
+        let [idle, most] = [0, 1].map(|load| {
+            let lost: Complex = infeeds.iter().map(|it| it.outer_losses[load]).sum();
+            [lost.re, lost.im].map(|it| if it >= 0.0 { it } else { f64::INFINITY })
+        });
+        [0, 1].map(|axis| {
+            let ([low, high], base) = (self.circuit.exchange.ranges[axis], self.circuit.base_mva);
+            (self.settings.exchange[axis])
+                .unwrap_or([low - most[axis] * base, high + idle[axis] * base])
+        })
+    }
+
     /// The network file's limits are on the high side, so they must also cover the `infeeds`' losses.
     pub(super) fn exchange_limits(&self, infeeds: &[Infeed]) -> Result<ExchangeLimits> {
         let mut limits = self.circuit.exchange.clone();

@@ -8,8 +8,8 @@ use super::{Area, Conditions, DEVICES};
 use crate::day::{Load, digest_of};
 use crate::error::quoted;
 use crate::{
-    Complex, Device, Edition, Error, ExchangeLimits, Flexible, Kind, Network, PowerFlow, Profile,
-    Result,
+    Complex, Device, Edition, Error, ExchangeLimits, Flexible, Kind, Network, OuterLimits,
+    PowerFlow, Profile, Result,
 };
 
 /// An area tries out its switching file alone, and then works with its ties too.
@@ -22,6 +22,7 @@ pub(super) struct Wiring {
     pub network: Network,
     pub flow: PowerFlow,
     pub exchange: ExchangeLimits,
+    pub outer_limits: OuterLimits,
     pub loads: Vec<Load>,
     pub devices: Vec<Flexible>,
     /// For each store, its place among `devices` and among the area's own.
@@ -90,6 +91,13 @@ impl Area {
             branches: conditions.branches.clone(),
             out_of_service: conditions.out_of_service.clone(),
             digest: digest_of(&(&network, &exchange, &loads, &devices)),
+            outer_limits: OuterLimits {
+                currents: energised.outer_limits,
+                exchange: ExchangeLimits::new(
+                    self.outer_exchange(&energised.substation.infeeds),
+                    "",
+                ),
+            },
             network,
             flow,
             exchange,

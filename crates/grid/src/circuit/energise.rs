@@ -1,13 +1,15 @@
 //! From a circuit and the state of its switches to the network that is energised.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
-use super::substation::Substation;
+use super::substation::{StandIn, Substation};
 use super::{COUPLER_BASE_MVA, COUPLER_STAND_IN, Circuit, Node, is_coupler, order};
 use crate::{Branch, Bus, Complex, Edition, Error, Network, Result, limits};
 
 pub(crate) struct Energised {
     pub network: Network,
+    /// As [`crate::OuterLimits::currents`].
+    pub outer_limits: BTreeMap<usize, [f64; 2]>,
     /// Each node's bus in it. Nodes joined by couplers share a bus.
     pub positions: Vec<Option<usize>>,
     /// Empty unless it is regulated.
@@ -36,7 +38,7 @@ impl Circuit {
                 .iter()
                 .map(|(at, branch)| (*at, Some(branch))),
         );
-        // Each branch with its state, whether it joins its ends, and whether it is a stand-in.
+        // Each branch with its state, whether it joins its ends, whether it is a stand-in, and its outer limits.
         let links = || {
             self.links
                 .iter()
@@ -44,14 +46,23 @@ impl Circuit {
                 .enumerate()
                 .filter_map(|(at, (link, &state))| {
                     let other = replaced.get(&at).copied();
-                    let branch = other.unwrap_or(Some(&link.branch))?;
-                    Some((branch, state, self.joins(link, state), other.is_some()))
+                    let (branch, outer) = match other {
+                        Some(other) => (&other?.branch, other?.outer_limits),
+                        None => (&link.branch, link.stated_limits()),
+                    };
+                    Some((
+                        branch,
+                        state,
+                        self.joins(link, state),
+                        other.is_some(),
+                        outer,
+                    ))
                 })
         };
         let closed = links()
             .filter(|it| it.2)
             .map(|it| it.0)
-            .chain(&substation.guards);
+            .chain(substation.guards.iter().map(|it| &it.branch));
         let edges = closed.map(|branch| (leaders[branch.from], leaders[branch.to]));
         let Some(order) = order::number(leaders.len(), leaders[self.interface], edges) else {
             let what = "elimination steps: it has too many loops";
@@ -63,14 +74,15 @@ impl Circuit {
         let own_band = (!is_regulated).then_some(band);
         let mut buses = self.buses(&positions, order.count, own_band)?;
         let mut branches = Vec::with_capacity(buses.len());
-        for (branch, state, joins, stands_in) in links() {
+        for (branch, state, joins, stands_in, outer) in links() {
             let ends = [positions[branch.from], positions[branch.to]];
             let (bus, drawn) = match (joins, state, ends) {
                 (true, _, [Some(from), Some(to)]) if from != to => {
-                    branches.push(match stands_in {
+                    let placed = match stands_in {
                         true => stand_in(branch, [from, to], &mut buses),
                         false => placed(branch, from, to, self.base_mva),
-                    });
+                    };
+                    branches.push((placed, outer));
                     continue;
                 }
                 (true, _, [Some(bus), _]) => (bus, bridged(branch, self.base_mva)),
@@ -89,21 +101,31 @@ impl Circuit {
             }
             buses[bus].shunt += drawn.total;
         }
-        for guard in &substation.guards {
+        for StandIn {
+            branch: guard,
+            outer_limits,
+        } in &substation.guards
+        {
             if let [Some(from), Some(to)] = [positions[guard.from], positions[guard.to]] {
                 buses[to].name.clone_from(&guard.name);
-                branches.push(stand_in(guard, [from, to], &mut buses));
+                branches.push((stand_in(guard, [from, to], &mut buses), *outer_limits));
             }
         }
-        branches.sort_by_key(|branch| branch.from.max(branch.to));
+        branches.sort_by_key(|(branch, _)| branch.from.max(branch.to));
+        let looser = branches.iter().enumerate().filter_map(|(at, (it, outer))| {
+            let outer = [0, 1].map(|end| outer[end].max(it.limits[end]));
+            (outer != it.limits).then_some((at, outer))
+        });
+        let outer_limits = looser.collect();
         let network = Network {
             base_mva: self.base_mva,
             buses,
-            branches,
+            branches: branches.into_iter().map(|it| it.0).collect(),
             core: order.core,
         };
         Ok(Energised {
             network,
+            outer_limits,
             positions,
             substation,
         })

@@ -59,6 +59,8 @@ pub(crate) struct Link {
     pub taps: Option<Taps>,
     /// The least and the most voltage at which its tap controller is set to hold the low side.
     pub held: Option<[f64; 2]>,
+    /// Its limit at the to end, where the branch has a tighter one that is sure to keep its angle limits.
+    pub own_limit: Option<f64>,
     /// Why it can't be modelled, which matters only once it is connected.
     pub fault: Option<Error>,
 }
@@ -104,8 +106,15 @@ impl Link {
             charges_alone: false,
             taps: None,
             held: None,
+            own_limit: None,
             fault: None,
         }
+    }
+
+    /// The limits that the file itself puts on its currents.
+    fn stated_limits(&self) -> [f64; 2] {
+        let [from, to] = self.branch.limits;
+        [from, self.own_limit.unwrap_or(to)]
     }
 
     fn ends(&self) -> [usize; 2] {

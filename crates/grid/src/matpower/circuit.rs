@@ -189,6 +189,6 @@ fn keep_angle(branch: &super::Branch, link: &mut Link, circuit: &mut Circuit) {
     } else if limit < link.branch.limits[1] {
         let cause = "no rating keeps its angle limits, so the current that is sure to keep them is its limit";
         circuit.warnings.push(problem(cause));
-        link.branch.limits[1] = limit;
+        link.own_limit = Some(std::mem::replace(&mut link.branch.limits[1], limit));
     }
 }

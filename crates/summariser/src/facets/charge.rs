@@ -9,6 +9,8 @@ use super::shape::Shape;
 
 /// The `energy_use` that one period can usually have, which wins back what a floor cuts off the boundary.
 const USE_AT_HAND: f64 = 0.9;
+/// Keeps the costs of a set with no width finite.
+const MOST_SCALE: f64 = 1e6;
 /// Room for a candidate's index. A triangulation of 256 corners has fewer cells than this.
 const INDEX_BITS: u32 = 1023;
 
@@ -19,6 +21,8 @@ pub struct Weights {
     pub wall: f32,
     pub boundary: f32,
     pub ground: f32,
+    /// Whether a cut counts as its share of the set's extent along its normal.
+    pub is_relative: bool,
 }
 
 /// What each candidate loses by moving in to any height.
@@ -30,6 +34,8 @@ struct Costs {
     to_ground: Vec<f32>,
     boundary_weights: Vec<f32>,
     ground_weight: f32,
+    /// The factor on each one's whole cost.
+    scales: Vec<f32>,
 }
 
 impl Costs {
@@ -59,7 +65,12 @@ impl Costs {
                 weights.boundary
             }
         };
+        let scale = |face: &Face| match weights.is_relative {
+            true => part((shape.radius / shape.extent(face.normal)).min(MOST_SCALE) as f32),
+            false => 1.0,
+        };
         Self {
+            scales: faces.iter().map(scale).collect(),
             to_boundary: (0..faces.len()).map(to_boundary).collect(),
             to_ground: (starts.iter().zip(at_ground))
                 .map(|(start, at)| (start - at) as f32)
@@ -75,12 +86,14 @@ impl Costs {
     fn curve(&self, count: usize) -> impl Fn(usize, f64) -> f32 {
         let (starts, boundary_weights) = (&self.starts[..count], &self.boundary_weights[..count]);
         let (to_boundary, to_ground) = (&self.to_boundary[..count], &self.to_ground[..count]);
+        let scales = &self.scales[..count];
         #[inline(always)]
         move |k, height| {
             let depth = (starts[k] - height) as f32;
-            part(depth)
+            let cost = part(depth)
                 + boundary_weights[k] * part(depth - to_boundary[k])
-                + self.ground_weight * part(depth - to_ground[k])
+                + self.ground_weight * part(depth - to_ground[k]);
+            cost * scales[k]
         }
     }
 

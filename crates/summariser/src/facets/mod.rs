@@ -41,6 +41,9 @@ const GROUND_WEIGHT: f32 = 10.0;
 /// The finest lattice, for a set that has hardly any inside.
 const FINEST: f64 = 1.0 / 4096.0;
 
+/// A set whose area is a smaller share of its squared radius is a sliver.
+const SLIVER: f64 = 0.01;
+
 /// What an assignment of cells to faces looks after.
 #[derive(Clone, Copy, PartialEq)]
 enum Care {
@@ -50,6 +53,9 @@ enum Care {
     /// Also that the boundary surrounds the set. In a thin one, an edge's cheapest wall may be the
     /// opposite one. But a short edge may run backwards, so its direction is a last resort.
     Winding,
+    /// The same, with each cut measured against the set's extent that way. Otherwise a sliver's
+    /// whole width is cheaper to give up than a facet at its end.
+    Width,
 }
 
 pub struct Chosen {
@@ -65,7 +71,11 @@ pub struct Chosen {
 pub fn choose(triangulation: &Triangulation, enough: f64, is_weak: bool) -> Option<Chosen> {
     let shape = Shape::new(triangulation)?;
     let mut best: Option<Chosen> = None;
-    for care in [Care::Reach, Care::Ground, Care::Winding] {
+    let first = (shape.fullness < SLIVER).then_some(Care::Width);
+    for care in first
+        .into_iter()
+        .chain([Care::Reach, Care::Ground, Care::Winding])
+    {
         let facets = assign(triangulation, &shape, care, is_weak)
             .filter(|(facets, _)| triangulation.supports(facets).is_ok());
         if let Some((facets, reach)) = facets
@@ -94,13 +104,14 @@ fn assign(
     let (fineness, ground) = match care {
         Care::Reach => (shape.fullness, 0.0),
         Care::Ground => (0.1 * shape.fullness, GROUND_WEIGHT),
-        Care::Winding => (FINEST, GROUND_WEIGHT),
+        Care::Winding | Care::Width => (FINEST, GROUND_WEIGHT),
     };
     let lattice = Lattice::new(shape.radius, fineness.clamp(FINEST, 1.0));
     let mut weights = Weights {
         wall: BOUNDARY_WEIGHT,
         boundary: BOUNDARY_WEIGHT,
         ground,
+        is_relative: care == Care::Width,
     };
     let wall = |normal| Face::new(lattice.plane(normal, 0.0), WALL_WORTH * shape.radius);
     let walls = shape.walls().map(wall).collect();
@@ -114,7 +125,8 @@ fn assign(
             let [tail, head, _] = edge
                 .corners
                 .map(|slot| triangulation.corner(slot).exchange[0]);
-            care != Care::Winding || dot((tail - head) * Complex::I, normal) >= 0.0
+            matches!(care, Care::Reach | Care::Ground)
+                || dot((tail - head) * Complex::I, normal) >= 0.0
         },
     )?;
 
@@ -138,7 +150,10 @@ fn assign(
         true
     })?;
 
-    let faces = lean(triangulation, shape, lattice, faces);
+    let faces = match care {
+        Care::Width => faces,
+        _ => lean(triangulation, shape, lattice, faces),
+    };
     let (mut facets, given): (Vec<Facet>, Vec<f64>) = faces
         .iter()
         .map(|it| it.facet(triangulation, lattice, is_weak))

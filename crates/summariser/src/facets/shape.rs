@@ -76,6 +76,13 @@ impl<'a> Shape<'a> {
         normals.filter(|normal| *normal != Complex::ZERO)
     }
 
+    /// Half of how far its outline reaches from side to side along a normal.
+    pub fn extent(&self, normal: Complex) -> f64 {
+        let heights =
+            || (self.outline.iter()).map(|&k| dot(normal, self.exchanges[usize::from(k)]));
+        0.5 * (heights().fold(f64::MIN, f64::max) - heights().fold(f64::MAX, f64::min))
+    }
+
     /// The normal and slope of a triangle's plane, unless it is level or folded over.
     pub fn floor(&self, triangle: &Cell) -> Option<(Complex, f64)> {
         let [a, b, c] = triangle.corners.map(|k| self.exchanges[usize::from(k)]);

@@ -15,24 +15,23 @@ pub struct Reserves {
     /// Below and above.
     voltages: Vec<[f64; 2]>,
     currents: Vec<f64>,
+    /// Below and above in P, and then in Q, in MVA.
+    pub exchange: [[f64; 2]; 2],
 }
 
 impl Reserves {
-    /// `None` if the day states no error that the limits must allow for.
+    /// `None` if the day states no error.
     ///
     /// It assumes that every flow reaches what its devices and its rating allow, so the proof
     /// itself sets aside a little less.
     pub fn new(checker: &Checker, period: usize) -> Option<Self> {
-        Self::of(checker.day(), checker.model(), period)
+        let has_error = checker.day().forecast_error != Default::default();
+        has_error.then(|| Self::of(checker.day(), checker.model(), &checker.figures(period)))
     }
 
-    pub fn of(day: &Day, model: &Model, period: usize) -> Option<Self> {
-        let period = (day.forecast_error != Default::default()).then(|| day.period(period))?;
-        if period.uncertainty.is_empty() && period.shortfall.is_empty() {
-            return None;
-        }
+    pub fn of(day: &Day, model: &Model, period: &Period) -> Self {
         let (network, pieces) = (&day.network, model.pieces());
-        let (mut flows, mut of_ratings) = (injected(day, &period), Vec::new());
+        let (mut flows, mut of_ratings) = (injected(day, period), Vec::new());
         for piece in &pieces {
             pass(piece, &mut flows, &mut of_ratings);
         }
@@ -60,7 +59,20 @@ impl Reserves {
                 error + (drawn + shortfall - 1.0).clamp(0.0, shortfall) + 0.5 * widest / LOW;
             currents[rating.branch] = f64::from(share).max(currents[rating.branch]);
         }
-        Some(Self { voltages, currents })
+        let [error, shortfall] =
+            [flows[0].error, flows[0].shortfall].map(|it| f64::from(it) * network.base_mva);
+        // Through a mesh, the proof has only a disc round the shortfall.
+        let aside = error
+            + if network.core > 1 {
+                0.5 * shortfall
+            } else {
+                0.0
+            };
+        Self {
+            voltages,
+            currents,
+            exchange: [[error, error + shortfall], [aside; 2]],
+        }
     }
 
     /// In per unit for a voltage, and as a share of the limit for a current.

@@ -1,6 +1,7 @@
 //! The outer bound of generated areas: it holds the certified set, and stays close to it.
 
 use certificate::check;
+use certificate::outer::bounds_cover;
 use flexgate_summariser::{Settings, WarmStart, summarise};
 use grid::{Area, Complex, Conditions};
 use synthetic::{AreaKind, AreaSpec};
@@ -101,5 +102,18 @@ fn a_store_counts_only_for_the_power_that_its_energy_allows() {
             is_near(&large[..1], 32.0 * soc) && is_near(&large[1..], 2.0),
             "{large:?}"
         );
+    }
+}
+
+#[test]
+fn it_is_true_of_every_reading_that_it_is_said_to_cover() {
+    let day = |soc: f64| {
+        let depot = format!("depot,2,battery,2,,,8,{soc},1,,");
+        feeder::day(&[feeder::SOLAR, feeder::BATTERY, &depot])
+    };
+    let further = further_exports(8.0, 0.03, &mut WarmStart::default())[0];
+    for (soc, is_covered) in [(0.02, true), (0.0318, true), (0.033, false)] {
+        assert_eq!(bounds_cover(&day(0.03), &day(soc)), is_covered, "{soc}");
+        assert!(!is_covered || further >= 32.0 * soc, "{soc}: {further}");
     }
 }

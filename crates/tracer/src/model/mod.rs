@@ -159,6 +159,15 @@ impl Model {
         }
     }
 
+    /// Gives the devices these figures' ranges of power in a period. None may be wider than the day's.
+    pub fn restrict(&mut self, period: usize, figures: &grid::Period) {
+        let range = |device: &Device| {
+            let index = device.index as usize;
+            Complex32::new(figures.p_min[index] as f32, figures.p_max[index] as f32)
+        };
+        self.periods[period].p_range = Pairs::new(self.devices.iter().map(range));
+    }
+
     /// Makes the witnesses of a period leave room at each limit, beyond their margins. `room` gives
     /// it in per unit for a voltage, and as a share of the rating for a current.
     pub fn reserve(&mut self, period: usize, room: impl Fn(Limit) -> f64) {

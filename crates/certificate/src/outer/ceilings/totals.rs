@@ -7,7 +7,7 @@
 use std::iter::zip;
 
 use grid::lanes::{C32s, Simd, dispatch, prelude::*};
-use grid::{Complex, Day, narrow, widen};
+use grid::{Complex, Day, Edition, narrow, widen};
 use num_complex::Complex32;
 
 use super::Flows;
@@ -48,12 +48,12 @@ pub struct Rooted {
 }
 
 impl Rooted {
-    pub fn new(day: &Day, lines: &Lines) -> Result<Self, Unproven> {
+    pub fn new(day: &Day, edition: Edition, lines: &Lines) -> Result<Self, Unproven> {
         let feed = lines.feed.filter(|&feed| feed < lines.core_lines);
         let root = feed.map_or(0, |feed| lines.lines[feed].child);
         let others = (1..lines.core_buses).filter(|&bus| bus != root);
         let buses = Vec::from_iter([root].into_iter().chain(others));
-        let sweep = Sweep::new(&Circuit::new(day).pivots(&buses), &[])?;
+        let sweep = Sweep::new(&Circuit::new(day, edition).pivots(day, &buses), &[])?;
         Ok(Self {
             negatives: dispatch!(simd => negatives(simd, &sweep, buses.len())),
             buses,

@@ -1,6 +1,6 @@
 //! Restates the limits of buses and branches in the scaled network.
 
-use grid::{Day, narrow};
+use grid::{Day, Edition, narrow};
 
 use super::tree::Directed;
 use super::{Bus, End, Line, ROUNDING, up};
@@ -36,7 +36,7 @@ pub fn buses(day: &Day, circuit: &Circuit) -> Vec<Bus> {
 
 /// Restates each branch end's limit in terms of its line, and lowers that line's rating to match.
 pub fn ends(
-    day: &Day,
+    (day, edition): (&Day, Edition),
     circuit: &Circuit,
     directed: &[Directed],
     buses: &[Bus],
@@ -46,7 +46,10 @@ pub fn ends(
     for (index, line) in directed.iter().enumerate() {
         line_of_link[line.link] = index;
     }
-    let restate = |branch: &grid::Branch| {
+    let restate = |(at, branch): (usize, &grid::Branch)| {
+        // The earlier editions' bounds took each stand-in's limits as necessary.
+        let outer = day.outer_limits.currents.get(&at);
+        let limits = (outer.filter(|_| edition == Edition::Current)).unwrap_or(&branch.limits);
         let pair = (branch.from.max(branch.to), branch.from.min(branch.to));
         let link = (circuit.links).partition_point(|link| (link.high, link.low) < pair);
         let index = line_of_link[link];
@@ -58,20 +61,30 @@ pub fn ends(
                 true => through * impedance,
                 false => -(through + idle) * impedance,
             };
-            let (limit, voltage) = (branch.limits[end], f64::from(buses[line.child].voltages[1]));
+            let (limit, voltage) = (limits[end], f64::from(buses[line.child].voltages[1]));
             let most = (limit + idle.most() * voltage) * through.inv().most();
             line.rating = line.rating.min(up(most));
             let limit = limit + through.radius * most + idle.radius * voltage;
-            let [through, idle] = [through, idle].map(|factor| factor.centre / limit);
+            // A hint's price is for a share of the branch's own limit.
+            let over = match limit.is_finite() {
+                true => limits[end] / branch.limits[end],
+                false => 1.0,
+            };
+            let [through, idle] = [through, idle].map(|factor| factor.centre / (limit / over));
             let size = abs(through) * f64::from(line.rating) + abs(idle) * voltage;
             End {
                 line: index,
                 power: narrow(through * idle.conj() * 2.0),
                 current: through.norm_sqr() as f32,
                 voltage: idle.norm_sqr() as f32,
-                bound: up(1.0 + f64::from(line.rounding) * size * size),
+                bound: up(over * over + f64::from(line.rounding) * size * size),
             }
         })
     };
-    day.network.branches.iter().map(restate).collect()
+    day.network
+        .branches
+        .iter()
+        .enumerate()
+        .map(restate)
+        .collect()
 }

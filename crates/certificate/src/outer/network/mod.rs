@@ -20,7 +20,7 @@ mod trunk;
 use std::sync::OnceLock;
 
 use grid::lanes::dispatch;
-use grid::{Complex, Day};
+use grid::{Complex, Day, Edition};
 
 use super::ceilings::mesh::{Shares, shares};
 use crate::physics::Unproven;
@@ -83,8 +83,8 @@ impl Part<'_> {
 
 impl Lines {
     /// The laterals may have this `share` of the losses.
-    pub fn new(day: &Day, share: f64) -> Result<Self, Unproven> {
-        let (circuit, core_buses) = (Circuit::new(day), day.network.core);
+    pub fn new(day: &Day, edition: Edition, share: f64) -> Result<Self, Unproven> {
+        let (circuit, core_buses) = (Circuit::new(day, edition), day.network.core);
         let core_lines = (circuit.links).partition_point(|link| link.high < core_buses);
         let directed = arrange(&circuit.links, core_lines, core_buses);
         let terminal = |line: &Directed| Terminal {
@@ -101,7 +101,7 @@ impl Lines {
             line.narrowed(&buses, (index < chords).then_some(buses.len() + index))
         };
         let mut lines: Vec<Line> = directed.iter().enumerate().map(line).collect();
-        let mut ends = ends(day, &circuit, &directed, &buses, &mut lines);
+        let mut ends = ends((day, edition), &circuit, &directed, &buses, &mut lines);
         let mut ranges = Range::of_all(day);
         let trunk_lines =
             trunk::arrange((day, &ranges), (&mut lines, &mut ends), core_lines, share);
@@ -109,7 +109,10 @@ impl Lines {
             .filter(|&line| lines[line].parent == 0)
             .collect();
         let is_bare = day.devices.iter().all(|device| device.bus != 0);
-        let core = Sweep::new(&circuit.pivots(&Vec::from_iter(0..core_buses)), &terminals)?;
+        let core = Sweep::new(
+            &circuit.pivots(day, &Vec::from_iter(0..core_buses)),
+            &terminals,
+        )?;
         let laterals = Laterals::new(&lines, trunk_lines, &buses, &mut ranges);
         let mut range_of_device = vec![0; ranges.len()];
         for (place, range) in ranges.iter().enumerate() {

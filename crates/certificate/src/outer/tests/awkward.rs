@@ -1,5 +1,6 @@
 //! No bound cuts off a state on networks and prices that the other tests' generator never makes.
 
+use grid::Edition;
 use grid::matpower::{Branch, Bus, Case};
 use grid::testing::random_area;
 use grid::{Area, Complex, Conditions, Day};
@@ -84,7 +85,9 @@ fn no_stage_cuts_off_a_state_of_an_awkward_network_and_many_touch_one() {
         {
             branch.limits = [f64::INFINITY; 2];
         }
-        let bounder = Bounder::with_laterals(&day, SHARES[random.random_range(0..3)]).unwrap();
+        let bounder =
+            Bounder::with_laterals(&day, Edition::Current, SHARES[random.random_range(0..3)])
+                .unwrap();
         let problem = bounder.problem(&period, &[], 0.0);
         let scales = [0.0, 0.0, 0.0, 1.0, 1.0, 1e6, 1e30, f32::INFINITY, f32::NAN];
         let hints = hints(&samples, || {

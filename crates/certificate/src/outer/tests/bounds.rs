@@ -2,6 +2,7 @@
 
 use std::array::from_fn;
 
+use grid::Edition;
 use grid::lanes::{F32s, Level, dispatch};
 use grid::testing::random_day;
 use grid::{Complex, Kind, Limit};
@@ -20,7 +21,7 @@ use crate::polygon::{Polygon, dot};
 fn short_loops_price_each_line_as_the_trees_loops_do() {
     let mut shortened = 0;
     for seed in 0..SEEDS {
-        let lines = Lines::new(&random_day(seed, 1), 0.0).unwrap();
+        let lines = Lines::new(&random_day(seed, 1), Edition::Current, 0.0).unwrap();
         let prices = Vec::from_iter((0..lines.loops.len()).map(|it| F32s::splat((1 << it) as f32)));
         let by_line = |paths: &[Vec<(usize, f32)>], prices: &[F32s]| {
             let mut sums = vec![0.0; lines.core_lines];
@@ -75,7 +76,7 @@ fn no_price_in_a_lateral_cuts_off_a_state_and_many_bounds_touch_one() {
         for device in day.devices.iter_mut().filter(|it| it.kind == Kind::Solar) {
             (device.p_max, device.s_max) = (f64::INFINITY, f64::INFINITY);
         }
-        let bounder = Bounder::with_laterals(&day, 2.0).unwrap();
+        let bounder = Bounder::with_laterals(&day, Edition::Current, 2.0).unwrap();
         let hints = hints(&samples, || random_prices(random));
         let hints = Vec::from_iter(hints.iter().map(|(hint, outputs)| (hint, *outputs)));
         let (curves, ..) = bounder.curves(&bounder.problem(&period, &[], 0.0), &hints);
@@ -94,8 +95,9 @@ fn a_bound_does_not_depend_on_those_found_before_it() {
     for seed in 0..SEEDS {
         let (day, samples) = strained(seed, 20, [0.05, 0.02]);
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
-        let [used, fresh] =
-            [(); 2].map(|()| Bounder::with_laterals(&day, SHARES[seed as usize % 3]).unwrap());
+        let [used, fresh] = [(); 2].map(|()| {
+            Bounder::with_laterals(&day, Edition::Current, SHARES[seed as usize % 3]).unwrap()
+        });
         let period = day.period(0);
         let bounds = |bounder: &Bounder, hints: &[(Hint, &[Complex32])]| {
             let problem = bounder.problem(&period, &[], 0.0);
@@ -119,7 +121,10 @@ fn a_disputed_side_is_drawn_in_and_cuts_off_no_state() {
     let mut tighter = 0;
     for seed in 0..SEEDS {
         let (day, samples) = strained(seed, 20, [0.0, 0.02]);
-        let (bounder, period) = (Bounder::whole(&day).unwrap(), day.period(0));
+        let (bounder, period) = (
+            Bounder::of_edition(&day, Edition::First).unwrap(),
+            day.period(0),
+        );
         let hints = hints(&samples, Vec::new);
         let hints = Vec::from_iter(hints.iter().map(|(hint, outputs)| (hint, *outputs)));
         let side = Complex::cis(seed as f64);
@@ -183,7 +188,7 @@ fn the_careful_pass_goes_on_while_a_wide_gap_may_narrow() {
 /// The long sum would add its own allowance, which the bounds of evidence 4 leave no room for.
 #[test]
 fn a_priced_limit_adds_its_bound_outside_the_long_sum() {
-    let lines = Lines::new(&random_day(1, 1), 0.0).unwrap();
+    let lines = Lines::new(&random_day(1, 1), Edition::Current, 0.0).unwrap();
     let (mut prices, end) = (Prices::new(&lines), &lines.ends[0][0]);
     prices.price_limit(3, end, 2.0);
     assert_eq!(prices.constant(3), 2.0 * f64::from(end.bound));
@@ -231,7 +236,7 @@ fn no_careful_bound_cuts_off_a_state_and_many_come_closer_than_the_first() {
         let (mut day, samples) = strained(seed, [1, 2, 30][seed as usize % 3], [0.0, margin]);
         let period = confine(&mut day, &samples);
         let share = SHARES[seed as usize / 6 % 3];
-        let bounder = Bounder::with_laterals(&day, share).unwrap();
+        let bounder = Bounder::with_laterals(&day, Edition::Current, share).unwrap();
         let problem = bounder.problem(&period, &[], 0.0);
         let exchanges = Vec::from_iter(samples.iter().map(|it| it.solution.exchange));
         let hints = hints(&samples, Vec::new);
@@ -268,7 +273,7 @@ fn no_careful_bound_cuts_off_a_state_and_many_come_closer_than_the_first() {
         };
         let unfused = Bounder {
             level: Level::baseline(),
-            ..Bounder::with_laterals(&day, share).unwrap()
+            ..Bounder::with_laterals(&day, Edition::Current, share).unwrap()
         };
         assert_eq!(both(&bounder), both(&unfused), "seed {seed}");
         let second = cut(first.clone(), &curves);

@@ -2,6 +2,7 @@
 
 use std::array::from_fn;
 
+use grid::Edition;
 use grid::lanes::{C32s, F32s, dispatch};
 use grid::testing::random_day;
 use grid::{Complex, Day, widen};
@@ -20,7 +21,7 @@ use crate::polygon::dot;
 
 /// Each line's S, l and w.
 fn branch_flows(day: &Day, lines: &Lines, sample: &Sample) -> Vec<(Complex, f64, f64)> {
-    let no_load = Circuit::new(day).no_load;
+    let no_load = Circuit::new(day, day.edition).no_load;
     let voltage = |bus: usize| sample.solution.voltages[bus] / no_load[bus];
     let flows = lines.lines.iter().map(|line| {
         let child = voltage(line.child);
@@ -39,7 +40,7 @@ fn enclosed(seeds: u64, mut judge: impl FnMut(u64, &Lines, &Flows, &[Vec<(Comple
             0 => day.period(0),
             _ => confine(&mut day, &samples),
         };
-        let bounder = Bounder::whole(&day).unwrap();
+        let bounder = Bounder::of_edition(&day, Edition::First).unwrap();
         let states = samples
             .iter()
             .map(|it| branch_flows(&day, &bounder.lines, it));
@@ -121,7 +122,10 @@ fn the_totals_restate_each_buss_offset_exactly() {
     let mut judged = 0;
     for seed in 0..4 * SEEDS {
         let (day, samples) = strained(seed, 1, [0.0, 0.02]);
-        let (bounder, period) = (Bounder::whole(&day).unwrap(), day.period(0));
+        let (bounder, period) = (
+            Bounder::of_edition(&day, Edition::First).unwrap(),
+            day.period(0),
+        );
         let (lines, flows) = (&bounder.lines, bounder.problem(&period, &[], 0.0).flows);
         let (sample, count) = (&samples[0], lines.core_buses);
         let outputs = Vec::from_iter(sample.outputs.iter().copied().map(widen));
@@ -183,7 +187,7 @@ fn the_totals_are_above_a_meshs_losses_and_some_come_close() {
         let bounder = Bounder::new(&day).unwrap();
         let lines = &bounder.lines;
         let flows = bounder.problem(&period, &[], 0.0).flows;
-        let rooted = Rooted::new(&day, lines).unwrap();
+        let rooted = Rooted::new(&day, day.edition, lines).unwrap();
         let totals = dispatch!(simd => rooted.totals(simd, lines, &flows));
         let mut least = f64::MAX;
         for sample in &samples {
@@ -213,7 +217,7 @@ fn a_laterals_discs_hold_its_flows_and_some_touch_them() {
     for seed in 0..4 * SEEDS {
         let (mut day, samples) = strained(seed, [1, 2, 20][seed as usize % 3], [0.0, 1e-9]);
         let period = confine(&mut day, &samples);
-        let bounder = Bounder::with_laterals(&day, 2.0).unwrap();
+        let bounder = Bounder::with_laterals(&day, Edition::Current, 2.0).unwrap();
         let (lines, flows) = (&bounder.lines, bounder.problem(&period, &[], 0.0).flows);
         for sample in &samples {
             let exchange = sample.solution.exchange;

@@ -40,6 +40,9 @@ pub struct Follower {
     /// What rounding and the misfits do to every blend, and what forecast error does.
     pub noise: Single,
     pub doubt: Single,
+    /// The most that forecast error lowers and raises the real part of the interface's flow, and
+    /// then its imaginary part.
+    pub drift: [[f32; 2]; 2],
     /// The most that two states' squared voltages differ by, if those that move l differ by 1.
     pub contraction: f32,
     /// The group at hand.
@@ -84,6 +87,8 @@ impl Follower {
         self.contraction =
             self.found.reach[0].0[NOISE].max(self.found.reach[1].0[NOISE]) * model.round_up();
         (is_finite && self.contraction < 1.0).then_some(())?;
+        self.drift = drift(&self.found, self.contraction, model.round_up());
+        (self.drift.as_flattened().iter().all(|it| it.is_finite())).then_some(())?;
 
         // The laterals' misfits move their own losses alone. The trunk's join the reach.
         let [fall, mut rise] =
@@ -196,4 +201,26 @@ impl Follower {
                 .collect(),
         })
     }
+}
+
+/// From the sweep between two states, here one with forecast error and one without. Their squared
+/// voltages differ by what that error does at first, over what the contraction leaves.
+fn drift(found: &Deviations, contraction: f32, round_up: f32) -> [[f32; 2]; 2] {
+    let Deviations {
+        reach,
+        top,
+        top_widths,
+        ..
+    } = found;
+    let apart = reach[0].0[DOUBT].max(reach[1].0[DOUBT]) / (1.0 - contraction);
+    [0, 1].map(|part| {
+        let [(own, spread), (unit, unit_spread)] = [DOUBT, NOISE].map(|lane| {
+            let (centre, radius) = top.lane(lane);
+            let spread = top_widths[part].0[lane].min(radius);
+            ([centre.re, centre.im][part], spread)
+        });
+        let spread = spread + apart * (unit.abs() + unit_spread);
+        let spread = spread * round_up + own.abs() * (round_up - 1.0);
+        [spread - own, spread + own]
+    })
 }

@@ -26,6 +26,8 @@ pub struct Deviations {
     pub meshes: Vec<F32s>,
     /// The flow that reaches the interface.
     pub top: Discs,
+    /// A box round the same centre that holds it too.
+    pub top_widths: [F32s; 2],
 }
 
 /// Working space.
@@ -51,7 +53,8 @@ impl Sweeper {
                 &Part::Mesh(mesh) => self.mesh(sources, mesh, found),
             }
         }
-        found.top = self.below.sums[model.rows[0].outlet.onto as usize].disc;
+        let top = self.below.sums[model.rows[0].outlet.onto as usize];
+        (found.top, found.top_widths) = (top.disc, top.half_widths);
         dispatch!(simd => found.down(simd, sources));
     }
 

@@ -13,9 +13,14 @@
 
 use std::collections::BTreeMap;
 
-use grid::{Branch, Complex, Day};
+use grid::{Branch, Complex, Day, Edition};
 
-use super::disc::{Disc, abs};
+use super::disc::{Disc, Enclosing, abs};
+use super::fine::Fine;
+use crate::physics::lanes::UNIT;
+
+/// A pivot whose radius is a greater share than this would add to M at every step that it enters.
+const MOST_RADIUS: f64 = UNIT / 16384.0;
 
 /// The scaled network. Every number encloses its exact value.
 #[derive(Clone, Debug)]
@@ -25,6 +30,8 @@ pub struct Circuit {
     pub leaks: Vec<Disc>,
     /// In order of their higher bus, then their lower.
     pub links: Vec<Link>,
+    /// Whether an elimination may take more digits. Those of evidence 5 never did.
+    may_refine: bool,
 }
 
 /// The branches between two buses, taken together.
@@ -76,15 +83,9 @@ impl Terminal {
 
 /// A branch's from end and to end. The voltages are scaled by `no_load`, and the currents aren't.
 pub fn terminals(branch: &Branch, no_load: &[Complex]) -> [Terminal; 2] {
-    let series = Disc::exact(branch.impedance).inv();
-    let ratio = Disc::exact(branch.tap).inv();
-    let buses = [branch.from, branch.to];
-    let inner = [
-        Disc::exact(no_load[branch.from]) * ratio,
-        Disc::exact(no_load[branch.to]),
-    ];
-    [(0, ratio.conj()), (1, Disc::ONE)].map(|(end, outwards)| {
-        let (near, far) = (inner[end], inner[1 - end]);
+    let (buses, (series, inner, outwards)) = ([branch.from, branch.to], sides(branch, no_load));
+    [0, 1].map(|end| {
+        let [near, far, outwards]: [Disc; 3] = [inner[end], inner[1 - end], outwards[end]];
         Terminal {
             near: buses[end],
             far: buses[1 - end],
@@ -94,20 +95,75 @@ pub fn terminals(branch: &Branch, no_load: &[Complex]) -> [Terminal; 2] {
     })
 }
 
-/// For each bus k and lower neighbour j, the couplings c_kj and c_jk.
-struct Couplings(Vec<BTreeMap<usize, [Disc; 2]>>);
+/// A branch's series admittance. Then for each end, its no-load voltage within the tap, and the
+/// factor on the current that leaves through that.
+fn sides<T: Enclosing>(branch: &Branch, no_load: &[Complex]) -> (T, [T; 2], [T; 2]) {
+    let ratio = T::of(branch.tap).inverse();
+    (
+        T::of(branch.impedance).inverse(),
+        [
+            T::of(no_load[branch.from]) * ratio,
+            T::of(no_load[branch.to]),
+        ],
+        [ratio.conjugate(), T::of(Complex::ONE)],
+    )
+}
 
-impl Couplings {
-    fn add(&mut self, row: usize, column: usize, value: Disc) {
+/// For each bus k and lower neighbour j, the couplings c_kj and c_jk.
+struct Couplings<T>(Vec<BTreeMap<usize, [T; 2]>>);
+
+impl<T: Enclosing> Couplings<T> {
+    fn new(buses: usize) -> Self {
+        Self(vec![BTreeMap::new(); buses])
+    }
+
+    /// Adds a branch, whose buses have these `places`.
+    fn connect(&mut self, branch: &Branch, no_load: &[Complex], places: [usize; 2]) {
+        let (series, inner, outwards) = sides::<T>(branch, no_load);
+        for (end, bus) in [branch.from, branch.to].into_iter().enumerate() {
+            let through = outwards[end] * series * inner[1 - end];
+            let coupling = T::of(no_load[bus]).conjugate() * through;
+            self.add(places[end], places[1 - end], coupling);
+        }
+    }
+
+    fn add(&mut self, row: usize, column: usize, value: T) {
         if row != column {
             let pair = self.0[row.max(column)].entry(row.min(column)).or_default();
-            pair[usize::from(row < column)] += value;
+            let own = &mut pair[usize::from(row < column)];
+            *own = *own + value;
         }
+    }
+
+    /// From the last bus to the second.
+    fn eliminate(mut self) -> Vec<Pivot> {
+        let mut pivots = vec![Pivot::default(); self.0.len()];
+        for bus in (1..pivots.len()).rev() {
+            let lower = std::mem::take(&mut self.0[bus]);
+            let total = (lower.values()).fold(T::default(), |sum, &[out, _]| sum + out);
+            let impedance = total.inverse();
+            for (&row, &[_, inward]) in &lower {
+                for (&column, &[out, _]) in &lower {
+                    self.add(row, column, inward * out * impedance);
+                }
+            }
+            let neighbours = lower.iter().map(|(&bus, &[out, inward])| Neighbour {
+                bus,
+                forward: (inward * impedance).disc(),
+                backward: (out * impedance).disc(),
+            });
+            pivots[bus] = Pivot {
+                impedance: impedance.disc(),
+                neighbours: neighbours.collect(),
+            };
+        }
+        pivots
     }
 }
 
 impl Circuit {
-    pub fn new(day: &Day) -> Self {
+    /// With the arithmetic of the release that made proofs of this `edition`.
+    pub fn new(day: &Day, edition: Edition) -> Self {
         let network = &day.network;
         // The power flow isn't trusted. Its errors only raise the leaks.
         let mut no_load = day.flow.factor.no_load.clone();
@@ -116,10 +172,10 @@ impl Circuit {
         let mut leaks: Vec<Disc> = (network.buses.iter().enumerate())
             .map(|(index, bus)| scale(index).conj() * Disc::exact(bus.shunt) * scale(index))
             .collect();
-        let mut couplings = Couplings(vec![BTreeMap::new(); leaks.len()]);
+        let mut couplings = Couplings::new(leaks.len());
         for branch in &network.branches {
+            couplings.connect(branch, &no_load, [branch.from, branch.to]);
             for end in terminals(branch, &no_load) {
-                couplings.add(end.near, end.far, scale(end.near).conj() * end.through);
                 leaks[end.near] += scale(end.near).conj() * end.idle;
             }
         }
@@ -138,12 +194,28 @@ impl Circuit {
             no_load,
             leaks,
             links,
+            may_refine: edition != Edition::Second,
         }
     }
 
     /// [`pivots`] of some of its buses.
-    pub fn pivots(&self, buses: &[usize]) -> Vec<Pivot> {
-        pivots(&self.links, buses)
+    pub fn pivots(&self, day: &Day, buses: &[usize]) -> Vec<Pivot> {
+        let rough = pivots(&self.links, buses);
+        self.refined(day, buses, &rough).unwrap_or(rough)
+    }
+
+    /// Those pivots with twice the digits, if the `rough` ones have lost too many.
+    pub fn refined(&self, day: &Day, buses: &[usize], rough: &[Pivot]) -> Option<Vec<Pivot>> {
+        let is_sharp = |it: &Pivot| it.impedance.radius <= MOST_RADIUS * abs(it.impedance.centre);
+        (self.may_refine && !rough.iter().all(is_sharp)).then_some(())?;
+        let places: BTreeMap<usize, usize> = buses.iter().copied().zip(0..).collect();
+        let mut couplings = Couplings::<Fine>::new(buses.len());
+        for branch in &day.network.branches {
+            if let (Some(&from), Some(&to)) = (places.get(&branch.from), places.get(&branch.to)) {
+                couplings.connect(branch, &self.no_load, [from, to]);
+            }
+        }
+        Some(couplings.eliminate())
     }
 
     /// A bus's least and greatest voltage, scaled.
@@ -157,32 +229,12 @@ impl Circuit {
 /// buses by their place in that list, and the first one's is empty.
 pub fn pivots(links: &[Link], buses: &[usize]) -> Vec<Pivot> {
     let places: BTreeMap<usize, usize> = buses.iter().copied().zip(0..).collect();
-    let mut couplings = Couplings(vec![BTreeMap::new(); buses.len()]);
+    let mut couplings = Couplings::new(buses.len());
     for link in links {
         if let (Some(&high), Some(&low)) = (places.get(&link.high), places.get(&link.low)) {
             couplings.add(high, low, link.couplings[0]);
             couplings.add(low, high, link.couplings[1]);
         }
     }
-    let mut pivots = vec![Pivot::default(); buses.len()];
-    for bus in (1..buses.len()).rev() {
-        let lower = std::mem::take(&mut couplings.0[bus]);
-        let total = (lower.values()).fold(Disc::default(), |sum, &[out, _]| sum + out);
-        let impedance = total.inv();
-        for (&row, &[_, inward]) in &lower {
-            for (&column, &[out, _]) in &lower {
-                couplings.add(row, column, inward * out * impedance);
-            }
-        }
-        let neighbours = lower.iter().map(|(&bus, &[out, inward])| Neighbour {
-            bus,
-            forward: inward * impedance,
-            backward: out * impedance,
-        });
-        pivots[bus] = Pivot {
-            impedance,
-            neighbours: neighbours.collect(),
-        };
-    }
-    pivots
+    couplings.eliminate()
 }

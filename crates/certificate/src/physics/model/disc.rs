@@ -60,6 +60,32 @@ impl Disc {
     }
 }
 
+/// Arithmetic whose every result encloses the exact one.
+pub trait Enclosing: Copy + Default + Add<Output = Self> + Mul<Output = Self> {
+    fn of(exact: Complex) -> Self;
+    fn conjugate(self) -> Self;
+    fn inverse(self) -> Self;
+    fn disc(self) -> Disc;
+}
+
+impl Enclosing for Disc {
+    fn of(exact: Complex) -> Self {
+        Self::exact(exact)
+    }
+
+    fn conjugate(self) -> Self {
+        self.conj()
+    }
+
+    fn inverse(self) -> Self {
+        self.inv()
+    }
+
+    fn disc(self) -> Disc {
+        self
+    }
+}
+
 impl Add for Disc {
     type Output = Self;
     fn add(self, other: Self) -> Self {

@@ -14,6 +14,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use grid::Day;
+
 use super::circuit::{Circuit, Link, pivots};
 use super::cuts::{Burden, Path};
 use super::layout::Layout;
@@ -53,7 +55,7 @@ impl Mesh {
 
 /// The meshes in order of their rows, with no slots yet. `cuts` has each one's strands. With none, there are no rings either.
 pub fn meshes(
-    (circuit, layout): (&Circuit, &Layout),
+    (day, circuit, layout): (&Day, &Circuit, &Layout),
     (cuts, burdens): (Option<&[Vec<Path>]>, &[Burden]),
     rated: &Rated,
     row_of: &[usize],
@@ -77,7 +79,14 @@ pub fn meshes(
         let terminals = rated.terminals[ratings.clone()].iter();
         let terminals = Vec::from_iter(terminals.map(|it| it.renumbered(&places)));
         let burdens = Vec::from_iter(buses.iter().map(|&bus| burdens[bus]));
-        let given = (&pivots(&links[index], buses)[..], &terminals[..]);
+        let mut own_pivots = pivots(&links[index], buses);
+        if let Some(refined) = circuit.refined(day, buses, &own_pivots) {
+            // A factor on every coupling leaves the shares as they are.
+            let untwist = layout.twists[buses[0]].inv();
+            own_pivots = refined;
+            (own_pivots.iter_mut()).for_each(|it| it.impedance = it.impedance * untwist);
+        }
+        let given = (&own_pivots[..], &terminals[..]);
         let strand = |path: &Path| {
             let [a, first, b] = [0, 1, path.len() - 1].map(|it| places[&path[it]]);
             ([a, b], first..first + path.len() - 2)

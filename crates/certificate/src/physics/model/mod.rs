@@ -5,6 +5,7 @@ mod chains;
 pub mod circuit;
 mod cuts;
 pub mod disc;
+mod fine;
 mod junctions;
 mod laterals;
 pub mod layout;
@@ -25,7 +26,7 @@ mod writer;
 use std::ops::Range;
 
 use grid::lanes::C32s;
-use grid::{Complex, Day, narrow};
+use grid::{Complex, Day, Edition, narrow};
 use num_complex::Complex32;
 
 use super::error::Unproven;
@@ -56,6 +57,8 @@ const MOST_ROUNDING: f32 = 0.1;
 #[derive(Clone, Debug)]
 pub struct Model<'a> {
     pub(super) day: &'a Day,
+    /// That of the proofs that it is to find.
+    edition: Edition,
     /// The trunk's. The first is the interface's.
     pub(super) rows: Vec<Row>,
     /// For every 16 of those, their axes.
@@ -90,19 +93,32 @@ pub struct Model<'a> {
 
 impl<'a> Model<'a> {
     pub fn new(day: &'a Day) -> Result<Self, Unproven> {
-        Self::build(day, true)
+        Self::of_edition(day, Edition::Current)
+    }
+
+    /// One that finds the proofs of an edition again.
+    pub(crate) fn of_edition(day: &'a Day, edition: Edition) -> Result<Self, Unproven> {
+        Self::build(day, edition, true)
     }
 
     /// The same network with every bus in the trunk. Its proofs are slower, and a little tighter.
     pub(super) fn in_full(&self) -> Result<Self, Unproven> {
-        Self::build(self.day, false)
+        let edition = match self.edition {
+            Edition::First => Edition::First,
+            _ => Edition::Current,
+        };
+        Self::build(self.day, edition, false)
     }
 
-    fn build(day: &'a Day, has_laterals: bool) -> Result<Self, Unproven> {
-        let (buses, circuit) = (day.network.buses.len(), Circuit::new(day));
+    fn build(day: &'a Day, edition: Edition, has_laterals: bool) -> Result<Self, Unproven> {
+        let (buses, circuit) = (day.network.buses.len(), Circuit::new(day, edition));
         let mut layout = Layout::new(buses, &circuit.links);
         let burdens = cuts::burdens(day, &layout);
-        let cuts = cuts::cut(&circuit.links, &mut layout, &burdens);
+        // M depends on the order of a mesh's buses, and the first edition's proofs had no cuts to change it.
+        let cuts = match has_laterals || edition != Edition::First {
+            true => cuts::cut(&circuit.links, &mut layout, &burdens),
+            false => Vec::new(),
+        };
         let rated = Rated::new(&day.network, &circuit.no_load, &layout)?;
         let most_flows =
             Vec::from_iter((0..buses).map(|bus| f64::from(rated.screen(bus)[0]).recip()));
@@ -120,7 +136,7 @@ impl<'a> Model<'a> {
         };
         let mut rows: Vec<Row> = order.iter().map(under).collect();
         let mut meshes = mesh::meshes(
-            (&circuit, &layout),
+            (day, &circuit, &layout),
             (has_laterals.then_some(&cuts), &burdens),
             &rated,
             &row_of,
@@ -128,6 +144,7 @@ impl<'a> Model<'a> {
         let parts = trunk::parts(rows.len(), &meshes);
         let mut model = Self {
             day,
+            edition,
             slots: trunk::allocate(&parts, &mut rows, &mut meshes),
             rounding: trunk::rounding(&rows, &meshes) + FORMULA_ROUNDING,
             axes: rows.chunks(LANES).map(axes).collect(),
@@ -153,10 +170,28 @@ impl<'a> Model<'a> {
             .ok_or(Unproven::IllConditioned)
     }
 
+    /// Whether it rounds and guesses as the release that made evidence 5 did. That is as sound but
+    /// looser, and only the same bits are sure to find that release's proofs again.
+    #[inline(always)]
+    pub(super) fn is_fifth(&self) -> bool {
+        self.edition == Edition::Second
+    }
+
     /// Makes a sweep on magnitudes an upper bound, whatever its rounding.
     #[inline(always)]
     pub(super) fn round_up(&self) -> f32 {
         1.0 + 2.0 * self.rounding
+    }
+
+    /// An upper bound on a running sum along a path, once `own` parts have joined it.
+    ///
+    /// [`Self::round_up`] covers the roundings of a whole path, so each part needs it only once.
+    #[inline(always)]
+    pub(super) fn joined(&self, sum: f32, own: [f32; 2]) -> f32 {
+        match self.is_fifth() {
+            true => (sum + own[0] + own[1]) * self.round_up(),
+            false => sum + (own[0] + own[1]) * self.round_up(),
+        }
     }
 
     /// The trunk's rows and then the laterals: all that has a bound of its own on voltages.

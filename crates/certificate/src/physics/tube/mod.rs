@@ -128,7 +128,7 @@ impl Tube {
     ) -> Option<()> {
         let (model, row) = (scene.model, &scene.model.rows[index]);
         let (noise, doubt) = (scene.row_noise(row, bounds), scene.doubt(row.bus as usize));
-        let stray = (self.strays[index] + noise + doubt.most()) * model.round_up();
+        let stray = model.joined(self.strays[index], [noise, doubt.most()]);
         // Its l is never negative, so it strays by no more than its greatest value.
         let loss = bounds.most_current(stray).powi(2);
         self.strays[row.parent as usize] += stray + row.z.size * loss;
@@ -181,7 +181,7 @@ impl Tube {
         for (row, place) in mesh.rows.clone().zip(mesh.places.clone()) {
             let (bounds, doubt) = (bounds(row), scene.doubt(scene.model.rows[row].bus as usize));
             let strays = [
-                (self.strays[row] + doubt.most()) * scene.model.round_up(),
+                scene.model.joined(self.strays[row], [doubt.most(), 0.0]),
                 width,
                 widths.fall,
             ];

@@ -25,12 +25,8 @@ impl Widths {
         }: Scene,
     ) -> Self {
         let error = model.day.forecast_error;
-        let doubt = (error.load
-            + if period.shortfall.is_empty() {
-                0.0
-            } else {
-                error.solar
-            }) as f32;
+        let may_lack = (period.shortfall.iter()).any(|&lack| lack > 0.0 || model.is_fifth());
+        let doubt = (error.load + if may_lack { error.solar } else { 0.0 }) as f32;
         // In a tree, less loss hardly lowers any voltage. In a mesh it moves e by about (e/w)².
         let in_trees = 0.01 + 0.5 * doubt;
         let mut widths = Self {

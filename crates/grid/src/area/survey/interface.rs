@@ -26,8 +26,8 @@ impl Survey {
             return;
         };
         let holds = |Infeed { stand_in, .. }: &Infeed| {
-            let busbar = &area.circuit.nodes[stand_in.to].bus.name;
-            format!("{} holds {busbar}", stand_in.name)
+            let busbar = &area.circuit.nodes[stand_in.branch.to].bus.name;
+            format!("{} holds {busbar}", stand_in.branch.name)
         };
         let holds: Vec<String> = infeeds.iter().map(holds).collect();
         let text = format!(

@@ -2,6 +2,10 @@
 
 use crate::{Branch, Complex, TwoPort};
 
+/// An outer disc's radius is sought in steps of this factor, up to e times the inner one's.
+const RADIUS_STEP: f64 = 1.0005;
+const RADIUS_STEPS: i32 = 2000;
+
 /// With a voltage v on the busbar and a current i into it, the high side has `a v + b i` and
 /// draws `c v + d i`.
 #[derive(Clone, Copy, Debug)]
@@ -105,6 +109,30 @@ impl Chain {
         Disc {
             shunt: mixed / of_current,
             radius: square.sqrt(),
+        }
+    }
+
+    /// A disc that holds every current which keeps the high side's apparent power within `most`, at
+    /// either of the `voltages`. That leaves out the currents at which the high side's voltage collapses.
+    pub fn outer_disc(&self, most: f64, voltages: [f64; 2]) -> Disc {
+        let Disc { shunt, radius } = self.disc(most, voltages[1]);
+        let Self { a, b, c, d } = *self;
+        let (a, c) = (a - b * shunt, c - d * shunt);
+        // With j = i + shunt v, |V||I| is |ac v² + (ad + bc) v j + bd j²|.
+        let linear = a * d + b * c;
+        let turn = linear.conj() / linear.norm();
+        let is_past = |size: f64, v: f64| {
+            let rest = (a * c * turn).conj() * v * v + b * d * turn * size * size;
+            linear.norm() * v * size - rest.norm() > most
+        };
+        let sizes = (0..RADIUS_STEPS).map(|step| radius * RADIUS_STEP.powi(step));
+        let [low, high] = voltages.map(|v| sizes.clone().find(|&size| is_past(size, v)));
+        match low.zip(high) {
+            Some((low, high)) => Disc {
+                shunt,
+                radius: low.max(high),
+            },
+            None => Disc::about_zero(f64::INFINITY),
         }
     }
 

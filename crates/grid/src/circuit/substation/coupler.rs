@@ -3,8 +3,8 @@
 //! It closes a loop with their stand-ins, in which its own impedance is not negligible. That only
 //! scales its current, so its limit is scaled alike. The transformers' ratings are left to the guards.
 
-use super::Scene;
 use super::feeds::Feed;
+use super::{Scene, StandIn};
 use crate::circuit::Groups;
 use crate::{Branch, Complex};
 
@@ -66,7 +66,7 @@ impl Coupler {
         impedance: Complex,
         stand_ins: &[Complex],
         stray: f64,
-    ) -> Branch {
+    ) -> StandIn {
         let side = |is_near: bool| {
             let members = stand_ins
                 .iter()
@@ -75,10 +75,15 @@ impl Coupler {
             members.map(|it| it.0.inv()).sum::<Complex>().inv()
         };
         let round = side(true) + side(false);
-        Branch {
+        let scale = (round / (round + impedance)).norm();
+        let branch = Branch {
             impedance,
-            limits: [(self.limit - stray) * (round / (round + impedance)).norm(); 2],
+            limits: [(self.limit - stray) * scale; 2],
             ..own.clone()
+        };
+        StandIn {
+            branch,
+            outer_limits: [(self.limit + stray) * scale; 2],
         }
     }
 }

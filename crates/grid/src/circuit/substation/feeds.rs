@@ -17,6 +17,8 @@ pub(super) struct Feed {
     /// Its node on the high side, and its busbar's. The limits are in the same order.
     pub ends: [usize; 2],
     pub limits: [f64; 2],
+    /// Those that the file puts on it alone. `limits` may be tighter, so as to keep others too.
+    pub stated: [f64; 2],
     /// With its taps as saved.
     pub chain: Chain,
     /// Their end is 0 on the high side's winding, and they count up as the ratio rises.
@@ -40,6 +42,15 @@ impl Feed {
         [
             chain.disc(most, regulation.band[1]),
             Disc::about_zero(self.limits[1]),
+        ]
+    }
+
+    /// The converse: no current outside them keeps the stated ratings, at either end of the band.
+    pub fn outer_discs(&self, chain: &Chain, regulation: &Regulation) -> [Disc; 2] {
+        let most = regulation.supply[0] * self.stated[0];
+        [
+            chain.outer_disc(most, regulation.band),
+            Disc::about_zero(self.stated[1]),
         ]
     }
 }
@@ -100,6 +111,7 @@ impl Scene<'_> {
                     name: branch.name.clone(),
                     ends: [link.ends()[high], link.ends()[low]],
                     limits: [branch.limits[high], branch.limits[low]],
+                    stated: [high, low].map(|end| link.stated_limits()[end]),
                     chain: Chain::new(branch, high),
                     taps: link.taps.map(|it| rising(it, it.end ^ high)),
                     halves: halves(
@@ -162,6 +174,7 @@ impl Scene<'_> {
             name: high.name.clone(),
             ends: [high.from, low.to],
             limits: [high.limits[0], low.limits[1]],
+            stated: [high.limits[0], low.limits[1]],
             chain: halves(&parts, 0)[1],
             taps,
             halves: halves(&parts, place),
@@ -231,6 +244,9 @@ impl Scene<'_> {
                     1.0 / count
                 };
                 feed.limits[0] = feed.limits[0].min(rating * share);
+                if count == 1.0 && !is_in_ring {
+                    feed.stated[0] = feed.stated[0].min(rating);
+                }
             }
         }
         Ok(breakers)
@@ -241,6 +257,7 @@ impl Scene<'_> {
     pub(super) fn low_breakers(&self, feed: &mut Feed) -> Vec<usize> {
         let (passed, _) = self.switches_on(feed.ends[1], &feed.links);
         feed.limits[1] = feed.limits[1].min(self.least_limit(&passed));
+        feed.stated[1] = feed.stated[1].min(self.least_limit(&passed));
         passed
     }
 }

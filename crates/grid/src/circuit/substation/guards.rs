@@ -124,6 +124,24 @@ fn usable<'a>(run: &'a [Bank], regulation: &Regulation, most: f64) -> &'a [Bank]
     &run[first..=last]
 }
 
+/// Whole currents that hold all those which keep a bank's stated ratings.
+pub(super) struct Allowed {
+    ratings: Vec<Vec<Disc>>,
+    voltage: f64,
+}
+
+impl Allowed {
+    /// No such current makes `|i + shunt v|` larger.
+    pub fn radius(&self, shunt: Complex) -> f64 {
+        let centre = Disc { shunt, radius: 0.0 };
+        let reach = |discs: &Vec<Disc>| {
+            let reaches = discs.iter().map(|it| it.past(centre, self.voltage));
+            reaches.fold(0.0, f64::max)
+        };
+        self.ratings.iter().map(reach).fold(f64::INFINITY, f64::min)
+    }
+}
+
 /// A bank's transformers at each position of their taps.
 pub(super) struct Positions<'a> {
     feeds: &'a [&'a Feed],
@@ -167,7 +185,7 @@ impl<'a> Positions<'a> {
     }
 
     /// Each stand-in's share of the whole current.
-    fn shares(&self) -> impl Iterator<Item = Complex> {
+    pub fn shares(&self) -> impl Iterator<Item = Complex> {
         let admittances = self.feeds.iter().map(|it| it.chain.impedance().inv());
         let whole: Complex = admittances.clone().sum();
         admittances.map(move |it| it / whole)
@@ -184,6 +202,22 @@ impl<'a> Positions<'a> {
                     .map(|it| it.through(share, Complex::ZERO))
             });
         discs.collect()
+    }
+
+    /// For each rating, the discs of whole current that it allows: one for each position of the taps.
+    pub fn allowed(&self) -> Allowed {
+        let ratings = self.feeds.iter().enumerate().flat_map(|(member, feed)| {
+            let discs = |bank: &Bank| {
+                (feed.outer_discs(&bank.chains[member], self.regulation))
+                    .map(|it| bank.on_whole(member, it))
+            };
+            let discs = Vec::from_iter(self.banks().map(discs));
+            [0, 1].map(|side| discs.iter().map(|it| it[side]).collect())
+        });
+        Allowed {
+            ratings: ratings.collect(),
+            voltage: self.regulation.band[1],
+        }
     }
 
     /// The most by which the current of the `chosen` transformers differs from their stand-ins' share.

@@ -15,9 +15,9 @@ use std::collections::BTreeMap;
 
 use super::{COUPLER_BASE_MVA, COUPLER_STAND_IN, Groups};
 use crate::{Branch, Complex, Edition, Result};
-use chain::Disc;
+use chain::{Chain, Disc};
 use feeds::Feed;
-use guards::{Guard, Positions};
+use guards::{Allowed, Guard, Positions};
 pub(crate) use scene::Scene;
 
 /// Transformers in parallel must shift the phase alike, to within this many radians.
@@ -37,18 +37,26 @@ pub(crate) struct Regulation {
     pub most_exchange: Option<f64>,
 }
 
+/// A branch whose limits are enough to keep some equipment's, and may ask more.
+#[derive(Clone)]
+pub(crate) struct StandIn {
+    pub branch: Branch,
+    /// Limits that it can't pass while the equipment keeps its own.
+    pub outer_limits: [f64; 2],
+}
+
 /// What stands in for a regulated substation.
 #[derive(Default)]
 pub(crate) struct Substation {
     pub infeeds: Vec<Infeed>,
     /// The first ends at a node after the circuit's own, the second at the next, and so on.
-    pub guards: Vec<Branch>,
+    pub guards: Vec<StandIn>,
     /// The names of those that keep the ends of the taps, and are no equipment's rating.
     pub tap_ranges: Vec<String>,
     /// The rated switches whose limits the stand-ins keep, so that their ends are one bus.
     pub absorbed: Vec<usize>,
     /// Each rated coupler between two transformers' busbars, by its link, and what stands in for it.
-    pub couplers: Vec<(usize, Branch)>,
+    pub couplers: Vec<(usize, StandIn)>,
 }
 
 /// A transformer that feeds a regulated busbar.
@@ -56,9 +64,11 @@ pub(crate) struct Infeed {
     /// The positions of its links. The stand-in takes the place of the first.
     pub links: Vec<usize>,
     /// The branch that stands in for it, from the high side or its last guard to the busbar.
-    pub stand_in: Branch,
+    pub stand_in: StandIn,
     /// The most P and the most Q that it loses, per unit.
     pub most_loss: Complex,
+    /// The same with no current, and with any that the stated ratings allow.
+    pub outer_losses: [Complex; 2],
 }
 
 impl Scene<'_> {
@@ -99,7 +109,14 @@ impl Scene<'_> {
                 continue;
             }
             let positions = Positions::new(&bank, regulation);
-            let mut kept = positions.kept_by_stand_ins();
+            let (mut kept, allowed) = (positions.kept_by_stand_ins(), positions.allowed());
+            // A coupler changes the stand-ins' shares.
+            let shares = positions.shares().filter(|_| coupler.is_none());
+            for (&member, share) in members.iter().zip(shares) {
+                let it = &mut substation.infeeds[member].stand_in;
+                it.outer_limits = [it.branch.shunts[0], Complex::ZERO]
+                    .map(|shunt| share.norm() * allowed.radius(shunt / share));
+            }
             if let Some(coupler) = coupler {
                 let impedances = Vec::from_iter(bank.iter().map(|it| it.chain.impedance() * scale));
                 let (own, stray) = (
@@ -117,18 +134,18 @@ impl Scene<'_> {
                 kept.clear();
                 for &member in members {
                     // A limit that never binds, so that it doesn't pass for unrated.
-                    let it = &mut substation.infeeds[member].stand_in;
+                    let it = &mut substation.infeeds[member].stand_in.branch;
                     (it.shunts, it.limits) =
                         ([Complex::ZERO; 2], it.limits.map(|it| it + coupler.limit));
                 }
             }
             let last = self.add_guards(
-                positions.guards(kept, lifted),
+                (positions.guards(kept, lifted), &allowed),
                 least / 10.0,
                 &mut substation,
             )?;
             for &member in members {
-                substation.infeeds[member].stand_in.from = last;
+                substation.infeeds[member].stand_in.branch.from = last;
             }
         }
         Ok(substation)
@@ -143,30 +160,41 @@ impl Scene<'_> {
         // Taps may change the impedance that the busbar sees.
         let ends = feed.taps.iter().flat_map(|it| it.range);
         let chains = ends.map(|it| feed.at(it)).chain([feed.chain]);
-        let losses = chains.map(|chain| {
-            let [high, low] = feed.discs(&chain, regulation);
-            chain.most_loss(low.radius.min(high.reach(top)), top)
-        });
-        let most_loss = losses.reduce(|a, b| Complex::new(a.re.max(b.re), a.im.max(b.im)));
+        let most_loss = |discs: &dyn Fn(&Chain) -> [Disc; 2]| {
+            let losses = chains.clone().map(|chain| {
+                let [high, low] = discs(&chain);
+                chain.most_loss(low.radius.min(high.reach(top)), top)
+            });
+            let most = losses.reduce(|a, b| Complex::new(a.re.max(b.re), a.im.max(b.im)));
+            most.unwrap_or_default()
+        };
+        let branch = Branch {
+            name: feed.name.clone(),
+            from: feed.ends[0],
+            to: feed.ends[1],
+            impedance: feed.chain.impedance() * scale,
+            tap: Complex::ONE,
+            shunts: [high.shunt, Complex::ZERO],
+            limits: [high.radius, low.radius],
+        };
         Ok(Infeed {
             links: feed.links.clone(),
-            stand_in: Branch {
-                name: feed.name.clone(),
-                from: feed.ends[0],
-                to: feed.ends[1],
-                impedance: feed.chain.impedance() * scale,
-                tap: Complex::ONE,
-                shunts: [high.shunt, Complex::ZERO],
-                limits: [high.radius, low.radius],
+            stand_in: StandIn {
+                branch,
+                outer_limits: [f64::INFINITY; 2],
             },
-            most_loss: most_loss.unwrap_or_default(),
+            most_loss: most_loss(&|chain| feed.discs(chain, regulation)),
+            outer_losses: [
+                most_loss(&|_| [Disc::about_zero(0.0); 2]),
+                most_loss(&|chain| feed.outer_discs(chain, regulation)),
+            ],
         })
     }
 
     /// Adds a busbar's guards in a row from the interface. Returns the node that they end at.
     fn add_guards(
         &self,
-        guards: Vec<Guard>,
+        (guards, allowed): (Vec<Guard>, &Allowed),
         impedance: Complex,
         substation: &mut Substation,
     ) -> Result<usize> {
@@ -184,7 +212,7 @@ impl Scene<'_> {
             substation
                 .tap_ranges
                 .extend((!guard.is_rating).then(|| guard.name.clone()));
-            substation.guards.push(Branch {
+            let branch = Branch {
                 name: guard.name,
                 from,
                 to: last,
@@ -193,6 +221,10 @@ impl Scene<'_> {
                 // The current enters the far end the other way.
                 shunts: [near.shunt, -far.shunt],
                 limits: [near.radius, far.radius],
+            };
+            substation.guards.push(StandIn {
+                branch,
+                outer_limits: [near, far].map(|it| allowed.radius(it.shunt)),
             });
         }
         Ok(last)
