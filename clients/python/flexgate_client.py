@@ -20,9 +20,12 @@ TRANSIENT = {
     grpc.StatusCode.DEADLINE_EXCEEDED,
     grpc.StatusCode.CANCELLED,
     grpc.StatusCode.INTERNAL,
+    grpc.StatusCode.UNKNOWN,
 }
 FIRST_ATTEMPT_S = 3.0
 WATCH_MS = 2000
+MAX_WAIT_MS = 60_000
+MAX_LISTED = 10_000
 
 
 class RegistryError(Exception):
@@ -32,12 +35,17 @@ class RegistryError(Exception):
         if isinstance(error, OSError):
             super().__init__(str(error))
             self.code: grpc.StatusCode = grpc.StatusCode.UNAVAILABLE
-            metadata = {}
+            # No connection was made, so nothing was sent.
+            self.failure = calls.Failure(unavailable=str(error))
         else:
             super().__init__(error.details())
             self.code = error.code()
             metadata = dict(error.trailing_metadata() or ())
-        self.failure = calls.Failure.FromString(metadata.get("grpc-status-details-bin", b""))
+            self.failure = calls.Failure.FromString(metadata.get("grpc-status-details-bin", b""))
+            if self.code == grpc.StatusCode.OUT_OF_RANGE:
+                self.failure.invalid = str(self)
+            elif self.failure.WhichOneof("kind") is None:
+                self.failure.unknown = str(self)
 
 
 class Client:
@@ -60,20 +68,27 @@ class Client:
     def call(self, method: str, request: Message, reply: type[Reply]) -> Reply:
         """Makes any call of registry.proto, going round the replicas until one answers.
 
-        After a failure that is not the registry's own answer, a write may have taken effect.
+        If it gives up after an attempt that may have taken effect, the failure is `unknown`.
         """
-        deadline = time.monotonic() + self._timeout_s
-        attempt_s = FIRST_ATTEMPT_S
+        wait_s = min(getattr(request, "wait_ms", 0), MAX_WAIT_MS) / 1000
+        deadline = time.monotonic() + wait_s + self._timeout_s
+        attempt_s, in_doubt = FIRST_ATTEMPT_S, False
         while True:
             address = self._addresses[self._home]
             try:
                 channel = self._channels.get(address, attempt_s)
                 send = channel.unary_unary(f"/flexgate.v1.Registry/{method}")
-                answer: Reply = reply.FromString(send(request.SerializeToString(), attempt_s))
+                limit_s = max(attempt_s, wait_s + attempt_s / 3)
+                answer: Reply = reply.FromString(send(request.SerializeToString(), limit_s))
                 return answer
             except (grpc.RpcError, OSError) as error:
                 failed = RegistryError(error)
-                if failed.code not in TRANSIENT or time.monotonic() > deadline:
+                if failed.code not in TRANSIENT:
+                    raise failed from None
+                in_doubt |= failed.failure.HasField("unknown")
+                if time.monotonic() > deadline:
+                    if in_doubt:
+                        failed.failure.unknown = str(failed)
                     raise failed from None
                 if failed.code == grpc.StatusCode.DEADLINE_EXCEEDED:
                     attempt_s *= 2
@@ -107,6 +122,12 @@ class Client:
 
     def timeline(self, area: str, cycle: int) -> list[records.Event]:
         """What happened to an area and to the gate during a cycle, in order."""
-        span = calls.Span(first_cycle=cycle, last_cycle=cycle, limit=10_000)
+        span = calls.Span(first_cycle=cycle, last_cycle=cycle, limit=MAX_LISTED)
         request = calls.ListEventsRequest(span=span, area=area)
-        return list(self.call("ListEvents", request, calls.Events).items)
+        events: list[records.Event] = []
+        while True:
+            page = self.call("ListEvents", request, calls.Events)
+            events[:0] = page.items
+            if not page.more:
+                return events
+            request.span.before = events[0].revision

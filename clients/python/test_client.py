@@ -5,6 +5,7 @@ import socket
 import subprocess
 import tomllib
 from pathlib import Path
+from unittest.mock import Mock
 
 import grpc
 import pytest
@@ -14,6 +15,8 @@ from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
 from flexgate_channels import Channels, revokes
 from flexgate_client import Client, RegistryError
+from google.protobuf.empty_pb2 import Empty
+from google.protobuf.unknown_fields import UnknownFieldSet
 
 PROGRAM = os.environ.get("FLEXGATE", Path(__file__).parents[2] / "target/debug/flexgate")
 
@@ -93,6 +96,63 @@ def test_failures_are_typed(admin, cluster):
     assert denied.value.failure.WhichOneof("kind") == "denied"
 
 
+def test_a_failure_reads_as_the_standard_status_too(admin):
+    with pytest.raises(grpc.RpcError) as raised:
+        channel = admin._channels.get(admin._addresses[0], 60)
+        channel.unary_unary("/flexgate.v1.Registry/Close")(
+            calls.CloseRequest(cycle=1).SerializeToString(), 60
+        )
+    details = dict(raised.value.trailing_metadata())["grpc-status-details-bin"]
+    code, message, *_ = UnknownFieldSet(Empty.FromString(details))
+    assert (code.field_number, code.data) == (1, raised.value.code().value[0])
+    assert (message.field_number, message.data.decode()) == (2, raised.value.details())
+    assert calls.Failure.FromString(details).refused.rule == records.RULE_CYCLE
+
+
+def test_a_long_cause_is_cut_to_fit_the_headers(admin):
+    with pytest.raises(RegistryError) as raised:
+        next(admin.watch("ü" * 20_000))
+    assert raised.value.failure.WhichOneof("kind") == "not_found"
+
+
+def test_a_timeline_is_whole_however_many_calls_it_takes(admin, monkeypatch):
+    whole = admin.timeline("a001", 1)
+    monkeypatch.setattr("flexgate_client.MAX_LISTED", 2)
+    assert len(whole) > 4
+    assert admin.timeline("a001", 1) == whole
+
+
+def test_a_wait_may_outlast_the_clients_patience(admin, monkeypatch):
+    limits = []
+    channel = Mock()
+    channel.unary_unary.return_value = lambda _, limit_s: limits.append(limit_s) or b""
+    monkeypatch.setattr(admin._channels, "get", lambda *_: channel)
+    admin.call("Watch", calls.WatchRequest(area="a001", wait_ms=60_000), records.AreaView)
+    assert limits[0] > 60
+
+
+class Failed(grpc.RpcError):
+    """A replica's answer or, with no failure, a broken connection."""
+
+    def __init__(self, **failure):
+        details = calls.Failure(**failure).SerializeToString()
+        self.trailing_metadata = lambda: [("grpc-status-details-bin", details)] if failure else []
+        self.code, self.details = lambda: grpc.StatusCode.UNAVAILABLE, lambda: "it failed"
+
+
+@pytest.mark.parametrize(
+    ("first", "kind"),
+    [(Failed(), "unknown"), (Failed(unknown="?"), "unknown"), (OSError("no route"), "unavailable")],
+)
+def test_a_doubt_outlasts_later_attempts(admin, monkeypatch, first, kind):
+    monkeypatch.setattr(admin._channels, "get", Mock(side_effect=[first, Failed(unavailable="no")]))
+    clock = Mock(monotonic=Mock(side_effect=[0, 1, 1000]))
+    monkeypatch.setattr("flexgate_client.time", clock)
+    with pytest.raises(RegistryError) as raised:
+        admin.call("Close", calls.CloseRequest(cycle=1), records.Frozen)
+    assert raised.value.failure.WhichOneof("kind") == kind
+
+
 def replicas(cluster):
     return tomllib.loads((cluster / "admin/config.toml").read_text())["registry"]["replicas"]
 
@@ -115,8 +175,9 @@ def test_it_passes_over_addresses_that_fail(cluster, tmp_path):
 def test_a_channel_takes_only_the_certificate_that_was_vetted(cluster, monkeypatch):
     first, second = replicas(cluster)[1:3]
     channels = Channels([first], cluster / "admin/keys")
-    other = channels._serial_at(second, 60)
-    monkeypatch.setattr(channels, "_serial_at", lambda *_: other)
+    shown = channels._certificate_at(second, 60)
+    monkeypatch.setattr(channels, "_certificate_at", lambda *_: shown)
+    other = shown.serial_number
     with pytest.raises(grpc.RpcError, match=f"{other:x}.registry.flexgate|Hostname Verification"):
         channels.get(first, 60).unary_unary("/flexgate.v1.Registry/Ping")(b"", 60)
     channels.close()

@@ -12,6 +12,8 @@ use summary::{Digest, Quality};
 
 /// The fault that leaves the devices without orders.
 pub(crate) const OUTPUTS: &str = "outputs";
+/// Listed with the refused files while the registry refuses the newest reading.
+pub(crate) const FALLBACK: &str = "fallback";
 
 pub fn status_path(state: &Path) -> PathBuf {
     state.join("status.json")
@@ -105,6 +107,15 @@ impl Status {
     pub(crate) fn danger(&self) -> Option<String> {
         let alarm = self.alarm.as_ref().map(Alarm::to_string);
         self.unsaved.get(OUTPUTS).cloned().or(alarm)
+    }
+
+    /// What the registry is told, by topic. It knows of its own refusals.
+    pub(crate) fn alarms(&self) -> BTreeMap<String, String> {
+        let files = self.refused.iter().filter(|(file, _)| *file != FALLBACK);
+        let refused = files.map(|(file, why)| (file.clone(), format!("{file} was refused: {why}")));
+        let danger = self.danger().map(|text| (OUTPUTS.into(), text));
+        let kept = danger.into_iter().chain(refused).take(ledger::MAX_ALARMS);
+        protocol::Session::as_saved(kept.collect())
     }
 
     /// Sets or clears one fault. Returns whether that is news.

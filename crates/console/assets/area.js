@@ -6,9 +6,13 @@ import {
 } from "./page.js";
 
 export async function area(query, memory) {
+  const pin = () => `${query.get("version")} ${query.get("cycle")}`;
+  const asked = pin();
   const data = await read(`area?${query}`);
   const { status, state, version } = data;
   const drawn = version && (await charts(query, data, memory));
+  // The slider has pinned what was shown meanwhile.
+  if (asked !== pin()) return area(query, memory);
   const nodes = [
     el("h1", {}, `${status.area}, run by ${status.operator}`),
     figures([
@@ -41,21 +45,22 @@ function caption(query, { state, fallback, version, scheduled }) {
   const pinned = query.has("version") || query.has("cycle");
   return [
     fallback && `The schedule of cycle ${fallback.cycle} holds it on fallback at ${pair(fallback.exchange)}, as ${fallback.reason}. `,
+    !fallback && !pinned && state.held ? `It holds its exchange, as ${state.held.reason}. ` : null,
     state.reason && `A gate now would put it on fallback, as ${state.reason}. `,
     version && `The charts show version ${version.number} (${version.quality}) for cycle ${version.cycle}, ${named}. `,
     pinned ? el("a", { href: address(query, { version: null, cycle: null }) }, "Follow the schedule in force") : null,
   ];
 }
 
-async function charts(query, { version, scheduled }, memory) {
+async function charts(query, { version, scheduled, cycle }, memory) {
   const period = Math.min(Math.max(Math.trunc(query.get("period")) || 0, 0), version.periods - 1);
   const asked = { digest: version.digest, period, ...(scheduled && { scheduled: version.cycle }) };
   const chosen = query.get("period");
   const drawn = await read(`area/charts?${new URLSearchParams(asked)}`);
   // The slider has moved meanwhile.
-  if (chosen !== query.get("period")) return charts(query, { version, scheduled }, memory);
+  if (chosen !== query.get("period")) return charts(query, { version, scheduled, cycle }, memory);
   // An update keeps the first slider, so its listener must find what is shown now.
-  memory.shown = { query, version, scheduled };
+  memory.shown = { query, version, scheduled, cycle };
   const slider = el("input", { type: "range", min: 0, max: version.periods - 1, value: period, oninput: (event) => slide(event, memory) });
   for (const old of document.querySelectorAll("#charts input")) old.value = period;
   const image = (id, alt) => el("section", {}, el("img", { id, src: picture(drawn[id]), alt }));
@@ -73,8 +78,8 @@ async function charts(query, { version, scheduled }, memory) {
 }
 
 async function slide({ target }, memory) {
-  const { query, version } = memory.shown;
-  const choice = { version: version.number, cycle: version.cycle, period: target.value };
+  const { query, version, cycle } = memory.shown;
+  const choice = { version: version.number, cycle, period: target.value };
   for (const [name, value] of Object.entries(choice)) query.set(name, value);
   history.replaceState(null, "", address(query, {}));
   // One request at a time, which then catches up with the slider.

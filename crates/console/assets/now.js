@@ -7,7 +7,8 @@ export async function now(_, memory) {
   // While the registry is silent, the last picture stays up under the warning.
   const exchange = (memory.exchange = data.exchange ?? memory.exchange);
   const areas = exchange?.areas ?? [];
-  const side = [alarms(data.alarms), stragglers(areas), health(data)];
+  const standing = data.exchange ? [] : (exchange?.alarms ?? []);
+  const side = [alarms([...data.alarms, ...standing]), stragglers(areas), health(data)];
   const nodes = [
     el("h1", {}, exchange ? `Cycle ${exchange.cycle.number}, from ${minute(exchange.cycle.start)} UTC` : "No data yet"),
     exchange ? headline(exchange, data.now) : el("p", {}),
@@ -31,7 +32,7 @@ function headline(exchange, time) {
   const last = exchange.last_ended;
   return figures([
     ["Gate", countdown(exchange, time)],
-    ...Object.entries(CONDITIONS).map(count),
+    ...Object.entries(CONDITIONS).filter(([condition]) => condition !== "retired").map(count),
     ["MW on fallback", total((area) => area.held?.mw)],
     ["MW not ready", total((area) => area.fallback_mw)],
     ["In force", last?.schedule ? cycleLink(last.cycle.number) : last ? "skipped" : "none"],

@@ -37,6 +37,7 @@ export const CONDITIONS = {
   computing: ["⟳", "Computing"],
   stale: ["○", "Stale"],
   fallback: ["✕", "On fallback"],
+  retired: ["–", "Retired"],
 };
 
 export const link = (view, query) => `#${view}?${new URLSearchParams(query)}`;

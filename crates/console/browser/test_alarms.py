@@ -3,112 +3,39 @@
 The schedulers close the gates by their own clock. The one area is enrolled but never runs.
 """
 
-import json
-import os
 import re
-import shutil
 import signal
-import socket
-import subprocess
 import time
-from contextlib import ExitStack
 from datetime import datetime
-from urllib.request import urlopen
 
 import pytest
+from exchange import Exchange, eventually
 from playwright.sync_api import expect
 
 CLOCK = "[clock]\ncycle_s = 8\n"
 
 
-class Exchange:
-    def __init__(self, program, top):
-        self.program, self.top, self.processes = program, top, {}
-        with ExitStack() as held:
-            taken = [held.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(6)]
-            self.metrics, *self.addresses = [f"127.0.0.1:{it.getsockname()[1]}" for it in taken]
-        self.registry = f"[registry]\nreplicas = {self.addresses}\nidentity = 'keys'\n"
-
-    def run(self, line):
-        command = [self.program, *line.split()]
-        return subprocess.run(command, cwd=self.top, check=True, stdout=subprocess.PIPE).stdout
-
-    def certify(self, identity, keys, days=365):
-        self.run(f"admin request {identity} --keys {keys} --out request")
-        self.run(f"admin sign {identity} request --ca ca --out signed --days {days}")
-        self.run(f"admin accept signed --keys {keys}")
-
-    def start(self, role, name, identity, config, **options):
-        (self.top / name).mkdir(exist_ok=True)
-        self.certify(identity, f"{name}/keys")
-        (self.top / name / "config.toml").write_text(f"state = 'state'\n{config}")
-        command = [self.program, role, "--config", "config.toml"]
-        self.processes[name] = subprocess.Popen(command, cwd=self.top / name, **options)
-        return self.processes[name]
-
-    def status(self):
-        return json.loads(self.run("status --json"))
-
-    def gauge(self, name):
-        with urlopen(f"http://{self.metrics}/metrics") as answer:
-            return int(re.search(rf"\nflexgate_registry_{name} (\d+)", answer.read().decode())[1])
-
-    def signal(self, number, *names):
-        for name in names:
-            self.processes[name].send_signal(number)
-
-    def found(self):
-        self.run("generate --areas 2 --buses 40 --cycles 400 --mix plain --out fleet")
-        self.run("admin create-ca ca")
-        self.certify("admin:a", "keys")
-        (self.top / "flexgate.toml").write_text(self.registry)
-        peers = ", ".join(f"{{ id = {n}, address = '{at}' }}" for n, at in self.numbered())
-        for n, address in self.numbered():
-            config = f"id = {n}\nlisten = '{address}'\nidentity = 'keys'\nreplicas = [{peers}]\n"
-            config += f"metrics = '{self.metrics}'\n" if n == 1 else ""
-            self.start("registry", f"r{n}", f"replica:{n}", config)
-        self.run("admin form --start 2027-06-01T08:00:00Z")
-        settings = self.top / "fleet/areas/a001/area.toml"
-        text = re.sub("operator = .*", "operator = 'op'", settings.read_text())
-        settings.write_text(text + "[forecast_error]\nload = 0.02\nsolar = 0.05\n")
-        # No transmission grid of that size can carry this.
-        self.run("admin apply fleet/areas/a001 --base 90000,0 --p-mw 0,90000 --out a001")
-        self.run("admin enrol a001 --operator op")
-        for name in ["s1", "s2"]:
-            shutil.copytree(self.top / "fleet", self.top / name / "input")
-            config = f"folder = 'input'\n{CLOCK}{self.registry}"
-            self.start("scheduler", name, f"scheduler:{name}", config)
-        # The console's own clock is an hour fast.
-        (self.top / "offset").write_text("3600")
-        fast = os.environ | {"FLEXGATE_CLOCK_OFFSET_FILE": str(self.top / "offset")}
-        config = f"listen = '127.0.0.1:0'\n{CLOCK}{self.registry}"
-        options = {"env": fast, "stdout": subprocess.PIPE, "text": True}
-        console = self.start("console", "console", "viewer:v", config, **options)
-        self.url = console.stdout.readline().split()[1]
-
-    def numbered(self):
-        return enumerate(self.addresses, 1)
-
-
-def eventually(holds):
-    return any(holds() or time.sleep(0.2) for _ in range(900))
-
-
 @pytest.fixture(scope="module")
 def cluster(flexgate, tmp_path_factory):
-    exchange = Exchange(flexgate, tmp_path_factory.mktemp("alarms"))
-    try:
-        exchange.found()
+    with Exchange(flexgate, tmp_path_factory.mktemp("alarms"), replicas=5) as exchange:
+        exchange.found("2027-06-01T08:00:00Z")
+        # A weak line, and a voltage that no dispatch reaches.
+        grid = exchange.top / "fleet/transmission.m"
+        text = re.sub(
+            r"(?m)^(\t\d+\t\d+(\t[\d.]+){3})\t[\d.]+((\t0){4}\t1\t-360)",
+            r"\1\t0.1\3",
+            grid.read_text(),
+        )
+        grid.write_text(text.replace("1.06\t0.95;\n];", "1.9\t1.8;\n];"))
+        for name in ["s1", "s2"]:
+            exchange.start_scheduler(name, CLOCK)
+        exchange.start_console(CLOCK + exchange.registry)
         yield exchange
-    finally:
-        for process in exchange.processes.values():
-            process.kill()
-            process.communicate()
 
 
-def test_a_violation_is_an_alarm(page):
-    violation = re.compile(r"Cycle \d+ (fails to balance|overloads the grid) by up to [\d.]+ MW")
-    expect(page.get_by_text(violation).first).to_be_visible()
+def test_each_violation_is_an_alarm(page):
+    for what in ["fails to balance", "overloads the grid", "takes a voltage out of its range"]:
+        expect(page.get_by_text(re.compile(rf"Cycle \d+ {what} by up to [\d.]+"))).to_be_visible()
 
 
 def test_a_stragglers_time_survives_the_gates(page):
@@ -155,6 +82,8 @@ def test_lost_schedulers_and_a_late_gate_are_alarms(cluster, page):
 @pytest.mark.parametrize("leader_too", [True, False])
 def test_three_paused_replicas_are_an_alarm(cluster, page, leader_too):
     expect(page.locator(".tile")).to_have_count(1)
+    owing = page.get_by_text(re.compile(r"It owes \d+ results"))
+    expect(owing).to_be_visible()
     leader = cluster.status()["leader"]
     followers = [f"r{n}" for n, _ in cluster.numbered() if n != leader]
     paused = [f"r{leader}", *followers[:2]] if leader_too else followers[:3]
@@ -164,6 +93,7 @@ def test_three_paused_replicas_are_an_alarm(cluster, page, leader_too):
         expect(alarm).to_be_visible()
         plain = re.compile(r"^This data is old: [^.]*\. The registry is not answering\.$")
         expect(page.get_by_role("alert")).to_have_text(plain)
+        assert owing.count() == 1
     finally:
         cluster.signal(signal.SIGCONT, *paused)
     expect(alarm).to_be_hidden()

@@ -7,10 +7,12 @@ import re
 import signal
 import subprocess
 import time
+import tomllib
 from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
+from exchange import eventually
 from playwright.sync_api import expect
 
 MARKUP = "<img src=x onerror=alert(1)>"
@@ -24,10 +26,10 @@ class Cluster:
     root: Path
     pid: int
 
-    def run(self, *args):
+    def run(self, *args, cwd=None):
         config = self.root / "cluster/admin/config.toml"
         command = [self.program, *args, "--config", config]
-        return subprocess.run(command, check=True, capture_output=True, text=True).stdout
+        return subprocess.run(command, cwd=cwd, check=True, capture_output=True, text=True).stdout
 
     def process(self, text):
         """The ID of the process whose config file or folder has this text."""
@@ -193,6 +195,15 @@ def test_a_paused_area_shows_the_fallback_in_force(cluster, page):
         tile(page, "a004").click()
         expect(page.get_by_text("holds it on fallback at")).to_be_visible()
         expect(page.locator("#numbers")).to_contain_text("Setpoint: none")
+        # The newest version is that of an earlier schedule, whose setpoints are superseded.
+        other = page.context.browser.new_page()
+        other.goto(cluster.url)
+        other.goto(page.url)
+        other.get_by_label("Period").fill("37", timeout=180_000)
+        other.reload()
+        expect(other.get_by_label("Period")).to_have_value("37")
+        assert "holds it on fallback at" in other.locator("main").inner_text()
+        assert "Setpoint: none" in other.locator("#numbers").inner_text()
     finally:
         os.kill(pid, signal.SIGCONT)
     expect(page.locator("#numbers")).not_to_contain_text("Setpoint: none")
@@ -207,6 +218,21 @@ def test_what_the_registry_refuses_is_an_alarm(cluster, page):
         alarm = page.get_by_text("its summary was refused: it asks a price of 100000000")
         expect(alarm.first).to_be_visible(visible=changed != text)
         assert ("ALARM: its summary was refused" in cluster.run("status")) == (changed != text)
+
+
+def test_a_refused_file_is_an_alarm_until_it_is_mended(cluster, page):
+    profiles = cluster.root / "cluster/area-a004/input/profiles.csv"
+    text = profiles.read_text()
+    for changed in [text + "abc\n", text]:
+        profiles.with_name(".new").write_text(changed)
+        profiles.with_name(".new").replace(profiles)
+        alarm = page.get_by_text("profiles.csv was refused")
+        expect(alarm).to_be_visible(visible=changed != text)
+
+
+def test_explain_asks_the_cluster_beside_a_folder_of_the_areas_name(cluster):
+    areas = cluster.root.parent / "fleet/areas"
+    assert "on fallback in cycle" in cluster.run("explain", "a004", cwd=areas)
 
 
 def test_a_fallback_is_shown_and_explained(cluster, page):
@@ -254,3 +280,33 @@ def test_old_data_says_so(cluster, page):
     finally:
         os.kill(cluster.pid, signal.SIGCONT)
     expect(page.get_by_role("alert")).to_be_hidden()
+
+
+def test_a_revoked_console_serves_no_chart_that_it_has_kept(cluster, page, tmp_path):
+    admin = cluster.root / "cluster/admin"
+    authority = ["viewer:v", "--ca", admin / "authority"]
+    issue = [cluster.program, "admin", "issue", *authority, "--keys", tmp_path / "keys"]
+    subprocess.run(issue, check=True)
+    replicas = tomllib.loads((admin / "config.toml").read_text())["registry"]["replicas"]
+    config = tmp_path / "config.toml"
+    config.write_text(
+        "state = 'state'\nlisten = '127.0.0.1:0'\n"
+        f"[registry]\nreplicas = {replicas}\nidentity = 'keys'\n"
+    )
+    command = [cluster.program, "console", "--config", config]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as console:
+        try:
+            origin, token = console.stdout.readline().split()[1].split("#token=")
+
+            def get(path):
+                return page.request.get(
+                    f"{origin}api/{path}", headers={"Authorization": f"Bearer {token}"}
+                )
+
+            area = json.loads(cluster.run("status", "--json"))["exchange"]["areas"][-1]
+            chart = f"area/charts?period=0&digest={area['last_version']['digest']}"
+            assert eventually(lambda: get(chart).ok)
+            cluster.run("admin", "revoke", *authority, "--note", "test")
+            assert eventually(lambda: get(chart).status == 403)
+        finally:
+            console.kill()

@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use jiff::{SignedDuration, Timestamp};
-use ledger::{Cycle, Event, EventKind, Overview, Verdict};
-use protocol::Survey;
+use ledger::{AreaStatus, Cycle, Ended, Event, Overview, Standing, Verdict};
 use serde::Serialize;
-use summary::{Basis, Costs, FallbackReason};
+use summary::{Basis, FallbackReason, Header};
 
 use crate::Console;
 use crate::errors::{Errors, LARGE_ERROR};
@@ -15,8 +14,12 @@ use crate::in_force::InForce;
 const EVENTS_SHOWN: usize = 10;
 /// Several times what an election or a change of scheduler takes.
 const LATE: SignedDuration = SignedDuration::from_secs(10);
+/// Many times what a verification takes.
+const RESULT_DUE: SignedDuration = SignedDuration::from_secs(30);
+/// The scheduler takes a branch that is this little over its rating to be at it.
+const ROUNDING_MVA: f64 = 1e-3;
 
-#[derive(Debug, Serialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct Alarm {
     /// `None` for a condition that still holds.
     at: Option<Timestamp>,
@@ -25,44 +28,10 @@ pub struct Alarm {
 }
 
 impl Alarm {
-    fn general(text: String) -> Self {
+    pub fn general(text: String) -> Self {
         let (at, area) = (None, None);
         Self { at, area, text }
     }
-}
-
-/// `is_readable` says whether a read has just succeeded, which takes a leader and a majority.
-pub fn of_processes(survey: &Survey, is_readable: bool) -> Vec<Alarm> {
-    let mut texts = Vec::new();
-    let answers = survey.0.iter().filter_map(|(_, it)| it.as_ref().ok());
-    // Replicas go on naming a leader for a while after it, or its majority, has gone.
-    let is_led = survey.best().is_some_and(|best| {
-        let serving = answers.filter(|health| health.serving).count();
-        Some(best.id) == best.leader && 2 * serving > best.members.len()
-    });
-    if !is_led && !is_readable {
-        texts.push("The registry has no leader, so nothing can be saved or published".into());
-    } else if survey.best().is_some() {
-        match survey.schedulers() {
-            [] => texts.push("No scheduler is running".into()),
-            [only] => texts.push(format!("Only {only} is running, so there is no standby")),
-            _ => {}
-        }
-    }
-    for (address, health) in &survey.0 {
-        match health {
-            Ok(health) if health.serving => {}
-            Ok(_) => texts.push(format!(
-                "Replica {address} is catching up, or has no leader"
-            )),
-            Err(_) => texts.push(format!("Replica {address} is not answering")),
-        }
-    }
-    for (identity, end) in survey.certificates_ending() {
-        let end = end.strftime("%F %H:%M UTC");
-        texts.push(format!("The certificate of {identity} ends at {end}"));
-    }
-    texts.into_iter().map(Alarm::general).collect()
 }
 
 /// `due` is when the gate should close, with its delay.
@@ -80,7 +49,7 @@ pub fn of_schedule(overview: &Overview, in_force: Option<&InForce>) -> Vec<Alarm
     let Some(ended) = &overview.last_ended else {
         return Vec::new();
     };
-    let mut faults = in_force.map_or(Vec::new(), |it| violations(&it.costs));
+    let mut faults = in_force.map_or(Vec::new(), |it| violations(&it.header));
     match &ended.schedule {
         None => faults.push("was skipped, so every area holds its exchange".into()),
         Some(schedule) if schedule.on_fallback > 0 => {
@@ -94,7 +63,8 @@ pub fn of_schedule(overview: &Overview, in_force: Option<&InForce>) -> Vec<Alarm
 }
 
 /// The transmission limits that a schedule breaks, however slightly.
-pub fn violations(costs: &Costs) -> Vec<String> {
+pub fn violations(header: &Header) -> Vec<String> {
+    let costs = &header.costs;
     let mut found = Vec::new();
     let mut note = |amount: f64, least: f64, what: &str, unit: &str| {
         if amount > 0.0 {
@@ -104,18 +74,29 @@ pub fn violations(costs: &Costs) -> Vec<String> {
         }
     };
     note(costs.unserved_mw, 0.01, "fails to balance by", "MW");
-    if costs.overload_mw > costs.unserved_mw {
-        note(costs.overload_mw, 0.01, "overloads the grid by", "MW");
-    }
+    // `overload_mw` is the larger of the two, and the worst branches are listed.
+    let overload = match costs.overload_mw > costs.unserved_mw {
+        true => costs.overload_mw,
+        false if costs.unserved_mw > 0.0 => (header.congested.iter())
+            .map(|line| line.peak_mva - line.rating_mva)
+            .filter(|excess| *excess > ROUNDING_MVA)
+            .fold(0.0, f64::max),
+        false => 0.0,
+    };
+    note(overload, 0.01, "overloads the grid by", "MW");
     let excess = costs.voltage_excess_pu;
     note(excess, 1e-4, "takes a voltage out of its range by", "pu");
     found
 }
 
-pub fn of_areas(console: &Arc<Console>, overview: &Overview) -> Vec<Alarm> {
+pub fn of_areas(console: &Arc<Console>, overview: &Overview, now: Timestamp) -> Vec<Alarm> {
     let mut alarms = Vec::new();
     let errors = Errors::refresh(console, overview);
-    for status in &overview.areas {
+    for status in overview
+        .areas
+        .iter()
+        .filter(|it| it.standing != Standing::Retired)
+    {
         let mut raise = |text| {
             let area = Some(status.area.clone());
             alarms.push(Alarm {
@@ -147,50 +128,93 @@ pub fn of_areas(console: &Arc<Console>, overview: &Overview) -> Vec<Alarm> {
                 result.verdict, result.detail
             ));
         }
-        // One is owed for a moment after every publication.
-        if status.results_owed > 1 {
-            raise(format!("It owes {} results", status.results_owed));
+        match status.results_owed {
+            1 if !is_verifying(status, overview.last_ended.as_ref(), now) => {
+                raise("It owes a result".into())
+            }
+            0 | 1 => {}
+            owed => raise(format!("It owes {owed} results")),
         }
     }
     alarms
 }
 
-/// The newest first.
-pub fn of_events(events: Vec<Event>) -> impl Iterator<Item = Alarm> {
-    use EventKind::{Delayed, Refrozen, Revoked, Skipped, Upkeep};
-    let events = events.into_iter().rev();
-    let notable =
-        events.filter(|it| matches!(it.kind, Delayed | Refrozen | Skipped | Revoked | Upkeep));
-    notable.take(EVENTS_SHOWN).map(|event| Alarm {
+/// Whether the newest schedule is too new for its result to be missed.
+fn is_verifying(status: &AreaStatus, last: Option<&Ended>, now: Timestamp) -> bool {
+    last.is_some_and(|last| {
+        let reported = status.last_report.as_ref().map(|it| it.cycle);
+        let is_owed = last.schedule.is_some() && reported != Some(last.cycle.number);
+        is_owed && now.duration_since(last.at) <= RESULT_DUE
+    })
+}
+
+pub fn of_events<'a>(events: impl Iterator<Item = &'a Event>) -> impl Iterator<Item = Alarm> {
+    events.take(EVENTS_SHOWN).map(|event| Alarm {
         at: Some(event.at),
-        area: event.area,
-        text: event.detail,
+        area: event.area.clone(),
+        text: event.detail.clone(),
     })
 }
 
 #[cfg(test)]
 mod tests {
+    use summary::{Congestion, Costs};
+
     use super::*;
 
-    #[test]
-    fn no_violation_is_too_small_to_name() {
-        let costs = |overload_mw, unserved_mw, voltage_excess_pu| Costs {
+    /// For a schedule whose worst branch is rated at 8 MVA.
+    fn found(
+        overload_mw: f64,
+        unserved_mw: f64,
+        voltage_excess_pu: f64,
+        peak_mva: f64,
+    ) -> Vec<String> {
+        let costs = Costs {
             overload_mw,
             unserved_mw,
             voltage_excess_pu,
             ..Costs::default()
         };
-        assert!(violations(&costs(0.0, 0.0, 0.0)).is_empty());
+        let line = Congestion {
+            branch: 1,
+            from_bus: 1,
+            to_bus: 2,
+            rating_mva: 8.0,
+            peak_mva,
+            periods: 1,
+        };
+        violations(&Header {
+            cycle: 1,
+            start: Timestamp::UNIX_EPOCH,
+            costs,
+            congested: vec![line],
+        })
+    }
+
+    #[test]
+    fn no_violation_is_too_small_to_name() {
+        assert!(found(0.0, 0.0, 0.0, 8.0).is_empty());
         assert_eq!(
-            violations(&costs(1e-4, 0.0, 1e-6)),
+            found(1e-4, 0.0, 1e-6, 8.0),
             [
                 "overloads the grid by up to 0.01 MW",
                 "takes a voltage out of its range by up to 0.0001 pu"
             ]
         );
         assert_eq!(
-            violations(&costs(2.5, 2.5, 0.0)),
+            found(2.5, 2.5, 0.0, 8.0001),
             ["fails to balance by up to 2.50 MW"]
+        );
+    }
+
+    #[test]
+    fn a_larger_imbalance_hides_no_overload() {
+        assert_eq!(
+            found(50.0, 50.0, 0.0, 38.0),
+            [
+                "fails to balance by up to 50.00 MW",
+                "overloads the grid by up to 30.00 MW"
+            ]
         );
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Query, State};
 use ledger::{Event, EventKind, Version};
+use protocol::calls::{Events, ListEvents};
 use protocol::{Client, Error, Span};
 use serde::Deserialize;
 use serde_json::json;
@@ -13,7 +14,7 @@ use summary::Part;
 use crate::{Answer, Console, now};
 
 const LISTED: Span = Span::newest(20);
-const EVENTS_LISTED: usize = 40;
+const EVENTS_LISTED: u32 = 40;
 
 #[derive(Deserialize)]
 pub struct Selection {
@@ -40,8 +41,8 @@ pub async fn show(State(console): State<Arc<Console>>, Query(asked): Query<Selec
         Some(number) => Some(find(client, id, &versions, number, asked.cycle).await?),
         None => None,
     };
-    let cycle =
-        (chosen.as_ref().map(|it| it.cycle).or(asked.cycle)).unwrap_or(view.cycle.number - 1);
+    let cycle = asked.cycle.or(chosen.as_ref().map(|it| it.cycle));
+    let cycle = cycle.unwrap_or(view.cycle.number - 1);
     let part = part(client, id, cycle).await?;
     let named = part.as_ref().and_then(|part| part.basis.version());
     let version = match (chosen, named) {
@@ -55,9 +56,10 @@ pub async fn show(State(console): State<Arc<Console>>, Query(asked): Query<Selec
     });
     let time = view.status.changed_at;
     Ok(Json(json!({
+        "cycle": cycle,
         "status": view.status,
         "troubles": view.status.troubles().collect::<Vec<_>>(),
-        "state": now::area(&view.status, &view.cycle, in_force.as_deref(), time),
+        "state": now::area(&view.status, &view.cycle, view.last_ended.as_ref(), in_force.as_deref(), time),
         "scheduled": named.is_some() && named == version.as_ref().map(|it| it.number),
         "version": version,
         "fallback": fallback,
@@ -84,26 +86,41 @@ async fn find(
     cycle: Option<u64>,
 ) -> Result<Version, Error> {
     let pick = |all: &[Version]| all.iter().rfind(|it| it.number == number).cloned();
-    let span = cycle.map_or(Span::ALL, |cycle| Span::cycles(cycle, cycle));
-    let found = match pick(newest) {
-        None => pick(&client.versions(id, span).await?),
-        found => found,
+    let mut found = pick(newest);
+    let anywhere = Span {
+        before: Some(number.saturating_add(1)),
+        ..Span::newest(1)
     };
+    // It is usually of that cycle, where the search is short.
+    let within = cycle.map(|cycle| Span {
+        first_cycle: cycle,
+        last_cycle: Some(cycle),
+        ..anywhere
+    });
+    for span in within.into_iter().chain([anywhere]) {
+        if found.is_none() {
+            found = pick(&client.versions(id, span).await?);
+        }
+    }
     found.ok_or_else(|| Error::NotFound(format!("there is no version {number}")))
 }
 
 /// One page, and whether there are older events.
 async fn timeline(client: &Client, asked: &Selection) -> Result<(Vec<Event>, bool), Error> {
-    // Lists go by cycle, and a cycle has three events at least.
-    let earlier = |until: u64| Span::cycles(until.saturating_sub(EVENTS_LISTED as u64 / 2), until);
-    let span = (asked.until).map_or(Span::newest(EVENTS_LISTED as u32 + 1), earlier);
-    let mut events = client.timeline(Some(&asked.id), span).await?;
-    events.retain(|event| asked.before.is_none_or(|before| event.revision < before));
-    let mut page = events.split_off(events.len().saturating_sub(EVENTS_LISTED));
-    for event in page.iter_mut().filter(|it| it.kind == EventKind::Published) {
+    let span = Span {
+        last_cycle: asked.until,
+        before: asked.before,
+        ..Span::newest(EVENTS_LISTED)
+    };
+    let area = Some(asked.id.clone());
+    let Events { mut items, more } = client.call(ListEvents { span, area }).await?;
+    for event in items
+        .iter_mut()
+        .filter(|it| it.kind == EventKind::Published)
+    {
         // The page links to the schedule instead.
         let id = event.detail.rfind(' ').unwrap_or(event.detail.len());
         event.detail.truncate(id);
     }
-    Ok((page, !events.is_empty()))
+    Ok((items, more))
 }

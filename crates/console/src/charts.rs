@@ -7,10 +7,12 @@ use axum::Json;
 use axum::extract::{Query, State};
 use plot::Chart;
 use protocol::Error;
+use protocol::calls::Ping;
 use serde::Deserialize;
 use serde_json::json;
 use summary::{Basis, Digest, Summary};
 
+use crate::now::PING_LIMIT;
 use crate::{Answer, Console, area};
 
 const CACHED: usize = 8;
@@ -33,7 +35,7 @@ struct Drawn {
     energy: Chart,
 }
 
-/// The last few, so that moving between periods asks nothing of the registry.
+/// The last few, so that moving between periods fetches nothing.
 #[derive(Default)]
 pub struct Cache(Mutex<VecDeque<(Key, Arc<Drawn>)>>);
 
@@ -54,8 +56,18 @@ pub async fn show(State(console): State<Arc<Console>>, Query(asked): Query<Selec
 
 async fn drawn(console: &Console, key @ (digest, scheduled): Key) -> Result<Arc<Drawn>, Error> {
     let recent = || console.charts.0.lock().expect("no holder panics");
-    if let Some((_, drawn)) = recent().iter().find(|(known, _)| *known == key) {
-        return Ok(drawn.clone());
+    let known = (recent().iter().find(|(known, _)| *known == key)).map(|it| it.1.clone());
+    if let Some(drawn) = known {
+        // What a revoked console has kept is no longer its to show.
+        return match console
+            .client
+            .giving_up_after(PING_LIMIT)
+            .call(Ping {})
+            .await
+        {
+            Err(denied @ Error::Denied(_)) => Err(denied),
+            _ => Ok(drawn),
+        };
     }
     let summary = console.summary(digest).await?;
     let mut setpoints = Vec::new();

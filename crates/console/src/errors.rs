@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
 use ledger::Overview;
+use protocol::calls::MAX_FETCH;
 use summary::{Basis, Digest, Summary};
 
 use crate::Console;
@@ -36,15 +37,15 @@ impl Errors {
             .collect();
         let console = console.clone();
         tokio::spawn(async move {
-            for digest in missing {
-                match console
-                    .summary(digest)
-                    .await
-                    .map(|summary| error_share(&summary))
-                {
-                    Ok(share) => console.errors.lock().insert(digest, Some(share)),
-                    Err(_) => console.errors.lock().remove(&digest),
-                };
+            // A call costs a viewer as much of its allowance as 2 MB do.
+            for batch in missing.chunks(MAX_FETCH) {
+                let payloads = console.client.fetch(batch).await.unwrap_or_default();
+                let share = |bytes: &[u8]| Some(error_share(&Summary::decode(bytes).ok()?));
+                let all = move || Vec::from_iter(payloads.iter().map(|it| share(it)));
+                let shares = tokio::task::spawn_blocking(all).await.unwrap_or_default();
+                let mut known = console.errors.lock();
+                known.retain(|digest, _| !batch.contains(digest));
+                known.extend(batch.iter().copied().zip(shares));
             }
         });
         known.clone()

@@ -7,8 +7,10 @@ mod alarms;
 mod area;
 mod charts;
 mod errors;
+mod events;
 mod in_force;
 mod now;
+mod processes;
 mod schedules;
 
 use std::net::{Ipv4Addr, SocketAddr};
@@ -55,6 +57,7 @@ struct Console {
     errors: errors::Errors,
     in_force: in_force::Cache,
     charts: charts::Cache,
+    now: now::Cache,
 }
 
 /// Serves in the background, and returns the address to open, with the login token in it.
@@ -70,6 +73,7 @@ pub async fn start(config: &Config) -> anyhow::Result<String> {
         errors: Default::default(),
         in_force: Default::default(),
         charts: Default::default(),
+        now: Default::default(),
     };
     let api = Router::new()
         .route("/api/now", get(now::show))
@@ -143,6 +147,10 @@ impl Failure {
             protocol::Error::NotFound(_) => {
                 (StatusCode::NOT_FOUND, "The registry has no such record.")
             }
+            _ if self.0.is_over_limit() => (
+                StatusCode::SERVICE_UNAVAILABLE,
+                "The console's certificate is over its limit of calls.",
+            ),
             _ if self.0.is_transient() => (
                 StatusCode::SERVICE_UNAVAILABLE,
                 "The registry is not answering.",

@@ -1,24 +1,29 @@
 //! The overview: the gate, every area, the processes' health and the alarms.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
 use jiff::{SignedDuration, Timestamp};
-use ledger::{AreaStatus, Cycle};
-use protocol::{Span, Survey};
+use ledger::{AreaStatus, Cycle, Ended, Standing};
+use protocol::Survey;
 use serde::Serialize;
 use serde_json::{Value, json};
 use summary::{Basis, FallbackReason, Quality};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::alarms::{self, Alarm};
+use crate::events::Notable;
 use crate::in_force::InForce;
-use crate::{Answer, Console, Failure, alarms};
+use crate::{Answer, Console, Failure, PATIENCE, processes};
 
-const PING_LIMIT: Duration = Duration::from_millis(400);
+pub const PING_LIMIT: Duration = Duration::from_millis(400);
 /// An area is a straggler once it has had no full summary for this long.
 const STRAGGLING: SignedDuration = SignedDuration::from_secs(20);
-const EVENTS_READ: u32 = 200;
+const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -31,6 +36,8 @@ pub enum Condition {
     Stale,
     /// Waiting won't help.
     Fallback,
+    /// Gates leave it out.
+    Retired,
 }
 
 impl Condition {
@@ -50,45 +57,80 @@ impl Condition {
     }
 }
 
-/// It answers even when the registry doesn't, since that is when replicas' health matters most.
+/// Pages that ask together share one look, so that their number costs the registry nothing.
+#[derive(Default)]
+pub struct Cache(Mutex<Looks>);
+
+#[derive(Default)]
+struct Looks {
+    /// When the last one began and ended, and what it saw.
+    last: Option<(Range<Instant>, Value)>,
+    events: Notable,
+}
+
 pub async fn show(State(console): State<Arc<Console>>) -> Answer {
+    let asked = Instant::now();
+    let mut looks = console.now.0.lock().await;
+    if let Some((Range { start, end }, seen)) = &looks.last {
+        // A slow look, as when the registry is silent, must not be waited for twice.
+        let was_slow = *end - *start > 2 * LOOK_EVERY;
+        if asked <= *if was_slow { end } else { start } {
+            return Ok(Json(seen.clone()));
+        }
+        sleep_until(*start + LOOK_EVERY).await;
+    }
+    let began = Instant::now();
+    let seen = look(&console, &mut looks.events).await;
+    looks.last = Some((began..Instant::now(), seen.clone()));
+    Ok(Json(seen))
+}
+
+/// It answers even when the registry doesn't, since that is when replicas' health matters most.
+async fn look(console: &Arc<Console>, events: &mut Notable) -> Value {
     let client = &console.client;
     let read = async {
         let overview = client.overview().await?;
-        let in_force = console.in_force(overview.last_ended.as_ref()).await?;
-        Ok((overview, in_force))
+        let (in_force, _) = tokio::join!(
+            console.in_force(overview.last_ended.as_ref()),
+            timeout(PATIENCE, events.refresh(client, overview.cycle.number)),
+        );
+        Ok((overview, in_force?))
     };
-    let (survey, read, events) = tokio::join!(
-        client.survey(PING_LIMIT),
-        read,
-        client.timeline(None, Span::newest(EVENTS_READ)),
-    );
+    let (survey, read) = tokio::join!(client.survey(PING_LIMIT), read);
     let now = registry_time(&survey);
-    let mut alarms = alarms::of_processes(&survey, read.is_ok());
+    let texts = processes::alarms(&survey, read.as_ref().err());
+    let mut alarms: Vec<_> = texts.into_iter().map(Alarm::general).collect();
     let exchange = read.map_err(Failure).map(|(overview, in_force)| {
         let (cycle, in_force) = (&overview.cycle, in_force.as_deref());
-        let gate = console.clock.due(cycle) + SignedDuration::from_secs(cycle.delay_s.into());
-        alarms.extend(alarms::of_gate(cycle, gate, now));
-        alarms.extend(alarms::of_schedule(&overview, in_force));
-        alarms.extend(alarms::of_areas(&console, &overview));
-        let areas = overview.areas.iter();
+        let gate = console.clock.closes(cycle);
+        let mut own = Vec::from_iter(alarms::of_gate(cycle, gate, now));
+        own.extend(alarms::of_schedule(&overview, in_force));
+        own.extend(alarms::of_areas(console, &overview, now));
+        own.extend(alarms::of_events(events.newest_first()));
+        alarms.extend(own.iter().cloned());
+        let last = overview.last_ended.as_ref();
+        let areas = overview
+            .areas
+            .iter()
+            .map(|it| area(it, cycle, last, in_force, now));
         json!({
             "cycle": cycle,
             "gate": gate,
-            "last_ended": overview.last_ended,
-            "areas": areas.map(|it| area(it, cycle, in_force, now)).collect::<Vec<_>>(),
+            "last_ended": last,
+            "areas": areas.collect::<Vec<_>>(),
+            // The page keeps these up while the registry is silent.
+            "alarms": own,
         })
     });
-    alarms.extend(alarms::of_events(events.unwrap_or_default()));
-    Ok(Json(json!({
+    json!({
         "identity": console.identity,
         "now": now,
-        "replicas": replicas(&survey),
+        "replicas": processes::replicas(&survey),
         "schedulers": survey.schedulers(),
         "alarms": alarms,
         "exchange": exchange.as_ref().ok(),
         "error": exchange.as_ref().err().map(|failure| failure.explain().1),
-    })))
+    })
 }
 
 /// Schedulers close gates by the median of the replicas' clocks, whatever this machine's says.
@@ -99,28 +141,28 @@ fn registry_time(survey: &Survey) -> Timestamp {
     (times.get(times.len() / 2).copied()).unwrap_or_else(protocol::clock::now)
 }
 
-fn replicas(survey: &Survey) -> Vec<Value> {
-    let replica = |(address, health): &(String, Result<protocol::Health, _>)| {
-        let state = match health {
-            Ok(health) if !health.serving => "not serving",
-            Ok(health) if Some(health.id) == survey.leader() => "leader",
-            Ok(_) => "follower",
-            Err(_) => "not answering",
-        };
-        json!({"address": address, "state": state})
-    };
-    survey.0.iter().map(replica).collect()
-}
-
 /// `condition` is how it stands for the next gate, and `held` why it is on fallback now.
 pub fn area(
     status: &AreaStatus,
     cycle: &Cycle,
+    last: Option<&Ended>,
     in_force: Option<&InForce>,
     now: Timestamp,
 ) -> Value {
-    let condition = Condition::of(status.basis, cycle.closed_at.is_some());
-    let held = in_force.and_then(|it| it.fallbacks.get(&status.area));
+    let is_retired = status.standing == Standing::Retired;
+    let condition = match is_retired {
+        true => Condition::Retired,
+        false => Condition::of(status.basis, cycle.closed_at.is_some()),
+    };
+    let reason = status.basis.reason().filter(|_| !is_retired);
+    let named = in_force.and_then(|it| it.fallbacks.get(&status.area));
+    let skipped = last.filter(|it| it.schedule.is_none() && !is_retired);
+    let held = named
+        .map(|(reason, mw)| (reason.to_string(), *mw))
+        .or_else(|| {
+            let cause = format!("cycle {} was skipped", skipped?.cycle.number);
+            Some((cause, status.fallback[0]))
+        });
     // It has either said why, or been taken out.
     let is_accounted_for = Condition::of(status.basis, false) == Condition::Fallback;
     let waited = status.waiting_since.map(|since| now.duration_since(since));
@@ -129,9 +171,9 @@ pub fn area(
         "id": status.area,
         "operator": status.operator,
         "condition": condition,
-        "reason": status.basis.reason().map(|reason| reason.to_string()),
-        "fallback_mw": status.basis.reason().map(|_| status.fallback[0]),
-        "held": held.map(|(reason, mw)| json!({"reason": reason.to_string(), "mw": mw})),
+        "reason": reason.map(|reason| reason.to_string()),
+        "fallback_mw": reason.map(|_| status.fallback[0]),
+        "held": held.map(|(reason, mw)| json!({"reason": reason, "mw": mw})),
         "straggling_s": straggling.map(|waited| waited.as_secs()),
     })
 }

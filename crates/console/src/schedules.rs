@@ -53,7 +53,7 @@ pub async fn show(State(console): State<Arc<Console>>, Path(cycle): Path<u64>) -
     Ok(Json(json!({
         "id": schedule.id(),
         "header": schedule.header(),
-        "violations": alarms::violations(&schedule.header().costs),
+        "violations": alarms::violations(schedule.header()),
         "periods": schedule.parts().first().map(|part| part.setpoints.len()),
         "parts": schedule.parts().iter().map(part).collect::<Vec<_>>(),
     })))

@@ -145,15 +145,15 @@ plain! {
     Setpoints { schedule_id: ScheduleId, start: Timestamp, basis: Basis, periods: Vec<[f64; 2]> }
     /// A list holds the newest `limit` matches in these cycles, oldest first.
     #[derive(Copy)]
-    Span { first_cycle: u64, last_cycle: Option<u64>, limit: u32 }
+    Span { first_cycle: u64, last_cycle: Option<u64>, limit: u32, before: Option<u64> }
     ListCycles { span: Span, schedule_id: Option<ScheduleId> }
     ListVersions { span: Span, area: String }
     ListReports { span: Span, area: Option<String> }
     ListEvents { span: Span, area: Option<String> }
-    Cycles { items: Vec<Ended> }
-    Versions { items: Vec<Version> }
-    Reports { items: Vec<Report> }
-    Events { items: Vec<Event> }
+    Cycles { items: Vec<Ended>, more: bool }
+    Versions { items: Vec<Version>, more: bool }
+    Reports { items: Vec<Report>, more: bool }
+    Events { items: Vec<Event>, more: bool }
     #[derive(Serialize)]
     Member { id: u64, address: String }
     Form { members: Vec<Member> }
@@ -187,7 +187,7 @@ pub struct Health {
 }
 
 impl Span {
-    /// As much as one list holds.
+    /// As much as one call holds. With this limit, [`crate::Client`] goes on to fetch the rest.
     pub const ALL: Self = Self::newest(MAX_LISTED);
 
     pub const fn newest(limit: u32) -> Self {
@@ -195,14 +195,20 @@ impl Span {
             first_cycle: 0,
             last_cycle: None,
             limit,
+            before: None,
         }
+    }
+
+    /// Whether an event's revision or a version's number is low enough.
+    pub fn admits(&self, number: u64) -> bool {
+        self.before.is_none_or(|before| number < before)
     }
 
     pub const fn cycles(first: u64, last: u64) -> Self {
         Self {
             first_cycle: first,
             last_cycle: Some(last),
-            limit: MAX_LISTED,
+            ..Self::ALL
         }
     }
 }

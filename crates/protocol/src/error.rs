@@ -2,6 +2,10 @@
 
 use ledger::{Refusal, Rule};
 
+use crate::Identity;
+
+const OVER_LIMIT: &str = "is over its limit of calls";
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     #[error("the registry refused: {0}")]
@@ -32,6 +36,15 @@ impl Error {
     /// Whether the same call may work if it is repeated.
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::Unavailable(_) | Self::Unknown(_))
+    }
+
+    /// A replica's answer to an identity that has used up its allowance of calls.
+    pub fn over_limit(identity: &Identity) -> Self {
+        Self::Unavailable(format!("{identity} {OVER_LIMIT}"))
+    }
+
+    pub fn is_over_limit(&self) -> bool {
+        matches!(self, Self::Unavailable(text) | Self::Unknown(text) if text.ends_with(OVER_LIMIT))
     }
 
     pub fn invalid(cause: impl ToString) -> Self {

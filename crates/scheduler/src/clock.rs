@@ -162,7 +162,7 @@ impl Clock {
 
     /// When the gate closes, with its delay so far. One that opened late waits for the areas too.
     /// Neither wait takes from the time to publish, or the cycle would be lost for everyone.
-    pub(crate) fn closes(&self, cycle: &Cycle) -> Timestamp {
+    pub fn closes(&self, cycle: &Cycle) -> Timestamp {
         let due = self.due(cycle);
         let mut closes = due + seconds(cycle.delay_s);
         if self.cycle_s.is_some() {

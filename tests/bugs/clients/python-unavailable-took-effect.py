@@ -5,9 +5,9 @@ from concurrent.futures import ThreadPoolExecutor
 from lib import *
 
 
-def order(client):
+def order(client, seen):
     request = calls.SetStandingRequest(
-        area="a1", standing=records.STANDING_HELD, note="by the Python client"
+        area="a1", standing=records.STANDING_HELD, note="by the Python client", seen=seen
     )
     try:
         client.call("SetStanding", request, calls.Done)
@@ -24,18 +24,18 @@ def check():
     # The verdict depends on which replica the last attempt reaches, so it takes a few rounds.
     for _ in range(6):
         exchange.flexgate("admin", "release", "a1", "--note", "reset")
-        leader = exchange.leader()
+        leader, seen = exchange.leader(), exchange.admin.overview().revision
         first, second = (f"registry-{n}" for n in exchange.ports if n != leader)
         # A client picks its first replica at random. Take one that has picked the leader.
         client = exchange.client("admin", timeout_s=4)
         while client.call("Ping", calls.PingRequest(), calls.Health).id != leader:
             client = exchange.client("admin", timeout_s=4)
         if CONTROL:
-            said = order(client)
+            said = order(client, seen)
         else:
             # A power cut while the write is under way. One replica comes back later than the others.
             exchange.stop(first), exchange.stop(second)
-            answer = ThreadPoolExecutor().submit(order, client)
+            answer = ThreadPoolExecutor().submit(order, client, seen)
             time.sleep(0.5)
             exchange.stop(f"registry-{leader}")
             exchange.start(f"registry-{leader}", "registry"), exchange.start(first, "registry")

@@ -120,18 +120,12 @@ impl<S: Site> Agent<'_, S> {
 
     /// An alarm outlasts a restart, until the outputs have been looked at again.
     async fn pass_on_alarms(&self) -> Result<Infallible, Error> {
-        let (mut changes, mut settled) = (self.site.changes(), self.settled.subscribe());
+        let mut settled = self.settled.subscribe();
         settled.wait_for(|cycle| *cycle > 0).await.ok();
         let mut saved = self.view().status.alarms;
         loop {
-            changes.mark_unchanged();
-            let alarm = self.site.alarm().map(|text| ("outputs".into(), text));
-            let alarms = Session::as_saved(alarm.into_iter().collect());
-            if alarms != saved {
-                survive(persist(|| self.session.set_alarms(alarms.clone())).await)?;
-                saved = alarms;
-            }
-            changes.changed().await.ok();
+            saved = self.site.next_alarms(&saved).await;
+            survive(persist(|| self.session.set_alarms(saved.clone())).await)?;
         }
     }
 

@@ -201,9 +201,12 @@ pub trait Site: Send + Sync {
     /// Whether [`Site::follow`] has already dealt with the cycle that starts then.
     fn has_followed(&self, start: Timestamp) -> bool;
 
-    /// Why it isn't following a schedule that passed.
-    fn alarm(&self) -> Option<String> {
-        None
+    /// What the control room should know, by topic, once that differs from what the registry has.
+    fn next_alarms(
+        &self,
+        _saved: &BTreeMap<String, String>,
+    ) -> impl Future<Output = BTreeMap<String, String>> + Send {
+        std::future::pending()
     }
 
     /// Whether the plant has reported a switch that `setting` has yet to show.

@@ -330,8 +330,10 @@ impl Site for Arc<Station> {
             .is_some_and(|it| it.start == start)
     }
 
-    fn alarm(&self) -> Option<String> {
-        self.status.borrow().danger()
+    async fn next_alarms(&self, saved: &BTreeMap<String, String>) -> BTreeMap<String, String> {
+        let mut status = self.status.subscribe();
+        let news = status.wait_for(|it| it.alarms() != *saved).await;
+        news.expect("the station holds the sender").alarms()
     }
 
     fn awaits_switch(&self, setting: &Setting) -> bool {
@@ -349,6 +351,6 @@ impl Site for Arc<Station> {
     }
 
     fn fallback_refused(&self, cause: Option<String>) {
-        self.refuse("fallback", cause);
+        self.refuse(crate::status::FALLBACK, cause);
     }
 }

@@ -10,9 +10,9 @@ pub const PING_LIMIT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Cluster {
-    /// A TOML file with a [registry] table. Any role's config file will do
-    #[arg(long, default_value = "flexgate.toml", value_name = "FILE")]
-    config: PathBuf,
+    /// A TOML file with a [registry] table. Any role's config file will do [default: flexgate.toml]
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
     /// Give up on a call after this many seconds
     #[arg(long, default_value_t = 15, value_name = "SECONDS")]
     timeout: u64,
@@ -20,11 +20,15 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn config(&self) -> &Path {
-        &self.config
+        (self.config.as_deref()).unwrap_or(Path::new("flexgate.toml"))
+    }
+
+    pub fn is_named(&self) -> bool {
+        self.config.is_some()
     }
 
     pub fn connection(&self) -> anyhow::Result<Connection> {
-        Connection::read(&self.config)
+        Connection::read(self.config())
     }
 
     /// Runs `work` with a client.

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anstream::println;
 use anyhow::{Result, ensure};
 use grid::{Area, Conditions, Day};
-use ledger::{AreaView, EventKind, Verdict};
+use ledger::{AreaView, Event, EventKind, Standing, Verdict};
 use protocol::{Client, Span};
 use summariser::{Settings, WarmStart};
 use summary::{Basis, Summary};
@@ -15,7 +15,9 @@ use super::cluster::Cluster;
 use crate::saved;
 
 /// How many events lead up to a fallback.
-const EVENTS_SHOWN: u32 = 30;
+const EVENTS_SHOWN: usize = 30;
+/// Over an hour of them, with a meter that is read every 5 s.
+const EVENTS_READ: u32 = 1000;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -36,7 +38,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let folder = Path::new(&args.area);
-    if folder.is_dir() {
+    // An area's folder often has the area's name.
+    let asks_cluster = args.cluster.is_named() || args.cycle.is_some();
+    if folder.is_dir() && (!asks_cluster || args.summary.is_some()) {
         let area = Area::read(folder)?;
         let summary = args
             .summary
@@ -94,6 +98,9 @@ fn cycles(span: Span) -> String {
 async fn fallback(client: &Client, view: &AreaView, span: Span) -> Result<()> {
     let area = view.status.area.as_str();
     match view.status.basis.reason() {
+        _ if view.status.standing == Standing::Retired => {
+            println!("{area} is retired, so a gate leaves it out.");
+        }
         Some(reason) => println!("A gate now would put {area} on fallback: {reason}."),
         None => println!(
             "{area} has a current summary for cycle {}.",
@@ -114,9 +121,10 @@ async fn fallback(client: &Client, view: &AreaView, span: Span) -> Result<()> {
     );
     let span = Span {
         last_cycle: Some(fell.cycle),
-        ..Span::newest(EVENTS_SHOWN)
+        before: Some(fell.revision + 1),
+        ..Span::newest(EVENTS_READ)
     };
-    for event in client.timeline(Some(area), span).await? {
+    for event in lead_up(client.timeline(Some(area), span).await?) {
         let time = event.at.strftime("%F %T%.3f UTC");
         println!(
             "  {time}  cycle {}  {}",
@@ -128,13 +136,29 @@ async fn fallback(client: &Client, view: &AreaView, span: Span) -> Result<()> {
     Ok(())
 }
 
+/// The newest events. Of the meter's readings, which would crowd out the cause, only the last.
+fn lead_up(mut events: Vec<Event>) -> Vec<Event> {
+    let is_reading = |it: &Event| it.kind == EventKind::Declared;
+    let last = events
+        .iter()
+        .rfind(|it| is_reading(it))
+        .map(|it| it.revision);
+    events.retain(|it| !is_reading(it) || Some(it.revision) == last);
+    events.split_off(events.len().saturating_sub(EVENTS_SHOWN))
+}
+
 async fn failure(client: &Client, area: &str, span: Span) -> Result<()> {
     let reports = client.reports(Some(area), span).await?;
     let others = reports
         .iter()
         .filter(|it| it.verification.verdict != Verdict::Passed);
     let Some(report) = others.max_by_key(|report| report.cycle) else {
-        println!("It has reported nothing but passes {}.\n", cycles(span));
+        let what = if reports.is_empty() {
+            "no result"
+        } else {
+            "nothing but passes"
+        };
+        println!("It has reported {what} {}.\n", cycles(span));
         return Ok(());
     };
     let (verdict, detail) = (
@@ -192,4 +216,22 @@ fn an_answer_about_one_cycle_says_nothing_of_later_ones() {
     };
     assert_eq!(cycles(one), "in cycle 3");
     assert_eq!(cycles(Span::ALL), "from cycle 1 on");
+}
+
+#[test]
+fn readings_do_not_crowd_out_the_cause() {
+    let event = |revision| Event {
+        revision,
+        at: jiff::Timestamp::UNIX_EPOCH,
+        cycle: 1,
+        area: None,
+        kind: match revision {
+            1 => EventKind::Withdrew,
+            200 => EventKind::FellBack,
+            _ => EventKind::Declared,
+        },
+        detail: String::new(),
+    };
+    let shown = lead_up((1..=200).map(event).collect());
+    assert_eq!(shown, [1, 199, 200].map(event));
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anstream::print;
 use anyhow::Result;
 use jiff::Timestamp;
-use ledger::{AreaStatus, Ended, Overview, Verdict};
+use ledger::{AreaStatus, Ended, Overview, Standing, Verdict};
 use protocol::{Health, Member, Survey};
 use serde::Serialize;
 use summary::{Basis, Quality};
@@ -178,18 +178,24 @@ fn write_cycle(f: &mut Formatter, exchange: &Overview) -> fmt::Result {
     }
 }
 
-fn write_areas(f: &mut Formatter, areas: &[AreaStatus]) -> fmt::Result {
+fn write_areas(f: &mut Formatter, all: &[AreaStatus]) -> fmt::Result {
+    let is_retired = |area: &&AreaStatus| area.standing == Standing::Retired;
+    let (retired, areas): (Vec<_>, Vec<_>) = all.iter().partition(is_retired);
     let count = |wanted| {
-        let has = |area: &&AreaStatus| matches!(area.basis, Basis::Summary { quality, .. } if quality == wanted);
+        let has = |area: &&&AreaStatus| matches!(area.basis, Basis::Summary { quality, .. } if quality == wanted);
         areas.iter().filter(has).count()
     };
     let without = areas.iter().filter(|area| area.basis.reason().is_some());
     let (held, mw) = without.fold((0, 0.0), |(n, mw), it| (n + 1, mw + it.fallback[0].abs()));
     let owed: u64 = areas.iter().map(|area| area.results_owed).sum();
+    let retired = match retired.len() {
+        0 => String::new(),
+        count => format!("; {count} retired"),
+    };
     writeln!(
         f,
         "Areas: {} full, {} coarse, {held} on fallback if the gate closed now ({mw:.1} MW); \
-         {owed} results owed",
+         {owed} results owed{retired}",
         count(Quality::Full),
         count(Quality::Coarse)
     )?;

@@ -92,7 +92,7 @@ fn explain_names_a_failed_verification_and_gives_the_saved_sets_extremes() {
         let area = area();
         area["last_version"]["cycle"] == cycle && area["basis"]["summary"]["quality"] == "full"
     };
-    eventually(|| is_full(2));
+    eventually(|| is_full(2) && area()["results_owed"] == 0);
     let explain = "explain a001 --config out/cluster/area-a001/config.toml --timeout 120";
     let said = rig.succeed(explain);
     assert!(

@@ -4,6 +4,7 @@
 //! safe, and leaves the call's fate unknown.
 
 mod history;
+mod lists;
 mod members;
 mod reads;
 mod retry;

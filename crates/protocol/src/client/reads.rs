@@ -2,15 +2,14 @@
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use ledger::{AreaView, Ended, Event, Frozen, Overview, Report, Version};
+use ledger::{AreaView, Frozen, Overview};
 use serde_json::json;
-use summary::{Delivery, Digest, Schedule, ScheduleId};
+use summary::{Delivery, Digest, Schedule};
 
 use crate::calls::{
-    Encoded, Fetch, ListCycles, ListEvents, ListReports, ListVersions, MAX_FETCH, ReadFrozen,
-    ReadSchedule, Receive, Watch, WatchFleet,
+    Encoded, Fetch, MAX_FETCH, ReadFrozen, ReadSchedule, Receive, Watch, WatchFleet,
 };
-use crate::{Client, Error, Span};
+use crate::{Client, Error};
 
 /// How long one poll waits at the replica before it is renewed.
 const WAIT_MS: u32 = 20_000;
@@ -157,37 +156,6 @@ impl Client {
         let schedule = Schedule::decode(&reply.payload).map_err(Error::invalid)?;
         let found = (schedule.id(), schedule.header().cycle);
         intact(found == (reply.schedule_id, cycle), schedule)
-    }
-
-    /// Cycles that were published or skipped.
-    pub async fn cycles(&self, span: Span) -> Result<Vec<Ended>, Error> {
-        let schedule_id = None;
-        Ok(self.call(ListCycles { span, schedule_id }).await?.items)
-    }
-
-    pub async fn find_schedule(&self, id: ScheduleId) -> Result<Ended, Error> {
-        let (span, schedule_id) = (Span::newest(1), Some(id));
-        let mut found = self.call(ListCycles { span, schedule_id }).await?.items;
-        let missing = || Error::NotFound(format!("no schedule has the ID {id}"));
-        found.pop().ok_or_else(missing)
-    }
-
-    /// An area's acknowledged versions.
-    pub async fn versions(&self, area: &str, span: Span) -> Result<Vec<Version>, Error> {
-        let area = area.to_owned();
-        Ok(self.call(ListVersions { span, area }).await?.items)
-    }
-
-    /// The results of one area, or of all that this identity may read.
-    pub async fn reports(&self, area: Option<&str>, span: Span) -> Result<Vec<Report>, Error> {
-        let area = area.map(str::to_owned);
-        Ok(self.call(ListReports { span, area }).await?.items)
-    }
-
-    /// The exchange's events, and with `area`, that area's among them.
-    pub async fn timeline(&self, area: Option<&str>, span: Span) -> Result<Vec<Event>, Error> {
-        let area = area.map(str::to_owned);
-        Ok(self.call(ListEvents { span, area }).await?.items)
     }
 }
 

@@ -12,7 +12,8 @@ use tonic::body::Body;
 
 use super::dial::{Carrier, Stream};
 use super::socket::Gauge;
-use super::{CALL_LIMIT, CONNECTION_WINDOW, FRAME_BYTES, Raw, STREAM_WINDOW, from_status};
+use super::status::from_status;
+use super::{CALL_LIMIT, CONNECTION_WINDOW, FRAME_BYTES, Raw, STREAM_WINDOW};
 use crate::calls::MAX_MESSAGE_BYTES;
 use crate::{Error, Flow};
 

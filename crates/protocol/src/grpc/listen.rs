@@ -25,9 +25,10 @@ use super::dial::Carrier;
 use super::http2::Http2;
 use super::quota::{Quota, until_sent};
 use super::socket::{Socket, prepare};
+use super::status::Reader;
 use super::tls::{Reloading, holder};
 use super::trunk::{Frames, answer_calls};
-use super::{CALL_LIMIT, CONNECTION_WINDOW, FRAME_BYTES, Raw, STREAM_WINDOW, admit, to_status};
+use super::{CALL_LIMIT, CONNECTION_WINDOW, FRAME_BYTES, Raw, STREAM_WINDOW, admit};
 use crate::room::{Place, Room};
 use crate::{Caller, Credentials, Error, Handler, Identity, Role};
 
@@ -162,11 +163,12 @@ async fn talk(
         Role::Area => (AREA_WINDOW, CONNECTION_WINDOW, MAX_STREAMS),
         _ => (STREAM_WINDOW, CONNECTION_WINDOW, MAX_STREAMS),
     };
-    let service = hyper::service::service_fn(move |request| {
+    let service = hyper::service::service_fn(move |request: http::Request<Incoming>| {
         let (handler, caller, quota) = (handler.clone(), caller.clone(), quota.clone());
         async move {
+            let reader = Reader::of(request.headers());
             let answer = answer(&*handler, &caller, &quota, request).await;
-            Ok::<_, Infallible>(answer.unwrap_or_else(|error| to_status(error).into_http()))
+            Ok::<_, Infallible>(answer.unwrap_or_else(|error| reader.status(error).into_http()))
         }
     });
     Builder::new(TokioExecutor::new())
@@ -189,6 +191,8 @@ async fn answer(
     request: http::Request<Incoming>,
 ) -> Result<http::Response<Body>, Error> {
     let method = request.uri().path().to_owned();
+    let reader = Reader::of(request.headers());
+    let to_status = move |error| reader.status(error);
     let admission = admit(handler, caller, &method);
     if admission.is_err() {
         sleep(TURN_AWAY_AFTER).await;

@@ -9,19 +9,19 @@ mod listen;
 mod names;
 mod quota;
 mod socket;
+mod status;
 mod tls;
 mod trunk;
 
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
+use tonic::Status;
 use tonic::codec::{BufferSettings, Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
-use tonic::{Code, Status};
 
 pub use listen::serve;
 pub use names::Resolver;
 
-use crate::calls::Message;
 use crate::{Admission, Caller, Error, Handler};
 
 /// How a client calls replicas.
@@ -92,25 +92,4 @@ impl Decoder for Raw {
 /// Most messages are tiny, and tonic's 8 kB for each would miss the allocator's fast path.
 fn small_buffers() -> BufferSettings {
     BufferSettings::new(512, 32 << 10)
-}
-
-fn to_status(error: Error) -> Status {
-    let code = match error {
-        Error::Refused(_) => Code::FailedPrecondition,
-        Error::Denied(_) => Code::PermissionDenied,
-        Error::Invalid(_) => Code::InvalidArgument,
-        Error::NotFound(_) => Code::NotFound,
-        Error::Unavailable(_) | Error::Unknown(_) => Code::Unavailable,
-    };
-    Status::with_details(code, error.to_string(), error.encode())
-}
-
-/// A status without our details came from the connection, which says nothing of the call's fate.
-fn from_status(status: Status) -> Error {
-    Error::decode(Bytes::copy_from_slice(status.details())).unwrap_or_else(|_| {
-        match status.code() {
-            Code::OutOfRange => Error::invalid(status.message()),
-            _ => Error::Unknown(status.message().to_owned()),
-        }
-    })
 }

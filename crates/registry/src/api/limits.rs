@@ -55,9 +55,8 @@ impl Limits {
         };
         let permit = self.with_allowance(identity, |allowance| {
             let permit = allowance.calls.clone().try_acquire_owned().ok();
-            let permit = permit.filter(|_| allowance.tokens > 0.0).ok_or_else(|| {
-                Error::Unavailable(format!("{identity} is over its limit of calls"))
-            })?;
+            let permit = permit.filter(|_| allowance.tokens > 0.0);
+            let permit = permit.ok_or_else(|| Error::over_limit(identity))?;
             allowance.tokens -= cost(method);
             Ok::<_, Error>(permit)
         });

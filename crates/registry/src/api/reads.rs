@@ -12,7 +12,7 @@ use protocol::calls::{
 };
 use protocol::{Error, Health, Role, Span};
 use summary::Summary;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::Visit;
 use super::limits::Use;
@@ -83,16 +83,20 @@ impl Visit<'_> {
             let has_ended = ledger.cycle().is_some_and(|now| now.number > cycle);
             Ok((!has_ended).then(|| ledger.cycle_revision()))
         };
-        // This replica may have yet to hear that the gate has closed.
-        for _ in 0..2 {
+        let end = Instant::now() + Duration::from_millis(wait_ms.into()).min(MAX_WAIT);
+        loop {
+            // The gate's closing wakes it too.
             let after = self.peek(running).ok().flatten();
-            let wait_ms = after.map_or(0, |_| wait_ms / 2);
+            let left = end.saturating_duration_since(Instant::now()).as_millis() as u32;
+            let wait_ms = after.map_or(0, |_| left);
             (self.wait(|_| Ok(()), Topic::Gate, after.unwrap_or(0), wait_ms)).await?;
             if self.peek(running)?.is_none() {
                 return Ok(());
             }
+            if left == 0 || Instant::now() >= end {
+                return Err(Error::Unavailable(format!("cycle {cycle} has not ended")));
+            }
         }
-        Err(Error::Unavailable(format!("cycle {cycle} has not ended")))
     }
 
     /// Waits for a change, unless the caller fails `check`. Later peeks are then linearizable.
@@ -152,23 +156,38 @@ impl Visit<'_> {
 
     pub async fn list_cycles(self, call: ListCycles) -> Result<Cycles, Error> {
         self.check_in().await?;
-        let items = self.list(Shelf::Ended, call.span, |record| match record {
-            Record::Ended(ended) => {
-                let id = ended.schedule.as_ref().map(|schedule| schedule.id);
-                (call.schedule_id.is_none() || call.schedule_id == id).then_some(ended)
-            }
+        let Some(wanted) = call.schedule_id else {
+            let page = self.page(Shelf::Ended, call.span, |record| match record {
+                Record::Ended(ended) => Some(ended),
+                _ => None,
+            });
+            return page.await.map(|(items, more)| Cycles { items, more });
+        };
+        check_limit(call.span)?;
+        // Only one cycle has it, so the search can stop there.
+        let (span, more) = (
+            Span {
+                limit: 1,
+                ..call.span
+            },
+            false,
+        );
+        let items = self.list(Shelf::Ended, span, |record| match record {
+            Record::Ended(ended) if ended.schedule.as_ref()?.id == wanted => Some(ended),
             _ => None,
         });
-        items.await.map(|items| Cycles { items })
+        items.await.map(|items| Cycles { items, more })
     }
 
     pub async fn list_versions(self, call: ListVersions) -> Result<Versions, Error> {
         self.read(|it| self.check_reads(it, &call.area)).await?;
-        let items = self.list(Shelf::Versions, call.span, |record| match record {
-            Record::Version { area, version } if *area == call.area => Some(version),
+        let page = self.page(Shelf::Versions, call.span, |record| match record {
+            Record::Version { area, version } if *area == call.area => {
+                call.span.admits(version.number).then_some(version)
+            }
             _ => None,
         });
-        items.await.map(|items| Versions { items })
+        page.await.map(|(items, more)| Versions { items, more })
     }
 
     pub async fn list_reports(self, call: ListReports) -> Result<Reports, Error> {
@@ -180,22 +199,39 @@ impl Visit<'_> {
             }
         });
         let areas = areas.await?;
-        let items = self.list(Shelf::Reports, call.span, |record| match record {
+        let page = self.page(Shelf::Reports, call.span, |record| match record {
             Record::Report(report) if areas.binary_search(&report.area).is_ok() => Some(report),
             _ => None,
         });
-        items.await.map(|items| Reports { items })
+        page.await.map(|(items, more)| Reports { items, more })
     }
 
     pub async fn list_events(self, call: ListEvents) -> Result<Events, Error> {
         let area = call.area.as_ref();
         self.read(|ledger| area.map_or(Ok(()), |area| self.check_reads(ledger, area)))
             .await?;
-        let items = self.list(Shelf::Events, call.span, |record| match record {
-            Record::Event(event) if event.area.is_none() || event.area == call.area => Some(event),
+        let page = self.page(Shelf::Events, call.span, |record| match record {
+            Record::Event(event) if event.area.is_none() || event.area == call.area => {
+                call.span.admits(event.revision).then_some(event)
+            }
             _ => None,
         });
-        items.await.map(|items| Events { items })
+        page.await.map(|(items, more)| Events { items, more })
+    }
+
+    /// A list, and whether it leaves out older matches.
+    async fn page<T: Clone>(
+        self,
+        shelf: Shelf,
+        span: Span,
+        pick: impl Fn(&Record) -> Option<&T>,
+    ) -> Result<(Vec<T>, bool), Error> {
+        check_limit(span)?;
+        let limit = span.limit + 1;
+        let mut items = self.list(shelf, Span { limit, ..span }, pick).await?;
+        let more = items.len() == limit as usize;
+        items.drain(..usize::from(more));
+        Ok((items, more))
     }
 
     /// What `pick` finds in the newest records of a shelf.
@@ -205,9 +241,6 @@ impl Visit<'_> {
         span: Span,
         pick: impl Fn(&Record) -> Option<&T>,
     ) -> Result<Vec<T>, Error> {
-        if !(1..=MAX_LISTED).contains(&span.limit) {
-            return Err(Error::Invalid(format!("limit must be 1 to {MAX_LISTED}")));
-        }
         let cycles = span.first_cycle..=span.last_cycle.unwrap_or(u64::MAX);
         // Charged as it goes, since the caller may abandon a search of years.
         let searched = AtomicUsize::new(1);
@@ -222,6 +255,11 @@ impl Visit<'_> {
             .history(shelf, cycles, span.limit as usize, wanted);
         Ok(records.await?.iter().filter_map(&pick).cloned().collect())
     }
+}
+
+fn check_limit(span: Span) -> Result<(), Error> {
+    let wrong = || Error::Invalid(format!("limit must be 1 to {MAX_LISTED}"));
+    ((1..=MAX_LISTED).contains(&span.limit).then_some(())).ok_or_else(wrong)
 }
 
 fn not_begun() -> Error {

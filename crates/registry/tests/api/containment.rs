@@ -29,7 +29,9 @@ async fn a_summary_beyond_the_enrolment_is_not_stored_and_raises_an_alarm() {
     };
     let mut unproved = submission("c", 2);
     unproved.payload = Summary::decode(&unproved.payload).unwrap().encode().into();
+    let many = Facets::from_values(2, [1., 0., 10.].repeat(513));
     let cases = [
+        ("outer bound", changed(|it| it.periods[1].outer = many)),
         ("names no proof", unproved),
         ("500.000 MW", changed(|it| it.periods[1].facets = wide)),
         ("its plan", changed(|it| it.periods[0].plan[0] = 1e9)),

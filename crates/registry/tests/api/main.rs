@@ -5,3 +5,4 @@ mod containment;
 mod cycle;
 mod exchange;
 mod limits;
+mod lists;

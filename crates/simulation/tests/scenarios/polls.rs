@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use flexgate_simulation::Loss;
+use protocol::calls::Receive;
 use protocol::{Error, Role};
 use tokio::time::{Instant, sleep};
 
@@ -32,4 +33,40 @@ fn a_poll_hears_of_its_own_writes_together_and_of_a_gate_at_once() {
         Ok::<_, Error>(())
     });
     polled.unwrap().unwrap();
+}
+
+#[test]
+fn the_closing_of_a_gate_does_not_shorten_a_wait_for_its_schedule() {
+    let mut world = world(31, 3);
+    world.run_for(Duration::from_secs(3));
+    for scheduler in ["scheduler-1", "scheduler-2"] {
+        world.kill(scheduler, Loss::Unsynced);
+    }
+    let admin = world.admin();
+    let waited = world.call(LONG, async move {
+        let cycle = admin.overview().await?.cycle.number;
+        let receive = Receive {
+            area: "a1".into(),
+            cycle,
+            wait_ms: 10_000,
+        };
+        let end = async {
+            sleep(Duration::from_secs(1)).await;
+            admin.close(cycle).await?;
+            sleep(Duration::from_secs(8)).await;
+            let (advance, cause) = (1, String::new());
+            admin
+                .call(ledger::Skip {
+                    cycle,
+                    advance,
+                    cause,
+                })
+                .await
+        };
+        let address = admin.survey(LONG).await.0.remove(0).0;
+        let (answer, ended) = futures::join!(admin.call_at(&address, receive), end);
+        ended.map(|_| answer)
+    });
+    let answer = waited.unwrap().unwrap();
+    assert!(matches!(answer, Err(Error::NotFound(_))), "{answer:?}");
 }

@@ -1,0 +1,51 @@
+//! The exchange's notable events. They lie among every area's, so an ended cycle is searched once.
+
+use std::collections::BTreeMap;
+
+use ledger::{Event, EventKind};
+use protocol::{Client, Error, Span};
+
+const CYCLES_KEPT: u64 = 64;
+/// Few enough that catching up stays within a viewer's allowance.
+const CYCLES_A_LOOK: u64 = 4;
+
+/// By cycle.
+#[derive(Default)]
+pub struct Notable {
+    ended: BTreeMap<u64, Vec<Event>>,
+    open: Vec<Event>,
+}
+
+impl Notable {
+    /// Reads the present cycle, and the newest few that are still unread.
+    pub async fn refresh(&mut self, client: &Client, cycle: u64) -> Result<(), Error> {
+        let kept = cycle.saturating_sub(CYCLES_KEPT)..cycle;
+        self.ended.retain(|number, _| kept.contains(number));
+        if let Some(last) = kept.rev().find(|it| !self.ended.contains_key(it)) {
+            let first = last.saturating_sub(CYCLES_A_LOOK - 1);
+            let unread = (first..=last)
+                .rev()
+                .take_while(|it| !self.ended.contains_key(it));
+            let first = unread.last().unwrap_or(last);
+            let events = read(client, first, last).await?;
+            for number in first..=last {
+                let own = events.iter().filter(|it| it.cycle == number);
+                self.ended.insert(number, own.cloned().collect());
+            }
+            self.open.retain(|it| !self.ended.contains_key(&it.cycle));
+        }
+        self.open = read(client, cycle, cycle).await?;
+        Ok(())
+    }
+
+    pub fn newest_first(&self) -> impl Iterator<Item = &Event> {
+        self.ended.values().flatten().chain(&self.open).rev()
+    }
+}
+
+async fn read(client: &Client, first: u64, last: u64) -> Result<Vec<Event>, Error> {
+    use EventKind::{Delayed, Refrozen, Revoked, Skipped, Upkeep};
+    let mut events = client.timeline(None, Span::cycles(first, last)).await?;
+    events.retain(|it| matches!(it.kind, Delayed | Refrozen | Skipped | Revoked | Upkeep));
+    Ok(events)
+}
