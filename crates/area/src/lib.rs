@@ -38,6 +38,13 @@ pub fn run(config: Config) -> anyhow::Result<()> {
 }
 
 fn start(config: &Config) -> anyhow::Result<()> {
+    let range = summariser::Settings::TOLERANCES;
+    ensure!(
+        config.tolerance.is_none_or(|it| range.contains(&it)),
+        "tolerance must be from {} to {}",
+        range.start(),
+        range.end()
+    );
     let identity = config.registry.identity.holder()?.identity;
     ensure!(
         identity.role == Role::Area,
@@ -75,6 +82,7 @@ pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Resu
     let station = Station::open(area, config)?;
     let work = async {
         api::start(config, &station).await?;
+        station.check_jump(client).await;
         tokio::select! {
             Err(stop) = agent::run(area, client, disk, &station, config.coarse) => Err(stop.into()),
             never = station.keep_up(client) => match never {},

@@ -59,6 +59,11 @@ pub struct Settings {
     pub tolerance: f64,
 }
 
+impl Settings {
+    /// What a user may ask for.
+    pub const TOLERANCES: std::ops::RangeInclusive<f64> = 0.001..=0.5;
+}
+
 impl Default for Settings {
     fn default() -> Self {
         Self {

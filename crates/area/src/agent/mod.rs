@@ -18,8 +18,8 @@ use summary::Delivery;
 use tokio::sync::{Mutex, watch};
 
 pub use site::{Files, Input, Pass, Progress, Proof, Rejection, Setting, Site, Study};
-pub(crate) use store::PROOFS;
 use store::Store;
+pub(crate) use store::{PROOFS, proof_path};
 
 /// The pause after a call or a write fails for a reason that time may cure.
 const RETRY: Duration = Duration::from_millis(500);

@@ -109,7 +109,8 @@ impl<S: Site> Agent<'_, S> {
             stands => stands?,
         };
         let passed = stands == Verdict::Passed;
-        let expired = self.view().cycle.number > cycle + 1;
+        // A live period runs by the clock, however many gates have closed since its own.
+        let expired = !setting.is_live && self.view().cycle.number > cycle + 1;
         let pass = outcome.map_or_else(|_| Pass::Earlier(delivery.into()), Pass::Checked);
         let pass = (passed && !expired).then_some(pass);
         self.site.follow(cycle, &setting, pass).await;

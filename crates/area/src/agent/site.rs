@@ -30,6 +30,8 @@ pub struct Setting {
     pub is_live: bool,
     /// The last cycle with a result, and the earliest that its outputs can have been followed.
     pub reported: Option<(u64, Timestamp)>,
+    /// The cycle and the digest of the last summary that was acknowledged.
+    pub saved: Option<(u64, Digest)>,
 }
 
 /// A cycle that opens further than this from its first period is a trial's.
@@ -54,6 +56,7 @@ impl Setting {
             dispute: disputed.map(|(id, tie)| tie.dispute(id)),
             gate: (view.last_ended.as_ref()).and_then(|it| next_gate(&it.cycle, view.cycle.start)),
             is_live: Self::is_near(view.cycle.start, view.cycle.opened_at),
+            saved: (view.status.last_version.as_ref()).map(|it| (it.cycle, it.digest)),
             reported: view.status.last_report.as_ref().map(|report| {
                 let from = match &view.last_ended {
                     _ if report.verification.verdict == Verdict::Unverifiable => Timestamp::MAX,

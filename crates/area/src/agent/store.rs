@@ -28,8 +28,8 @@ const RESULT: Format = Format {
 pub struct Store(pub Arc<dyn Disk>);
 
 /// Sorts by cycle. The digest, unlike a version number, can't be mistaken after a rollback.
-fn proof_name(cycle: u64, summary: Digest) -> String {
-    format!("{cycle:020}-{summary}")
+pub fn proof_path(cycle: u64, summary: Digest) -> String {
+    format!("{PROOFS}/{cycle:020}-{summary}")
 }
 
 /// The cycle and the digest that name one of its files or their drafts. Other files are not its own.
@@ -41,7 +41,7 @@ fn parse_name(name: &str) -> Option<(u64, Digest)> {
 impl Store {
     /// Returns whether it is new.
     pub async fn save_proof(&self, cycle: u64, summary: Digest, proof: &[u8]) -> io::Result<bool> {
-        let path = format!("{PROOFS}/{}", proof_name(cycle, summary));
+        let path = proof_path(cycle, summary);
         let proof = ByteBuf::from(proof);
         offload(&self.0, move |disk| {
             let is_new = !disk.exists(&path)?;
@@ -61,7 +61,7 @@ impl Store {
 
     /// Unlike [`Self::proof`], this tells a failed read from a proof that is lost or damaged.
     pub async fn read_proof(&self, cycle: u64, summary: Digest) -> io::Result<Option<Vec<u8>>> {
-        let path = format!("{PROOFS}/{}", proof_name(cycle, summary));
+        let path = proof_path(cycle, summary);
         offload(&self.0, move |disk| {
             let proof = disk.read(&path)?;
             Ok(proof.and_then(|it| PROOF.decode(&path, &it).ok().map(ByteBuf::into_vec)))
@@ -70,7 +70,7 @@ impl Store {
     }
 
     pub async fn proof(&self, cycle: u64, summary: Digest) -> Option<Vec<u8>> {
-        let path = format!("{PROOFS}/{}", proof_name(cycle, summary));
+        let path = proof_path(cycle, summary);
         self.load(PROOF, path).await.map(ByteBuf::into_vec)
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use certificate::{ALLOWED_MISS, Carried, Dispatch, Failure};
-use grid::{Complex, Day};
+use grid::{Complex, Day, Store};
 
 use super::first::{self, First, Grade};
 use super::followed::Energies;
@@ -128,13 +128,31 @@ pub fn split(
     )
 }
 
-/// Carries a schedule for as many periods as it can. Outputs that `stand` stay if none are better.
-pub fn carry(day: &Day, schedule: &Schedule, stand: Option<&First>) -> Found {
+/// Carries a schedule for as many periods as it can. Outputs that `stand` stay if none are better
+/// or, if they `must_stay`, whenever they are right.
+pub fn carry(day: &Day, schedule: &Schedule, stand: Option<&First>, must_stay: bool) -> Found {
     let setpoints = &schedule.delivery.part.setpoints;
     let exchange = [setpoints[0][0], setpoints[0][1]];
     let carried =
         (schedule.evidence.as_ref()).map(|it| certificate::verify_while(day, it, setpoints));
     let (blend, mut found) = split(carried.unwrap_or_default());
+    let again = || stand.and_then(|it| it.again(day, exchange));
+    if let Some(blend) = blend.as_ref().filter(|_| must_stay)
+        && let Some(first) = again()
+    {
+        let apart =
+            |it: &Store| (blend.middle[it.device].re - first.dispatch.middle[it.device].re).abs();
+        if day.stores.iter().map(apart).sum::<f64>() * day.network.base_mva > ALLOWED_MISS {
+            found.later.clear();
+            found.failure = Some(Failure {
+                period: 1,
+                limit: "the first period leaves the stores elsewhere".into(),
+                shortfall_mw: 0.0,
+            });
+        }
+        found.first = Some(first);
+        return found;
+    }
     let cause = match blend.clone().map(|it| First::of_blend(day, it, exchange)) {
         Some(Ok(first)) => {
             return Found {
@@ -146,11 +164,8 @@ pub fn carry(day: &Day, schedule: &Schedule, stand: Option<&First>) -> Found {
         None => found.failure.take(),
     };
     // The proof's own dispatches are not the only way to make an exchange.
-    let (has_blend, again) = (
-        blend.is_some(),
-        stand.and_then(|it| it.again(day, exchange)),
-    );
-    let (first, failure) = match again.map_or_else(|| First::hold(day, exchange, blend), Ok) {
+    let has_blend = blend.is_some();
+    let (first, failure) = match again().map_or_else(|| First::hold(day, exchange, blend), Ok) {
         Ok(first) => (Some(first), cause.map(|it| Failure { period: 1, ..it })),
         Err(first::Unheld { failure, safest }) => {
             let mut failure = cause.filter(|it| it.shortfall_mw > 0.0).unwrap_or(*failure);

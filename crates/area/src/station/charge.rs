@@ -8,6 +8,7 @@ use grid::{Device, Kind, PERIOD};
 use jiff::{SignedDuration, Timestamp};
 
 use super::followed::Followed;
+use super::gauges::Gauges;
 use super::inputs::CHARGE;
 
 /// The longest that a reading is carried forward to the first period.
@@ -17,11 +18,9 @@ const GAUGE_ERROR: f64 = 0.02;
 
 /// Vehicles that come late take a charger past its range. This many times past it is another unit.
 const MOST_LEEWAYS: f64 = 50.0;
-/// How far a gauge's clock may be ahead of the machine's.
-const CLOCK_ERROR: SignedDuration = SignedDuration::from_mins(1);
 
 /// When a store was read and its state, or why that isn't known.
-type Reading = Result<(Timestamp, f64), String>;
+pub type Reading = Result<(Timestamp, f64), String>;
 
 /// What `charge.csv` says.
 pub struct Charges {
@@ -43,47 +42,9 @@ pub struct Stores<'a> {
     pub unread: Vec<(&'a String, String)>,
 }
 
-/// What the clock has shown about the readings.
-#[derive(Default)]
-pub struct Gauges {
-    /// The file that was seen last, and when that first was.
-    seen: Option<(Arc<[u8]>, Timestamp)>,
-    /// The latest that the clock allows its rows to be.
-    latest: Timestamp,
-    /// Each store's latest reading that was not in the future.
-    newest: HashMap<String, (Timestamp, f64)>,
-}
-
-impl Gauges {
-    pub fn note(&mut self, file: &inbox::File, now: Timestamp) {
-        let is_seen =
-            |(bytes, _): &(Arc<[u8]>, _)| Arc::ptr_eq(bytes, &file.bytes) || *bytes == file.bytes;
-        if !self.seen.as_ref().is_some_and(is_seen) {
-            self.seen = Some((file.bytes.clone(), now));
-            let arrived = now.checked_sub(file.delivered.elapsed().unwrap_or_default());
-            self.latest = arrived.unwrap_or(now) + CLOCK_ERROR;
-        }
-    }
-
-    /// A date that was in the future stays wrong when its time comes. A sender's late retry gives way
-    /// to the reading that overtook it.
-    fn judge(&mut self, id: &str, (time, mwh): (Timestamp, f64)) -> Reading {
-        let Some((_, seen_at)) = self.seen.as_ref().filter(|_| time <= self.latest) else {
-            return Err(in_future(time));
-        };
-        let reading = (time.min(*seen_at), mwh);
-        let newest = self.newest.entry(id.into()).or_insert(reading);
-        // One from after this file came was dated by a clock that has since been set back.
-        if !(reading.0 < newest.0 && newest.0 <= *seen_at) {
-            *newest = reading;
-        }
-        Ok(*newest)
-    }
-}
-
 /// What only a live period has.
 pub struct Live<'a> {
-    pub gauges: &'a mut Gauges,
+    pub gauges: &'a Gauges,
     /// When each store behind a tie last changed its feeder. The neighbour's orders are unknown.
     pub switched: HashMap<String, Timestamp>,
 }
@@ -129,6 +90,12 @@ impl Charges {
         Ok(charges)
     }
 
+    /// Each store, with its row if that is good.
+    pub fn rows(&self) -> impl Iterator<Item = (&String, Option<(Timestamp, f64)>)> {
+        let stores = self.stores.iter();
+        stores.map(|(place, row)| (&self.devices[*place].id, row.clone().and_then(Result::ok)))
+    }
+
     fn within_range(&mut self, row: Row, mwh: f64, store: &Device) -> grid::Result<f64> {
         // A battery can hold less than the least that it should.
         let (least, most) = (store.energy_min.min(0.0), store.energy_max);
@@ -160,7 +127,7 @@ impl Charges {
         followed: &Followed,
         start: Timestamp,
         is_too_old: bool,
-        mut live: Option<Live>,
+        live: Option<Live>,
     ) -> Stores<'_> {
         let mut stores = Stores::default();
         for (place, reading) in &self.stores {
@@ -176,7 +143,7 @@ impl Charges {
             let switched = live
                 .as_ref()
                 .and_then(|it| it.switched.get(&store.id).copied());
-            let reading = reading.and_then(|reading| match &mut live {
+            let reading = reading.and_then(|reading| match &live {
                 Some(live) => live.gauges.judge(&store.id, reading),
                 // A day is verified again until the next has begun, so a reading may be from its second period.
                 None if reading.0.duration_since(start) > 2 * PERIOD => Err(in_future(reading.0)),
@@ -191,8 +158,8 @@ impl Charges {
                 }
                 Err(cause) => {
                     stores.unread.extend(has_row.then_some((&store.id, cause)));
-                    let last = live.as_ref().and_then(|it| it.gauges.newest.get(&store.id));
-                    match last.map(|&it| usable(it)) {
+                    let last = live.as_ref().and_then(|it| it.gauges.newest(&store.id));
+                    match last.map(usable) {
                         Some(Ok((time, mwh))) => (Some(time), mwh),
                         _ if has_row || last.is_some() => (Some(start), store.energy_min),
                         _ if switched > lost => (switched, store.energy_min),
@@ -208,7 +175,7 @@ impl Charges {
     }
 }
 
-fn in_future(time: Timestamp) -> String {
+pub fn in_future(time: Timestamp) -> String {
     format!("its reading is dated {time}, in the future")
 }
 

@@ -85,7 +85,7 @@ impl Course {
         };
         let is_new = (self.case.replace(case.clone())).is_none_or(|last| !last.is_same(&case));
         let is_answered = |course: &Self| course.aim.as_ref().is_some_and(|it| it.answers(&case));
-        let day = std::cell::LazyCell::new(|| station.rest_of(&case, orders.is_live));
+        let day = std::cell::LazyCell::new(|| station.rest_of(&case, orders.is_live, None));
         let suits = |aim: &Aim| aim.first_for(&case).is_some_and(|it| it.suits(&day));
         let is_right = |aim: &Aim| aim.first.is_none() || aim.answers(&case) || suits(aim);
         if is_new && let Some(aim) = &self.aim {
@@ -105,13 +105,18 @@ impl Course {
                 .as_ref()
                 .and_then(|it| it.first_for(&case))
                 .cloned();
+            // In a period that has begun, booking new outputs changes the case. That must not
+            // change them again.
+            let aimed_for = self.aim.as_ref().and_then(|it| it.case.as_ref());
+            let is_echo = aimed_for.is_some_and(|it| Arc::ptr_eq(&it.snapshot, &case.snapshot))
+                && station.passed(&case, orders.is_live).is_some();
             let (station, day, case) = (station.clone(), Arc::clone(&day), case.clone());
             let (orders, (sender, search)) = (orders.clone(), mpsc::channel());
             self.search = Some(search);
             std::thread::spawn(move || {
                 let turn = station.await_turn(Urgency::Verification);
                 let schedule = orders.schedule.as_ref().expect("it has one");
-                let found = aim::carry(&day, schedule, stand.as_ref());
+                let found = aim::carry(&day, schedule, stand.as_ref(), is_echo);
                 drop(turn);
                 sender.send(Aim::new(&orders, case, found)).ok();
                 station.stir.notify_one();

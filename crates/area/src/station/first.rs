@@ -68,16 +68,31 @@ impl First {
     /// where the later periods need them.
     pub fn of_blend(day: &Day, blend: Dispatch, exchange: [f64; 2]) -> Result<Self, Failure> {
         Self::judged(day, blend.middle.clone().into(), Grade::Scheduled).or_else(|_| {
-            let mut pinned = day.clone();
-            for store in &mut pinned.stores {
-                let after = store.energy - store.drain(blend.middle[store.device].re);
-                (store.energy_min[0], store.energy_max[0]) = (after, after);
-            }
-            let single = summariser::hold_singly(&pinned, exchange).ok();
-            let single = single.and_then(|it| Self::judged(day, it.outputs, Grade::Scheduled).ok());
-            let single = single.filter(|it| it.miss(exchange) <= ALLOWED_MISS);
-            single.map_or_else(|| Self::judged(day, blend, Grade::Scheduled), Ok)
+            let pinned = Self::with_stores_at(day, &blend.middle, exchange);
+            pinned.map_or_else(|| Self::judged(day, blend, Grade::Scheduled), Ok)
         })
+    }
+
+    /// Outputs in which the stores give what they do in `outputs`, whatever the voltage. The area
+    /// doesn't know the voltage, so only then does it know what they will hold.
+    fn with_stores_at(day: &Day, outputs: &[Complex], exchange: [f64; 2]) -> Option<Self> {
+        let mut pinned = day.clone();
+        for store in &mut pinned.stores {
+            let after = store.energy - store.drain(outputs[store.device].re);
+            (store.energy_min[0], store.energy_max[0]) = (after, after);
+        }
+        let held = summariser::hold(&pinned, exchange).ok()?;
+        let held = Self::judged(day, held.outputs, Grade::Scheduled).ok();
+        held.filter(|it| it.miss(exchange) <= ALLOWED_MISS)
+    }
+
+    /// Others that make the same exchange, if that keeps the stores from following the voltage.
+    fn steadied(&self, day: &Day, exchange: [f64; 2]) -> Option<Self> {
+        let Dispatch { middle, ends } = &self.dispatch;
+        let [low, high] = ends.as_ref()?;
+        let varies = (day.stores.iter()).any(|it| low[it.device].re != high[it.device].re);
+        let mut tries = [middle, low, high].into_iter().filter(|_| varies);
+        tries.find_map(|it| Self::with_stores_at(day, it, exchange))
     }
 
     /// With no proof. A `blend` that has too little room for error is the last resort.
@@ -90,7 +105,9 @@ impl First {
         let held = summariser::hold(day, exchange)
             .map_err(|it| failure(format!("its limits: {it}"), summariser::least_overload(day)));
         match held.and_then(|held| Self::judged(day, held.outputs, Grade::Scheduled)) {
-            Ok(held) if held.miss(exchange) <= ALLOWED_MISS => Ok(held),
+            Ok(held) if held.miss(exchange) <= ALLOWED_MISS => {
+                Ok(held.steadied(day, exchange).unwrap_or(held))
+            }
             Ok(held) => {
                 let Complex { re: p, im: q } = held.made;
                 let limit =

@@ -58,7 +58,7 @@ impl Stretch {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Followed {
-    /// In order. Between them, batteries are idle and chargers on their plan.
+    /// In order. Between them, no store moves.
     stretches: Vec<Stretch>,
     /// The sum of those that no reading can be from.
     long_ago: Energies,
@@ -122,19 +122,22 @@ impl Followed {
     }
 
     pub fn save(&self, disk: &dyn Disk) -> io::Result<()> {
-        disk::replace_with(disk, FILE, |draft| {
+        let saved = disk::replace_with(disk, FILE, |draft| {
             // Made before it is dated, so that a slow disk can't make it look like a copy.
             disk.write(draft, 0, &[])?;
             disk.write(draft, 0, &FORMAT.encode(&(SystemTime::now(), self))?)
-        })
+        });
+        // An older record must not be believed at a restart.
+        saved.inspect_err(|_| drop(disk.remove(FILE)))
     }
 
-    /// Call once the registry has first answered. Results that it lacks show that it is old or lost.
+    /// Call once the registry has first answered. Results that it lacks show that it is old or lost,
+    /// and so does a `state` that `lacks_proof` of the last summary.
     /// A trial's plant is read after each period, so nothing there depends on that.
-    pub fn settle(&mut self, setting: &Setting, now: Timestamp) {
+    pub fn settle(&mut self, setting: &Setting, lacks_proof: bool, now: Timestamp) {
         let (cycle, from) = setting.reported.unwrap_or_default();
         let missed = cycle.saturating_sub(self.cycle);
-        let is_behind = missed > 1 || missed == 1 && from < now;
+        let is_behind = lacks_proof || missed > 1 || missed == 1 && from < now;
         let lost_at = is_behind.then_some(now).or(self.doubted_at.take());
         if let Some(time) = lost_at.filter(|_| setting.is_live) {
             tracing::warn!("what the stores were told is lost, so they must be read again");
@@ -155,6 +158,10 @@ impl Followed {
     pub fn last_gains(&self, start: Timestamp) -> Option<&Energies> {
         let last = self.stretches.iter().find(|it| it.until == start + PERIOD);
         last.map(|it| &it.gains)
+    }
+
+    pub fn has_period(&self, start: Timestamp) -> bool {
+        (self.stretches.iter()).any(|it| (start..start + PERIOD).contains(&it.from))
     }
 
     /// Books `gains` for what is left of a period at `now`. Returns whether that changes anything.

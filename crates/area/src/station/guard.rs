@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use protocol::Client;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
@@ -23,6 +24,8 @@ pub enum Job {
     Book,
     /// Syncs the orders.
     Record,
+    /// Syncs the stores' newest readings.
+    Readings,
     /// Syncs the forecast's recent rows.
     Rows,
 }
@@ -50,9 +53,11 @@ impl Jobs {
 }
 
 impl Station {
-    pub(super) async fn guard_outputs(self: &Arc<Self>) -> Infallible {
+    pub(super) async fn guard_outputs(self: &Arc<Self>, client: &Client) -> Infallible {
         tokio::select! {
-            never = self.keep_steering() => never,
+            never = self.keep_steering(client) => never,
+            never = self.keep_time(client) => never,
+            never = self.keep_doing(Job::Readings) => never,
             never = self.keep_doing(Job::Day) => never,
             never = self.keep_doing(Job::Book) => never,
             never = self.keep_doing(Job::Record) => never,
@@ -60,8 +65,9 @@ impl Station {
         }
     }
 
-    async fn keep_steering(self: &Arc<Self>) -> Infallible {
+    async fn keep_steering(self: &Arc<Self>, client: &Client) -> Infallible {
         loop {
+            self.check_jump(client).await;
             let due = self.blocking(|station| station.steer()).await;
             _ = timeout(due.unwrap_or(Duration::MAX), self.stir.notified()).await;
         }
@@ -102,6 +108,10 @@ impl Station {
                 let orders = lock(&self.orders).clone();
                 Orders::save(&orders, &self.state)?;
                 orders.last().inspect(|it| self.note_done(job, it.cycle));
+            }
+            Job::Readings => {
+                let gauges = lock(&self.gauges).clone();
+                gauges.map_or(Ok(()), |it| it.save(&self.state))?;
             }
             Job::Rows => {
                 let rows: Option<Arc<Excerpt>> = lock(&self.recalled).rows.clone();

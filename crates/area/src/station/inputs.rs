@@ -4,6 +4,7 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
+use disk::RealDisk;
 use grid::table::{Row, Table};
 use grid::{Area, AreaFiles, Conditions, Error, Result};
 use inbox::{Absence, Files};
@@ -12,6 +13,8 @@ use summary::Digest;
 
 use super::arrival::Arrivals;
 use super::charge::Charges;
+use super::clock::Clock;
+use super::gauges::Gauges;
 use super::switches::{Delivered, Switch};
 use crate::{Config, Tie};
 
@@ -38,6 +41,7 @@ pub struct Inputs {
     pub files: Digest,
     pub meter: BTreeMap<Timestamp, [f64; 2]>,
     pub charges: Arc<Charges>,
+    pub gauges: Arc<Gauges>,
     pub branches: BTreeMap<usize, bool>,
     pub outages: BTreeSet<String>,
     pub switches: Delivered,
@@ -48,6 +52,9 @@ pub struct Reader {
     pub area: String,
     pub ties: Vec<Tie>,
     pub arrivals: Arrivals,
+    pub clock: Arc<Clock>,
+    /// As an earlier process left them.
+    gauges: Gauges,
 }
 
 impl inbox::Reader for Reader {
@@ -73,6 +80,8 @@ impl inbox::Reader for Reader {
     fn is_misnamed(&self, name: &str, other: &str) -> bool {
         match name {
             AreaFiles::DEVICES => AreaFiles::may_hold_devices(other),
+            TIE_SWITCHES if self.ties.is_empty() => false,
+            SAVED_SWITCHES => false,
             _ => inbox::is_alike(name, other),
         }
     }
@@ -102,12 +111,14 @@ impl inbox::Reader for Reader {
 }
 
 impl Reader {
-    pub fn new(area: &str, config: &Config) -> Self {
-        Self {
+    pub fn new(area: &str, config: &Config, clock: Clock) -> std::io::Result<Self> {
+        Ok(Self {
+            clock: clock.into(),
+            gauges: Gauges::load(&RealDisk::open(&config.state)?),
             area: area.into(),
             ties: config.ties.clone(),
             arrivals: Arrivals::default(),
-        }
+        })
     }
 
     fn read(&self, files: &Files, previous: Option<(&Files, &Inputs)>) -> Result<Inputs> {
@@ -147,14 +158,21 @@ impl Reader {
         let same_charges = previous.filter(|(before, inputs)| {
             is_same(files, before, CHARGE) && Arc::ptr_eq(&inputs.area.devices, &area.devices)
         });
-        let charges = match same_charges {
-            Some((_, inputs)) => inputs.charges.clone(),
-            None => Charges::parse(files.get(CHARGE).map(|it| &*it.bytes), &area.devices)?.into(),
+        let (charges, gauges) = match same_charges {
+            Some((_, inputs)) => (inputs.charges.clone(), inputs.gauges.clone()),
+            None => {
+                let file = files.get(CHARGE).map(|it| &*it.bytes);
+                let charges = Charges::parse(file, &area.devices)?;
+                let before = previous.map_or(&self.gauges, |it| &it.1.gauges);
+                let gauges = before.after(file, &charges, self.clock.now());
+                (charges.into(), gauges.into())
+            }
         };
         let inputs = Inputs {
             files: digest,
             meter,
             charges,
+            gauges,
             branches: keyed(files, SWITCHING, &["branch", "closed"], |row| {
                 self.branch(row)
             })?,

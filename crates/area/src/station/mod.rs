@@ -3,6 +3,7 @@
 mod aim;
 mod arrival;
 mod charge;
+mod clock;
 mod course;
 mod cover;
 mod desk;
@@ -10,6 +11,7 @@ mod effort;
 mod exit;
 mod first;
 mod followed;
+mod gauges;
 mod guard;
 mod inputs;
 mod meter;
@@ -42,17 +44,16 @@ use ledger::Fallback;
 use summary::Delivery;
 use tokio::sync::{Notify, oneshot, watch};
 
-use crate::agent::{Files, Input, Pass, Progress, Proof, Rejection, Setting, Site};
+use crate::agent::{Files, Input, Pass, Progress, Proof, Rejection, Setting, Site, proof_path};
 use crate::turns::{Claim, Urgency};
 use crate::{Config, Status};
+use clock::Clock;
 pub use exit::{outputs_folder, stop_early};
 use followed::Followed;
 use orders::Orders;
 use solver::Solver;
 use study::Case;
 use verify::Passed;
-
-type Clock = Arc<dyn Fn() -> Timestamp + Send + Sync>;
 
 pub struct Station {
     pub inbox: Arc<Inbox<inputs::Reader>>,
@@ -66,7 +67,7 @@ pub struct Station {
     state: RealDisk,
     outputs: PathBuf,
     share: exit::Share,
-    clock: Clock,
+    clock: Arc<Clock>,
     opened: Instant,
     solver: Arc<Solver>,
     changes: watch::Sender<()>,
@@ -88,7 +89,10 @@ pub struct Station {
     /// What the local API gives while the day's files can't be written.
     unwritten: Mutex<Option<String>>,
     followed: Mutex<Followed>,
-    gauges: Mutex<charge::Gauges>,
+    /// The last that were sent to be saved.
+    gauges: Mutex<Option<Arc<gauges::Gauges>>>,
+    /// Each tie's revision, and when this process first saw it.
+    noticed: Mutex<BTreeMap<String, (u64, Timestamp)>>,
     recalled: Mutex<recall::Recall>,
 }
 
@@ -99,38 +103,33 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 impl Station {
     pub fn open(area: &str, config: &Config) -> anyhow::Result<Arc<Self>> {
-        Self::with_clock(area, config, Arc::new(protocol::clock::now))
+        Self::with_clock(area, config, Clock::new(protocol::clock::now))
     }
 
     fn with_clock(area: &str, config: &Config, clock: Clock) -> anyhow::Result<Arc<Self>> {
-        let reader = inputs::Reader::new(area, config);
-        Self::with(
-            Inbox::open(&config.folder, &config.state, reader),
-            config,
-            clock,
-        )
+        let reader = inputs::Reader::new(area, config, clock)?;
+        Self::with(Inbox::open(&config.folder, &config.state, reader), config)
     }
 
     /// One that only looks, beside the area's own process.
     pub fn glance(area: &str, config: &Config, setting: &Setting) -> anyhow::Result<Arc<Self>> {
-        let reader = inputs::Reader::new(area, config);
+        let reader = inputs::Reader::new(area, config, Clock::new(protocol::clock::now))?;
         reader.arrivals.note(setting);
         let inbox = Inbox::glance(&config.folder, Some(&config.state), reader);
-        Self::with(inbox, config, Arc::new(protocol::clock::now))
+        Self::with(inbox, config)
     }
 
-    fn with(
-        inbox: Arc<Inbox<inputs::Reader>>,
-        config: &Config,
-        clock: Clock,
-    ) -> anyhow::Result<Arc<Self>> {
+    fn with(inbox: Arc<Inbox<inputs::Reader>>, config: &Config) -> anyhow::Result<Arc<Self>> {
+        let clock = inbox.reader().clock.clone();
         let outputs = exit::outputs_folder(config);
         let state = RealDisk::open(&config.state)?;
         RealDisk::open(&outputs)?;
         let solver = Solver::new(config);
-        let orders = Orders::load(&state, &solver.pages, clock());
+        let orders = Orders::load(&state, &solver.pages, clock.now());
         let newest = orders.last().map(|it| it.cycle);
-        let followed = Followed::load(&state, &config.state, outputs::standing(&outputs), clock());
+        let standing = outputs::standing(&outputs);
+        let steering = steering::Steering::of(&orders, &standing);
+        let followed = Followed::load(&state, &config.state, standing, clock.now());
         Ok(Arc::new(Self {
             area: inbox.reader().area.clone(),
             inbox,
@@ -142,7 +141,7 @@ impl Station {
             clock,
             outputs,
             opened: Instant::now(),
-            steering: steering::Steering::of(&orders).into(),
+            steering: steering.into(),
             orders: orders.into(),
             solver: solver.into(),
             changes: watch::Sender::new(()),
@@ -157,6 +156,7 @@ impl Station {
             unwritten: Mutex::default(),
             followed: followed.into(),
             gauges: Mutex::default(),
+            noticed: Mutex::default(),
             recalled: recall::Recall::load(&state).into(),
             state,
         }))
@@ -176,7 +176,7 @@ impl Station {
     }
 
     fn now(&self) -> Timestamp {
-        (self.clock)()
+        self.clock.now()
     }
 
     /// Keeps heavy work off the thread that talks to the registry.
@@ -201,7 +201,17 @@ impl Station {
         let mut ties = lock(&self.ties);
         let before = ties.replace(setting.clone());
         if before.is_none() {
-            lock(&self.followed).settle(setting, self.now());
+            let is_rolled_back = setting.saved.is_some_and(|(cycle, summary)| {
+                let path = self.config.state.join(proof_path(cycle, summary));
+                path.try_exists().is_ok_and(|it| !it)
+            });
+            lock(&self.followed).settle(setting, is_rolled_back, self.now());
+        }
+        let mut noticed = lock(&self.noticed);
+        for (id, tie) in &setting.ties {
+            if noticed.get(id).is_none_or(|it| it.0 != tie.revision) {
+                noticed.insert(id.clone(), (tie.revision, self.now()));
+            }
         }
         if before.is_none_or(|before| before.ties_revision != setting.ties_revision) {
             self.stir.notify_one();
@@ -268,6 +278,7 @@ impl Site for Arc<Station> {
         let (setting, delivery) = (self.own(setting), delivery.clone());
         self.note_ties(&setting);
         self.blocking(move |station| {
+            station.catch_up(&setting);
             let _turn = station.await_turn(Urgency::Verification);
             station.check(&setting, delivery, private)
         })

@@ -2,43 +2,55 @@
 
 use std::sync::Arc;
 
-use grid::{Complex, Day, Kind, PERIOD};
+use grid::{Complex, Conditions, Day, Kind, PERIOD};
 
+use super::followed::Energies;
 use super::study::Case;
 use super::{Station, aim, lock};
 
 impl Station {
-    /// The day of `case`, in which each store may give until the first period's end what it has now.
-    /// Energy that is spent is not offered again.
-    pub(super) fn rest_of(&self, case: &Case, is_live: bool) -> Arc<Day> {
+    /// The share of the period of `case` that has passed, while it runs.
+    pub(super) fn passed(&self, case: &Case, is_live: bool) -> Option<f64> {
         let passed = self.now().duration_since(case.day.start);
-        let left = 1.0 - passed.div_duration_f64(PERIOD);
-        if !is_live || left <= 0.0 || left >= 1.0 || case.day.stores.is_empty() {
+        Some(passed.div_duration_f64(PERIOD)).filter(|it| is_live && 0.0 < *it && *it < 1.0)
+    }
+
+    /// The day of `case`, in which each store may give until the first period's end what it has now.
+    /// Energy that is spent is not offered again. The later periods start where `gains` would leave
+    /// the stores, or else the outputs that stand.
+    pub(super) fn rest_of(&self, case: &Case, is_live: bool, gains: Option<&Energies>) -> Arc<Day> {
+        let Some(passed) = (self.passed(case, is_live)).filter(|_| !case.day.stores.is_empty())
+        else {
             return case.day.clone();
+        };
+        let standing = lock(&self.followed).last_gains(case.day.start).cloned();
+        let standing = standing.unwrap_or_default();
+        let so_far = |gains: &Energies, id: &String| passed * gains.get(id).unwrap_or(&0.0);
+        // Limits come from what the stores hold now. If they rested on the outputs that stand, each
+        // change of those could call for another.
+        let mut conditions = Conditions::clone(&case.conditions);
+        for (id, state) in &mut conditions.stores {
+            *state += so_far(&standing, id);
         }
+        let present = case.area.day(&conditions).expect("only its states are new");
         let mut day = Day::clone(&case.day);
+        let base = day.network.base_mva;
         let idle = aim::gains(&day, &vec![Complex::ZERO; day.devices.len()]);
-        let (followed, base) = (lock(&self.followed), day.network.base_mva);
-        let standing = followed.last_gains(day.start);
-        for store in &mut day.stores {
+        for (store, now) in day.stores.iter_mut().zip(&present.stores) {
             let device = &day.devices[store.device];
-            let id = &device.id;
-            let Some(state) = case.conditions.stores.get(id) else {
-                continue;
-            };
-            // What the outputs that stand would drain in a whole period, and where they will leave it.
-            let drain = (idle[id] - standing.and_then(|it| it.get(id)).unwrap_or(&0.0)) / base;
-            let end = state / base - drain;
-            let drain_to = |limit: f64| drain + (end - limit) / left;
+            // The drain that leaves its state as it is: a charger's plan.
+            let level = idle[&device.id] / base;
+            let in_time_left = |drain: f64| level + (drain - level) / (1.0 - passed);
             // One that is past a limit needn't race back. It may rest, if a whole period would let it.
             let rest = match device.kind {
-                Kind::Charger => store.drain(store.plan[0]),
+                Kind::Charger => now.drain(now.plan[0]),
                 _ => 0.0,
             };
-            let (least, most) = (store.energy_min[0], store.energy_max[0]);
-            store.energy_min[0] =
-                store.energy - drain_to(least).max(rest.min(store.energy - least));
-            store.energy_max[0] = store.energy - drain_to(most).min(rest.max(store.energy - most));
+            let [most, least] = [now.energy_min[0], now.energy_max[0]].map(|it| now.energy - it);
+            store.energy = now.energy - so_far(gains.unwrap_or(&standing), &device.id) / base;
+            store.energy_min[0] = store.energy - in_time_left(most).max(rest.min(most));
+            store.energy_max[0] = store.energy - in_time_left(least).min(rest.max(least));
+            store.plan[0] = now.plan[0];
         }
         day.into()
     }

@@ -41,7 +41,7 @@ pub struct Solver {
     /// The last coarse summary's, which keeps its pages while its proof is on the way to the disk.
     coarse: Mutex<Option<Evidence>>,
     cover: Mutex<Option<Cover>>,
-    ration: Mutex<Ration>,
+    pub(super) ration: Mutex<Ration>,
     settings: Settings,
     threads: Option<usize>,
     gate_waits: bool,

@@ -4,9 +4,13 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use grid::PERIOD;
+use jiff::Timestamp;
+
 use super::aim::Aim;
 use super::course::{Course, PATIENCE};
 use super::desk::Desk;
+use super::followed::Standing;
 use super::guard::Job;
 use super::orders::Orders;
 use super::upkeep::TICK;
@@ -14,7 +18,11 @@ use super::{Station, lock, outputs};
 use crate::Alarm;
 use crate::agent::Setting;
 
+const POLL: Duration = Duration::from_millis(10);
+const CATCHING_UP: Duration = Duration::from_secs(10);
+
 const RESTARTED: &str = "the area has restarted, and has yet to verify them again";
+const ORPHANED: &str = "the area has restarted, and has no record of their schedule";
 const SLOW: &str = "new input is taking long to verify";
 
 #[derive(Default)]
@@ -23,13 +31,17 @@ pub struct Steering {
     pub courses: Vec<Course>,
     pub desk: Desk,
     pub is_stopped: bool,
+    /// The periods that had outputs at the start, but no orders to keep them true by.
+    orphans: Vec<Timestamp>,
 }
 
 impl Steering {
-    pub fn of(orders: &[Arc<Orders>]) -> Self {
+    pub fn of(orders: &[Arc<Orders>], standing: &Standing) -> Self {
+        let is_orphan = |start: &Timestamp| orders.iter().all(|it| it.start != *start);
         let courses = orders.iter().map(|it| Course::new(it.clone(), None));
         Self {
             courses: courses.collect(),
+            orphans: standing.keys().copied().filter(is_orphan).collect(),
             ..Self::default()
         }
     }
@@ -52,7 +64,27 @@ impl Station {
                 return;
             }
             drop(steering);
-            std::thread::sleep(Duration::from_millis(10));
+            std::thread::sleep(POLL);
+        }
+    }
+
+    /// Aims the periods before the one of `setting` by the newest input, since its stores start where
+    /// they end. It blocks, though not for ever if input keeps coming.
+    pub(super) fn catch_up(self: &Arc<Self>, setting: &Setting) {
+        let is_earlier = |it: &Orders| it.is_live && it.start < setting.start;
+        if !lock(&self.orders).iter().any(|it| is_earlier(it)) {
+            return;
+        }
+        self.note_cycle(setting);
+        self.inbox.scan();
+        let began = Instant::now();
+        while began.elapsed() < CATCHING_UP {
+            self.steer();
+            let is_behind = |it: &Course| is_earlier(&it.orders) && it.is_searching();
+            if !lock(&self.steering).courses.iter().any(is_behind) {
+                return;
+            }
+            std::thread::sleep(POLL);
         }
     }
 
@@ -76,7 +108,14 @@ impl Station {
         let ties = lock(&self.ties).clone();
         if let Ok(inputs) = &self.inbox.snapshot().value {
             self.recall(&inputs.area);
+            if ties.as_ref().map_or(!self.config.trial, |it| it.is_live) {
+                let saved = lock(&self.gauges).replace(inputs.gauges.clone());
+                if saved.is_none_or(|it| !Arc::ptr_eq(&it, &inputs.gauges)) {
+                    self.ask(Job::Readings);
+                }
+            }
         }
+        self.book_unordered(&steering.courses, ties.as_ref());
         let (count, now) = (steering.courses.len(), self.now());
         let earlier = &steering.courses[..count.saturating_sub(1)];
         let ended = earlier
@@ -87,7 +126,12 @@ impl Station {
             steering.courses.drain(..ended);
             self.list_orders(steering);
         }
-        let Steering { courses, desk, .. } = steering;
+        let Steering {
+            courses,
+            desk,
+            orphans,
+            ..
+        } = steering;
         if courses.is_empty() {
             return self.withdraw_unguarded(desk);
         }
@@ -106,7 +150,7 @@ impl Station {
                 }
                 self.stir.notify_one();
             }
-            self.tell(courses, desk);
+            self.tell(courses, desk, orphans);
         }
         let doubts = courses.iter().filter_map(|it| it.doubt).chain(desk.doubt);
         let due = doubts.map(|since| PATIENCE.saturating_sub(since.elapsed()));
@@ -117,7 +161,7 @@ impl Station {
         due.chain(is_awake.then_some(TICK)).min()
     }
 
-    fn tell(&self, courses: &[Course], desk: &mut Desk) {
+    fn tell(&self, courses: &[Course], desk: &mut Desk, orphans: &[Timestamp]) {
         let aims = courses.iter().map(|it| it.aim.clone());
         // The files have several periods, so an earlier process's stand until all can be replaced.
         let (Some(aims), Some(newest)) = (aims.collect::<Option<Vec<_>>>(), courses.last()) else {
@@ -131,7 +175,15 @@ impl Station {
             "schedule",
             later.map(|it| format!("the outputs end at {}: {}", it.period, it.limit)),
         );
-        self.set_alarm(aims.iter().find_map(|aim| alarm(aim)));
+        let is_missed = |start: &&Timestamp| {
+            let is_due = newest.orders.is_live && self.now() < **start + PERIOD;
+            is_due && **start < courses[0].orders.start
+        };
+        let orphaned = orphans.iter().find(is_missed).map(|&period| Alarm {
+            period,
+            ..courses[0].orders.alarm(ORPHANED)
+        });
+        self.set_alarm(orphaned.or_else(|| aims.iter().find_map(|aim| alarm(aim))));
     }
 
     /// Outputs whose orders are lost can't be checked, and the input may have changed under them.

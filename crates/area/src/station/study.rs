@@ -1,10 +1,11 @@
 //! From the inputs in force to the day that is certified or verified.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use grid::{Area, Conditions, Day, Kind};
 use inbox::Snapshot;
+use jiff::Timestamp;
 use summary::Digest;
 
 use super::charge::{Live, Stores};
@@ -188,31 +189,45 @@ impl Station {
         setting: &Setting,
     ) -> Stores<'a> {
         let is_too_old = self.check_age(snapshot, CHARGE).is_err();
-        let switched = setting
-            .is_live
-            .then(|| self.switched(&inputs.area, setting));
-        let gauges = &mut *lock(&self.gauges);
-        if let Some(file) = snapshot.files.get(CHARGE) {
-            gauges.note(file, self.now());
-        }
+        let switched = setting.is_live.then(|| self.switched(inputs, setting));
+        let gauges = &*inputs.gauges;
         let live = switched.map(|switched| Live { gauges, switched });
         (inputs.charges).at(&lock(&self.followed), setting.start, is_too_old, live)
     }
 
     /// When each device behind a tie that has switched last changed its feeder.
-    fn switched(&self, area: &Area, setting: &Setting) -> HashMap<String, jiff::Timestamp> {
+    fn switched(&self, inputs: &Inputs, setting: &Setting) -> HashMap<String, Timestamp> {
+        let present = self.network(inputs, setting).map(|it| it.branches);
+        let present = present.unwrap_or_default();
+        let mut apart = present.clone();
+        apart.extend(self.config.ties.iter().map(|it| (it.branch, false)));
         let mut switched = HashMap::new();
         for tie in &self.config.ties {
-            let time = setting.ties.get(&tie.tie).map(|it| it.switched_at);
-            let Some(time) = time.filter(|it| *it > jiff::Timestamp::UNIX_EPOCH) else {
+            let Some(time) = self.last_switch(&tie.tie, setting) else {
                 continue;
             };
-            for id in area.devices_behind(tie.branch).unwrap_or_default() {
-                let last = switched.entry(id).or_insert(time);
-                *last = time.max(*last);
+            // The section may have been switched within, or lie behind or beside another tie.
+            for states in [&BTreeMap::new(), &present, &apart] {
+                let behind = inputs.area.devices_behind_with(tie.branch, states);
+                for id in behind.unwrap_or_default() {
+                    let last = switched.entry(id).or_insert(time);
+                    *last = time.max(*last);
+                }
             }
         }
         switched
+    }
+
+    /// An administrator's order dates only the spell that it begins, and not always that.
+    fn last_switch(&self, id: &str, setting: &Setting) -> Option<Timestamp> {
+        let tie = setting.ties.get(id)?;
+        let is_undated = matches!(&tie.spells[..], [_, .., last] if last.since.is_none());
+        let noticed = || lock(&self.noticed).get(id).map_or(self.now(), |it| it.1);
+        let dates = tie.spells.iter().filter_map(|it| it.since);
+        let dates = dates
+            .chain([tie.switched_at])
+            .chain(is_undated.then(noticed));
+        dates.max().filter(|it| *it > Timestamp::UNIX_EPOCH)
     }
 
     /// What is amiss with the stores' readings.

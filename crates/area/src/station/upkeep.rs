@@ -26,7 +26,7 @@ impl Station {
         tokio::select! {
             never = self.notice_changes() => never,
             never = self.switch_ties(client) => never,
-            never = self.guard_outputs() => never,
+            never = self.guard_outputs(client) => never,
             never = self.watch_certificate() => never,
             never = self.write_status() => never,
             never = self.report_unsaved_inputs() => never,

@@ -41,7 +41,7 @@ impl Station {
             return Err(Rejection::unverifiable(short));
         }
         let (day, setpoints) = (
-            self.rest_of(&case, setting.is_live),
+            self.rest_of(&case, setting.is_live, None),
             &delivery.part.setpoints,
         );
         let exchange = [setpoints[0][0], setpoints[0][1]];
@@ -79,7 +79,8 @@ impl Station {
                                     Err(unheld) => unheld,
                                 }
                             });
-                        (first, later)
+                        let in_time = |it| self.in_time(&case, setting, (evidence, setpoints), it);
+                        (first.and_then(in_time), later)
                     }
                     (
                         _,
@@ -121,6 +122,29 @@ impl Station {
                 *lock(&self.unheld) = Some((orders, aim));
                 Err(rejection)
             }
+        }
+    }
+
+    /// In a period that has begun, `first` moves the stores only for the time that is left. The later
+    /// periods must still be carried.
+    fn in_time(
+        &self,
+        case: &Case,
+        setting: &Setting,
+        (evidence, setpoints): (&Evidence, &[Vec<f64>]),
+        first: First,
+    ) -> Result<First, Unheld> {
+        if self.passed(case, setting.is_live).is_none() {
+            return Ok(first);
+        }
+        let gains = aim::gains(&case.day, &first.dispatch.middle);
+        let day = self.rest_of(case, true, Some(&gains));
+        match certificate::verify(&day, evidence, setpoints) {
+            Ok(_) => Ok(first),
+            Err(failure) => Err(Unheld {
+                failure: failure.into(),
+                safest: Some(first.unscheduled()),
+            }),
         }
     }
 

@@ -3,6 +3,7 @@
 //! The area has a load of 0.5 MW and a battery of 1 MW. Tie `t` has a load of 2 MW behind it, which
 //! `a` feeds at first and `b` can take over.
 
+use std::cell::Cell;
 use std::fs;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -12,8 +13,8 @@ use disk::SimulatedDisk;
 use flexgate_area::{Config, Status, Tie, status_path};
 use futures::future::BoxFuture;
 use grid::{AreaFiles, PERIOD};
-use jiff::{SignedDuration, Timestamp};
-use ledger::{AddTie, AreaView, Begin, Declare, Enrol, Fallback, Settings, Standing};
+use jiff::{SignedDuration, Timestamp, TimestampRound, Unit};
+use ledger::{AddTie, AreaView, Begin, Declare, Enrol, Fallback, Report, Settings, Standing};
 use protocol::calls::{Call, Form, Message, Watch};
 use protocol::{Caller, Client, Connection, Credentials, Error, Handler, Member, Transport};
 use registry::api::Service;
@@ -35,10 +36,22 @@ const PERIODS: usize = 2;
 /// Only so that a broken test ends.
 const STUCK: Duration = Duration::from_mins(5);
 
-/// This many minutes before the first cycle starts.
+thread_local! {
+    static LAG: Cell<SignedDuration> = const { Cell::new(SignedDuration::ZERO) };
+    /// When the first cycle starts.
+    static NOON: Cell<Timestamp> = Cell::new("2027-06-01T12:00:00Z".parse().unwrap());
+}
+
+/// Makes the cycles live, by a registry's clock that is `lag` behind the machine's. The first period
+/// has over 7 minutes to run.
+pub fn go_live(lag: SignedDuration) {
+    let quarter = TimestampRound::new().smallest(Unit::Minute).increment(15);
+    NOON.set((Timestamp::now() - lag).round(quarter).unwrap());
+    LAG.set(lag);
+}
+
 pub fn before_noon(minutes: i64) -> Timestamp {
-    let noon: Timestamp = "2027-06-01T12:00:00Z".parse().unwrap();
-    noon - SignedDuration::from_mins(minutes)
+    NOON.get() - SignedDuration::from_mins(minutes)
 }
 
 /// What the area's line does to its watches, and what it has carried.
@@ -48,8 +61,12 @@ pub struct Traffic {
     pub holding: bool,
     /// The view in each such answer.
     pub held: Vec<AreaView>,
+    /// The cycle in the last answer to a watch that got through.
+    pub cycle_seen: u64,
     /// No call gets through.
     pub is_cut: bool,
+    /// Answers to reports wait on the line.
+    pub holding_reports: bool,
     /// How long a declaration takes to arrive.
     pub declaration_lag: Duration,
     /// The method of each call that has been answered or refused.
@@ -86,6 +103,14 @@ impl Transport for Line {
                 self.traffic.send_modify(|it| it.held.push(view));
                 let mut traffic = self.traffic.subscribe();
                 traffic.wait_for(|it| it.held.is_empty()).await.ok();
+            }
+            if let (Watch::METHOD, Ok(view)) = (method, &answer) {
+                let cycle = AreaView::decode(view.clone())?.cycle.number;
+                self.traffic.send_modify(|it| it.cycle_seen = cycle);
+            }
+            if method == Report::METHOD {
+                let mut traffic = self.traffic.subscribe();
+                traffic.wait_for(|it| !it.holding_reports).await.ok();
             }
             self.traffic.send_modify(|it| it.answered.push(method));
             answer
@@ -145,7 +170,7 @@ impl Rig {
     }
 
     async fn start_replica(&self) {
-        let line = self.line("replica:1", watch::Sender::default());
+        let (line, lag) = (self.line("replica:1", watch::Sender::default()), LAG.get());
         let opened = Replica::open(Surroundings {
             id: 1,
             addresses: [(1, ADDRESS.into())].into(),
@@ -154,7 +179,7 @@ impl Rig {
                 control: line.clone(),
                 bulk: line,
             },
-            clock: Box::new(Timestamp::now),
+            clock: Box::new(move || Timestamp::now() - lag),
             revoked: Default::default(),
             boot: 1,
             tuning: Tuning::default(),
@@ -259,10 +284,11 @@ impl Rig {
         b.switch("b", "t", feeder, Some(at)).await.unwrap();
     }
 
-    /// Publishes the first cycle's schedule, with every area on its fallback.
+    /// Publishes the open cycle's schedule, with every area on its fallback.
     pub async fn publish_fallbacks(&self) {
         let scheduler = self.client("scheduler:1");
-        let frozen = scheduler.close(1).await.unwrap();
+        let cycle = self.view_once(|_| true).await.cycle.number;
+        let frozen = scheduler.close(cycle).await.unwrap();
         let parts = frozen.areas.iter().map(|(id, area)| Part {
             area: id.clone(),
             basis: area.basis,
@@ -270,7 +296,7 @@ impl Rig {
             setpoints: vec![area.fallback.to_vec(); PERIODS],
         });
         let header = Header {
-            cycle: 1,
+            cycle,
             start: frozen.cycle.start,
             costs: Costs::default(),
             congested: Vec::new(),

@@ -40,7 +40,7 @@ fn tolerance(text: &str) -> Result<f64, &'static str> {
     let share = text
         .parse()
         .ok()
-        .filter(|share| (0.001..=0.5).contains(share));
+        .filter(|share| Settings::TOLERANCES.contains(share));
     share.ok_or("it must be a number from 0.001 to 0.5")
 }
 

@@ -18,7 +18,8 @@ use serde::{Deserialize, Serialize};
 use crate::circuit::Circuit;
 use crate::error::{Problems, quoted};
 use crate::{
-    Device, Edition, Error, Forecast, Problem, Result, limits, matpower, pandapower, read_file,
+    Device, Edition, Error, Forecast, Kind, PERIOD_HOURS, Problem, Result, limits, matpower,
+    pandapower, read_file,
 };
 pub use devices::COLUMNS as DEVICE_COLUMNS;
 pub(crate) use devices::RARE_COLUMNS as RARE_DEVICE_COLUMNS;
@@ -197,9 +198,40 @@ impl Area {
         })
     }
 
+    /// The chargers whose limit keeps them from their plan in the period at `start`, each with how
+    /// many MWh further ahead that leaves it. So all are negative.
+    pub fn clipped_chargers(&self, start: Timestamp) -> Result<BTreeMap<String, f64>> {
+        let row = self.forecast.rows(start, 1)?.start;
+        let share = |profile| {
+            (self.forecast.profile(profile)).map(|it| it.map_or(1.0, |it| it.values[row]))
+        };
+        let mut clipped = BTreeMap::new();
+        for charger in self.devices.iter().filter(|it| it.kind == Kind::Charger) {
+            let planned = charger.power.re * share(&charger.profile)?;
+            let least = charger.p_min * share(&charger.limit_profile)?;
+            if planned < least {
+                clipped.insert(charger.id.clone(), PERIOD_HOURS * (planned - least));
+            }
+        }
+        Ok(clipped)
+    }
+
     /// The ids of the devices that only the branch in `row` can join to the interface: a tie's section.
     pub fn devices_behind(&self, row: usize) -> Result<Vec<String>> {
-        let on = |closed| self.circuit.reached(&BTreeMap::from([(row, closed)]));
+        self.devices_behind_with(row, &BTreeMap::new())
+    }
+
+    /// The same, with other branches closed or opened as in [`crate::Conditions::branches`].
+    pub fn devices_behind_with(
+        &self,
+        row: usize,
+        branches: &BTreeMap<usize, bool>,
+    ) -> Result<Vec<String>> {
+        let on = |closed| {
+            let mut branches = branches.clone();
+            branches.insert(row, closed);
+            self.circuit.reached(&branches)
+        };
         let (with, without) = (on(true)?, on(false)?);
         let behind = self
             .devices

@@ -110,7 +110,8 @@ pub(super) fn network_file(bytes: &[u8]) -> Result<String> {
 }
 
 impl Settings {
-    pub(super) fn parse(bytes: &[u8]) -> Result<Self> {
+    /// Reads an `area.toml`.
+    pub fn parse(bytes: &[u8]) -> Result<Self> {
         let mut keys = Keys::parse(bytes)?;
         keys.required("network", path);
         let [load, solar] =

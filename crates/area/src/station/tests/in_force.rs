@@ -111,3 +111,13 @@ fn the_meter_counts_though_no_forecast_has_ever_been_good() {
     assert!(station.study(&setting(0)).study.is_err());
     assert_eq!(station.metered(&setting(0)).unwrap().base[0], -1.5);
 }
+
+#[test]
+fn a_tolerance_that_summarize_refuses_is_refused() {
+    let mut config = Rig::new().station.config.clone();
+    for tolerance in [0.0, -1.0, f64::NAN, f64::INFINITY] {
+        config.tolerance = Some(tolerance);
+        let cause = crate::run(config.clone()).unwrap_err().to_string();
+        assert!(cause.starts_with("tolerance"), "{cause}");
+    }
+}

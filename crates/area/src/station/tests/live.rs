@@ -4,7 +4,7 @@ use super::plant::{Plant, at};
 use super::*;
 
 /// The mill needs 1 MW more than the exchange in periods 0 and 1, and period 0 has passed.
-async fn draining(mwh: [f64; 2]) -> Plant {
+pub async fn draining(mwh: [f64; 2]) -> Plant {
     let mut plant = Plant::new(mwh, [0.0; 2]);
     plant.load = [(0, 2.5), (1, 2.5)].into();
     plant.forecast(-1);
@@ -17,7 +17,7 @@ fn given(plant: &Plant, period: i32) -> f64 {
 }
 
 #[track_caller]
-fn assert_knows(plant: &Plant) {
+pub fn assert_knows(plant: &Plant) {
     let truth = plant.mwh_at(plant.registry.start);
     for (id, mwh) in ["a", "b"].into_iter().zip(truth) {
         let believed = plant.believed(id).unwrap();
@@ -140,87 +140,6 @@ async fn every_period_keeps_its_outputs_however_early_the_gates_close() {
 }
 
 #[tokio::test]
-async fn a_lost_or_old_record_leaves_the_charge_unknown_until_the_next_reading() {
-    for is_wiped in [true, false] {
-        let mut plant = Plant::new([1.0; 2], [0.0; 2]);
-        plant.pass_fallback(1.0).await;
-        let state = plant.rig.folder.path().join("state");
-        let old = fs::read(state.join("followed")).unwrap();
-        plant.go_to(0, 10.0);
-        plant.pass_fallback(0.0).await;
-        plant.go_to(1, 5.0);
-        match is_wiped {
-            true => plant.lose_state(),
-            false => fs::write(state.join("followed"), old).unwrap(),
-        }
-        plant.restart();
-        assert_eq!(plant.believed("a"), None);
-        plant.read();
-        plant.rig.guard();
-        assert_knows(&plant);
-    }
-}
-
-#[tokio::test]
-async fn a_state_that_is_put_back_within_a_period_is_not_believed() {
-    let mut plant = draining([1.0; 2]).await;
-    let record = plant.rig.folder.path().join("state/followed");
-    plant.go_to(0, 5.0);
-    std::thread::sleep(Duration::from_millis(1100));
-    fs::copy(&record, record.with_extension("old")).unwrap();
-    fs::rename(record.with_extension("old"), &record).unwrap();
-    plant.restart();
-    let can_tell = record.metadata().unwrap().created().is_ok();
-    assert_eq!(plant.believed("a").is_none(), can_tell);
-}
-
-#[tokio::test]
-async fn a_battery_that_changes_its_feeder_must_be_read_again() {
-    let mut plant = Plant::new([1.0; 2], [0.0; 2]);
-    let mut config = plant.rig.station.config.clone();
-    config.ties = vec![crate::Tie {
-        tie: "k".into(),
-        branch: 2,
-    }];
-    plant.start_with(&config);
-    plant.registry.feeders = [("k".into(), "a".into())].into();
-    let tie = ledger::Tie {
-        feeder: "a".into(),
-        neighbour: "b".into(),
-        revision: 1,
-        token: 0,
-        switched_at: at(0, -4.0),
-        disputed: false,
-        reports: BTreeMap::new(),
-        spells: Vec::new(),
-    };
-    plant.registry.ties = [("k".into(), tie)].into();
-    plant.run_unwatched(at(0, -3.0));
-    assert_eq!(["a", "b"].map(|it| plant.believed(it)), [Some(1.0), None]);
-    plant.read();
-    assert_knows(&plant);
-}
-
-#[tokio::test]
-async fn a_reading_from_the_future_is_not_believed_even_when_its_time_comes() {
-    let mut plant = draining([1.0; 2]).await;
-    plant.go_to(0, 0.5);
-    plant.read_as_of(at(0, 10.0));
-    assert_eq!(plant.believed("a"), None);
-    plant.go_to(0, 11.0);
-    assert_eq!(plant.believed("a"), None);
-}
-
-#[tokio::test]
-async fn a_late_retry_does_not_replace_a_newer_reading() {
-    let mut plant = Plant::new([0.2; 2], [0.0; 2]);
-    plant.study();
-    plant.mwh = [1.0; 2];
-    plant.read_as_of(at(0, -20.0));
-    assert_eq!(plant.believed("a"), Some(0.2));
-}
-
-#[tokio::test]
 async fn a_forecast_that_rolls_on_before_the_verification_costs_nothing() {
     for is_restarted in [false, true] {
         let mut plant = Plant::new([1.0; 2], [0.0; 2]);
@@ -327,4 +246,77 @@ async fn the_local_api_tells_of_each_change_to_the_running_period() {
     assert!(aimed_again != first && aimed_again == plant.rig.read("state/outputs/running.csv"));
     plant.go_to(1, 2.0);
     assert_eq!(next().await.lines().count(), 1);
+}
+
+#[tokio::test]
+async fn outputs_whose_orders_are_lost_go_with_an_alarm() {
+    let mut plant = draining([1.0; 2]).await;
+    plant.go_to(0, 10.0);
+    plant.pass_fallback(1.5).await;
+    // The last release saved only the newest.
+    let newest = lock(&plant.rig.station.orders).split_off(1);
+    Orders::save(&newest, &plant.rig.station.state).unwrap();
+    plant.restart();
+    assert_eq!(plant.rig.guard().map(|it| it.period), Some(start()));
+    assert_eq!([0, 1].map(|it| given(&plant, it)), [0.0, 1.0]);
+    plant.go_to(1, 0.0);
+    assert_eq!(plant.rig.guard(), None);
+}
+
+#[tokio::test]
+async fn outputs_stand_still_when_a_battery_is_read_near_its_reserve() {
+    for (mwh, load) in [0.37, 0.39, 0.41]
+        .into_iter()
+        .flat_map(|it| [(it, 1.4), (it, 1.7)])
+    {
+        let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+        plant.reserve = 0.2;
+        plant.price(50.0);
+        (plant.load, plant.sun) = ([(0, 1.6)].into(), [(0, 0.5)].into());
+        plant.forecast(-1);
+        let schedule = plant.summary(0.8).await;
+        assert_eq!(plant.receive(schedule).await, Verdict::Passed);
+        plant.go_to(0, 9.0);
+        plant.mwh[0] = mwh;
+        plant.read();
+        plant.go_to(0, 9.4);
+        let floor = plant.mwh[0].min(0.4);
+        plant.load.insert(0, load);
+        plant.forecast(-1);
+        assert_eq!(plant.rig.guard(), None);
+        assert!(plant.mwh_at(at(1, 0.0))[0] > floor - 1e-6, "{mwh}, {load}");
+    }
+}
+
+/// Period 0 must charge the batteries for period 1.
+fn before_a_peak() -> Plant {
+    let mut plant = Plant::new([0.02; 2], [0.0; 2]);
+    plant.load = [(0, 0.2), (1, 2.9)].into();
+    plant.forecast(-1);
+    plant
+}
+
+#[tokio::test]
+async fn a_late_verification_counts_only_the_minutes_that_are_left() {
+    for (minute, verdict) in [(-1.0, Verdict::Passed), (9.0, Verdict::Failed)] {
+        let mut plant = before_a_peak();
+        let schedule = plant.series(&[1.9, 1.9]).await;
+        plant.go_to(0, minute);
+        assert_eq!(plant.receive(schedule).await, verdict);
+        assert!(given(&plant, 0) < -1.0);
+    }
+}
+
+#[tokio::test]
+async fn a_restart_aims_the_running_period_again_before_it_verifies_the_next() {
+    for (load, verdict) in [(0.2, Verdict::Passed), (1.9, Verdict::Failed)] {
+        let mut plant = before_a_peak();
+        plant.pass_fallback(1.9).await;
+        let schedule = plant.fallback(1.9);
+        plant.run_unwatched(at(0, 1.0));
+        plant.load.insert(0, load);
+        plant.forecast(-1);
+        plant.start();
+        assert_eq!(plant.receive(schedule).await, verdict);
+    }
 }

@@ -9,6 +9,7 @@ mod plant;
 mod proofs;
 mod random;
 mod readings;
+mod unknown;
 
 use std::cell::Cell;
 use std::fs;
@@ -62,6 +63,7 @@ fn setting(later: i32) -> Setting {
         gate: None,
         is_live: false,
         reported: None,
+        saved: None,
     }
 }
 
@@ -144,13 +146,16 @@ impl Rig {
                 .any(|it| it.is_searching())
         };
         // What one look books, the next takes in.
-        let mut calm = 0;
+        let (mut calm, mut changes) = (0, 0);
         while calm < 2 {
+            let before = lock(&station.followed).standing.clone();
             station.steer();
+            changes += usize::from(lock(&station.followed).standing != before);
+            assert!(changes < 10, "the outputs keep changing with no new input");
             calm = if is_busy() { 0 } else { calm + 1 };
             std::thread::sleep(Duration::from_millis(u64::from(calm == 0)));
         }
-        for job in [Job::Day, Job::Book, Job::Record, Job::Rows] {
+        for job in [Job::Day, Job::Book, Job::Record, Job::Readings, Job::Rows] {
             if station.jobs.due[job as usize]
                 .notified()
                 .now_or_never()

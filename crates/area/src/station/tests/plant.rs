@@ -30,6 +30,8 @@ pub struct Plant {
     pub sun: BTreeMap<i32, f64>,
     /// Of the load and the sun.
     errors: [f64; 2],
+    /// The share of its capacity that each battery keeps.
+    pub reserve: f64,
     /// What the registry would say besides the cycle.
     pub registry: Setting,
 }
@@ -49,6 +51,7 @@ impl Plant {
             load: BTreeMap::new(),
             sun: BTreeMap::new(),
             errors,
+            reserve: 0.0,
             registry: Setting {
                 is_live: true,
                 periods: PERIODS,
@@ -80,10 +83,33 @@ impl Plant {
         self.start_with(&self.rig.station.config.clone());
     }
 
-    pub fn start_with(&mut self, config: &Config) {
+    fn start_with(&mut self, config: &Config) {
         let clock = self.clock.clone();
         self.rig.station =
-            Station::with_clock("a", config, Arc::new(move || *lock(&clock))).unwrap();
+            Station::with_clock("a", config, Clock::new(move || *lock(&clock))).unwrap();
+    }
+
+    /// Starts it with tie `k` on branch 2. It has never switched, and `b` is the neighbour.
+    pub fn add_tie(&mut self) {
+        let mut config = self.rig.station.config.clone();
+        config.ties = vec![crate::Tie {
+            tie: "k".into(),
+            branch: 2,
+        }];
+        self.rig.station.inbox.sync().unwrap();
+        self.start_with(&config);
+        self.registry.feeders = [("k".into(), "a".into())].into();
+        let tie = ledger::Tie {
+            feeder: "a".into(),
+            neighbour: "b".into(),
+            revision: 1,
+            token: 0,
+            switched_at: Timestamp::UNIX_EPOCH,
+            disputed: false,
+            reports: BTreeMap::new(),
+            spells: Vec::new(),
+        };
+        self.registry.ties = [("k".into(), tie)].into();
     }
 
     /// The state goes in one step, since the last process's threads may still be saving into it.
@@ -114,9 +140,10 @@ impl Plant {
     }
 
     pub fn price(&self, price: f64) {
-        let [load, solar] = self.errors;
+        let ([load, solar], reserve) = (self.errors, self.reserve);
         let settings = format!(
             "id = 'a'\noperator = 'o'\nnetwork = 'network.m'\ninterface_voltage_pu = {BAND:?}
+            battery_reserve = {reserve}
             price_per_mwh = {price}\nforecast_error = {{ load = {load}, solar = {solar} }}"
         );
         self.rig.put("area.toml", &settings);
@@ -272,12 +299,18 @@ impl Plant {
 
     /// Closes it on a summary, with the setpoints nearest to `p_mw`, or else on that fallback.
     pub async fn summary(&mut self, p_mw: f64) -> Schedule {
+        self.series(&[p_mw]).await
+    }
+
+    /// The same for the first few periods. The rest are on plan.
+    pub async fn series(&mut self, series: &[f64]) -> Schedule {
+        let p_mw = series[0];
         let Ok(proof) = self.rig.station.summarise(&self.study(), None).await else {
             return self.fallback(p_mw);
         };
         let summary = summary::Summary::decode(&proof.summary).unwrap();
-        let later = (1..PERIODS).map(|it| summary.periods[it].plan);
-        let wanted = Vec::from_iter([[p_mw, 0.0]].into_iter().chain(later));
+        let later = (series.len()..PERIODS).map(|it| summary.periods[it].plan);
+        let wanted = Vec::from_iter(series.iter().map(|&it| [it, 0.0]).chain(later));
         let Some(setpoints) = certificate::complete(&summary, &wanted) else {
             return self.fallback(p_mw);
         };

@@ -6,7 +6,8 @@ use rand_chacha::ChaCha8Rng;
 use super::plant::{CAPACITY, Plant, Schedule, at};
 use super::*;
 
-const SEEDS: u64 = 24;
+const SEEDS: u64 = 36;
+const SEEDS_WITH_NO_RESERVE: u64 = 24;
 const MINUTES: i32 = 90;
 
 #[derive(Debug, Default)]
@@ -31,7 +32,11 @@ impl Run {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mwh = [(); 2].map(|()| CAPACITY * random.random::<f64>().powi(2));
         let errors = [[0.0, 0.0], [0.03, 0.2]][seed as usize % 2];
-        let plant = Plant::new(mwh, errors);
+        let mut plant = Plant::new(mwh, errors);
+        if seed >= SEEDS_WITH_NO_RESERVE {
+            plant.reserve = 0.3;
+            plant.price(50.0);
+        }
         Self {
             plant,
             random,

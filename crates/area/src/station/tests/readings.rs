@@ -299,3 +299,24 @@ fn an_outage_above_the_header_is_refused_and_a_title_is_not() {
         assert_eq!(refused.contains_key("outages.csv"), is_refused, "{text}");
     }
 }
+
+#[tokio::test]
+async fn summaries_count_against_the_quota_and_wait_when_little_is_left() {
+    let rig = Rig::with_readings();
+    let (case, ration) = (
+        rig.station.study(&setting(0)).study.unwrap().day,
+        &rig.station.solver.ration,
+    );
+    let must_wait = || lock(ration).wait(start(), None) > Duration::from_mins(1);
+    lock(ration).note(start(), ledger::MAX_BYTES_PER_CYCLE);
+    lock(ration).note(start(), 0);
+    assert!(!must_wait());
+    rig.station.summarise(&case, None).await.unwrap();
+    assert!(must_wait());
+    let next = rig.station.summarise(&case, None);
+    assert!(
+        tokio::time::timeout(Duration::from_secs(1), next)
+            .await
+            .is_err()
+    );
+}

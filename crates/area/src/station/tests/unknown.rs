@@ -1,0 +1,184 @@
+//! Where what stood since a reading is unknown, so is the charge.
+
+use ledger::Spell;
+
+use super::live::{assert_knows, draining};
+use super::plant::{Plant, at};
+use super::*;
+
+#[tokio::test]
+async fn a_lost_or_old_record_leaves_the_charge_unknown_until_the_next_reading() {
+    for is_wiped in [true, false] {
+        let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+        plant.pass_fallback(1.0).await;
+        let state = plant.rig.folder.path().join("state");
+        let old = fs::read(state.join("followed")).unwrap();
+        plant.go_to(0, 10.0);
+        plant.pass_fallback(0.0).await;
+        plant.go_to(1, 5.0);
+        match is_wiped {
+            true => plant.lose_state(),
+            false => fs::write(state.join("followed"), old).unwrap(),
+        }
+        plant.restart();
+        assert_eq!(plant.believed("a"), None);
+        plant.read();
+        plant.rig.guard();
+        assert_knows(&plant);
+    }
+}
+
+#[tokio::test]
+async fn a_state_that_is_put_back_within_a_period_is_not_believed() {
+    let mut plant = draining([1.0; 2]).await;
+    let record = plant.rig.folder.path().join("state/followed");
+    plant.go_to(0, 5.0);
+    std::thread::sleep(Duration::from_millis(1100));
+    fs::copy(&record, record.with_extension("old")).unwrap();
+    fs::rename(record.with_extension("old"), &record).unwrap();
+    plant.restart();
+    let can_tell = record.metadata().unwrap().created().is_ok();
+    assert_eq!(plant.believed("a").is_none(), can_tell);
+}
+
+#[tokio::test]
+async fn a_reading_from_the_future_is_not_believed_even_when_its_time_comes() {
+    let mut plant = draining([1.0; 2]).await;
+    plant.go_to(0, 0.5);
+    plant.read_as_of(at(0, 10.0));
+    assert_eq!(plant.believed("a"), None);
+    plant.go_to(0, 11.0);
+    assert_eq!(plant.believed("a"), None);
+}
+
+#[tokio::test]
+async fn a_late_retry_does_not_replace_a_newer_reading() {
+    let mut plant = Plant::new([0.5; 2], [0.0; 2]);
+    plant.run_unwatched(at(0, -5.0));
+    plant.mwh = [0.2; 2];
+    plant.read();
+    plant.mwh = [1.0; 2];
+    plant.read_as_of(at(0, -20.0));
+    assert_eq!(plant.believed("a"), Some(0.2));
+}
+
+#[tokio::test]
+async fn a_restart_does_not_bring_a_late_retry_into_force() {
+    let mut plant = Plant::new([0.2; 2], [0.0; 2]);
+    plant.mwh = [1.0; 2];
+    plant.read_as_of(at(0, -20.0));
+    plant.rig.guard();
+    plant.restart();
+    assert_eq!(plant.believed("a"), Some(0.2));
+}
+
+#[tokio::test]
+async fn a_state_that_lacks_the_last_summarys_proof_has_been_rolled_back() {
+    for has_proof in [true, false] {
+        let mut plant = draining([1.0; 2]).await;
+        let summary = Digest::of(b"");
+        plant.registry.saved = Some((2, summary));
+        if has_proof {
+            let state = &plant.rig.station.state;
+            disk::replace(state, &proof_path(2, summary), b"").unwrap();
+        }
+        plant.go_to(0, 5.0);
+        plant.restart();
+        assert_eq!(plant.believed("a").is_some(), has_proof);
+    }
+}
+
+#[tokio::test]
+async fn a_slow_time_of_modification_puts_no_reading_in_the_future() {
+    let plant = Plant::new([1.0; 2], [0.0; 2]);
+    let draft = plant.rig.folder.path().join("slow");
+    fs::write(&draft, format!("time,id,mwh\n{},a,0.5", plant.now())).unwrap();
+    let slow = SystemTime::now() - Duration::from_mins(5);
+    fs::File::open(&draft).unwrap().set_modified(slow).unwrap();
+    fs::rename(&draft, draft.with_file_name("charge.csv")).unwrap();
+    plant.rig.station.inbox.scan();
+    assert_eq!(plant.believed("a"), Some(0.5));
+}
+
+/// Both batteries were read before `k` was switched in. `b` stands behind it.
+fn assert_must_be_read_again(mut plant: Plant, switch: impl FnOnce(&mut ledger::Tie)) {
+    plant.add_tie();
+    switch(plant.registry.ties.get_mut("k").unwrap());
+    plant.run_unwatched(at(0, -3.0));
+    assert_eq!(["a", "b"].map(|it| plant.believed(it)), [Some(1.0), None]);
+    plant.read();
+    assert_knows(&plant);
+}
+
+#[tokio::test]
+async fn a_battery_that_changes_its_feeder_must_be_read_again() {
+    let plant = Plant::new([1.0; 2], [0.0; 2]);
+    assert_must_be_read_again(plant, |tie| tie.switched_at = at(0, -4.0));
+}
+
+#[tokio::test]
+async fn an_administrators_order_is_a_switch_too() {
+    let spell = |feeder: &str, since| Spell {
+        feeder: feeder.into(),
+        since,
+        reporter: None,
+        dated: None,
+    };
+    for since in [Some(at(0, -4.0)), None] {
+        let plant = Plant::new([1.0; 2], [0.0; 2]);
+        let spells = vec![spell("b", None), spell("a", since)];
+        assert_must_be_read_again(plant, |tie| tie.spells = spells);
+    }
+}
+
+#[tokio::test]
+async fn a_section_has_what_live_switching_joins_to_it() {
+    let plant = Plant::new([1.0; 2], [0.0; 2]);
+    let network = (plant.rig.read("network.m"))
+        .replace("1.1 0.9];", "1.1 0.9; 4 1 0 0 0 0 1 1 0 20 1 1.1 0.9];")
+        .replace("360];", "360; 3 4 0.00001 0.00001 0 0 0 0 0 0 0 -360 360];");
+    plant.rig.put("network.m", &network);
+    plant.rig.put("switching.csv", "branch,closed\n3,1");
+    let devices = plant.rig.read("devices.csv").replace("b,3,", "b,4,");
+    plant.rig.put("devices.csv", &devices);
+    assert_must_be_read_again(plant, |tie| tie.switched_at = at(0, -4.0));
+}
+
+#[tokio::test]
+async fn a_charger_falls_behind_by_what_is_clipped_while_it_has_no_outputs() {
+    for has_orders in [true, false] {
+        let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+        // Its vehicles want 0.4 MW, and none is ever plugged in.
+        let devices = plant.rig.read("devices.csv") + "\nvans,2,charger,0.4,,,0.25,,,,sun";
+        plant.rig.put("devices.csv", &devices);
+        plant.pass_fallback(1.0).await;
+        if has_orders {
+            plant.rig.put("outages.csv", "id\nmisspelt");
+            assert!(plant.rig.guard().is_some());
+            plant.go_to(1, 0.0);
+            plant.rig.put("outages.csv", "id");
+        } else {
+            plant.registry.start += PERIOD;
+            plant.run_unwatched(at(2, 0.0));
+            plant.restart();
+        }
+        plant
+            .rig
+            .put("charge.csv", &format!("time,id,mwh\n{},vans,0", at(0, 0.0)));
+        let (found, periods) = (plant.believed("vans"), if has_orders { 1.0 } else { 2.0 });
+        assert!((found.unwrap() + 0.1 * periods).abs() < 1e-6, "{found:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_record_that_could_not_be_kept_up_is_not_believed() {
+    let mut plant = draining([1.0; 2]).await;
+    fs::create_dir(plant.rig.folder.path().join("state/followed.draft")).unwrap();
+    for (minute, outages) in [(2.0, "id\nmisspelt"), (5.0, "id"), (6.0, "id")] {
+        plant.go_to(0, minute);
+        plant.rig.put("outages.csv", outages);
+        plant.rig.guard();
+    }
+    plant.restart();
+    assert_eq!(plant.believed("a"), None);
+}
