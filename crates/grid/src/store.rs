@@ -29,7 +29,7 @@ pub struct Store {
 }
 
 /// The limits on a battery's charge, or on how far a charger is ahead of its plan.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
 pub(crate) struct EnergyLimits {
     pub least: f64,
     /// The least after the last period.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use grid::table::{Row, Table};
-use grid::{Device, Kind, PERIOD};
+use grid::{Conditions, Device, Kind, PERIOD};
 use jiff::{SignedDuration, Timestamp};
 
 use super::followed::Followed;
@@ -34,11 +34,11 @@ pub struct Charges {
 /// The stores when a day starts, in order of id.
 #[derive(Default)]
 pub struct Stores<'a> {
-    /// In the sense of [`grid::Conditions::stores`].
+    /// In the sense of [`Conditions::stores`].
     pub states: Vec<(&'a String, f64)>,
     /// Each battery whose charge is unknown, with the cause.
     pub unknown: BTreeMap<&'a String, String>,
-    /// Each charger whose row is passed over, with the cause.
+    /// Each charger that lacks a good row, with what it does instead.
     pub unread: Vec<(&'a String, String)>,
 }
 
@@ -121,7 +121,7 @@ impl Charges {
     }
 
     /// A charger that is never read is as far from its plan as this area has told it to go. Where that
-    /// is unknown, or its readings have gone bad, it is taken to be as far behind as it may.
+    /// is unknown, or its readings have gone bad, it keeps to its plan.
     pub fn at(
         &self,
         followed: &Followed,
@@ -157,14 +157,21 @@ impl Charges {
                     continue;
                 }
                 Err(cause) => {
-                    stores.unread.extend(has_row.then_some((&store.id, cause)));
                     let last = live.as_ref().and_then(|it| it.gauges.newest(&store.id));
+                    let is_counted = !has_row && lost.or(switched).is_none();
                     match last.map(usable) {
-                        Some(Ok((time, mwh))) => (Some(time), mwh),
-                        _ if has_row || last.is_some() => (Some(start), store.energy_min),
-                        _ if switched > lost => (switched, store.energy_min),
-                        _ if lost.is_some() => (None, store.energy_min),
-                        _ => (None, store.energy),
+                        Some(Ok((time, mwh))) => {
+                            let remark = format!("keeps its last good reading: {cause}");
+                            stores.unread.extend(has_row.then_some((&store.id, remark)));
+                            (Some(time), mwh)
+                        }
+                        None if is_counted => (None, store.energy),
+                        _ => {
+                            let remark = format!("keeps to its plan: {cause}");
+                            stores.unread.push((&store.id, remark));
+                            stores.states.push((&store.id, Conditions::UNKNOWN));
+                            continue;
+                        }
                     }
                 }
             };

@@ -66,6 +66,8 @@ pub struct Followed {
     pub known_since: Option<Timestamp>,
     /// When it was found not to match the output files.
     doubted_at: Option<Timestamp>,
+    #[serde(skip)]
+    pub is_copy: bool,
     /// The last cycle that it has.
     pub cycle: u64,
     /// What it takes to be in the output files.
@@ -88,10 +90,12 @@ impl Followed {
             },
         };
         let made_at = state.join(FILE).metadata().and_then(|it| it.created());
-        let is_copy = made_at.is_ok_and(|it| it > saved_at + COPIED_AFTER);
+        followed.is_copy = made_at.is_ok_and(|it| it > saved_at + COPIED_AFTER);
         let periods = standing.keys().chain(followed.standing.keys());
         let mut begun = periods.filter(|start| **start < now);
-        if is_copy || begun.any(|start| standing.get(start) != followed.standing.get(start)) {
+        if followed.is_copy
+            || begun.any(|start| standing.get(start) != followed.standing.get(start))
+        {
             followed.doubted_at = Some(now);
         }
         followed
@@ -115,6 +119,7 @@ impl Followed {
             long_ago,
             known_since: None,
             doubted_at: None,
+            is_copy: false,
             // It doesn't say, so no later result counts against it.
             cycle: u64::MAX,
             standing,

@@ -205,7 +205,12 @@ impl Station {
                 let path = self.config.state.join(proof_path(cycle, summary));
                 path.try_exists().is_ok_and(|it| !it)
             });
-            lock(&self.followed).settle(setting, is_rolled_back, self.now());
+            let mut followed = lock(&self.followed);
+            followed.settle(setting, is_rolled_back, self.now());
+            // A row that the forecast has since dropped may have changed first.
+            if setting.is_live && (is_rolled_back || followed.is_copy) {
+                *lock(&self.recalled) = recall::Recall::default();
+            }
         }
         let mut noticed = lock(&self.noticed);
         for (id, tie) in &setting.ties {

@@ -40,7 +40,8 @@ impl Recall {
     }
 
     pub fn save(rows: &Excerpt, disk: &dyn Disk) -> io::Result<()> {
-        FORMAT.save(disk, FILE, rows)
+        // Older rows must not be believed at a restart.
+        (FORMAT.save(disk, FILE, rows)).inspect_err(|_| drop(disk.remove(FILE)))
     }
 
     /// The model, with each row that its forecast has dropped as it last stood. From then on, the

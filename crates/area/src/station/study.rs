@@ -246,9 +246,7 @@ impl Station {
         let causes = unknown.iter().filter(|(id, _)| idle.contains(**id));
         remarks.extend(causes.map(|(id, cause)| format!("battery {id} stays idle: {cause}")));
         let unread = unread.iter().filter(|(id, _)| !case.off.contains(*id));
-        remarks.extend(
-            unread.map(|(id, cause)| format!("the row of charger {id} is passed over: {cause}")),
-        );
+        remarks.extend(unread.map(|(id, remark)| format!("charger {id} {remark}")));
         remarks.extend_from_slice(&inputs.charges.remarks);
         if remarks.len() > MOST_NAMED {
             let more = remarks.drain(MOST_NAMED..).len();

@@ -43,7 +43,10 @@ impl Area {
                 _ => device.energy_min,
             };
             let energy = (state / base).clamp(emptiest / base, device.energy_max / base);
-            let limits = self.energy_limits(device, energy, base);
+            let (energy, limits) = match (device.kind, *state) {
+                (Kind::Charger, Conditions::UNKNOWN) => (0.0, EnergyLimits::default()),
+                _ => (energy, self.energy_limits(device, energy, base)),
+            };
             Store::new(
                 (place, &devices[place]),
                 device.efficiency,

@@ -126,6 +126,9 @@ pub struct Conditions {
 }
 
 impl Conditions {
+    /// The state of a charger that may be anywhere within its leeway, and so must keep to its plan.
+    pub const UNKNOWN: f64 = f64::MAX;
+
     /// Everything as the files say.
     pub fn new(start: Timestamp, periods: usize) -> Self {
         Self {

@@ -234,7 +234,10 @@ fn a_charger_that_is_past_its_leeway_or_badly_read_gets_none() {
     ] {
         let rig = larger(&format!("2027-06-01T11:55:00Z,barn,1\n{row}"));
         let case = rig.station.study(&setting(0)).study.unwrap().day;
-        assert!(case.conditions.stores["vans"] <= -0.25, "{row}");
+        // Its plan draws 0.05 MWh in a period.
+        let vans = case.day.stores.last().unwrap();
+        let least = (vans.energy_min[0] - vans.energy) * case.day.network.base_mva;
+        assert!((least - 0.05).abs() < 1e-9, "{row}");
         assert!(rig.status().warnings["charge.csv"].contains("vans"));
     }
 }

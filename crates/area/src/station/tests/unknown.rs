@@ -182,3 +182,34 @@ async fn a_record_that_could_not_be_kept_up_is_not_believed() {
     plant.restart();
     assert_eq!(plant.believed("a"), None);
 }
+
+#[tokio::test]
+async fn a_charger_whose_state_is_unknown_keeps_to_its_plan() {
+    for p_mw in [0.0, 1.9] {
+        let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+        let devices = plant.rig.read("devices.csv") + "\nvans,2,charger,1,,,0.25,,,sun,";
+        plant.rig.put("devices.csv", &devices);
+        plant.sun = BTreeMap::from_iter((0..9).map(|period| (period, 0.3)));
+        plant.forecast(-1);
+        plant.pass_fallback(1.0).await;
+        plant.go_to(0, 5.0);
+        plant.lose_state();
+        plant.restart();
+        let schedule = plant.summary(p_mw).await;
+        assert_eq!(plant.receive(schedule).await, Verdict::Passed);
+        assert!((plant.told(1, "vans") + 0.3).abs() < 1e-6, "{p_mw}");
+        assert!(plant.rig.status().warnings["charge.csv"].contains("vans keeps to its plan"));
+    }
+}
+
+#[tokio::test]
+async fn a_state_that_was_rolled_back_recalls_no_dropped_row() {
+    let mut plant = draining([1.0; 2]).await;
+    plant.go_to(0, 1.0);
+    plant.forecast(1);
+    plant.rig.guard();
+    plant.registry.saved = Some((2, Digest::of(b"")));
+    plant.restart();
+    plant.read();
+    assert!(plant.rig.guard().unwrap().limit.contains("no row"));
+}
