@@ -105,7 +105,15 @@ fn search(
             return Ok(baseline);
         }
     }
-    let baseline = last_whole.unwrap_or(baseline);
+    let mut baseline = last_whole.unwrap_or(baseline);
+    // So the last rounds before a refusal touch only the periods that are broken.
+    for round in 0..if firm_aims.is_empty() { 0 } else { MOST_ROUNDS } {
+        if baseline.below(LEAST_SLACK).is_empty() {
+            break;
+        }
+        let aim = AIMS[1 + round % 2];
+        baseline.relieve(checker, across, fleet, [LEAST_SLACK, aim], &mut troubled)?;
+    }
     refuse_if_broken(
         checker,
         baseline.centres.iter().map(Arc::as_ref).enumerate(),

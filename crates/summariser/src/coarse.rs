@@ -14,7 +14,7 @@ use crate::attempt::Attempts;
 use crate::centres::Centre;
 use crate::point::{Point, Scribe};
 use crate::sketch::Sketch;
-use crate::{Error, Run};
+use crate::{Error, Run, WarmStart};
 
 /// At a tip, a store may spend its headroom in two hours. A higher level reaches further, but loses
 /// more of what the stores can give over the whole day.
@@ -52,6 +52,13 @@ struct Stance {
 impl Run<'_> {
     /// A smaller set than the full summary's, proved in the same way.
     pub fn coarse(&self) -> Result<Certified, Error> {
+        self.prove_coarse().or_else(|refusal| {
+            let warm = &mut WarmStart::default();
+            Self::all_firm(&self.checker, &self.meter, refusal, warm)?.prove_coarse()
+        })
+    }
+
+    fn prove_coarse(&self) -> Result<Certified, Error> {
         // It has no poles, and without them only a baseline on the plan has the plan at no cost.
         if let Some(run) = self.without_classes() {
             return run?.coarse();

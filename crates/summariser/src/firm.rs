@@ -4,6 +4,7 @@
 //! network has, and if any dispatch survives the error, then so does a firm one.
 
 use certificate::Checker;
+use grid::{Day, Flexible};
 use tracer::Model;
 
 use crate::across::Across;
@@ -33,7 +34,7 @@ pub fn choose(
             None => open.push(period),
         }
     }
-    open.retain(|&period| day.period(period).shortfall.iter().any(|&lack| lack > 0.0));
+    open.retain(|&period| may_lack(day, period));
     let planned = |period: usize| Vec::from_iter(day.stores.iter().map(|it| it.plan[period]));
     let plans = Vec::from_iter((0..day.periods).map(planned));
     let slacks = |checker: &Checker, model: &Model, periods: &[usize]| {
@@ -64,6 +65,25 @@ pub fn choose(
         }
     }
     Ok(())
+}
+
+/// The last resort, since a centre's slack doesn't tell whether a whole set has room.
+pub fn hold_all(checker: &mut Checker, model: &mut Model) {
+    (0..checker.day().periods).for_each(|period| hold(checker, model, period, true));
+}
+
+/// Whether a day that was refused like this might not be with every period firm.
+pub fn could_mend(checker: &Checker, refusal: &Error) -> bool {
+    let day = checker.day();
+    *refusal != Error::Cancelled
+        && (0..day.periods).any(|period| !checker.is_firm(period) && may_lack(day, period))
+}
+
+fn may_lack(day: &Day, period: usize) -> bool {
+    let is_lit = |(index, device): (usize, &Flexible)| {
+        device.kind.is_weather() && day.firm_power(period, index) < day.available(period, index)
+    };
+    day.devices.iter().enumerate().any(is_lit)
 }
 
 fn hold(checker: &mut Checker, model: &mut Model, period: usize, is_firm: bool) {

@@ -58,7 +58,14 @@ impl Pending<'_> {
             outlines: &warm.outlines,
             endings: &warm.endings,
         };
-        for fresh in job.walk(self.open, self.settings.threads)? {
+        let walked = match job.walk(self.open, self.settings.threads) {
+            Ok(walked) => walked,
+            Err(refusal) => {
+                let run = Run::all_firm(&run.checker, &run.meter, refusal, warm)?;
+                return run.full(&self.settings, warm);
+            }
+        };
+        for fresh in walked {
             warm.periods[fresh.period] = Some(fresh.proven);
             warm.outlines[fresh.period] = Some(fresh.outline);
             if fresh.ending.is_some() {

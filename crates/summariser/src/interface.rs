@@ -4,13 +4,14 @@
 //! counts towards its slack, and the baseline moves the stores where nothing else can make room.
 
 use certificate::Checker;
+use certificate::physics::Prover;
 use grid::{Complex, Day, ExchangeLimits};
 use tracer::{Goal, Task, Witness};
 
 use crate::Error;
 use crate::across::{Across, Traced};
 use crate::centres::{self, AMPLE_SLACK, margin_for};
-use crate::reserves::Reserves;
+use crate::reserves::{self, Reserves};
 
 /// The slack that a centre is moved in for, each tried until one is about reached.
 const AIMS: [f64; 5] = [0.4, 0.12, 0.04, 0.012, 0.003];
@@ -50,21 +51,46 @@ impl<'a> Interface<'a> {
         Complex::new(witness.exchange[0], witness.exchange[1]) * self.day.network.base_mva
     }
 
-    /// A period's limits, less the room that forecast error takes.
-    fn limits(&self, period: usize) -> ExchangeLimits {
-        let stated = &self.day.exchange;
-        let reserves = (stated.sides().next()).and_then(|_| Reserves::new(self.checker, period));
-        stated.narrowed(reserves.map(|it| it.exchange).unwrap_or_default())
+    /// About the room that forecast error takes at each limit.
+    fn room(&self, period: usize) -> [[f64; 2]; 2] {
+        let first = self.day.exchange.sides().next();
+        let reserves = first.and_then(|_| Reserves::new(self.checker, period));
+        reserves.map(|it| it.exchange).unwrap_or_default()
     }
 
-    /// The same, moved in for so much slack.
+    /// A period's limits, less that room.
+    fn limits(&self, period: usize) -> ExchangeLimits {
+        self.day.exchange.narrowed(self.room(period))
+    }
+
+    /// The same for a dispatch. Near a limit it asks the prover, which in a mesh may set more aside.
+    fn limits_at(&self, period: usize, witness: &Witness) -> ExchangeLimits {
+        let (stated, mut room) = (&self.day.exchange, self.room(period));
+        let twice = room.map(|ways| ways.map(|it| 2.0 * it));
+        if room != [[0.0; 2]; 2]
+            && stated.narrowed(twice).worst(self.exchange(witness)).0 > -self.unit
+            && let prover = &mut Prover::new(self.checker.model())
+            && let Some(proof) = reserves::prove(self.checker, prover, period, witness)
+        {
+            for (room, drift) in room
+                .as_flattened_mut()
+                .iter_mut()
+                .zip(proof.drifts.as_flattened())
+            {
+                *room = room.max(*drift);
+            }
+        }
+        stated.narrowed(room)
+    }
+
+    /// A period's limits, moved in for so much slack.
     pub fn aimed(&self, period: usize, slack: f64) -> ExchangeLimits {
         self.limits(period).narrowed([[slack * self.unit; 2]; 2])
     }
 
     /// A dispatch's slack at the limit that it keeps worst, and that limit's normal.
     fn slack(&self, period: usize, witness: &Witness) -> (f64, Complex) {
-        let limits = self.limits(period);
+        let limits = self.limits_at(period, witness);
         let mut worst = limits.worst(self.exchange(witness));
         if worst.0 > -self.unit {
             let flows = centres::flows(self.day, &self.day.period(period), witness);

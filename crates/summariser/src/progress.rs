@@ -46,6 +46,11 @@ impl<'a> Meter<'a> {
         }
     }
 
+    /// A new one for the same work, even if this has stopped.
+    pub fn again(&self) -> Self {
+        Self::new(self.progress, self.periods)
+    }
+
     pub fn pulse(&self) -> Result<(), Error> {
         if self.stopped.load(Relaxed)
             || self

@@ -7,8 +7,9 @@ mod estimate;
 use std::sync::Arc;
 
 use certificate::Checker;
-use certificate::physics::Prover;
+use certificate::physics::{Proof, Prover};
 use num_complex::Complex32;
+use tracer::Witness;
 
 use crate::Error;
 use crate::across::{Across, Traced};
@@ -102,11 +103,21 @@ fn has_room(checker: &Checker, prover: &mut Prover, period: usize, centre: &Trac
 
 /// Whether the prover finds room at every limit in a dispatch, with nothing round it.
 pub fn is_proved(checker: &Checker, prover: &mut Prover, period: usize, centre: &Traced) -> bool {
-    let ends = &centre.witness.ends;
+    prove(checker, prover, period, &centre.witness).is_some()
+}
+
+/// The proof of that.
+pub fn prove(
+    checker: &Checker,
+    prover: &mut Prover,
+    period: usize,
+    witness: &Witness,
+) -> Option<Proof> {
+    let ends = &witness.ends;
     let mut outputs = |_, end: usize, outputs: &mut [Complex32]| {
         for (output, &[p, q]) in outputs.iter_mut().zip(&ends[end % ends.len()].outputs) {
             *output = Complex32::new(p, q);
         }
     };
-    (prover.prove(&checker.figures(period), &mut outputs, &[[0]], &[])).is_ok()
+    (prover.prove(&checker.figures(period), &mut outputs, &[[0]], &[])).ok()
 }

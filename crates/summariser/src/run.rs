@@ -53,7 +53,35 @@ impl<'a> Run<'a> {
         let meter = Arc::new(Meter::new(progress, day.periods));
         let mut model = reserves::model(&checker);
         firm::choose(&mut checker, &mut model, &meter, warm)?;
-        let (checker, model) = (Arc::new(checker), Arc::new(model));
+        let checker = Arc::new(checker);
+        Self::prepare(checker.clone(), model, meter.clone(), warm)
+            .or_else(|refusal| Self::all_firm(&checker, &meter, refusal, warm))
+    }
+
+    /// Starts afresh with every period held firm, unless that can't mend the `refusal`.
+    pub(crate) fn all_firm(
+        refused: &Checker<'a>,
+        meter: &Meter<'a>,
+        refusal: Error,
+        warm: &mut WarmStart,
+    ) -> Result<Self, Error> {
+        if !firm::could_mend(refused, &refusal) {
+            return Err(refusal);
+        }
+        let mut checker = Checker::new(refused.day())?.spooling_to(refused.spool().clone());
+        let mut model = reserves::model(&checker);
+        firm::hold_all(&mut checker, &mut model);
+        *warm = WarmStart::default();
+        Self::prepare(checker.into(), model, meter.again().into(), warm)
+    }
+
+    fn prepare(
+        checker: Arc<Checker<'a>>,
+        model: tracer::Model,
+        meter: Arc<Meter<'a>>,
+        warm: &mut WarmStart,
+    ) -> Result<Self, Error> {
+        let (day, model) = (checker.day(), Arc::new(model));
         let find = || pace::usual_shares(day, &mut Across::new(&model, &meter));
         let mut fleet = Fleet::new(day, warm.usual_shares(day, find)?);
         fleet.begun = warm.levelling(&checker);

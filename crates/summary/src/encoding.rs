@@ -15,6 +15,8 @@ use crate::{
 pub const MAX_SUMMARY_BYTES: usize = 4_000_000;
 /// Equal numbers pack into almost nothing, so their count needs a limit of its own.
 const MAX_NUMBERS: usize = 1_000_000;
+/// A long summary may have this many for each period instead. One with four classes of store has 1,500.
+const MAX_NUMBERS_EACH: usize = 4_000;
 const ENVELOPE: Envelope = Envelope {
     magic: *b"FGSM",
     version: 2,
@@ -147,8 +149,11 @@ impl StoredSummary<'_> {
     fn check_size(&self) -> Result<(), DecodeError> {
         let of_periods = self.periods.iter().flat_map(|p| [&p.facets, &p.outer]);
         let tables = of_periods.chain([&self.links, &self.terms]);
-        if tables.map(Table::numbers).fold(0, usize::saturating_add) > MAX_NUMBERS {
-            return Err(DecodeError::Malformed("they hold over a million numbers"));
+        let most = MAX_NUMBERS.max(MAX_NUMBERS_EACH * self.periods.len().min(MAX_PERIODS));
+        if tables.map(Table::numbers).fold(0, usize::saturating_add) > most {
+            return Err(DecodeError::Malformed(
+                "they hold over a million numbers, and over 4,000 a period",
+            ));
         }
         let name_bytes = |period: &StoredPeriod| period.columns.iter().map(String::len).sum();
         let most_name_bytes = self.periods.iter().map(name_bytes).fold(0, usize::max);

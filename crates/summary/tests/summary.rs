@@ -125,3 +125,16 @@ fn the_binary_form_can_name_a_proof() {
     assert_eq!(Summary::decode(&named), Ok(summary));
     assert!(Summary::decode(&named[..20]).is_err());
 }
+
+#[test]
+fn a_week_may_have_as_many_numbers_a_period_as_an_area_makes() {
+    let mut summary = sample();
+    let first = summary.periods[0].clone();
+    let period = |index: i64| Period {
+        start: first.start + jiff::SignedDuration::from_mins(15 * index),
+        facets: Facets::from_values(3, first.facets.values().repeat(100)),
+        ..first.clone()
+    };
+    summary.periods = (0..672).map(period).collect();
+    assert_eq!(Summary::decode(&summary.encode()).unwrap(), summary);
+}

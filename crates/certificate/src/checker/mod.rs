@@ -131,6 +131,10 @@ impl<'a> Checker<'a> {
         Self { spool, ..self }
     }
 
+    pub fn spool(&self) -> &Spool {
+        &self.spool
+    }
+
     pub fn day(&self) -> &'a Day {
         self.day
     }

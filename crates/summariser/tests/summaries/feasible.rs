@@ -302,3 +302,71 @@ fn a_limit_just_above_the_least_peak_of_a_certified_day_is_kept() {
         assert_safe(&day, &certified(&day), 1);
     }
 }
+
+/// One period of a small mesh. Each branch has its two buses, and then r, x and the rating.
+fn mesh(settings: &str, branches: &[([usize; 2], [f64; 3])], devices: &[&str]) -> Day {
+    let buses = branches.iter().flat_map(|it| it.0).max().unwrap();
+    let town = Town {
+        shunts: vec![0.0; buses],
+        voltages: [0.95, 1.06],
+        branches: branches.to_vec(),
+        devices: devices.iter().map(|it| it.to_string()).collect(),
+        periods: 0..1,
+        ..Town::new(
+            &format!("interface_voltage_pu = [1, 1.02]\n{settings}"),
+            &[],
+        )
+    };
+    town.day()
+}
+
+#[test]
+fn a_day_whose_centres_only_seem_to_have_room_for_the_shortfall_is_held_firm() {
+    let branches = [
+        ([1, 2], [0.2, 0.33, 0.0]),
+        ([1, 3], [0.28, 0.12, 0.0]),
+        ([1, 4], [0.38, 0.28, 7.0]),
+        ([1, 5], [0.35, 0.35, 5.06]),
+        ([5, 6], [0.14, 0.07, 0.0]),
+        ([2, 7], [0.34, 0.15, 0.0]),
+        ([4, 8], [0.3, 0.2, 13.92]),
+        ([8, 3], [0.31, 0.29, 0.0]),
+    ];
+    let devices = [
+        "a,3,load,0.45,0.32,,,,",
+        "b,6,load,0.37,0.11,,,,",
+        "c,8,load,1.49,0.01,,,,",
+        "far,6,solar,9.08,1.95,,,,",
+        "near,2,solar,12.08,2.56,,,,",
+        "store,8,battery,1.91,1.42,400,0.5,,",
+        "roofs,7,load,-2.32,0,,,,",
+    ];
+    let settings = "forecast_error = { load = 0.05, solar = 0.6 }";
+    let day = mesh(settings, &branches, &devices);
+    assert_safe(&day, &certified(&day), 3);
+}
+
+#[test]
+fn a_centre_leaves_the_room_that_the_prover_takes_at_a_limit_on_the_exchange() {
+    let branches = [
+        ([1, 2], [0.18, 0.26, 0.0]),
+        ([1, 3], [0.25, 0.34, 9.98]),
+        ([1, 4], [0.07, 0.34, 0.0]),
+        ([3, 4], [0.09, 0.15, 10.88]),
+        ([3, 2], [0.15, 0.37, 0.0]),
+        ([1, 4], [0.08, 0.29, 14.24]),
+    ];
+    let devices = [
+        "a,2,load,1.68,0.08,,,,",
+        "b,4,load,0.52,0.25,,,,",
+        "c,3,load,1.69,0.32,,,,",
+        "large,2,solar,24.44,2.35,,,,",
+        "small,4,solar,12.92,2.72,,,,",
+        "store,3,battery,3.1,0.16,400,0.5,,",
+        "roofs,4,load,-1.42,0,,,,",
+    ];
+    let settings = "forecast_error = { load = 0.2, solar = 0.1 }\n\
+                    exchange_mw = [-7.92, 8.71]\nexchange_mvar = [-2.64, 3.66]";
+    let day = mesh(settings, &branches, &devices);
+    assert_safe(&day, &certified(&day), 3);
+}
