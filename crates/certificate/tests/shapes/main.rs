@@ -21,12 +21,15 @@ enum Reading {
     Voltage(usize, f64),
     /// A branch's, at one end.
     Current(usize, usize),
+    /// The exchange along a unit direction, in MVA.
+    Exchange(Complex),
 }
 
 impl Reading {
     fn at(self, day: &Day, period: &Period, outputs: &[Complex], voltage: f64) -> Option<f64> {
-        let voltages = day.solve(period, outputs, voltage)?.1;
+        let (exchange, voltages) = day.solve(period, outputs, voltage)?;
         Some(match self {
+            Self::Exchange(way) => (way.conj() * exchange).re * day.network.base_mva,
             Self::Voltage(bus, sign) => sign * voltages[bus].norm(),
             Self::Current(branch, end) => {
                 let branch = &day.network.branches[branch];
@@ -44,6 +47,7 @@ impl Reading {
             Self::Voltage(bus, 1.0) => day.network.buses[bus].v_max = limit,
             Self::Voltage(bus, _) => day.network.buses[bus].v_min = -limit,
             Self::Current(branch, end) => day.network.branches[branch].limits[end] = limit,
+            Self::Exchange(_) => unreachable!("the prover knows no limit on it"),
         }
         day
     }
@@ -220,24 +224,28 @@ fn try_limit(day: &Day, period: &Period, random: &mut ChaCha8Rng, seed: u64) -> 
     })
 }
 
+fn state_errors(period: &mut Period, random: &mut ChaCha8Rng) {
+    let (most, rare) = (
+        [0.002, 0.02][random.random_range(0..2)],
+        random.random_range(0.05..0.6),
+    );
+    for list in [&mut period.uncertainty, &mut period.shortfall] {
+        let is_stated = f64::from(random.random_bool(0.7));
+        list.extend(
+            period
+                .fixed
+                .iter()
+                .map(|_| is_stated * most * f64::from(random.random_bool(rare))),
+        );
+    }
+}
+
 fn try_limits(seed: u64) -> Vec<Trial> {
     let random = &mut ChaCha8Rng::seed_from_u64(seed);
     let day = network::open_day(random);
     let mut period = day.period(0);
     if random.random_bool(0.5) {
-        let (most, rare) = (
-            [0.002, 0.02][random.random_range(0..2)],
-            random.random_range(0.05..0.6),
-        );
-        for list in [&mut period.uncertainty, &mut period.shortfall] {
-            let is_stated = f64::from(random.random_bool(0.7));
-            list.extend(
-                period
-                    .fixed
-                    .iter()
-                    .map(|_| is_stated * most * f64::from(random.random_bool(rare))),
-            );
-        }
+        state_errors(&mut period, random);
     }
     (0..16)
         .filter_map(|_| try_limit(&day, &period, random, seed))
@@ -253,4 +261,41 @@ fn a_limit_just_inside_the_worst_blend_causes_a_pull() {
         counts[0] > 15_000 && counts[1] > 2500,
         "only {counts:?} limits were sharp"
     );
+}
+
+/// For each way, the share of its bound by which the worst error moves a random dispatch's exchange.
+fn shares_of_drift(seed: u64) -> Option<Vec<f64>> {
+    let random = &mut ChaCha8Rng::seed_from_u64(seed);
+    let day = network::open_day(random);
+    let mut period = day.period(0);
+    state_errors(&mut period, random);
+    let outputs = random_outputs(random, &day, &period);
+    let cell = Cell([(); 3].map(|()| [outputs.clone(), outputs.clone()]));
+    let drifts = cell
+        .prove(&day, &period, seed.is_multiple_of(4))
+        .ok()?
+        .drifts;
+    let share = |(way, bound): (Complex, &f64)| {
+        let reading = Reading::Exchange(way);
+        let real = reading.at_worst(&day, &period, &outputs)?;
+        let at = |period| reading.at(&day, period, &outputs, day.band[0]);
+        Some((at(&real)? - at(&period)?) / (bound + 1e-7))
+    };
+    let ways = [-Complex::ONE, Complex::ONE, -Complex::I, Complex::I];
+    ways.into_iter()
+        .zip(drifts.as_flattened())
+        .map(share)
+        .collect()
+}
+
+#[test]
+fn the_worst_error_moves_the_exchange_no_further_than_its_drift() {
+    let mut sharp = 0;
+    for seed in 0..1500 {
+        for share in shares_of_drift(seed).unwrap_or_default() {
+            assert!(share <= 1.0, "seed {seed}: {share}");
+            sharp += usize::from(share > 0.95);
+        }
+    }
+    assert!(sharp > 500, "only {sharp} bounds were sharp");
 }
