@@ -121,31 +121,25 @@ fn limits_on_the_exchange_hold_under_the_worst_stated_error() {
     assert!((-0.25..1e-3).contains(&worst), "{worst}");
 }
 
-/// With no reactive control, a kVA of exchange would buy many MWh of stored energy.
+/// With no reactive control, a kVA of exchange may buy many MWh of stored energy. Here it buys 100.
 #[test]
 fn a_series_that_is_inside_is_not_moved_to_spare_the_stores() {
-    let devices = [
-        "store,3,battery,10,0,40,0.5,0.95,",
-        "wind,2,wind,10,0,,,,wind",
+    let mut town = Town::new("", &["store,3,battery,2,1,4,0.5,,"]);
+    town.periods = 0..1;
+    let mut summary = full(&town.day()).unwrap().summary().clone();
+    let facets = [
+        [-1e5, 0.0, 0.0, 1.0, 5.0],
+        [1.0, 0.0, 0.0, 0.0, 0.01],
+        [0.0, 0.0, -1.0, 0.0, 0.0],
+        [0.0, 0.0, 0.0, -1.0, 0.0],
     ];
-    let day = Town::new("interface_voltage_pu = [1.01, 1.03]", &devices).day();
-    let certified = full(&day).unwrap();
-    let summary = certified.summary();
-    for turn in [0.0, 1.0, 2.4] {
-        let wish = |(index, period): (usize, &summary::Period)| {
-            let exchange = furthest(period, Complex::cis(1.6 + turn * index as f64));
-            [exchange.re, exchange.im]
-        };
-        let mut series = Vec::from_iter(summary.periods.iter().enumerate().map(wish));
-        let exchanges = |it: Vec<Vec<f64>>| Vec::from_iter(it.iter().map(|it| [it[0], it[1]]));
-        series = exchanges(complete(summary, &series).unwrap());
-        let again = exchanges(complete(summary, &series).unwrap());
-        let moves =
-            (again.as_flattened().iter().zip(series.as_flattened())).map(|(a, b)| (a - b).abs());
-        let moved = moves.fold(0.0, f64::max);
-        assert!(moved < 1e-5, "{moved}");
-        dispatch(&day, summary, certified.evidence(), &series, 1.02).unwrap();
-    }
+    let columns = ["p_mw", "q_mvar", "energy_use", "stored_mwh"];
+    summary.periods[0].columns = columns.map(String::from).into();
+    summary.periods[0].facets = summary::Facets::from_values(4, facets.concat());
+    summary.links.clear();
+    let setpoint = &complete(&summary, &[[0.0, 0.0]]).unwrap()[0];
+    assert!(setpoint[0].hypot(setpoint[1]) < 1e-6, "{setpoint:?}");
+    assert!(setpoint[3] > 4.99, "{setpoint:?}");
 }
 
 /// On the interface's own bus its region is a straight line. Behind the transformer it bends.
@@ -272,7 +266,7 @@ fn a_centre_that_the_prover_refuses_gives_way_to_another() {
         let devices = [
             "a,2,battery,0.0994273,0.0669679,0.397709,0.001,0.663171,",
             "b,3,battery,0.134811,0.06428,0.539244,1,0.786739,",
-            "c,4,battery,0.188238,0.145681,0.0188238,0,0.660668,",
+            "c,4,battery,0.188238,0.145681,0.0188238,0,0.660668,cycle",
         ];
         town.devices = devices.map(String::from).into();
         town.branches = vec![

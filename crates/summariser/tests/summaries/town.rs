@@ -70,8 +70,9 @@ impl Town {
             let angle = period as f64 / 48.0 * std::f64::consts::PI;
             let (demand, sun) = (0.7 - 0.3 * angle.cos(), (-angle.cos()).max(0.0));
             let wind = 0.6 + 0.3 * (period as f64 / 9.0).sin();
+            let cycle = (0.4205 * period as f64 - 0.6504).sin();
             let time = Timestamp::constant(1_811_808_000, 0) + PERIOD * period as i32;
-            format!("{time},{demand:.6},{sun:.6},{wind:.6}\n")
+            format!("{time},{demand:.6},{sun:.6},{wind:.6},{cycle:.4}\n")
         };
         let header = "id,bus,kind,p_mw,q_mvar,e_mwh,soc,efficiency,profile";
         let names = "id = 'town'\noperator = 'op'\nnetwork = 'network.m'";
@@ -80,7 +81,7 @@ impl Town {
             settings: format!("{names}\n{}\n", self.settings).into(),
             network: network.into(),
             devices: Some(format!("{header}\n{}\n", self.devices.join("\n")).into()),
-            profiles: format!("time,demand,sun,wind\n{rows}").into(),
+            profiles: format!("time,demand,sun,wind,cycle\n{rows}").into(),
         });
         let area = area.unwrap();
         let conditions = Conditions::new(area.forecast.start, self.periods.len());
