@@ -1,14 +1,19 @@
 #!/usr/bin/env python3
-"""The sample `strained/wide-band`, summarized on 16 threads, must have an error of at most 10% of the diameter, and 5% at the median.
+"""The synthetic area in `wide-band.tar.xz`, summarized on 16 threads, must have an error of at most 10% of the diameter, and 5% at the median.
 
-The control is the sample `areas/rural`.
+The control is a generated area of that kind.
 """
+
+import shutil
 
 from lib import *
 
 
 def test(folder, is_control):
-    area = Path(os.environ["SHARED"]) / ("areas/rural" if is_control else "strained/wide-band")
+    shutil.unpack_archive(Path(__file__).with_name("wide-band.tar.xz"), folder)
+    area = folder / "wide-band"
+    if is_control:
+        area = generated(folder, "--areas", 1, "--seed", 1, "--mix", "wide-band", "--buses", 600)
     day = referee(folder, "periods", area, threads=16)
     most, median = float(day["error_max"]), float(day["error_median"])
     return (

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """a187 of `generate --areas 380 --seed 1` must keep 0.95 of its true region's largest convex part, with an error of at most 10%, and 5% at the median.
 
-`a187-reference.json` is from `referee reference --periods 12 --rays 32`. If the generator has changed, that is run again, for ten minutes.
+`a187-reference.json` is from `referee reference --periods 12 --rays 32`. Make it again if the generator changes.
 The control judges only the error, of the weak feeders a126, whose set has over 0.9 of the area of its `outer`.
 """
 
@@ -18,23 +18,8 @@ def test(folder, is_control):
     )
     if is_control:
         return shows, line
-    try:
-        kept = referee(
-            folder, "coverage", area, "--reference", Path(__file__).with_name("a187-reference.json")
-        )
-    except NoVerdict:
-        referee(
-            folder,
-            "reference",
-            area,
-            "--periods",
-            12,
-            "--rays",
-            32,
-            "--out",
-            area / "reference.json",
-        )
-        kept = referee(folder, "coverage", area)
+    reference = Path(__file__).with_name("a187-reference.json")
+    kept = referee(folder, "coverage", area, "--reference", reference)
     return shows or float(
         kept["of_convex"]
     ) < 0.95, f"{line}, and period 12 keeps {kept['of_convex']} of the largest convex part"
