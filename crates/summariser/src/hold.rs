@@ -40,8 +40,8 @@ pub fn hold(day: &Day, exchange: [f64; 2]) -> Result<Held, Error> {
     find(day, &Judge::new(day), exchange, true)
 }
 
-/// The same, but only with outputs that don't depend on the voltage.
-pub fn hold_singly(day: &Day, exchange: [f64; 2]) -> Result<Held, Error> {
+/// The same, without the slow last resort of borrowing a summary's outputs.
+pub fn hold_quickly(day: &Day, exchange: [f64; 2]) -> Result<Held, Error> {
     find(day, &Judge::new(day), exchange, false)
 }
 
@@ -80,13 +80,13 @@ fn store_powers(day: &Day) -> Vec<[f64; 2]> {
     day.stores.iter().map(power).collect()
 }
 
-fn find(day: &Day, judge: &Judge, exchange: [f64; 2], may_vary: bool) -> Result<Held, Error> {
+fn find(day: &Day, judge: &Judge, exchange: [f64; 2], may_borrow: bool) -> Result<Held, Error> {
     let target = Complex::new(exchange[0], exchange[1]);
     let miss = |safe: &Safe| (safe.exchange - target).norm();
     let on_plan = try_out(judge, judge.figures().plan.clone().into());
     let best = match on_plan.filter(|safe| miss(safe) <= ALLOWED_MISS) {
         Some(safe) => safe,
-        None => nearest(day, judge, target, may_vary)?,
+        None => nearest(day, judge, target, may_borrow)?,
     };
     Ok(Held {
         exact: miss(&best) <= ALLOWED_MISS,
@@ -96,7 +96,7 @@ fn find(day: &Day, judge: &Judge, exchange: [f64; 2], may_vary: bool) -> Result<
 }
 
 /// Tries each way of searching, from the plainest outputs on, until one makes the target.
-fn nearest(day: &Day, judge: &Judge, target: Complex, may_vary: bool) -> Result<Safe, Error> {
+fn nearest(day: &Day, judge: &Judge, target: Complex, may_borrow: bool) -> Result<Safe, Error> {
     let search = |day: &Day, is_single, raise: f64| {
         let mut model = Model::new(day);
         let reserves = (judge.model()).map(|it| Reserves::of(day, it, judge.figures()));
@@ -125,7 +125,7 @@ fn nearest(day: &Day, judge: &Judge, target: Complex, may_vary: bool) -> Result<
     // Plants that are held to what no error can take away need no room for it.
     let firm =
         (may_err && judge.figures().shortfall.iter().any(|it| *it > 0.0)).then(|| day.held_firm());
-    let is_single = !may_vary || day.band[0] == day.band[1];
+    let is_single = day.band[0] == day.band[1];
     let others = [
         firm.as_ref().map(|firm| (firm, true, 1.0)),
         (!is_single).then_some((day, false, 1.0)),
@@ -142,7 +142,7 @@ fn nearest(day: &Day, judge: &Judge, target: Complex, may_vary: bool) -> Result<
         }
     }
     // Some exchanges take losses on purpose, which no search downhill from the plan finds.
-    if may_vary
+    if may_borrow
         && miss(&best) > ALLOWED_MISS
         && let Some(blend) = borrowed::dispatch_for(day, target)
     {

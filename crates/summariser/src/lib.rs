@@ -44,7 +44,7 @@ use summary::Quality;
 
 pub use error::Error;
 pub use full::Pending;
-pub use hold::{Held, hold, hold_on_forecast, hold_singly, least_overload};
+pub use hold::{Held, hold, hold_on_forecast, hold_quickly, least_overload};
 pub use progress::Progress;
 pub use reuse::WarmStart;
 pub use run::Run;

@@ -97,7 +97,7 @@ impl Station {
         }
     }
 
-    /// A period that has been taken for ended can't be brought back, so a jump is checked first.
+    /// A jump is checked before it can end a period.
     pub async fn check_jump(&self, client: &Client) {
         let clock = &self.clock;
         if !self.config.trial && clock.has_jumped() {

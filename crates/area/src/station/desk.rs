@@ -112,9 +112,9 @@ impl Station {
     }
 
     /// What a period with no outputs does to the stores. Chargers keep to their plan if they can.
-    fn unordered(&self) -> impl Fn(Timestamp) -> Energies + use<> {
+    pub(super) fn unordered(&self) -> impl Fn(Timestamp) -> Energies + use<> {
         let inputs = self.inbox.snapshot().value.clone().ok();
-        let model = inputs.map(|it| (self.recall(&it.area), it));
+        let model = inputs.map(|it| (self.recall(&it), it));
         move |start| {
             let clipped = model.as_ref().and_then(|(area, inputs)| {
                 let mut clipped = area.clipped_chargers(start).ok()?;

@@ -81,7 +81,7 @@ impl First {
             let after = store.energy - store.drain(outputs[store.device].re);
             (store.energy_min[0], store.energy_max[0]) = (after, after);
         }
-        let held = summariser::hold(&pinned, exchange).ok()?;
+        let held = summariser::hold_quickly(&pinned, exchange).ok()?;
         let held = Self::judged(day, held.outputs, Grade::Scheduled).ok();
         held.filter(|it| it.miss(exchange) <= ALLOWED_MISS)
     }

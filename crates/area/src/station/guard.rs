@@ -10,7 +10,7 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::orders::Orders;
-use super::recall::{Excerpt, Recall};
+use super::recall::Recall;
 use super::upkeep::TICK;
 use super::{Station, lock};
 
@@ -114,7 +114,7 @@ impl Station {
                 gauges.map_or(Ok(()), |it| it.save(&self.state))?;
             }
             Job::Rows => {
-                let rows: Option<Arc<Excerpt>> = lock(&self.recalled).rows.clone();
+                let rows = lock(&self.inbox.reader().recalled).rows.clone();
                 rows.map_or(Ok(()), |rows| Recall::save(&rows, &self.state))?;
             }
         }

@@ -2,7 +2,7 @@
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use disk::RealDisk;
 use grid::table::{Row, Table};
@@ -15,6 +15,8 @@ use super::arrival::Arrivals;
 use super::charge::Charges;
 use super::clock::Clock;
 use super::gauges::Gauges;
+use super::lock;
+use super::recall::Recall;
 use super::switches::{Delivered, Switch};
 use crate::{Config, Tie};
 
@@ -36,6 +38,8 @@ const LIVE: [&str; 6] = [
 ];
 
 pub struct Inputs {
+    /// Rises with each set that is put in force.
+    pub serial: u64,
     pub area: Arc<Area>,
     /// The [`AreaFiles::digest`] of the files that `area` was read from.
     pub files: Digest,
@@ -53,6 +57,7 @@ pub struct Reader {
     pub ties: Vec<Tie>,
     pub arrivals: Arrivals,
     pub clock: Arc<Clock>,
+    pub recalled: Mutex<Recall>,
     /// As an earlier process left them.
     gauges: Gauges,
 }
@@ -93,7 +98,11 @@ impl inbox::Reader for Reader {
         previous: Option<&Inputs>,
     ) -> std::result::Result<(), String> {
         match (name, previous) {
-            (FORECAST, Some(previous)) => self.arrivals.admit_forecast(inputs, previous),
+            (FORECAST, Some(previous)) => {
+                // It may be displaced before anything else has looked at it.
+                lock(&self.recalled).whole(previous, None);
+                self.arrivals.admit_forecast(inputs, previous)
+            }
             (METER, _) => self.arrivals.admit_meter(inputs, previous),
             (TIE_SWITCHES, _) => self.arrivals.admit_switches(inputs),
             _ => Ok(()),
@@ -112,9 +121,11 @@ impl inbox::Reader for Reader {
 
 impl Reader {
     pub fn new(area: &str, config: &Config, clock: Clock) -> std::io::Result<Self> {
+        let state = RealDisk::open(&config.state)?;
         Ok(Self {
+            recalled: Recall::load(&state).into(),
             clock: clock.into(),
-            gauges: Gauges::load(&RealDisk::open(&config.state)?),
+            gauges: Gauges::load(&state),
             area: area.into(),
             ties: config.ties.clone(),
             arrivals: Arrivals::default(),
@@ -169,6 +180,7 @@ impl Reader {
             }
         };
         let inputs = Inputs {
+            serial: previous.map_or(0, |it| it.1.serial + 1),
             files: digest,
             meter,
             charges,

@@ -93,7 +93,6 @@ pub struct Station {
     gauges: Mutex<Option<Arc<gauges::Gauges>>>,
     /// Each tie's revision, and when this process first saw it.
     noticed: Mutex<BTreeMap<String, (u64, Timestamp)>>,
-    recalled: Mutex<recall::Recall>,
 }
 
 /// Every value behind these locks is replaced whole, so a panic can't leave one half changed.
@@ -157,7 +156,6 @@ impl Station {
             followed: followed.into(),
             gauges: Mutex::default(),
             noticed: Mutex::default(),
-            recalled: recall::Recall::load(&state).into(),
             state,
         }))
     }
@@ -209,7 +207,8 @@ impl Station {
             followed.settle(setting, is_rolled_back, self.now());
             // A row that the forecast has since dropped may have changed first.
             if setting.is_live && (is_rolled_back || followed.is_copy) {
-                *lock(&self.recalled) = recall::Recall::default();
+                *lock(&self.inbox.reader().recalled) =
+                    recall::Recall::afresh(&self.inbox.snapshot());
             }
         }
         let mut noticed = lock(&self.noticed);

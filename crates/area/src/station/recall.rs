@@ -6,7 +6,10 @@ use std::sync::Arc;
 
 use disk::{Disk, Format};
 use grid::{Area, PERIOD};
+use inbox::Snapshot;
 use jiff::Timestamp;
+
+use super::inputs::{FORECAST, Inputs};
 
 const FILE: &str = "recent-rows";
 const FORMAT: Format = Format {
@@ -21,6 +24,12 @@ pub type Excerpt = (Timestamp, BTreeMap<String, Vec<f64>>);
 #[derive(Default)]
 pub struct Recall {
     pub rows: Option<Arc<Excerpt>>,
+    /// Whether they have changed since this was cleared.
+    pub has_changed: bool,
+    /// The [`Inputs::serial`] of the newest model that it was given.
+    serial: u64,
+    /// A model from an old copy of the state, whose rows are not worth keeping.
+    outdated: Option<Arc<Area>>,
     /// The last model that it was given, and that with the rows put back.
     models: Option<[Arc<Area>; 2]>,
     /// The period that `rows` were taken round.
@@ -39,6 +48,16 @@ impl Recall {
         }
     }
 
+    /// For a state that was put back. Its forecast is still in force if the folder's is refused.
+    pub fn afresh(snapshot: &Snapshot<Inputs>) -> Self {
+        let inputs =
+            (snapshot.value.as_ref().ok()).filter(|_| snapshot.refused.contains_key(FORECAST));
+        Self {
+            outdated: inputs.map(|it| it.area.clone()),
+            ..Self::default()
+        }
+    }
+
     pub fn save(rows: &Excerpt, disk: &dyn Disk) -> io::Result<()> {
         // Older rows must not be believed at a restart.
         (FORMAT.save(disk, FILE, rows)).inspect_err(|_| drop(disk.remove(FILE)))
@@ -46,22 +65,15 @@ impl Recall {
 
     /// The model, with each row that its forecast has dropped as it last stood. From then on, the
     /// rows round the newest cycle's `start` are kept, or round the last that was known.
-    pub fn whole(&mut self, area: &Arc<Area>, start: Option<Timestamp>) -> Arc<Area> {
-        if self
-            .models
-            .as_ref()
-            .is_none_or(|it| !Arc::ptr_eq(&it[0], area))
-        {
-            let longer = self
-                .rows
-                .as_ref()
-                .and_then(|rows| area.forecast.after(rows));
-            let whole = longer.map(|forecast| {
-                let mut whole = Area::clone(area);
-                whole.forecast = forecast;
-                Arc::new(whole)
-            });
-            self.models = Some([area.clone(), whole.unwrap_or_else(|| area.clone())]);
+    pub fn whole(&mut self, inputs: &Inputs, start: Option<Timestamp>) -> Arc<Area> {
+        let area = &inputs.area;
+        let is_outdated = (self.outdated.as_ref()).is_some_and(|it| Arc::ptr_eq(it, area));
+        if is_outdated || inputs.serial < self.serial {
+            return self.lengthened(area);
+        }
+        self.serial = inputs.serial;
+        if (self.models.as_ref()).is_none_or(|it| !Arc::ptr_eq(&it[0], area)) {
+            self.models = Some([area.clone(), self.lengthened(area)]);
             self.around = None;
         }
         let whole = self.models.as_ref().expect("it is set")[1].clone();
@@ -73,8 +85,17 @@ impl Recall {
                 .excerpt(start - PERIOD * KEPT[0]..start + PERIOD * KEPT[1])
             && self.rows.as_deref() != Some(&rows)
         {
-            self.rows = Some(rows.into());
+            (self.rows, self.has_changed) = (Some(rows.into()), true);
         }
         whole
+    }
+
+    fn lengthened(&self, area: &Arc<Area>) -> Arc<Area> {
+        let longer = (self.rows.as_ref()).and_then(|rows| area.forecast.after(rows));
+        longer.map_or(area.clone(), |forecast| {
+            let mut whole = Area::clone(area);
+            whole.forecast = forecast;
+            whole.into()
+        })
     }
 }

@@ -19,6 +19,7 @@ use crate::Alarm;
 use crate::agent::Setting;
 
 const POLL: Duration = Duration::from_millis(10);
+const KEPT_FOR: Duration = Duration::from_mins(5);
 const CATCHING_UP: Duration = Duration::from_secs(10);
 
 const RESTARTED: &str = "the area has restarted, and has yet to verify them again";
@@ -29,6 +30,8 @@ const SLOW: &str = "new input is taking long to verify";
 pub struct Steering {
     /// Oldest first. A gate closes ahead of its period, so the orders before the newest run on.
     pub courses: Vec<Course>,
+    /// The orders that were dropped last, and when.
+    ended: Vec<(Arc<Orders>, Instant)>,
     pub desk: Desk,
     pub is_stopped: bool,
     /// The periods that had outputs at the start, but no orders to keep them true by.
@@ -107,7 +110,7 @@ impl Station {
         }
         let ties = lock(&self.ties).clone();
         if let Ok(inputs) = &self.inbox.snapshot().value {
-            self.recall(&inputs.area);
+            self.recall(inputs);
             if ties.as_ref().map_or(!self.config.trial, |it| it.is_live) {
                 let saved = lock(&self.gauges).replace(inputs.gauges.clone());
                 if saved.is_none_or(|it| !Arc::ptr_eq(&it, &inputs.gauges)) {
@@ -116,16 +119,7 @@ impl Station {
             }
         }
         self.book_unordered(&steering.courses, ties.as_ref());
-        let (count, now) = (steering.courses.len(), self.now());
-        let earlier = &steering.courses[..count.saturating_sub(1)];
-        let ended = earlier
-            .iter()
-            .take_while(|it| it.orders.has_ended(now))
-            .count();
-        if ended > 0 {
-            steering.courses.drain(..ended);
-            self.list_orders(steering);
-        }
+        self.follow_clock(steering);
         let Steering {
             courses,
             desk,
@@ -159,6 +153,31 @@ impl Station {
                 .iter()
                 .any(|it| it.orders.is_live || it.is_searching());
         due.chain(is_awake.then_some(TICK)).min()
+    }
+
+    /// Drops the courses whose periods have ended, and takes them back if the clock goes back.
+    fn follow_clock(&self, steering: &mut Steering) {
+        let Steering { courses, ended, .. } = steering;
+        let (count, now) = (courses.len(), self.now());
+        ended.retain(|(_, since)| since.elapsed() < KEPT_FOR);
+        while let Some((orders, since)) = ended.pop_if(|it| !it.0.has_ended(now)) {
+            if courses
+                .first()
+                .is_some_and(|it| orders.start < it.orders.start)
+            {
+                let gains = self.unordered()(orders.start);
+                lock(&self.followed).book(orders.start, now - since.elapsed(), &gains);
+                courses.insert(0, Course::new(orders, None));
+            }
+        }
+        let earlier = courses[..courses.len().saturating_sub(1)].iter();
+        let over = earlier.take_while(|it| it.orders.has_ended(now)).count();
+        if over > 0 {
+            *ended = Vec::from_iter(courses.drain(..over).map(|it| (it.orders, Instant::now())));
+        }
+        if courses.len() != count {
+            self.list_orders(steering);
+        }
     }
 
     fn tell(&self, courses: &[Course], desk: &mut Desk, orphans: &[Timestamp]) {

@@ -10,6 +10,7 @@ use summary::Delivery;
 use super::aim::{self, Aim, Found};
 use super::first::{First, Grade, Unheld};
 use super::guard::Job;
+use super::inputs::Inputs;
 use super::orders::Orders;
 use super::study::Case;
 use super::{Station, lock};
@@ -155,18 +156,17 @@ impl Station {
         like: Option<&Case>,
     ) -> Result<Case, String> {
         let snapshot = self.inbox.snapshot();
-        let area = self.recall(&self.trusted(&snapshot, setting)?.area);
+        let area = self.recall(&*self.trusted(&snapshot, setting)?);
         let setting = within_forecast(setting, &area);
         self.case_of(area, &snapshot, &setting, like)
     }
 
     /// The model, with the rows that its forecast has dropped.
-    pub(super) fn recall(&self, area: &Arc<Area>) -> Arc<Area> {
+    pub(super) fn recall(&self, inputs: &Inputs) -> Arc<Area> {
         let newest = lock(&self.ties).as_ref().map(|it| it.start);
-        let mut recalled = lock(&self.recalled);
-        let before = recalled.rows.as_ref().map(Arc::as_ptr);
-        let whole = recalled.whole(area, newest);
-        if recalled.rows.as_ref().map(Arc::as_ptr) != before {
+        let mut recalled = lock(&self.inbox.reader().recalled);
+        let whole = recalled.whole(inputs, newest);
+        if std::mem::take(&mut recalled.has_changed) {
             self.ask(Job::Rows);
         }
         whole

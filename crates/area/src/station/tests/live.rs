@@ -32,6 +32,7 @@ async fn a_change_within_a_period_counts_from_then() {
     plant.load.insert(0, 3.5);
     plant.forecast(-1);
     plant.rig.guard();
+    assert_knows(&plant);
     plant.go_to(0, 9.5);
     plant.read();
     plant.rig.guard();
@@ -43,9 +44,14 @@ async fn a_change_within_a_period_counts_from_then() {
 async fn a_battery_that_reads_empty_is_told_to_give_nothing() {
     let mut plant = draining([1.0; 2]).await;
     plant.go_to(0, 9.5);
-    assert!(plant.told(0, "b") > 0.1);
+    let before = plant.told(0, "b");
+    assert!(before > 0.1);
     plant.mwh[1] = 0.0;
     plant.read();
+    while plant.told(0, "b") == before {
+        plant.rig.station.steer();
+    }
+    assert!(plant.told(0, "b") < 1e-6);
     assert_eq!(plant.rig.guard(), None);
     assert!(plant.told(0, "b") < 1e-6 && given(&plant, 0) == 1.0);
 }
@@ -104,6 +110,8 @@ async fn the_running_period_is_guarded_and_its_changes_outlast_a_restart() {
         let alarm = plant.rig.guard().map(|it| it.period);
         assert_eq!(alarm, (expected == 0.0).then(start));
         assert_eq!([0, 1].map(|it| given(&plant, it)), [expected, 1.0]);
+        plant.restart();
+        assert_knows(&plant);
     }
     plant.go_to(1, 2.0);
     assert!(
@@ -318,5 +326,26 @@ async fn a_restart_aims_the_running_period_again_before_it_verifies_the_next() {
         plant.forecast(-1);
         plant.start();
         assert_eq!(plant.receive(schedule).await, verdict);
+    }
+}
+
+#[tokio::test]
+async fn a_dropped_row_is_the_last_that_was_in_force_however_briefly() {
+    let mut plant = draining([1.0; 2]).await;
+    plant.go_to(0, 1.0);
+    plant.load.insert(0, 3.5);
+    plant.forecast(-1);
+    plant.forecast(1);
+    assert_eq!((plant.rig.guard(), given(&plant, 0)), (None, 2.0));
+}
+
+#[tokio::test]
+async fn a_clock_that_jumps_ahead_and_back_costs_no_period() {
+    let mut plant = draining([1.0; 2]).await;
+    plant.go_to(0, 10.0);
+    plant.pass_fallback(1.0).await;
+    for (minute, expected) in [(20.0, 0.0), (10.0, 1.0)] {
+        *lock(&plant.clock) = at(0, minute);
+        assert_eq!((plant.rig.guard(), given(&plant, 0)), (None, expected));
     }
 }

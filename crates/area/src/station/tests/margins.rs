@@ -67,7 +67,11 @@ async fn a_machine_that_has_started_since_the_proof_gives_its_least() {
     rig.pass(0.5).await;
     rig.put("profiles.csv", &forecast([1.0; 4]));
     assert_eq!(rig.guard(), None);
-    assert!(rig.told("now.csv", "farm")[0] >= 0.8 - 1e-6);
+    let told = rig.told("devices.csv", "farm");
+    assert!(
+        told.len() == 2 && told.iter().all(|it| *it >= 0.8 - 1e-6),
+        "{told:?}"
+    );
 }
 
 #[tokio::test]
@@ -142,4 +146,47 @@ async fn a_fallback_that_no_dispatch_can_carry_says_how_far_short_it_is() {
         .err();
     let detail = rejection.unwrap().verification.detail;
     assert!(detail.contains(", 1.2"), "{detail}");
+}
+
+/// Only battery `b` can keep its bus within limits that are narrower than the band. Gives what it
+/// is told at each end, in MW.
+async fn at_the_ends(reactance: f64, is_fallback: bool) -> (Plant, [f64; 2]) {
+    let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+    let network = (plant.rig.read("network.m"))
+        .replace("1.1 0.9];", "1.005 0.995];")
+        .replace("0.00001 0.00001", &format!("0.04 {reactance}"));
+    plant.rig.put("network.m", &network);
+    let schedule = match is_fallback {
+        true => plant.fallback(1.0),
+        false => plant.summary(1.0).await,
+    };
+    assert_eq!(plant.receive(schedule).await, Verdict::Passed);
+    let row = plant.orders(0).remove("b").unwrap();
+    (plant, [row["p_low_mw"], row["p_high_mw"]])
+}
+
+#[tokio::test]
+async fn a_bus_that_no_one_dispatch_can_hold_gets_outputs_for_each_end() {
+    for is_fallback in [true, false] {
+        // Its voltage must be moved by 0.005 pu each way, through 0.04 pu of resistance.
+        let (_, [low, high]) = at_the_ends(0.0001, is_fallback).await;
+        assert!(low > 0.12 && high < -0.08, "{low} and {high}");
+    }
+}
+
+#[tokio::test]
+async fn stores_give_the_same_across_the_band_if_reactive_power_can_do_the_rest() {
+    let (_, [low, high]) = at_the_ends(0.04, true).await;
+    assert!((low - high).abs() < 1e-6, "{low} and {high}");
+}
+
+/// A known issue: `journal/bugs/band-ends-move-charge.md`.
+#[tokio::test]
+#[should_panic(expected = "it is sure of a charge that depends on the voltage")]
+async fn a_store_that_must_follow_the_voltage_is_booked_at_the_middle() {
+    let (plant, [low, high]) = at_the_ends(0.0001, true).await;
+    assert!(
+        (low - high).abs() < 0.01 || plant.believed("b").is_none(),
+        "it is sure of a charge that depends on the voltage"
+    );
 }

@@ -20,7 +20,7 @@ const ROWS: i32 = 30;
 
 pub struct Plant {
     pub rig: Rig,
-    clock: Arc<Mutex<Timestamp>>,
+    pub clock: Arc<Mutex<Timestamp>>,
     /// What batteries `a` and `b` really hold.
     pub mwh: [f64; 2],
     /// The most by which the outputs have taken either past empty or full.

@@ -1,0 +1,10 @@
+# unsaved-pause-forgotten
+
+State: fixed. Rank 2.
+
+- **Found by:** a model tester, on the first fixes to the area's outputs.
+- **How it showed:** While `state` was full, outputs were withdrawn and came back. After a restart, a period passed for 0.281 MWh of 0.243.
+- **Cause:** The old record still matched the files.
+- **Fix:** A record that can't be brought up to date is removed.
+- **Cost:** After such a restart, batteries idle until they are read.
+- **Test:** `a_record_that_could_not_be_kept_up_is_not_believed` in `crates/area/src/station/tests/unknown.rs`, seen to fail with the fix taken out.
