@@ -35,6 +35,7 @@ fn unlisted(survey: &Survey) -> impl Iterator<Item = &Member> {
 pub fn replicas(survey: &Survey) -> Vec<Value> {
     let listed = survey.0.iter().map(|(address, answer)| {
         let state = match answer {
+            Ok(health) if survey.excludes(health.id) => "not a member",
             Ok(health) if !health.serving => "not serving",
             Ok(health) if Some(health.id) == survey.leader() => "leader",
             Ok(health) if !votes(health) => "not voting",
@@ -61,7 +62,8 @@ pub fn alarms(survey: &Survey, failure: Option<&Error>) -> Vec<String> {
     let may_be_led = match survey.best() {
         None => 2 * unseen > survey.0.len(),
         Some(best) => {
-            let serving = answers(survey).filter(|it| it.serving && votes(it)).count();
+            let counts = |it: &&Health| it.serving && votes(it) && !survey.excludes(it.id);
+            let serving = answers(survey).filter(counts).count();
             let voters = match best.voters.len() {
                 0 => best.members.len(),
                 count => count,
@@ -80,6 +82,7 @@ pub fn alarms(survey: &Survey, failure: Option<&Error>) -> Vec<String> {
     }
     for (address, answer) in &survey.0 {
         let fault = match answer {
+            Ok(health) if survey.excludes(health.id) => "is not a member",
             Ok(health) if !health.serving => "is catching up, or has no leader",
             Ok(health) if !votes(health) => "doesn't vote until `admin add-replica` succeeds",
             Err(error) if !is_turned_away(error) => "is not answering",

@@ -273,6 +273,23 @@ async fn a_certificate_that_the_authority_has_no_record_of_is_revoked_or_kept() 
     assert!(refusal.contains("revoked"), "{refusal}");
 }
 
+#[tokio::test]
+async fn keeping_a_revoked_certificate_revokes_no_other() {
+    let cluster = Cluster::formed().await;
+    let folder = cluster.folder.path();
+    let authority = Authority::open(&folder.join("authority")).unwrap();
+    let identity = "admin:eve".parse().unwrap();
+    authority.issue(&identity, &folder.join("old")).unwrap();
+    let eve = cluster.client("admin:eve");
+    assert_eq!(
+        cluster.revoke("admin:eve --keep admin:eve/identity.pem"),
+        ""
+    );
+    let said = cluster.revoke("admin:eve --keep old/identity.pem");
+    assert!(said.contains("revoked already"), "{said}");
+    eve.overview().await.unwrap();
+}
+
 /// Replicas of an earlier release refuse the order that covers the rest.
 #[tokio::test]
 async fn a_revoked_area_is_on_fallback_before_its_unrecorded_certificates_are_revoked() {

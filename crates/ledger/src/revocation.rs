@@ -67,6 +67,12 @@ impl Ledger {
             Malformed,
             "a notice may have {MAX_NOTICE_BYTES} bytes at most"
         );
+        require!(
+            !order.keep.as_ref().is_some_and(|it| self.is_revoked(it)),
+            Malformed,
+            "the certificate to keep is revoked already, so {} would have none",
+            order.identity
+        );
         let orders = self
             .revoked_identities
             .entry(order.identity.clone())

@@ -45,6 +45,8 @@ struct Replica<'a> {
     address: &'a str,
     health: Option<&'a Health>,
     error: Option<String>,
+    #[serde(skip)]
+    is_excluded: bool,
 }
 
 /// Exits non-zero if the registry doesn't answer, after showing what each replica says.
@@ -71,6 +73,7 @@ impl<'a> Status<'a> {
             address,
             health: answer.as_ref().ok(),
             error: answer.as_ref().err().map(ToString::to_string),
+            is_excluded: answer.as_ref().is_ok_and(|it| survey.excludes(it.id)),
         });
         Self {
             format: 1,
@@ -110,7 +113,11 @@ impl Display for Status<'_> {
         }
         writeln!(f, "Replicas:")?;
         for replica in &self.replicas {
-            let state = replica.health.map(describe).or(replica.error.clone());
+            let state = replica.health.map(|health| match replica.is_excluded {
+                true => format!("replica {} is not a member", health.id),
+                false => describe(health),
+            });
+            let state = state.or(replica.error.clone());
             writeln!(f, "  {}  {}", replica.address, state.unwrap_or_default())?;
         }
         let leader = healths().find(|health| Some(health.id) == self.leader);
@@ -224,4 +231,22 @@ fn write_areas(f: &mut Formatter, all: &[AreaStatus]) -> fmt::Result {
         0 => Ok(()),
         more => writeln!(f, "  and {more} more; --json lists them all"),
     }
+}
+
+#[test]
+fn a_removed_replica_that_still_runs_is_not_said_to_follow() {
+    let member = |id| Member {
+        id,
+        address: format!("r{id}"),
+    };
+    let health = |id| Health {
+        id,
+        serving: true,
+        leader: Some(1),
+        members: (1..=id).map(member).collect(),
+        ..Health::default()
+    };
+    let survey = Survey([1, 2].map(|id| (format!("r{id}"), Ok(health(id)))).into());
+    let said = Status::new(&survey, None).to_string();
+    assert!(said.contains("r2  replica 2 is not a member\n"), "{said}");
 }

@@ -35,6 +35,11 @@ impl Survey {
         self.best()?.leader
     }
 
+    /// Whether the cluster has no such member. A removed replica that still runs may not know.
+    pub fn excludes(&self, id: u64) -> bool {
+        (self.best()).is_some_and(|best| best.members.iter().all(|it| it.id != id))
+    }
+
     /// The live schedulers. The first is the active one.
     pub fn schedulers(&self) -> &[String] {
         self.best().map_or(&[], |health| &health.schedulers)

@@ -163,6 +163,19 @@ impl Revocation {
                      `accept` that there first, and see its log"
                 );
             }
+            // The authority's folder may be a copy that lacks some.
+            let mut rest = all_until_now(identity, note).await?;
+            rest.keep = kept.as_ref().map(|it| it.serial.clone());
+            rest.notice = authority.notice_of(&rest)?;
+            // Nothing may be revoked if the registry refuses the one to keep. Replicas of an
+            // earlier release don't know this call, and still take the others.
+            let sent = match kept {
+                Some(_) => match client.call(rest.clone()).await {
+                    Err(refusal) if refusal.rule().is_some() => return Err(refusal.into()),
+                    outcome => Some(outcome),
+                },
+                None => None,
+            };
             // By serial number too, in case one was issued by a clock that was ahead.
             for holder in doomed {
                 let revoke = authority.revocation(&holder, format!("{identity}, {note}"))?;
@@ -172,11 +185,10 @@ impl Revocation {
             if identity.role == Role::Area && kept.is_none() {
                 put_on_fallback(&client, &identity.name, note).await?;
             }
-            // The authority's folder may be a copy that lacks some.
-            let mut rest = all_until_now(identity, note).await?;
-            rest.keep = kept.as_ref().map(|it| it.serial.clone());
-            rest.notice = authority.notice_of(&rest)?;
-            client.call(rest).await?;
+            match sent {
+                Some(outcome) => outcome?,
+                None => client.call(rest).await?,
+            };
             // A misspelt name must not pass for a success.
             ensure!(
                 is_known,
