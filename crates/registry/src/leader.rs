@@ -4,9 +4,8 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
+use openraft::ReadPolicy;
 use openraft::async_runtime::WatchReceiver;
-use openraft::errors::RaftError;
-use openraft::{BasicNode, ChangeMembers, Precondition, ReadPolicy};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -14,7 +13,7 @@ use crate::Unavailable;
 use crate::appender::{Appender, Written};
 use crate::barrier::{Barrier, Barriers, PATIENCE};
 use crate::clock::Clock;
-use crate::consensus::{LogId, Node, Raft, replaced};
+use crate::consensus::{Change, LogId, Node, Raft, change_members, finish_changes, replaced};
 use crate::payloads::Holders;
 use crate::peers::{Call, Peers, call};
 use crate::rule::ReplicaId;
@@ -33,14 +32,6 @@ pub enum Task {
     ChangeMembers(Change, Option<LogId>),
 }
 call!(Task -> Result<Done, Unavailable>, Control, 60);
-
-#[derive(Clone, Serialize, Deserialize)]
-pub enum Change {
-    AddLearner(ReplicaId, String),
-    Promote(ReplicaId),
-    Demote(ReplicaId),
-    Forget(ReplicaId),
-}
 
 #[derive(Serialize, Deserialize)]
 pub enum Done {
@@ -111,7 +102,7 @@ impl Leader {
                 sleep_until(next).await;
             }
         };
-        tokio::join!(self.appender.run(raft), vouching);
+        tokio::join!(self.appender.run(raft), finish_changes(raft), vouching);
     }
 
     /// Has the leader do a task, and if that one is lost meanwhile, the next.
@@ -138,6 +129,7 @@ impl Leader {
                 },
             };
             if let Ok(Done::Written(Written::Applied(_, entries)) | Done::MustSee(entries)) = result
+                && self.node.is_in_this_era()
             {
                 vouch(entries);
             }
@@ -195,18 +187,9 @@ impl Leader {
                 let read = read.map_err(|_| Unavailable::no_leader())?;
                 Ok(Done::MustSee(read.read_log_id().index() + 1))
             }
-            Task::ChangeMembers(change, last_membership_log_id) => {
-                let unchanged = [Precondition::LastMembershipLogId {
-                    last_membership_log_id,
-                }];
-                match raft
-                    .change_membership_if(change.into_raft(), false, unchanged)
-                    .await
-                {
-                    Ok(_) => Ok(Done::Changed),
-                    Err(RaftError::APIError(error)) => Err(error.into()),
-                    Err(stopped) => Err(Unavailable::in_doubt(stopped)),
-                }
+            Task::ChangeMembers(change, seen) => {
+                let changed = change_members(raft, change, seen).await;
+                changed.map(|()| Done::Changed)
             }
         }
     }
@@ -217,17 +200,6 @@ impl Done {
         match self {
             Self::Written(Written::Applied(outcome, _)) => outcome.is_err(),
             other => matches!(other, Self::Written(Written::StoreAgain)),
-        }
-    }
-}
-
-impl Change {
-    fn into_raft(self) -> ChangeMembers<ReplicaId, BasicNode> {
-        match self {
-            Self::AddLearner(id, at) => ChangeMembers::AddNodes([(id, BasicNode::new(at))].into()),
-            Self::Promote(id) => ChangeMembers::AddVoterIds([id].into()),
-            Self::Demote(id) => ChangeMembers::RemoveVoters([id].into()),
-            Self::Forget(id) => ChangeMembers::RemoveNodes([id].into()),
         }
     }
 }

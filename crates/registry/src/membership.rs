@@ -14,8 +14,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::Unavailable;
 use crate::barrier::PROMPT;
-use crate::consensus::{LogId, Membership, Node};
-use crate::leader::{Change, Leader};
+use crate::consensus::{Change, LogId, Membership, Node};
+use crate::leader::Leader;
 use crate::payloads::{IsWhole, Repair};
 use crate::peers::{Peers, call};
 use crate::recovery::Recovery;
@@ -147,12 +147,9 @@ impl Members {
                 };
                 whole.extend(answer);
             }
-            self.change(Change::Demote(id), &seen).await?;
-        } else {
-            // Even if it is no member, so that an earlier order to add it is overtaken.
-            self.change(Change::Forget(id), &seen).await?;
         }
-        Ok(())
+        // Even if it is no member, so that an earlier order to add it is overtaken.
+        Ok(self.change(Change::Remove(id), &seen).await?)
     }
 
     /// Makes this starting replica join with the answers that it can get, though they are too few,

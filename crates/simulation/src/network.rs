@@ -116,6 +116,18 @@ impl Network {
         arrivals
     }
 
+    pub fn send_requests_again(&mut self) {
+        for (due, packet) in std::mem::take(&mut self.in_flight) {
+            match &packet {
+                Packet::Request(it) => {
+                    let route = (it.caller.identity.name.clone(), it.to.clone());
+                    self.send(it.call, route, packet);
+                }
+                Packet::Reply(..) => _ = self.in_flight.insert(due, packet),
+            }
+        }
+    }
+
     pub fn handled_by(&mut self, call: u64, handler: AbortHandle) {
         if let Some(call) = self.calls.get_mut(&call) {
             call.handler = Some(handler);

@@ -10,6 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
+use crate::world::replica_name;
 use crate::{Verdict, World};
 
 const AREA: &str = "a4";
@@ -22,19 +23,28 @@ pub struct Orders(JoinHandle<Vec<String>>);
 impl Orders {
     pub fn give(world: &mut World, lasting: Duration) -> Self {
         let (admin, mut random) = (world.admin(), ChaCha8Rng::from_rng(&mut world.random));
+        let (network, replicas) = (world.network.clone(), world.replicas);
         Self(world.spawn(async move {
             let (end, mut found) = (Instant::now() + lasting, Vec::new());
             while Instant::now() < end {
                 let standing = [Standing::Held, Standing::Active][random.random_range(0..2)];
                 let patience = Duration::from_millis(random.random_range(200..4000));
                 let hasty = admin.giving_up_after(patience);
-                if order(&hasty, standing).await.is_ok() {
+                // If the order meets this cut, its copy is held until the next has been given.
+                let cut = replica_name(random.random_range(1..=replicas));
+                let ordered = order(&hasty, standing, || {
+                    _ = network.lock().blocked.insert(("admin".into(), cut.clone()))
+                })
+                .await;
+                network.lock().blocked.retain(|(_, to)| *to == cut);
+                if ordered.is_ok() {
                     let looks = random.random_range(1..20);
                     found.extend(watch(&hasty, standing, looks).await.ok().flatten());
                 }
                 sleep(LOOK_EVERY).await;
             }
-            while order(&admin, Standing::Active).await.is_err() {}
+            network.lock().blocked.clear();
+            while order(&admin, Standing::Active, || ()).await.is_err() {}
             found
         }))
     }
@@ -50,13 +60,15 @@ impl Orders {
     }
 }
 
-async fn order(admin: &Client, standing: Standing) -> Result<(), Error> {
+async fn order(admin: &Client, standing: Standing, before: impl FnOnce()) -> Result<(), Error> {
     let order = SetStanding {
         area: AREA.into(),
         standing,
         note: String::new(),
     };
-    admin.order(order, admin.overview().await?.revision).await
+    let seen = admin.overview().await?.revision;
+    before();
+    admin.order(order, seen).await
 }
 
 /// What contradicts an order that has just been acknowledged, if anything does.

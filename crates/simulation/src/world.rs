@@ -310,6 +310,11 @@ impl World {
         self.network.lock().outlasting = 1.0;
     }
 
+    /// Makes the cuts hit the requests that are already on their way.
+    pub fn lose_packets_under_way(&mut self) {
+        self.network.lock().send_requests_again();
+    }
+
     pub fn mend_links(&mut self) {
         let mut network = self.network.lock();
         (network.cuts, network.blocked) = Default::default();

@@ -58,6 +58,10 @@ pub struct Applied {
 }
 
 impl Applied {
+    pub fn last_log_id(&self) -> Option<LogId> {
+        self.meta.last_log_id
+    }
+
     fn snapshot(&self) -> io::Result<Snapshot> {
         Ok(Snapshot {
             meta: self.meta.clone(),

@@ -1,5 +1,6 @@
 //! Raft, from openraft: its types and timing, and our log, state machine and network beneath it.
 
+mod changes;
 mod compaction;
 mod contact;
 mod image;
@@ -20,6 +21,7 @@ use openraft::{BasicNode, SnapshotPolicy, TokioRuntime, alias};
 use openraft_rt::deterministic_rng::DeterministicRng;
 use serde::{Deserialize, Serialize};
 
+pub use changes::{Change, change_members, finish_changes};
 pub use compaction::compact_by_cycles;
 pub use image::{Image, Snapshot};
 pub use log_store::{LOG_FILE, LogStore};

@@ -13,14 +13,15 @@ use openraft::raft::{
     AppendEntriesRequest, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse,
     VoteResponse,
 };
+use tokio::sync::SetOnce;
 use tokio::time::{Instant, timeout};
 
 use super::contact::Contact;
 use super::network::{Appended, Ask, HandOver, Install, Network, Sound};
 use super::reach::{Outlook, Reach};
-use super::{Image, LEASE, LogStore, Machine, Membership, Raft, Types, Vote, ballot_of};
+use super::{Image, LEASE, LogId, LogStore, Machine, Membership, Raft, Types, Vote, ballot_of};
 use crate::peers::Peers;
-use crate::rule::ReplicaId;
+use crate::rule::{Ballot, ReplicaId};
 use crate::{Tuning, Unavailable};
 
 /// Beyond its patience, the time that an election takes. A replica serves through that.
@@ -35,6 +36,8 @@ pub struct Node {
     pub(super) reach: Reach,
     /// Set once recovery is over.
     raft: OnceLock<Raft>,
+    /// Set once a leader's log has contradicted what this replica took to be committed.
+    pub(super) abandoned: SetOnce<()>,
 }
 
 impl Node {
@@ -47,6 +50,7 @@ impl Node {
             contact: Contact::new(),
             reach: Reach::default(),
             raft: OnceLock::new(),
+            abandoned: SetOnce::new(),
         }
     }
 
@@ -120,6 +124,8 @@ impl Node {
             // Raft heeds no older leader, so replica 0, which doesn't exist, stands in.
             false => Vote::new_committed(own.max(writer).term + 1, 0),
         };
+        let named = image.entries.iter().map(|entry| entry.log_id);
+        self.check_history(raft, &vote, named.chain(image.snapshot_end()))?;
         let append = async |prev_log_id, entries| {
             let request = AppendEntriesRequest {
                 vote,
@@ -183,8 +189,38 @@ impl Node {
     pub async fn append(&self, request: AppendEntriesRequest<Types>) -> Result<Appended> {
         let raft = self.raft()?;
         ensure!(!self.shuns(&request.vote), "a majority can't call you");
+        let named = (request.entries.iter().map(|entry| entry.log_id))
+            .chain(request.prev_log_id)
+            .chain(request.leader_commit);
+        self.check_history(raft, &request.vote, named)?;
         self.contact.hear(request.vote);
         Ok(raft.append_entries(request).await?.into())
+    }
+
+    /// A restore or an override can abandon committed entries while this replica runs on elsewhere.
+    /// Raft would never notice, and the ledger can't be taken back, so the replica must start again.
+    fn check_history(
+        &self,
+        raft: &Raft,
+        leader: &Vote,
+        mut named: impl Iterator<Item = LogId>,
+    ) -> Result<()> {
+        let own = raft.metrics().borrow_watched().local_committed;
+        if ballot_of(leader) >= self.log.ballot()
+            && own.is_some_and(|own| named.any(|theirs| !can_share_a_log(own, theirs)))
+        {
+            _ = self.abandoned.set(());
+        }
+        ensure!(!self.abandoned.initialized(), "its history was abandoned");
+        Ok(())
+    }
+
+    /// Whether it has applied an entry of its leader's era. Until then, its ledger may hold an
+    /// abandoned history, however long its log is.
+    pub fn is_in_this_era(&self) -> bool {
+        let era = |term| Ballot { term, candidate: 0 }.era();
+        let applied = self.machine.applied().last_log_id();
+        applied.is_some_and(|it| era(it.leader_id.term) >= self.log.ballot().era())
     }
 
     /// A leader that a majority can't call takes none of their writes. They treat it as silent, and
@@ -224,8 +260,15 @@ impl Node {
         Install(vote, snapshot): Install,
     ) -> Result<SnapshotResponse<Types>> {
         let raft = self.raft()?;
+        self.check_history(raft, &vote, snapshot.meta.last_log_id.into_iter())?;
         Ok(raft.install_full_snapshot(vote, snapshot.into()).await?)
     }
+}
+
+/// Along a log, each index has one entry, and leaders only rise.
+fn can_share_a_log(one: LogId, other: LogId) -> bool {
+    let by_leader = one.leader_id.cmp(&other.leader_id);
+    by_leader.is_eq() || by_leader == one.index.cmp(&other.index)
 }
 
 /// openraft's lease has a fixed length, but it ends when the leader hands over. This hands over, on

@@ -35,6 +35,9 @@ pub async fn supervise(node: &Node, raft: &Raft, seed: u64) -> io::Error {
     };
     let error = tokio::select! {
         biased;
+        () = node.abandoned.wait() => return io::Error::other(
+            "a restore or an override has abandoned this replica's history: start it again to catch up"
+        ),
         error = failure(raft, &node.peers) => error,
         error = renewing => error,
         Err(error) = stand_when_unled(node, raft, seed) => error,

@@ -6,7 +6,7 @@ use disk::{Disk, SimulatedDisk};
 use flexgate_simulation::{Loss, World};
 use jiff::Timestamp;
 use protocol::Span;
-use protocol::calls::ForceJoin;
+use protocol::calls::{ForceJoin, ListCycles};
 use registry::{Holding, INDEX_FOLDER, LOG_FILE, Packs, copy_state, restore_state};
 use summary::Digest;
 
@@ -114,6 +114,41 @@ fn a_disk_from_before_a_restore_never_undoes_what_came_after() {
         world.kill(REPLICAS[2], Loss::Rollback);
         restart(&mut world, &REPLICAS[..3], Loss::Unsynced);
         assert_eq!(cycles(&mut world), published);
+    }
+}
+
+#[test]
+fn a_replica_that_runs_on_through_a_restore_never_serves_the_abandoned_history() {
+    for (seed, anew) in [(58, 1), (59, 1), (60, 6)] {
+        let mut world = world(seed, 3);
+        let backup = backup_of(&mut world);
+        (0..3).for_each(|_| world.run_cycle().unwrap());
+        let survivor = REPLICAS[2];
+        world.set_cut(survivor, true);
+        world.doom(survivor);
+        restore(&mut world, &backup, &REPLICAS[..2]);
+        force_join(&mut world, REPLICAS[0]);
+        restart(&mut world, &["a1", "a2", "a3", "a4"], Loss::Wipe);
+        (0..anew).for_each(|_| world.run_cycle().unwrap());
+        let published = cycles(&mut world);
+
+        world.set_cut(survivor, false);
+        let mut answers = 0;
+        for _ in 0..300 {
+            world.start(survivor);
+            let (admin, span, schedule_id) = (world.admin(), Span::ALL, None);
+            let list = async move {
+                admin
+                    .call_at(survivor, ListCycles { span, schedule_id })
+                    .await
+            };
+            if let Some(Ok(found)) = world.call(Duration::from_millis(50), list) {
+                assert_eq!(found.items, published, "seed {seed}");
+                answers += 1;
+            }
+            world.run_for(Duration::from_millis(20));
+        }
+        assert!(answers > 0, "seed {seed}");
     }
 }
 

@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use flexgate_simulation::{Loss, World};
-use protocol::calls::{AddReplica, ForceJoin, Form};
+use protocol::calls::{AddReplica, ForceJoin, Form, RemoveReplica};
 use protocol::{Error, Member, Span};
+use rayon::prelude::*;
 
 use crate::damage::{is_intact, remove_replica};
+use crate::lasting::{any_writes, roles};
 use crate::payloads::{latest_summary, next_upload, remove};
 use crate::{LONG, REPLICAS, assert_clean, restart, serves_within, world};
 
@@ -147,4 +149,53 @@ fn forming_again_with_other_replicas_is_refused() {
     let formed = async move { admin.call_at(REPLICAS[0], Form { members }).await };
     let refusal = world.call(LONG, formed).unwrap().unwrap_err();
     assert!(matches!(refusal, Error::Invalid(it) if it.contains("replicas [1, 2, 3] and not")));
+}
+
+/// A cut falls at each moment of a change in turn. The majority goes on, and one of its disks is
+/// then wiped, and starts beside the replica that was cut off.
+#[test]
+fn a_cut_in_a_change_of_members_and_one_lost_disk_lose_nothing() {
+    let moments = (0..8).flat_map(|ticks| [(false, ticks), (true, ticks)]);
+    moments.par_bridge().for_each(|(removes, ticks)| {
+        let mut world = world(47, 3);
+        let (leader, others) = roles(&mut world, 3);
+        let leaving = REPLICAS.iter().position(|it| *it == others[1]).unwrap() as u64 + 1;
+        let (admin, spare) = (world.admin(), REPLICAS[3]);
+        let [stale, wiped, intact] = if removes {
+            world.spawn(async move { admin.call_at(leader, RemoveReplica { id: leaving }).await });
+            [leader, others[0], others[1]]
+        } else {
+            world.kill(others[1], Loss::Wipe);
+            remove_replica(&mut world, leaving).unwrap();
+            world.start(spare);
+            let (id, address) = (4, spare.into());
+            world.spawn(async move { admin.call(AddReplica { id, address }).await });
+            [others[0], leader, spare]
+        };
+        let voters = |world: &World, name| world.replica(name).unwrap().voters();
+        let before = voters(&world, leader);
+        let has_begun = |world: &World| (voters(world, leader) != before).then_some(());
+        world.run_until(LONG, has_begun).unwrap();
+        world.run_for(Duration::from_millis(4 * ticks));
+        world.set_cut(stale, true);
+        world.lose_packets_under_way();
+        if !any_writes(&mut world, &[wiped, intact], 3 * SECOND) {
+            return;
+        }
+        world.run_cycle().unwrap();
+        let published = world
+            .replica(wiped)
+            .unwrap()
+            .peek(|it| it.last_ended().cloned());
+
+        world.set_paused(intact, true);
+        world.mend_links();
+        restart(&mut world, &[wiped], Loss::Wipe);
+        world.run_for(8 * SECOND);
+        world.set_paused(intact, false);
+        let admin = world.admin();
+        let found = world.call(LONG, async move { admin.overview().await });
+        let found = found.unwrap().unwrap().last_ended;
+        assert_eq!(found, published, "removes: {removes}, after {ticks} ticks");
+    });
 }
