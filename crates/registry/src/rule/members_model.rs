@@ -162,7 +162,7 @@ impl Model for Changes {
 
 const THREE: Changes = Changes {
     founders: 3,
-    replicas: 5,
+    replicas: 6,
     changes: 2,
     asks_everyone: true,
     names_both_sets: true,
@@ -188,7 +188,6 @@ fn three_replicas_change_without_a_fork() {
 fn five_replicas_change_without_a_fork() {
     assert!(!forks(Changes {
         founders: 5,
-        replicas: 6,
         changes: 3,
         ..THREE
     }));
