@@ -31,6 +31,22 @@ pub(crate) struct Reading {
     taken_out: BTreeMap<String, i32>,
 }
 
+/// No more sections are tried in every combination.
+const MOST_COMBINED: usize = 10;
+
+impl Fallback {
+    /// Whether its base and some of its sections come to this reading. An older log kept only a
+    /// tie's last switch, so the split is the only record of which sections the meter held.
+    fn was_split_from(&self, whole: &Self) -> bool {
+        let mut sums = vec![self.base];
+        for load in self.sections.values().take(MOST_COMBINED) {
+            sums.extend(sums.clone().into_iter().map(|sum| add(sum, 1, *load)));
+        }
+        let is_read = |sum: &[f64; 2]| add(*sum, -1, whole.base).iter().all(|it| it.abs() < 1e-9);
+        self.metered_at == whole.metered_at && !self.sections.is_empty() && sums.iter().any(is_read)
+    }
+}
+
 impl Ledger {
     /// `is_whole` says that the base holds the sections that the area fed when it was read.
     pub(crate) fn declare(&mut self, declare: Declare, is_whole: bool, step: &mut Step) -> Outcome {
@@ -42,6 +58,10 @@ impl Ledger {
         let is_fresh = advance(&mut area.fallback_counter, &declare.stamp)?;
         let last = self.readings.get(id);
         if last.is_some_and(|last| last.stamp.as_ref() == Some(&declare.stamp)) {
+            return Ok(Reply::Repeat);
+        }
+        let is_of_older_log = last.is_none_or(|last| last.stamp.is_none() && !last.is_bare);
+        if is_whole && is_of_older_log && self.areas[id].fallback.was_split_from(fallback) {
             return Ok(Reply::Repeat);
         }
         let admitted = self.admit_fallback(id, fallback, is_whole, step);
@@ -182,6 +202,10 @@ impl Ledger {
             *reading.taken_out.entry(id.to_owned()).or_default() += is - was;
             self.readings.insert(area.clone(), reading);
         }
+    }
+
+    pub(crate) fn read_at(&self, area: &str) -> Option<Timestamp> {
+        Some(self.readings.get(area)?.at)
     }
 
     fn fed_when_read(&self, area: &str, reading: &Reading, tie: &Tie) -> i32 {

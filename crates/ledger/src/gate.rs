@@ -43,8 +43,16 @@ impl Cycle {
         after(self.start, PERIOD).max(after(now, SignedDuration::from_mins(5)))
     }
 
-    /// Nothing can have happened after it was reported.
+    /// Nothing can have happened after it was reported. A cycle that starts far ahead is a trial's or
+    /// has a long lead, and only a trial's dates are far ahead too.
     pub(crate) fn no_later_than(&self, dated: Timestamp, reported: Timestamp) -> Timestamp {
+        match self.start > reported && dated.duration_since(reported) <= PERIOD {
+            true => dated.min(reported),
+            false => self.no_later_than_v4(dated, reported),
+        }
+    }
+
+    pub(crate) fn no_later_than_v4(&self, dated: Timestamp, reported: Timestamp) -> Timestamp {
         match self.keeps_time(reported) {
             true => dated.min(reported),
             false => dated,

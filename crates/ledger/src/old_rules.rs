@@ -106,7 +106,13 @@ impl Ledger {
         let Some(mut tie) = self.tie_to_switch(&switch)? else {
             return Ok(Reply::Repeat);
         };
-        self.judge(&mut tie, by.as_deref(), &switch, step)?;
+        self.judge(
+            &mut tie,
+            by.as_deref(),
+            &switch,
+            Cycle::no_later_than_v4,
+            step,
+        )?;
         self.move_section(switch, tie, step)
     }
 

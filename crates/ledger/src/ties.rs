@@ -11,8 +11,8 @@ use crate::orders::about_tie;
 use crate::outcome::require;
 use crate::record::Step;
 use crate::{
-    AddTie, EventKind, Ledger, Outcome, Refusal, RemoveTie, Reply, Rule, Sighting, Spell, Standing,
-    Switch, Tie, check_name,
+    AddTie, Cycle, EventKind, Ledger, Outcome, Refusal, RemoveTie, Reply, Rule, Sighting, Spell,
+    Standing, Switch, Tie, check_name,
 };
 
 /// How far ahead of the registry's clock a plant's may be, and still count as right.
@@ -127,11 +127,11 @@ impl Ledger {
         };
         let (id, feeder, was_disputed) = (&switch.tie, &switch.feeder, tie.disputed);
         let mut tie = tie.with_spells();
-        let at = self.judge(&mut tie, by.as_deref(), &switch, step)?;
+        let at = self.judge(&mut tie, by.as_deref(), &switch, Cycle::no_later_than, step)?;
         let cycle = self.present(step.cycle)?;
-        // A live exchange that has been down is behind the clock, and its plants are not.
-        let is_behind = self.settings.live && cycle.start < step.at;
-        let now = (cycle.keeps_time(step.at) || is_behind).then_some(step.at);
+        let keeps_time = cycle.keeps_time(step.at);
+        // A study of some past day has no present. A live exchange that has been down does.
+        let now = (keeps_time || self.settings.live || cycle.start > step.at).then_some(step.at);
         // An administrator speaks for the present, so older news and readings no longer count.
         if let (None, None, Some(now)) = (&by, at, now) {
             tie.switched_at = now;
@@ -144,8 +144,19 @@ impl Ledger {
             (_, None) if *feeder == tie.feeder => {}
             // It corrects the last switch, and is no new one.
             (None, None) if was_disputed => tie.begin(Spell::new(feeder, tie.last_began())),
-            (_, None) => {
-                self.keeping_readings(id, &mut tie, |tie| tie.begin(Spell::new(feeder, now)))
+            (by, None) => {
+                // A trial's dates may be ahead of the clock, but it follows all that is known.
+                let read = [&tie.feeder, &tie.neighbour].map(|area| self.read_at(area));
+                let since = match (keeps_time, by) {
+                    (true, _) => now,
+                    (false, None) => read
+                        .into_iter()
+                        .chain([now, tie.last_began()])
+                        .max()
+                        .flatten(),
+                    (false, Some(_)) => None,
+                };
+                self.keeping_readings(id, &mut tie, |tie| tie.begin(Spell::new(feeder, since)))
             }
         }
         self.keeping_readings(id, &mut tie, Tie::forget_old_spells);
@@ -159,6 +170,7 @@ impl Ledger {
         tie: &mut Tie,
         by: Option<&str>,
         switch: &Switch,
+        no_later_than: fn(&Cycle, Timestamp, Timestamp) -> Timestamp,
         step: &Step,
     ) -> Result<Option<Timestamp>, Refusal> {
         let cycle = self.present(step.cycle)?;
@@ -175,7 +187,7 @@ impl Ledger {
             return Ok(switch.at);
         };
         self.check_reached(&early, dated, step)?;
-        let at = cycle.no_later_than(dated, step.at);
+        let at = no_later_than(cycle, dated, step.at);
         let moves = switch.feeder != tie.feeder;
         let is_fast = dated.duration_since(at) > CLOCK_TOLERANCE;
         // A fast clock could make late news look newer than what the neighbour has just reported.

@@ -269,8 +269,7 @@ impl Faults {
             }
             Fault::ZeroSector => {
                 if let Some((pack, at)) = spot_in_a_pack(world, target) {
-                    let disk = world.rot(target);
-                    _ = (disk.erase(&pack, at..at + SECTOR_BYTES)).and(disk.sync(&pack));
+                    world.zero_unseen(target, &pack, at..at + SECTOR_BYTES);
                     self.damaged.insert(target.into());
                 }
             }

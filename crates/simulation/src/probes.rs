@@ -1,13 +1,15 @@
 //! Looks inside the replicas for evidence about promises 1 and 7, which clients seldom see.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use disk::SimulatedDisk;
+use disk::{Disk, SimulatedDisk};
 use promises::{Probe, Promise, Violation};
 use registry::{Holding, Packs};
 use summary::Digest;
 
 use crate::World;
+use crate::world::Machine;
 
 /// How long a replica may say that it lacks nothing, after that has stopped being true.
 const CLAIM_LAGS: Duration = Duration::from_millis(3100);
@@ -112,6 +114,19 @@ impl World {
                         "at {now:?}, {name} said that it lacked nothing, without {digest}"
                     ),
                 }));
+        }
+    }
+
+    /// Zeros part of a pack. A starting replica that already holds a payload there can't know.
+    pub(crate) fn zero_unseen(&mut self, name: &str, pack: &str, span: Range<u64>) {
+        self.rot(name);
+        let Machine { disk, running, .. } = self.machine(name);
+        let owed = Vec::from_iter(running.iter().flat_map(|it| it.owed.clone()));
+        let before = absent(disk, owed.clone());
+        _ = disk.erase(pack, span).and(disk.sync(pack));
+        let after = absent(disk, owed);
+        if let Some(running) = running {
+            (running.owed).retain(|it| before.contains(it) || !after.contains(it));
         }
     }
 

@@ -120,3 +120,43 @@ fn terms_without_the_later_fields_keep_their_bytes() {
         assert_eq!(postcard::from_bytes(&bytes), Ok(terms));
     }
 }
+
+#[test]
+fn a_reading_from_before_an_old_logs_switches_is_declared_again_to_no_effect() {
+    let mut ledger = enrolled_long_ago();
+    let area = "b".into();
+    let [tie, feeder, neighbour] = ["t", "a", "b"].map(String::from);
+    let declare = |counter, mw| Declare {
+        stamp: stamp(counter),
+        ties_revision: 1,
+        fallback: fallback(mw, [("t".into(), 0.5)].into()),
+    };
+    let switch = |revision: u64, feeder: &str| {
+        let switch = Switch {
+            tie: "t".into(),
+            feeder: feeder.into(),
+            at: Some(START + jiff::SignedDuration::from_mins(1 + revision as i64)),
+            revision,
+            token: 1 + revision,
+        };
+        Command::SwitchV4(Some("a".into()), switch)
+    };
+    for command in [
+        Command::EnrolV4(Enrol {
+            area,
+            ..application()
+        }),
+        Command::AddTieV4(AddTie {
+            tie,
+            feeder,
+            neighbour,
+        }),
+        Command::DeclareV4(declare(1, 2.0)),
+        switch(0, "b"),
+        switch(1, "a"),
+        Command::Declare(declare(2, 2.5), true),
+    ] {
+        apply(&mut ledger, command).unwrap();
+    }
+    assert_eq!(ledger.view("a").unwrap().status.fallback[0], 2.5);
+}

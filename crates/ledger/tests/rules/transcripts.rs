@@ -33,6 +33,7 @@ transcripts! {
     administration,
     late_orders,
     removed_ties,
+    a_long_lead,
     administered_ties,
     figures_after_the_gate,
     orders_after_the_gate,

@@ -177,20 +177,19 @@ fn forks(changes: Changes) -> bool {
 
 #[test]
 fn three_replicas_change_without_a_fork() {
-    assert!(!forks(Changes {
-        changes: 3,
-        ..THREE
-    }));
+    assert!(!forks(THREE));
 }
 
 #[test]
 #[ignore = "takes minutes of processor time"]
-fn five_replicas_change_without_a_fork() {
-    assert!(!forks(Changes {
-        founders: 5,
-        changes: 3,
-        ..THREE
-    }));
+fn three_or_five_replicas_go_through_any_three_changes_without_a_fork() {
+    for founders in [3, 5] {
+        assert!(!forks(Changes {
+            founders,
+            changes: 3,
+            ..THREE
+        }));
+    }
 }
 
 #[test]

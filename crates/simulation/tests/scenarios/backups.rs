@@ -11,6 +11,7 @@ use registry::{Holding, INDEX_FOLDER, LOG_FILE, Packs, copy_state, restore_state
 use summary::Digest;
 
 use crate::damage::{is_intact, remove_replica};
+use crate::lasting::writes_at;
 use crate::members::add_replica;
 use crate::payloads::{damage, latest_summary, remove};
 use crate::{LONG, REPLICAS, assert_clean, restart, serves_within, world};
@@ -178,14 +179,25 @@ fn a_backup_never_goes_back_nor_to_another_history() {
 
 #[test]
 fn a_damaged_log_is_not_backed_up() {
-    let world = world(52, 3);
+    let mut world = world(52, 3);
+    // After the title and the image, each record is an append or a ballot. Only one that others
+    // follow can be told from a write that was cut short.
+    let third_of_four = |world: &World| {
+        let log = world.disk(REPLICAS[0]).synced().read(LOG_FILE).ok()??;
+        let skip = |at: usize| {
+            let length = u32::from_le_bytes(log.get(at..at + 4)?.try_into().ok()?);
+            (length > 0).then_some(at + 20 + length as usize)
+        };
+        skip(skip(0)?).filter(|&third| skip(third).and_then(skip).is_some())
+    };
+    let third = loop {
+        if let Some(third) = third_of_four(&world) {
+            break third;
+        }
+        assert!(writes_at(&mut world, REPLICAS[0], LONG));
+    };
     let disk = &world.disk(REPLICAS[0]).synced();
-    // After the title and the image, each record is an append or a ballot.
-    let log = disk.read(LOG_FILE).unwrap().unwrap();
-    let skip =
-        |at: usize| at + 20 + u32::from_le_bytes(log[at..at + 4].try_into().unwrap()) as usize;
-    disk.write(LOG_FILE, skip(skip(0)) as u64 + 8, b"rot")
-        .unwrap();
+    disk.write(LOG_FILE, third as u64 + 8, b"rot").unwrap();
     let error = copy_state(disk, &SimulatedDisk::new(0)).unwrap_err();
     assert!(error.to_string().contains("log is damaged"), "{error}");
 }
