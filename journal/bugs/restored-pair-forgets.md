@@ -2,7 +2,7 @@
 
 State: fixed. Rank 1. The first fix of `restore-waits-for-replaced` brought it in.
 
-- **Found by:** a model tester, on `33974ee`.
+- **Found by:** a model tester, on `33974ee`. Another found it as `restored-pair-forks`.
 - **How it showed:** Two of three restored replicas served. One's disk was then rolled back, and it joined the third, which had never run.
   Cycle 1 got a second schedule.
 - **Cause:** A majority that all said "just restored" joined after 10 s, and a rolled-back disk says that too.
