@@ -28,7 +28,7 @@ impl Folders {
         let files = AreaFiles::read(&self.area)?;
         let day = files.day_as(Edition::Current, &conditions)?;
         self.check_area(&day, &summary)?;
-        let is_same = |then: Day| then.digest() == day.digest();
+        let is_same = |then: Day| day.asks_no_more_than(&then);
         if evidence.edition() < Edition::Current
             && !(files.day_as(evidence.edition(), &conditions)).is_ok_and(is_same)
         {

@@ -38,12 +38,7 @@ impl AreaFiles {
     ) -> Result<(T, Standing), E> {
         let then = self.day_as(edition, conditions)?;
         let proved = prove(&then)?;
-        // Only the current edition has limits on the exchange hold under forecast error.
-        let asks_more = |day: &Day| {
-            day.forecast_error != Default::default() && day.exchange.sides().count() > 0
-        };
-        let holds =
-            |now: Day| now.digest() == then.digest() && !asks_more(&now) || prove(&now).is_ok();
+        let holds = |now: Day| now.asks_no_more_than(&then) || prove(&now).is_ok();
         let is_current = edition == Edition::Current
             || self.day_as(Edition::Current, conditions).is_ok_and(holds);
         let standing = match is_current {
@@ -51,6 +46,16 @@ impl AreaFiles {
             false => Standing::Outdated,
         };
         Ok((proved, standing))
+    }
+}
+
+impl Day {
+    /// Whether whatever was proved of an `earlier` edition's day holds for this one.
+    pub fn asks_no_more_than(&self, earlier: &Self) -> bool {
+        // Only the current edition has limits on the exchange hold under forecast error.
+        let has_drift =
+            self.forecast_error != Default::default() && self.exchange.sides().next().is_some();
+        self.digest() == earlier.digest() && !has_drift
     }
 }
 
