@@ -7,6 +7,7 @@ State: fixed. Rank 2.
   with the wrong area.
 - **Cause:** Only the first date of a run of reports counted. An enrolment's base was taken for a meter's reading, which holds a section.
 - **Fix:** An administrator's later word dates the switch again, though never later than a neighbour did: that may be a switch there and
-  back. An enrolment's base holds no section, whatever the dates.
+  back. An enrolment's base holds no section, whatever the dates. A time from a
+  fast clock is held to its arrival, as an area's is.
 - **Cost:** None.
-- **Test:** `crates/ledger/tests/rules/transcripts/administered_ties.txt`, seen to fail without either part.
+- **Test:** `crates/ledger/tests/rules/transcripts/administered_ties.txt`, seen to fail without any part.

@@ -8,7 +8,8 @@ use summary::FallbackReason;
 use crate::outcome::require;
 use crate::record::Step;
 use crate::{
-    AddTie, Command, Enrol, Ledger, Outcome, RemoveTie, Reply, SetStanding, Standing, Terms,
+    AddTie, Command, Enrol, EventKind, Ledger, Outcome, RemoveTie, Reply, SetStanding, Standing,
+    Terms,
 };
 
 pub(crate) fn about_tie(id: &str) -> String {
@@ -44,7 +45,9 @@ impl Ledger {
         }
         let reply = change.make(self, step)?;
         // An order that changes nothing must still shut out the copies of earlier ones.
-        step.revision += u64::from(reply == Reply::Repeat);
+        if reply == Reply::Repeat {
+            step.announce(EventKind::Upkeep, "an order changed nothing".into());
+        }
         self.ordered.insert(subject, step.revision);
         Ok(reply)
     }

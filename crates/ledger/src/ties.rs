@@ -129,12 +129,13 @@ impl Ledger {
         let mut tie = tie.with_spells();
         let at = self.judge(&mut tie, by.as_deref(), &switch, Cycle::no_later_than, step)?;
         let cycle = self.present(step.cycle)?;
+        let at = at.map(|at| cycle.no_later_than(at, step.at));
         let keeps_time = cycle.keeps_time(step.at);
         // A study of some past day has no present. A live exchange that has been down does.
         let now = (keeps_time || self.settings.live || cycle.start > step.at).then_some(step.at);
-        // An administrator speaks for the present, so older news and readings no longer count.
-        if let (None, None, Some(now)) = (&by, at, now) {
-            tie.switched_at = now;
+        // Without a time an administrator speaks for the present, so older news and readings no longer count.
+        if let (None, Some(at)) = (&by, at.or(now)) {
+            tie.switched_at = at;
         }
         self.pin_reading(&tie.feeder);
         self.pin_reading(&tie.neighbour);

@@ -232,12 +232,14 @@ impl Recovery {
     /// Where acknowledged entries may be given up, a new era begins. Otherwise a disk that turned
     /// up with them could have the better log, and undo all that came since.
     fn choose(&self, round: &Round, forced: bool) -> Option<Choice> {
-        let mut choice = match round.safe_choice() {
+        let mut choice = match self.safe_choice(round) {
             // A newly formed cluster has one entry, which only one replica holds at first.
             Some(choice) if choice.last.index > 0 && round.majority_is_empty(choice) => {
                 tracing::warn!("most disks are empty: whatever only they held is lost");
                 choice
             }
+            // The history that it replaces may have begun an era since `restore` was run.
+            Some(choice) if choice.is_restored() => choice,
             None if forced => round.best_so_far().inspect(|_| {
                 tracing::warn!(
                     "joining on an administrator's override: whatever only the silent replicas hold is lost"
@@ -249,6 +251,12 @@ impl Recovery {
         Some(choice)
     }
 
+    /// A lone voter's disk may be from before the cluster grew, which only its config can show.
+    fn safe_choice(&self, round: &Round) -> Option<Choice> {
+        let has_heard_all = || self.peers.listed().all(|id| round.has_heard(id));
+        (round.safe_choice()).filter(|&choice| !round.has_one_voter(choice) || has_heard_all())
+    }
+
     /// Asks the other replicas until the answers are enough, or all have answered or failed.
     async fn ask_around(&self) -> Round {
         loop {
@@ -256,7 +264,7 @@ impl Recovery {
             let mut round = Round::new(self.id, boots, self.log.answer(false));
             let mut asked = BTreeSet::new();
             let mut calls = FuturesUnordered::new();
-            while round.safe_choice().is_none() && self.peers.fingerprint() == boots {
+            while self.safe_choice(&round).is_none() && self.peers.fingerprint() == boots {
                 for id in self
                     .peers
                     .others()

@@ -57,6 +57,9 @@ fn play(transcript: &str) {
             assert_eq!(found, expected, "line {number}: {command}");
         }
     }
+    let events = (player.records.iter()).filter(|it| matches!(it, Record::Event(_)));
+    let taken = player.ledger.revision() - begun(Settings::default()).revision();
+    assert_eq!(events.count() as u64, taken, "each revision is an event");
 }
 
 struct Words<'a> {

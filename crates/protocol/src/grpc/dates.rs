@@ -8,27 +8,43 @@ use jiff::Timestamp;
 use rustls::pki_types::UnixTime;
 use rustls::time_provider::TimeProvider;
 
-use crate::{Caller, Error};
+use crate::{Caller, Credentials, Error};
+
+type Agreed = Box<dyn Fn() -> Option<Timestamp> + Send + Sync>;
 
 /// The time for TLS handshakes.
-pub struct Dates(Box<dyn Fn() -> Option<Timestamp> + Send + Sync>);
+pub struct Dates {
+    agreed: Agreed,
+    /// When this process's own certificate was issued. A clock that is earlier is surely wrong.
+    floor: Timestamp,
+}
 
 impl Dates {
-    pub fn by(agreed: impl Fn() -> Option<Timestamp> + Send + Sync + 'static) -> Arc<Self> {
-        Arc::new(Self(Box::new(agreed)))
+    /// By the machine's clock alone.
+    pub fn of(own: &Credentials) -> anyhow::Result<Self> {
+        Ok(Self {
+            agreed: Box::new(|| None),
+            floor: own.holder()?.issued,
+        })
+    }
+
+    pub fn by(&self, agreed: impl Fn() -> Option<Timestamp> + Send + Sync + 'static) -> Arc<Self> {
+        let (agreed, floor) = (Box::new(agreed), self.floor);
+        Arc::new(Self { agreed, floor })
     }
 }
 
 impl TimeProvider for Dates {
     fn current_time(&self) -> Option<UnixTime> {
-        let now = self.0().unwrap_or_else(Timestamp::now).as_duration();
+        let now = (self.agreed)().unwrap_or_else(Timestamp::now);
+        let now = now.max(self.floor).as_duration();
         now.try_into().ok().map(UnixTime::since_unix_epoch)
     }
 }
 
 impl fmt::Debug for Dates {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_tuple("Dates").field(&self.0()).finish()
+        f.debug_tuple("Dates").field(&(self.agreed)()).finish()
     }
 }
 

@@ -81,7 +81,7 @@ impl<C: Carrier> Dialler<C> {
             names: Arc::default(),
             silence,
             revoked: Revoked::default(),
-            dates: Dates::by(|| None),
+            dates: Arc::new(Dates::of(credentials)?),
             links: Mutex::default(),
         })
     }
@@ -93,7 +93,7 @@ impl<C: Carrier> Dialler<C> {
 
     /// Judges the far end's certificate by this time, whenever there is one.
     pub fn dating_by(self, agreed: impl Fn() -> Option<Timestamp> + Send + Sync + 'static) -> Self {
-        let dates = Dates::by(agreed);
+        let dates = self.dates.by(agreed);
         Self { dates, ..self }
     }
 

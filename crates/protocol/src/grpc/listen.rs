@@ -73,7 +73,7 @@ pub async fn serve(
         keys.server(&[Http2::PROTOCOL, Frames::PROTOCOL])
     })?;
     let own = handler.clone();
-    let dates = Dates::by(move || own.agreed_time());
+    let dates = Dates::of(credentials)?.by(move || own.agreed_time());
     let strangers = Room::with_share(STRANGERS_SHARE, MOST_STRANGERS);
     let port = Arc::new(Port {
         handler,

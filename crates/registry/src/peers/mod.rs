@@ -88,6 +88,11 @@ impl Peers {
             .collect()
     }
 
+    /// The replicas that the config lists.
+    pub fn listed(&self) -> impl Iterator<Item = ReplicaId> {
+        self.listed.iter().copied()
+    }
+
     /// Takes addresses from the cluster's membership, for replicas that the config doesn't list.
     pub fn learn_addresses(&self, addresses: impl IntoIterator<Item = (ReplicaId, String)>) {
         let mut known = self.known();

@@ -110,6 +110,14 @@ pub struct Choice {
     pub ballot: Ballot,
 }
 
+impl Choice {
+    /// Whether no one has stood for election since the log was restored.
+    pub fn is_restored(self) -> bool {
+        let is_new_era = self.ballot.era() > self.last.written_under.era();
+        self.last.index > 0 && self.ballot.candidate == 0 && is_new_era
+    }
+}
+
 /// The answers that a starting replica has gathered under one set of boots.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Round {
@@ -148,6 +156,10 @@ impl Round {
         let voters = &self.answers[&choice.source].voters;
         let running = |id| self.answers.get(&id).map(|answer| answer.running);
         are_enough(voters, running).then_some(choice)
+    }
+
+    pub fn has_one_voter(&self, choice: Choice) -> bool {
+        matches!(&self.answers[&choice.source].voters[..], [only] if only.len() == 1)
     }
 
     /// Whether a majority has no log at all, so that acknowledged entries may be gone with them.

@@ -154,6 +154,31 @@ fn a_replica_that_runs_on_through_a_restore_never_serves_the_abandoned_history()
 }
 
 #[test]
+fn a_restore_that_was_made_ahead_of_need_outranks_a_later_override() {
+    let mut world = world(61, 3);
+    let backup = backup_of(&mut world);
+    let long_ago = Timestamp::UNIX_EPOCH + world.now();
+    world.run_for(LONG);
+    world.kill(REPLICAS[2], Loss::Unsynced);
+    restart(&mut world, &REPLICAS[..2], Loss::Unsynced);
+    force_join(&mut world, REPLICAS[0]);
+    world.back_up(REPLICAS[0]);
+    world.run_for(LONG);
+
+    for name in &REPLICAS[..3] {
+        world.kill(name, Loss::Wipe);
+        restore_state(&backup, world.disk(name), long_ago).unwrap();
+    }
+    REPLICAS[..3].iter().for_each(|name| world.start(name));
+    restart(&mut world, &["a1", "a2", "a3", "a4"], Loss::Wipe);
+    world.run_cycle().unwrap();
+    let published = cycles(&mut world);
+    world.kill(REPLICAS[0], Loss::Rollback);
+    restart(&mut world, &REPLICAS[..3], Loss::Unsynced);
+    assert_eq!(cycles(&mut world), published);
+}
+
+#[test]
 fn a_backup_never_goes_back_nor_to_another_history() {
     let mut world = world(51, 3);
     let older = backup_of(&mut world);

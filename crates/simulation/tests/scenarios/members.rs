@@ -199,3 +199,20 @@ fn a_cut_in_a_change_of_members_and_one_lost_disk_lose_nothing() {
         assert_eq!(found, published, "removes: {removes}, after {ticks} ticks");
     });
 }
+
+#[test]
+fn a_founder_on_its_disk_from_before_any_growth_waits_for_those_that_its_config_lists() {
+    let mut world = world(48, 1);
+    world.back_up(REPLICAS[0]);
+    for (id, name) in (2..).zip(&REPLICAS[1..3]) {
+        add_replica(&mut world, id).unwrap();
+        world.config(REPLICAS[0]).insert(id, name.to_string());
+    }
+    world.run_cycle().unwrap();
+    world.set_cut(REPLICAS[0], true);
+    restart(&mut world, &REPLICAS[..1], Loss::Rollback);
+    assert!(!serves_within(&mut world, REPLICAS[0], LONG));
+    world.set_cut(REPLICAS[0], false);
+    assert!(serves_within(&mut world, REPLICAS[0], LONG));
+    assert_clean(world);
+}
