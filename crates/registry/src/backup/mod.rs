@@ -8,7 +8,7 @@ mod logs;
 use std::io::ErrorKind;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use disk::{Disk, Log, RealDisk};
 use futures::FutureExt;
 use jiff::Timestamp;
@@ -17,7 +17,7 @@ use protocol::Member;
 use summary::Digest;
 
 use crate::archive::{self, Page};
-use crate::consensus::{Image, LOG_FILE, addresses_of};
+use crate::consensus::{Image, LOG_FILE, State, addresses_of};
 use crate::peers::BOOTS_FILE;
 use crate::store::{Holding, INVENTORY_FILE, Inventory, Packs};
 use copier::{Copier, Lacking};
@@ -139,14 +139,34 @@ fn check_follows(later: Folder, earlier: Folder) -> Result<()> {
         new.index,
         old.index
     );
-    // Within an era, Raft sees to that.
-    if new.written_under.era() != old.written_under.era()
-        && let Some(last) = newest_event(earlier, |_| true)?
-        && newest_event(later, |event| *event == last)?.is_none()
-    {
-        bail!("the backup holds a history that this replica doesn't continue: use a new folder");
-    }
+    let is_foreign = match new.written_under.era() == old.written_under.era() {
+        // Raft sees to the rest, provided that it is one exchange. A damaged page is soon mended.
+        true => lacks_event(later, earlier, surely_committed(earlier.1)?).unwrap_or(false),
+        false => lacks_event(later, earlier, u64::MAX)?,
+    };
+    ensure!(
+        !is_foreign,
+        "the backup holds a history that this replica doesn't continue: use a new folder"
+    );
     Ok(())
+}
+
+/// The revision of the last event in a log's snapshot, or else that of the exchange's first.
+fn surely_committed(image: &Image) -> Result<u64> {
+    let snapshot = image.snapshot.as_ref().map(|it| State::decode(&it.state));
+    Ok(snapshot
+        .transpose()?
+        .map_or(0, |it| it.ledger.revision())
+        .max(1))
+}
+
+/// Whether the later log lacks the earlier one's newest event up to this revision.
+fn lacks_event(later: Folder, earlier: Folder, revision: u64) -> Result<bool> {
+    let is_early = |it: &Record| matches!(it, Record::Event(event) if event.revision <= revision);
+    match newest_event(earlier, is_early)? {
+        Some(last) => Ok(newest_event(later, |event| *event == last)?.is_none()),
+        None => Ok(false),
+    }
 }
 
 fn newest_event((disk, image): Folder, keep: impl Fn(&Record) -> bool) -> Result<Option<Record>> {

@@ -203,6 +203,26 @@ fn a_backup_never_goes_back_nor_to_another_history() {
 }
 
 #[test]
+fn a_backup_takes_no_other_exchange_of_the_same_era() {
+    for cycles in [0, 8] {
+        let (mut live, mut trial) = (world(62, 3), World::new(63, 3));
+        (0..cycles).for_each(|_| live.run_cycle().unwrap());
+        let backup = backup_of(&mut live);
+        trial.run_for(Duration::from_millis(500));
+        trial.begin().unwrap();
+        for _ in 0..4 {
+            restart(&mut trial, &REPLICAS[..3], Loss::Unsynced);
+            assert!(serves_within(&mut trial, REPLICAS[0], LONG));
+        }
+        let refusal = copy_state(trial.disk(REPLICAS[0]), &backup).unwrap_err();
+        assert!(
+            refusal.to_string().contains("doesn't continue"),
+            "{refusal}"
+        );
+    }
+}
+
+#[test]
 fn a_damaged_log_is_not_backed_up() {
     let mut world = world(52, 3);
     // After the title and the image, each record is an append or a ballot. Only one that others
