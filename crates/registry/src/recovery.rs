@@ -254,7 +254,7 @@ impl Recovery {
     /// A lone voter's disk may be from before the cluster grew, which only its config can show.
     fn safe_choice(&self, round: &Round) -> Option<Choice> {
         let has_heard_all = || self.peers.listed().all(|id| round.has_heard(id));
-        (round.safe_choice()).filter(|&choice| !round.has_one_voter(choice) || has_heard_all())
+        (round.safe_choice()).filter(|&choice| !round.is_lone_voter(choice) || has_heard_all())
     }
 
     /// Asks the other replicas until the answers are enough, or all have answered or failed.

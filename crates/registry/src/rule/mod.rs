@@ -158,8 +158,9 @@ impl Round {
         are_enough(voters, running).then_some(choice)
     }
 
-    pub fn has_one_voter(&self, choice: Choice) -> bool {
-        matches!(&self.answers[&choice.source].voters[..], [only] if only.len() == 1)
+    /// Whether the choice rests on this replica's own word alone.
+    pub fn is_lone_voter(&self, choice: Choice) -> bool {
+        self.answers[&choice.source].voters == [BTreeSet::from([self.me])]
     }
 
     /// Whether a majority has no log at all, so that acknowledged entries may be gone with them.

@@ -204,6 +204,9 @@ fn a_cut_in_a_change_of_members_and_one_lost_disk_lose_nothing() {
 fn a_founder_on_its_disk_from_before_any_growth_waits_for_those_that_its_config_lists() {
     let mut world = world(48, 1);
     world.back_up(REPLICAS[0]);
+    // A newcomer waits for no other.
+    world.add_spare(3);
+    world.config(REPLICAS[1]).insert(3, REPLICAS[2].into());
     for (id, name) in (2..).zip(&REPLICAS[1..3]) {
         add_replica(&mut world, id).unwrap();
         world.config(REPLICAS[0]).insert(id, name.to_string());
