@@ -11,4 +11,5 @@ State: fixed. Rank 1.
   stop the replicas that still run.
 - **Cost:** That exit. The survivor also knows starts that the restored disks have forgotten, so each of those may exit once on its return.
 - **Test:** `a_replica_that_runs_on_through_a_restore_never_serves_the_abandoned_history` in `crates/simulation/tests/scenarios/backups.rs`,
-  seen to fail without the check. No test fails without the wait for the era, which closes a gap of one heartbeat.
+  seen to fail without the check. My first wait for the era went by the replica's own ballot, and failed in 11 of 24 values of
+  `SIMULATION_VARIANT`, such as 21: a leader can win again unheard. The leader's answer now names the era, and all 24 pass.

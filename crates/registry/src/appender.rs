@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::Unavailable;
 use crate::clock::Clock;
-use crate::consensus::{Proposal, Raft, Types};
+use crate::consensus::{LogId, Proposal, Raft, Types};
 use crate::payloads::Holders;
 use crate::peers::Peers;
 
@@ -24,8 +24,8 @@ const GAP: Duration = Duration::from_millis(25);
 
 #[derive(Serialize, Deserialize)]
 pub enum Written {
-    /// With the length of the log up to the entry.
-    Applied(Box<Outcome>, u64),
+    /// With its place in the log.
+    Applied(Box<Outcome>, LogId),
     /// Those that stored the payload are no majority now: they have started again, or aren't members.
     StoreAgain,
 }
@@ -92,10 +92,7 @@ impl Appender {
                         let outcome = written
                             .response
                             .ok_or(Unavailable::in_doubt("no outcome"))?;
-                        Ok(Written::Applied(
-                            Box::new(outcome),
-                            written.log_id.index + 1,
-                        ))
+                        Ok(Written::Applied(Box::new(outcome), written.log_id))
                     });
                     _ = answer.send(written);
                 },

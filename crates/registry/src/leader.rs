@@ -26,7 +26,7 @@ const READ_GAP: Duration = Duration::from_millis(5);
 pub enum Task {
     /// With the holders of its payload, if it has one.
     Write(Box<ledger::Entry>, Option<Holders>),
-    /// Confirm the leadership, and say how many entries a read must see.
+    /// Confirm the leadership, and name the last entry that a read must see.
     Read,
     /// Only if the membership is still the one of this entry, which the change was judged by.
     ChangeMembers(Change, Option<LogId>),
@@ -36,7 +36,7 @@ call!(Task -> Result<Done, Unavailable>, Control, 60);
 #[derive(Serialize, Deserialize)]
 pub enum Done {
     Written(Written),
-    MustSee(u64),
+    MustSee(LogId),
     Changed,
 }
 
@@ -128,10 +128,10 @@ impl Leader {
                     }
                 },
             };
-            if let Ok(Done::Written(Written::Applied(_, entries)) | Done::MustSee(entries)) = result
-                && self.node.is_in_this_era()
+            if let Ok(Done::Written(Written::Applied(_, last)) | Done::MustSee(last)) = result
+                && self.node.has_reached_era_of(last)
             {
-                vouch(entries);
+                vouch(last.index + 1);
             }
             let failure = match result {
                 Ok(done) if in_doubt && done.is_refusal() => {
@@ -185,7 +185,7 @@ impl Leader {
             Task::Read => {
                 let read = raft.get_read_linearizer(ReadPolicy::ReadIndex).await;
                 let read = read.map_err(|_| Unavailable::no_leader())?;
-                Ok(Done::MustSee(read.read_log_id().index() + 1))
+                Ok(Done::MustSee(read.read_log_id().log_id().to_owned()))
             }
             Task::ChangeMembers(change, seen) => {
                 let changed = change_members(raft, change, seen).await;

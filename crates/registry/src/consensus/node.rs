@@ -215,12 +215,18 @@ impl Node {
         Ok(())
     }
 
-    /// Whether it has applied an entry of its leader's era. Until then, its ledger may hold an
+    /// Whether it has applied an entry of that one's era. Until then, its ledger may hold an
     /// abandoned history, however long its log is.
-    pub fn is_in_this_era(&self) -> bool {
-        let era = |term| Ballot { term, candidate: 0 }.era();
+    pub fn has_reached_era_of(&self, entry: LogId) -> bool {
+        let era = |LogId { leader_id, .. }| {
+            Ballot {
+                term: leader_id.term,
+                candidate: leader_id.node_id,
+            }
+            .era()
+        };
         let applied = self.machine.applied().last_log_id();
-        applied.is_some_and(|it| era(it.leader_id.term) >= self.log.ballot().era())
+        applied.is_some_and(|applied| era(applied) >= era(entry))
     }
 
     /// A leader that a majority can't call takes none of their writes. They treat it as silent, and

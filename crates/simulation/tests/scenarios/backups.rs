@@ -120,7 +120,7 @@ fn a_disk_from_before_a_restore_never_undoes_what_came_after() {
 
 #[test]
 fn a_replica_that_runs_on_through_a_restore_never_serves_the_abandoned_history() {
-    for (seed, anew) in [(58, 1), (59, 1), (60, 6)] {
+    for (seed, anew) in (58..66).zip([1, 1, 6].into_iter().cycle()) {
         let mut world = world(seed, 3);
         let backup = backup_of(&mut world);
         (0..3).for_each(|_| world.run_cycle().unwrap());
@@ -133,9 +133,14 @@ fn a_replica_that_runs_on_through_a_restore_never_serves_the_abandoned_history()
         (0..anew).for_each(|_| world.run_cycle().unwrap());
         let published = cycles(&mut world);
 
+        // At first it can call the new leader, but hears no heartbeat.
         world.set_cut(survivor, false);
+        (REPLICAS[..2].iter()).for_each(|name| world.block_calls(name, survivor));
         let mut answers = 0;
-        for _ in 0..300 {
+        for round in 0..300 {
+            if round == 100 * (seed % 2) {
+                world.mend_links();
+            }
             world.start(survivor);
             let (admin, span, schedule_id) = (world.admin(), Span::ALL, None);
             let list = async move {
