@@ -42,18 +42,24 @@ async fn a_change_within_a_period_counts_from_then() {
 
 #[tokio::test]
 async fn a_battery_that_reads_empty_is_told_to_give_nothing() {
-    let mut plant = draining([1.0; 2]).await;
-    plant.go_to(0, 9.5);
-    let before = plant.told(0, "b");
-    assert!(before > 0.1);
-    plant.mwh[1] = 0.0;
-    plant.read();
-    while plant.told(0, "b") == before {
-        plant.rig.station.steer();
+    // The other can give 2 MW.
+    for (load, expected) in [(2.5, 1.0), (3.6, 0.0)] {
+        let mut plant = draining([1.0; 2]).await;
+        plant.load.insert(0, load);
+        plant.forecast(-1);
+        plant.rig.guard();
+        plant.go_to(0, 9.5);
+        let before = plant.told(0, "b");
+        assert!(before > 0.1);
+        plant.mwh[1] = 0.0;
+        plant.read();
+        while plant.told(0, "b") == before {
+            plant.rig.station.steer();
+        }
+        assert!(plant.told(0, "b") < 1e-6);
+        assert_eq!(plant.rig.guard().is_some(), expected == 0.0);
+        assert!(plant.told(0, "b") < 1e-6 && given(&plant, 0) == expected);
     }
-    assert!(plant.told(0, "b") < 1e-6);
-    assert_eq!(plant.rig.guard(), None);
-    assert!(plant.told(0, "b") < 1e-6 && given(&plant, 0) == 1.0);
 }
 
 #[tokio::test]
