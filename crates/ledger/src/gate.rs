@@ -248,7 +248,7 @@ impl Ledger {
     fn is_stale(&self, id: &str, then: &FrozenArea) -> bool {
         let now = &self.areas[id];
         let is_lost = then.basis.version().is_some() && then.basis != now.basis();
-        let is_amended = self.overruled.contains(id)
+        let is_amended = self.overruled.get(id) == Some(&true)
             && (then.fallback != self.fallback_exchange(id) || then.terms != now.terms);
         is_lost || is_amended || then.ties != self.feeders(id)
     }
@@ -258,7 +258,7 @@ impl Ledger {
         let mut frozen = self.frozen.iter().flat_map(|it| &it.areas);
         frozen.any(|(id, then)| {
             self.areas[id].standing == Standing::Retired
-                || self.overruled.contains(id) && self.is_stale(id, then)
+                || self.overruled.contains_key(id) && self.is_stale(id, then)
         })
     }
 

@@ -25,7 +25,7 @@ mod tie;
 mod ties;
 mod view;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
@@ -65,8 +65,9 @@ pub struct Ledger {
     cycle_revision: u64,
     /// The revision of the last order about each `area ID` and `tie ID`.
     ordered: BTreeMap<String, u64>,
-    /// The areas that an administrator's orders have touched since the cycle was last frozen.
-    overruled: BTreeSet<String>,
+    /// The areas that an administrator's orders have touched since the cycle was last frozen, and
+    /// whether more than their standings.
+    overruled: BTreeMap<String, bool>,
     /// By area.
     readings: BTreeMap<String, Reading>,
     /// By identity.
@@ -86,10 +87,13 @@ impl Ledger {
             records,
         };
         let overrules = self.frozen.is_some() && entry.command.is_order();
+        let amends = !matches!(entry.command, Command::SetStanding(..));
         let outcome = self.dispatch(entry.command, &mut step);
         if overrules {
             let touched = (self.areas.iter()).filter(|(_, area)| area.revision > self.revision);
-            self.overruled.extend(touched.map(|(id, _)| id.clone()));
+            for (id, _) in touched {
+                *self.overruled.entry(id.clone()).or_default() |= amends;
+            }
         }
         self.revision = step.revision;
         outcome
