@@ -9,5 +9,6 @@ State: fixed. Rank 2.
   starts at a higher revision, so no late copy of an order or a switch reaches it. A tie that has switched stays until neither fallback
   counts on it. Letting `add-tie` replace the ends would not have mended a mistyped ID.
 - **Cost:** A new call and command, in log version 5.
-- **Test:** `tests/bugs/operator/mistyped-tie-is-for-ever.py`, which was an expected failure, and
-  `crates/ledger/tests/rules/transcripts/removed_ties.txt`.
+- **Test:** `crates/ledger/tests/rules/transcripts/removed_ties.txt`, and `a_late_copy_of_an_order_brings_no_removed_tie_back` in
+  `crates/simulation/tests/scenarios/late.rs`. The tester's script held. On overloaded cores it once missed the first of its three schedules,
+  for which it gives a starting area 6 s.

@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use flexgate_simulation::Loss;
 use jiff::Timestamp;
-use ledger::{Close, Delay, Rule, SetStanding, Standing};
+use ledger::{AddTie, Close, Delay, RemoveTie, Rule, SetStanding, Standing};
 use protocol::calls::{AddReplica, Offer, Ping, RemoveReplica, With};
 use protocol::{Error, Role};
 use summary::{Basis, Costs, FallbackReason, Header, Part, Schedule};
 
 use crate::lasting::roles;
-use crate::{LONG, REPLICAS, world};
+use crate::{LONG, REPLICAS, assert_clean, world};
 
 /// A follower stamps the schedule in time, but can't call the leader until a later one is elected.
 #[test]
@@ -138,4 +138,25 @@ fn held_up_calls_of_an_earlier_client_undo_no_later_order() {
         view.cycle.closed_at,
     );
     assert_eq!(found, (Standing::Held, 2, None));
+}
+
+#[test]
+fn a_late_copy_of_an_order_brings_no_removed_tie_back() {
+    let mut world = world(0, 3);
+    let admin = world.admin();
+    let late = world.call(LONG, async move {
+        let [tie, feeder, neighbour, note] = ["t9", "a3", "a4", "mistyped"].map(String::from);
+        let add = AddTie {
+            tie: tie.clone(),
+            feeder,
+            neighbour,
+        };
+        let seen = admin.overview().await?.revision;
+        admin.order(add.clone(), seen).await?;
+        admin.call(RemoveTie { tie, note }).await?;
+        assert!(admin.view("a4").await?.ties.is_empty());
+        admin.order(add, seen).await
+    });
+    assert_eq!(late.unwrap().unwrap_err().rule(), Some(Rule::Overtaken));
+    assert_clean(world);
 }
