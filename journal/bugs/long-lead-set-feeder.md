@@ -10,4 +10,4 @@ State: fixed. Rank 2.
 - **Fix:** A date is a trial's only if it is far ahead too. An administrator's switch always has a date: the present, or the last reading or
   switch if that is later.
 - **Cost:** None. With such a lead, a clock that is over 15 minutes fast still passes for a trial's.
-- **Test:** `crates/ledger/tests/rules/transcripts/a_long_lead.txt`.
+- **Test:** `crates/ledger/tests/rules/transcripts/a_long_lead.txt`, seen to fail without the fix.

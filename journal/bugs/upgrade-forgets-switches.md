@@ -8,4 +8,4 @@ State: fixed. Rank 2.
 - **Cause:** Log version 4 kept only a tie's last switch, so the reading was placed under the wrong feeder.
 - **Fix:** A whole reading that an older log's base and sections add up to, with the same date, is a repeat.
 - **Cost:** None. Only the first ten sections are tried.
-- **Test:** `a_reading_from_before_an_old_logs_switches_is_declared_again_to_no_effect` in `crates/ledger/tests/rules/old_log.rs`.
+- **Test:** `a_reading_from_before_an_old_logs_switches_is_declared_again_to_no_effect` in `crates/ledger/tests/rules/old_log.rs`, seen to fail without the fix.
