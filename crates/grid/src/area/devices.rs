@@ -51,6 +51,9 @@ pub(super) fn read(
     if problems.keep(check_header(&table)).is_none() {
         return;
     }
+    if edition == Edition::Current {
+        problems.keep(check_spelling(&table));
+    }
     let nodes = circuit.map(Circuit::nodes_by_number);
     let mut ids: HashSet<&str> = HashSet::new();
     let taken: HashSet<String> = devices.iter().map(|device| device.id.clone()).collect();
@@ -99,6 +102,40 @@ fn check_header(table: &Table) -> Result<()> {
         }
         _ => Ok(()),
     }
+}
+
+/// A rare column is seldom there, so only a spare one's name can show that a limit would be lost.
+fn check_spelling(table: &Table) -> Result<()> {
+    let is_known = |name: &str| COLUMNS.contains(&name) || RARE_COLUMNS.contains(&name);
+    for name in table.names().iter().filter(|it| !is_known(&key(it))) {
+        let mut meant = RARE_COLUMNS.to_vec();
+        meant.retain(|it| table.column(it).is_none() && resembles(&key(name), it));
+        if !meant.is_empty() {
+            let cause = format!(
+                "{} is unknown, and would be ignored: if it doesn't mean {}, give it a name less like that",
+                quoted(name),
+                meant.join(" or ")
+            );
+            return Err(Error::new(DEVICES, "header", cause));
+        }
+    }
+    Ok(())
+}
+
+/// Whether a name is one slip from a column's, or has its words in any order, with any unit or none.
+fn resembles(name: &str, column: &str) -> bool {
+    const UNITS: [&str; 6] = ["mw", "kw", "mvar", "kvar", "mwh", "kwh"];
+    let words = |name: &str| {
+        let words = name.split(|it: char| !it.is_alphanumeric());
+        let words = words.filter(|it| !it.is_empty() && !UNITS.contains(it));
+        Vec::from_iter(words.map(str::to_owned))
+    };
+    let (own, mut known) = (words(name), words(column));
+    let forwards = known.concat();
+    known.reverse();
+    // A word as short as `firm` is one slip from many others.
+    let is_slip = column.contains('_') && strsim::osa_distance(name, column) <= 1;
+    is_slip || [forwards, known.concat()].contains(&own.concat())
 }
 
 fn node(row: Row, nodes: Option<&HashMap<u64, usize>>) -> Result<usize> {

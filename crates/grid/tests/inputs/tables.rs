@@ -279,3 +279,27 @@ fn data_above_the_header_is_refused_and_titles_are_not() {
         assert_eq!(parse(text, required), Ok(1), "{text}");
     }
 }
+
+#[test]
+fn a_misspelt_limit_is_not_taken_for_a_spare_column() {
+    let with_column = |name: &str| {
+        let mut sample = sample();
+        let cells = [name, "", "0.5", "", ""];
+        let rows = sample.devices.lines().zip(cells);
+        sample.devices = rows.map(|(row, cell)| format!("{row},{cell}\n")).collect();
+        sample
+    };
+    for (name, meant) in [
+        ("e_min_mw", "e_min_mwh"),
+        ("min_e_mwh", "e_min_mwh"),
+        ("Emin (kWh)", "e_min_mwh"),
+        ("Pmax", "p_max_mw"),
+        ("p_chrage_mw", "p_charge_mw"),
+        ("q_max", "q_max_mvar"),
+    ] {
+        with_column(name).is_refused(&[name, meant]);
+    }
+    for name in ["owner", "farm", "max_v_pu", "p_peak_mw", "e_max_mwh"] {
+        assert_eq!(with_column(name).day().digest(), sample().day().digest());
+    }
+}
