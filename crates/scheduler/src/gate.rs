@@ -124,7 +124,7 @@ impl Gate {
         Ok(())
     }
 
-    /// The leader judges it by its own clock, which must not refuse a schedule by being ahead.
+    /// The leader judges it by its own idea of the time, which must not refuse a schedule by being ahead.
     async fn deadline_for_registry(&self, cycle: &Cycle, seen: Instant) -> Option<Timestamp> {
         let (clock, stamp) = self.clock.as_ref().zip(cycle.closed_at)?;
         let closed_at = self.time.correct(stamp, seen).await;

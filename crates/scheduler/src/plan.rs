@@ -33,8 +33,19 @@ pub fn plan(
     threads: usize,
     should_stop: &dyn Fn() -> bool,
 ) -> anyhow::Result<(Vec<Part>, Outcome)> {
+    let outlooks = inputs.outlooks(frozen.cycle.start, frozen.cycle.periods as usize)?;
+    let solve = |areas: &[Area]| optimise(&inputs.grid, &outlooks, areas, threads, should_stop);
+    plan_by(inputs, frozen, sets, &solve, should_stop)
+}
+
+fn plan_by(
+    inputs: &Inputs,
+    frozen: &Frozen,
+    sets: &Sets,
+    solve: &dyn Fn(&[Area]) -> Outcome,
+    should_stop: &dyn Fn() -> bool,
+) -> anyhow::Result<(Vec<Part>, Outcome)> {
     let periods = frozen.cycle.periods as usize;
-    let outlooks = inputs.outlooks(frozen.cycle.start, periods)?;
     let (mut parts, mut usable) = (Vec::new(), Vec::new());
     for (id, area) in &frozen.areas {
         let mut part = Part {
@@ -54,7 +65,7 @@ pub fn plan(
     let frozen_areas: Vec<_> = frozen.areas.values().collect();
     loop {
         let (connected, areas) = connect(inputs, frozen, &parts, &usable);
-        let mut outcome = optimise(&inputs.grid, &outlooks, &areas, threads, should_stop);
+        let mut outcome = solve(&areas);
         let setpoints = std::mem::take(&mut outcome.setpoints);
         let found = || connected.iter().copied().zip(&setpoints);
         let flexible = || found().filter(|(index, _)| usable[*index].is_some());
@@ -231,7 +242,7 @@ mod tests {
             mpc.gencost = [2 0 0 2 20 0];"
         );
         std::fs::write(folder.path().join("transmission.m"), case).unwrap();
-        std::fs::write(folder.path().join("interfaces.csv"), "area,bus\na,2\n").unwrap();
+        std::fs::write(folder.path().join("interfaces.csv"), "area,bus\na,2\nb,1\n").unwrap();
         let (inputs, digest) = (Inputs::read(folder.path()).unwrap(), Digest::of(b"a"));
         let set = AreaSet::prepare(&[summary]).remove(0).unwrap();
         let sets = Sets::from([(digest, Ok(Arc::new(set)))]);
@@ -276,5 +287,31 @@ mod tests {
             let (_, outcome) = plan(&inputs, &frozen, &sets, 1, &|| false).unwrap();
             assert!(outcome.violations.is_none(), "{outcome}");
         }
+    }
+
+    #[test]
+    fn a_failed_solve_costs_the_doubtful_area_its_summary_and_only_then_the_rest() {
+        let (inputs, mut frozen, sets) = congested_by(-5.0);
+        frozen.areas.insert("b".into(), frozen.areas["a"].clone());
+        let outlooks = inputs.outlooks(frozen.cycle.start, 1).unwrap();
+        // The solve fails while the area `spoiler` is flexible, and blames those in `doubtful`.
+        let on_fallback = |spoiler: usize, doubtful: &[usize], is_late: bool| {
+            let solve = |areas: &[Area]| {
+                let mut outcome = optimise(&inputs.grid, &outlooks, areas, 1, &|| false);
+                let is_flexible = |at: &usize| matches!(areas[*at].offer, Offer::Flexible { .. });
+                if is_flexible(&spoiler) {
+                    outcome.ending = Ending::Failed;
+                    outcome.doubtful_areas = doubtful.iter().copied().filter(is_flexible).collect();
+                }
+                outcome
+            };
+            let (parts, _) = plan_by(&inputs, &frozen, &sets, &solve, &|| is_late).ok()?;
+            let unusable = Basis::Fallback(FallbackReason::Unusable);
+            Some([0, 1].map(|at| parts[at].basis == unusable))
+        };
+        assert_eq!(on_fallback(1, &[1], false), Some([false, true]));
+        assert_eq!(on_fallback(1, &[0], false), Some([true, true]));
+        assert_eq!(on_fallback(1, &[], false), Some([true, true]));
+        assert_eq!(on_fallback(1, &[1], true), None);
     }
 }

@@ -20,7 +20,7 @@ pub struct Time(watch::Sender<Option<Reading>>);
 struct Reading {
     agreed: Timestamp,
     at: Instant,
-    /// How far behind the slowest replica's clock is, and how far ahead the fastest.
+    /// How far behind and ahead the leader's time may be. That is a median too, so it differs only in a tie.
     lag: SignedDuration,
     lead: SignedDuration,
 }
@@ -44,7 +44,7 @@ impl Time {
         // does: a late gate costs less than one that leaves areas out.
         let last = self.0.borrow().as_ref().map(Reading::now);
         let agreed = last.map_or(early, |it| it.clamp(early, late));
-        self.set(agreed, [clocks[0], clocks[clocks.len() - 1]]);
+        self.set(agreed, [early, late]);
     }
 
     /// Takes the clock of the only replica that there is to ask.
@@ -61,7 +61,7 @@ impl Time {
         }));
     }
 
-    /// How far ahead the fastest replica's clock is.
+    /// How far ahead the leader's time may be.
     pub async fn lead(&self) -> SignedDuration {
         self.reading().await.lead
     }
@@ -82,7 +82,7 @@ impl Time {
     }
 
     /// The latest that an event can have been, which one replica stamped and was `seen` here.
-    /// That replica's clock may be the slowest, or ahead.
+    /// That replica's time may have been behind, or ahead.
     pub async fn correct(&self, stamp: Timestamp, seen: Instant) -> Timestamp {
         let reading = self.reading().await;
         let latest = stamp.saturating_add(reading.lag).unwrap_or(stamp);
@@ -167,10 +167,21 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_stamp_is_corrected_for_a_wrong_clock_and_an_old_one_stands() {
-        for (odd, stamped, corrected) in [(34, 34, 10), (34, 9, 9), (7, 7, 10), (7, 5, 8)] {
+    async fn a_clock_that_is_outvoted_lifts_no_deadline() {
+        for odd in [7, 34] {
             let time = Time::default();
             agreed(&time, &[10, odd, 10]).await;
+            assert_eq!(time.lead().await, SignedDuration::ZERO);
+            assert_eq!(time.correct(at(9), Instant::now()).await, at(9));
+        }
+    }
+
+    #[tokio::test]
+    async fn in_a_tie_a_stamp_is_corrected_for_a_wrong_clock_and_an_old_one_stands() {
+        for (odd, stamped, corrected) in [(34, 34, 10), (34, 9, 9), (7, 7, 10), (7, 5, 8)] {
+            let time = Time::default();
+            agreed(&time, &[10, 10, 10]).await;
+            agreed(&time, &[10, odd]).await;
             assert_eq!(
                 hours(time.correct(at(stamped), Instant::now()).await),
                 corrected
