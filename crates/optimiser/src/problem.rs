@@ -45,7 +45,7 @@ impl Prices {
 /// How the optimiser ended. In every case each setpoint lies in its set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ending {
-    /// The lower bound proves that 99.9% of the possible savings are kept, or on a hard day 99.4%.
+    /// The lower bound proves that 99.96% of the possible savings are kept, or on a hard day 99.4%.
     Optimal,
     /// It ran out of time or steps, or stopped gaining, with no violation that it could avoid.
     /// The costs show how far from the optimum it may be.

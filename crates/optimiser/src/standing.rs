@@ -7,8 +7,6 @@ use crate::joint::Bound;
 
 /// The share of the possible savings that may be left unproven: at first, and on a hard day.
 const SAVINGS_LEFT: [f64; 2] = [4e-4, 6e-3];
-/// A search that ends with no more than this share left has not fallen short.
-const OPTIMAL_LEFT: f64 = 1e-3;
 /// From one proof to the next, less than this share of what may be left is no progress.
 const LEAST_PROGRESS: f64 = 0.05;
 /// A violation counts as unavoidable once no more than this share of its penalty is left unproven.
@@ -74,10 +72,6 @@ impl Standing {
 
     /// How far above the bound a schedule of this cost may be.
     pub fn allowance(&self, cost: f64) -> f64 {
-        self.allowance_at(self.savings_left, cost)
-    }
-
-    fn allowance_at(&self, savings_left: f64, cost: f64) -> f64 {
         let savings = self.cost_on_plan - cost;
         // Penalties on plan inflate the savings, which must not excuse wasting real money.
         let at_stake = savings.min(cost.abs() + 1e-4 * savings);
@@ -85,11 +79,11 @@ impl Standing {
         if savings < 5.0 * PLAN_RESOLUTION * size {
             return PLAN_RESOLUTION * size;
         }
-        (savings_left * at_stake).max(COST_RESOLUTION * size)
+        (self.savings_left * at_stake).max(COST_RESOLUTION * size)
     }
 
     fn is_optimal(&self) -> bool {
-        let allowance = self.allowance_at(self.savings_left.max(OPTIMAL_LEFT), self.best.cost);
+        let allowance = self.allowance(self.best.cost);
         self.is_solved() && self.best.cost - self.bound.cost <= allowance
     }
 

@@ -10,6 +10,8 @@ use crate::{Ending, Outcome};
 
 /// What further solves multiply the penalties by. The last is hard to solve, and seldom needed.
 const STRICTER: [f64; 2] = [30.0, 1e3];
+/// At the edge of a violation, each of those can end without a proof. These take other paths.
+const FURTHER: [f64; 3] = [10.0, 100.0, 300.0];
 /// A period's violation is clearly less at this share.
 const CLEARLY_LESS: f64 = 0.99;
 
@@ -39,8 +41,9 @@ pub fn least_violating(spread: f64, solve: impl Fn(f64) -> (Outcome, Excess)) ->
     let for_dearest = Some(STRICTER[0] * spread).filter(|it| *it > STRICTER[1]);
     let (mut best, mut excess) = solve(1.0);
     let mut is_proven = false;
-    for strictness in STRICTER.into_iter().chain(for_dearest) {
-        if best.ending != Ending::Failed && excess.is_none() {
+    for strictness in STRICTER.into_iter().chain(for_dearest).chain(FURTHER) {
+        let is_lawful = best.ending != Ending::Failed && excess.is_none();
+        if is_lawful || is_proven && FURTHER.contains(&strictness) {
             break;
         }
         let (found, left) = solve(strictness);

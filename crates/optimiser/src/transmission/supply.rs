@@ -13,6 +13,8 @@ use crate::lanes::along;
 
 /// Stands in for a limit that is infinite.
 const MOST_OUTPUT: f64 = 1e6;
+/// A side of a capability curve that is nearer than this to an axis is weighted as if it weren't.
+const LEAST_TILT: f64 = 0.05;
 
 pub struct Supply {
     pub owner: Owner,
@@ -229,6 +231,9 @@ fn binding_curve(
     let sides = [(2, 1.0), (1, -1.0)].map(|(column, sign)| {
         let normal = Complex::new(first[column] - second[column], second[0] - first[0]);
         let normal = normal * sign / normal.norm();
+        // Passing a side counts as an imbalance, which must cost more than what would avoid it:
+        // leaving P alone unserved, or Q alone.
+        let normal = normal * 2.0 / normal.re.abs().min(normal.im.abs()).max(LEAST_TILT);
         let corners = [0, 1, 2, 3].map(|at| along(normal, Complex::new(p[at / 2], q[at % 2])));
         let most = along(normal, Complex::new(first[0], first[column]));
         binds |= corners.iter().any(|corner| *corner > most + 1e-9);

@@ -52,6 +52,18 @@ pub fn check_stated_violations(fleet: &Fleet, outcome: &Outcome) -> Result<(), S
             .collect();
         for (unit, output) in case.generators.iter().zip(&state.generation) {
             lacking[unit.bus] -= output;
+            if let Some([first, last]) = unit.capability.filter(|_| *output != Complex::ZERO) {
+                let share = (output.re - first[0]) / (last[0] - first[0]);
+                let [least, most] = [1, 2].map(|at| first[at] + share * (last[at] - first[at]));
+                if !(least - 2e-3..=most + 2e-3).contains(&output.im) {
+                    return Err(format!("period {period} has {output} past a curve"));
+                }
+            }
+        }
+        for (line, flows) in case.dc_lines.iter().zip(&state.dc_flows) {
+            for (bus, flow) in line.buses.into_iter().zip(flows) {
+                lacking[bus] += flow;
+            }
         }
         for (member, setpoints) in fleet.members.iter().zip(&outcome.setpoints) {
             let exchange = Complex::new(setpoints[period][0], setpoints[period][1]);

@@ -143,6 +143,29 @@ fn a_capability_curve_trades_p_for_q() {
 }
 
 #[test]
+fn a_shortage_takes_no_generator_past_its_capability_curve() {
+    // The only plant stands at the load, and has 20 Mvar only up to 80 MW.
+    for (mw, mvar, curve) in [
+        (100, 20, "0 100 -9 100 -9 0"),
+        (100, 50, "0 100 -9 30 -9 10"),
+        (120, 0, "0 80 -9 9 -1 1"),
+    ] {
+        let changes = format!(
+            "mpc.gen(1, 8) = 0; mpc.gen(2, 11:16) = [{curve}]; mpc.bus(2, 3:4) = [{mw} {mvar}];"
+        );
+        let grid = grid(&changes).unwrap();
+        let outcome = optimise(&grid, &[Outlook::intact(1.0)], &[], 1, &|| false);
+        assert_ne!(outcome.ending, Ending::Failed, "{outcome}");
+        let output = outcome.periods[0].generation[1];
+        let [first, last] = grid.case().generators[1].capability.unwrap();
+        let most = first[2] + output.re / last[0] * (last[2] - first[2]);
+        assert!(output.im <= most + 2e-3, "{output} on {curve}");
+        let lacking = grid.case().buses[1].load - output;
+        assert_near(outcome.violations.unserved_mva, lacking.norm(), 0.01);
+    }
+}
+
+#[test]
 fn reactive_power_has_its_cost() {
     let costs = "mpc.gencost = [2 0 0 3 0 20 0; 2 0 0 3 0 50 0; 2 0 0 3 1 0 0; 2 0 0 3 3 0 0];";
     let (cost, state) = solve(&format!("mpc.branch(1, 4) = 0; {costs}"));

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use flexgate_optimiser::{Ending, Outcome, Outlook};
 use grid::Complex;
-use grid::matpower::{Branch, Bus, Cost, Generator};
+use grid::matpower::{Branch, Bus, Cost, DcLine, Generator};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -92,6 +92,67 @@ const TROUBLES: [(&str, Trouble); 12] = [
     ("every area on fallback", |fleet, _| fleet.is_held = true),
 ];
 
+/// What the generated grid lacks.
+const EQUIPMENT: [(&str, Trouble); 7] = [
+    ("a DC line", |fleet, random| {
+        let to = random.random_range(1..fleet.case.buses.len());
+        add_dc_line(fleet, [0, to], random.random_range(5.0..40.0));
+    }),
+    ("an area behind a DC line", |fleet, random| {
+        let row = hang_on_spur(fleet, random);
+        let Branch { from, to, .. } = fleet.case.branches[row];
+        add_dc_line(fleet, [from, to], random.random_range(5.0..40.0));
+        for outlook in some_periods(fleet, random) {
+            outlook.branches_out.push(row);
+        }
+    }),
+    ("load that may be shed", |fleet, random| {
+        let bus = random.random_range(0..fleet.case.buses.len());
+        let unit = Generator {
+            p_min: -random.random_range(2.0..15.0),
+            q_min: -1.0,
+            q_max: 0.0,
+            ..plant(bus, 0.0, 5e3)
+        };
+        fleet.case.generators.push(unit);
+    }),
+    ("costs in steps", |fleet, random| {
+        for unit in fleet.case.generators.iter_mut().filter(|it| it.p_max > 0.0) {
+            let (half, price) = (0.5 * unit.p_max, random.random_range(10.0..60.0));
+            let points = [(0.0, 0.0), (1.0, price), (2.0, 3.0 * price)];
+            let points = points.map(|(p, cost)| (half * p, half * cost));
+            unit.cost = Some(Cost::Piecewise(points.to_vec()));
+        }
+    }),
+    ("capability curves", |fleet, _| {
+        for unit in fleet.case.generators.iter_mut().filter(|it| it.p_max > 0.0) {
+            let [low, high] = [unit.q_min, unit.q_max];
+            unit.capability = Some([[0.0, low, high], [unit.p_max, 0.2 * low, 0.2 * high]]);
+        }
+    }),
+    ("free power", |fleet, _| {
+        for unit in fleet.case.generators.iter_mut().skip(1) {
+            unit.cost = Some(Cost::Polynomial(vec![0.0, 0.0]));
+        }
+    }),
+    ("areas that ask nothing", |fleet, _| {
+        for member in &mut fleet.members {
+            (member.price, member.q_price) = (0.0, Some(0.0));
+        }
+    }),
+];
+
+fn add_dc_line(fleet: &mut Fleet, buses: [usize; 2], mw: f64) {
+    fleet.case.dc_lines.push(DcLine {
+        buses,
+        in_service: true,
+        p_range: [-mw, mw],
+        q_ranges: [[-10.0, 10.0]; 2],
+        losses: [0.1, 0.03],
+        cost: None,
+    });
+}
+
 fn with_q(unit: Generator, mvar: f64) -> Generator {
     let (q_min, q_max) = (-mvar, mvar);
     Generator {
@@ -155,14 +216,28 @@ fn day(seed: u64, areas: Range<usize>, periods: usize) -> (Fleet, String) {
     (fleet, name)
 }
 
+/// The same, with one or two kinds of equipment more.
+fn equipped_day(seed: u64) -> (Fleet, String) {
+    let (mut fleet, mut name) = day(seed, 3..10, 24);
+    let mut random = ChaCha8Rng::seed_from_u64(!seed);
+    for _ in 0..random.random_range(1..=2) {
+        let (equipment, add) = EQUIPMENT[random.random_range(0..EQUIPMENT.len())];
+        add(&mut fleet, &mut random);
+        name = format!("{name}, {equipment}");
+    }
+    (fleet, name)
+}
+
 fn in_other_money(fleet: &mut Fleet, factor: f64) {
     for member in &mut fleet.members {
         member.q_price = Some(member.prices().per_mvarh * factor);
         member.price *= factor;
     }
     for unit in &mut fleet.case.generators {
-        if let Some(Cost::Polynomial(terms)) = &mut unit.cost {
-            terms.iter_mut().for_each(|term| *term *= factor);
+        match &mut unit.cost {
+            Some(Cost::Polynomial(terms)) => terms.iter_mut().for_each(|term| *term *= factor),
+            Some(Cost::Piecewise(points)) => points.iter_mut().for_each(|it| it.1 *= factor),
+            None => {}
         }
     }
 }
@@ -197,7 +272,7 @@ fn judge(mut fleet: Fleet, factor: f64) -> Result<(), String> {
         ..
     } = outcome.costs;
     require(
-        !is_plain || cost - cost_lower_bound <= 0.01 * cost.abs(),
+        !is_plain || cost - cost_lower_bound <= 0.01 * cost.abs().max(1.0),
         "far from its bound",
     )?;
 
@@ -228,9 +303,9 @@ fn judge(mut fleet: Fleet, factor: f64) -> Result<(), String> {
     Ok(())
 }
 
-fn judge_all(seeds: Range<u64>, areas: Range<usize>, periods: usize) {
+fn judge_all(seeds: Range<u64>, day: impl Fn(u64) -> (Fleet, String) + Sync) {
     let faults = seeds.into_par_iter().filter_map(|seed| {
-        let (fleet, name) = day(seed, areas.clone(), periods);
+        let (fleet, name) = day(seed);
         let fault = judge(fleet, [1e-3, 0.07, 10.0, 1300.0][seed as usize % 4]).err()?;
         Some(format!("{name}: {}", fault.replace('\n', " ")))
     });
@@ -240,12 +315,17 @@ fn judge_all(seeds: Range<u64>, areas: Range<usize>, periods: usize) {
 
 #[test]
 fn every_day_gets_a_true_schedule_in_any_unit_of_money() {
-    judge_all(0..200, 3..10, 24);
+    judge_all(0..200, |seed| day(seed, 3..10, 24));
+}
+
+#[test]
+fn so_does_every_day_with_rarer_equipment() {
+    judge_all(100..200, equipped_day);
 }
 
 /// Closes in on the load at which a day first breaks a limit, or on the least output at which it
 /// does. The smaller a violation is, the harder it is to prove.
-fn close_in_on_edges(seeds: Range<u64>) {
+fn close_in_on_edges(seeds: impl IntoParallelIterator<Item = u64>) {
     let fault = |seed: u64| {
         let (mut fleet, name) = day(seed, 3..7, 4);
         let (outlooks, units) = (fleet.outlooks.clone(), fleet.case.generators.clone());
@@ -279,9 +359,15 @@ fn the_slightest_violation_gets_a_schedule() {
 }
 
 #[test]
+fn so_does_one_that_no_usual_solve_can_prove() {
+    close_in_on_edges([824, 936]);
+}
+
+#[test]
 #[ignore = "takes minutes"]
 fn so_do_thousands_more() {
-    judge_all(200..2000, 3..10, 24);
+    judge_all(200..1000, equipped_day);
+    judge_all(200..2000, |seed| day(seed, 3..10, 24));
 }
 
 #[test]
@@ -293,5 +379,5 @@ fn so_do_more_slight_violations() {
 #[test]
 #[ignore = "takes minutes"]
 fn so_do_whole_days_of_380_areas() {
-    judge_all(0..12, 380..381, 96);
+    judge_all(0..12, |seed| day(seed, 380..381, 96));
 }
