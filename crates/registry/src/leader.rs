@@ -157,7 +157,7 @@ impl Leader {
     async fn until_hopeless(&self, task: &Task, deadline: Instant) {
         sleep_until(deadline).await;
         let needs_sync = !matches!(task, Task::Read);
-        while needs_sync && self.node.is_serving() && deadline.elapsed() < Task::TIMEOUT {
+        while needs_sync && self.node.is_in_touch() && deadline.elapsed() < Task::TIMEOUT {
             sleep(RETRY).await;
         }
     }

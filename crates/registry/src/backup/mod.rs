@@ -101,6 +101,8 @@ pub fn restore_state(source: &dyn Disk, target: &dyn Disk, now: Timestamp) -> Re
     let (_, mut image) = best_log(source)?.context("its log is empty or damaged")?;
     target.remove(INVENTORY_FILE)?;
     let restored = copy_history(source, target, &image, Lacking::GoOn)?;
+    // Or else it would wait for the word of every replica, and some may be gone.
+    Inventory::save_lost(target, restored.lost.iter().copied().collect())?;
     image.ballot = image.ballot.in_a_new_era(now);
     image.save(target)?;
     Ok(restored)

@@ -4,6 +4,7 @@ mod changes;
 mod compaction;
 mod contact;
 mod image;
+mod lag;
 mod log_store;
 mod machine;
 mod network;

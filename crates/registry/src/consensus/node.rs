@@ -17,6 +17,7 @@ use tokio::sync::SetOnce;
 use tokio::time::{Instant, timeout};
 
 use super::contact::Contact;
+use super::lag::Lag;
 use super::network::{Appended, Ask, HandOver, Install, Network, Sound};
 use super::reach::{Outlook, Reach};
 use super::{Image, LEASE, LogId, LogStore, Machine, Membership, Raft, Types, Vote, ballot_of};
@@ -34,6 +35,7 @@ pub struct Node {
     pub(super) peers: Arc<Peers>,
     pub(super) contact: Contact,
     pub(super) reach: Reach,
+    lag: Lag,
     /// Set once recovery is over.
     raft: OnceLock<Raft>,
     /// Set once a leader's log has contradicted what this replica took to be committed.
@@ -49,6 +51,7 @@ impl Node {
             peers,
             contact: Contact::new(),
             reach: Reach::default(),
+            lag: Lag::default(),
             raft: OnceLock::new(),
             abandoned: SetOnce::new(),
         }
@@ -80,6 +83,15 @@ impl Node {
 
     /// Whether a client does well to stay here.
     pub fn is_serving(&self) -> bool {
+        self.is_in_touch() && !self.lag.is_too_long(self.applied())
+    }
+
+    fn applied(&self) -> u64 {
+        *self.machine.progress().borrow()
+    }
+
+    /// Whether it hears a leader, and can call it.
+    pub fn is_in_touch(&self) -> bool {
         let Ok(raft) = self.raft() else { return false };
         let leader = raft.server_metrics().borrow_watched().current_leader;
         self.is_led_within((self.contact.patience() + ELECTION).min(LEASE))
@@ -194,6 +206,9 @@ impl Node {
             .chain(request.leader_commit);
         self.check_history(raft, &request.vote, named)?;
         self.contact.hear(request.vote);
+        if let Some(committed) = request.leader_commit {
+            self.lag.hear(committed.index + 1, self.applied());
+        }
         Ok(raft.append_entries(request).await?.into())
     }
 

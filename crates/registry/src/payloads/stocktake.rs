@@ -76,9 +76,14 @@ impl Lack {
         self.lost.len() as u64 + self.delayed
     }
 
-    fn count(&mut self, error: &io::Error, payloads: usize) {
+    /// What was lost stays so while some replica is silent. If it had been uploaded again, one of any
+    /// majority would have it.
+    fn count(&mut self, error: &io::Error, payloads: usize, known: &Inventory) {
         match error.get_ref().and_then(|cause| cause.downcast_ref()) {
             Some(&Missing::ForGood(digest)) => _ = self.lost.insert(digest),
+            Some(&Missing::ForNow(digest)) if known.lost.contains(&digest) => {
+                self.lost.insert(digest);
+            }
             _ => (self.delayed, self.cause) = (self.delayed + payloads as u64, error.to_string()),
         }
     }
@@ -86,10 +91,7 @@ impl Lack {
 
 impl State {
     fn start_afresh(&mut self, losses: u64) {
-        self.known = Inventory {
-            lost: std::mem::take(&mut self.known.lost),
-            ..Inventory::default()
-        };
+        self.known = Inventory::of_lost(std::mem::take(&mut self.known.lost));
         self.recent.clear();
         self.losses = losses;
     }
@@ -252,15 +254,17 @@ impl Stocktake {
                     .judge(asked, denials, &self.fetcher.voters())
                     .await;
                 wanted.drain(..missing.len());
-                for missing in missing {
-                    // The replica that is awaited would cost each further call its timeout.
-                    let rest = match missing {
-                        Missing::ForNow(_) if began.elapsed() > BRISK => {
-                            std::mem::take(wanted).len()
-                        }
-                        _ => 0,
-                    };
-                    self.lacks(&missing.into(), 1 + rest);
+                // The replica that is awaited would cost each further call its timeout.
+                let is_awaited = missing.iter().any(|it| matches!(it, Missing::ForNow(_)));
+                let rest = match is_awaited && began.elapsed() > BRISK {
+                    true => std::mem::take(wanted),
+                    false => Vec::new(),
+                };
+                for missing in missing
+                    .into_iter()
+                    .chain(rest.into_iter().map(Missing::ForNow))
+                {
+                    self.lacks(&missing.into(), 1);
                 }
                 return false;
             }
@@ -298,7 +302,8 @@ impl Stocktake {
     }
 
     fn lacks(&self, error: &io::Error, payloads: usize) -> bool {
-        self.state().lack.count(error, payloads);
+        let state = &mut *self.state();
+        state.lack.count(error, payloads, &state.known);
         false
     }
 

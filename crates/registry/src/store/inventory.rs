@@ -46,8 +46,9 @@ impl Inventory {
         }
         tracing::warn!("packs are damaged or missing, so the history is looked through again");
         // The signs of that won't last until the next start. On a full disk, removing must do.
-        _ = (disk.remove(INVENTORY_FILE)).and_then(|()| Self::default().save(disk, packs, 0));
-        Self::default()
+        let left = Self::of_lost(inventory.lost);
+        _ = (disk.remove(INVENTORY_FILE)).and_then(|()| left.clone().save(disk, packs, 0));
+        left
     }
 
     /// It must have been learnt after this many losses.
@@ -57,6 +58,23 @@ impl Inventory {
             return Err(io::Error::other("a loss has made the inventory void"));
         }
         FORMAT.save(disk, INVENTORY_FILE, &(self, lengths))
+    }
+
+    /// For a disk of which nothing else is known.
+    pub fn save_lost(disk: &dyn Disk, lost: BTreeSet<Digest>) -> io::Result<()> {
+        FORMAT.save(
+            disk,
+            INVENTORY_FILE,
+            &(Self::of_lost(lost), Vec::<u32>::new()),
+        )
+    }
+
+    /// What no replica has stays so, whatever becomes of this disk.
+    pub fn of_lost(lost: BTreeSet<Digest>) -> Self {
+        Self {
+            lost,
+            ..Self::default()
+        }
     }
 
     fn load(disk: &dyn Disk) -> (Self, Vec<u32>) {

@@ -327,6 +327,20 @@ fn one_override_starts_a_restored_cluster_whose_backup_names_a_replaced_replica(
 }
 
 #[test]
+fn a_restored_majority_does_not_wait_for_what_the_backup_has_lost() {
+    let mut world = world(57, 5);
+    let digest = latest_summary(&mut world);
+    let backup = backup_of(&mut world);
+    spoil(&backup, digest);
+    (REPLICAS[3..5].iter()).for_each(|name| world.kill(name, Loss::Wipe));
+    restore(&mut world, &backup, &REPLICAS[..3]);
+    force_join(&mut world, REPLICAS[0]);
+    world.run_for(2 * LONG);
+    let health = world.health(REPLICAS[1]).unwrap();
+    assert_eq!((health.serving, health.payloads_lost), (true, 1));
+}
+
+#[test]
 fn a_payload_that_is_lost_for_good_ends_no_backups() {
     let mut world = world(56, 3);
     let digest = latest_summary(&mut world);

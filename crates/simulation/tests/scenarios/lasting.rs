@@ -130,6 +130,17 @@ fn slow_syncs_that_the_majority_needs_cost_only_their_time() {
     }
 }
 
+#[test]
+fn a_follower_whose_disk_hangs_sends_its_clients_elsewhere() {
+    let mut world = world(7, 3);
+    let (leader, others) = roles(&mut world, 3);
+    (world.disk(others[0])).set_max_latency(Duration::from_hours(1000));
+    assert!(writes_at(&mut world, leader, LONG));
+    world.run_for(Duration::from_secs(3));
+    let serving = [leader, others[0], others[1]].map(|it| world.health(it).unwrap().serving);
+    assert_eq!(serving, [true, false, true]);
+}
+
 /// It misses some entries, a snapshot, or entries and then an election that no one wins.
 #[test]
 fn the_only_replica_in_touch_with_a_majority_catches_up_and_leads() {

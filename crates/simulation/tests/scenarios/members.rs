@@ -9,7 +9,7 @@ use rayon::prelude::*;
 
 use crate::damage::{is_intact, remove_replica};
 use crate::lasting::{any_writes, roles};
-use crate::payloads::{latest_summary, next_upload, remove};
+use crate::payloads::{damage, latest_summary, next_upload, remove};
 use crate::{LONG, REPLICAS, assert_clean, restart, serves_within, world};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -136,6 +136,25 @@ fn a_payload_that_is_lost_for_good_ends_no_upkeep() {
     add_replica(&mut world, 4).unwrap();
     assert!(!is_intact(&world, REPLICAS[3], digest));
     assert_eq!(world.health(REPLICAS[3]).unwrap().payloads_lost, 1);
+}
+
+#[test]
+fn a_payload_stays_lost_while_a_replica_is_dead() {
+    let mut world = world(47, 5);
+    let digest = latest_summary(&mut world);
+    world.run_cycle().unwrap();
+    (REPLICAS[..5].iter()).for_each(|name| damage(&mut world, name, digest));
+    let admin = world.admin();
+    let fetched = world.call(LONG, async move { admin.fetch(&[digest]).await });
+    assert!(!matches!(fetched, Some(Ok(_))));
+    world.run_for(LONG);
+    assert_eq!(world.health(REPLICAS[3]).unwrap().payloads_lost, 1);
+    world.kill(REPLICAS[4], Loss::Wipe);
+    restart(&mut world, &REPLICAS[3..4], Loss::Unsynced);
+    world.run_for(LONG);
+    let health = world.health(REPLICAS[3]).unwrap();
+    assert_eq!((health.serving, health.payloads_lost), (true, 1));
+    remove_replica(&mut world, 5).unwrap();
 }
 
 #[test]
