@@ -3,7 +3,7 @@
 State: fixed. Rank 1.
 
 - **Found by:** a model tester, on `33974ee`.
-- **How it showed:** A cut fell in a change of members, the majority went on saving, and one disk of three was wiped. It joined the replica
+- **How it showed:** It showed on three replicas, and as `half-added-fifth-forgets` on five. A cut fell in a change of members, the majority went on saving, and one disk of three was wiped. It joined the replica
   that had been cut off, and cycle 1 got a second schedule.
 - **Cause:** openraft changes one voter in a single step. A log that ended just before or after that step named two voters, and both had
   answered. The model assumed a majority of both sets, and had no rival leader.

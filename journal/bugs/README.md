@@ -1,0 +1,313 @@
+# The known bugs
+
+Each file says who found a bug, how it showed, its cause, the fix, its cost and its test. Testers and developers were all models.
+The open ones come first, and [the README](../../README.md#known-issues) says what users can do about them.
+
+| rank | means |
+| --- | --- |
+| 1 | Lost data, an unsafe set or output, a false or wrong result, the whole exchange stopped, or a security hole |
+| 2 | Other wrong answers, crashes and hangs |
+| 3 | Other broken promises, whose outcome is safe |
+
+| bug | rank | state |
+| --- | --- | --- |
+| [band-ends-move-charge](band-ends-move-charge.md) | 2 | open |
+| [one-clock-blocks-power-up](one-clock-blocks-power-up.md) | 2 | open for a clock that is ahead |
+| [split-busbars-miss](split-busbars-miss.md) | 2 | open |
+| [chp-loses-reactive-power](chp-loses-reactive-power.md) | 3 | open |
+| [city-mesh-error-too-large](city-mesh-error-too-large.md) | 3 | open |
+| [half-written-file-believed](half-written-file-believed.md) | 3 | open |
+| [needless-tolerance](needless-tolerance.md) | 3 | open |
+| [stores-must-differ-refused](stores-must-differ-refused.md) | 3 | open |
+| [strained-error-too-large](strained-error-too-large.md) | 3 | open |
+| [worst-area-too-cautious](worst-area-too-cautious.md) | 3 | open |
+| [accept-as-root-locks-out](accept-as-root-locks-out.md) | 1 | fixed |
+| [archive-failure-loses-proof](archive-failure-loses-proof.md) | 1 | fixed |
+| [archive-in-state-is-pruned](archive-in-state-is-pruned.md) | 1 | fixed |
+| [avoidable-overload](avoidable-overload.md) | 1 | fixed |
+| [backup-goes-back](backup-goes-back.md) | 1 | fixed |
+| [backup-keeps-damage](backup-keeps-damage.md) | 1 | fixed |
+| [bad-forecast-freezes-fallback](bad-forecast-freezes-fallback.md) | 1 | fixed |
+| [charger-past-leeway-forgiven](charger-past-leeway-forgiven.md) | 1 | fixed |
+| [check-passes-changed-limits](check-passes-changed-limits.md) | 1 | fixed |
+| [clipped-charger-forgiven](clipped-charger-forgiven.md) | 1 | fixed |
+| [clock-blip-drops-running](clock-blip-drops-running.md) | 1 | fixed |
+| [crash-loop-starves](crash-loop-starves.md) | 1 | fixed |
+| [csv-broken-row-accepted](csv-broken-row-accepted.md) | 1 | fixed |
+| [dangling-link-drops-input](dangling-link-drops-input.md) | 1 | fixed |
+| [dead-bus-shown-live](dead-bus-shown-live.md) | 1 | fixed |
+| [dear-area-spoils-all](dear-area-spoils-all.md) | 1 | fixed |
+| [dear-generator-no-schedule](dear-generator-no-schedule.md) | 1 | fixed |
+| [declare-repeat-acked](declare-repeat-acked.md) | 1 | fixed |
+| [dispatch-refuses-inside](dispatch-refuses-inside.md) | 1 | fixed |
+| [down-over-gate-drops-running](down-over-gate-drops-running.md) | 1 | fixed |
+| [drill-deletes-users-files](drill-deletes-users-files.md) | 1 | fixed |
+| [early-restore-undone](early-restore-undone.md) | 1 | fixed |
+| [early-switch-is-dropped](early-switch-is-dropped.md) | 1 | fixed |
+| [empty-battery-told-to-give](empty-battery-told-to-give.md) | 1 | fixed |
+| [ended-period-rewritten](ended-period-rewritten.md) | 1 | fixed |
+| [enrol-swaps-terms](enrol-swaps-terms.md) | 1 | fixed |
+| [error-passes-exchange-limit](error-passes-exchange-limit.md) | 1 | fixed |
+| [failed-log-line-blinds-area](failed-log-line-blinds-area.md) | 1 | fixed |
+| [failed-read-never-retried](failed-read-never-retried.md) | 1 | fixed |
+| [failed-sync-counts-as-saved](failed-sync-counts-as-saved.md) | 1 | fixed |
+| [fan-in-starves-schedulers](fan-in-starves-schedulers.md) | 1 | fixed |
+| [fast-clock-passes-without-outputs](fast-clock-passes-without-outputs.md) | 1 | fixed |
+| [fixed-solar-has-no-error](fixed-solar-has-no-error.md) | 1 | fixed |
+| [folder-gone-drops-outages](folder-gone-drops-outages.md) | 1 | fixed |
+| [force-join-hangs-cluster](force-join-hangs-cluster.md) | 1 | fixed |
+| [full-disk-log-crashes-area](full-disk-log-crashes-area.md) | 1 | fixed |
+| [generator-out-no-schedule](generator-out-no-schedule.md) | 1 | fixed |
+| [grown-cluster-forks](grown-cluster-forks.md) | 1 | fixed |
+| [grown-from-one-rolls-back](grown-from-one-rolls-back.md) | 1 | fixed |
+| [half-changed-members-forget](half-changed-members-forget.md) | 1 | fixed |
+| [held-up-read-admits-late-order](held-up-read-admits-late-order.md) | 1 | fixed |
+| [idle-connections-kill-replicas](idle-connections-kill-replicas.md) | 1 | fixed |
+| [import-band-ignores-tap-control](import-band-ignores-tap-control.md) | 1 | fixed |
+| [import-charge-offset](import-charge-offset.md) | 1 | fixed |
+| [import-commands-fixed-plant](import-commands-fixed-plant.md) | 1 | fixed |
+| [import-ignores-capability-curve](import-ignores-capability-curve.md) | 1 | fixed |
+| [import-row-labels](import-row-labels.md) | 1 | fixed |
+| [import-scale-factor](import-scale-factor.md) | 1 | fixed |
+| [import-wind-loses-error](import-wind-loses-error.md) | 1 | fixed |
+| [late-news-undoes-set-feeder](late-news-undoes-set-feeder.md) | 1 | fixed |
+| [late-order](late-order.md) | 1 | fixed |
+| [late-pass-counts-whole-period](late-pass-counts-whole-period.md) | 1 | fixed |
+| [later-period-withdraws-first](later-period-withdraws-first.md) | 1 | fixed |
+| [leader-clock-denies-all](leader-clock-denies-all.md) | 1 | fixed |
+| [long-feeder-refused](long-feeder-refused.md) | 1 | fixed |
+| [long-lead-no-outputs](long-lead-no-outputs.md) | 1 | fixed |
+| [mask-rates-one-branch](mask-rates-one-branch.md) | 1 | fixed |
+| [mid-period-change-smeared](mid-period-change-smeared.md) | 1 | fixed |
+| [misnamed-devices-certified](misnamed-devices-certified.md) | 1 | fixed |
+| [misnamed-ties-ignored](misnamed-ties-ignored.md) | 1 | fixed |
+| [named-summary-not-archived](named-summary-not-archived.md) | 1 | fixed |
+| [next-switch-erases-last](next-switch-erases-last.md) | 1 | fixed |
+| [old-large-summary-refused](old-large-summary-refused.md) | 1 | fixed |
+| [old-state-revives-old-forecast](old-state-revives-old-forecast.md) | 1 | fixed |
+| [old-summary-refused](old-summary-refused.md) | 1 | fixed |
+| [one-link-skips-all](one-link-skips-all.md) | 1 | fixed |
+| [one-store-overloads-grid](one-store-overloads-grid.md) | 1 | fixed |
+| [one-summary-stops-all](one-summary-stops-all.md) | 1 | fixed |
+| [outputs-flip-at-reserve](outputs-flip-at-reserve.md) | 1 | fixed |
+| [outputs-only-safe-mid-band](outputs-only-safe-mid-band.md) | 1 | fixed |
+| [outputs-overwrite-devices](outputs-overwrite-devices.md) | 1 | fixed |
+| [outputs-rewritten](outputs-rewritten.md) | 1 | fixed |
+| [parallel-ratios-overload](parallel-ratios-overload.md) | 1 | fixed |
+| [percent-share-clipped](percent-share-clipped.md) | 1 | fixed |
+| [power-cut-blanks-saved-switches](power-cut-blanks-saved-switches.md) | 1 | fixed |
+| [power-cut-loses-proof](power-cut-loses-proof.md) | 1 | fixed |
+| [pp-store-gives-past-empty](pp-store-gives-past-empty.md) | 1 | fixed |
+| [price-change-drops-outputs](price-change-drops-outputs.md) | 1 | fixed |
+| [removed-replica-acks](removed-replica-acks.md) | 1 | fixed |
+| [replaced-replica-returns](replaced-replica-returns.md) | 1 | fixed |
+| [restart-counts-removed-outputs](restart-counts-removed-outputs.md) | 1 | fixed |
+| [restart-drops-outages](restart-drops-outages.md) | 1 | fixed |
+| [restart-forgets-forecast-before](restart-forgets-forecast-before.md) | 1 | fixed |
+| [restart-forgets-running-change](restart-forgets-running-change.md) | 1 | fixed |
+| [restart-passes-on-stale-booking](restart-passes-on-stale-booking.md) | 1 | fixed |
+| [restart-revives-older-charge](restart-revives-older-charge.md) | 1 | fixed |
+| [restart-with-ties-unverifiable](restart-with-ties-unverifiable.md) | 1 | fixed |
+| [restore-keeps-damaged-packs](restore-keeps-damaged-packs.md) | 1 | fixed |
+| [restore-takes-abandoned-upgrade](restore-takes-abandoned-upgrade.md) | 1 | fixed |
+| [restore-undone](restore-undone.md) | 1 | fixed |
+| [restored-pair-forgets](restored-pair-forgets.md) | 1 | fixed |
+| [revoke-misses-certificate](revoke-misses-certificate.md) | 1 | fixed |
+| [revoke-padded-serial](revoke-padded-serial.md) | 1 | fixed |
+| [revoke-unretires](revoke-unretires.md) | 1 | fixed |
+| [revoked-area-keeps-outputs](revoked-area-keeps-outputs.md) | 1 | fixed |
+| [revoked-key-locks-out](revoked-key-locks-out.md) | 1 | fixed |
+| [rolled-forecast-unverifiable](rolled-forecast-unverifiable.md) | 1 | fixed |
+| [rows-above-header-dropped](rows-above-header-dropped.md) | 1 | fixed |
+| [saved-switch-replayed](saved-switch-replayed.md) | 1 | fixed |
+| [set-feeder-keeps-old-charge](set-feeder-keeps-old-charge.md) | 1 | fixed |
+| [shortage-passes-capability-curve](shortage-passes-capability-curve.md) | 1 | fixed |
+| [snapshot-keeps-old-account](snapshot-keeps-old-account.md) | 1 | fixed |
+| [solar-error-breaks-held-outputs](solar-error-breaks-held-outputs.md) | 1 | fixed |
+| [solar-error-refuses-area](solar-error-refuses-area.md) | 1 | fixed |
+| [spur-outage-no-schedule](spur-outage-no-schedule.md) | 1 | fixed |
+| [stale-upload-list-erases](stale-upload-list-erases.md) | 1 | fixed |
+| [stale-whole](stale-whole.md) | 1 | fixed |
+| [started-chp-told-nothing](started-chp-told-nothing.md) | 1 | fixed |
+| [street-grid-refused](street-grid-refused.md) | 1 | fixed |
+| [substation-not-seen](substation-not-seen.md) | 1 | fixed |
+| [survivor-serves-abandoned-history](survivor-serves-abandoned-history.md) | 1 | fixed |
+| [switched-battery-keeps-old-charge](switched-battery-keeps-old-charge.md) | 1 | fixed |
+| [switched-in-battery-keeps-old-charge](switched-in-battery-keeps-old-charge.md) | 1 | fixed |
+| [switched-spare-counts-as-regulating](switched-spare-counts-as-regulating.md) | 1 | fixed |
+| [taps-run-out](taps-run-out.md) | 1 | fixed |
+| [third-change-ignores-hold](third-change-ignores-hold.md) | 1 | fixed |
+| [torn-pack-joins-whole](torn-pack-joins-whole.md) | 1 | fixed |
+| [unknown-charger-told-to-draw](unknown-charger-told-to-draw.md) | 1 | fixed |
+| [unreachable-leader](unreachable-leader.md) | 1 | fixed |
+| [unread-replies-fill-replica](unread-replies-fill-replica.md) | 1 | fixed |
+| [unseen-charge-gives-way-to-older](unseen-charge-gives-way-to-older.md) | 1 | fixed |
+| [void-leader](void-leader.md) | 1 | fixed |
+| [wiped-state-forgets-charge](wiped-state-forgets-charge.md) | 1 | fixed |
+| [wiped-while-running](wiped-while-running.md) | 1 | fixed |
+| [zeroed-record-denied](zeroed-record-denied.md) | 1 | fixed |
+| [zeroed-record-never-mended](zeroed-record-never-mended.md) | 1 | fixed |
+| [add-tie-counts-twice](add-tie-counts-twice.md) | 2 | fixed |
+| [add-tie-ignores-feeder](add-tie-ignores-feeder.md) | 2 | fixed |
+| [alarms-vanish-when-silent](alarms-vanish-when-silent.md) | 2 | fixed |
+| [api-hides-running-period](api-hides-running-period.md) | 2 | fixed |
+| [archive-keeps-damage](archive-keeps-damage.md) | 2 | fixed |
+| [areas-share-state](areas-share-state.md) | 2 | fixed |
+| [backup-cannot-go-back](backup-cannot-go-back.md) | 2 | fixed |
+| [backup-takes-other-cluster](backup-takes-other-cluster.md) | 2 | fixed |
+| [bad-sector-stops-all](bad-sector-stops-all.md) | 2 | fixed |
+| [bound-beaten](bound-beaten.md) | 2 | fixed |
+| [capacitor-refused](capacitor-refused.md) | 2 | fixed |
+| [chp-limit-outside-outer](chp-limit-outside-outer.md) | 2 | fixed |
+| [chp-past-its-limit](chp-past-its-limit.md) | 2 | fixed |
+| [console-misses-late-opening](console-misses-late-opening.md) | 2 | fixed |
+| [console-revoked-false-alarms](console-revoked-false-alarms.md) | 2 | fixed |
+| [covered-charge-false-outer](covered-charge-false-outer.md) | 2 | fixed |
+| [cut-off-fills-own-disk](cut-off-fills-own-disk.md) | 2 | fixed |
+| [damaged-page-reused](damaged-page-reused.md) | 2 | fixed |
+| [damaged-token-stops-area](damaged-token-stops-area.md) | 2 | fixed |
+| [dispatch-misses-exchange](dispatch-misses-exchange.md) | 2 | fixed |
+| [dispute-freezes-fallback](dispute-freezes-fallback.md) | 2 | fixed |
+| [explain-ignores-config](explain-ignores-config.md) | 2 | fixed |
+| [explain-misses-fallback](explain-misses-fallback.md) | 2 | fixed |
+| [export-limit-empties-set](export-limit-empties-set.md) | 2 | fixed |
+| [failure-contradicts-grpc-status](failure-contradicts-grpc-status.md) | 2 | fixed |
+| [fallback-address-changes-view](fallback-address-changes-view.md) | 2 | fixed |
+| [fallback-clamped-silently](fallback-clamped-silently.md) | 2 | fixed |
+| [fallback-fails-inside-set](fallback-fails-inside-set.md) | 2 | fixed |
+| [far-scheduler-idle](far-scheduler-idle.md) | 2 | fixed |
+| [fast-clock-lifts-deadline](fast-clock-lifts-deadline.md) | 2 | fixed |
+| [fast-clock-overdraws](fast-clock-overdraws.md) | 2 | fixed |
+| [fast-meter-clock](fast-meter-clock.md) | 2 | fixed |
+| [flapping-tie-blocks-result](flapping-tie-blocks-result.md) | 2 | fixed |
+| [follower-clock-denies-client](follower-clock-denies-client.md) | 2 | fixed |
+| [forecast-loses-load-column](forecast-loses-load-column.md) | 2 | fixed |
+| [form-again-claims-all](form-again-claims-all.md) | 2 | fixed |
+| [full-disk-keeps-old-schedule](full-disk-keeps-old-schedule.md) | 2 | fixed |
+| [future-charge-believed](future-charge-believed.md) | 2 | fixed |
+| [handover-keeps-old-operator](handover-keeps-old-operator.md) | 2 | fixed |
+| [held-charger-clip-forgiven](held-charger-clip-forgiven.md) | 2 | fixed |
+| [hung-follower-blinds-scheduler](hung-follower-blinds-scheduler.md) | 2 | fixed |
+| [idle-connections-blind-area](idle-connections-blind-area.md) | 2 | fixed |
+| [import-cuts-plant](import-cuts-plant.md) | 2 | fixed |
+| [import-ignores-enforced-limits](import-ignores-enforced-limits.md) | 2 | fixed |
+| [import-limit-refused](import-limit-refused.md) | 2 | fixed |
+| [import-outage-keeps-q](import-outage-keeps-q.md) | 2 | fixed |
+| [issue-replaces-other-identity](issue-replaces-other-identity.md) | 2 | fixed |
+| [last-quarter-kills-all](last-quarter-kills-all.md) | 2 | fixed |
+| [late-change-of-members](late-change-of-members.md) | 2 | fixed |
+| [late-close-overtakes-delay](late-close-overtakes-delay.md) | 2 | fixed |
+| [late-news-clamped](late-news-clamped.md) | 2 | fixed |
+| [late-pass-counts-lost-minutes](late-pass-counts-lost-minutes.md) | 2 | fixed |
+| [late-switch-moves-section](late-switch-moves-section.md) | 2 | fixed |
+| [learner-looks-like-voter](learner-looks-like-voter.md) | 2 | fixed |
+| [live-files-gone-drops-outages](live-files-gone-drops-outages.md) | 2 | fixed |
+| [live-wipe-never-recovers](live-wipe-never-recovers.md) | 2 | fixed |
+| [load-error-refuses-area](load-error-refuses-area.md) | 2 | fixed |
+| [long-lead-set-feeder](long-lead-set-feeder.md) | 2 | fixed |
+| [loss-overwrites-archive](loss-overwrites-archive.md) | 2 | fixed |
+| [losses-cut-outer](losses-cut-outer.md) | 2 | fixed |
+| [lost-payload-and-dead-replica](lost-payload-and-dead-replica.md) | 2 | fixed |
+| [lost-payload-ends-upkeep](lost-payload-ends-upkeep.md) | 2 | fixed |
+| [m-table-name-hides-limits](m-table-name-hides-limits.md) | 2 | fixed |
+| [magnetising-overload](magnetising-overload.md) | 2 | fixed |
+| [missing-result-no-alarm](missing-result-no-alarm.md) | 2 | fixed |
+| [misspelt-limit-ignored](misspelt-limit-ignored.md) | 2 | fixed |
+| [mistyped-tie-is-for-ever](mistyped-tie-is-for-ever.md) | 2 | fixed |
+| [narrow-uplink-never-saves](narrow-uplink-never-saves.md) | 2 | fixed |
+| [no-reactive-set-is-a-point](no-reactive-set-is-a-point.md) | 2 | fixed |
+| [old-reading-replaces-new](old-reading-replaces-new.md) | 2 | fixed |
+| [old-schedule-read-in-other-bytes](old-schedule-read-in-other-bytes.md) | 2 | fixed |
+| [order-after-gate-ignored](order-after-gate-ignored.md) | 2 | fixed |
+| [outer-cut-by-cautious-limits](outer-cut-by-cautious-limits.md) | 2 | fixed |
+| [outer-facets-hang-console](outer-facets-hang-console.md) | 2 | fixed |
+| [outputs-left-behind](outputs-left-behind.md) | 2 | fixed |
+| [overtaken-pass-no-outputs](overtaken-pass-no-outputs.md) | 2 | fixed |
+| [phantom-revocation](phantom-revocation.md) | 2 | fixed |
+| [power-cut-stops-schedulers](power-cut-stops-schedulers.md) | 2 | fixed |
+| [pp2-other-meaning](pp2-other-meaning.md) | 2 | fixed |
+| [pp3-second-tap](pp3-second-tap.md) | 2 | fixed |
+| [prices-differ](prices-differ.md) | 2 | fixed |
+| [published-after-deadline](published-after-deadline.md) | 2 | fixed |
+| [put-accepts-refused-input](put-accepts-refused-input.md) | 2 | fixed |
+| [put-accepts-unknown-feeder](put-accepts-unknown-feeder.md) | 2 | fixed |
+| [put-holds-up-folder](put-holds-up-folder.md) | 2 | fixed |
+| [python-unavailable-took-effect](python-unavailable-took-effect.md) | 2 | fixed |
+| [quick-roll-loses-last-row](quick-roll-loses-last-row.md) | 2 | fixed |
+| [rated-coupler-refused](rated-coupler-refused.md) | 2 | fixed |
+| [reading-before-switch-dropped](reading-before-switch-dropped.md) | 2 | fixed |
+| [receive-gives-up-early](receive-gives-up-early.md) | 2 | fixed |
+| [refused-meter-never-ages](refused-meter-never-ages.md) | 2 | fixed |
+| [refused-start-blanks-others-outputs](refused-start-blanks-others-outputs.md) | 2 | fixed |
+| [report-unavailable-took-effect](report-unavailable-took-effect.md) | 2 | fixed |
+| [restore-waits-for-replaced](restore-waits-for-replaced.md) | 2 | fixed, by one more step in the manual |
+| [retired-shown-on-fallback](retired-shown-on-fallback.md) | 2 | fixed |
+| [revoke-half-done-in-upgrade](revoke-half-done-in-upgrade.md) | 2 | fixed |
+| [revoke-needs-a-record](revoke-needs-a-record.md) | 2 | fixed |
+| [revoked-replica-kept-too-long](revoked-replica-kept-too-long.md) | 2 | fixed |
+| [scheduler-keeps-lost-outputs](scheduler-keeps-lost-outputs.md) | 2 | fixed |
+| [set-feeder-moves-twice](set-feeder-moves-twice.md) | 2 | fixed |
+| [set-feeder-time-ignored](set-feeder-time-ignored.md) | 2 | fixed |
+| [shared-clock-skips-cycles](shared-clock-skips-cycles.md) | 2 | fixed |
+| [skipped-cycle-shown-full](skipped-cycle-shown-full.md) | 2 | fixed |
+| [slight-sag-no-schedule](slight-sag-no-schedule.md) | 2 | fixed |
+| [slow-aim-leaves-other-unguarded](slow-aim-leaves-other-unguarded.md) | 2 | fixed |
+| [slow-clock-skips](slow-clock-skips.md) | 2 | fixed |
+| [slow-file-server-idles-batteries](slow-file-server-idles-batteries.md) | 2 | fixed |
+| [slow-sync-stops-all](slow-sync-stops-all.md) | 2 | fixed |
+| [slow-sync-stops-guard](slow-sync-stops-guard.md) | 2 | fixed |
+| [standby-files-break-limits](standby-files-break-limits.md) | 2 | fixed |
+| [stated-error-voltage-collapse](stated-error-voltage-collapse.md) | 2 | fixed |
+| [stopped-dear](stopped-dear.md) | 2 | fixed |
+| [storage-below-minimum](storage-below-minimum.md) | 2 | fixed |
+| [stuck-meter-never-refused](stuck-meter-never-refused.md) | 2 | fixed |
+| [stuck-reader-blinds-area](stuck-reader-blinds-area.md) | 2 | fixed |
+| [surplus-no-schedule](surplus-no-schedule.md) | 2 | fixed |
+| [switching-drops-charging](switching-drops-charging.md) | 2 | fixed |
+| [ties-in-series](ties-in-series.md) | 2 | fixed |
+| [timeline-drops-events](timeline-drops-events.md) | 2 | fixed |
+| [two-puts-both-accepted](two-puts-both-accepted.md) | 2 | fixed |
+| [tx-dc-line-backwards](tx-dc-line-backwards.md) | 2 | fixed |
+| [tx-infinite-vmax](tx-infinite-vmax.md) | 2 | fixed |
+| [tx-self-loop](tx-self-loop.md) | 2 | fixed |
+| [unsaved-pause-forgotten](unsaved-pause-forgotten.md) | 2 | fixed |
+| [upgrade-drops-running](upgrade-drops-running.md) | 2 | fixed |
+| [upgrade-forgets-switches](upgrade-forgets-switches.md) | 2 | fixed |
+| [viewer-false-alarms](viewer-false-alarms.md) | 2 | fixed |
+| [widened-limits-keep-old-fallback](widened-limits-keep-old-fallback.md) | 2 | fixed |
+| [wiped-never-rejoins](wiped-never-rejoins.md) | 2 | fixed |
+| [allowed-delay-skips-cycle](allowed-delay-skips-cycle.md) | 3 | fixed |
+| [config-takes-any-tolerance](config-takes-any-tolerance.md) | 3 | fixed |
+| [csv-quoted-decimal-comma](csv-quoted-decimal-comma.md) | 3 | fixed |
+| [cut-off-area-hides-stale-input](cut-off-area-hides-stale-input.md) | 3 | fixed |
+| [end-charge-no-tolerance](end-charge-no-tolerance.md) | 3 | fixed |
+| [failed-says-no-shortfall](failed-says-no-shortfall.md) | 3 | fixed |
+| [fallback-changes-unannounced](fallback-changes-unannounced.md) | 3 | fixed |
+| [force-join-one](force-join-one.md) | 3 | fixed |
+| [harmless-input-withdraws](harmless-input-withdraws.md) | 3 | fixed |
+| [hub-behind-elects-nobody](hub-behind-elects-nobody.md) | 3 | fixed |
+| [idle-order-leaves-gap](idle-order-leaves-gap.md) | 3 | fixed |
+| [import-refuses-wind-series](import-refuses-wind-series.md) | 3 | fixed |
+| [import-series-of-elements](import-series-of-elements.md) | 3 | fixed |
+| [import-simbench-controllers](import-simbench-controllers.md) | 3 | fixed |
+| [keep-of-revoked-locks-out](keep-of-revoked-locks-out.md) | 3 | fixed |
+| [long-lead-burst](long-lead-burst.md) | 3 | fixed |
+| [long-refusal-unreadable](long-refusal-unreadable.md) | 3 | fixed |
+| [one-error-refused](one-error-refused.md) | 3 | fixed |
+| [overload-alarm-hidden](overload-alarm-hidden.md) | 3 | fixed |
+| [pp-harmless-refused](pp-harmless-refused.md) | 3 | fixed |
+| [put-cannot-change-network](put-cannot-change-network.md) | 3 | fixed |
+| [python-long-wait-fails](python-long-wait-fails.md) | 3 | fixed |
+| [quick-readings-starve-summary](quick-readings-starve-summary.md) | 3 | fixed |
+| [referee-crashes-on-stores](referee-crashes-on-stores.md) | 3 | fixed |
+| [referee-leaves-set](referee-leaves-set.md) | 3 | fixed |
+| [refused-file-no-alarm](refused-file-no-alarm.md) | 3 | fixed |
+| [removed-replica-shown-following](removed-replica-shown-following.md) | 3 | fixed |
+| [stale-skip](stale-skip.md) | 3 | fixed |
+| [storage-fixed-q-refused](storage-fixed-q-refused.md) | 3 | fixed |
+| [submit-limits-not-ignored](submit-limits-not-ignored.md) | 3 | fixed |
+| [tx-outage-letter-case](tx-outage-letter-case.md) | 3 | fixed |
+| [unrated-substation-refused](unrated-substation-refused.md) | 3 | fixed |
+| [unsaved-proof-no-fault](unsaved-proof-no-fault.md) | 3 | fixed |
+| [updates-use-up-quota](updates-use-up-quota.md) | 3 | fixed |
+| [week-long-cycle-refused](week-long-cycle-refused.md) | 3 | fixed |
