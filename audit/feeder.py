@@ -25,13 +25,13 @@ def case(base_mva: float, **tables: str) -> str:
 
 
 def forecast() -> str:
-    rows = ["time,load,sun"]
+    rows = ["time,load,depot,sun"]
     for period in range(192):
         time = START + period * PERIOD
         hour = time.hour + time.minute / 60
         load = 0.7 + 0.25 * math.sin((hour - 12) * math.pi / 12)
         sun = max(0.0, math.sin((hour - 6) * math.pi / 12))
-        rows.append(f"{time:%Y-%m-%dT%H:%M:%SZ},{load:.4f},{sun:.4f}")
+        rows.append(f"{time:%Y-%m-%dT%H:%M:%SZ},{load:.4f},{load:.4f},{sun:.4f}")
     return "\n".join(rows) + "\n"
 
 
@@ -51,7 +51,7 @@ def write_feeder(folder: Path, rng: random.Random) -> None:
         f"field,{rng.choice(others)},solar,3,1,3.1,,,,sun,",
         f"roofs,{rng.choice(others)},solar,1,,,,,,sun,",
         f"store,{rng.choice(others)},battery,1,0.8,1.2,2,0.5,0.95,,",
-        f"depot,{rng.choice(others)},charger,0.5,,,0.6,,,load,",
+        f"depot,{rng.choice(others)},charger,0.5,,,0.6,,,depot,",
     ]
     (folder / "devices.csv").write_text("\n".join(devices) + "\n")
     (folder / "profiles.csv").write_text(forecast())

@@ -47,11 +47,11 @@ def add_tie_section(area: Path, tie: str) -> int:
     return len(rows(network, "branch"))
 
 
-def scaled(forecast: str, column: str, factor: float, periods: slice = slice(None)) -> str:
+def scaled(forecast: str, columns: set[str], factor: float, periods: slice = slice(None)) -> str:
     header, *lines = (line.split(",") for line in forecast.splitlines())
     for line in lines[periods]:
         for index, name in enumerate(header):
-            if name == column:
+            if name in columns:
                 line[index] = f"{float(line[index]) * factor:.5f}"
     return "".join(",".join(line) + "\n" for line in [header, *lines])
 
@@ -60,14 +60,15 @@ def write_weather(fleet: Path, area: str) -> None:
     forecast = (fleet / "areas" / area / "profiles.csv").read_text()
     column = "load" if "load" in forecast.splitlines()[0].split(",") else "G0-A"
     for number in range(WEATHERS):
-        weather = scaled(forecast, column, 0.92 - 0.08 * number)
+        weather = scaled(forecast, {column, "depot"}, 0.92 - 0.08 * number)
         (fleet / "weather" / f"{area}-{number}.csv").write_text(weather)
     for number in range(PATCHES):
         periods = slice(14 * number, 14 * number + 1 + 4 * number)
-        patched = scaled(forecast, column, 0.5 if number % 2 else 0.8, periods)
+        patched = scaled(forecast, {column, "depot"}, 0.5 if number % 2 else 0.8, periods)
         (fleet / "weather" / f"{area}-patch{number}.csv").write_text(patched)
     (fleet / "weather" / f"{area}-same.csv").write_text(forecast)
-    (fleet / "weather" / f"{area}-impossible.csv").write_text(scaled(forecast, column, 30))
+    # A charger's share can't be that large.
+    (fleet / "weather" / f"{area}-impossible.csv").write_text(scaled(forecast, {column}, 30))
 
 
 def build(folder: Path, count: int, seed: int, samples: list[Path], grid: Path | None) -> Fleet:

@@ -60,7 +60,7 @@ def play(script, log):
     return code, log.read_text(errors="replace")
 
 
-@pytest.mark.parametrize("script", cases())
+@pytest.mark.parametrize("script", list(cases()))
 def test_the_promise_holds(script, tmp_path):
     code, said = play(script, tmp_path / "log")
     last = (said.strip().splitlines() or ["no output"])[-1]
@@ -71,4 +71,6 @@ def test_the_promise_holds(script, tmp_path):
         pytest.skip(f"it can't mount here: {last}")
     if code and ("network namespace could not" in last or "must be run as root" in last):
         pytest.skip(f"it lacks the right or the tools here: {last}")
+    if code and "namespace could not be made" in last:
+        pytest.skip(last)
     assert code == 0, f"no verdict:\n{said[-4000:]}"

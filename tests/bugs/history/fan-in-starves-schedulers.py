@@ -15,7 +15,8 @@ NEEDED_S = AREAS * KB * 8 / 1000 / MBIT
 
 
 def check(top, cleanup, control):
-    c = Narrow(top, cleanup, hands=AREAS)
+    # Enough periods for the padding to stay within the limit on facets.
+    c = Narrow(top, cleanup, hands=AREAS, periods=KB // 10)
     for name in c.schedulers:
         c.start_far(name, MBIT, c.members[:1] if control else c.members)
     c.gate()  # The schedulers work.
