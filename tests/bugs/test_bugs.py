@@ -71,6 +71,4 @@ def test_the_promise_holds(script, tmp_path):
         pytest.skip(f"it can't mount here: {last}")
     if code and ("network namespace could not" in last or "must be run as root" in last):
         pytest.skip(f"it lacks the right or the tools here: {last}")
-    if code and "namespace could not be made" in last:
-        pytest.skip(last)
     assert code == 0, f"no verdict:\n{said[-4000:]}"
