@@ -26,6 +26,7 @@ use protocol::{Client, Role};
 pub use archive::reprove;
 pub use config::{Config, MaxAge, Tie};
 pub use enrolment::{first_fallback, limits, terms};
+pub use os::SOLVER_THREAD;
 use station::Station;
 pub use status::{Alarm, Saved, Status, status_path};
 pub use turns::pass_over;

@@ -62,7 +62,12 @@ pub fn share_slots(file: &File, count: usize) -> io::Result<&'static [Slot]> {
     }
 }
 
-/// Gives the calling thread, and those that it starts, a lower priority than the rest.
+/// The name of the threads that compute summaries. Their priority can't tell them from the rest,
+/// which may have the lowest already.
+pub const SOLVER_THREAD: &std::ffi::CStr = c"solver";
+
+/// Names the calling thread, and those that it starts, and gives them a lower priority than the rest.
 pub fn work_in_background() {
+    rustix::thread::set_name(SOLVER_THREAD).ok();
     rustix::process::nice(5).ok();
 }

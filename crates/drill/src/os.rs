@@ -87,19 +87,19 @@ pub fn processor_time(pid: Pid) -> Option<Duration> {
 
 /// What an area's threads are doing.
 pub struct Threads {
-    /// Some have a lower priority than the rest.
+    /// Some compute a summary.
     pub solving: bool,
     /// One of the rest is running, or ready to.
     pub others_busy: bool,
 }
 
 pub fn threads(pid: Pid) -> Threads {
-    // After the bracketed name, the state is the first field and the niceness the 17th.
+    // After the bracketed name, the state is the first field.
     let read = |thread: fs::DirEntry| {
         let stat = fs::read_to_string(thread.path().join("stat")).ok()?;
-        let mut fields = stat.rsplit_once(')')?.1.split_whitespace();
-        let is_busy = fields.next()? == "R";
-        Some((fields.nth(15)?.parse::<i32>().ok()?, is_busy))
+        let (name, fields) = stat.split_once('(')?.1.rsplit_once(')')?;
+        let is_solver = name.as_bytes() == area::SOLVER_THREAD.to_bytes();
+        Some((is_solver, fields.split_whitespace().next()? == "R"))
     };
     let folder = fs::read_dir(format!("/proc/{}/task", pid.as_raw_nonzero()));
     let threads: Vec<_> = folder
@@ -108,9 +108,21 @@ pub fn threads(pid: Pid) -> Threads {
         .flatten()
         .filter_map(read)
         .collect();
-    let least = threads.iter().map(|(nice, _)| *nice).min().unwrap_or(0);
     Threads {
-        solving: threads.iter().any(|(nice, _)| *nice > least),
-        others_busy: threads.contains(&(least, true)),
+        solving: threads.iter().any(|(is_solver, _)| *is_solver),
+        others_busy: threads.contains(&(false, true)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_solver_is_found_though_its_priority_is_that_of_the_rest() {
+        let is_solving = || threads(process::getpid()).solving;
+        assert!(!is_solving());
+        let solver = std::thread::Builder::new().name(area::SOLVER_THREAD.to_string_lossy().into());
+        assert!(solver.spawn(is_solving).unwrap().join().unwrap());
     }
 }

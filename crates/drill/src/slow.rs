@@ -1,6 +1,6 @@
 //! Makes an area's solves take longer, by stopping its process in proportion to their work.
 //!
-//! An area computes summaries on threads of a lower priority than the rest. It is stopped only while
+//! An area computes summaries on threads with a name of their own. It is stopped only while
 //! it has such threads and no other has work to do, so it still talks and verifies at its own pace.
 
 use std::sync::Arc;
