@@ -10,8 +10,9 @@ const ROUNDING: f64 = 1e-6;
 /// rooftops of a low-voltage grid.
 const WIND: &str = "wind wp";
 const SOLAR: &str = "pv solar photovolt lv_res";
-const FIRM: &str =
-    "hydro water bio bm chp gas diesel oil coal lignite nuclear waste geotherm fuel engine";
+/// Whole words, since a plant that is wrongly taken as firm gets no room for its error.
+const FIRM: &str = "hydro hydropower water bio biomass biogas bm chp gas diesel oil coal lignite \
+                    nuclear waste geothermal fuel engine";
 
 /// The least and the most P that an element plans to give, and the same of Q.
 pub(super) type Plan = [[f64; 2]; 2];
@@ -33,6 +34,15 @@ pub(super) fn sign(row: Row) -> f64 {
 fn is_named(row: Row, starts: &str) -> bool {
     let words = ["type", "profile"].map(|column| row.text(column).to_lowercase());
     (starts.split(' ')).any(|start| words.iter().any(|it| it.starts_with(start)))
+}
+
+fn is_firm(row: Row) -> bool {
+    let names_fuel = |column| {
+        let name = row.text(column).to_lowercase();
+        let first = name.split(|it: char| !it.is_alphabetic()).next();
+        FIRM.split(' ').any(|fuel| Some(fuel) == first)
+    };
+    ["type", "profile"].into_iter().any(names_fuel) && !is_named(row, SOLAR) && !is_named(row, WIND)
 }
 
 /// The least and greatest power given, as far as the columns `min_NAME` and `max_NAME` state them.
@@ -70,8 +80,7 @@ impl Terms {
         nameplate: f64,
     ) -> Result<(Device, Option<Problem>)> {
         let mut device = Device::fixed(row.id(), node, Complex::ZERO);
-        device.is_firm =
-            row.table.name == "storage" || (row.table.name == "sgen" && is_named(row, FIRM));
+        device.is_firm = row.table.name == "storage" || (row.table.name == "sgen" && is_firm(row));
         device.kind = self.kind(row)?;
         if device.kind == Kind::Load {
             return Ok((device, None));

@@ -195,6 +195,13 @@ fn shortfall(day: &Day) -> f64 {
 
 #[test]
 fn fixed_generation_may_fall_short_unless_it_is_known_to_be_firm() {
+    for cells in [
+        json!({"type": "wye", "profile": "Waterside_roof"}),
+        json!({"type": "PV", "profile": "Gas_works"}),
+    ] {
+        let day = town().with("sgen", cells).area().setting(ERRORS).day();
+        assert_near(&[shortfall(&day)], &[0.25], 1e-12);
+    }
     for (kind, lost) in [("PV", 0.25), ("wye", 0.25), ("Hydro_MV", 0.0)] {
         let net = town().with("sgen", json!({"type": kind}));
         assert_near(
