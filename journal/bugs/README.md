@@ -11,15 +11,23 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 
 | bug | rank | state |
 | --- | --- | --- |
+| [fast-clock-undoes-restore](fast-clock-undoes-restore.md) | 1 | open |
+| [grown-from-one-unlisted](grown-from-one-unlisted.md) | 1 | open |
+| [outage-day-gets-no-schedule](outage-day-gets-no-schedule.md) | 1 | open |
+| [removed-replica-forks-grown](removed-replica-forks-grown.md) | 1 | open |
 | [band-ends-move-charge](band-ends-move-charge.md) | 2 | open |
+| [coupler-out-overload](coupler-out-overload.md) | 2 | open |
 | [one-clock-blocks-power-up](one-clock-blocks-power-up.md) | 2 | open for a clock that is ahead |
 | [split-busbars-miss](split-busbars-miss.md) | 2 | open |
 | [chp-loses-reactive-power](chp-loses-reactive-power.md) | 3 | open |
 | [city-mesh-error-too-large](city-mesh-error-too-large.md) | 3 | open |
 | [half-written-file-believed](half-written-file-believed.md) | 3 | open |
+| [import-refuses-even-labels](import-refuses-even-labels.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
+| [savings-without-flexible-area](savings-without-flexible-area.md) | 3 | open |
 | [stores-must-differ-refused](stores-must-differ-refused.md) | 3 | open |
 | [strained-error-too-large](strained-error-too-large.md) | 3 | open |
+| [title-with-number-refused](title-with-number-refused.md) | 3 | open |
 | [worst-area-too-cautious](worst-area-too-cautious.md) | 3 | open |
 | [accept-as-root-locks-out](accept-as-root-locks-out.md) | 1 | fixed |
 | [archive-failure-loses-proof](archive-failure-loses-proof.md) | 1 | fixed |
@@ -81,6 +89,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [mid-period-change-smeared](mid-period-change-smeared.md) | 1 | fixed |
 | [misnamed-devices-certified](misnamed-devices-certified.md) | 1 | fixed |
 | [misnamed-ties-ignored](misnamed-ties-ignored.md) | 1 | fixed |
+| [named-roof-counts-as-firm](named-roof-counts-as-firm.md) | 1 | fixed |
 | [named-summary-not-archived](named-summary-not-archived.md) | 1 | fixed |
 | [next-switch-erases-last](next-switch-erases-last.md) | 1 | fixed |
 | [old-large-summary-refused](old-large-summary-refused.md) | 1 | fixed |
@@ -303,6 +312,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [referee-leaves-set](referee-leaves-set.md) | 3 | fixed |
 | [refused-file-no-alarm](refused-file-no-alarm.md) | 3 | fixed |
 | [removed-replica-shown-following](removed-replica-shown-following.md) | 3 | fixed |
+| [slow-does-nothing-under-nice](slow-does-nothing-under-nice.md) | 3 | fixed |
 | [stale-skip](stale-skip.md) | 3 | fixed |
 | [storage-fixed-q-refused](storage-fixed-q-refused.md) | 3 | fixed |
 | [submit-limits-not-ignored](submit-limits-not-ignored.md) | 3 | fixed |
