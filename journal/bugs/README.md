@@ -25,6 +25,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [import-refuses-even-labels](import-refuses-even-labels.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
 | [savings-without-flexible-area](savings-without-flexible-area.md) | 3 | open |
+| [shrunk-to-one-never-returns](shrunk-to-one-never-returns.md) | 3 | open |
 | [stores-must-differ-refused](stores-must-differ-refused.md) | 3 | open |
 | [strained-error-too-large](strained-error-too-large.md) | 3 | open |
 | [title-with-number-refused](title-with-number-refused.md) | 3 | open |

@@ -7,4 +7,4 @@ State: open. Rank 3.
 - **Cause:** Probably that `cost_on_plan` comes from the first, less converged solve.
 - **Fix:** Not yet tried.
 - **Cost:** None.
-- **Test:** None yet. The tester's script needs PGLib's data, which this repository doesn't hold.
+- **Test:** `tests/bugs/solve/savings-without-flexible-area.py`, on a generated grid. It is an expected failure.
