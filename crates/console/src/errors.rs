@@ -61,7 +61,7 @@ fn error_share(summary: &Summary) -> f64 {
     let largest = |measure: fn(&summary::Period) -> f64| {
         summary.periods.iter().map(measure).fold(0.0, f64::max)
     };
-    let width = largest(|period| period.outer.slice(&[], 0.0).diameter());
+    let width = largest(|period| period.outer.enclosure(0.0).diameter());
     largest(|period| period.error_mva) / width
 }
 

@@ -34,11 +34,6 @@ pub fn check_summary(summary: &Summary, limits: &Limits) -> Result<(), Refusal> 
             Limits,
             "a period may have {MAX_FACETS} facets and {MAX_COLUMNS} columns"
         );
-        require!(
-            period.outer.len() <= MAX_FACETS,
-            Limits,
-            "a period's outer bound may have {MAX_FACETS} facets"
-        );
         if !for_plans.admit(&period.plan) {
             limits.require("its plan reaches", period.plan)?;
         }

@@ -33,7 +33,7 @@ pub fn region(summary: &Summary, index: usize, setpoints: &[Vec<f64>]) -> Docume
     };
     chart.add("Certified, at most", CERTIFIED, shape::reach(period));
     if !period.outer.is_empty() {
-        let outer = shape::slice(&period.outer, &[]);
+        let outer = shape::outer(period);
         chart.add("Outer bound", Style::Outline { dashes: "6 4" }, outer);
     }
     if let Some(setpoint) = setpoints.get(index) {

@@ -14,11 +14,16 @@ const MOST_CORNERS: usize = 200;
 
 /// The corners of the (P, Q) that count as inside when the further columns have these values.
 pub fn slice(facets: &Facets, further: &[f64]) -> Vec<Point> {
-    let corners = facets.slice(further, summary::CONTAINMENT_TOLERANCE).0;
-    corners
-        .iter()
-        .map(|corner| [corner.re, corner.im])
-        .collect()
+    corners(&facets.slice(further, summary::CONTAINMENT_TOLERANCE))
+}
+
+/// The corners of a period's outer bound, which may have any number of facets.
+pub fn outer(period: &Period) -> Vec<Point> {
+    corners(&period.outer.enclosure(summary::CONTAINMENT_TOLERANCE))
+}
+
+fn corners(polygon: &Polygon) -> Vec<Point> {
+    polygon.0.iter().map(|it| [it.re, it.im]).collect()
 }
 
 /// The point that goes furthest in a direction, with the further columns free and links left aside.

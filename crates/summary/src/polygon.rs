@@ -97,12 +97,32 @@ impl Polygon {
 }
 
 impl Facets {
+    /// A polygon round [`Self::slice`] with no further columns. It is the slice itself unless that
+    /// has hundreds of corners, so its cost is linear however many facets there are.
+    pub fn enclosure(&self, slack: f64) -> Polygon {
+        const ENOUGH: usize = 512;
+        let sides = Vec::from_iter(self.sides(&[], slack));
+        let (mut polygon, rounds) = (Polygon::within([]), sides.len().div_ceil(ENOUGH));
+        // Each round takes sides from all through the list, which mostly runs round the polygon.
+        for round in 0..rounds {
+            polygon = polygon.cut(sides[round..].iter().step_by(rounds).copied());
+            if polygon.0.len() > ENOUGH {
+                break;
+            }
+        }
+        polygon
+    }
+
     /// The exchanges that pass no facet by more than `slack`, when the columns after P and Q have
     /// the values `further`. Any that it leaves out count as zero.
     pub fn slice(&self, further: &[f64], slack: f64) -> Polygon {
-        Polygon::within(self.iter().map(|(normal, bound)| {
+        Polygon::within(self.sides(further, slack))
+    }
+
+    fn sides(&self, further: &[f64], slack: f64) -> impl Iterator<Item = (Complex, f64)> {
+        self.iter().map(move |(normal, bound)| {
             let used: f64 = normal[2..].iter().zip(further).map(|(a, x)| a * x).sum();
             (Complex::new(normal[0], normal[1]), bound - used + slack)
-        }))
+        })
     }
 }

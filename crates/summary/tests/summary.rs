@@ -138,3 +138,22 @@ fn a_week_may_have_as_many_numbers_a_period_as_an_area_makes() {
     summary.periods = (0..672).map(period).collect();
     assert_eq!(Summary::decode(&summary.encode()).unwrap(), summary);
 }
+
+#[test]
+fn an_enclosure_has_few_corners_and_holds_the_slice() {
+    let circle = |count: u32| {
+        let turns = (0..count).map(|n| std::f64::consts::TAU * f64::from(n) / f64::from(count));
+        Facets::from_values(2, turns.flat_map(|it| [it.cos(), it.sin(), 5.0]).collect())
+    };
+    assert_eq!(circle(64).enclosure(0.0).0, circle(64).slice(&[], 0.0).0);
+
+    let polygon = circle(150_000).enclosure(0.0);
+    assert!(polygon.0.len() <= 1024, "{} corners", polygon.0.len());
+    assert!((polygon.0.iter()).all(|it| (5.0 - 1e-9..5.001).contains(&it.norm())));
+
+    // Sides that matter are found among any number that don't.
+    let mut sides = [1.0, 1.0, 1e3].repeat(20_000);
+    sides.extend([1., 0., 1., -1., 0., 1., 0., 1., 1., 0., -1., 1.]);
+    let square = Facets::from_values(2, sides).enclosure(0.0);
+    assert!((square.area() - 4.0).abs() < 1e-6);
+}

@@ -29,9 +29,7 @@ async fn a_summary_beyond_the_enrolment_is_not_stored_and_raises_an_alarm() {
     };
     let mut unproved = submission("c", 2);
     unproved.payload = Summary::decode(&unproved.payload).unwrap().encode().into();
-    let many = Facets::from_values(2, [1., 0., 10.].repeat(513));
     let cases = [
-        ("outer bound", changed(|it| it.periods[1].outer = many)),
         ("names no proof", unproved),
         ("500.000 MW", changed(|it| it.periods[1].facets = wide)),
         ("its plan", changed(|it| it.periods[0].plan[0] = 1e9)),
@@ -49,6 +47,15 @@ async fn a_summary_beyond_the_enrolment_is_not_stored_and_raises_an_alarm() {
     }
     session.submit(submission("c", 2)).await.unwrap();
     assert!(client.view("c").await.unwrap().status.findings.is_empty());
+}
+
+#[tokio::test]
+async fn an_outer_bound_may_have_any_number_of_facets() {
+    let exchange = Exchange::new().await;
+    let (_, session) = exchange.ready("c").await;
+    let many = Facets::from_values(2, [1., 0., 10.].repeat(5000));
+    let submission = changed(|it| it.periods[1].outer = many);
+    session.submit(submission).await.unwrap();
 }
 
 #[tokio::test]
