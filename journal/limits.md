@@ -1,0 +1,33 @@
+# Limits that no fix can lift
+
+[The README](../README.md#limits) names these. Each has the reason why it is not [a bug](bugs/README.md).
+
+| limit | why |
+| --- | --- |
+| The registry can't check a proof, a reading or a result | A proof is about the area's network, which must not leave the area. A reading comes from a meter that only the area sees. Whatever message an honest area could send, a dishonest one can too. So the registry bounds the harm by the enrolment, and each summary commits to its inputs and proof for a later audit |
+| Half of the disks lost together | A write is acknowledged once a majority has it. With five replicas, those three disks may be its only copies. Waiting for all five would stop the exchange when one is down |
+| `force-join` and `restore` can lose writes | They are for when the disks that hold those writes are gone or silent. Nothing that answers can tell a silent disk with later writes from one without |
+| A starting replica may wait though a majority runs | It can't tell whether its own disk was rolled back. Two starters of five, beside two that run, may be the two who have forgotten a write whose third copy is on the silent one |
+| A fallback may not be holdable | It is the exchange at the last reading. If the load then rises past what the devices can make up, no dispatch holds it, and the scheduler has no certified set to choose another from. The area reports `failed`, and writes its safest outputs |
+| Input can change after the gate | Any schedule is fixed at some moment. Freezing again without end would let one restless area keep all from a schedule. The area's own verification, and its guard on the outputs, cover the rest |
+| A result can be `unverifiable` | An area that was away has no input from the time of that schedule. `passed` or `failed` would be a guess |
+| A cycle can be skipped | A schedule that came after its first period had begun would be followed late, from a state that it didn't assume. Holding the exchange is the declared fallback |
+| An order without `seen` can be undone by its sender's own delayed one | The registry can't tell a late copy from a new order unless it says which state its sender saw. Refusing such orders would break every client of 0.2.0. `flexgate admin` always says |
+| A rigid period may miss its setpoint by a stated tolerance | With nothing to steer, losses vary with the interface's voltage, so no one exchange is exact across the band. The summary states the tolerance, and a set with none would be empty |
+
+## Where the manual differed from the brief, or from itself
+
+A model compared the documents of `0e0760a` with the brief, and found twenty such points.
+
+| points | settled |
+| --- | --- |
+| The safe fallback, "never lost", results, skipped cycles, rigid periods | Limits, above |
+| Coverage, and the bounded error | Bugs where the required figures are missed. `error_mva` is a true bound for every summary, coarse ones too |
+| Periods in parallel | `threads` does that. The default is 1, since a machine's cores are better spent on other areas |
+| Fan-in of hundreds of MB, and a gate that doesn't wait | A round of real summaries is smaller than the brief expects. `fan_in --kilobytes` sends any size, and `bench/stragglers.py` closes gates on time |
+| Whether the gate waits, what a fault costs, and how many results lost state costs | `docs/promises.md` now agrees with the scheduler's and the area's pages |
+| The worst coverage, what `--tolerance` covers, and the referee's runs | The README gives the worst known, and the manual the method |
+| The savings that are proved, avoidable violations, and the price of Q | The manual follows the code |
+| The ceiling on versions | Both figures were right. The API's page has both. Only 0.1.0 could store a version above the ceiling |
+| Who reads setpoints | Every party, since each checks the one schedule's ID. The API's page says so |
+| When a coarse summary is made | The area's page links to the full rule |
