@@ -1,10 +1,10 @@
 # coupler-out-overload
 
-State: open. Rank 2.
+State: fixed. Rank 2.
 
 - **Found by:** a model tester, on this round's fixes.
-- **How it showed:** PGLib's `case39_epri` at half load, with a coupler out, is published with 4.11 MVA of overload. `0e0760a` has 0.09.
-- **Cause:** Not traced.
-- **Fix:** Not yet tried.
-- **Cost:** None.
-- **Test:** None yet. The tester's script needs PGLib's data, which this repository doesn't hold.
+- **How it showed:** PGLib's `case39_epri` at half load, with a coupler out, was published with 4.11 MVA of overload. `0e0760a` has 0.09. It now has none.
+- **Cause:** Those overloads were local optima, which a local proof can't tell from the least. Which one a period reached depended on where its bold steps jammed and started again, so both programs' figures were luck.
+- **Fix:** In a stricter solve, a period with a violation also follows the barrier down from a high one, by [checked steps](outage-day-gets-no-schedule.md), and the cheaper end stands. It is still a local method: no proof rules out a distant dispatch with less.
+- **Cost:** Each period that keeps a violation is solved twice in each stricter solve.
+- **Test:** `crates/optimiser/tests/day/bypass.rs`, `a_violation_that_is_only_a_local_optimum_is_not_published`. Its six made-up grids had 2 to 75 MVA of overload, or 132 MVA unserved, without the checked steps.

@@ -70,7 +70,7 @@ impl Candidate {
 
     /// Whether it balances with no violation.
     pub fn is_lawful(&self) -> bool {
-        self.is_balanced && self.periods.iter().all(|it| it.state.violations.is_none())
+        self.periods.iter().all(Dispatch::is_lawful)
     }
 
     pub fn is_all_but_lawful(&self) -> bool {

@@ -85,6 +85,11 @@ impl Hard {
             .accumulate(self.d_dual.load(simd) * step.dual.widen(simd));
     }
 
+    /// The sum of the logarithms of the slacks.
+    pub fn log_room(&self) -> f64 {
+        self.slack.0.iter().product::<f64>().ln()
+    }
+
     /// The multiplier after a full step.
     #[inline(always)]
     pub fn next_dual<S: Simd>(&self, simd: S) -> F64<S> {
@@ -191,6 +196,24 @@ impl Soft {
     #[inline(always)]
     pub fn unpaid<S: Simd>(&self, simd: S) -> F64<S> {
         self.value.load(simd) - self.excess(simd).max(0.0)
+    }
+
+    /// The penalty that the slacks pay.
+    #[inline(always)]
+    pub fn cost<S: Simd>(&self, simd: S) -> F64<S> {
+        (self.dual(simd) + self.over.dual.load(simd)) * self.over.slack.load(simd)
+    }
+
+    /// The same for an [`absolute`](Self::absolute) cost.
+    #[inline(always)]
+    pub fn absolute_cost<S: Simd>(&self, simd: S) -> F64<S> {
+        let price = (self.dual(simd) + self.over.dual.load(simd)) * 0.5;
+        price * (self.over.slack.load(simd) + self.under.slack.load(simd))
+    }
+
+    /// The sum of the logarithms of the slacks.
+    pub fn log_room(&self) -> f64 {
+        self.under.log_room() + self.over.log_room()
     }
 
     /// The inverse of the weight.

@@ -151,6 +151,8 @@ impl Search {
         let (ending, best, bound) = self.standing.finish();
         let excess = Excess::of(&best, &day.model);
         let Candidate { cost, spent, .. } = best;
+        // If no area can leave its plan, a cheaper schedule is only a better solve of the plan.
+        let cost_on_plan = if self.areas == 0 { cost } else { cost_on_plan };
         let setpoints = day.setpoints(areas, &best.moved);
         let mut periods = best.into_states();
         for (period, (outlook, state)) in day.outlooks.iter().zip(&mut periods).enumerate() {

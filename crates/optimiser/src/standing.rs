@@ -4,13 +4,12 @@
 use crate::Ending;
 use crate::day::Candidate;
 use crate::joint::Bound;
+use crate::network::PENALTY_LEFT;
 
 /// The share of the possible savings that may be left unproven: at first, and on a hard day.
 const SAVINGS_LEFT: [f64; 2] = [4e-4, 6e-3];
 /// From one proof to the next, less than this share of what may be left is no progress.
 const LEAST_PROGRESS: f64 = 0.05;
-/// A violation counts as unavoidable once no more than this share of its penalty is left unproven.
-const PENALTY_LEFT: f64 = 0.1;
 /// Below this share of the whole cost, differences are rounding.
 const COST_RESOLUTION: f64 = 1e-9;
 /// The cost on plan is only known to this share, so savings of a few times that are none.

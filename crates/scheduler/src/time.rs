@@ -167,6 +167,16 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_stamp_from_the_future_is_corrected_and_an_old_one_stands() {
+        let time = Time::default();
+        agreed(&time, &[10, 34, 10]).await;
+        for (stamped, corrected) in [(34, 10), (9, 9)] {
+            let found = time.correct(at(stamped), Instant::now()).await;
+            assert_eq!(hours(found), corrected);
+        }
+    }
+
+    #[tokio::test]
     async fn a_clock_that_is_outvoted_lifts_no_deadline() {
         for odd in [7, 34] {
             let time = Time::default();

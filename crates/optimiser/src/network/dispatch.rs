@@ -24,6 +24,12 @@ const ACCURACY: f64 = 1e-7;
 const FIRST_BARRIERS_MW: [f64; 2] = [10.0, 1e4];
 /// It has jammed after this many steps in a row that are shorter than this share.
 const JAM: (usize, f64) = (3, 0.1);
+/// The barrier from which checked steps set out: from a flat start, in MW at the dearest price times
+/// the strictness, and from where others ended, in MW at the prices there.
+const AFRESH_MW: f64 = 1e3;
+const RESUMING_MW: f64 = 0.01;
+/// A violation counts as unavoidable once no more than this share of its penalty is left unproven.
+pub const PENALTY_LEFT: f64 = 0.1;
 
 /// The generation that carries one period.
 #[derive(Clone)]
@@ -40,32 +46,93 @@ pub struct Dispatch {
     pub site_prices: Vec<Complex>,
 }
 
+impl Dispatch {
+    pub fn is_lawful(&self) -> bool {
+        self.is_balanced && self.state.violations.is_none()
+    }
+
+    /// Whether it balances, and its bound shows that any violation is unavoidable nearby.
+    fn is_solved(&self) -> bool {
+        let unproven = self.cost - self.lower_bound;
+        self.is_lawful() || self.is_balanced && unproven <= PENALTY_LEFT * self.penalty
+    }
+
+    fn is_better_than(&self, other: &Self) -> bool {
+        let rank = |it: &Self| (!it.is_balanced, !it.is_solved(), it.cost);
+        self.cost.is_finite() && rank(self) < rank(other)
+    }
+}
+
+/// A period's dispatch, and an iterate from part of the way there.
+pub type Solved<'a> = (Dispatch, GridIterate<'a>);
+
+/// Keeps the iterate at which the barrier first fell to so many MW at the period's prices.
+pub(super) struct Warm<'a> {
+    mw: f64,
+    kept: Option<GridIterate<'a>>,
+}
+
+impl<'a> Warm<'a> {
+    fn at(mw: f64) -> Self {
+        Self { mw, kept: None }
+    }
+
+    pub fn offer(&mut self, period: &GridIterate<'a>, barrier: f64) {
+        if self.kept.is_none() && barrier <= self.mw * period.price_level() {
+            self.kept = Some(period.clone());
+        }
+    }
+}
+
+/// Takes checked steps from `period`, and keeps where they end if that is better.
+fn descend<'a>(mut period: GridIterate<'a>, barrier: f64, warmth: f64, best: &mut Solved<'a>) {
+    let mut warm = Warm::at(warmth);
+    period.descend(barrier, &mut warm);
+    let found = period.dispatch();
+    if found.is_better_than(&best.0) {
+        *best = (found, warm.kept.unwrap_or(period));
+    }
+}
+
 impl Model<'_> {
-    /// Solves from a flat start. Also returns the iterate from part of the way there, when the
-    /// barrier first fell to `warmth` MW at the period's prices.
-    pub fn dispatch(
-        &self,
-        outlook: &Conditions,
-        exchanges: &[Complex],
-        warmth: f64,
-    ) -> (Dispatch, GridIterate<'_>) {
+    /// Solves from a flat start. The iterate is from when the barrier fell to `warmth` MW.
+    pub fn dispatch(&self, outlook: &Conditions, exchanges: &[Complex], warmth: f64) -> Solved<'_> {
         let flat =
             |mw: f64| GridIterate::new(self, outlook, exchanges.to_vec(), mw * self.dearest_mwh);
+        let (period, warm) = self.step_boldly(flat, warmth);
+        let mut best = (period.dispatch(), warm.unwrap_or_else(|| period.clone()));
+        if !best.0.is_solved() {
+            let barrier = RESUMING_MW * period.price_level();
+            descend(period, barrier, warmth, &mut best);
+        }
+        // A violation may be only a local optimum. An ordinary solve leaves that to the stricter ones.
+        if !best.0.is_solved() || !best.0.is_lawful() && self.strictness > 1.0 {
+            let mw = AFRESH_MW * self.strictness;
+            descend(flat(mw), mw * self.dearest_mwh, warmth, &mut best);
+        }
+        best
+    }
+
+    /// Returns the last iterate, and the warm one.
+    fn step_boldly<'a>(
+        &self,
+        flat: impl Fn(f64) -> GridIterate<'a>,
+        warmth: f64,
+    ) -> (GridIterate<'a>, Option<GridIterate<'a>>) {
         let [first, second] = FIRST_BARRIERS_MW;
         let mut barriers = vec![second * self.strictness, second];
         barriers.dedup();
-        let (mut period, mut warm) = (flat(first), None);
+        let (mut period, mut warm) = (flat(first), Warm::at(warmth));
         let (mut steps, mut short_steps) = (0, 0);
         while steps < MOST_STEPS {
             steps += 1;
             if steps >= RESTLESS_STEPS && steps % STEPS_A_CALMING == 0 {
                 period.calm(CALMING_GROWTH);
             }
-            let cost = period.cost();
-            let wanted_gap = ACCURACY * cost.abs().max(1.0);
+            let wanted_gap = period.wanted_gap();
             // Damped steps close the gap without nearing the optimum, so it must wait for them.
             let still_to_go = if period.damping > 0.0 && !period.is_calmed() {
-                cost - period.lower_bound()
+                period.cost() - period.lower_bound()
             } else {
                 0.0
             };
@@ -74,10 +141,7 @@ impl Model<'_> {
             if gap.after <= wanted_gap && period.is_balanced() {
                 break;
             }
-            let warm_barrier = || warmth * self.dearest_mwh.max(period.mean_price());
-            if warm.is_none() && gap.after <= warm_barrier() * gap.limits as f64 {
-                warm = Some(period.clone());
-            }
+            warm.offer(&period, gap.mean());
             short_steps = if step.shorter() < JAM.1 {
                 short_steps + 1
             } else {
@@ -85,7 +149,7 @@ impl Model<'_> {
             };
             let is_broken = !gap.after.is_finite();
             if let Some(barrier) = barriers.pop_if(|_| short_steps >= JAM.0 || is_broken) {
-                (period, warm) = (flat(barrier), None);
+                (period, warm) = (flat(barrier), Warm::at(warmth));
                 (steps, short_steps) = (0, 0);
             } else if is_broken {
                 // A flat start at least has finite numbers, and shows all of its load as unserved.
@@ -93,11 +157,15 @@ impl Model<'_> {
                 break;
             }
         }
-        (period.dispatch(), warm.unwrap_or(period))
+        (period, warm.kept)
     }
 }
 
 impl GridIterate<'_> {
+    pub(super) fn wanted_gap(&self) -> f64 {
+        ACCURACY * self.cost().abs().max(1.0)
+    }
+
     /// Balances a nearly finished iterate around these exchanges, if a few steps will do it.
     pub fn settle(&self, exchanges: &[Complex], barrier: f64) -> Option<Dispatch> {
         let held = || {

@@ -44,7 +44,7 @@ pub struct GridIterate<'a> {
     direction: Vec<Vector>,
     /// The extra curvature that the last factorisation needed.
     pub damping: f64,
-    least_damping: f64,
+    pub(super) least_damping: f64,
 }
 
 impl<'a> GridIterate<'a> {
@@ -293,7 +293,7 @@ impl<'a> GridIterate<'a> {
         }
     }
 
-    fn direction(&mut self, aim: Aim) -> Reach {
+    pub(super) fn direction(&mut self, aim: Aim) -> Reach {
         self.take_aim(aim);
         self.steer(std::iter::empty());
         self.respond()

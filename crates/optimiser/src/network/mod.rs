@@ -2,6 +2,7 @@
 
 mod block;
 mod dead;
+mod descent;
 mod dispatch;
 mod flat;
 mod flow;
@@ -11,7 +12,7 @@ mod output;
 mod state;
 mod turn;
 
-pub(crate) use dispatch::Dispatch;
+pub(crate) use dispatch::{Dispatch, PENALTY_LEFT};
 pub(crate) use iterate::GridIterate;
 pub use state::{GridState, Violations};
 

@@ -84,6 +84,11 @@ impl<'a> Outputs<'a> {
         fixed.load(simd) + value * (linear.load(simd) + value * quadratic.load(simd))
     }
 
+    /// The sum of the logarithms of the slacks.
+    pub fn log_room(&self) -> f64 {
+        self.low.log_room() + self.high.log_room()
+    }
+
     /// How much the output rises for a unit rise in its price.
     #[inline(always)]
     fn elasticity<S: Simd>(&self, simd: S) -> F64<S> {

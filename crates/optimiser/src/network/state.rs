@@ -136,11 +136,11 @@ impl GridIterate<'_> {
         })
     }
 
-    fn balances(&self) -> impl Iterator<Item = &Soft> {
+    pub(super) fn balances(&self) -> impl Iterator<Item = &Soft> {
         self.nodes.iter().flat_map(|nodes| &nodes.balance)
     }
 
-    fn limits(&self) -> impl Iterator<Item = &Soft> {
+    pub(super) fn limits(&self) -> impl Iterator<Item = &Soft> {
         let voltages = self.nodes.iter().flat_map(|nodes| &nodes.limits);
         voltages.chain(self.flows.iter().flat_map(Flows::all_limits))
     }
@@ -148,6 +148,11 @@ impl GridIterate<'_> {
     pub fn mean_price(&self) -> f64 {
         let prices = &self.prices[..self.model.grid.buses.len()];
         prices.iter().map(Complex::l1_norm).sum::<f64>() / prices.len() as f64
+    }
+
+    /// The scale of the period's prices.
+    pub(super) fn price_level(&self) -> f64 {
+        self.model.dearest_mwh.max(self.mean_price())
     }
 
     /// With the equations linearised here and the exchanges as they are, no hour costs less.

@@ -2,6 +2,7 @@
 
 mod ac;
 mod by_hand;
+mod bypass;
 mod equipment;
 mod fleet;
 mod monolithic;

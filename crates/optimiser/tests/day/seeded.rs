@@ -271,14 +271,16 @@ fn judge(mut fleet: Fleet, factor: f64) -> Result<(), String> {
         cost_lower_bound,
         ..
     } = outcome.costs;
+    // No share of a cost of nothing can be proved, so a day on which power is free may leave a cent.
+    let is_free = cost.abs() < 0.01;
+    let unproven = cost - cost_lower_bound;
     require(
-        !is_plain || cost - cost_lower_bound <= 0.01 * cost.abs().max(1.0),
+        !is_plain || unproven <= if is_free { 0.01 } else { 0.01 * cost.abs() },
         "far from its bound",
     )?;
 
     in_other_money(&mut fleet, factor);
     let other = solve(&fleet);
-    let unproven = cost - cost_lower_bound;
     let is_as_dear = (other.costs.cost / factor - cost).abs() <= unproven.max(1e-3 * cost.abs());
     let is_same = other.ending != Ending::Failed
         && (is_as_dear || !outcome.violations.is_none())

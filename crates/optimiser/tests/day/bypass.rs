@@ -1,0 +1,114 @@
+//! A strong mesh with a weak path across it. Keeping that path within its rating bends the whole
+//! dispatch, so bold steps don't converge, and there are several local optima.
+
+use flexgate_optimiser::{Ending, Outcome, Outlook};
+use grid::Complex;
+use grid::matpower::{Branch, Bus, Generator};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::ac::check_stated_violations;
+use crate::by_hand::{pair, plant};
+use crate::fleet::Fleet;
+
+/// A ring with chords, a plant at every other bus, and one area on fallback.
+fn mesh(seed: u64) -> Fleet {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let size = random.random_range(8..30);
+    let mut fleet = pair(0.0, &[1.0]);
+    let bus = |index: usize, mw: f64| Bus {
+        id: index as u64 + 1,
+        load: Complex::new(mw, 0.3 * mw),
+        v_min: 0.9,
+        v_max: 1.1,
+        ..Bus::default()
+    };
+    let branch = |from, to, impedance, charging, rate_mva| Branch {
+        from,
+        to,
+        impedance,
+        charging,
+        rate_mva,
+        in_service: true,
+        ..Branch::default()
+    };
+    let case = &mut fleet.case;
+    case.buses = (0..size)
+        .map(|index| bus(index, random.random_range(0.0..400.0)))
+        .collect();
+    case.generators = (0..size)
+        .step_by(2)
+        .map(|bus| Generator {
+            q_min: -random.random_range(0.0..300.0),
+            q_max: 500.0,
+            ..plant(
+                bus,
+                2e3 * (1.0 - bus as f64 / size as f64).powi(2),
+                10.0 * random.random_range(1..4) as f64,
+            )
+        })
+        .collect();
+    case.branches.clear();
+    for index in 0..size + size / 3 {
+        let span = if index < size {
+            1
+        } else {
+            random.random_range(2..size - 1)
+        };
+        let (from, x) = (index % size, random.random_range(0.01..0.1));
+        let impedance = Complex::new(0.1 * x, x);
+        (case.branches).push(branch(from, (from + span) % size, impedance, 20.0 * x, 2e3));
+    }
+    case.buses.push(bus(size, 3.0));
+    case.branches.extend([
+        branch(1, size, Complex::new(0.0, 5e-4), 0.0, 20.0),
+        branch(
+            random.random_range(2..size),
+            size,
+            Complex::new(0.01, 0.1),
+            0.02,
+            30.0,
+        ),
+    ]);
+    let load = random.random_range(0.2..1.2);
+    fleet.outlooks = [0.94, 0.96, 0.98, 1.0]
+        .map(|it| Outlook::intact(it * load))
+        .into();
+    fleet.members = pair(0.0, &[1.0; 4]).members;
+    fleet.is_held = true;
+    fleet
+}
+
+fn solved(seed: u64) -> Outcome {
+    let fleet = mesh(seed);
+    let outcome = fleet.solve_with(1, &|| false);
+    check_stated_violations(&fleet, &outcome).unwrap();
+    outcome
+}
+
+#[test]
+fn a_day_that_bold_steps_cannot_solve_gets_a_schedule() {
+    for seed in [2046, 2451, 3395, 4564, 4949, 5546, 5611] {
+        let outcome = solved(seed);
+        assert_ne!(outcome.ending, Ending::Failed, "{seed}: {outcome}");
+    }
+}
+
+#[test]
+fn a_violation_that_is_only_a_local_optimum_is_not_published() {
+    for seed in [259, 270, 434, 908, 1855, 5003] {
+        let outcome = solved(seed);
+        assert_ne!(outcome.ending, Ending::Failed, "{seed}: {outcome}");
+        assert!(outcome.violations.is_none(), "{seed}: {outcome}");
+    }
+}
+
+#[test]
+fn with_every_area_on_fallback_there_is_a_schedule_and_no_savings() {
+    for seed in 0..200 {
+        let outcome = solved(seed);
+        assert_ne!(outcome.ending, Ending::Failed, "{seed}: {outcome}");
+        let costs = outcome.costs;
+        assert_eq!(costs.cost, costs.cost_on_plan, "{seed}: {outcome}");
+    }
+}
